@@ -62,6 +62,9 @@ fails with `23505`. The core needed no change, and the transaction is still all 
   arbiter for ON CONFLICT.
 - A session that dies cannot end its trial, so it renews a lease, and any node ends a trial whose lease has stood for 8 s.
 
+Since [a majority decides the schema](deciding-the-schema.md), verdicts and leases are notes in each site's stream, and a write gets `55000` only
+once its owner has given its verdict.
+
 Not chosen: committing the index as "invalid" and dropping it on failure, as CREATE INDEX CONCURRENTLY does. That cannot be part of a
 larger transaction. On 42 nodes and 8 cores a trial takes 1.2 s for an empty table, against 0.5 s for a CREATE TABLE. On `bookings`, with 21,000 rows at
 the site that asked, it took 3.4 s when idle, and 5.4 s under 5,000 transactions a second. None was refused; their p99 over those 25 s was 233 ms, where about 120 is usual.

@@ -159,7 +159,8 @@ impl<'a> Bench<'a> {
         }
         let load_id = format!("bench {number} {}", self.options.records);
         if !self.options.no_schema {
-            admin.create_schema(&self.options.sites[0], &load_id).await?;
+            let (listed, own) = (&self.freight.topology.admin_sites, &self.options.sites[0]);
+            admin.create_schema(listed.first().filter(|_| !listed.contains(own)).unwrap_or(own), &load_id).await?;
         }
         let began = Instant::now();
         let rows = admin.load(&self.freight, &self.options.sites, &load_id).await?;

@@ -1,7 +1,7 @@
 //! What a program's role may do.
 //!
 //! The role is read inside each run, from the catalog. So the leader takes no session's word for it, and a REVOKE or
-//! DROP ROLE is part of the serial order: no transaction at a later position has the old rights, on any connection.
+//! DROP ROLE holds for every later transaction at a site that has adopted it, on any connection.
 
 use minicbor::{Decode, Encode};
 use tidemark_base::Access;

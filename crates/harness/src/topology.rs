@@ -15,6 +15,9 @@ pub struct Topology {
     /// Each group's name and members.
     pub groups: Vec<(String, Vec<String>)>,
     pub copies: Vec<Copies>,
+    /// The sites that may change the schema, in the order of `sites`.
+    #[serde(default)]
+    pub admin_sites: Vec<String>,
 }
 
 /// The read copies of one table's rows for one owner.
@@ -46,7 +49,11 @@ impl Topology {
         }
         let groups: Vec<_> = in_file_order(file.groups).collect();
         ensure!(groups.iter().all(|(_, members)| !members.is_empty()), "the cluster file has a group with no member");
-        Ok(Self { sites, shares, groups, copies })
+        let listed = file.settings.admin_sites;
+        let admin_sites: Vec<_> =
+            sites.iter().filter(|site| listed.is_empty() || listed.contains(site)).cloned().collect();
+        ensure!(!admin_sites.is_empty(), "`admin_sites` names no site of the cluster file");
+        Ok(Self { sites, shares, groups, copies, admin_sites })
     }
 
     /// The groups that a site is in.
@@ -69,8 +76,16 @@ impl Topology {
 
 type Section<T> = BTreeMap<Spanned<String>, T>;
 
+#[derive(Default, Deserialize)]
+struct Settings {
+    #[serde(default)]
+    admin_sites: Vec<String>,
+}
+
 #[derive(Deserialize)]
 struct File {
+    #[serde(default)]
+    settings: Settings,
     sites: Section<IgnoredAny>,
     #[serde(default)]
     load: BTreeMap<String, f64>,

@@ -207,9 +207,9 @@ impl Model for Agreement {
             }),
             Property::always(ALL_OR_NOTHING, |model: &Self, world: &World| {
                 let passes = if model.makes(Mistake::ReadPreparedRows) { Item::Prepare } else { Item::Resolve };
-                (0..NUMBERS).filter(|&number| world.holder_has(passes, number)).all(|number| {
-                    world.holder_has(Item::Rows, number) == (world.decided(number) == Some(WRITER))
-                })
+                (0..NUMBERS)
+                    .filter(|&number| world.holder_has(passes, number))
+                    .all(|number| world.holder_has(Item::Rows, number) == (world.decided(number) == Some(WRITER)))
             }),
             Property::always(SCHEMA_FIRST, |_, world: &World| {
                 (world.sites[HOLDER].adopted.len()..NUMBERS).all(|number| !world.holder_has(Item::Rows, number))

@@ -22,7 +22,8 @@ fn every_planted_mistake_has_a_counterexample() {
         (Mistake::TakeRowsBeforeSchema, SCHEMA_FIRST),
     ] {
         let checker = Agreement { mistake: Some(mistake) }.checker();
-        let found = checker.finish_when(HasDiscoveries::AnyOf([property].into())).spawn_bfs().join().discovery(property);
+        let found =
+            checker.finish_when(HasDiscoveries::AnyOf([property].into())).spawn_bfs().join().discovery(property);
         let steps = found.unwrap_or_else(|| panic!("{mistake:?} went unnoticed")).into_actions();
         println!("{mistake:?}, in {} steps: {steps:?}", steps.len());
     }

@@ -216,7 +216,12 @@ fn build_page(
 }
 
 /// The next of an owner's older rows, which then count as done.
-pub fn next_page(table: &Table, owner: OwnerId, progress: &mut Progress, access: &mut dyn Access) -> Result<Page<(Bytes, Row)>> {
+pub fn next_page(
+    table: &Table,
+    owner: OwnerId,
+    progress: &mut Progress,
+    access: &mut dyn Access,
+) -> Result<Page<(Bytes, Row)>> {
     let mut left = progress.left.take().unwrap_or_else(|| Fragment { table: table.id, owner }.span());
     let page = access.scan(&left, Direction::Forward, PAGE_ROWS)?;
     if let Some((last, _)) = page.rows.last().filter(|_| page.is_full) {

@@ -93,3 +93,35 @@ fn a_crash_midway_leaves_no_index() {
     }
     cluster.await_rows("B", "INSERT INTO notes VALUES ('B', 0, '7') ON CONFLICT (owner, id) DO NOTHING", "");
 }
+
+#[test]
+fn a_migration_proves_its_constraints_on_a_large_table_while_nodes_pause() {
+    let cluster = start_with_rows_at_b(200_000);
+    let migration = [
+        "BEGIN",
+        "ALTER TABLE notes ADD COLUMN extra integer",
+        "INSERT INTO notes VALUES ('A', 1, '', 1)",
+        "ALTER TABLE notes ALTER body SET NOT NULL, ADD CONSTRAINT positive CHECK (id > 0)",
+        CREATE,
+        "COMMIT",
+    ];
+    let mut wire = Wire::connect(&cluster.dsn("A-1"));
+    let mut migrate = || migration.map(|statement| wire.query(statement).replies()).join(" ");
+    cluster.await_rows("B", "INSERT INTO notes VALUES ('B', 300000, NULL) ON CONFLICT DO NOTHING", "");
+    eventually(&mut migrate, |replies| replies.contains("!23502"));
+    cluster.await_rows("B", INDEXES, "");
+    cluster.await_rows("B", "DELETE FROM notes WHERE owner = 'B' AND id = 300000", "");
+
+    std::thread::scope(|scope| {
+        let migrating = scope.spawn(|| eventually(migrate, |replies| !replies.contains('!')));
+        for node in ["B-1", "A-2", "C-1"].iter().take_while(|_| !migrating.is_finished()) {
+            cluster.run(&format!("fault pause {node}"));
+            std::thread::sleep(std::time::Duration::from_secs(1));
+            cluster.run(&format!("fault resume {node}"));
+        }
+    });
+    for (row, code) in [("0, 'x'", "23514"), ("300000, NULL", "23502"), ("300000, '7'", "23505")] {
+        let insert = format!("INSERT INTO notes VALUES ('B', {row})");
+        eventually(|| cluster.try_sql("B", &insert).unwrap_err(), |error| error.starts_with(code));
+    }
+}

@@ -2,8 +2,7 @@
 //!
 //! A site whose nodes all start with empty disks cannot tell whether it is new or has lost everything. The others can:
 //! they remember its stream id, or that it once confirmed part of their streams. So a site that has no data does nothing
-//! until every other site has said that it remembers neither. That costs a new cluster nothing, because its first
-//! CREATE TABLE needs every site anyway.
+//! until every other site has said that it remembers neither.
 //!
 //! A site that has data may have been started on the disks of an earlier cluster. It stops if another site knows it by
 //! a later stream id, and none knows it by its own.

@@ -82,7 +82,18 @@ impl Index {
         };
         let width = extend(&columns);
         extend(&table.key);
-        Self { name, id, kind, columns, key, width, always_built: false, rule: None, is_unbuilt: false, is_retired: false }
+        Self {
+            name,
+            id,
+            kind,
+            columns,
+            key,
+            width,
+            always_built: false,
+            rule: None,
+            is_unbuilt: false,
+            is_retired: false,
+        }
     }
 
     pub fn is_unique(&self) -> bool {

@@ -173,7 +173,8 @@ impl Table {
             first_serial: None,
             search_path,
             comments: vec![],
-            retired_indexes: vec![], rules_on_trial: vec![],
+            retired_indexes: vec![],
+            rules_on_trial: vec![],
         }
     }
 

@@ -11,7 +11,7 @@ use super::scope::{Relation, Scope};
 use super::seek::plan_write;
 use super::{Compiler, Typed};
 use crate::Column;
-use crate::catalog::{RowRule, Check, Identity, Table, TableColumn, VERSION, own_name};
+use crate::catalog::{Check, Identity, RowRule, Table, TableColumn, VERSION, own_name};
 use crate::error::{Checked, Result, fail, sqlstate, syntax_error, unsupported};
 use crate::plan::{Arbiters, Change, Conflict, Expr, Insert, Slot, Write, WriteKind};
 use crate::syntax::parse_expression;

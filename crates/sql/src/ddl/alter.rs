@@ -86,7 +86,13 @@ pub fn prove_check(table: &Table, check: &Check, statement: &mut Statement, cata
         fail(sqlstate::CHECK_VIOLATION, message).with_table(&table.name).with_constraint(&check.name)
     };
     let holds_for_older_rows = column::satisfies_when_absent(table, check, statement, catalog)?;
-    let rule = Rule { predicate: check.source.clone(), is_of_one_row: true, holds_for_older_rows, shown: &[], violation: &violation };
+    let rule = Rule {
+        predicate: check.source.clone(),
+        is_of_one_row: true,
+        holds_for_older_rows,
+        shown: &[],
+        violation: &violation,
+    };
     proof::prove(&mut (*catalog.named_table(&table.name)?).clone(), &rule, statement, catalog)
 }
 

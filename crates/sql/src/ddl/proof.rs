@@ -84,7 +84,8 @@ fn for_older_rows(table: &Table, rule: &Rule, catalog: &mut Catalog) -> Result<O
         return Ok(None);
     }
     let name = |column: &TableColumn| if column.is_hidden { String::new() } else { column.name.clone() };
-    let mut on_trial = RowRule { predicate: rule.predicate.clone(), column_names: table.columns.iter().map(name).collect() };
+    let mut on_trial =
+        RowRule { predicate: rule.predicate.clone(), column_names: table.columns.iter().map(name).collect() };
     let compiled = compile_rule(table, &on_trial, catalog.access)?;
     let new_columns = compiled.columns.range(table.older_columns..).count();
     if new_columns > 0 {

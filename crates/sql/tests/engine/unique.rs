@@ -163,9 +163,9 @@ fn an_older_value_that_is_too_long_fails_the_statement() {
 #[test]
 fn a_check_or_not_null_is_proved_at_every_owner() {
     let statements = [
-        ("ALTER TABLE copied ADD CHECK (n > -5)", "-5", "23514"),
+        ("ALTER TABLE copied ADD CHECK (n < 5)", "5", "23514"),
         ("ALTER TABLE copied ALTER n SET NOT NULL", "NULL", "23502"),
-        ("ALTER TABLE copied RENAME n TO m; ALTER TABLE copied ADD CHECK (100 / (m + 5) > -1)", "-5", "23514"),
+        ("ALTER TABLE copied RENAME n TO m; ALTER TABLE copied ADD CHECK (100 / (5 - m) > -1)", "5", "23514"),
     ];
     for ((statement, bad, code), port) in statements.into_iter().zip(["USLAX", "SGSIN", "NLRTM"]) {
         let mut database = loaded();
@@ -183,19 +183,19 @@ fn a_check_or_not_null_is_proved_at_every_owner() {
 
 #[test]
 fn a_write_that_breaks_a_rule_on_trial_fails_the_rule_until_its_owner_has_vouched_for_it() {
-    let (statement, insert) = ("ALTER TABLE copied ALTER n SET NOT NULL", "INSERT INTO copied VALUES ('USLAX', -1)");
+    let (statement, insert) = ("ALTER TABLE copied ALTER n SET NOT NULL", "INSERT INTO copied VALUES ('NLRTM', -1)");
     let mut database = loaded();
     database.run_or_begin_trials(statement).unwrap();
     database.build_indexes(1);
-    assert_eq!(answer_at(&mut database, "USLAX", insert), "");
+    assert_eq!(answer_at(&mut database, "NLRTM", insert), "");
     assert_eq!(database.answer(statement), "23502");
 
     let mut database = loaded();
     database.run_or_begin_trials(statement).unwrap();
     database.build_indexes(usize::MAX);
-    assert_eq!(answer_at(&mut database, "USLAX", insert), "55000");
+    assert_eq!(answer_at(&mut database, "NLRTM", insert), "55000");
     database.run(statement).unwrap();
-    assert_eq!(answer_at(&mut database, "USLAX", insert), "23502");
+    assert_eq!(answer_at(&mut database, "NLRTM", insert), "23502");
 }
 
 #[test]

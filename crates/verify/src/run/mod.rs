@@ -60,6 +60,8 @@ struct Run {
     opens_fences: bool,
     /// One for each node.
     targets: Vec<Target>,
+    /// The first node of each site that may change the schema.
+    schema_changers: Vec<usize>,
     began: Instant,
     ids: AtomicU64,
     stopping: AtomicBool,
@@ -106,7 +108,7 @@ async fn exercise(run: &Arc<Run>, nemesis: &mut Nemesis, settings: &Settings, ra
     for node in 0..run.layout.nodes.len() {
         let mut roles = vec![(Role::Mixed, settings.pause); settings.clients];
         roles.extend([Role::Reader, Role::LocalWriter, Role::FeedFollower].map(|role| (role, settings.pause * 2)));
-        if run.layout.nodes_of(run.layout.nodes[node].site)[0] == node {
+        if run.schema_changers.contains(&node) {
             roles.push((Role::SchemaChanger, schema_pause));
         }
         for (role, pause) in roles {
@@ -119,7 +121,7 @@ async fn exercise(run: &Arc<Run>, nemesis: &mut Nemesis, settings: &Settings, ra
         let mut tagger = || Tagger::new(run, node, ChaCha8Rng::from_rng(&mut random));
         clients.spawn(tagger().work(Tagger::write, settings.pause * 2));
         clients.spawn(tagger().work(Tagger::read, settings.pause * 2));
-        if run.layout.nodes_of(run.layout.nodes[node].site)[0] == node {
+        if run.schema_changers.contains(&node) {
             clients.spawn(tagger().work(Tagger::alter, schema_pause * run.layout.sites.len() as u32 / 4));
         }
     }
@@ -186,8 +188,9 @@ impl Run {
         let text = std::fs::read_to_string(&cluster_file)
             .with_context(|| format!("cannot read {}", cluster_file.display()))?;
         let (topology, endpoints) = (Topology::parse(&text)?, control.endpoints()?);
-        let mut targets = Vec::new();
+        let (mut targets, mut schema_changers) = (Vec::new(), Vec::new());
         for site in &topology.sites {
+            schema_changers.extend(topology.admin_sites.contains(site).then_some(targets.len()));
             let Target { addresses, login } = endpoints.nodes(site)?;
             targets
                 .extend(addresses.into_iter().map(|address| Target { addresses: vec![address], login: login.clone() }));
@@ -197,6 +200,7 @@ impl Run {
             layout: layout::layout(settings, &topology, &endpoints, &control.plan().await?)?,
             opens_fences: settings.opens_fences,
             targets,
+            schema_changers,
             began: Instant::now(),
             ids: AtomicU64::new(1),
             stopping: AtomicBool::new(false),
@@ -212,7 +216,7 @@ impl Run {
         let statements: Vec<_> =
             tables.into_iter().map(sql::create_table).chain([tagger::create_table()]).chain(counters).collect();
         let (mut connection, deadline) =
-            (self.targets[0].connect_to(0).await?, Instant::now() + Duration::from_secs(30));
+            (self.targets[self.schema_changers[0]].connect_to(0).await?, Instant::now() + Duration::from_secs(30));
         loop {
             match connection.query(&statements.join("; ")).await {
                 Err(failure) if is_passing_refusal(failure.code()) && Instant::now() < deadline => {

@@ -72,7 +72,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
         ensure!(exists, "the backup has rows of {owner}, which is no site or group here; add it to the cluster file");
     }
     let (runtime, progress_file) = (Runtime::new()?, folder.endpoints_file().with_file_name("restore.progress"));
-    if runtime.block_on(read_schema(&endpoints.direct(&topology.sites[0])?))?.is_empty() {
+    if runtime.block_on(read_schema(&endpoints.direct(&topology.admin_sites[0])?))?.is_empty() {
         // An operator's folder can outlive its cluster, and what an earlier restore did is then gone.
         if progress_file.exists() {
             std::fs::remove_file(&progress_file)?;
@@ -82,7 +82,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     }
     let progress = Arc::new(Progress::open(&progress_file, &format!("restore of {}", manifest.position))?);
 
-    let writer = Writer::new(endpoints.direct(&topology.sites[0])?, 0);
+    let writer = Writer::new(endpoints.direct(&topology.admin_sites[0])?, 0);
     let mut restore = Restore { arguments, endpoints, topology, progress, runtime, writer, missing: Vec::new() };
     restore
         .all(&manifest, &tables)
@@ -178,7 +178,7 @@ impl Restore {
 
     /// Makes again the indexes that [`Self::load`] has dropped, in this run or an earlier one.
     fn postponed_indexes(&mut self, indexes: &[&Definition]) -> anyhow::Result<()> {
-        let schema = self.runtime.block_on(read_schema(&self.endpoints.direct(&self.topology.sites[0])?))?;
+        let schema = self.runtime.block_on(read_schema(&self.endpoints.direct(&self.topology.admin_sites[0])?))?;
         let exists =
             |name: &str| schema.iter().any(|row| row[0].as_deref() == Some("index") && row[1].as_deref() == Some(name));
         for Definition { name, statement, .. } in indexes.iter().filter(|index| !exists(&index.name)) {
@@ -193,7 +193,7 @@ impl Restore {
         Ok(())
     }
 
-    /// All in one statement, since each needs every site. If that is rejected, one by one.
+    /// All in one statement, since each is a round among the sites. If that is rejected, one by one.
     fn defaults_and_checks(&mut self, table: &Table, alterations: &[String]) -> anyhow::Result<()> {
         let alter = |clauses: &str| format!("ALTER TABLE {} {clauses}", table.name);
         if alterations.is_empty() || self.define(&alter(&alterations.join(", ")))?.is_ok() {
