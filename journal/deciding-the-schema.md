@@ -38,3 +38,11 @@ order. [The promises](../docs/guarantees.md#changes-to-the-schema) say what is l
 The model (`model/src/schema.rs`) has 805,474 states, and finds each of 7 planted mistakes within 12 steps. The simulator catches
 the core's 5 within 84 seeds that change the schema often. In every seed, no refusal of a transaction on its site's private
 rows may blame another site.
+
+## A migration under load
+
+14 ports of one node each, 660,000 rows and 2,000 transactions a second, in a development build, on 32 cores that other work
+kept at a load of about 60. The smallest port sent one block a statement at a time: a new column, an index, a CHECK and a unique
+index on `bookings`, and a new table with a row. It took 4.9 s, of which COMMIT was 0.7. No transaction was refused, and booking p99
+was 97 ms over 25 s, and 223 ms in the worst second. It is a single run, and the one before it, with no migration, had a p99 of 701 ms
+and 4 refusals while the machine was starved.
