@@ -69,9 +69,6 @@ impl Responder {
             _ if view.has_lost(fragment) => Answer::Unavailable,
             // Notes arrive after their positions have passed, and soon cease to matter.
             _ if node.site.frontier.is_dropped(fragment.table) || fragment == Fragment::NOTES => Answer::Dropped,
-            _ if fragment.is_catalog() && node.site.frontier.changes.adopted != task.question.schema => {
-                Answer::Unavailable
-            }
             _ if task.question.written_from < written_from(node, fragment) => Answer::Unavailable,
             answer => answer,
         };
@@ -108,7 +105,9 @@ impl Responder {
         let has_schema =
             !task.question.fragment().is_catalog() || view.frontier.changes.adopted >= task.question.schema;
         let is_ready = node.is_serving && has_schema && is_complete(view, task.question.fragment(), at);
-        if is_ready && let Some(pin) = view.readers.pin(at) {
+        // The catalog's versions are never collected, so any pin will do.
+        let pinned = if task.question.fragment().is_catalog() { view.frontier.present() } else { at };
+        if is_ready && let Some(pin) = view.readers.pin(pinned) {
             self.jobs_running += 1;
             effects.push(Effect::Digest(DigestJob { task, view: view.clone(), pin }));
         } else if !is_ready && node.is_serving && node.now < deadline {

@@ -103,6 +103,8 @@ impl Walk {
         let complete = view.frontier.complete_through(context.placement(), holding, fragment);
         // A copy that has stalled can be read only at its pin.
         let at = view.retention.readable_at_or_before(complete).unwrap_or(complete);
+        // While a member replays its log, its store may have later changes of the catalog than it knows of.
+        let at = if fragment.is_catalog() { view.frontier.changes.last_position() } else { at };
         let schema = view.frontier.changes.adopted;
         let rows_max = context.tuning.compare_step_rows;
         let question = Question { id, span, at, written_from: written_from(node, fragment), rows_max, schema };

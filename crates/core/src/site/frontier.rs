@@ -125,7 +125,10 @@ impl Frontier {
 
     /// No version that has come is later than this, except from a reseed that is still under way.
     pub fn newest_version(&self) -> Position {
-        self.inboxes.iter().flat_map(|inbox| inbox.last_update).fold(self.early, Position::max)
+        self.inboxes
+            .iter()
+            .flat_map(|inbox| inbox.last_update)
+            .fold(self.early.max(self.newest_schema_change), Position::max)
     }
 
     /// What `writer` has promised this site. It may be the site itself.
