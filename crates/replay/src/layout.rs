@@ -11,7 +11,7 @@ pub struct Table {
     pub is_stamped: bool,
 }
 
-pub const TABLES: [Table; 8] = [
+pub const TABLES: [Table; 10] = [
     Table { name: "berth_plans", key: &["port", "voyage"], columns: "*", is_stamped: true },
     Table { name: "sailings", key: &["port", "voyage"], columns: "port, voyage, free, tx", is_stamped: true },
     Table { name: "bookings", key: &["port", "voyage", "id"], columns: "*", is_stamped: true },
@@ -20,6 +20,8 @@ pub const TABLES: [Table; 8] = [
     Table { name: "ledger", key: &["port", "id"], columns: "*", is_stamped: true },
     Table { name: "manifests", key: &["port", "id"], columns: "*", is_stamped: true },
     Table { name: "documents", key: &["port", "id"], columns: "*", is_stamped: false },
+    Table { name: "shipments", key: &["port", "id"], columns: "*", is_stamped: false },
+    Table { name: "parcels", key: &["port", "id"], columns: "*", is_stamped: false },
 ];
 
 /// One site's view of the cluster file.

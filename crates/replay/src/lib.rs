@@ -185,12 +185,17 @@ impl Run<'_> {
         })
     }
 
-    /// All sites together make at most two changes a second, or in the bookings mix one in five seconds.
+    /// All sites together make at most three changes a second, or in the bookings mix a tenth of that.
     fn change_schema_sometimes(&self, client: &mut Client) {
         thread::sleep(Duration::from_millis(100));
         let share = if self.options.mix == Mix::Bookings { 0.02 } else { 0.2 };
         if client.workload.uses("ddl", share / self.cluster.topology.sites.len() as f64) {
             let request = client.workload.schema_change();
+            client.send(request);
+        }
+        if client.workload.uses("migration", share / 2.0)
+            && let Some(request) = client.workload.migration()
+        {
             client.send(request);
         }
     }
@@ -212,6 +217,10 @@ impl Run<'_> {
                 );
                 let statement = client.workload.dice.over_held_rows(table.name, Statement::plain(text));
                 let request = client.workload.read_after(&end, statement);
+                client.insist(request)?;
+            }
+            for text in workload::HOME_LISTINGS {
+                let request = client.workload.read_after(&end, Statement::plain(text));
                 client.insist(request)?;
             }
             Ok(())

@@ -32,6 +32,9 @@ pub enum Bound {
 /// Opaque. Positions compare as bytes.
 pub type Position = String;
 
+/// Begins each value that has come from a sequence. PostgreSQL draws other values, so they are only checked for repeats.
+pub const DRAWN: &str = "drawn ";
+
 #[derive(Clone)]
 pub enum Action {
     /// One query string, with the parameters written into it.
@@ -65,6 +68,8 @@ pub struct Statement {
     pub errors: &'static [&'static str],
     /// Whether it returns several rows in no particular order.
     pub is_unordered: bool,
+    /// Whether the client carries on if it breaks a constraint. It has an exchange to itself, and ROLLBACK TO is next.
+    pub is_caught: bool,
     /// For `COPY ... FROM STDIN (FORMAT csv)`.
     pub copy_rows: Vec<Vec<Value>>,
     /// The client remembers the last value returned under this name, to use in later requests.
@@ -100,13 +105,19 @@ pub enum Dialect {
     PostgreSql,
 }
 
+impl Action {
+    pub fn statements(&self) -> &[Statement] {
+        match self {
+            Self::Query(statements) => statements,
+            Self::Bind { statement, .. } => std::slice::from_ref(statement),
+            Self::Execute { .. } | Self::Flush | Self::Sync => &[],
+        }
+    }
+}
+
 impl Request {
     pub fn statements(&self) -> impl Iterator<Item = &Statement> {
-        self.exchanges.iter().flatten().flat_map(|action| match action {
-            Action::Query(statements) => &statements[..],
-            Action::Bind { statement, .. } => std::slice::from_ref(statement),
-            Action::Execute { .. } | Action::Flush | Action::Sync => &[],
-        })
+        self.exchanges.iter().flatten().flat_map(Action::statements)
     }
 
     pub fn effect(&self) -> Effect {
@@ -133,6 +144,7 @@ impl Statement {
             effect,
             errors: &[],
             is_unordered: false,
+            is_caught: false,
             copy_rows: Vec::new(),
             remember_as: None,
         }

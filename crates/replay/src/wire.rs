@@ -42,6 +42,8 @@ pub enum Reply {
     Notice(String),
     Suspended,
     Complete(String),
+    /// The SQLSTATE of an error that the client went on from.
+    Caught(String),
 }
 
 /// All that came back for some exchanges.
@@ -50,7 +52,7 @@ pub struct Response {
     pub replies: Vec<Reply>,
     pub error: Option<ServerError>,
     pub has_warning: bool,
-    /// The messages of severity INFO.
+    /// The messages of severity INFO, and between them the tag of each SAVEPOINT and ROLLBACK.
     pub information: Vec<String>,
     pub is_in_block: bool,
 }
@@ -100,6 +102,17 @@ impl Connection {
 
     /// Sends the actions, and adds all their answers to `response`. After an `Err` the connection is unusable.
     pub fn exchange(&mut self, actions: &[Action], response: &mut Response) -> io::Result<()> {
+        let earlier = response.replies.len();
+        self.send_and_receive(actions, response)?;
+        let is_caught = actions.iter().flat_map(Action::statements).any(|statement| statement.is_caught);
+        if let Some(error) = response.error.take_if(|error| is_caught && error.code.starts_with("23")) {
+            response.replies.truncate(earlier);
+            response.replies.push(Reply::Caught(error.code));
+        }
+        Ok(())
+    }
+
+    fn send_and_receive(&mut self, actions: &[Action], response: &mut Response) -> io::Result<()> {
         let output = self.encode(actions)?;
         if output.len() <= SOCKET_BUFFER_BYTES {
             self.socket.write_all(&output)?;
@@ -227,6 +240,11 @@ impl Connection {
             };
             if matches!(reply, Reply::Suspended | Reply::Complete(_)) {
                 executes_left = executes_left.map(|count| count - 1);
+            }
+            if let Reply::Complete(tag) = &reply
+                && ["SAVEPOINT", "ROLLBACK"].contains(&tag.as_str())
+            {
+                response.information.push(tag.clone());
             }
             response.replies.push(reply);
         }

@@ -11,7 +11,7 @@ use std::time::Duration;
 use super::Commit;
 use crate::history::{Outcome, Record};
 
-const DATA_ERRORS: [&str; 2] = ["23505", "42P01"];
+const DATA_ERRORS: [&str; 5] = ["23502", "23503", "23505", "23514", "42P01"];
 
 /// A request whose first attempt was refused with one of those errors.
 pub struct Refusal<'a> {

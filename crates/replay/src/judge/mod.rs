@@ -40,6 +40,7 @@ pub fn judge<'a>(records: &'a [Record], feeds: &'a Feeds, anomalies: &mut Anomal
     let mut commits = outcomes::resolve(records, feeds, anomalies);
     // A transaction that changes nothing sees the write at its own position.
     commits.sort_by_key(|commit| (commit.position, !commit.has_written));
+    outcomes::check_drawn_values(records, anomalies);
     order::check(&commits, anomalies);
     replay::replay(&commits, errors::refusals(records, &commits), feeds, anomalies)?;
     Ok(commits)

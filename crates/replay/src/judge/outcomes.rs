@@ -9,7 +9,8 @@ use std::collections::{BTreeSet, HashMap};
 use super::{Anomalies, Commit};
 use crate::feed::Feeds;
 use crate::history::{Outcome, Record};
-use crate::script::{Effect, Position};
+use crate::script::{DRAWN, Effect, Position};
+use crate::wire::Reply;
 
 /// Refusals that any request may meet, because of a fault, a busy machine or a small memory budget.
 const PASSING_ERRORS: [&str; 7] = ["55T01", "55T02", "53T01", "53200", "57014", "57P01", "57P03"];
@@ -60,6 +61,24 @@ fn resolve_one<'a>(
     // After an anomaly the replay follows the feed, so that one defect is not reported again for each later request.
     let position = in_feed.first().or(positions.first().filter(|_| anomaly.is_none()))?;
     Some(Commit { record, position, has_written })
+}
+
+/// No value of the sequence may be told twice, except that a repeat under a request id gets its first answer again.
+pub fn check_drawn_values(records: &[Record], anomalies: &mut Anomalies) {
+    let mut told = HashMap::<_, &Record>::new();
+    for record in records {
+        for attempt in &record.attempts {
+            let Outcome::Committed { replies, .. } = &attempt.outcome else { continue };
+            let mut in_answer = BTreeSet::new();
+            let rows = replies.iter().filter_map(|reply| if let Reply::Row(row) = reply { Some(row) } else { None });
+            for value in rows.flatten().flatten().filter(|value| value.starts_with(DRAWN)) {
+                let earlier: &Record = told.entry(value).or_insert(record);
+                if !in_answer.insert(value) || earlier.request.number != record.request.number {
+                    anomalies.add("a sequence gave a value twice", format_args!("{value}: {earlier}\n{record}"));
+                }
+            }
+        }
+    }
 }
 
 fn check_errors(record: &Record, anomalies: &mut Anomalies) {

@@ -11,7 +11,7 @@ use super::{Anomalies, Commit};
 use crate::feed::{Change, Feeds};
 use crate::history::Outcome;
 use crate::layout::TABLES;
-use crate::script::{Action, Position, Request, Statement, Value};
+use crate::script::{Action, DRAWN, Position, Request, Statement, Value};
 use crate::wire::{Connection, Reply, Response};
 use crate::workload::SCHEMA;
 
@@ -39,7 +39,10 @@ pub fn replay(commits: &[Commit], refusals: Vec<Refusal>, feeds: &Feeds, anomali
         in_window.extend(std::iter::from_fn(|| refusals.next_if(|refusal| *refusal.window.start() <= index)));
         for refusal in std::mem::take(&mut in_window) {
             connection.rows("BEGIN")?;
-            let error = run(&mut connection, &refusal.record.request, last_write)?.error;
+            let error = match run(&mut connection, &refusal.record.request, last_write)?.error {
+                None => connection.query("SET CONSTRAINTS ALL IMMEDIATE")?.error,
+                error => error,
+            };
             connection.rows("ROLLBACK")?;
             match error.is_some_and(|error| error.code == refusal.code) {
                 true => {}
@@ -68,7 +71,7 @@ fn compare(commit: &Commit, in_feed: &[(&str, &Change)], expected: &Response, an
             anomalies.add("an answer differs from PostgreSQL's", format_args!("{record}\n    {difference}"));
         }
     }
-    if let Some(difference) = compare_changes(in_feed, &expected.information)? {
+    if let Some(difference) = compare_changes(in_feed, &not_rolled_back(&record.request, &expected.information))? {
         let case = format_args!("{record}\n    replayed at {}: {difference}", commit.position);
         anomalies.add("the rows changed differ from PostgreSQL's", case);
     }
@@ -116,6 +119,10 @@ fn run(connection: &mut Connection, request: &Request, last_write: &str) -> Resu
 fn compare_replies(request: &Request, actual: &[Reply], expected: &[Reply]) -> Option<String> {
     let [mut actual, mut expected] = [actual, expected].map(<[Reply]>::to_vec);
     for replies in [&mut actual, &mut expected] {
+        for reply in replies.iter_mut() {
+            let Reply::Row(row) = reply else { continue };
+            row.iter_mut().flatten().filter(|value| value.starts_with(DRAWN)).for_each(String::clear);
+        }
         // The protocol lets a notice come at any point, so only their order among themselves counts.
         replies.sort_by_key(|reply| matches!(reply, Reply::Notice(_)));
         if request.statements().any(|statement| statement.is_unordered) {
@@ -128,8 +135,24 @@ fn compare_replies(request: &Request, actual: &[Reply], expected: &[Reply]) -> O
     Some(format!("after {completed} completed statements, Tidemark gave {actual:?}\n    and PostgreSQL {expected:?}"))
 }
 
+/// The trigger also reports changes that ROLLBACK TO takes back later.
+fn not_rolled_back<'a>(request: &Request, information: &'a [String]) -> Vec<&'a str> {
+    let mut names = request.statements().filter_map(|statement| {
+        statement.text.strip_prefix("SAVEPOINT ").or(statement.text.strip_prefix("ROLLBACK TO "))
+    });
+    let (mut kept, mut savepoints) = (Vec::new(), HashMap::new());
+    for message in information {
+        match message.as_str() {
+            "SAVEPOINT" => drop(savepoints.insert(names.next(), kept.len())),
+            "ROLLBACK" => kept.truncate(savepoints[&names.next()]),
+            change => kept.push(change),
+        }
+    }
+    kept
+}
+
 /// Compares only what a transaction leaves behind, since the feed need not show the steps on the way to it.
-fn compare_changes(in_feed: &[(&str, &Change)], reported: &[String]) -> Result<Option<String>> {
+fn compare_changes(in_feed: &[(&str, &Change)], reported: &[&str]) -> Result<Option<String>> {
     // Each row that PostgreSQL touched, as it was before the transaction and as it is after it.
     let mut expected: BTreeMap<RowName, (Json, Json)> = BTreeMap::new();
     for message in reported {

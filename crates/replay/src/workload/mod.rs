@@ -1,10 +1,12 @@
 //! Makes random requests: it picks some statements, a way to send them, and settings.
 
 mod dice;
+mod relations;
 mod statements;
 
 pub use dice::Dice;
 use rand::seq::IndexedRandom;
+pub use relations::HOME_LISTINGS;
 use statements::KINDS;
 
 use crate::script::{Action, Bound, Effect, Position, Request, Statement, Value};
@@ -12,8 +14,20 @@ use crate::script::{Action, Bound, Effect, Position, Request, Statement, Value};
 pub const SCHEMA: &str = include_str!("schema.sql");
 
 /// What `--skip` can name, beside the kinds of statement.
-const FEATURES: [&str; 9] =
-    ["ddl", "portal", "row-limit-on-writes", "after", "late-after", "at", "reused-id", "write-under-at", "contention"];
+const FEATURES: [&str; 12] = [
+    "ddl",
+    "portal",
+    "row-limit-on-writes",
+    "after",
+    "late-after",
+    "at",
+    "reused-id",
+    "write-under-at",
+    "contention",
+    "savepoint",
+    "cursor",
+    "migration",
+];
 
 #[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
 pub enum Mix {
@@ -76,6 +90,13 @@ impl Workload<'_> {
         statements.insert(self.dice.between(0, count) as usize, statements::schema_change(&mut self.dice));
         statements.extend(statements::show_schema(&mut self.dice));
         self.frame(statements, Bound::None)
+    }
+
+    /// A change to the shape of the home tables. `None` at any other site.
+    pub fn migration(&mut self) -> Option<Request> {
+        self.begin_request();
+        let statements = relations::is_home(&self.dice).then(|| relations::migration(&mut self.dice))?;
+        Some(self.frame(statements, Bound::None))
     }
 
     pub fn first_rows(&mut self) -> Request {
@@ -191,6 +212,14 @@ impl Workload<'_> {
             may_add_portal && statements.iter().all(|one| !["ddl", "id-in-request"].contains(&one.kind));
         match style {
             10 if may_add_portal && self.uses("portal", 1.0) => ("portal", self.beside_portal(statements)),
+            9 if may_add_portal && self.uses("cursor", 0.3) => ("cursor", self.beside_cursor(statements)),
+            8 if self.uses("savepoint", 0.7) => {
+                let statements = in_block(self.with_savepoints(statements, true));
+                ("savepoints", statements.into_iter().map(|one| self.alone(one)).collect())
+            }
+            5 if self.uses("savepoint", 0.3) => {
+                ("savepoints-in-string", vec![vec![Action::Query(in_block(self.with_savepoints(statements, false)))]])
+            }
             7..=10 => ("block", in_block(statements).into_iter().map(|one| self.alone(one)).collect()),
             5 => ("block-in-string", vec![vec![Action::Query(in_block(statements))]]),
             _ if style < 2 || statements.iter().any(is_copy) => ("string", vec![vec![Action::Query(statements)]]),
@@ -240,6 +269,41 @@ impl Workload<'_> {
         }
         exchanges.push(self.alone(Statement::plain("COMMIT")));
         exchanges
+    }
+
+    /// The same with a cursor that is declared in SQL.
+    fn beside_cursor(&mut self, statements: Vec<Statement>) -> Exchanges {
+        let listing = statements::listing(&mut self.dice);
+        let declare = Statement { text: format!("DECLARE c SCROLL CURSOR FOR {}", listing.text), ..listing };
+        let mut all = vec![Statement::plain("BEGIN"), declare];
+        for statement in statements {
+            let step = self.dice.pick(&["FETCH 5", "FETCH BACKWARD 2", "MOVE 3", "FETCH LAST"]).unwrap_or_default();
+            all.extend([statement, Statement::plain(format!("{step} FROM c"))]);
+        }
+        all.push(Statement::plain("COMMIT"));
+        all.into_iter().map(|statement| vec![Action::Query(vec![statement])]).collect()
+    }
+
+    /// Nests some of the statements in savepoints, which are released, rolled back or left open. The stamp stays outside.
+    fn with_savepoints(&mut self, statements: Vec<Statement>, may_catch: bool) -> Vec<Statement> {
+        let (mut all, mut depth) = (Vec::new(), 0);
+        for statement in statements {
+            if !KINDS.iter().any(|kind| kind.name == statement.kind) {
+                all.push(statement);
+                depth = 0;
+                continue;
+            }
+            all.push(Statement::plain(format!("SAVEPOINT s{depth}")));
+            let (step, level) = (self.dice.between(0, 3), self.dice.between(0, depth));
+            all.push(Statement { is_caught: may_catch && step < 2, ..statement });
+            all.extend(match step {
+                0 | 1 => Some(Statement::plain(format!("ROLLBACK TO s{level}"))),
+                2 => Some(Statement::plain(format!("RELEASE s{level}"))),
+                _ => None,
+            });
+            depth = [level + 1, level + 1, level, depth + 1][step as usize];
+        }
+        all
     }
 
     /// A pipeline that starts by fetching only some of the rows of a query that writes.

@@ -24,6 +24,17 @@ CREATE TABLE manifests (port text, id integer, line text, tx bigint, PRIMARY KEY
 CREATE INDEX ON manifests (tx);
 -- Large values.
 CREATE TABLE documents (port text, id integer, body text, PRIMARY KEY (port, id));
+-- These have no `tx`, since a cascade would not set it.
+CREATE TABLE shipments (port text, id integer, PRIMARY KEY (port, id));
+CREATE TABLE parcels (port text, id integer, shipment integer NOT NULL, follows integer, PRIMARY KEY (port, id),
+    FOREIGN KEY (port, shipment) REFERENCES shipments ON DELETE CASCADE ON UPDATE CASCADE,
+    FOREIGN KEY (port, follows) REFERENCES parcels DEFERRABLE INITIALLY DEFERRED);
+-- Its ids differ from PostgreSQL's.
+CREATE TABLE tickets (port text, id integer GENERATED ALWAYS AS IDENTITY, PRIMARY KEY (port, id));
+-- Their home is the first site.
+CREATE TABLE notices (id integer PRIMARY KEY, body text, rank integer DEFAULT 0);
+CREATE TABLE remarks (notice integer CONSTRAINT about REFERENCES notices ON DELETE SET NULL, body text);
+CREATE VIEW remarked AS SELECT id, body FROM notices WHERE id IN (SELECT notice FROM remarks);
 
 -- Sells one slot if every partner's berth is open and its ship has any room.
 CREATE FUNCTION book(here text, v integer, partners text[], ticket bigint, request bigint) RETURNS text AS $$

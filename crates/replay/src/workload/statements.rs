@@ -2,6 +2,7 @@
 //! wherever order matters, and uses neither the time nor random numbers.
 
 use super::dice::{CARGO_IDS, Dice, LASTING_VOYAGES, POOL_KINDS, ROOMY_VOYAGES, VOYAGES};
+use super::relations;
 use crate::script::Effect::{Reads, ReadsOrStamps, Stamps, Writes};
 use crate::script::{Statement, Value};
 
@@ -32,6 +33,9 @@ pub const KINDS: &[Kind] = &[
     kind("with-writes", [10, 4], with_writes),
     kind("cargo-write", [40, 2], cargo_write),
     kind("cargo-read", [40, 2], cargo_read),
+    kind("foreign-key", [25, 1], relations::foreign_key),
+    kind("sequence", [15, 1], relations::sequence),
+    kind("home-table", [15, 1], relations::home_table),
     kind("function-in-update", [4, 0], function_in_update),
     kind("no-owner", [10, 2], no_owner),
     kind("report-copy", [8, 2], report_copy),
