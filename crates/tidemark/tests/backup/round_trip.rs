@@ -128,6 +128,61 @@ fn rows_that_strain_a_limit_come_back() {
     }
 }
 
+#[test]
+fn what_an_orm_makes_comes_back_and_no_id_is_given_again() {
+    let old = Cluster::start(TWO_SITES, "");
+    let draw = "INSERT INTO parcels (weight) SELECT 1 FROM generate_series(1, 40); INSERT INTO calls (port) VALUES (tidemark.local_site())";
+    for (site, statement) in [
+        ("B", "CREATE SCHEMA shop; CREATE TABLE shop.users (id serial, gone text, name text, boss int)"),
+        ("B", "INSERT INTO shop.users (name, boss) VALUES ('a', 2), ('b', 1), ('c', NULL)"),
+        ("B", "ALTER TABLE shop.users DROP gone, ADD PRIMARY KEY (id), ADD FOREIGN KEY (boss) REFERENCES shop.users"),
+        (
+            "B",
+            "CREATE TABLE log (who int REFERENCES shop.users ON DELETE CASCADE); INSERT INTO log VALUES (3), (3), (1)",
+        ),
+        (
+            "B",
+            "CREATE VIEW z AS SELECT who FROM log; CREATE VIEW a AS SELECT count(*) FROM z; COMMENT ON TABLE log IS 'it''s'",
+        ),
+        (
+            "A",
+            "CREATE TABLE parcels (id int GENERATED ALWAYS AS IDENTITY PRIMARY KEY, port text, weight int) WITH (tidemark.owner_column = 'port')",
+        ),
+        ("A", "CREATE TABLE calls (port text, id bigserial, PRIMARY KEY (port, id))"),
+        (
+            "A",
+            "CREATE TABLE fees (port text, call bigint, PRIMARY KEY (port, call), FOREIGN KEY (port, call) REFERENCES calls)",
+        ),
+        ("A", "CREATE SEQUENCE falling INCREMENT -3; SELECT setval('falling', -7)"),
+        ("A", "ALTER DATABASE tidemark SET tidemark.text_keys_name_owners = off"),
+        ("A", draw),
+        ("B", draw),
+        ("B", "INSERT INTO fees SELECT port, id FROM calls; DELETE FROM parcels WHERE id % 10 > 0"),
+    ] {
+        write_once(&old, site, statement);
+    }
+    let new = restored(&old, TWO_SITES);
+    require_same(
+        &old,
+        &new,
+        &["A", "B"],
+        &["shop.users ORDER BY id", "log ORDER BY 1", "a", "parcels", "calls", "fees"],
+    );
+
+    let ask = |site, query| settled(&mut connect(&new, site), query).unwrap_or_else(|code| code);
+    let next = "SELECT nextval('parcels_id_seq')";
+    for site in ["A", "B"] {
+        let last = settled(&mut connect(&old, site), "SELECT max(id) FROM parcels").unwrap();
+        assert!(ask(site, next).parse::<u32>().unwrap() > last.parse().unwrap());
+        assert_eq!(ask(site, draw), "");
+    }
+    assert!(ask("A", "SELECT nextval('falling')").parse::<i64>().unwrap() < -7);
+    assert_eq!(ask("B", "DELETE FROM calls"), "23503");
+    assert_eq!(ask("A", "INSERT INTO log VALUES (1)"), "42501");
+    assert_eq!(ask("B", "INSERT INTO log VALUES (2); DELETE FROM shop.users WHERE id = 3; SELECT * FROM a"), "2");
+    assert_eq!(ask("B", "INSERT INTO shop.users (name) VALUES ('d') RETURNING id > 3"), "t");
+}
+
 /// `tests/backups/README.md` has the statements that made these.
 #[test]
 fn a_backup_from_the_first_release_restores() {
