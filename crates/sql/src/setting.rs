@@ -33,6 +33,9 @@ pub enum Kind {
 /// its role's counts, then the database's, and then `on`.
 pub const TEXT_KEYS_NAME_OWNERS: &str = "tidemark.text_keys_name_owners";
 
+/// While it is on, a new foreign key counts as valid without a look at the rows. A restore uses it.
+pub const TRUST_EXISTING_ROWS: &str = "tidemark.trust_existing_rows";
+
 const ISOLATION: Kind = Kind::OneOf(&["serializable", "repeatable read", "read committed", "read uncommitted"]);
 const ON: Kind = Kind::OneOf(&["on", "true", "yes", "1"]);
 const OFF: Kind = Kind::OneOf(&["off", "false", "no", "0"]);
@@ -125,6 +128,7 @@ pub const KNOWN: &[Known] = &[
     quiet("tidemark.request_id", Kind::Field("")),
     quiet("tidemark.site", Kind::Session),
     quiet(TEXT_KEYS_NAME_OWNERS, Kind::Free("")),
+    quiet(TRUST_EXISTING_ROWS, Kind::Free("")),
     quiet("tidemark.waited_for", Kind::Session),
     reported("TimeZone", UTC),
     quiet("transaction_deferrable", Kind::Free("off")),

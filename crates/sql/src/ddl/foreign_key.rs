@@ -9,6 +9,7 @@ use super::{Statement, made_up_name};
 use crate::catalog::{Catalog, ForeignKey, Table, own_name, quoted, written_name};
 use crate::error::{Checked, Result, fail, sqlstate};
 use crate::plan::Reference;
+use crate::setting::{TRUST_EXISTING_ROWS, changed};
 use crate::syntax::schema_tree::ForeignKeyDefinition;
 
 /// Adds it to the table `child`, without a look at any row. Returns its name.
@@ -67,7 +68,8 @@ pub fn refresh(child: &str, name: &str, validates: bool, statement: &mut Stateme
         table.foreign_keys.iter_mut().filter(|other| other.name == name).for_each(|other| other.clone_from(&key));
     };
     catalog.change_table(child, replace)?;
-    if validates { prove(&reference, statement, catalog) } else { Ok(()) }
+    let is_trusted = changed(statement.context.session.settings.as_deref(), TRUST_EXISTING_ROWS) == Some("on");
+    if validates && !is_trusted { prove(&reference, statement, catalog) } else { Ok(()) }
 }
 
 fn prove(reference: &Reference, statement: &mut Statement, catalog: &mut Catalog) -> Result {

@@ -3,7 +3,7 @@
 //! The table keeps its name and its columns' places, so all that refers to it stays right. Its rows get a new id, and every site
 //! reclaims the old ones by itself.
 
-use tidemark_base::{LayoutId, TableId};
+use tidemark_base::{Fragment, LayoutId, TableId};
 
 use super::{Statement, index, proof, sequence};
 use crate::catalog::{Catalog, Table, own_name, quoted, written_name};
@@ -25,17 +25,6 @@ pub fn rewrite(
     statement: &mut Statement,
     catalog: &mut Catalog,
 ) -> Result {
-    if !proof::hold_if_here(old, catalog)? {
-        return Err(match &old.home {
-            Some(home) => fail(sqlstate::INSUFFICIENT_PRIVILEGE, format!("only {home} can rewrite table {}", old.name))
-                .with_hint(format!("This change writes every row again. Run it at {home}, the table's home.")),
-            None => unsupported(
-                "a change that writes every row again, in a table that other sites write",
-                "Add a new column or table, and fill it at each site.",
-            ),
-        }
-        .into());
-    }
     let is_kept =
         |&at: &usize| at < old.columns.len() && old.is_in_use(at) && new.is_in_use(at) && !new.is_home_column(at);
     let columns: Vec<_> = (0..new.columns.len()).filter(is_kept).collect();
@@ -104,6 +93,23 @@ pub fn truncate(
 
 /// Drops the storage of `old`, and gives `new` and its indexes empty storage. The caller must write `new`.
 fn renew(old: &Table, new: &mut Table, layout: LayoutId, catalog: &mut Catalog) -> Result {
+    // A site that went on under the older schema would read the old rows, or add some that are then lost.
+    if !proof::hold_if_here(old, catalog)? {
+        return Err(match &old.home {
+            Some(home) => fail(sqlstate::INSUFFICIENT_PRIVILEGE, format!("only {home} can rewrite table {}", old.name))
+                .with_hint(format!("This changes every row. Run it at {home}, the table's home.")),
+            None => unsupported(
+                "TRUNCATE, or a change that writes every row again, in a table that other sites write",
+                "DELETE at each site, or add a new column or table and fill it at each site.",
+            ),
+        }
+        .into());
+    }
+    for index in old.indexes.iter().filter(|_| !old.is_new()) {
+        for owner in proof::written_here(old, catalog) {
+            catalog.access.hold_fragment(Fragment { table: index.id, owner })?;
+        }
+    }
     catalog.drop_table(old)?;
     new.first_serial = Some(old.oid_serial());
     new.id = TableId { layout, ..catalog.new_table_id(&new.name)? };

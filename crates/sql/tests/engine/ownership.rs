@@ -61,6 +61,7 @@ fn an_id_outside_the_owners_part_of_the_key_must_be_generated() {
     for refused in [
         "INSERT INTO t VALUES (5)",
         "UPDATE t SET id = 5",
+        "TRUNCATE t",
         "ALTER TABLE t ADD UNIQUE (ref)",
         "ALTER TABLE t ALTER id SET DEFAULT 5",
         "DROP SEQUENCE t_id_seq CASCADE",

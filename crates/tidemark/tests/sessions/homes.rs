@@ -21,6 +21,8 @@ fn a_home_writes_without_the_others_and_they_read_its_table_also_while_cut_off()
     other.check("INSERT INTO t DEFAULT VALUES", "!42501; idle");
     assert!(other.error[&'M'].contains("only at B"), "{:?}", other.error);
 
+    other.check("TRUNCATE t", "!42501; idle");
+
     // Long after the last write, and past the time for which old versions are kept in any case.
     std::thread::sleep(std::time::Duration::from_secs(5));
     assert_eq!(other.value("SET tidemark.max_lag = 0; SELECT count(*) FROM t"), "1");

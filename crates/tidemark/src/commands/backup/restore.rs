@@ -1,6 +1,6 @@
 //! `tidemark restore`: checks all of a backup and the target, and only then makes the schema and loads the rows.
 //!
-//! It reproduces what the old cluster held, and does not judge it again. So defaults and checks are added after the rows,
+//! It reproduces what the old cluster held, and does not judge it again. So defaults, checks and foreign keys are added after the rows,
 //! the checks as `NOT VALID`, and the bodies of functions are stored without being compiled. If something cannot be made
 //! even so, all the rest is restored, and the command then fails with a list of what is missing.
 //!
@@ -124,7 +124,11 @@ impl Restore {
         for (table, parts) in tables {
             self.defaults_and_checks(table, &parts.alterations)?;
         }
-        for kind in ["foreign key", "view", "comment", "role", "setting"] {
+        for Definition { name, statement, .. } in manifest.definitions("foreign key") {
+            let statements = format!("SET LOCAL tidemark.trust_existing_rows = on; {statement}");
+            self.define_or_list(&format!("foreign key {name}"), &statements)?;
+        }
+        for kind in ["view", "comment", "role", "setting"] {
             for object in manifest.definitions(kind) {
                 self.define_or_list(&format!("{kind} {}", object.name), &object.statement)?;
             }
