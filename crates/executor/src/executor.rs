@@ -2,11 +2,11 @@
 
 use bytes::Bytes;
 use tidemark_base::{Access, Executor, Stop, Summary, TableId, Verdict, encoding};
-use tidemark_sql::{Engine, Error, Rights, RowVersion};
+use tidemark_sql::{Engine, Error, Rights, RowVersion, advisory};
 use tidemark_value::Context;
 
 use crate::program::encode;
-use crate::{End, Input, Program, Read, Report, Run, errors, rights_of};
+use crate::{Call, End, Input, Program, Read, Report, Run, errors, rights_of};
 
 /// Answers travel in the site's log.
 const ANSWER_BYTES_MAX: usize = 64 << 20;
@@ -56,6 +56,10 @@ impl SqlExecutor {
             let reserved = Error::apart(demands.iter().map(|demand| demand.reserve(access)).collect())?;
             return Ok(Report { answers: Vec::new(), end: reserved.map_or_else(End::Failed, End::Reserved) });
         }
+        if let [Call { input: Input::Claim(claim), .. }] = &program.calls[..] {
+            let end = Error::apart(claim.make(access))?.map_or_else(End::Failed, End::Claimed);
+            return Ok(Report { answers: Vec::new(), end });
+        }
         let run = self.runs(rights, ANSWER_BYTES_MAX);
         let Some(request_id) = &program.request_id else { return replay(run, program, access) };
         let key = request_id.key(program.identity.as_deref(), access);
@@ -80,7 +84,7 @@ impl Executor for SqlExecutor {
         };
         let report = self.run_once(&program, access)?;
         Ok(Verdict {
-            commit: program.commit && matches!(report.end, End::Done | End::Reserved(_)),
+            commit: program.commit && matches!(report.end, End::Done | End::Reserved(_) | End::Claimed(_)),
             answer: encode(&report),
         })
     }
@@ -112,7 +116,10 @@ fn replay(run: Run, program: &Program, access: &mut dyn Access) -> Result<Report
     }
     let mut report = run.program(program, 0, access)?;
     if program.commit && matches!(report.end, End::Done) {
-        let check = || run.engine.check_deferred(&mut Context::new(program.now, program.seed), access);
+        let check = || {
+            program.lock_holder.map_or(Ok(()), |holder| advisory::require_holder(holder, access))?;
+            run.engine.check_deferred(&mut Context::new(program.now, program.seed), access)
+        };
         report.end = Error::apart(crate::catch_panic(check))?.map_or_else(End::Failed, |()| End::Done);
     }
     Ok(report)

@@ -10,6 +10,7 @@ use bytes::Bytes;
 use minicbor::{Decode, Encode};
 use tidemark_base::encoding::{self, Encodable};
 use tidemark_base::{Position, adapter};
+use tidemark_sql::advisory::{Claim, ClaimResult};
 use tidemark_sql::{
     Column, CopyOptions, Demand, LastValues, Notice, Reserved, RowVersion, Shortfall, Supply, Tag, Validation,
     ValidationStep,
@@ -38,6 +39,9 @@ pub struct Program {
     /// What `pg_backend_pid()` returns.
     #[cbor(n(10), default)]
     pub process_id: u32,
+    /// Set if its session holds advisory locks. It commits only if the site agrees.
+    #[n(11)]
+    pub lock_holder: Option<u64>,
 }
 
 /// One execution of a statement.
@@ -114,6 +118,9 @@ pub enum Input {
     /// The last step of dropping tables and indexes, instead of a statement. Only the node itself makes such a call.
     #[n(4)]
     CleanUp,
+    /// Takes, renews or gives up advisory locks, instead of a statement. Only the node itself makes such a call.
+    #[n(5)]
+    Claim(#[n(0)] Box<Claim>),
 }
 
 #[derive(Clone, Debug, Encode, Decode)]
@@ -167,12 +174,15 @@ pub enum End {
         #[n(1)]
         indexes: Vec<Validation>,
     },
-    /// These calls need more from sequences than they were given. The run had no effect, and has no answers.
+    /// These calls need more from sequences or advisory locks than they were given. The run had no effect, and has no answers.
     #[n(6)]
     NeedsValues(#[n(0)] Vec<(usize, Shortfall)>),
     /// The answer to an [`Input::Reservation`], which commits.
     #[n(7)]
     Reserved(#[n(0)] Vec<Reserved>),
+    /// The answer to an [`Input::Claim`], which commits.
+    #[n(8)]
+    Claimed(#[n(0)] ClaimResult),
 }
 
 #[derive(Debug, Encode, Decode)]
@@ -210,6 +220,7 @@ impl Program {
             request_id: None,
             commit: false,
             process_id: 0,
+            lock_holder: None,
         }
     }
 
@@ -284,7 +295,7 @@ impl Call {
             + match &self.input {
                 Input::Parameters(values) => values.iter().map(Value::footprint).sum(),
                 Input::Copy(copy) => copy.data.len(),
-                Input::Validation(_) | Input::Reservation(_) | Input::CleanUp => 0,
+                Input::Validation(_) | Input::Reservation(_) | Input::CleanUp | Input::Claim(_) => 0,
             }
     }
 }

@@ -140,7 +140,9 @@ impl Run<'_> {
                 let answer = self.engine.execute_many(text, types, rows, caller, context, access)?;
                 bad_row.map_or(Ok(answer), |error| Err(error.into()))
             }
-            Input::Reservation(_) => Err(errors::internal("a reservation must be a program of its own").into()),
+            Input::Reservation(_) | Input::Claim(_) => {
+                Err(errors::internal("a reservation or claim must be a program of its own").into())
+            }
             Input::Validation(validation) => validation.0.take(validation.1, access).map(|()| empty_answer()),
             Input::CleanUp => tidemark_sql::clean_up(access).map(|()| empty_answer()),
         }

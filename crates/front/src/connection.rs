@@ -7,9 +7,11 @@ use std::time::{Duration, Instant, SystemTime};
 use bytes::Bytes;
 use tidemark_base::{Moment, Workload};
 use tidemark_core::{Budget, LockerId, Outcome, Refusal, Request, View};
+use tidemark_executor::Program;
 use tidemark_session::{Cancelled, Host, Interruption, Login, Metric, Session, Submission};
 use tidemark_sql::Validation;
 use tidemark_value::{SqlError, Timestamp, sqlstate};
+use tokio::task::JoinSet;
 use tokio::time::sleep;
 
 use crate::Submitted;
@@ -58,6 +60,7 @@ impl Connection {
 
 impl Host for Connection {
     type Lease = Lease;
+    type Repetition = JoinSet<()>;
 
     fn now(&self) -> Moment {
         self.front.backend.now()
@@ -202,6 +205,16 @@ impl Host for Connection {
 
     fn announce_rows(&mut self, locker: LockerId, rows: Vec<Bytes>) {
         self.front.backend.announce_rows(locker, rows);
+    }
+
+    fn repeat(&mut self, program: Program, interval: Duration) -> JoinSet<()> {
+        let backend = self.front.backend.clone();
+        JoinSet::from_iter([async move {
+            loop {
+                sleep(interval).await;
+                backend.run(&program).await;
+            }
+        }])
     }
 
     fn start_lease(&mut self, index: &Validation) -> Lease {

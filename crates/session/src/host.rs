@@ -9,7 +9,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use tidemark_base::{MemoryPool, Moment, PerWorkload, Plan, SiteId, Workload};
 use tidemark_core::{Budget, LockerId, Outcome, Refusal, Request, View};
-use tidemark_executor::SqlExecutor;
+use tidemark_executor::{Program, SqlExecutor};
 use tidemark_sql::Validation;
 use tidemark_value::{SqlState, Timestamp};
 
@@ -21,6 +21,9 @@ use crate::{Forecast, Limits, Stocks};
 pub trait Host {
     /// Keeps the validation of a new unique index alive, by renewing it in the background. Dropping it ends that.
     type Lease;
+
+    /// Dropping it ends a [`Self::repeat`].
+    type Repetition;
 
     /// The time on the clock that drives the node.
     fn now(&self) -> Moment;
@@ -81,6 +84,9 @@ pub trait Host {
 
     /// Tells the site that a block has been given `rows`, which this node found free.
     fn announce_rows(&mut self, locker: LockerId, rows: Vec<Bytes>);
+
+    /// Submits `program` after each `interval`, whatever the session is doing.
+    fn repeat(&mut self, program: Program, interval: Duration) -> Self::Repetition;
 
     fn start_lease(&mut self, index: &Validation) -> Self::Lease;
 

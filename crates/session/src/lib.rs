@@ -29,6 +29,7 @@ mod history;
 mod host;
 mod job;
 mod limits;
+mod locks;
 pub mod memory;
 mod parameters;
 mod portals;

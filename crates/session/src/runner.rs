@@ -14,6 +14,7 @@ use tidemark_value::{Result, SqlError};
 
 use crate::describe::{Describe, Parts, Split, at_the_present};
 use crate::job::{Attempt, Job, Progress, TimeLimit};
+use crate::locks::Locks;
 use crate::retries::Retries;
 use crate::transaction::{self, Cause, Conclusion, Ending, State, Transaction, is_missing_name};
 use crate::validation::Validations;
@@ -36,6 +37,7 @@ pub struct Runner<H: Host> {
     pub identity: Option<Arc<Identity>>,
     /// What the connection has drawn from sequences.
     pub last_values: LastValues,
+    pub locks: Locks<H::Repetition>,
     /// The open transaction's name in the leader's queues for rows, while it is in any.
     queue_id: Option<LockerId>,
     /// Whether the place is for the next transaction, as it is after the read of a compare-and-set.
@@ -49,8 +51,20 @@ pub struct Runner<H: Host> {
 
 impl<H: Host> Runner<H> {
     pub fn new(host: H, shared: Arc<Shared>, location: Location, identity: Option<Arc<Identity>>) -> Self {
-        let (last_values, queue_id, keeps_place, claim, retries, validations) = Default::default();
-        Self { host, shared, location, identity, last_values, queue_id, keeps_place, claim, retries, validations }
+        let (last_values, locks, queue_id, keeps_place, claim, retries, validations) = Default::default();
+        Self {
+            host,
+            shared,
+            location,
+            identity,
+            last_values,
+            locks,
+            queue_id,
+            keeps_place,
+            claim,
+            retries,
+            validations,
+        }
     }
 
     /// Runs a transaction's unanswered calls, as [`Transaction::execute`]. Also says whether it was sent to the leader.
@@ -66,6 +80,7 @@ impl<H: Host> Runner<H> {
             self.keeps_place = false;
             self.retries.begin(&mut transaction, ending, &self.shared.forecast, limit.began);
         }
+        transaction.set_lock_holder(self.locks.holder());
         let state = transaction.execute(ending, is_block, newest_seen, limit.began);
         let (mut conclusion, was_sent) = self.drive(state, limit).await;
         if let Conclusion::Committed(results) = &conclusion
@@ -73,6 +88,8 @@ impl<H: Host> Runner<H> {
         {
             claim.end(results.receipt.position);
         }
+        self.locks
+            .end_run(matches!(&conclusion, Conclusion::Failed(_, Cause::AnswerChanged { .. } | Cause::Refused(_))));
         self.retries.conclude(&mut conclusion, was_sent, &self.shared.forecast, self.host.now());
         (conclusion, was_sent)
     }
@@ -107,6 +124,12 @@ impl<H: Host> Runner<H> {
                         Err(Cancelled) => State::failed(errors::cancelled()),
                     }
                 }
+                State::Drawing(drawing) if let Some(call) = drawing.lock_call() => {
+                    match Box::pin(self.call_lock(call, &mut limit)).await {
+                        Ok(result) => drawing.resume_after_lock(call, result, self.locks.holder()),
+                        Err(error) => State::failed(error),
+                    }
+                }
                 State::Drawing(drawing) => match Box::pin(self.draw(&drawing.demands, limit)).await {
                     Ok(values) => drawing.resume(values, &self.last_values),
                     Err(error) => State::failed(error),
@@ -136,6 +159,7 @@ impl<H: Host> Runner<H> {
     /// Gives up all that the transaction holds at the leader, without waiting. It is `abandoned` if it has no conclusion.
     pub fn release(&mut self, abandoned: Option<&Transaction>) {
         self.validations = Validations::default();
+        self.locks.end_transaction();
         abandoned.inspect(|it| self.retries.abandon(it.has_written(), &self.shared.forecast));
         if self.keeps_place {
             return;

@@ -17,6 +17,7 @@ use bytes::Bytes;
 use minicbor::{Decode, Encode};
 use tidemark_base::{Access, Fragment, adapter, encoding};
 
+use crate::advisory::LockCall;
 use crate::catalog::{self, Catalog, Counter, Sequence, Series};
 use crate::error::{Result, SqlError, fail, sqlstate};
 
@@ -34,6 +35,9 @@ pub struct Supply {
     /// Its session's, if it has asked for them.
     #[n(2)]
     pub last_values: Option<LastValues>,
+    /// The calls of advisory locks that its session has made for it, and whether each succeeded.
+    #[cbor(n(3), default)]
+    pub locks: Vec<(LockCall, bool)>,
 }
 
 /// What `currval` and `lastval` answer: each sequence's serial with its last value, and the serial that was last drawn from.
@@ -52,6 +56,8 @@ pub struct Shortfall {
     pub demands: Vec<Demand>,
     #[n(1)]
     pub lacks_last_values: bool,
+    #[n(2)]
+    pub lock: Option<LockCall>,
 }
 
 /// So many values of a sequence.
@@ -111,6 +117,13 @@ impl Supply {
     }
 }
 
+impl Shortfall {
+    /// Whether its statement has gone on with a guess.
+    pub fn lacks_values(&self) -> bool {
+        self.lacks_last_values || !self.demands.is_empty()
+    }
+}
+
 impl LastValues {
     pub fn is_empty(&self) -> bool {
         self.by_serial.is_empty()
@@ -160,7 +173,8 @@ impl Demand {
 impl Draws {
     #[inline]
     pub fn begin_statement(&mut self, supply: Option<&Supply>) {
-        if supply.is_some() || !self.supply.values.is_empty() || self.supply.last_values.is_some() {
+        let Supply { values, last_values, locks, .. } = &self.supply;
+        if supply.is_some() || !values.is_empty() || last_values.is_some() || !locks.is_empty() {
             self.supply = supply.cloned().unwrap_or_default();
         }
         // Left by a statement that failed under a savepoint. A run that begins after it would not have them.
@@ -172,7 +186,7 @@ impl Draws {
     /// Returns what the statement has lacked. If anything, what it did and answered means nothing.
     #[inline]
     pub fn take_shortfall(&mut self) -> Option<Shortfall> {
-        let lacks = self.shortfall.lacks_last_values || !self.shortfall.demands.is_empty();
+        let lacks = self.shortfall.lacks_values() || self.shortfall.lock.is_some();
         lacks.then(|| std::mem::take(&mut self.shortfall))
     }
 
@@ -202,6 +216,13 @@ impl Draws {
         let value = serial.and_then(|serial| known().find_map(|values| values.by_serial.get(&serial).copied()));
         self.shortfall.lacks_last_values |= value.is_none() && self.supply.last_values.is_none();
         value
+    }
+
+    /// None if the session has yet to make the call.
+    pub(crate) fn lock_result(&mut self, call: LockCall) -> Option<bool> {
+        let made = self.supply.locks.iter().position(|&(made, _)| made == call);
+        self.shortfall.lock = self.shortfall.lock.or(made.is_none().then_some(call));
+        made.map(|at| self.supply.locks.remove(at).1)
     }
 
     fn take(&mut self, sequence: &Arc<Sequence>, access: &mut dyn Access) -> Result<i64> {

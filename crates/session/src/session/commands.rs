@@ -173,6 +173,7 @@ impl<H: Host> Session<H> {
                 self.settings.reset_all()?;
                 self.statements.remove_named();
                 self.cursors.close_all();
+                self.runner.locks.release_for_session();
                 self.runner.last_values = Default::default();
                 "DISCARD ALL"
             }

@@ -123,6 +123,7 @@ impl<H: Host> Session<H> {
             }
         };
         self.forget_transaction(false, BlockStatus::None);
+        self.runner.abandon_locks();
         (hangup, self.replies.take_complete())
     }
 
@@ -231,6 +232,9 @@ impl<H: Host> Session<H> {
     /// Sends ReadyForQuery.
     async fn end_exchange(&mut self) -> Result<(), Hangup> {
         self.exchange = Exchange::default();
+        if self.runner.locks.is_row_stale() {
+            Box::pin(self.runner.settle_locks()).await;
+        }
         if let Some(before) = self.settings.take_unreported() {
             self.report_settings(Some(&before));
         }

@@ -11,7 +11,7 @@
 //!       │            │ │ ├─> CatchingUp   a name or right is missing  │
 //!       │            │ │ ├─> Queueing     FOR UPDATE, or a retry      │
 //!       │            │ │ ├─> Refreshing   it has read a group's rows  │
-//!       │            │ │ ├─> Drawing      values of sequences <───────┤
+//!       │            │ │ ├─> Drawing      sequence values, locks <────┤
 //!       │            │ │ ├─> Validating   a new unique index  <───────┘
 //!       │            │ └─┘   (these five run it again)
 //!       │            v
@@ -202,6 +202,10 @@ impl Transaction {
     /// It stays open, and from `now` on it waits for its client.
     pub fn await_client(&mut self, now: Moment) {
         self.answered_at = Some(now);
+    }
+
+    pub fn set_lock_holder(&mut self, holder: Option<u64>) {
+        self.program.lock_holder = holder;
     }
 
     pub fn first_call(&self) -> Option<&Call> {

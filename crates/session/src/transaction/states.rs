@@ -7,6 +7,7 @@ use bytes::Bytes;
 use tidemark_base::{Fragment, Moment, Position, encoding};
 use tidemark_core::{Outcome, ReadRequest, Refusal, Request};
 use tidemark_executor::{Answer, End, Program, Report, RequestId, Statement};
+use tidemark_sql::advisory::LockCall;
 use tidemark_sql::{Demand, LastValues, Rights, Series, Tag, Validation};
 use tidemark_value::{Result, SqlError};
 
@@ -17,6 +18,7 @@ use super::refresh::{Refresh, Refreshed};
 use super::retry_hint::Remedy;
 use super::{Cause, Conclusion, Ending, QUEUED_ROWS_MAX, Receipt, Results, Transaction};
 use crate::job::{Attempt, Job, Progress};
+use crate::locks::LockResult;
 use crate::{Submission, errors, request_for};
 
 /// A follower must be able to pass a program on in one message.
@@ -67,7 +69,7 @@ pub struct Refreshing {
     run: FinishedRun,
 }
 
-/// It needs values of sequences, and runs again once it has them.
+/// It needs values of sequences, or the result of an advisory lock, and runs again once it has them.
 pub struct Drawing {
     execution: Execution,
     shortfalls: Shortfalls,
@@ -290,6 +292,22 @@ impl Refreshing {
 }
 
 impl Drawing {
+    /// The call of an advisory lock that it needs, unless it came to that by way of a guess.
+    pub fn lock_call(&self) -> Option<LockCall> {
+        self.shortfalls.first().filter(|(_, shortfall)| !shortfall.lacks_values())?.1.lock
+    }
+
+    pub fn resume_after_lock(mut self, call: LockCall, result: LockResult, holder: Option<u64>) -> State {
+        let transaction = &mut self.execution.transaction;
+        self.shortfalls.truncate(1);
+        if let Some(asking) = transaction.program.calls.get_mut(self.shortfalls[0].0) {
+            asking.supply.get_or_insert_default().locks.push((call, result.has_succeeded));
+        }
+        transaction.set_lock_holder(holder);
+        result.taken_at.inspect(|&position| transaction.restart_from(position));
+        self.resume(Vec::new(), &LastValues::default())
+    }
+
     /// `values` are for each of the demands.
     pub fn resume(mut self, values: Vec<Vec<Series>>, last_values: &LastValues) -> State {
         self.execution.transaction.supply(&self.shortfalls, &self.demands, values, last_values);
@@ -446,7 +464,9 @@ impl Execution {
         let cause = match end {
             End::Done => None,
             End::NeedsValues(shortfalls) => return self.draw(shortfalls),
-            End::Reserved(_) => Some(Cause::Error(errors::internal("a statement was answered with a reservation"))),
+            End::Reserved(_) | End::Claimed(_) => {
+                Some(Cause::Error(errors::internal("a statement was answered with a reservation")))
+            }
             End::NeedsValidation { indexes, .. } => {
                 let run = FinishedRun { report: Report { answers, end: End::Done }, receipt };
                 return State::Validating(Box::new(Validating { execution: self, run, indexes }));

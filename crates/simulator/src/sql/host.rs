@@ -94,6 +94,7 @@ impl SimulatedHost {
 impl Host for SimulatedHost {
     /// No simulated client adds a unique index, because the nodes here have no index builder to validate it.
     type Lease = ();
+    type Repetition = ();
 
     fn now(&self) -> Moment {
         self.0.borrow().now
@@ -189,6 +190,8 @@ impl Host for SimulatedHost {
     fn announce_rows(&mut self, locker: LockerId, rows: Vec<Bytes>) {
         self.ask(Effect::AnnounceRows(locker, rows));
     }
+
+    fn repeat(&mut self, _: tidemark_executor::Program, _: Duration) {}
 
     fn start_lease(&mut self, _: &Validation) {}
 

@@ -128,7 +128,6 @@ impl Compiler<'_> {
                 Ok(Typed::constant(Value::reference(of.oid(), of.to_string()), Type::Regtype))
             })?,
             ("version", []) => Typed::constant(VERSION, Type::Text),
-            ("pg_advisory_unlock_all", []) => Typed::constant(Value::VOID, Type::Void),
             ("pg_is_in_recovery", []) => Typed::constant(false, Type::Bool),
             _ if let Some(function) = system::resolve_function(name, &types)? => {
                 Typed::new(Expr::System(function, self.convert_all(arguments, &function.parameters)?), function.result)

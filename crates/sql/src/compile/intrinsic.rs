@@ -1,4 +1,4 @@
-//! The built-in functions that need the store or the catalog: those of sequences, and the defaults of generated columns.
+//! The built-in functions that need the store or the catalog: those of sequences and advisory locks, and the defaults of generated columns.
 
 use std::sync::Arc;
 
@@ -6,6 +6,7 @@ use tidemark_value::{CastContext, Type};
 
 use super::call::is_builtin_schema;
 use super::{Compiler, Typed};
+use crate::advisory::LockCall;
 use crate::catalog::signature;
 use crate::error::{Result, fail, sqlstate};
 use crate::plan::{Expr, Intrinsic, Operation};
@@ -29,6 +30,11 @@ impl Compiler<'_> {
             ("lastval", 0) => (Operation::LastValue, &[], Type::Int8),
             ("setval", 2 | 3) => (Operation::SetValue, &[Type::Text, Type::Int8, Type::Bool], Type::Int8),
             ("pg_get_serial_sequence", 2) => (Operation::SerialSequence, &[Type::Text, Type::Text], Type::Text),
+            ("pg_advisory_unlock_all", 0) => (Operation::Lock(LockCall::ReleaseAll), &[], Type::Void),
+            (name, count @ (1 | 2)) if let Some(call) = LockCall::named(name, (0, None)) => {
+                let key: &[Type] = if count == 1 { &[Type::Int8] } else { &[Type::Int4, Type::Int4] };
+                (Operation::Lock(call), key, if call.returns_void() { Type::Void } else { Type::Bool })
+            }
             _ => return Ok(None),
         };
         let mut arguments = Vec::new();

@@ -99,6 +99,8 @@ pub enum Operation {
     RestoreSequence,
     LocalSite,
     NewRowId,
+    /// The arguments give its key.
+    Lock(crate::advisory::LockCall),
 }
 
 impl Operation {

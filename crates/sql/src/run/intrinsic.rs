@@ -7,11 +7,12 @@ use tidemark_value::{SqlError, Value};
 use super::Machine;
 use super::expr::Values;
 use super::generator::Offer;
+use crate::advisory::LockCall;
 use crate::catalog::{Block, Catalog, Counter, Sequence, parse_name, written_name};
 use crate::compile::writable_column;
-use crate::drawing;
-use crate::error::{Result, fail, sqlstate};
+use crate::error::{Result, fail, sqlstate, unsupported};
 use crate::plan::{Intrinsic, Operation};
+use crate::{Notice, Severity, drawing};
 
 impl<'run> Machine<'run> {
     #[inline(never)]
@@ -26,6 +27,10 @@ impl<'run> Machine<'run> {
         let sequence = match intrinsic.operation {
             Operation::LocalSite => return Ok(Value::text(self.access.placement().site_name(self.access.site()))),
             Operation::NewRowId => return Ok(Value::Uuid(self.context.new_row_id())),
+            Operation::Lock(call) => {
+                let number = |index: usize| values.get(index).and_then(Value::as_int);
+                return self.lock(call.with_key((number(0).unwrap_or_default(), number(1))));
+            }
             Operation::LastValue => return self.last_value(None),
             Operation::SerialSequence => return self.serial_sequence(text(0), text(1)),
             _ if let Some(sequence) = &intrinsic.sequence => sequence.clone(),
@@ -70,6 +75,20 @@ impl<'run> Machine<'run> {
             }
         }
         Ok(())
+    }
+
+    fn lock(&mut self, call: LockCall) -> Result<Value> {
+        // If it has yet to be made, the error only ends this run.
+        let has_succeeded = self.draws.as_mut().and_then(|draws| draws.lock_result(call));
+        let has_succeeded = has_succeeded.ok_or_else(|| unsupported("an advisory lock here", "Take it in a query."))?;
+        if let LockCall::Release(lock) = call
+            && !has_succeeded
+        {
+            let mode = if lock.is_shared { "ShareLock" } else { "ExclusiveLock" };
+            let fields = fail(sqlstate::WARNING, format!("you don't own a lock of type {mode}"));
+            self.notices.push(Notice { severity: Severity::Warning, fields });
+        }
+        Ok(if call.returns_void() { Value::VOID } else { has_succeeded.into() })
     }
 
     fn last_value(&mut self, sequence: Option<&Sequence>) -> Result<Value> {

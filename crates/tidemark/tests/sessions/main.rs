@@ -3,6 +3,7 @@
 mod freshness;
 mod homes;
 mod lanes;
+mod locks;
 mod outcomes;
 mod placement;
 mod portals;

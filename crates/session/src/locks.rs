@@ -1,0 +1,190 @@
+//! A session's advisory locks. [`tidemark_sql::advisory`] tells how the site keeps them.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use tidemark_base::{Position, Tick, encoding};
+use tidemark_core::Outcome;
+use tidemark_executor::{Call, End, Input, Program, Report, Statement};
+use tidemark_sql::advisory::{Claim, ClaimResult, Holding, Lock, LockCall, locks_lost};
+use tidemark_value::{Result, SqlError, sqlstate};
+
+use crate::job::TimeLimit;
+use crate::runner::Runner;
+use crate::{Cancelled, Host, errors, request_for};
+
+const RENEW_INTERVAL: Duration = Duration::from_secs(2);
+/// A session that waits asks again after a tenth of the time that it has waited, within these bounds.
+const PAUSE_MIN: Duration = Duration::from_millis(2);
+const PAUSE_MAX: Duration = Duration::from_millis(100);
+const HOLDS_MAX: usize = 1024;
+
+pub struct Locks<Repetition> {
+    /// One for each time that a lock was taken.
+    holds: Vec<Hold>,
+    /// Its name at the site, for as long as it may have a row there.
+    holder: Option<u64>,
+    claims: u64,
+    /// Whether its row may say more than `holds`.
+    is_row_stale: bool,
+    renewal: Option<Repetition>,
+}
+
+struct Hold {
+    lock: Lock,
+    is_for_transaction: bool,
+    /// Whether the client has yet to be told.
+    is_fresh: bool,
+}
+
+/// What came of a [`LockCall`].
+pub struct LockResult {
+    pub has_succeeded: bool,
+    /// For a lock that was taken: a position after all that its earlier holders committed.
+    pub taken_at: Option<Position>,
+}
+
+impl<Repetition> Default for Locks<Repetition> {
+    fn default() -> Self {
+        Self { holds: Vec::new(), holder: None, claims: 0, is_row_stale: false, renewal: None }
+    }
+}
+
+impl<Repetition> Locks<Repetition> {
+    pub fn holder(&self) -> Option<u64> {
+        self.holder.filter(|_| !self.holds.is_empty())
+    }
+
+    /// After a run of some calls. If that `is_void`, their client will not learn of the locks that they took.
+    pub fn end_run(&mut self, is_void: bool) {
+        for hold in &mut self.holds {
+            hold.is_for_transaction |= std::mem::take(&mut hold.is_fresh) && is_void;
+        }
+    }
+
+    pub fn end_transaction(&mut self) {
+        self.release_if(|hold| hold.is_for_transaction);
+    }
+
+    pub fn release_for_session(&mut self) {
+        self.release_if(|hold| !hold.is_for_transaction);
+    }
+
+    pub fn is_row_stale(&self) -> bool {
+        self.is_row_stale
+    }
+
+    fn release_if(&mut self, mut is_released: impl FnMut(&Hold) -> bool) {
+        let before = self.holds.len();
+        self.holds.retain(|hold| !is_released(hold));
+        self.is_row_stale |= self.holds.len() < before;
+    }
+
+    fn claim(&mut self, holder: u64, wanted: Option<Lock>, awaited: Option<Lock>, now: Tick) -> Program {
+        self.claims += 1;
+        let held = Vec::from_iter(BTreeSet::from_iter(self.holds.iter().map(|hold| hold.lock)));
+        let claim = Claim { holder, holding: Holding { number: self.claims, held, awaited }, wanted, now };
+        Program::of(Call::new(Statement::plain(""), Input::Claim(Box::new(claim))))
+    }
+}
+
+impl<H: Host> Runner<H> {
+    pub async fn call_lock(&mut self, call: LockCall, limit: &mut TimeLimit) -> Result<LockResult> {
+        let has_succeeded = match call {
+            LockCall::Take { lock, is_for_transaction, waits } => {
+                let taken_at = self.take_lock(lock, waits, *limit).await;
+                if let Ok(Some(_)) = taken_at {
+                    self.locks.holds.push(Hold { lock, is_for_transaction, is_fresh: true });
+                }
+                self.locks.is_row_stale = taken_at.is_err();
+                self.settle_locks().await;
+                self.renew_locks();
+                limit.restart_defaults(self.host.now());
+                return taken_at.map(|taken_at| LockResult { has_succeeded: taken_at.is_some(), taken_at });
+            }
+            LockCall::Release(lock) => {
+                let mut is_found = false;
+                let is_it = |hold: &Hold| hold.lock == lock && !hold.is_for_transaction;
+                self.locks.release_if(|hold| is_it(hold) && !std::mem::replace(&mut is_found, true));
+                is_found
+            }
+            LockCall::ReleaseAll => {
+                self.locks.release_for_session();
+                true
+            }
+        };
+        self.settle_locks().await;
+        Ok(LockResult { has_succeeded, taken_at: None })
+    }
+
+    /// Tells the site of the locks that have been given up. If it cannot be told, the next renewal does, or they run out.
+    pub async fn settle_locks(&mut self) {
+        let Some(holder) = self.locks.holder.filter(|_| self.locks.is_row_stale) else { return };
+        let program = self.locks.claim(holder, None, None, Tick(0));
+        if !matches!(self.host.submit(request_for(&program)).await.outcome, Outcome::Finished(_)) {
+            self.host.submit_and_forget(request_for(&program));
+        }
+        self.locks.is_row_stale = false;
+        self.renew_locks();
+    }
+
+    /// For a connection that ends.
+    pub fn abandon_locks(&mut self) {
+        self.locks.release_if(|_| true);
+        if let Some(holder) = self.locks.holder {
+            let program = self.locks.claim(holder, None, None, Tick(0));
+            self.host.submit_and_forget(request_for(&program));
+        }
+        self.locks = Locks::default();
+    }
+
+    fn renew_locks(&mut self) {
+        self.locks.holder = self.locks.holder();
+        let program = self.locks.holder.map(|holder| self.locks.claim(holder, None, None, Tick(0)));
+        self.locks.renewal = program.map(|program| self.host.repeat(program, RENEW_INTERVAL));
+    }
+
+    /// Gives the position at which it was granted, if it was.
+    async fn take_lock(&mut self, lock: Lock, waits: bool, limit: TimeLimit) -> Result<Option<Position>> {
+        if self.locks.holds.len() >= HOLDS_MAX {
+            let message = format!("a session may hold at most {HOLDS_MAX} advisory locks");
+            return Err(SqlError::new(sqlstate::PROGRAM_LIMIT_EXCEEDED, message));
+        }
+        // Each try renews the locks that it has.
+        self.locks.renewal = None;
+        let (holder, mut now) = (*self.locks.holder.get_or_insert_with(|| self.host.random()), None);
+        loop {
+            let program = self.locks.claim(holder, Some(lock), waits.then_some(lock), now.unwrap_or(Tick(0)));
+            let submission = self.submit(request_for(&program), limit).await;
+            match submission.outcome {
+                _ if submission.was_cancelled => return Err(errors::cancelled()),
+                Outcome::Finished(finished) => match result_of(&finished.answer)? {
+                    ClaimResult::Granted => return Ok(Some(finished.position)),
+                    // The first try learns the site's time, and so the second can tell whether the holder is gone.
+                    ClaimResult::Busy if now.replace(finished.position.tick).is_none() => continue,
+                    ClaimResult::Busy if !waits => return Ok(None),
+                    ClaimResult::Busy => {}
+                    ClaimResult::Deadlock => {
+                        return Err(SqlError::new(sqlstate::DEADLOCK_DETECTED, "deadlock detected"));
+                    }
+                    ClaimResult::Lost => return Err(locks_lost()),
+                },
+                Outcome::Refused(refusal) => return Err(self.explain_refusal(&refusal)),
+                Outcome::Unknown => {}
+            }
+            let pause = (self.host.now().since(limit.began) / 10).clamp(PAUSE_MIN, PAUSE_MAX);
+            self.host.sleep(pause).await.map_err(|Cancelled| errors::cancelled())?;
+            if limit.has_timed_out(self.host.now()) {
+                return Err(errors::timed_out());
+            }
+        }
+    }
+}
+
+fn result_of(answer: &[u8]) -> Result<ClaimResult> {
+    match encoding::decode(answer) {
+        Ok(Report { end: End::Claimed(result), .. }) => Ok(result),
+        Ok(Report { end: End::Failed(error), .. }) => Err(error),
+        _ => Err(errors::internal("the leader's answer to a claim cannot be read")),
+    }
+}

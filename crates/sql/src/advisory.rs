@@ -1,0 +1,205 @@
+//! Advisory locks, which exclude the other sessions of one site.
+//!
+//! A lock outlasts runs and transactions, so no run takes one. It asks its session to, as it asks for [values](crate::Draws), and
+//! the next run is told the result. Each session that holds any has one row, which lists them all and is changed only by a
+//! [`Claim`]. Its node writes that row again every few seconds. One that has not been written for a [`TERM`] is deleted by
+//! whoever wants one of its locks. Clocks decide only when that happens: a write [requires](require_holder) its session's row.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use bytes::Bytes;
+use minicbor::{Decode, Encode};
+use tidemark_base::{Access, Direction, Fragment, LayoutId, TableId, Tick, encoding};
+
+use crate::catalog;
+use crate::error::{Result, SqlError, fail, sqlstate};
+
+const TERM: Duration = Duration::from_secs(15);
+const PAGE_ROWS: usize = 256;
+/// No table has this serial.
+const HOLDERS: TableId = TableId { layout: LayoutId::PRIVATE, serial: TableId::INDEX };
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Encode, Decode)]
+pub struct Lock {
+    /// The one number or two that name it.
+    #[n(0)]
+    pub key: (i64, Option<i64>),
+    #[n(1)]
+    pub is_shared: bool,
+}
+
+/// What a statement asks of its session.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
+pub enum LockCall {
+    #[n(0)]
+    Take {
+        #[n(0)]
+        lock: Lock,
+        #[n(1)]
+        is_for_transaction: bool,
+        #[n(2)]
+        waits: bool,
+    },
+    #[n(1)]
+    Release(#[n(0)] Lock),
+    #[n(2)]
+    ReleaseAll,
+}
+
+/// A session's row. This is a disk format.
+#[derive(Clone, Debug, Default, Encode, Decode)]
+pub struct Holding {
+    /// Counts the session's claims, so that one which comes late changes nothing.
+    #[n(0)]
+    pub number: u64,
+    #[n(1)]
+    pub held: Vec<Lock>,
+    #[n(2)]
+    pub awaited: Option<Lock>,
+}
+
+/// Sets a session's row, and adds `wanted` to it if that is free. Making it twice does no harm.
+#[derive(Clone, Debug, Encode, Decode)]
+pub struct Claim {
+    #[n(0)]
+    pub holder: u64,
+    #[n(1)]
+    pub holding: Holding,
+    #[n(2)]
+    pub wanted: Option<Lock>,
+    /// A time that the site's clock has passed.
+    #[n(3)]
+    pub now: Tick,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
+pub enum ClaimResult {
+    #[n(0)]
+    Granted,
+    #[n(1)]
+    Busy,
+    #[n(2)]
+    Deadlock,
+    /// The locks that it says that it holds have been taken from it.
+    #[n(3)]
+    Lost,
+}
+
+type Holdings = BTreeMap<Bytes, Holding>;
+
+impl LockCall {
+    /// What the function of this name does with some lock.
+    pub(crate) fn named(name: &str, key: (i64, Option<i64>)) -> Option<Self> {
+        let (name, is_shared) = name.strip_suffix("_shared").map_or((name, false), |name| (name, true));
+        let lock = Lock { key, is_shared };
+        let (is_for_transaction, waits) = match name {
+            "pg_advisory_lock" => (false, true),
+            "pg_try_advisory_lock" => (false, false),
+            "pg_advisory_xact_lock" => (true, true),
+            "pg_try_advisory_xact_lock" => (true, false),
+            "pg_advisory_unlock" => return Some(Self::Release(lock)),
+            _ => return None,
+        };
+        Some(Self::Take { lock, is_for_transaction, waits })
+    }
+
+    pub(crate) fn with_key(mut self, key: (i64, Option<i64>)) -> Self {
+        if let Self::Take { lock, .. } | Self::Release(lock) = &mut self {
+            lock.key = key;
+        }
+        self
+    }
+
+    pub(crate) fn returns_void(self) -> bool {
+        matches!(self, Self::Take { waits: true, .. } | Self::ReleaseAll)
+    }
+}
+
+impl Claim {
+    pub fn make(&self, access: &mut dyn Access) -> Result<ClaimResult> {
+        let (key, mut holding) = (holder_key(self.holder, access), self.holding.clone());
+        let stored = access.get(&key)?.map(|row| decode(&row.value)).transpose()?;
+        match &stored {
+            None if !holding.held.is_empty() => return Ok(ClaimResult::Lost),
+            Some(stored) if stored.number > holding.number => return Ok(ClaimResult::Busy),
+            _ => {}
+        }
+        let mut result = ClaimResult::Granted;
+        if let Some(wanted) = self.wanted {
+            let others = self.living_others(&key, wanted, access)?;
+            if !others.values().any(|other| other.blocks(wanted)) {
+                holding.held.push(wanted);
+                holding.awaited = None;
+            } else if holding.is_in_circle(others) {
+                (result, holding.awaited) = (ClaimResult::Deadlock, None);
+            } else {
+                result = ClaimResult::Busy;
+            }
+        }
+        match stored {
+            _ if !holding.held.is_empty() => drop(access.put(key, encoding::encode(&holding).into())?),
+            Some(_) => access.delete(key)?,
+            None => {}
+        }
+        Ok(result)
+    }
+
+    /// Deletes the rows that have run out and are in the way, and those that ran out long ago.
+    fn living_others(&self, own: &Bytes, wanted: Lock, access: &mut dyn Access) -> Result<Holdings> {
+        let (mut others, mut span) = (Holdings::new(), Fragment::of(own).span());
+        loop {
+            let page = access.scan(&span, Direction::Forward, PAGE_ROWS)?;
+            for (key, row) in page.rows.iter().filter(|(key, _)| key != own) {
+                let (other, age) = (decode(&row.value)?, self.now.since(row.position.tick));
+                if age > TERM && other.blocks(wanted) || age > 100 * TERM {
+                    access.delete(key.clone())?;
+                } else {
+                    others.insert(key.clone(), other);
+                }
+            }
+            if !page.advance(&mut span, Direction::Forward) {
+                return Ok(others);
+            }
+        }
+    }
+}
+
+impl Holding {
+    fn blocks(&self, wanted: Lock) -> bool {
+        self.held.iter().any(|held| held.key == wanted.key && !(held.is_shared && wanted.is_shared))
+    }
+
+    /// Whether it waits for a session that, in the end, waits for it.
+    fn is_in_circle(&self, mut others: Holdings) -> bool {
+        let mut awaited = Vec::from_iter(self.awaited);
+        while let Some(lock) = awaited.pop() {
+            for next in others.extract_if(.., |_, other| other.blocks(lock)).filter_map(|(_, other)| other.awaited) {
+                if self.blocks(next) {
+                    return true;
+                }
+                awaited.push(next);
+            }
+        }
+        false
+    }
+}
+
+/// Fails unless the session still has its locks.
+pub fn require_holder(holder: u64, access: &mut dyn Access) -> Result {
+    access.get(&holder_key(holder, access))?.map(drop).ok_or_else(|| locks_lost().into())
+}
+
+pub fn locks_lost() -> SqlError {
+    fail(sqlstate::LOCK_NOT_AVAILABLE, "this session has lost its advisory locks")
+        .with_detail("Its node was out of touch with the site for too long, and another session has taken one of them.")
+        .with_hint("Call pg_advisory_unlock_all(), or connect again.")
+}
+
+fn holder_key(holder: u64, access: &dyn Access) -> Bytes {
+    Fragment { table: HOLDERS, owner: access.placement().owner_of(access.site()) }.key(&holder.to_be_bytes())
+}
+
+fn decode(value: &[u8]) -> Result<Holding> {
+    Ok(encoding::decode(value).map_err(|_| catalog::unreadable())?)
+}
