@@ -60,14 +60,21 @@ impl Holder<'_> {
 
     /// A holder on a backedge had no mark for the fragment until now, so it must say from where the late mark binds it.
     /// The notice is repeated until the writer has that grant, and each repeat gets the same one.
+    ///
+    /// During a change of placement a holder may be asked although it goes by the writer's marks. It grants a start, but takes
+    /// no licence from that to read ahead: the writer may give the move up, and then write behind its marks alone.
     fn take_late(&mut self, writer: SiteId, promises: &mut Promises, fragment: Fragment, late: &LateFragment) {
         let must_grant = late.missing.contains(&self.site);
+        let holding = self.placement.holding(self.site, fragment);
+        let is_marked = holding.is_some_and(|holding| holding.marked_writers.contains(&writer));
+        let unread = self.position.tick.next();
         let from = match promises.late.get(&fragment).filter(|known| known.id == late.id) {
             Some(known) => known.from.max(late.from),
-            None if must_grant => late.from.max(self.position.tick.next()),
+            None if must_grant && !is_marked => late.from.max(unread),
             None => late.from,
         };
         if must_grant {
+            let from = if is_marked { from.max(unread) } else { from };
             #[cfg(debug_assertions)]
             let from = if crate::Mistake::LateBeforeGrantedStart.is_planted() { Tick(0) } else { from };
             self.grant(writer, late.id, Position::start_of(from, self.placement.rank(writer)));
