@@ -4,7 +4,7 @@
 //! ids, so a cluster can gain a site or a table, or change its order, without rewriting any of them. Ids sort, so that
 //! they can be the keys of maps, but their order means nothing: ask the [`crate::Placement`] for a site's place in the order.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
@@ -56,6 +56,13 @@ impl LayoutId {
     pub fn unless_named(self) -> Self {
         if self >= Self::HOME { Self::HOME } else { Self::PRIVATE }
     }
+
+    /// A layout that is placed like this one, for the table with this serial alone, so that a later cluster file can give the
+    /// table copies. Two tables get the same one only if thousands of serials lie between them.
+    pub fn for_table(self, serial: u32) -> Self {
+        let (first, count) = if self >= Self::HOME { (Self::HOME.0 + 1, 0x1F00) } else { (0x4000, 0x8000) };
+        Self(first + (serial % count) as u16)
+    }
 }
 
 /// The ids that a cluster has given out. A name stays here when it leaves the cluster, so that its id is not reused.
@@ -73,19 +80,23 @@ impl Ids {
     pub const FIRST_OWNER: u16 = 0;
     pub const FIRST_TABLE: u16 = LayoutId::PRIVATE.0 + 1;
 
-    /// Gives each name that has no id yet the next one above all that have been given.
+    /// Gives each name that has no id yet a new one. A table may have brought a high one with it: see [`LayoutId::for_table`].
     pub fn assign<'a>(
         &mut self,
         owners: impl IntoIterator<Item = &'a String>,
         tables: impl IntoIterator<Item = &'a String>,
     ) {
-        assign(&mut self.owners, Self::FIRST_OWNER, owners);
-        assign(&mut self.tables, Self::FIRST_TABLE, tables);
+        let above_all = self.owners.values().max().map_or(Self::FIRST_OWNER, |highest| highest + 1);
+        assign(&mut self.owners, above_all, owners);
+        let given = self.tables.values().filter(|&&id| id < LayoutId::PRIVATE.for_table(0).0);
+        let above_given = given.max().map_or(Self::FIRST_TABLE, |highest| highest + 1);
+        assign(&mut self.tables, above_given, tables);
     }
 }
 
 fn assign<'a>(ids: &mut BTreeMap<String, u16>, first: u16, names: impl IntoIterator<Item = &'a String>) {
-    let mut free = ids.values().max().map_or(first, |highest| highest + 1)..u16::MAX;
+    let taken: BTreeSet<_> = ids.values().copied().collect();
+    let mut free = (first..u16::MAX).filter(|id| !taken.contains(id));
     for name in names {
         ids.entry(name.clone())
             .or_insert_with(|| free.next().expect("a cluster file has fewer names than there are ids"));

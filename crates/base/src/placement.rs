@@ -317,6 +317,15 @@ impl Placement {
         self.tables.get(table).copied().unwrap_or(LayoutId::PRIVATE)
     }
 
+    /// The layout for a new table that the file does not name, and that is to be placed like `like`.
+    pub fn layout_for_new(&self, table: &str, like: LayoutId, serial: u32) -> LayoutId {
+        let given = &self.spec.ids.tables;
+        // A name that an earlier file had keeps its id, and no other table may have that.
+        let earlier = given.get(table).map(|&id| LayoutId(id)).filter(|it| it.unless_named() == like);
+        let own = Some(like.for_table(serial)).filter(|own| given.values().all(|&id| id != own.0));
+        earlier.filter(|_| !self.tables.contains_key(table)).or(own).unwrap_or(like)
+    }
+
     /// The home that the cluster file gives the table with this name.
     pub fn home_of(&self, table: &str) -> Option<&str> {
         self.spec.homes.as_ref()?.get(table).map(String::as_str)

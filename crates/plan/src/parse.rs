@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use serde::Deserialize;
-use tidemark_base::Ids;
+use tidemark_base::{Ids, LayoutId};
 use toml::{Spanned, Value};
 
 use crate::graph::Graph;
@@ -93,8 +93,8 @@ fn read(text: &str) -> Result<Cluster, Mistake> {
     cluster.copies = read_copies(&file.copies, &sites, &cluster)?;
     cluster.report_copies = read_copies(&file.report_copies, &sites, &cluster)?;
     read_home_copies(&file, &sites, &mut cluster)?;
-    cluster.ids.owners = read_ids(&file.ids.owners, Ids::FIRST_OWNER)?;
-    cluster.ids.tables = read_ids(&file.ids.tables, Ids::FIRST_TABLE)?;
+    cluster.ids.owners = read_ids(&file.ids.owners, Ids::FIRST_OWNER, ID_MAX)?;
+    cluster.ids.tables = read_ids(&file.ids.tables, Ids::FIRST_TABLE, u16::MAX - 1)?;
     cluster.placement_number = file.ids.placement;
     for (key, value) in in_file_order(&file.settings) {
         read_setting(key.get_ref(), value, &mut cluster).or_else(|message| mistake(key.span(), message))?;
@@ -331,14 +331,14 @@ fn read_home_copies(file: &File, sites: &SiteNames, cluster: &mut Cluster) -> Re
 }
 
 /// The names need not be in the cluster any more.
-fn read_ids(section: &Section<u16>, first: u16) -> Result<BTreeMap<String, u16>, Mistake> {
+fn read_ids(section: &Section<u16>, first: u16, last: u16) -> Result<BTreeMap<String, u16>, Mistake> {
     let mut taken = BTreeSet::new();
     for (name, &id) in in_file_order(section) {
-        if !(first..=ID_MAX).contains(&id) || !taken.insert(id) {
+        if !(first..=last).contains(&id) || id == LayoutId::HOME.0 || !taken.insert(id) {
             let advice = "put [ids] back as `tidemark up` or `tidemark deploy` wrote it";
             return mistake(
                 name.span(),
-                format!("{name} has the id {id}, which is taken or not from {first} to {ID_MAX}; {advice}"),
+                format!("{name} has the id {id}, which is taken or not from {first} to {last}; {advice}"),
             );
         }
     }

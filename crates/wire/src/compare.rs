@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use minicbor::{Decode, Encode};
-use tidemark_base::{Fragment, Position, Span, adapter};
+use tidemark_base::{Fragment, Position, Span, TableId, adapter};
 
 use crate::schema::ChangeNumber;
 
@@ -51,9 +51,9 @@ pub enum Answer {
     Digest {
         #[n(0)]
         digest: Digest,
-        /// If the digest reaches the end of its fragment: the serial of the next table in the layout that has rows here.
-        #[n(1)]
-        next_table: Option<u32>,
+        /// If the digest reaches the end of its fragment: the next table that has rows here, of any owner.
+        #[n(2)]
+        next_table: Option<TableId>,
     },
     /// The span has too many old versions and deletions to read at once. Ask again, for the part before this key.
     #[n(1)]
@@ -94,7 +94,7 @@ impl Question {
     pub fn admits(&self, answer: &Answer) -> bool {
         match answer {
             Answer::Digest { digest, next_table } => {
-                let is_later = next_table.is_none_or(|serial| serial > self.fragment().table.serial);
+                let is_later = next_table.is_none_or(|table| table > self.fragment().table);
                 self.span.start < digest.end && digest.end <= self.span.end && is_later
             }
             Answer::Shorten(end) => self.span.start < *end && *end < self.span.end,

@@ -129,13 +129,13 @@ impl Scan<'_> {
     }
 }
 
-/// The serial of the first table after `table`, in its layout, of which the store has any version.
-fn next_table(store: &dyn Store, table: TableId) -> Result<Option<u32>, DiskError> {
+/// The first table after `table` of which the store has any version.
+fn next_table(store: &dyn Store, table: TableId) -> Result<Option<TableId>, DiskError> {
     let end_of = |table| Fragment { table, owner: OwnerId(u16::MAX) }.span().end;
-    let rest_of_layout = Span { start: end_of(table), end: end_of(TableId { serial: u32::MAX, ..table }) };
+    let rest = Span { start: end_of(table), end: Bytes::from_static(&[u8::MAX; Fragment::BYTES]) };
     let mut next = None;
-    store.versions(&rest_of_layout, &mut |key, _| {
-        next = Some(Fragment::of(key).table.serial);
+    store.versions(&rest, &mut |key, _| {
+        next = Some(Fragment::of(key).table);
         ControlFlow::Break(())
     })?;
     Ok(next)

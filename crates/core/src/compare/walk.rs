@@ -17,6 +17,7 @@ use tidemark_wire::compare::{Answer, CompareMessage, Digest, Question};
 use super::digest::BYTES_PER_ROW;
 use super::responder::written_from;
 use super::{Effect, NodeState};
+use crate::context::Context;
 
 /// How often a range is asked about before the walk goes on without those who give no digest.
 const TRIES_MAX: u32 = 3;
@@ -29,6 +30,8 @@ pub(super) struct Walk {
     /// What is left of the current fragment. `None` once the walk has ended.
     span: Option<Span>,
     layouts_left: VecDeque<LayoutId>,
+    /// Those of the listed layouts that stand for tables which the file does not name.
+    kinds: Vec<LayoutId>,
     tries: u32,
     round: Option<Round>,
     /// When the round times out or, between rounds, when the next may begin.
@@ -74,10 +77,21 @@ impl Walk {
         [schema].into_iter().chain(layouts.into_iter().map(of_owner)).collect()
     }
 
-    fn new(owner: OwnerId, writer: Option<SiteId>, layouts_left: VecDeque<LayoutId>) -> Self {
+    fn new(owner: OwnerId, writer: Option<SiteId>, mut layouts_left: VecDeque<LayoutId>) -> Self {
+        layouts_left.make_contiguous().sort();
+        let kinds = layouts_left.iter().copied().filter(|&layout| layout == layout.unless_named()).collect();
         let unresponsive = BTreeSet::new();
-        let mut walk =
-            Self { owner, writer, span: None, layouts_left, tries: 0, round: None, due_at: Moment(0), unresponsive };
+        let mut walk = Self {
+            owner,
+            writer,
+            span: None,
+            layouts_left,
+            kinds,
+            tries: 0,
+            round: None,
+            due_at: Moment(0),
+            unresponsive,
+        };
         walk.go_to_table(None);
         walk
     }
@@ -138,7 +152,7 @@ impl Walk {
         let (fragment, answers) = (round.question.fragment(), || round.answers.values().flatten());
         self.due_at = node.now;
         if answers().any(|answer| *answer == Answer::Dropped) {
-            self.go_to_table(fragment.table.serial.checked_add(1));
+            self.go_to_table(fragment.table.serial.checked_add(1).map(|serial| TableId { serial, ..fragment.table }));
             return RoundOutcome::default();
         }
         let shortened = answers().filter_map(|answer| if let Answer::Shorten(end) = answer { Some(end) } else { None });
@@ -164,7 +178,7 @@ impl Walk {
             self.due_at = node.now + RETRY_DELAY;
         } else {
             rows_compared = digest.map_or(0, |digest| digest.rows.into());
-            self.go_past(&round, digest.map(|digest| digest.end.clone()));
+            self.go_past(node.context(), &round, digest.map(|digest| digest.end.clone()));
         }
         RoundOutcome { rows_compared, cost, findings: findings.into_iter().map(|found| (fragment, found)).collect() }
     }
@@ -191,7 +205,7 @@ impl Walk {
     }
 
     /// `end` is how far the round got. Without any digest, there is no telling what else the layout holds.
-    fn go_past(&mut self, round: &Round, end: Option<Bytes>) {
+    fn go_past(&mut self, context: &Context, round: &Round, end: Option<Bytes>) {
         let has_no_digest = |answer: &Option<Answer>| !matches!(answer, Some(Answer::Digest { .. }));
         let failed = round.answers.iter().filter(|(_, answer)| has_no_digest(answer));
         self.unresponsive.extend(failed.map(|(&node, _)| node));
@@ -205,17 +219,32 @@ impl Walk {
                     Some(Answer::Digest { next_table, .. }) => *next_table,
                     _ => None,
                 });
-                self.go_to_table(next_tables.min());
+                self.go_to_table(next_tables.min().and_then(|table| self.first_held_from(context, table)));
             }
         }
     }
 
-    /// To the table with this serial in the current layout, or else to the start of the next layout.
-    fn go_to_table(&mut self, serial: Option<u32>) {
-        let table = match serial.zip(self.span.as_ref()) {
-            Some((serial, span)) => Some(TableId { serial, ..span.fragment().table }),
-            None => self.layouts_left.pop_front().map(|layout| TableId { layout, serial: 0 }),
-        };
+    /// Where the walk goes on if `next` is the next table with rows, unless a listed layout comes first. The tables that the
+    /// file does not name have layouts of their own, which only the stores know.
+    fn first_held_from(&self, context: &Context, next: TableId) -> Option<TableId> {
+        let current = self.span.as_ref()?.fragment().table.layout;
+        let kind = next.layout.unless_named();
+        if next.layout == current {
+            return Some(next);
+        }
+        let is_held = |&table: &TableId| context.holding(Fragment { table, owner: self.owner }).is_some();
+        let later = (next.layout.0..u16::MAX).map(|layout| TableId { layout: LayoutId(layout + 1), serial: 0 });
+        let mut alike = [next].into_iter().chain(later).take_while(|table| table.layout.unless_named() == kind);
+        self.kinds.contains(&kind).then(|| alike.find(is_held))?
+    }
+
+    /// To `next`, or to the start of the next listed layout if that comes first.
+    fn go_to_table(&mut self, next: Option<TableId>) {
+        let listed = self.layouts_left.front().map(|&layout| TableId { layout, serial: 0 });
+        let table = next.into_iter().chain(listed).min();
+        if table == listed {
+            self.layouts_left.pop_front();
+        }
         self.span = table.map(|table| Fragment { table, owner: self.owner }.span());
         self.tries = 0;
     }

@@ -202,7 +202,7 @@ fn set_options(mut table: Table, options: &TableOptions, statement: &mut Stateme
         }
         _ => return Ok(catalog.put_table(table)?),
     };
-    let (layout, key) = (ownership.layout(&table.name, catalog), table.primary_key());
+    let (layout, key) = (ownership.layout(&table, catalog), table.primary_key());
     let key = key.map(|(name, columns)| (name.to_owned(), columns.to_vec()));
     table.indexes.retain(|index| own_name(&index.name) != old.key_name);
     arrange_key(&mut table, key, ownership, catalog)?;

@@ -67,13 +67,14 @@ impl Ownership {
         }
     }
 
-    /// The layout for a table with this name.
-    pub fn layout(&self, name: &str, catalog: &Catalog) -> LayoutId {
-        let placement = catalog.access.placement();
-        match self {
+    /// The layout for `table`, which is about to get new storage.
+    pub fn layout(&self, table: &Table, catalog: &Catalog) -> LayoutId {
+        let (placement, name) = (catalog.access.placement(), &table.name);
+        let like = match self {
             Self::Home(site) if placement.home_of(name) != Some(site) => LayoutId::HOME,
             _ => placement.layout(name),
-        }
+        };
+        if like == like.unless_named() { placement.layout_for_new(name, like, table.id.serial) } else { like }
     }
 }
 

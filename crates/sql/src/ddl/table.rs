@@ -30,7 +30,7 @@ pub fn create(name: String, written: &CreateTable, statement: &mut Statement, ca
         Some(declared) => declared,
         None => Ownership::by_default(&table, key, statement.text_names_owner(catalog)?, catalog),
     };
-    table.id = TableId { layout: ownership.layout(&name, catalog), ..table.id };
+    table.id = TableId { layout: ownership.layout(&table, catalog), ..table.id };
     table.accepts_ids = written.options.accepts_ids.unwrap_or_default();
     arrange_key(&mut table, primary_key, ownership, catalog)?;
     table.checks.clone_from(&written.constraints.checks);

@@ -118,3 +118,16 @@ fn a_mistake_in_the_file_changes_nothing() {
     assert_eq!(recorded(), before);
     assert_eq!(cluster.node_status("B-1")["placement"]["number"], 0);
 }
+
+#[test]
+fn a_group_gets_other_members_and_a_table_that_had_no_copies_gets_some() {
+    let file = format!("[groups]\nG = [\"A\", \"B\"]\n{}", chain().replace("A = 3", "A = 1"));
+    let cluster = Cluster::start(&file, &format!("{NOTES}{}", NOTES.replace("notes", "others")));
+    cluster.await_rows("A", "INSERT INTO others VALUES ('G', 1, ''), ('A', 2, '') ON CONFLICT DO NOTHING", "");
+    let file = file.replace("G = [\"A\", \"B\"]", "G = [\"B\", \"C\"]");
+    apply(&cluster, &format!("{file}lanes = \"on\"\n[copies.others]\nA = [\"G\"]\n"));
+    cluster.await_rows("C", "UPDATE others SET body = 'by C' WHERE owner = 'G' RETURNING id", "1");
+    cluster.await_rows("B", "SELECT id, body FROM others WHERE owner IN ('A', 'G') ORDER BY id", "1|by C\n2|");
+    assert!(cluster.try_sql("A", "INSERT INTO others VALUES ('G', 3, '')").is_err());
+    cluster.run("check");
+}
