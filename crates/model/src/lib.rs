@@ -8,8 +8,8 @@
 //! each site read each key, and the one safety property is that no write below that position is missing there, then or
 //! later. That judges every read that a writer, a follower on an older view or a read-only transaction could have made.
 //!
-//! This is the model of one lane, with uncommitted entries. [`lanes`] has the second lane, summaries and reseeding, and
-//! [`schema`] the deciding of changes to the schema.
+//! This is the model of one lane, with uncommitted entries. [`lanes`] has the second lane, summaries and reseeding,
+//! [`schema`] the deciding of changes to the schema, and [`change`] a change of placement.
 //!
 //! Raft is taken as given, and ranges, relays and collection are left to the simulator.
 //!
@@ -17,6 +17,7 @@
 //! cargo run --release -p tidemark-model --example explore -- cycle
 //! ```
 
+pub mod change;
 mod frontier;
 pub mod lanes;
 mod placement;

@@ -64,3 +64,35 @@ fn holds(scenario: Scenario) {
     println!("{} states", checker.unique_state_count());
     checker.assert_properties();
 }
+
+mod change_of_placement {
+    use tidemark_model::change::Edge::{Absent, Eager, Lazy};
+    use tidemark_model::change::{Mistake, Scenario};
+
+    use super::*;
+
+    #[test]
+    fn the_rules_hold_while_an_edge_changes_its_kind() {
+        for (old, new) in [(Absent, Lazy), (Absent, Eager), (Lazy, Eager), (Eager, Lazy), (Lazy, Absent), (Eager, Absent)] {
+            let checker = Scenario { old, new, mistake: None }.checker().spawn_dfs().join();
+            println!("{old:?} to {new:?}: {} states", checker.unique_state_count());
+            checker.assert_properties();
+        }
+    }
+
+    #[test]
+    fn every_planted_mistake_has_a_counterexample() {
+        for (old, new, mistake) in [
+            (Absent, Lazy, Mistake::FillAtAnnounce),
+            (Absent, Lazy, Mistake::ReadyBeforeFill),
+            (Lazy, Eager, Mistake::FenceOnlyFromSwitch),
+            (Lazy, Eager, Mistake::StepAheadOfStream),
+            (Lazy, Eager, Mistake::FallBackAfterSwitch),
+            (Eager, Lazy, Mistake::DropFencesAtSwitch),
+            (Eager, Lazy, Mistake::SettleAtOnce),
+        ] {
+            let checker = Scenario { old, new, mistake: Some(mistake) }.checker().spawn_dfs().join();
+            assert!(checker.discovery(READS_ARE_EXACT).is_some(), "{mistake:?} was not found");
+        }
+    }
+}
