@@ -293,11 +293,16 @@ impl Model for Scenario {
         let exact = Property::always(READS_ARE_EXACT, |_, world: &World| {
             world.writes.iter().all(|&(tick, has_arrived)| has_arrived || tick > world.read_through)
         });
-        let ends = Property::sometimes("the change ends after a fall back, with every write made and read", |it: &Self, world: &World| {
-            let is_read = |&(tick, _): &(u8, bool)| it.new == Edge::Absent || tick <= world.read_through;
-            let has_settled = [&world.writer, &world.holder].iter().all(|end| end.stage == Stage::Settled);
-            has_settled && world.has_fallen_back && world.writes.iter().filter(|it| is_read(it)).count() == WRITES_MAX
-        });
+        let ends = Property::sometimes(
+            "the change ends after a fall back, with every write made and read",
+            |it: &Self, world: &World| {
+                let is_read = |&(tick, _): &(u8, bool)| it.new == Edge::Absent || tick <= world.read_through;
+                let has_settled = [&world.writer, &world.holder].iter().all(|end| end.stage == Stage::Settled);
+                has_settled
+                    && world.has_fallen_back
+                    && world.writes.iter().filter(|it| is_read(it)).count() == WRITES_MAX
+            },
+        );
         // The search ends once every property has been decided, which should be at the first counterexample.
         [exact].into_iter().chain(self.mistake.is_none().then_some(ends)).collect()
     }

@@ -73,7 +73,9 @@ mod change_of_placement {
 
     #[test]
     fn the_rules_hold_while_an_edge_changes_its_kind() {
-        for (old, new) in [(Absent, Lazy), (Absent, Eager), (Lazy, Eager), (Eager, Lazy), (Lazy, Absent), (Eager, Absent)] {
+        for (old, new) in
+            [(Absent, Lazy), (Absent, Eager), (Lazy, Eager), (Eager, Lazy), (Lazy, Absent), (Eager, Absent)]
+        {
             let checker = Scenario { old, new, mistake: None }.checker().spawn_dfs().join();
             println!("{old:?} to {new:?}: {} states", checker.unique_state_count());
             checker.assert_properties();

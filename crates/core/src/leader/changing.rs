@@ -95,6 +95,8 @@ impl Leader {
         if matches!(step.stage, Stage::Announce | Stage::Clear | Stage::Settled) {
             tables = tables_in(&*host.replica.view.store)?;
             tables.extend(self.pending.overlay.keys().map(|key| Fragment::of(key).table));
+            let large = self.pending.overlay.large_updates.iter().chain(host.replica.view.large_updates.iter());
+            tables.extend(large.flat_map(|update| update.blocks()).map(|block| block.fragment().table));
         }
         self.scheduler.replan(next.clone(), self.term, host.now, &mut self.pending);
         self.pending.adopt(next.clone(), Adoption { step, change, tables: tables.into_iter().collect() });

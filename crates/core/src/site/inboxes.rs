@@ -55,7 +55,7 @@ impl Inbox {
     }
 
     /// If `at` is in a gap that a reseed left, the last position before the gap.
-    pub(super) fn exact_before(&self, at: Position) -> Option<Position> {
+    pub fn exact_before(&self, at: Position) -> Option<Position> {
         if at < self.floor {
             return Some(Position::MIN);
         }

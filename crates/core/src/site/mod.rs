@@ -35,7 +35,7 @@ use self::history::History;
 use self::installs::Installs;
 pub(crate) use self::outbox::Outbox;
 use self::placing::Placing;
-pub(crate) use self::placing::{is_purged, starts_joining};
+pub(crate) use self::placing::{is_filling, is_purged, starts_joining};
 pub(crate) use self::schema::SchemaState;
 pub(crate) use self::stages::{PieceRecords, StageChange, Stages};
 use crate::codec::{decode, encode};
@@ -161,14 +161,21 @@ impl SiteState {
         let with_rows =
             adoption.tables.iter().flat_map(|&table| old.owners().map(move |owner| Fragment { table, owner }));
         let mut purged: Vec<_> = with_rows.filter(|&it| old.receives(site, it) && is_gone(it)).collect();
-        batch.dropped.extend(purged.iter().map(|fragment| fragment.span()));
+        // The leader may have collected the last deletions of a table whose old versions another member still has.
         purged.extend(self.feed.ends().map(|((fragment, ..), _)| fragment).filter(|&fragment| is_gone(fragment)));
+        batch.dropped.extend(purged.iter().map(|fragment| fragment.span()));
 
         self.frontier.adopt(next, adoption.step);
         self.feed.forget_fragments(is_gone, &mut batch.records);
         self.history.kept_copies.retain(|&fragment, kept| !is_gone(fragment) && next.has_site(kept.writer));
         self.stages.adopt(is_gone).into_iter().for_each(|change| self.installs.note(change, &mut batch.records));
         self.outbox.holders.retain(|&holder, _| next.has_site(holder) && !starts_joining(next, stage, site));
+
+        // A fill may be over before the next collection, which would say the same.
+        if is_filling(next, site) {
+            self.history.retention.settled = Position::MIN;
+            batch.retention = Some(self.history.retention.clone());
+        }
 
         let filled = next.filled_by(site).filter(|_| stage == Stage::Fill);
         let items = filled.flat_map(|holder| self.introduce_copies(next, holder)).collect();
@@ -195,11 +202,10 @@ impl SiteState {
 
     fn collect_garbage(&mut self, placement: &Placement, collection: &GarbageCollection, batch: &mut Batch) {
         self.outbox.collect_garbage(collection, &mut batch.records);
-        // A fill may bring a version long after the deletion that hides it, and must tell of every deletion since the clearing.
-        let site = self.frontier.site();
-        let is_filling = placement.new_copies(site).next().is_some() || placement.filled_by(site).next().is_some();
-        let unsettled_from =
-            if is_filling { Position::MIN } else { self.outbox.unsettled_from().min(self.installs.oldest()) };
+        let unsettled_from = match is_filling(placement, self.frontier.site()) {
+            true => Position::MIN,
+            false => self.outbox.unsettled_from().min(self.installs.oldest()),
+        };
         self.history.collect_garbage(collection, placement, &mut self.frontier, unsettled_from);
         self.feed.collect_garbage(collection, self.history.age, &mut batch.records);
         batch.retention = Some(self.history.retention.clone());

@@ -30,7 +30,7 @@ pub(crate) struct Fill {
     #[n(2)]
     pub rows: u64,
     #[n(3)]
-    exact_from: Tick,
+    pub exact_from: Tick,
 }
 
 impl NewCopies {

@@ -66,7 +66,7 @@ impl Holder<'_> {
     fn take_late(&mut self, writer: SiteId, promises: &mut Promises, fragment: Fragment, late: &LateFragment) {
         let must_grant = late.missing.contains(&self.site);
         let holding = self.placement.holding(self.site, fragment);
-        let is_marked = holding.is_some_and(|holding| holding.marked_writers.contains(&writer));
+        let is_marked = holding.is_none_or(|holding| holding.marked_writers.contains(&writer));
         let unread = self.position.tick.next();
         let from = match promises.late.get(&fragment).filter(|known| known.id == late.id) {
             Some(known) => known.from.max(late.from),

@@ -65,8 +65,14 @@ pub(crate) fn is_purged(next: &Placement, stage: Stage, site: SiteId, fragment: 
         && (!next.receives(site, fragment) || stage == Stage::Clear && next.is_new_copy(site, fragment))
 }
 
+/// Whether `site` must keep all its deletions. A fill may bring a version long after the deletion that hides it, and must tell
+/// of every deletion since the clearing.
+pub(crate) fn is_filling(placement: &Placement, site: SiteId) -> bool {
+    placement.new_copies(site).next().is_some() || placement.filled_by(site).next().is_some()
+}
+
 /// Whether `site` begins to join the cluster with `stage`. An earlier change may have tried to add it and been undone, which
-/// makes the other sites forget it. So it forgets their fences, and how much of its stream they have confirmed.
+/// makes the other sites forget it. So it forgets their fences and prepared rows, and how much of its stream they have confirmed.
 pub(crate) fn starts_joining(next: &Placement, stage: Stage, site: SiteId) -> bool {
     stage == Stage::Announce && next.is_joining(site)
 }

@@ -23,6 +23,8 @@ const FILTER_NAME: &CStr = c"tidemark.retention";
 pub struct Collector {
     /// Its batch is durable. So whatever survives a crash was collected by a retention that the core knows of.
     retention: Mutex<Arc<Retention>>,
+    /// Of the newest retention, durable or not. It goes back when a fill is about to bring old versions.
+    settled: Mutex<Position>,
     deletions: Mutex<Deletions>,
 }
 
@@ -51,17 +53,22 @@ pub struct Filter {
 impl Collector {
     pub fn new(sweep_bytes: usize) -> Self {
         let deletions = Deletions { keys: VecDeque::new(), room_bytes: sweep_bytes, overflow: None };
-        Self { retention: Mutex::default(), deletions: Mutex::new(deletions) }
+        Self { retention: Mutex::default(), settled: Mutex::new(Position::MAX), deletions: Mutex::new(deletions) }
     }
 
     pub fn set_retention(&self, retention: Retention) {
         *self.retention.lock() = Arc::new(retention);
     }
 
+    pub fn keep_deletions_from(&self, settled: Position) {
+        *self.settled.lock() = settled;
+    }
+
     /// Takes the noted deletions that may go now.
     pub fn take_obsolete_deletions(&self) -> VecDeque<Box<[u8]>> {
-        let retention = self.retention.lock().clone();
+        let mut retention = Retention::clone(&self.retention.lock());
         let mut deletions = self.deletions.lock();
+        retention.settled = retention.settled.min(*self.settled.lock());
         let is_obsolete = |key: &[u8]| retention.is_deletion_obsolete(key, encoding::position_of(key));
         let (obsolete, waiting): (VecDeque<_>, _) = deletions.keys.drain(..).partition(|key| is_obsolete(key));
         deletions.keys = waiting;

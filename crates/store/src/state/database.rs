@@ -118,6 +118,7 @@ impl Database {
     }
 
     pub fn set_retention(&self, retention: Retention) {
+        self.collector.keep_deletions_from(retention.settled);
         *self.retention.lock() = NewestRetention { value: Arc::new(retention), is_unflushed: true };
     }
 

@@ -11,6 +11,7 @@ use crate::context::Context;
 use crate::leader::contacts::Contacts;
 use crate::leader::sender::Sender;
 use crate::replica::Replica;
+use crate::site::SiteState;
 
 /// A site takes the rows of its new copies from this many sources at a time, which bounds the work that they make for it.
 const SOURCES_AT_ONCE: usize = 2;
@@ -27,6 +28,8 @@ enum Wait {
     /// This holder has yet to confirm the stream up to the adoption of the step.
     Stream(SiteId),
     Fill(SiteId),
+    /// The site has no snapshot yet at which its new copies of this source's rows are complete.
+    Snapshot(SiteId),
     /// It has stopped writing a group's rows, and has yet to take them out of its late lane.
     Lane,
 }
@@ -75,6 +78,7 @@ impl Readiness {
         let words = |wait| match wait {
             Wait::Stream(holder) => format!("{} to confirm its stream", name(holder)),
             Wait::Fill(source) => format!("rows from {}", name(source)),
+            Wait::Snapshot(source) => format!("the stream from {} to catch up", name(source)),
             Wait::Lane => "its late lane to let go of a group's rows".to_owned(),
         };
         self.waits(replica, sender).into_iter().map(words).collect()
@@ -99,6 +103,16 @@ impl Readiness {
         let sources = self.sources.iter().filter(|&&source| context.stage() == Stage::Fill && !is_filled(source));
         let is_written = |&fragment| context.holding(fragment).is_some_and(|holding| holding.is_writable());
         let lane = (!state.frontier.own.late.keys().all(is_written)).then_some(Wait::Lane);
-        behind.into_iter().map(Wait::Stream).chain(sources.copied().map(Wait::Fill)).chain(lane).collect()
+        let unreadable = self.sources.iter().filter(|&&it| context.stage() == Stage::Fence && !is_readable(state, it));
+        let of_sources = sources.copied().map(Wait::Fill).chain(unreadable.copied().map(Wait::Snapshot));
+        behind.into_iter().map(Wait::Stream).chain(of_sources).chain(lane).collect()
     }
+}
+
+/// Whether a read that `source` sends back would find a snapshot from after the fill.
+fn is_readable(state: &SiteState, source: SiteId) -> bool {
+    let (inbox, fill) = (state.frontier.inbox(source), state.frontier.new_copies.fill_from(source));
+    let snapshot =
+        inbox.promises.stops(true).min().and_then(|stop| state.history.retention.readable_at_or_before(stop));
+    snapshot.is_some_and(|at| at.tick >= fill.exact_from && inbox.exact_before(at).is_none())
 }
