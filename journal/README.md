@@ -33,6 +33,7 @@ One file for each key decision: the problem, the options with their numbers, wha
 - [What a transaction costs, and where the tail came from](cost-of-a-transaction.md)
 - [Numbered fields on disk and on the wire](tagged-formats.md)
 - [Stable ids, and ranks only in positions](stable-ids.md)
+- [Changing the placement while bookings run](changing-placement.md)
 - [One memory budget, and bulk loads](memory-and-loading.md)
 - [Too much work, and too many logins](overload.md)
 - [A flight recorder, and the stalls that it showed](flight-recorder.md)

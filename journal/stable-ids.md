@@ -29,9 +29,8 @@ none of which spans two owners, so it now sorts that list by owner name. A read 
 simulator draws shuffled ids with gaps, and the SQL engine's tests use ids that follow neither the names nor the order.
 The planner chooses routes by rank, so ids cannot sway a plan.
 
-**Left for changing a placement online.** The placement has a number, which the handshake, the identity file and the
-site's stored state carry, and any difference is refused. Nothing raises it yet. `Placement::committer` will then need
-the ranks of earlier placements, for as long as rows or feed pages from them are kept.
+**For changing a placement online.** The placement has a number, which the handshake, the identity file and the site's stored
+state carry. [`apply` raises it](changing-placement.md).
 
 **A mistake.** A node refused an old data folder and left it alone, as its test showed. But on a real folder from
 6632af8, `up` had by then rewritten the resolved cluster file with `[ids]`, which the old release cannot read. The
