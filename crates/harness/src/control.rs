@@ -1,6 +1,6 @@
 //! Drives a cluster on this machine through the `tidemark` command line, by running this very program again.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::Stdio;
 
 use anyhow::{Context, Result, ensure};
@@ -42,6 +42,11 @@ impl Control {
     /// Returns once the fault is in force.
     pub async fn fault(&self, arguments: &[String]) -> Result<()> {
         run(self.command("fault")?.args(arguments)).await.map(drop)
+    }
+
+    /// Returns once the cluster goes by `file`, and fails if that takes longer than `seconds`.
+    pub async fn apply(&self, file: &Path, seconds: u64) -> Result<()> {
+        run(self.command("apply")?.arg(file).args(["--timeout", &seconds.to_string()])).await.map(drop)
     }
 
     pub async fn status(&self) -> Result<Value> {

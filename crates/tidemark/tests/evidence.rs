@@ -41,6 +41,14 @@ fn every_promise_holds_under_faults() {
 }
 
 #[test]
+fn every_promise_holds_under_faults_while_the_placement_changes() {
+    let folder = Cluster::new("", "");
+    let record = std::path::Path::new(env!("CARGO_TARGET_TMPDIR")).join("verify-reshape.jsonl");
+    let said = folder.run(&format!("verify --reshape --clients 1 --seconds 35 --record {}", record.display()));
+    assert!(said.ends_with("no anomaly\n"), "{said}");
+}
+
+#[test]
 fn every_promise_holds_under_faults_with_two_lanes() {
     let folder = Cluster::new("", "");
     let record = std::path::Path::new(env!("CARGO_TARGET_TMPDIR")).join("verify-lanes.jsonl");

@@ -67,6 +67,9 @@ pub struct Options {
     /// Have writers read the copies that come up a backedge for only 3 s in every 45, so that fences open and close
     #[arg(long)]
     pub open_fences: bool,
+    /// Change the placement with `tidemark apply` all the while: drop and fill copies, reorder the sites, set the lanes
+    #[arg(long, conflicts_with_all = ["beside", "open_fences"])]
+    pub reshape: bool,
     /// The mean pause between a client's requests
     #[arg(long, value_name = "MS", default_value_t = 25)]
     pub pause: u64,
@@ -85,6 +88,7 @@ pub fn run(options: Options) -> Result<()> {
         pause: Duration::from_millis(options.pause),
         is_beside: options.beside,
         opens_fences: options.open_fences,
+        reshapes: options.reshape,
         episodes: options.faults.unwrap_or_else(|| Episode::value_variants().to_vec()),
     };
     let path = options.record.unwrap_or_else(|| format!("verify-{}.jsonl", settings.seed).into());
@@ -130,6 +134,9 @@ fn judge_file(path: &Path, fault_log: Option<&Path>) -> Result<()> {
     }
     let (verdict, picture) = (judge::judge(&record), path.with_extension("svg"));
     println!("{}", Summary(&record, &verdict));
+    if record.layout.is_reshaped {
+        println!("{} changes of placement came into force", record.reshapings.len());
+    }
     std::fs::write(&picture, timeline::draw(&record, &verdict))
         .with_context(|| format!("cannot write {}", picture.display()))?;
     println!("the timeline is in {}", picture.display());

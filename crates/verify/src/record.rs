@@ -52,6 +52,7 @@ pub struct Record {
     pub blackouts: Vec<Range<Time>>,
     /// When a sync of its own, on the nodes' disk, took this long.
     pub disk_stalls: Vec<Range<Time>>,
+    pub reshapings: Vec<Range<Time>>,
     /// Whether the run got as far as its final reads.
     pub complete: bool,
 }
@@ -73,6 +74,8 @@ pub enum Event {
     Recovery(Recovery),
     Blackout(Range<Time>),
     DiskStall(Range<Time>),
+    /// A change of placement that `apply` has seen to its end.
+    Reshaped(Range<Time>),
     Complete,
 }
 
@@ -91,6 +94,9 @@ pub struct Layout {
     /// Those of the two tables of counters, if the run has them.
     #[serde(default)]
     pub counters: Vec<Fragment>,
+    /// Whether the placement changes during the run. No writer is then known to need, or not to need, any of its holders.
+    #[serde(default)]
+    pub is_reshaped: bool,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -107,6 +113,9 @@ pub struct Fragment {
     /// The sites with a copy that any transaction may read, beside the writers.
     pub copies: Vec<SiteIndex>,
     pub report_copies: Vec<SiteIndex>,
+    /// Those of the `copies` that are dropped and filled again during the run.
+    #[serde(default)]
+    pub passing_copies: Vec<SiteIndex>,
     /// For each writer, the other sites that its writes need, as `tidemark plan` tells.
     pub eager_peers: BTreeMap<SiteIndex, Vec<SiteIndex>>,
 }
@@ -308,6 +317,7 @@ impl Record {
                 Event::Recovery(recovery) => record.recoveries.push(recovery),
                 Event::Blackout(blackout) => record.blackouts.push(blackout),
                 Event::DiskStall(stall) => record.disk_stalls.push(stall),
+                Event::Reshaped(time) => record.reshapings.push(time),
                 Event::Complete => record.complete = true,
             }
         }
@@ -329,6 +339,11 @@ impl Layout {
 }
 
 impl Fragment {
+    /// Whether this site may lack it at times, and the older part of its feed for good.
+    pub fn is_passing_at(&self, site: SiteIndex) -> bool {
+        self.passing_copies.contains(&site)
+    }
+
     /// Whether a transaction at this site may read it.
     pub fn readable_at(&self, site: SiteIndex, read_only: bool) -> bool {
         self.writers.contains(&site) || self.copies.contains(&site) || (read_only && self.report_copies.contains(&site))

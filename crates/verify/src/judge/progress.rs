@@ -29,6 +29,11 @@ pub fn check(history: &History, verdict: &mut Verdict) {
         });
     }
     let end = history.record.attempts.iter().map(|attempt| attempt.end).max().unwrap_or(0);
+    if history.layout.is_reshaped {
+        verdict.require(Promise::Progress, !history.record.reshapings.is_empty(), end, || {
+            "No change of placement came into force.".to_owned()
+        });
+    }
     verdict.require(Promise::Progress, history.record.complete, end, || {
         "The run did not get as far as its final reads, so lost writes may have gone unseen.".to_owned()
     });
@@ -92,6 +97,8 @@ fn disk_stalls(history: &History, phase: &Phase) -> String {
 fn duties<'a>(history: &'a History, phase: &Phase, attempt: &Attempt) -> Vec<(&'static str, &'a str, bool)> {
     let (request, layout, site) = (&attempt.request, history.layout, history.site_of(attempt.node));
     let may_fail = request.purpose != Purpose::Load || request.style == Style::RolledBack || attempt.repeat;
+    let may_fail =
+        may_fail || attempt.outcome.code() == Some("55T03") && reach::uses_passing_copy(layout, site, request);
     if may_fail || attempt.outcome.code() == Some("40001") || !reach::is_serving(&phase.faults, attempt.node) {
         return Vec::new();
     }

@@ -28,9 +28,15 @@ pub fn needed_to_write(layout: &Layout, site: SiteIndex, fragments: impl Iterato
 /// All the sites whose loss may stop a request or age its view: also the writers of all that it reads.
 pub fn depended_on(layout: &Layout, site: SiteIndex, request: &Request) -> Vec<SiteIndex> {
     let locked = request.steps.iter().filter(|step| !step.action.only_reads());
-    let mut sites = needed_to_write(layout, site, locked.map(|step| step.fragment));
+    let mut sites = needed_to_write(layout, site, locked.clone().map(|step| step.fragment));
+    sites.extend(locked.filter(|_| layout.is_reshaped).flat_map(|step| &layout.fragments[step.fragment].copies));
     sites.extend(request.steps.iter().flat_map(|step| &layout.fragments[step.fragment].writers));
     sites
+}
+
+/// Whether the request uses a copy that its site may have dropped, or not have filled yet.
+pub fn uses_passing_copy(layout: &Layout, site: SiteIndex, request: &Request) -> bool {
+    request.steps.iter().any(|step| layout.fragments[step.fragment].is_passing_at(site))
 }
 
 fn connected(faults: &Faults, from: NodeIndex, to: NodeIndex) -> bool {

@@ -130,6 +130,7 @@ fn is_documented(history: &History, attempt: &Attempt, code: &str) -> bool {
     let serving = phase.is_some_and(|phase| reach::is_serving(&phase.faults, attempt.node));
     match code {
         "rollback" => true,
+        "55T03" if reach::uses_passing_copy(history.layout, history.site_of(attempt.node), request) => true,
         "lost" => !serving,
         "silent" => time_to_answer(history, attempt) < SILENCE_MAX,
         "40001" | ALREADY_COMMITTED => !request.in_one_piece(),

@@ -21,6 +21,7 @@ fn sound() -> Record {
         ..Fragment::default()
     };
     let layout = Layout {
+        is_reshaped: false,
         began: 0.0,
         seed: 0,
         sites: vec!["A".into(), "B".into()],

@@ -109,6 +109,9 @@ impl Client {
 
     async fn follow_feed(&mut self) -> Result<()> {
         let fragment = *self.requests.reportable.choose(&mut self.requests.random).expect("a site has its own rows");
+        if self.run.layout.fragments[fragment].is_passing_at(self.run.layout.nodes[self.session.node].site) {
+            return Ok(());
+        }
         let after_seq = self.cursors.get(&fragment).copied().unwrap_or(0);
         let changes = read_feed(&self.run, &mut self.session, fragment, after_seq).await?.unwrap_or_default();
         let Some(last) = changes.last() else { return Ok(()) };

@@ -33,7 +33,7 @@ pub fn layout(settings: &Settings, topology: &Topology, endpoints: &Endpoints, p
     let lists = copied.filter(|(table, _)| is_list(*table) && (!settings.is_beside || table.starts_with(OWN_PREFIX)));
     let names: BTreeSet<_> = lists.chain(owners.map(|owner| (PRIVATE_TABLE, owner))).collect();
     let fragments = names.into_iter().map(|(table, owner)| fragment(topology, plan, table, owner));
-    Ok(Layout {
+    let mut layout = Layout {
         seed: settings.seed,
         began: UNIX_EPOCH.elapsed()?.as_secs_f64(),
         sites: topology.sites.clone(),
@@ -41,7 +41,18 @@ pub fn layout(settings: &Settings, topology: &Topology, endpoints: &Endpoints, p
         fragments: fragments.collect::<Result<_>>()?,
         tags,
         counters,
-    })
+        is_reshaped: settings.reshapes,
+    };
+    if settings.reshapes {
+        let all = layout.fragments.iter_mut().chain(&mut layout.tags).chain(&mut layout.counters);
+        all.for_each(|fragment| fragment.eager_peers.clear());
+        let mut every_other = [true, false].into_iter().cycle().skip(settings.seed as usize % 2);
+        for fragment in &mut layout.fragments {
+            fragment.passing_copies =
+                fragment.copies.iter().copied().filter(|_| every_other.next() == Some(true)).collect();
+        }
+    }
+    Ok(layout)
 }
 
 fn fragment(topology: &Topology, plan: &Value, table: &str, owner: &str) -> Result<Fragment> {

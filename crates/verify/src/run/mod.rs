@@ -9,6 +9,7 @@ mod layout;
 mod nemesis;
 mod probes;
 mod requests;
+mod reshaper;
 mod session;
 mod sql;
 mod tagger;
@@ -51,6 +52,7 @@ pub struct Settings {
     pub is_beside: bool,
     /// Whether writers mostly keep off the copies that come up a backedge.
     pub opens_fences: bool,
+    pub reshapes: bool,
     pub episodes: Vec<Episode>,
 }
 
@@ -90,7 +92,7 @@ pub async fn record(control: &Control, settings: &Settings, path: &Path) -> Resu
         biased;
         stop = interrupted() => stop,
         Some(failed) = watch.join_next() => failed?,
-        recorded = exercise(&run, &mut nemesis, settings, &mut random) => recorded,
+        recorded = exercise(&run, control, &mut nemesis, settings, &mut random) => recorded,
     };
     if recorded.is_err() && !settings.is_beside {
         nemesis.undo().await;
@@ -99,7 +101,13 @@ pub async fn record(control: &Control, settings: &Settings, path: &Path) -> Resu
     recorded
 }
 
-async fn exercise(run: &Arc<Run>, nemesis: &mut Nemesis, settings: &Settings, random: &mut ChaCha8Rng) -> Result<()> {
+async fn exercise(
+    run: &Arc<Run>,
+    control: &Control,
+    nemesis: &mut Nemesis,
+    settings: &Settings,
+    random: &mut ChaCha8Rng,
+) -> Result<()> {
     run.create_tables().await?;
     if !probe_all(run, &[Probe::Serves]).await? {
         return Ok(());
@@ -148,7 +156,13 @@ async fn exercise(run: &Arc<Run>, nemesis: &mut Nemesis, settings: &Settings, ra
         }
         Ok(())
     };
-    let (recovered, ()) = tokio::try_join!(faults, load)?;
+    let changes = async {
+        match settings.reshapes {
+            true => reshaper::reshape(run, control, ChaCha8Rng::seed_from_u64(settings.seed.rotate_left(32))).await,
+            false => Ok(()),
+        }
+    };
+    let (recovered, (), ()) = tokio::try_join!(faults, load, changes)?;
     // The writes of the first probe come after all others, so the second can ask for a view that has everything.
     if recovered && probe_all(run, &[Probe::Serves]).await? && probe_all(run, &final_probes()).await? {
         run.record(&Event::Complete)?;

@@ -151,6 +151,9 @@ impl Prober {
     }
 
     async fn whole_feed(&mut self, fragment: FragmentIndex) -> Result<Result<(), Failed>> {
+        if self.run.layout.fragments[fragment].is_passing_at(self.run.layout.nodes[self.session.node].site) {
+            return Ok(Ok(()));
+        }
         let mut changes: Vec<Change> = Vec::new();
         loop {
             match read_feed(&self.run, &mut self.session, fragment, changes.len() as u64).await? {

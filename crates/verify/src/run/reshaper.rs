@@ -1,0 +1,64 @@
+//! Changes the placement again and again with `tidemark apply`, beside the faults, and often does not wait for the end.
+//!
+//! Each change drops the passing copies or fills them again, and draws new loads, a goal and a setting for the lanes. So the
+//! order of the sites changes too, and cycles open and close.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use rand::RngExt;
+use rand::seq::IndexedRandom;
+use rand_chacha::ChaCha8Rng;
+use tidemark_harness::Control;
+use toml::{Table, Value};
+
+use super::Run;
+use crate::record::Event;
+
+/// For the last change, when no fault is in force.
+const PATIENCE_SECONDS: u64 = 120;
+
+/// Works until the run is stopping, and then puts the first placement back.
+pub async fn reshape(run: &Run, control: &Control, mut random: ChaCha8Rng) -> Result<()> {
+    let first: Table = std::fs::read_to_string(control.cluster_file())?.parse()?;
+    let path = control.dir.join("verify-cluster.toml");
+    let mut is_thin = true;
+    while !run.is_stopping() {
+        std::fs::write(&path, draw_file(run, &first, is_thin, &mut random)?.to_string())?;
+        let start = run.now();
+        // The faults may keep it from beginning or from ending. The next change then replaces it, if it can.
+        if control.apply(&path, random.random_range(1..=8)).await.is_ok() {
+            run.record(&Event::Reshaped(start..run.now()))?;
+            is_thin = !is_thin;
+        }
+        run.pause(Duration::from_millis(random.random_range(0..1500))).await;
+    }
+    std::fs::write(&path, first.to_string())?;
+    // A change that is past its switch cannot be replaced, but it ends by itself.
+    let start = run.now();
+    loop {
+        match control.apply(&path, PATIENCE_SECONDS).await {
+            Err(_) if run.now() - start < 20 * crate::record::SECOND => {
+                tokio::time::sleep(Duration::from_secs(1)).await
+            }
+            outcome => return outcome.context("cannot put the first placement back"),
+        }
+    }
+}
+
+fn draw_file(run: &Run, first: &Table, is_thin: bool, random: &mut ChaCha8Rng) -> Result<Table> {
+    let (mut file, sites) = (first.clone(), &run.layout.sites);
+    let loads = sites.iter().map(|site| (site.clone(), Value::Float(10f64.powi(random.random_range(0..4)))));
+    file.insert("load".into(), Value::Table(loads.collect()));
+    let settings = file.get_mut("settings").and_then(Value::as_table_mut).context("the file has no settings")?;
+    settings.remove("order");
+    for (key, values) in [("plan", &["paper", "short-waits"][..]), ("lanes", &["auto", "on", "off"])] {
+        settings.insert(key.into(), (*values.choose(random).expect("there are some")).into());
+    }
+    for fragment in run.layout.fragments.iter().filter(|fragment| is_thin && !fragment.passing_copies.is_empty()) {
+        let is_passing = |name: &Value| fragment.passing_copies.iter().any(|&site| name.as_str() == Some(&sites[site]));
+        let holders = file["copies"][&fragment.table][&fragment.owner].as_array_mut();
+        holders.context("the file has no list of holders")?.retain(|name| !is_passing(name));
+    }
+    Ok(file)
+}
