@@ -3,6 +3,7 @@
 //! TOP and LOW copy each other's `slots` and `berths`, so one edge is lazy and the other a backedge. `slots` are late, with a
 //! summary that tells whether a row has room. `berths` are early.
 
+mod leases;
 mod many_fences;
 mod ports;
 
@@ -10,8 +11,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidemark_base::{FencePolicy, Fragment, LayoutId, NodeId, Placement, PlacementSpec, Plan, Settings, TableId};
-use tidemark_core::{Freshness, LateTable, LateTables, LockerId, Mistake, Outcome, Queueing, Refusal};
+use tidemark_base::{FencePolicy, Fragment, LayoutId, Placement, PlacementSpec, Plan, Settings, TableId};
+use tidemark_core::{Freshness, LateTable, LateTables, Mistake, Outcome, Refusal};
 use tidemark_simulator::{
     Concern, EPOCH, Fault, Mix, Observation, Op, Path, Place, Return, Simulation, Terms, counter_up_to, transcript_of,
 };
@@ -30,95 +31,6 @@ fn a_booking_is_local_and_waits_for_nobody() -> Script {
         assert_eq!(finished(&mut cluster, id)?.waited_for, []);
         assert!(took(&cluster, id, at) < LOCAL, "T{id} took {:?}", took(&cluster, id, at));
     }
-    cluster.finish().map(drop)
-}
-
-/// Each block reads the partner's hot row and its own, which others change every few milliseconds, and then writes its own.
-#[test]
-fn blocks_that_retry_under_a_lease_all_win_with_one_lane_or_two() -> Script {
-    for has_two_lanes in [true, false] {
-        let mut cluster = if has_two_lanes { start()? } else { start_with(mix())? };
-        if !has_two_lanes {
-            stock(&mut cluster)?;
-        }
-        let reads = |cluster: &Simulation, site| {
-            [partner_of(site), site].map(|owner| Op::Get(place(cluster, "slots", owner), ROOMY)).to_vec()
-        };
-        let join = |cluster: &mut Simulation, node: NodeId, locker| {
-            let Place::Fixed(own) = place(cluster, "slots", node.site) else { unreachable!("it always exists") };
-            let queueing = Some(Queueing::Join(locker, vec![own.key(&[ROOMY])]));
-            cluster.submit_with(node, reads(cluster, node.site), Terms { queueing, is_retry: true, ..Terms::default() })
-        };
-        // For each client: its node and locker, its open request, and what it has read if that request is its COMMIT.
-        let mut clients = Vec::new();
-        for (node, locker) in PORTS.into_iter().flat_map(members).zip((0..).map(LockerId)) {
-            clients.push((node, locker, join(&mut cluster, node, locker)?, None));
-        }
-        let (mut commits, mut others) = (BTreeMap::new(), Vec::new());
-        for step in 0..2000 {
-            let site = PORTS[step % 2];
-            others.push(cluster.submit(members(site)[0], vec![add(&cluster, site, ROOMY, 0)])?);
-            cluster.run_for(millis(2))?;
-            for (node, locker, request, seen) in &mut clients {
-                if cluster.outcome(*request).is_none() {
-                    continue;
-                }
-                let (done, mut ops) = (finished(&mut cluster, *request)?, reads(&cluster, node.site));
-                *request = if let Some(seen) = seen.take() {
-                    assert_eq!(
-                        transcript_of(&done)[..2],
-                        Vec::as_slice(&seen)[..],
-                        "{node:?} lost, with two lanes: {has_two_lanes}"
-                    );
-                    *commits.entry(*node).or_insert(0) += 1;
-                    join(&mut cluster, *node, *locker)?
-                } else {
-                    let freshness = Freshness { after: Some(done.position), max_lag: None };
-                    let read = cluster.read(*node, ops.clone(), freshness).expect("the copies are complete");
-                    *seen = Some(read.transcript);
-                    ops.push(add(&cluster, node.site, ROOMY, 0));
-                    cluster.submit_queueing(*node, ops, Some(Queueing::Leave(*locker)))?
-                };
-            }
-        }
-        assert!(commits.len() == clients.len() && commits.values().all(|&count| count >= 10), "{commits:?}");
-        others.into_iter().try_for_each(|id| finished(&mut cluster, id).map(drop))?;
-        cluster.finish()?;
-    }
-    Ok(())
-}
-
-/// Otherwise its COMMIT would wait a link for that fence, after its lease, and could lose every time.
-#[test]
-fn a_retry_that_sells_out_gets_its_fence_with_its_lease() -> Script {
-    let mut cluster = start()?;
-    let (node, sale) = (members(LOW)[0], add(&cluster, LOW, SCARCE, -1));
-    let queueing = Some(Queueing::Join(LockerId(1), Vec::new()));
-    let terms = Terms { queueing, is_retry: true, ..Terms::default() };
-    let rehearsal = cluster.submit_with(node, vec![sale.clone(), Op::Fail], terms)?;
-    finished(&mut cluster, rehearsal)?;
-    let at = cluster.now();
-    let commit = cluster.submit_queueing(node, vec![sale], Some(Queueing::Leave(LockerId(1))))?;
-    finished(&mut cluster, commit)?;
-    assert!(took(&cluster, commit, at) < LOCAL, "{:?}", took(&cluster, commit, at));
-    cluster.finish().map(drop)
-}
-
-#[test]
-fn the_queue_for_an_early_row_serves_several_blocks_behind_one_fence() -> Script {
-    let mut cluster = start()?;
-    let (node, berths) = (members(LOW)[0], place(&cluster, "berths", LOW));
-    let Place::Fixed(fragment) = berths else { unreachable!("it always exists") };
-    let join = |locker| Some(Queueing::Join(LockerId(locker), vec![fragment.key(&[ROOMY])]));
-    let joins: Result<Vec<_>, _> =
-        (0..4).map(|locker| cluster.submit_queueing(node, Vec::new(), join(locker))).collect();
-    let mut ticks = Vec::new();
-    for (id, locker) in joins?.into_iter().zip((0..).map(LockerId)) {
-        finished(&mut cluster, id)?;
-        let commit = cluster.submit_queueing(node, vec![Op::put(berths, ROOMY)], Some(Queueing::Leave(locker)))?;
-        ticks.push(finished(&mut cluster, commit)?.position.tick);
-    }
-    assert!(ticks[3].since(ticks[0]) < 2 * LOCAL, "{ticks:?}");
     cluster.finish().map(drop)
 }
 
