@@ -26,13 +26,14 @@ BOTH = ["A", "B"]
 order = ["A", "B"]
 "#;
 
-/// Far enough apart that a test can tell whether a statement has waited for the other site.
+/// Far enough apart that a test can tell whether a statement has waited for the other site. A second lane or a standing fence
+/// would hide that wait.
 const FAR_APART: &str = r#"
 sites = { A = 1, B = 3 }
 links = { A = { B = 200 } }
 groups = { BOTH = ["A", "B"] }
 copies = { pools = { B = ["A"] } }
-settings = { order = ["A", "B"] }
+settings = { order = ["A", "B"], lanes = "off", fences = "own" }
 "#;
 
 fn one_site() -> Cluster {
