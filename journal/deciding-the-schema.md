@@ -29,6 +29,9 @@ order. [The promises](../docs/guarantees.md#changes-to-the-schema) say what is l
   index until their owner has vouched for its rows, and the end of a validation needs only a majority.
 - **The WARNING was lost on a lone COMMIT**, which is how migrations send it. The first real test found that.
 - **The leader spun** twice, on news that it could not act on yet (seeds 701300 and 703029).
+- **Changes arrive at positions that have passed, or are yet to come**, and two places assumed otherwise. A new leader reused a run
+  from below a change that it had adopted, which let DDL miss the change before it (seed 20902510 at `04f51ee`). And a member that was
+  replaying its log was outvoted for having later catalog rows than it knew of (20900219). It took sweeps of thousands of seeds to show either.
 - `verify` required each answer to have exactly the columns added by its position. It flagged 1 to 105 answers a run, as it
   should have: for about a round trip, every site runs the older schema at later positions. It now requires a prefix of the added
   columns, with all that had been acknowledged without a warning.

@@ -168,6 +168,16 @@ mod tests {
         assert!(site.changed.is_any_since(Keys::One(&key(b"ahead")), ran_at));
     }
 
+    #[test]
+    fn a_change_of_schema_ahead_of_the_clock_that_an_earlier_leader_adopted_changes_everything() {
+        let mut site = Site::new();
+        site.take(Event::Advance(Tick(10)));
+        let version = crate::Version { position: Position::start_of(Tick(15), Rank(1)), number: 1, value: None };
+        site.frontier.add_schema_version(Fragment::SCHEMA.key(b"table"), version);
+        site.take(Event::Advance(Tick(12)));
+        assert!(Changed::new(&site.frontier).is_all_since(Position::start_of(Tick(14), Rank(0))));
+    }
+
     struct Site {
         frontier: Frontier,
         changed: Changed,

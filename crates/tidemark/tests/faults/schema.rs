@@ -65,6 +65,20 @@ fn a_unique_index_that_is_refused_for_want_of_a_site_leaves_nothing_at_the_other
 }
 
 #[test]
+fn a_unique_index_that_fails_on_a_slow_site_leaves_nothing_while_that_stays_slow() {
+    let cluster = Cluster::start(SITES, NOTES);
+    cluster.save_note("B", 1);
+    cluster.run("fault slow C 2500");
+    let create = "SET statement_timeout = '2s'; CREATE UNIQUE INDEX ON notes (owner, body)";
+    let refusal = cluster.try_sql("A", create).unwrap_err();
+    assert!(["57014", "55T01"].iter().any(|code| refusal.starts_with(code)), "{refusal}");
+    cluster.await_rows("B", INDEXES, "");
+    for id in 2..50 {
+        cluster.try_sql("B", &format!("INSERT INTO notes VALUES ('B', {id}, '')")).unwrap();
+    }
+}
+
+#[test]
 fn a_site_that_is_not_listed_changes_nothing_even_with_a_cluster_file_that_says_it_may() {
     let cluster = Cluster::new(&format!("{SITES}settings.admin_sites = ['B']"), NOTES);
     cluster.run(&format!("{} --tls", up()));
