@@ -205,7 +205,9 @@ fn a_transaction_may_mend_its_own_sites_rows_for_a_rule_and_an_empty_table_takes
     let mend = "UPDATE copied SET n = 0 WHERE port = 'SGSIN' AND n IS NULL";
     database.run(&format!("{mend}; ALTER TABLE copied ALTER n SET NOT NULL")).unwrap();
     assert_eq!(database.answer("ALTER TABLE copied ADD m int NOT NULL"), "23502");
-    database.run("TRUNCATE copied").unwrap();
+    for port in ["BEANR", "NLRTM", "SGSIN"] {
+        database.run_at(port, &format!("DELETE FROM copied WHERE port = '{port}'"));
+    }
     database.run("ALTER TABLE copied ADD m int NOT NULL, ADD CHECK (n > 0), ADD CHECK (id > 0)").unwrap();
     assert_eq!(database.answer(INDEXES), "");
 }
