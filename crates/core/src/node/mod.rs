@@ -162,7 +162,8 @@ impl Node {
         self.resign_if_deposed(now);
         // Any number of inputs may come before the next poll, and no entry may hold them all.
         if self.leader.as_ref().is_some_and(Leader::has_full_entry) {
-            self.lead(now)?;
+            let led = self.lead(now);
+            self.check_store(led)?;
         }
         Ok(())
     }
