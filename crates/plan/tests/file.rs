@@ -45,6 +45,19 @@ fn a_written_file_reads_back_the_same() {
 }
 
 #[test]
+fn one_line_gives_copies_to_a_group_or_to_all_sites() {
+    let sites =
+        "sites = { A = 1, B = 1, C = 1 }\nlinks = { A = { B = 1, C = 1 }, B = { C = 1 } }\ngroups.G = ['A', 'B']\n";
+    let parse = |lines: &str| Cluster::parse(&format!("{sites}{lines}")).unwrap();
+    assert_eq!(parse("copies.t = { A = ['G'], G = ['*'] }"), parse("copies.t = { A = ['B'], G = ['C'] }"));
+    assert_eq!(
+        parse("copies.t = { A = ['B'] }\nreport_copies.t = { '*' = ['*'], C = [] }"),
+        parse("copies.t = { A = ['B'] }\nreport_copies.t = { A = ['C'], B = ['A', 'C'], C = [] }")
+    );
+    assert_eq!(parse("copies.t = { '*' = ['A'] }"), parse("copies.t = { A = [], B = ['A'], C = ['A'] }"));
+}
+
+#[test]
 fn mistakes_in_sites_and_links_name_their_line() {
     check_error("", 1, "there are no sites");
     check_error("[sites]\nA = 3\nB = ", 3, "");

@@ -73,6 +73,10 @@ fn a_change_that_is_cut_short_holds_nothing_up_and_is_resumed_or_undone() {
     cluster.run("fault partition C rest");
     cluster.write("next.toml", &with_fourth_site(THREE_SITES));
     cluster.check_fails("apply next.toml --timeout 2", "has not ended");
+    eventually(
+        || cluster.report("status"),
+        |shown| shown.contains("at the step announce.") && shown.contains("waits for C."),
+    );
     cluster.save_note("A", 1);
     cluster.await_notes("B", "A", &[1]);
     cluster.save_note("C", 2);

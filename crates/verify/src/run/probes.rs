@@ -104,7 +104,10 @@ impl Prober {
         let write = Request { style: Style::QueryString, ..self.requests.local_write() };
         let key = write.steps[0].action.written_key().expect("it appends");
         let action = Action::Read { from: key, to: key, for_update: false };
-        let steps = self.requests.reportable.iter().map(|&fragment| Step { fragment, action }).collect();
+        let (layout, reportable) = (&self.run.layout, self.requests.reportable.iter());
+        let lasting =
+            reportable.filter(|&&it| !layout.fragments[it].is_passing_at(layout.nodes[self.session.node].site));
+        let steps = lasting.map(|&fragment| Step { fragment, action }).collect();
         let read = Request { id: self.run.next_id(), steps, max_lag_ms: Some(FRESH_MS), ..Request::default() };
         self.commit_each([write, read]).await
     }

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use tidemark_base::Stage;
 use tidemark_core::Status;
 use tidemark_server::{Faults, NodeStatus};
 
@@ -23,6 +24,8 @@ pub fn list(sites: &[Site], faults: &Faults) -> Vec<String> {
         let mismatches = comparisons.flat_map(|it| it.mismatches.iter().chain(&it.last_outvoted));
         lines.extend(BTreeSet::from_iter(mismatches.map(|found| format!("{}: MISMATCH {found}", site.name))));
     }
+    // It explains why a site that is joining does not serve yet.
+    lines.extend(unfinished_change(sites));
     for site in sites {
         let advice = site.statuses().filter_map(|status| status.core.advice.as_ref());
         lines.extend(BTreeSet::from_iter(advice.map(|advice| format!("{}: WAITING {advice}", site.name))));
@@ -34,6 +37,17 @@ pub fn list(sites: &[Site], faults: &Faults) -> Vec<String> {
     lines.extend(expiring_certificates(sites));
     lines.extend(injected(faults));
     lines
+}
+
+/// By the word of its coordinator, which alone knows whom it waits for.
+fn unfinished_change(sites: &[Site]) -> Option<String> {
+    let changes = sites.iter().filter_map(|site| site.best_status()?.placement.change.as_ref());
+    let change = changes.max_by_key(|change| (change.number, !change.sites_awaited.is_empty(), change.stage))?;
+    let awaited = change.sites_awaited.iter().take(NAMES_SHOWN).map(|site| format!(" It waits for {site}."));
+    (change.stage != Stage::Settled || !change.sites_awaited.is_empty()).then(|| {
+        let (number, stage, awaited) = (change.number, change.stage.as_str(), String::from_iter(awaited));
+        format!("Change {number} of the placement is under way, at the step {stage}.{awaited}")
+    })
 }
 
 /// One site's trouble shows at many others, so these are gathered under the site that they concern.
