@@ -31,5 +31,16 @@ I had taken 1,000 clean seeds for enough. They were not.
 **The model** (`model/src/change.rs`) has one writer and one holder, whose edge changes from any kind to any other. It finds all seven planted
 mistakes. The simulator finds six of its own seven, but no seed caught settling too early within eight minutes, so only the model guards that.
 
+**Under load** (`workloads/freight/reshape.sh`; single runs of a development build, with all 45 nodes on 8 cores, at 3,000 transactions a second and
+600,000 rows). From the acyclic placement, a lane that closed a cycle took 2.7 s and a fifteenth port about 4 s. No booking was refused, and the
+history recorded beside the load had no anomaly.
+
+| lanes | bookings' p99 over the minute | in the worst second |
+| --- | --- | --- |
+| `auto` | 169 ms | 1,430 ms, in the 4 s after the switch until the sites had chosen two lanes |
+| `on` from the start | 135 ms | no such rise at the switch |
+
+`verify --reshape` ran all 19 kinds of fault beside 29 changes, with no anomaly. None of this has been run at the peak of 25,000 a second.
+
 **Left.** A site's number of nodes cannot change, since Raft's membership is fixed. A reseed that ends between a holder's last report and
 its switch can leave a new copy with no snapshot, and reads of it then wait for the stream.
