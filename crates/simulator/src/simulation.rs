@@ -176,7 +176,8 @@ impl Simulation {
     pub fn finish(mut self) -> Result<Report, Violation> {
         // A wrong answer matters more than the standstill that may have followed it.
         let recovery = self.recover();
-        if recovery.is_err() {
+        if let Err(violation) = &recovery {
+            tracing::error!("the first failure, which a later check may hide: {violation}");
             // The receipt of a large update is seen only once that is installed, which is after its client has the answer.
             // A failure may have cut a node's outputs short, so a panic from here on says nothing, and would hide it.
             let _ = std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| self.run_for(Duration::from_secs(2))));
