@@ -1,6 +1,6 @@
 //! The errors that both the executor and sessions give.
 
-use tidemark_sql::Rights;
+use tidemark_sql::Group;
 use tidemark_value::{SqlError, sqlstate};
 
 pub fn read_only(what: &str) -> SqlError {
@@ -18,10 +18,10 @@ pub fn internal(what: &str) -> SqlError {
 }
 
 /// For a role that lacks the rights that are `needed`.
-pub fn denied(needed: Rights) -> SqlError {
-    let what = if needed == Rights::Administrator { "change the schema or roles" } else { "write or lock rows" };
+pub fn denied(needed: Group) -> SqlError {
+    let what = if needed == Group::Administrator { "change the schema or roles" } else { "write or lock rows" };
     SqlError::new(sqlstate::INSUFFICIENT_PRIVILEGE, format!("permission denied to {what}"))
-        .with_hint(format!("That takes a role in {}.", needed.group()))
+        .with_hint(format!("That takes a role in {}.", needed.name()))
 }
 
 /// For a prepared statement whose columns are no longer those that its client was told of.

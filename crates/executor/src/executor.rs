@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use tidemark_base::{Access, Executor, Stop, Summary, TableId, Verdict, encoding};
-use tidemark_sql::{Engine, Error, Rights, RowVersion, advisory};
+use tidemark_sql::{Engine, Error, Group, Rights, RowVersion, advisory};
 use tidemark_value::Context;
 
 use crate::program::encode;
@@ -46,7 +46,7 @@ impl SqlExecutor {
         let rights = match Error::apart(rights_of(program.identity.as_deref(), access))? {
             // Sessions run a reader's statements on their own node, so this role has only just lost its right to write.
             // The leader's threads are for writes, and a reader gets none of their time.
-            Ok(Rights::Reader) => return Ok(Report::failed(errors::denied(Rights::Writer))),
+            Ok(rights) if !rights.may_write() => return Ok(Report::failed(errors::denied(Group::Writer))),
             Ok(rights) => rights,
             Err(error) => return Ok(Report::failed(error)),
         };

@@ -11,7 +11,7 @@ use tidemark_base::{
     Access, Changes, CopyState, Direction, Fragment, LaneTerms, OwnerId, Page, Placement, Position, Row, SchemaBarrier,
     Scratch, SiteId, Span, Stop, Summary, TableId, adapter,
 };
-use tidemark_sql::Rights;
+use tidemark_sql::{Group, Rights};
 use tidemark_value::SqlError;
 
 use super::Call;
@@ -67,7 +67,7 @@ impl<'a> Guard<'a> {
 
     /// It lets nothing be written.
     pub fn reading(inner: &'a mut dyn Access) -> Self {
-        Self { inner, read_only: true, rights: Rights::Reader, has_denied_schema: false, notes: None, stopwatch: None }
+        Self { inner, read_only: true, rights: Rights::READER, has_denied_schema: false, notes: None, stopwatch: None }
     }
 
     pub fn keep_notes(&mut self) {
@@ -80,10 +80,10 @@ impl<'a> Guard<'a> {
 
     /// What to tell the client of a [`Stop::ReadOnly`], if it was this guard's.
     pub fn objection(&self) -> Option<SqlError> {
-        match self.rights {
+        match self.rights.level {
             _ if self.read_only => Some(errors::read_only("a write")),
-            Rights::Reader => Some(denied(Rights::Writer)),
-            _ => self.has_denied_schema.then(|| denied(Rights::Administrator)),
+            Group::Reader => Some(denied(Group::Writer)),
+            _ => self.has_denied_schema.then(|| denied(Group::Administrator)),
         }
     }
 
@@ -98,7 +98,7 @@ impl<'a> Guard<'a> {
 
     fn writable(&mut self, is_schema: bool) -> Result<&mut dyn Access, Stop> {
         self.check_may_write()?;
-        if is_schema && self.rights < Rights::Administrator {
+        if is_schema && !self.rights.may_administer() {
             self.has_denied_schema = true;
             return Err(Stop::ReadOnly);
         }
@@ -170,11 +170,11 @@ impl Access for Guard<'_> {
     }
 
     fn check_may_write(&self) -> Result<(), Stop> {
-        if self.read_only || self.rights < Rights::Writer { Err(Stop::ReadOnly) } else { Ok(()) }
+        if self.read_only || !self.rights.may_write() { Err(Stop::ReadOnly) } else { Ok(()) }
     }
 
     fn may_see_verifiers(&self) -> bool {
-        self.rights == Rights::Administrator
+        self.rights.may_administer()
     }
 
     fn put(&mut self, key: Bytes, value: Bytes) -> Result<u64, Stop> {

@@ -20,5 +20,5 @@ pub use guard::{Guard, Notes, Read, culprit};
 pub use panics::{Layer, catch_panic, current_layer};
 pub use program::{Answer, Call, CopyData, End, Input, Nesting, Program, Report, Statement, error_digest, footprint};
 pub use request_id::RequestId;
-pub use rights::{Identity, rights_of};
+pub use rights::{Identity, grantee_of, rights_of};
 pub use run::Run;

@@ -5,7 +5,7 @@
 
 use minicbor::{Decode, Encode};
 use tidemark_base::Access;
-use tidemark_sql::{Error, Rights, Role};
+use tidemark_sql::{Error, Grantee, Group, Rights, Role};
 use tidemark_value::{SqlError, sqlstate};
 
 use crate::Statement;
@@ -20,24 +20,44 @@ pub struct Identity {
     pub serial: u32,
 }
 
+impl Identity {
+    /// None if it has been dropped.
+    pub fn role(&self, access: &mut dyn Access) -> Result<Option<Role>, Error> {
+        Ok(Role::find(&self.name, access)?.filter(|role| role.serial == self.serial))
+    }
+}
+
 /// No identity means the founder, who is in no catalog.
 pub fn rights_of(identity: Option<&Identity>, access: &mut dyn Access) -> Result<Rights, Error> {
-    let Some(Identity { name, serial }) = identity else { return Ok(Rights::Administrator) };
+    let Some(identity @ Identity { name, .. }) = identity else { return Ok(Rights::ADMINISTRATOR) };
     let refuse =
         |why| SqlError::new(sqlstate::INSUFFICIENT_PRIVILEGE, format!("permission denied: role \"{name}\" {why}"));
-    let role = Role::find(name, access)?.filter(|role| role.serial == *serial);
-    let role = role.ok_or_else(|| refuse("does not exist any more"))?;
-    let hint = "An administrator can GRANT tidemark_reader or tidemark_writer to it.";
-    Ok(role.rights().ok_or_else(|| refuse("is in no group").with_hint(hint))?)
+    let role = identity.role(access)?.ok_or_else(|| refuse("does not exist any more"))?;
+    if !role.may_work_at(access.placement().site_name(access.site())) {
+        return Err(refuse("may not work at this site").into());
+    }
+    Rights::of(role, access)
+}
+
+/// What a role's statements are checked against, if its `rights` are limited. The grants are those of the position that `access`
+/// reads at, as the tables are. So a role that has lost a privilege can read nothing that was written since.
+pub fn grantee_of(
+    identity: Option<&Identity>,
+    rights: Rights,
+    access: &mut dyn Access,
+) -> Result<Option<Grantee>, Error> {
+    let Some(identity) = identity.filter(|_| rights.is_limited) else { return Ok(None) };
+    let grantee = identity.role(access)?.map(|role| Grantee::of(role, |name| Role::find(name, access)));
+    Ok(Some(grantee.transpose()?.unwrap_or_default()))
 }
 
 /// Refuses by a statement's first word, so that it is refused even if it would change nothing. Safety does not rest on
 /// this, but on the guard, which sees every write.
 pub fn check(statement: &Statement, rights: Rights) -> Result<(), SqlError> {
-    match rights {
-        Rights::Administrator => Ok(()),
-        _ if statement.changes_schema() => Err(denied(Rights::Administrator)),
-        Rights::Reader if statement.is_write() => Err(denied(Rights::Writer)),
+    match rights.level {
+        Group::Administrator => Ok(()),
+        _ if statement.changes_schema() => Err(denied(Group::Administrator)),
+        Group::Reader if statement.is_write() => Err(denied(Group::Writer)),
         _ => Ok(()),
     }
 }

@@ -1,7 +1,7 @@
 //! Runs a program's calls in order, on any [`Access`].
 
 use tidemark_base::{Access, Stop};
-use tidemark_sql::{Caller, Draws, Engine, Error, Rights, Tag};
+use tidemark_sql::{Caller, Draws, Engine, Error, Grantee, Group, Rights, Tag};
 use tidemark_value::{Context, SessionFacts, SqlError, Timestamp};
 
 use super::guard::{Guard, Notes};
@@ -28,6 +28,10 @@ impl Run<'_> {
     pub fn program(self, program: &Program, from: usize, access: &mut dyn Access) -> Result<Report, Stop> {
         let (mut answers, mut answer_bytes) = (Vec::new(), 0);
         let (mut draws, mut shortfalls) = (Draws::default(), Vec::new());
+        let grantee = match Error::apart(rights::grantee_of(program.identity.as_deref(), self.rights, access))? {
+            Ok(grantee) => grantee,
+            Err(error) => return Ok(Report::failed(error)),
+        };
         for (index, call) in program.calls.iter().enumerate().skip(from) {
             roll_back_after(&program.calls[..index], access);
             if index == from && call.nesting.is_none() {
@@ -49,7 +53,7 @@ impl Run<'_> {
             if self.is_on_snapshot || call.seen.is_some() {
                 guard.keep_notes();
             }
-            let result = catch_panic(|| self.call(call, &mut draws, &mut context, &mut guard));
+            let result = catch_panic(|| self.call(call, grantee.as_ref(), &mut draws, &mut context, &mut guard));
             shortfalls.extend(draws.take_shortfall().map(|shortfall| (index, shortfall)));
             let result = match result {
                 // From here on the run only counts the values that it needs.
@@ -93,6 +97,7 @@ impl Run<'_> {
     fn call(
         self,
         call: &Call,
+        grantee: Option<&Grantee>,
         draws: &mut Draws,
         context: &mut Context,
         access: &mut dyn Access,
@@ -108,14 +113,14 @@ impl Run<'_> {
         tidemark_sql::set_search_path(call.search_path(), access);
         access.spend(u32::try_from(call.bytes() / BYTES_PER_UNIT).unwrap_or(u32::MAX))?;
         let tidemark_sql::Answer { description, rows, tag, notices, won, unvalidated } =
-            self.execute(call, Caller { rows_max: call.rows_max, draws: Some(draws) }, context, access)?;
+            self.execute(call, Caller { rows_max: call.rows_max, draws: Some(draws), grantee }, context, access)?;
         let last_values = draws.end_statement(access).map(Box::new);
         let (columns, locks_rows) = (description.columns.clone(), description.locks_rows);
         if locks_rows && call.read_only {
             return Err(errors::read_only("SELECT FOR UPDATE").into());
         }
-        if locks_rows && self.rights == Rights::Reader {
-            return Err(errors::denied(Rights::Writer).into());
+        if locks_rows && !self.rights.may_write() {
+            return Err(errors::denied(Group::Writer).into());
         }
         if !call.fits(columns.as_deref()) {
             return Err(errors::result_type_changed().into());

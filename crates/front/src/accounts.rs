@@ -9,8 +9,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use ring::hmac;
-use tidemark_base::Position;
-use tidemark_base::Workload;
+use tidemark_base::{Access, Position, Workload};
 use tidemark_core::{Attempt, Freshness, ReadRequest};
 use tidemark_sql::{NAME_BYTES_MAX, Rights, Role, Verifier};
 use tidemark_value::Result;
@@ -41,6 +40,9 @@ pub struct Account {
     pub position: Position,
     /// [`Workload::Write`] only if the role may write.
     pub workload: Workload,
+    pub may_work_here: bool,
+    pub connections_max: Option<u32>,
+    pub statement_time_max: Option<Duration>,
 }
 
 /// What a node keeps of the founder's password. Its salt is the one that an unknown user of that name would be given.
@@ -65,15 +67,17 @@ impl Accounts {
                 identity: None,
                 position: Position::MIN,
                 workload: Workload::Write,
+                may_work_here: true,
+                connections_max: None,
+                statement_time_max: None,
             });
         }
-        let (role, position) = in_catalog.await?;
-        // No role has the serial 0, so even a proof for a decoy would give no rights.
-        let role = role.filter(|role| role.can_log_in).unwrap_or_default();
-        let workload = if role.rights() >= Some(Rights::Writer) { Workload::Write } else { Workload::Read };
-        let Role { name, serial, verifier, .. } = role;
+        let (Found { role, rights, may_work_here }, position) = in_catalog.await?;
+        let workload = if rights.may_write() { Workload::Write } else { Workload::Read };
+        let Role { name, serial, verifier, connections_max, statement_time_max, .. } = role;
         let verifier = verifier.unwrap_or_else(|| Verifier::decoy(salt(&self.salts, user)));
-        Ok(Account { verifier, identity: Some(Identity { name, serial }), position, workload })
+        let identity = Some(Identity { name, serial });
+        Ok(Account { verifier, identity, position, workload, may_work_here, connections_max, statement_time_max })
     }
 
     pub fn note_proved(&self, user: &str, origin: Origin) {
@@ -84,7 +88,21 @@ impl Accounts {
     }
 }
 
-async fn look_up(name: &str, backend: &dyn Backend) -> Result<(Option<Role>, Position)> {
+/// What the catalog says of a name.
+struct Found {
+    role: Role,
+    rights: Rights,
+    may_work_here: bool,
+}
+
+fn find_role(name: &str, access: &mut dyn Access) -> Result<Found, tidemark_sql::Error> {
+    // No role has an empty name, so even a proof for a decoy would give no rights.
+    let role = Role::find(name, access)?.filter(|role| role.can_log_in).unwrap_or_default();
+    let may_work_here = role.may_work_at(access.placement().site_name(access.site()));
+    Ok(Found { rights: Rights::of(role.clone(), access)?, role, may_work_here })
+}
+
+async fn look_up(name: &str, backend: &dyn Backend) -> Result<(Found, Position)> {
     let (began, deadline) = (backend.now(), Instant::now() + PRESENT_WAIT);
 
     loop {
@@ -95,7 +113,7 @@ async fn look_up(name: &str, backend: &dyn Backend) -> Result<(Option<Role>, Pos
             previous: Position::MIN,
             workload: Workload::Read,
         };
-        match backend.read(request, |access| Role::find(name, access)) {
+        match backend.read(request, |access| find_role(name, access)) {
             Some(Attempt::Answered(answer)) => return Ok((answer.value?, answer.position)),
             Some(Attempt::Wait(_)) if max_lag.is_some() => sleep(RETRY_INTERVAL).await,
             _ => return Err(errors::catching_up()),

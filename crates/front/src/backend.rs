@@ -46,14 +46,20 @@ impl dyn Backend {
 
     /// What `list` finds in the catalog: nothing, if it cannot tell just now.
     pub(crate) fn list<T>(&self, list: fn(&mut dyn Access) -> Result<Vec<T>, Error>) -> Vec<T> {
+        self.read_newest(list).map(|(found, _)| found).unwrap_or_default()
+    }
+
+    /// What `read` finds in the catalog as this node has it, and at which position. None if it cannot tell just now.
+    pub(crate) fn read_newest<T>(&self, read: impl Fn(&mut dyn Access) -> Result<T, Error>) -> Option<(T, Position)> {
         let request = ReadRequest {
             began: self.now(),
             freshness: Freshness::default(),
             previous: Position::MIN,
             workload: Workload::Read,
         };
-        let Some(Attempt::Answered(answer)) = self.read(request, list) else { return Vec::new() };
-        answer.value.inspect_err(|error| tracing::warn!(%error, "cannot read the catalog")).unwrap_or_default()
+        let Some(Attempt::Answered(answer)) = self.read(request, read) else { return None };
+        let found = answer.value.inspect_err(|error| tracing::warn!(%error, "cannot read the catalog")).ok()?;
+        Some((found, answer.position))
     }
 
     /// Runs a transaction of the node's own.

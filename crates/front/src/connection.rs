@@ -56,6 +56,14 @@ impl Connection {
             () = self.socket.closed() => Cancelled,
         }
     }
+
+    /// The same for a statement that is running, which also ends with its role.
+    async fn stopped(&mut self) -> Cancelled {
+        tokio::select! {
+            () = self.registration.signals.cancelled_or_revoked() => Cancelled,
+            () = self.socket.closed() => Cancelled,
+        }
+    }
 }
 
 impl Host for Connection {
@@ -72,7 +80,7 @@ impl Host for Connection {
     }
 
     fn process_id(&self) -> u32 {
-        (self.registration.key >> 32) as u32
+        self.registration.process_id()
     }
 
     fn random(&mut self) -> u64 {
@@ -177,7 +185,7 @@ impl Host for Connection {
         tokio::select! {
             done = run => done,
             () = sleep(time_max) => Err(Interruption::TimedOut),
-            Cancelled = self.cancelled() => Err(Interruption::Cancelled),
+            Cancelled = self.stopped() => Err(Interruption::Cancelled),
         }
     }
 
@@ -193,7 +201,7 @@ impl Host for Connection {
                 self.resumed = Instant::now();
                 return Submission { outcome: outcome.unwrap_or(Outcome::Unknown), was_cancelled: false };
             }
-            Cancelled = self.cancelled() => {}
+            Cancelled = self.stopped() => {}
         }
         self.front.backend.cancel(ticket);
         Submission { outcome: outcome.await.unwrap_or(Outcome::Unknown), was_cancelled: true }

@@ -30,3 +30,6 @@ pub use tidemark_session::Limits;
 use tidemark_session::{errors, memory, settings};
 pub use tokio_rustls::rustls;
 pub use unauthenticated::{ConnectionLimiter, LogThrottle, Origin, PendingConnection};
+
+/// The target of the log records that say who did what.
+pub const AUDIT: &str = "tidemark::audit";

@@ -21,14 +21,14 @@ use crate::connection::run_session;
 use crate::index_builder::build_indexes;
 use crate::protocol::login::Greeting;
 use crate::protocol::{Hangup, Socket};
-use crate::registry::Registration;
+use crate::registry::{Full, Registration};
 use crate::schema_cleanup::clean_up_schema;
 use crate::settings::Settings;
 use crate::shared::Front;
 use crate::tally::LoginOutcome;
 use crate::unauthenticated::{ConnectionLimiter, LogThrottle, Metered, Origin, PendingConnection};
 use crate::validation_lease::end_abandoned_validations;
-use crate::{Backend, FrontConfig, SqlExecutor, errors};
+use crate::{AUDIT, Backend, FrontConfig, SqlExecutor, errors};
 
 /// Connections beyond the limit that are still accepted, to take a cancel request or to explain the refusal.
 const SPARE_CONNECTIONS: usize = 64;
@@ -59,6 +59,7 @@ pub async fn serve(
     background.spawn(clean_up_schema(front.backend.clone()));
     background.spawn(end_abandoned_validations(front.backend.clone()));
     background.spawn(close_sessions_while_not_serving(front.clone()));
+    background.spawn(stop_dropped_roles(front.clone()));
     let mut connections = JoinSet::new();
     let capacity = front.limits.connections_max + SPARE_CONNECTIONS;
     let limiter = ConnectionLimiter::new("client", capacity);
@@ -97,6 +98,27 @@ async fn close_sessions_while_not_serving(front: Arc<Front>) {
         tokio::time::sleep(CATCH_UP_WAIT).await;
         if front.backend.view().is_none() {
             front.registry.close_present().await;
+        }
+    }
+}
+
+/// A dropped role's next statement is refused anyway. This ends those that are under way.
+async fn stop_dropped_roles(front: Arc<Front>) {
+    let mut checked = None;
+    loop {
+        tokio::time::sleep(CATCH_UP_WAIT).await;
+        let Some(view) = front.backend.view() else { continue };
+        if checked.as_ref().is_some_and(|version| view.has_schema_version(version)) {
+            continue;
+        }
+        let roles = front.registry.roles();
+        let dropped = front.backend.read_newest(|access| {
+            let found = roles.iter().map(|role| Ok(role.role(access)?.is_none().then_some(role.serial)));
+            found.filter_map(Result::transpose).collect()
+        });
+        if let Some((dropped, position)) = dropped {
+            front.registry.revoke(&dropped);
+            checked = view.schema_version(position);
         }
     }
 }
@@ -141,7 +163,7 @@ async fn log_in(front: &Front, socket: &mut Socket, origin: Origin) -> Result<(L
     let (plan, site) =
         views.borrow().as_ref().map(|view| (view.plan().clone(), view.site())).ok_or_else(errors::catching_up)?;
     let user = parameters.get("user").cloned().unwrap_or_default();
-    let Account { verifier, identity, position, workload } =
+    let Account { verifier, identity, position, workload, may_work_here, connections_max, statement_time_max } =
         front.accounts.find(&user, origin, &*front.backend).await?;
     // Boxed, so that a connection that says nothing holds little.
     let proof = Box::pin(front.gate.authenticate(socket, origin, &user, verifier)).await;
@@ -155,23 +177,27 @@ async fn log_in(front: &Front, socket: &mut Socket, origin: Origin) -> Result<(L
     }
     proof?;
     front.accounts.note_proved(&user, origin);
-    let settings = Settings::at_startup(&parameters)?;
+    let refuse = |code, message: String| {
+        tracing::warn!(target: AUDIT, %origin, user, "a login is refused: {message}");
+        Hangup::from(SqlError::new(code, message))
+    };
+    if !may_work_here {
+        let message = format!("role \"{user}\" may not log in at {}", plan.placement.site_name(site));
+        return Err(refuse(sqlstate::INVALID_AUTHORIZATION_SPECIFICATION, message));
+    }
+    let settings = Settings::at_startup(&parameters, statement_time_max)?;
+    let identity = identity.map(Arc::new);
     // Readers cannot take the last eighth of the connections, so a writer can always log in.
     let kept_for_writers = if workload == Workload::Read { front.limits.connections_max / 8 } else { 0 };
-    let connections_max = front.limits.connections_max - kept_for_writers;
-    let registration = front.registry.register(connections_max).ok_or_else(|| refuse_as_full(front))?;
+    let for_node = front.limits.connections_max - kept_for_writers;
+    let registration =
+        front.registry.register(for_node, identity.clone(), connections_max).map_err(|full| match full {
+            Full::Node => refuse_as_full(front),
+            Full::Role => refuse(sqlstate::TOO_MANY_CONNECTIONS, format!("too many connections for role \"{user}\"")),
+        })?;
     front.tally.count_login(LoginOutcome::Accepted);
-    Ok((
-        Login {
-            user,
-            identity: identity.map(Arc::new),
-            position,
-            workload,
-            settings,
-            location: Location { plan, site },
-        },
-        registration,
-    ))
+    tracing::info!(target: AUDIT, %origin, user, process_id = registration.process_id(), "logged in");
+    Ok((Login { user, identity, position, workload, settings, location: Location { plan, site } }, registration))
 }
 
 fn refuse_as_full(front: &Front) -> Hangup {

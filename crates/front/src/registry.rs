@@ -1,11 +1,13 @@
 //! The connections that have logged in, so that a cancel request or a shutdown can reach them.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
+use tidemark_executor::Identity;
 use tokio::sync::Notify;
 
 /// Draining ends once no connection has left for this long for each that remains, counting no more than that many.
@@ -18,7 +20,16 @@ const CLOSED_AT_ONCE_MIN: usize = 4;
 #[derive(Default)]
 pub struct Registry {
     connections: Mutex<FxHashMap<u64, Arc<Signals>>>,
+    /// Each role that is logged in, by its serial, with how many connections it has. It is locked after `connections`.
+    roles: Mutex<BTreeMap<u32, (Arc<Identity>, u32)>>,
     is_draining: AtomicBool,
+}
+
+/// Whose limit on connections has been reached.
+#[derive(Debug, PartialEq)]
+pub enum Full {
+    Node,
+    Role,
 }
 
 /// What an operator may know of the registry.
@@ -36,7 +47,11 @@ pub struct Registration {
 /// What others can tell a connection.
 #[derive(Default)]
 pub struct Signals {
+    /// The serial of its role, unless that is the founder.
+    role: Option<u32>,
     cancelled: AtomicBool,
+    /// Set for good once its role has been dropped.
+    is_revoked: AtomicBool,
     /// When it was asked to close.
     closing: OnceLock<Instant>,
     changed: Notify,
@@ -49,18 +64,28 @@ impl Connections {
 }
 
 impl Registry {
-    /// `None` if there are `connections_max` already.
-    pub fn register(self: &Arc<Self>, connections_max: usize) -> Option<Registration> {
-        let mut connections = self.connections.lock();
+    /// No identity means the founder.
+    pub fn register(
+        self: &Arc<Self>,
+        connections_max: usize,
+        identity: Option<Arc<Identity>>,
+        role_connections_max: Option<u32>,
+    ) -> Result<Registration, Full> {
+        let (mut connections, mut roles) = (self.connections.lock(), self.roles.lock());
+        let role = identity.as_ref().map(|identity| identity.serial);
+        let of_role = role.and_then(|role| roles.get(&role)).map_or(0, |(_, count)| *count);
         if connections.len() >= connections_max {
-            return None;
+            return Err(Full::Node);
+        } else if role_connections_max.is_some_and(|most| of_role >= most) {
+            return Err(Full::Role);
         }
-        let signals = Arc::<Signals>::default();
+        roles.extend(identity.map(|identity| (identity.serial, (identity, of_role + 1))));
+        let signals = Arc::new(Signals { role, ..Signals::default() });
         // Clients expect a positive process id.
         let mut keys = std::iter::repeat_with(|| (rand::random::<u64>() >> 1) | (1 << 32));
         let key = keys.find(|key| !connections.contains_key(key)).expect("the keys never end");
         connections.insert(key, signals.clone());
-        Some(Registration { key, signals, registry: self.clone() })
+        Ok(Registration { key, signals, registry: self.clone() })
     }
 
     pub fn count(&self) -> usize {
@@ -70,6 +95,18 @@ impl Registry {
     pub fn cancel(&self, key: u64) {
         if let Some(signals) = self.connections.lock().get(&key) {
             signals.cancelled.store(true, Ordering::Relaxed);
+            signals.changed.notify_one();
+        }
+    }
+
+    pub fn roles(&self) -> Vec<Arc<Identity>> {
+        self.roles.lock().values().map(|(identity, _)| identity.clone()).collect()
+    }
+
+    /// Stops whatever the connections of the roles with these serials are running.
+    pub fn revoke(&self, roles: &BTreeSet<u32>) {
+        for signals in self.connections.lock().values().filter(|it| it.role.is_some_and(|role| roles.contains(&role))) {
+            signals.is_revoked.store(true, Ordering::Relaxed);
             signals.changed.notify_one();
         }
     }
@@ -110,9 +147,21 @@ impl Registry {
     }
 }
 
+impl Registration {
+    pub fn process_id(&self) -> u32 {
+        (self.key >> 32) as u32
+    }
+}
+
 impl Drop for Registration {
     fn drop(&mut self) {
         self.registry.connections.lock().remove(&self.key);
+        let mut roles = self.registry.roles.lock();
+        if let Some(role) = self.signals.role
+            && let Some((identity, count @ 2..)) = roles.remove(&role)
+        {
+            roles.insert(role, (identity, count - 1));
+        }
     }
 }
 
@@ -120,6 +169,13 @@ impl Signals {
     /// Completes at a cancel request, and uses it up.
     pub async fn cancelled(&self) {
         while !self.take_cancel() {
+            self.changed.notified().await;
+        }
+    }
+
+    /// The same, or as soon as the connection's role has been dropped.
+    pub async fn cancelled_or_revoked(&self) {
+        while !self.take_cancel() && !self.is_revoked.load(Ordering::Relaxed) {
             self.changed.notified().await;
         }
     }
@@ -151,11 +207,11 @@ mod tests {
     #[tokio::test]
     async fn a_place_is_refused_until_one_is_free_and_an_idle_connection_hears_of_a_shutdown() {
         let registry = Arc::<Registry>::default();
-        let first = registry.register(1).unwrap();
-        assert!(registry.register(1).is_none());
+        let first = registry.register(1, None, None).unwrap();
+        assert!(registry.register(1, None, None).is_err());
         registry.close_all().await;
         assert!(registry.is_draining() && first.signals.has_been_closing_for(Duration::ZERO));
         drop(first);
-        assert!(registry.register(1).is_some());
+        assert!(registry.register(1, None, None).is_ok());
     }
 }

@@ -9,7 +9,7 @@ use std::time::Duration;
 use tidemark_base::{Access, Moment, Position, Stop, Workload};
 use tidemark_core::{Budget, Freshness, LockerId, Outcome, Queueing, ReadRequest, Refusal, Request, RowClaim, View};
 use tidemark_executor::{Identity, Program, rights_of};
-use tidemark_sql::{Description, Error, LastValues, Rights, Validation};
+use tidemark_sql::{Description, Error, LastValues, Validation};
 use tidemark_value::{Result, SqlError};
 
 use crate::describe::{Describe, Parts, Split, at_the_present};
@@ -283,7 +283,7 @@ impl<H: Host> Runner<H> {
 
     fn may_write(&self) -> bool {
         let rights = self.peek(|access| Error::apart(rights_of(self.identity.as_deref(), access)));
-        matches!(rights, Some(Ok(Ok(rights))) if rights >= Rights::Writer)
+        matches!(rights, Some(Ok(Ok(rights))) if rights.may_write())
     }
 
     /// Runs a job that waits for the present, and gives nothing if that takes too long.

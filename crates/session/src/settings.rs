@@ -8,7 +8,9 @@ use std::time::Duration;
 use tidemark_base::Position;
 use tidemark_core::Freshness;
 pub use tidemark_sql::setting::{KNOWN, parse_bool, unrecognized};
-use tidemark_sql::setting::{Kind, Known, TEXT_KEYS_NAME_OWNERS, TRUST_EXISTING_ROWS, changed, known};
+use tidemark_sql::setting::{
+    Kind, Known, TEXT_KEYS_NAME_OWNERS, TRUST_EXISTING_ROWS, changed, known, parse_duration, show_duration,
+};
 use tidemark_sql::{Column, SettingCall};
 use tidemark_value::{ChangedSettings, Result, SqlError, Type, sqlstate};
 
@@ -24,6 +26,8 @@ pub struct Settings {
     /// For the transaction of the next query, which takes it away.
     pub request_id: Option<String>,
     pub statement_timeout: Option<Duration>,
+    /// The role's limit, to which a longer `statement_timeout`, or none, is cut.
+    statement_time_max: Option<Duration>,
     pub idle_in_transaction_timeout: Option<Duration>,
     pub default_read_only: bool,
     /// `client_min_messages`.
@@ -61,8 +65,11 @@ impl Default for NoticeLevel {
 
 impl Settings {
     /// The settings that a client asks for in its startup message, directly or in `options`.
-    pub fn at_startup(parameters: &BTreeMap<String, String>) -> Result<Self> {
-        let mut settings = Self::default();
+    pub fn at_startup(parameters: &BTreeMap<String, String>, statement_time_max: Option<Duration>) -> Result<Self> {
+        let mut settings = Self { statement_timeout: statement_time_max, statement_time_max, ..Self::default() };
+        if statement_time_max.is_some() {
+            settings.note_change("statement_timeout");
+        }
         let options = parameters.get("options").map_or(Ok(Vec::new()), |options| parse_options(options))?;
         let direct = parameters.iter().filter(|(name, _)| !matches!(name.as_str(), "user" | "database" | "options"));
         for (name, value) in &options {
@@ -90,7 +97,7 @@ impl Settings {
             "tidemark.after" => self.freshness.after = given.map(|after| parse_position(name, after)).transpose()?,
             "tidemark.at" => self.at = given.map(|at| parse_position(name, at)).transpose()?,
             "tidemark.request_id" => self.request_id = given.map(str::to_owned),
-            "statement_timeout" => self.statement_timeout = timeout()?,
+            "statement_timeout" => self.statement_timeout = timeout()?.into_iter().chain(self.statement_time_max).min(),
             "idle_in_transaction_session_timeout" => self.idle_in_transaction_timeout = timeout()?,
             "default_transaction_read_only" => self.default_read_only = parse_bool(name, value)?,
             "intervalstyle" => {
@@ -200,30 +207,6 @@ pub fn show_bool(value: bool) -> String {
 }
 
 /// Each unit in milliseconds, largest first.
-const UNITS: [(&str, u128); 5] = [("d", 86_400_000), ("h", 3_600_000), ("min", 60_000), ("s", 1000), ("ms", 1)];
-
-/// A number with a unit, or else of milliseconds.
-fn parse_duration(name: &str, value: &str) -> Result<Duration> {
-    let text = value.trim();
-    let number = text.trim_end_matches(|character: char| character.is_ascii_alphabetic());
-    let scale = match &text[number.len()..] {
-        "" => Some(1.0),
-        "us" => Some(0.001),
-        unit => UNITS.iter().find(|(known, _)| *known == unit).map(|&(_, milliseconds)| milliseconds as f64),
-    };
-    let milliseconds = number.trim().parse::<f64>().ok().zip(scale).map(|(number, scale)| (number * scale).round());
-    let in_range = milliseconds.filter(|milliseconds| (0.0..=f64::from(i32::MAX)).contains(milliseconds));
-    in_range.map(|milliseconds| Duration::from_millis(milliseconds as u64)).ok_or_else(|| {
-        invalid(name, value).with_hint("Give a time such as '500ms'. The units are us, ms, s, min, h and d.")
-    })
-}
-
-fn show_duration(duration: Duration) -> String {
-    let milliseconds = duration.as_millis();
-    let unit = UNITS.iter().find(|(_, size)| milliseconds > 0 && milliseconds.is_multiple_of(*size));
-    unit.map_or_else(|| "0".into(), |(unit, size)| format!("{}{unit}", milliseconds / size))
-}
-
 fn parse_position(name: &str, value: &str) -> Result<Position> {
     value.parse().map_err(|_| invalid(name, value).with_hint("Use a value from SHOW tidemark.position."))
 }

@@ -133,6 +133,10 @@ pub enum Tag {
     TruncateTable,
     #[n(60)]
     Comment,
+    #[n(70)]
+    Grant,
+    #[n(71)]
+    Revoke,
     #[n(61)]
     SetConstraints,
     #[n(62)]
@@ -223,6 +227,8 @@ impl fmt::Display for Tag {
             Self::CreateSchema => formatter.write_str("CREATE SCHEMA"),
             Self::DropSchema => formatter.write_str("DROP SCHEMA"),
             Self::TruncateTable => formatter.write_str("TRUNCATE TABLE"),
+            Self::Grant => formatter.write_str("GRANT"),
+            Self::Revoke => formatter.write_str("REVOKE"),
             Self::Comment => formatter.write_str("COMMENT"),
             Self::AlterDatabase => formatter.write_str("ALTER DATABASE"),
             Self::SetConstraints => formatter.write_str("SET CONSTRAINTS"),

@@ -2,20 +2,20 @@
 //!
 //! Each record is a kind, the name of its object, and a text:
 //!
-//! - `schema`, `table`, `sequence`, `index`, `function`, `foreign key`, `view`, `comment`, `role`, `setting`: a statement. Those of one
-//!   kind are in an order in which they can be run.
+//! - `schema`, `table`, `sequence`, `index`, `function`, `foreign key`, `view`, `comment`, `role`, `setting`, `grant`: a statement.
+//!   Those of one kind are in an order in which they can be run.
 //! - `column`, `key`: the columns of a table's rows, internal ones last, and those that they are stored by, in order and quoted.
 //! - `home`: a table's home site.
 //! - `divided`: the last value of a sequence that has been divided among the sites.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use tidemark_base::Access;
 use tidemark_value::{Type, Value};
 
-use crate::catalog::quoted;
 use crate::catalog::{Catalog, Check, Commented, Function, Identity, Index, Language, Sequence, Table, TableColumn};
+use crate::catalog::{EVERY_ROLE, quoted};
 use crate::catalog::{literal, name_beside, own_name, resolve_type, shown_name, written_name};
 use crate::error::{Checked, Result, fail, sqlstate, syntax_error};
 use crate::role::Role;
@@ -86,7 +86,7 @@ pub fn records(access: &mut dyn Access) -> Result<Vec<[Value; 3]>> {
     let mut records = Vec::new();
     let mut add = |kind: &str, name: &str, text: String| records.push([kind.into(), name.into(), text.into()]);
     let mut catalog = Catalog::new(access);
-    let (tables, mut comments) = (catalog.tables()?, Vec::new());
+    let (tables, mut comments, mut grants) = (catalog.tables()?, Vec::new(), Vec::new());
     for schema in catalog.schemas()? {
         add("schema", &schema.name, format!("CREATE SCHEMA {}", quoted(&schema.name)));
         comments.push((format!("SCHEMA {}", quoted(&schema.name)), schema.comment));
@@ -108,6 +108,7 @@ pub fn records(access: &mut dyn Access) -> Result<Vec<[Value; 3]>> {
                 format!("ALTER TABLE {name} ADD CONSTRAINT {} {}", quoted(&key.name), key.definition(table, &parent));
             add("foreign key", &key.name, statement);
         }
+        grants.push((format!("TABLE {name}"), table.grants.clone()));
         comments.extend(table.comments.iter().map(|(on, text)| (commented(table, on), Some(text.clone()))));
     }
     for sequence in catalog.sequences()? {
@@ -122,6 +123,10 @@ pub fn records(access: &mut dyn Access) -> Result<Vec<[Value; 3]>> {
         let body = literal(&function.body);
         add("function", &function.name, format!("CREATE OR REPLACE {head} LANGUAGE {language} AS {body}"));
         let signature = crate::catalog::signature(&shown_name(&function.name), &function.input_types());
+        if function.is_revoked_from_public {
+            add("grant", &signature, format!("REVOKE EXECUTE ON FUNCTION {signature} FROM PUBLIC"));
+        }
+        grants.push((format!("FUNCTION {signature}"), function.grants));
         comments.push((format!("FUNCTION {signature}"), function.comment));
     }
     let mut views = catalog.views()?;
@@ -132,6 +137,7 @@ pub fn records(access: &mut dyn Access) -> Result<Vec<[Value; 3]>> {
             (written_name(&view.name), Vec::from_iter(view.columns.iter().map(|it| quoted(&it.name))));
         let setting = view.search_path.map_or(String::new(), |path| format!("SET LOCAL search_path = {path}; "));
         add("view", &view.name, format!("{setting}CREATE VIEW {name} ({}) AS {}", columns.join(", "), view.source));
+        grants.push((format!("TABLE {name}"), view.grants));
         comments.push((format!("VIEW {name}"), view.comment));
     }
     for (role, value) in catalog.text_key_rules()? {
@@ -141,7 +147,20 @@ pub fn records(access: &mut dyn Access) -> Result<Vec<[Value; 3]>> {
     for (subject, text) in comments {
         text.inspect(|text| add("comment", &subject, format!("COMMENT ON {subject} IS {}", literal(text))));
     }
-    Role::all(access)?.iter().for_each(|role| add("role", &role.name, create_role(role)));
+    let roles = Role::all(access)?;
+    let mut names: BTreeMap<_, _> = roles.iter().map(|role| (role.serial, quoted(&role.name))).collect();
+    for role in &roles {
+        add("role", &role.name, create_role(role));
+        for parent in role.member_of.iter().filter_map(|(_, serial)| names.get(serial)) {
+            add("grant", &role.name, format!("GRANT {parent} TO {}", quoted(&role.name)));
+        }
+    }
+    names.insert(EVERY_ROLE, "PUBLIC".to_owned());
+    for (object, grants) in grants {
+        for (privilege, role) in grants.iter().filter_map(|(privilege, role)| Some((privilege, names.get(&role)?))) {
+            add("grant", &object, format!("GRANT {} ON {object} TO {role}", privilege.name()));
+        }
+    }
     Ok(records)
 }
 
@@ -192,20 +211,30 @@ fn function_head(function: &Function) -> String {
     let set_of = if function.returns_set { "SETOF " } else { "" };
     let volatility = if function.volatile { "VOLATILE" } else { "STABLE" };
     let strict = if function.strict { " STRICT" } else { "" };
+    let security = if function.is_definer { " SECURITY DEFINER" } else { "" };
+    let path = |path: &String| format!(" SET search_path = {}", if path.is_empty() { "''" } else { path });
+    let search_path = function.search_path.as_ref().map(path).unwrap_or_default();
     format!(
-        "FUNCTION {}({}) RETURNS {set_of}{result} {volatility}{strict}",
+        "FUNCTION {}({}) RETURNS {set_of}{result} {volatility}{strict}{security}{search_path}",
         shown_name(&function.name),
         arguments.join(", ")
     )
 }
 
+/// Its limits are in the same transaction, so that no restore leaves the role without them.
 fn create_role(role: &Role) -> String {
     let mut words = vec![format!("CREATE ROLE {}", quoted(&role.name))];
     words.extend(role.can_log_in.then(|| "LOGIN".to_owned()));
     words.extend(role.is_superuser.then(|| "SUPERUSER".to_owned()));
     words.extend(role.verifier.as_ref().map(|verifier| format!("PASSWORD {}", literal(&verifier.to_text()))));
-    let groups: Vec<_> = role.groups.iter().map(|rights| rights.group()).collect();
+    let groups: Vec<_> = role.groups.iter().map(|rights| rights.name()).collect();
     words.extend((!groups.is_empty()).then(|| format!("IN ROLE {}", groups.join(", "))));
+    words.extend(role.connections_max.map(|most| format!("CONNECTION LIMIT {most}")));
+    let sites = role.sites.as_ref().map(|sites| ("tidemark.sites", sites.join(",")));
+    let time = role.statement_time_max.map(|time| ("statement_timeout", time.as_millis().to_string()));
+    for (name, value) in sites.into_iter().chain(time) {
+        words.push(format!("; ALTER ROLE {} SET {name} = {}", quoted(&role.name), literal(&value)));
+    }
     words.join(" ")
 }
 

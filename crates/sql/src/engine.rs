@@ -17,7 +17,7 @@ use crate::catalog::{Catalog, Dependency};
 use crate::compile::{Compiled, compile_function, compile_statement, failing_routine};
 use crate::error::{Result, fail, sqlstate};
 use crate::plan::{Action, Callee, Plan, Routine};
-use crate::{Answer, Description, Draws, Error, run};
+use crate::{Answer, Description, Draws, Error, Grantee, run};
 
 const CACHE_BYTES_MAX: u64 = 32 << 20;
 /// Few, because an entry that is larger than a shard is never kept.
@@ -41,6 +41,8 @@ pub struct Caller<'run> {
     pub rows_max: Option<u32>,
     /// Without it, `nextval` moves its counter as part of the transaction.
     pub draws: Option<&'run mut Draws>,
+    /// Set for a role whose rights are [limited](crate::Rights::is_limited).
+    pub grantee: Option<&'run Grantee>,
 }
 
 type OwnedPlanKey = (Box<str>, Box<[Type]>);
@@ -66,6 +68,17 @@ impl Engine {
     /// its type inferred. This reads only the catalog.
     pub fn describe(&self, text: &str, declared: &[Type], access: &mut dyn Access) -> Result<Arc<Description>> {
         Ok(self.plan(text, declared, access)?.description.clone())
+    }
+
+    /// Fails if `grantee` lacks a privilege that the statement needs, or may not call one of the functions that it names.
+    pub fn check_privileges(
+        &self,
+        text: &str,
+        declared: &[Type],
+        grantee: &Grantee,
+        access: &mut dyn Access,
+    ) -> Result {
+        Ok(grantee.check(self.plan(text, declared, access)?.all_requirements())?)
     }
 
     /// Runs one statement. `types` are the description's `parameters`, and each of `values` is NULL or of its type.
@@ -170,7 +183,16 @@ impl Engine {
         }
         let (description, frame_slots, bytes) =
             (Arc::new(description), unit.frame_slots, unit.bytes + bytes_of(&dependencies));
-        Ok(Plan { description, action, frame_slots, links, routines, dependencies, bytes })
+        Ok(Plan {
+            description,
+            action,
+            frame_slots,
+            links,
+            routines,
+            dependencies,
+            requirements: unit.requirements,
+            bytes,
+        })
     }
 
     fn routine(&self, callee: &Callee, access: &mut dyn Access) -> Result<Arc<Routine>> {

@@ -49,6 +49,6 @@ pub use engine::{Caller, Engine};
 pub use error::Error;
 pub use indexing::unbuilt_indexes;
 pub use naming::{describe_key, table_layouts, table_name, table_names};
-pub use role::{Rights, Role, Verifier};
+pub use role::{Grantee, Group, Rights, Role, Verifier};
 pub use syntax::{NAME_BYTES_MAX, split, split_paying};
 pub use validation::{Finding, Validation, ValidationStep};

@@ -3,6 +3,8 @@
 //!
 //! A setting that would change what SQL means, such as the time zone, accepts only the value that is implemented.
 
+use std::time::Duration;
+
 use tidemark_value::ChangedSettings;
 
 use crate::error::{SqlError, fail, sqlstate};
@@ -170,6 +172,31 @@ pub fn parse_bool(name: &str, value: &str) -> Result<bool, SqlError> {
         "off" | "false" | "f" | "no" | "n" | "0" => Ok(false),
         _ => Err(SqlError::invalid_parameter(format!("parameter \"{name}\" requires a Boolean value"))),
     }
+}
+
+const UNITS: [(&str, u128); 5] = [("d", 86_400_000), ("h", 3_600_000), ("min", 60_000), ("s", 1000), ("ms", 1)];
+
+/// A number with a unit, or else of milliseconds.
+pub fn parse_duration(name: &str, value: &str) -> Result<Duration, SqlError> {
+    let text = value.trim();
+    let number = text.trim_end_matches(|character: char| character.is_ascii_alphabetic());
+    let scale = match &text[number.len()..] {
+        "" => Some(1.0),
+        "us" => Some(0.001),
+        unit => UNITS.iter().find(|(known, _)| *known == unit).map(|&(_, milliseconds)| milliseconds as f64),
+    };
+    let milliseconds = number.trim().parse::<f64>().ok().zip(scale).map(|(number, scale)| (number * scale).round());
+    let in_range = milliseconds.filter(|milliseconds| (0.0..=f64::from(i32::MAX)).contains(milliseconds));
+    in_range.map(|milliseconds| Duration::from_millis(milliseconds as u64)).ok_or_else(|| {
+        SqlError::invalid_parameter(format!("invalid value for parameter \"{name}\": \"{value}\""))
+            .with_hint("Give a time such as '500ms'. The units are us, ms, s, min, h and d.")
+    })
+}
+
+pub fn show_duration(duration: Duration) -> String {
+    let milliseconds = duration.as_millis();
+    let unit = UNITS.iter().find(|(_, size)| milliseconds > 0 && milliseconds.is_multiple_of(*size));
+    unit.map_or_else(|| "0".into(), |(unit, size)| format!("{}{unit}", milliseconds / size))
 }
 
 pub fn unrecognized(name: &str) -> SqlError {

@@ -122,14 +122,152 @@ fn a_change_to_a_role_reaches_its_open_connections() {
         ("ALTER ROLE tidemark PASSWORD 'mine'", "42939"),
         ("CREATE ROLE tidemark_admin LOGIN", "42939"),
         ("ALTER ROLE auditor LOGIN", "42704"),
-        ("GRANT chief TO desk", "42704"),
+        ("GRANT nobody TO desk", "42704"),
+        ("GRANT desk TO desk", "0LP01"),
         ("CREATE ROLE twice LOGIN NOLOGIN", "42601"),
         ("CREATE ROLE brief VALID UNTIL '2030-01-01'", "0A000"),
-        ("GRANT SELECT ON notes TO desk", "0A000"),
+        ("GRANT SELECT (body) ON notes TO desk", "0A000"),
+        ("GRANT EXECUTE ON notes TO desk", "0LP01"),
+        ("GRANT SELECT ON notes, nothing TO desk", "42P01"),
+        ("GRANT SELECT ON notes TO nobody", "42704"),
+        ("REVOKE SELECT ON notes FROM tidemark_reader", "0A000"),
+        ("REVOKE USAGE ON SCHEMA public FROM desk", "0A000"),
+        ("GRANT USAGE ON SCHEMA public TO desk; REVOKE CREATE ON SCHEMA public FROM PUBLIC", ""),
+        ("ALTER ROLE desk SET tidemark.sites = 'Z'", "22023"),
+        ("ALTER ROLE desk SET statement_timeout = 'soon'", "22023"),
         ("DROP ROLE IF EXISTS auditor", ""),
     ] {
         assert_eq!(ask(&mut chief, sql), code, "{sql}");
     }
+}
+
+#[test]
+fn a_till_may_call_one_function_and_nothing_else_also_after_a_restore() {
+    let grants = "
+        CREATE SEQUENCE tickets;
+        CREATE FUNCTION wipe() RETURNS void SECURITY DEFINER LANGUAGE sql AS 'DELETE FROM notes';
+        CREATE FUNCTION peek() RETURNS bigint LANGUAGE sql AS 'SELECT count(*) FROM notes';
+        CREATE FUNCTION who() RETURNS text SECURITY DEFINER SET search_path = public LANGUAGE sql
+            AS 'SELECT current_user || ''/'' || session_user';
+        CREATE VIEW ids AS SELECT id FROM notes WHERE owner = 'A';
+        ALTER FUNCTION save(integer) SECURITY DEFINER;
+        CREATE ROLE tills; CREATE USER till PASSWORD 'till-secret' IN ROLE tills CONNECTION LIMIT 9;
+        ALTER ROLE till SET statement_timeout = '20s';
+        GRANT EXECUTE ON FUNCTION save, who TO tills; GRANT SELECT ON ids TO tills;";
+    let check = |cluster: &Cluster, node: &str, id: u32| {
+        let mut till = log_in(cluster, node, "till");
+        assert_eq!(ask(&mut till, &format!("SELECT save({id})")), id.to_string());
+        assert_eq!(ask(&mut till, "SELECT max(id) FROM ids"), id.to_string());
+        assert_eq!(ask(&mut till, "SELECT who() || ' ' || current_user"), "tidemark/till till");
+        assert_eq!(ask(&mut till, "SET statement_timeout = 0; SHOW statement_timeout"), "20s");
+        let privileges = "SELECT concat(has_table_privilege('notes', 'SELECT'), has_table_privilege('ids', 'SELECT'), \
+            has_function_privilege('save(integer)', 'EXECUTE'), has_function_privilege('wipe()', 'EXECUTE'))";
+        assert_eq!(ask(&mut till, privileges), "fttf");
+        for sql in [
+            "SELECT * FROM notes WHERE false",
+            "EXPLAIN SELECT * FROM notes",
+            "SELECT save(99), (SELECT count(*) FROM notes)",
+            "SELECT save(99); SELECT 1 FROM ids, notes",
+            "SELECT save(peek()::integer + 99)",
+            "WITH gone AS (DELETE FROM notes) SELECT 1",
+            "INSERT INTO notes VALUES ('A', 99, '')",
+            "UPDATE notes SET body = ''",
+            "SELECT wipe()",
+            "DO $$ BEGIN PERFORM save(99); DELETE FROM notes; END $$",
+            "SELECT * FROM tidemark.changes('notes', 'A', 0, 10)",
+            "SELECT * FROM tidemark.schema_dump",
+            "SELECT setval('tickets', 5)",
+            "DECLARE rows CURSOR WITH HOLD FOR SELECT * FROM notes; FETCH ALL FROM rows",
+            "GRANT SELECT ON notes TO till",
+            "ALTER ROLE till RESET statement_timeout",
+        ] {
+            for begin in ["ROLLBACK", "BEGIN"] {
+                ask(&mut till, begin);
+                assert_eq!(ask(&mut till, sql), "42501", "at {node}, after {begin}: {sql}");
+            }
+            ask(&mut till, "ROLLBACK");
+        }
+        assert_eq!(copy(&mut till, 99), "42501");
+        assert_eq!(ask(&mut log_in(cluster, node, "auditor"), "SELECT save(99)"), "42501");
+        assert_eq!(ask(&mut till, "SELECT count(*) FROM ids"), id.to_string());
+    };
+    let cluster = Cluster::start(THREE_SITES, &format!("{NOTES}{SCHEMA}{grants}"));
+    ["A-1", "A-2", "A-3"].into_iter().zip(1..).for_each(|(node, id)| check(&cluster, node, id));
+    cluster.run("backup saved");
+    let restored = Cluster::start(THREE_SITES, "");
+    restored.run(&format!("restore {}", cluster.path("saved").display()));
+    check(&restored, "A-1", 4);
+}
+
+#[test]
+fn each_privilege_allows_what_it_does_in_postgresql() {
+    let cluster = start(ONE_NODE);
+    let mut chief = log_in(&cluster, "A", "chief");
+    assert_eq!(ask(&mut chief, "CREATE USER clerk PASSWORD 'clerk-secret'; SELECT save(1)"), "1");
+    let mut clerk = log_in(&cluster, "A", "clerk");
+    let insert = "INSERT INTO notes VALUES ('A', 2, '')";
+    for (sql, needed) in [
+        ("SELECT 1 FROM notes", "SELECT"),
+        ("SELECT 1 FROM tidemark.changes('notes', 'A', 0, 1)", "SELECT"),
+        ("SELECT 1 FROM notes FOR UPDATE", "SELECT,UPDATE"),
+        (insert, "INSERT"),
+        ("SELECT save(3)", "INSERT"),
+        (&format!("{insert} ON CONFLICT DO NOTHING RETURNING *"), "INSERT,SELECT"),
+        (&format!("{insert} ON CONFLICT (owner, id) DO UPDATE SET body = 'x'"), "INSERT,SELECT,UPDATE"),
+        ("UPDATE notes SET body = 'y'", "UPDATE"),
+        ("UPDATE notes SET body = id::text", "SELECT,UPDATE"),
+        ("UPDATE notes SET body = row_to_json(notes)::text", "SELECT,UPDATE"),
+        ("UPDATE notes SET body = 'z' FROM generate_series(1, 1) n WHERE id = n", "SELECT,UPDATE"),
+        ("DELETE FROM notes WHERE id = 2", "SELECT,DELETE"),
+        ("DELETE FROM notes", "DELETE"),
+    ] {
+        for lacking in needed.split(',') {
+            assert_eq!(
+                ask(&mut chief, &format!("GRANT ALL ON notes TO clerk; REVOKE {lacking} ON notes FROM clerk")),
+                ""
+            );
+            assert_eq!(ask(&mut clerk, sql), "42501", "without {lacking}: {sql}");
+        }
+        assert_eq!(ask(&mut chief, &format!("REVOKE ALL ON notes FROM clerk; GRANT {needed} ON notes TO clerk")), "");
+        assert!(clerk.simple_query(sql).is_ok(), "with {needed}: {sql}");
+    }
+    // A grant follows its table, and a later table of the same name does not inherit it.
+    let rename = "GRANT ALL ON ALL TABLES IN SCHEMA public TO PUBLIC; ALTER TABLE notes RENAME TO old; CREATE TABLE notes (n integer)";
+    assert_eq!(ask(&mut chief, rename), "");
+    assert_eq!(ask(&mut clerk, "INSERT INTO old VALUES ('A', 7, '') RETURNING id"), "7");
+    assert_eq!(ask(&mut clerk, "SELECT * FROM notes"), "42501");
+    // COMMIT runs the block again, under the privileges of that moment.
+    assert_eq!(ask(&mut clerk, "BEGIN; INSERT INTO old VALUES ('A', 8, '') RETURNING id"), "8");
+    assert_eq!(ask(&mut chief, "REVOKE INSERT ON old FROM PUBLIC; REVOKE ALL ON FUNCTION save FROM PUBLIC"), "");
+    assert_ne!(ask(&mut clerk, "COMMIT"), "");
+    assert_eq!(ask(&mut clerk, "SELECT id FROM old"), "7");
+    assert_eq!(ask(&mut clerk, "SELECT save(0)"), "42501");
+}
+
+#[test]
+fn a_role_cannot_pass_its_limits_and_its_statements_end_with_it() {
+    let cluster = start(THREE_SITES);
+    let forever = "DO $$ BEGIN LOOP END LOOP; END $$";
+    let mut early = log_in(&cluster, "B", "desk");
+    let limits = "ALTER ROLE desk SET tidemark.sites = 'A, C'; ALTER ROLE desk CONNECTION LIMIT 1; \
+        ALTER ROLE desk SET statement_timeout = 300";
+    cluster.try_sql("A", limits).unwrap();
+    let attempt = |node| try_log_in(&cluster, node, "desk", "desk-secret").map_err(code);
+    eventually(|| attempt("B").err(), |error| error.as_deref() == Some("28000"));
+    assert_eq!(ask(&mut early, "SELECT count(*) FROM notes"), "42501");
+    let mut desk = attempt("C").unwrap();
+    assert_eq!(attempt("C").err().as_deref(), Some("53300"));
+    assert_eq!(ask(&mut desk, &format!("SET statement_timeout = '1h'; {forever}")), "57014");
+    drop(desk);
+    eventually(|| attempt("C").map(drop), Result::is_ok).unwrap();
+
+    let mut auditor = log_in(&cluster, "C", "auditor");
+    assert_eq!(ask(&mut auditor, "SET statement_timeout = '1h'"), "");
+    let running = std::thread::spawn(move || ask(&mut auditor, forever));
+    std::thread::sleep(std::time::Duration::from_millis(500));
+    cluster.try_sql("A", "DROP ROLE auditor").unwrap();
+    eventually(|| running.is_finished(), |is_finished| *is_finished);
+    assert!(["57014", "42501"].contains(&running.join().unwrap().as_str()));
 }
 
 #[test]

@@ -9,8 +9,8 @@ use std::sync::Arc;
 
 use tidemark_base::{Position, Stop, Workload};
 use tidemark_core::{Freshness, ReadRequest, Refusal, SchemaVersion};
-use tidemark_executor::{Answer, Guard, Identity, Report, Statement, catch_panic, errors, rights_of};
-use tidemark_sql::{Error, Rights};
+use tidemark_executor::{Answer, Guard, Identity, Report, Statement, catch_panic, errors, grantee_of, rights_of};
+use tidemark_sql::{Error, Group, Rights};
 use tidemark_value::{SqlError, sqlstate};
 
 use super::interactive::{Calls, Interactive};
@@ -82,21 +82,25 @@ impl Transaction {
         };
         let has_written = may_leave && self.has_written();
         let result = match found.can_write.map(|can_write| can_write || has_written) {
-            Ok(true) if rights >= Rights::Writer && found.draws => {
+            Ok(true) if rights.may_write() && found.draws => {
                 let is_new = self.interactive.is_none() && self.program.calls.iter().all(|call| call.supply.is_none());
                 let is_short = self.unanswered_bytes <= INLINE_BYTES_MAX;
                 let shortfalls = (is_new && is_short).then(|| self.count_draws(rights, attempt)).flatten();
                 shortfalls.map_or(LocalResult::NeedsLeader, LocalResult::NeedsValues)
             }
-            Ok(true) if rights >= Rights::Writer => {
+            Ok(true) if rights.may_write() => {
                 if let Some((known, receipt)) = known_write.zip(receipt) {
                     *known.lock() = attempt.view.schema_version(receipt.position);
                 }
                 LocalResult::NeedsLeader
             }
             Ok(true) if !has_caught_up => LocalResult::MayBeOutOfDate,
-            Ok(true) if has_written => LocalResult::Failed(Cause::Error(errors::denied(Rights::Writer))),
-            Err(error) if is_missing_name(&error) && !has_caught_up => LocalResult::MayBeOutOfDate,
+            Ok(true) if has_written => LocalResult::Failed(Cause::Error(errors::denied(Group::Writer))),
+            Err(error)
+                if (is_missing_name(&error) || error.code == sqlstate::INSUFFICIENT_PRIVILEGE) && !has_caught_up =>
+            {
+                LocalResult::MayBeOutOfDate
+            }
             // The statements before it must run, and it will fail in its turn.
             Err(_) => return self.run_calls(ending, may_leave, rights, attempt),
             // A reader's statement may call a function that writes on some other branch. The guard stops any write.
@@ -113,7 +117,7 @@ impl Transaction {
         attempt: &Attempt,
     ) -> Progress<LocalResult> {
         let writes = self.has_written() || self.possible_writes().any(|statement| statement.is_write());
-        let pool = if writes && rights >= Rights::Writer { Workload::Write } else { Workload::Read };
+        let pool = if writes && rights.may_write() { Workload::Write } else { Workload::Read };
         let is_long =
             self.unanswered_bytes > INLINE_BYTES_MAX || self.interactive.as_ref().is_some_and(|it| it.is_long);
         let is_on_wrong_thread = match attempt.pool {
@@ -206,7 +210,7 @@ fn classify<'a, Statements: Iterator<Item = &'a Arc<Statement>>>(
     let has_plain_write = first_write.is_some();
     if identity.is_none() && to_compile().next().is_none() {
         return Progress::Done((
-            Classification { rights: Ok(Rights::Administrator), can_write: Ok(has_plain_write), draws: false },
+            Classification { rights: Ok(Rights::ADMINISTRATOR), can_write: Ok(has_plain_write), draws: false },
             None,
         ));
     }
@@ -214,10 +218,15 @@ fn classify<'a, Statements: Iterator<Item = &'a Arc<Statement>>>(
     let engine = &attempt.shared.executor.engine;
     let answer = done!(attempt.read(Workload::Write, request, |access| {
         let rights = Error::apart(rights_of(identity, access))?;
+        let grantee = rights.clone().map_or(Ok(None), |rights| grantee_of(identity, rights, access));
+        let grantee = Error::apart(grantee)?.ok().flatten();
         let (access, mut draws) = (&mut Guard::reading(access), false);
         tidemark_sql::set_search_path(search_path, access);
         for Statement { text, parameters, .. } in to_compile().map(|statement| &**statement) {
-            let description = Error::apart(catch_panic(|| engine.describe(text, parameters, access)))?;
+            let description = Error::apart(catch_panic(|| {
+                grantee.iter().try_for_each(|grantee| engine.check_privileges(text, parameters, grantee, access))?;
+                engine.describe(text, parameters, access)
+            }))?;
             draws |= description.as_ref().is_ok_and(|description| description.draws);
             let can_write = description.map(|description| description.can_write);
             if can_write != Ok(false) {

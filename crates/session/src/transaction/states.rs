@@ -110,7 +110,7 @@ impl State {
     pub(super) fn start(transaction: Box<Transaction>, ending: Ending, is_block: bool) -> Self {
         let has_answered = transaction.has_answered();
         let repeats_answers = !is_block && !has_answered;
-        let (has_caught_up, has_refreshed, rights) = (false, false, Rights::Reader);
+        let (has_caught_up, has_refreshed, rights) = (false, false, Rights::READER);
         let mut execution = Execution {
             transaction,
             ending,
@@ -379,7 +379,7 @@ impl Execution {
         self.rights = rights;
         let commits = self.ending == Ending::Commit && matches!(run.report.end, End::Done);
         // A reader has no effects to repeat, and may not fill the disk with ids.
-        let is_due = rights >= Rights::Writer && (commits || !self.transaction.has_checked_request_id);
+        let is_due = rights.may_write() && (commits || !self.transaction.has_checked_request_id);
         let Some(request_id) = is_due.then(|| self.request_id()).flatten() else { return self.proceed(run) };
         self.transaction.has_checked_request_id = true;
         let answers = &run.report.answers;
@@ -446,7 +446,7 @@ impl Execution {
         let is_due = self.ending == Ending::StayOpen
             && !self.has_refreshed
             && transaction.interactive.as_ref().is_some_and(|it| it.may_miss_commit() && !it.has_had_turn)
-            && self.rights >= Rights::Writer
+            && self.rights.may_write()
             && !transaction.is_read_only()
             && matches!(run.report.end, End::Done)
             && !run.report.answers.iter().all(is_blind)

@@ -3,6 +3,8 @@
 use minicbor::{Decode, Encode};
 use tidemark_value::Type;
 
+use super::{EVERY_ROLE, Grants, Privilege};
+
 #[derive(Clone, Debug, Encode, Decode)]
 pub struct Function {
     #[n(0)]
@@ -27,6 +29,17 @@ pub struct Function {
     pub body: String,
     #[n(9)]
     pub comment: Option<String>,
+    /// `SECURITY DEFINER`: a role that has been granted `EXECUTE` may use every table through it.
+    #[cbor(n(10), default)]
+    pub is_definer: bool,
+    /// What the names in its body are resolved by, if not by the caller's search path.
+    #[n(11)]
+    pub search_path: Option<String>,
+    #[cbor(n(12), default)]
+    pub grants: Grants,
+    /// Whether it has lost the default of [`Self::grants_in_force`].
+    #[cbor(n(13), default)]
+    pub is_revoked_from_public: bool,
 }
 
 #[derive(Clone, Debug, Encode, Decode)]
@@ -68,6 +81,15 @@ impl std::fmt::Display for Signature {
 impl Function {
     pub fn signature(&self) -> Signature {
         Signature { name: self.name.clone(), inputs: self.input_types() }
+    }
+
+    /// Every role may call a function by default, unless that would let it do more than it may by itself.
+    pub fn grants_in_force(&self) -> Grants {
+        let mut grants = self.grants.clone();
+        if !self.is_definer && !self.is_revoked_from_public {
+            grants.set(Privilege::Execute, EVERY_ROLE, true);
+        }
+        grants
     }
 
     pub fn inputs(&self) -> impl Iterator<Item = &Argument> {

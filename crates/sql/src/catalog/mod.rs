@@ -7,6 +7,7 @@
 mod dependency;
 mod foreign_key;
 mod function;
+mod grants;
 mod index;
 mod layout;
 mod names;
@@ -21,6 +22,7 @@ use bytes::Bytes;
 pub use dependency::Dependency;
 pub use foreign_key::{Deferral, ForeignKey, ReferenceRules, ReferentialAction};
 pub use function::{Argument, Function, Language, Signature, signature};
+pub use grants::{EVERY_ROLE, Grants, Privilege};
 pub use index::{Index, IndexEntry, RowRule};
 pub use layout::summarize;
 use minicbor::{Decode, Encode};
@@ -248,6 +250,12 @@ impl<'run> Catalog<'run> {
             true => self.access.delete(key(FUNCTIONS, name)),
             false => self.write(key(FUNCTIONS, name), &Entry::Functions(functions)),
         }
+    }
+
+    pub fn change_function(&mut self, signature: &Signature, change: impl FnMut(&mut Function)) -> Result {
+        let mut functions = self.functions(&signature.name)?;
+        functions.iter_mut().filter(|function| function.signature() == *signature).for_each(change);
+        Ok(self.put_functions(&signature.name, functions)?)
     }
 
     pub fn new_table_id(&mut self, name: &str) -> Result<TableId> {

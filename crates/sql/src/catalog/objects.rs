@@ -36,6 +36,8 @@ pub struct View {
     pub widths: Vec<(String, usize)>,
     #[n(7)]
     pub comment: Option<String>,
+    #[cbor(n(8), default)]
+    pub grants: super::Grants,
 }
 
 /// A schema in SQL's sense: a set of names.

@@ -4,7 +4,7 @@ use minicbor::{Decode, Encode};
 use tidemark_base::{OwnerId, Placement, TableId};
 use tidemark_value::{Element, Modifier, Type, Value};
 
-use super::{ForeignKey, Index, own_name};
+use super::{ForeignKey, Grants, Index, own_name};
 
 /// The name of the hidden column.
 pub const VERSION: &str = "_version";
@@ -66,6 +66,8 @@ pub struct Table {
     /// Dropped, but still kept up by writes, for sites that have yet to hear of it. See [`crate::cleanup`].
     #[cbor(n(17), default)]
     pub retired_indexes: Vec<Index>,
+    #[cbor(n(18), default)]
+    pub grants: Grants,
     /// Taken out of `indexes` by the compiler, in the table that a write works with.
     #[cbor(skip)]
     pub rules_on_trial: Vec<Index>,
@@ -174,6 +176,7 @@ impl Table {
             search_path,
             comments: vec![],
             retired_indexes: vec![],
+            grants: Grants::default(),
             rules_on_trial: vec![],
         }
     }

@@ -8,7 +8,7 @@ use super::call::{Invocation, Resolved, is_builtin_schema};
 use super::narrowing::{Outside, Where};
 use super::scope::Relation;
 use super::{Compiler, Typed, types_of};
-use crate::catalog::{Dependency, Index, Table, signature};
+use crate::catalog::{Dependency, Index, Privilege, Table, signature};
 use crate::error::{Checked, Result, SqlError, fail, sqlstate};
 use crate::indexing::unbuilt_part;
 use crate::plan::{Expr, Generator, Scan, Source};
@@ -71,6 +71,7 @@ impl Compiler<'_> {
             }
             tree::Source::Table(name) => {
                 let mut table = self.table_to_scan(name)?;
+                self.require(Privilege::Select, &table);
                 self.narrow_for_view(&mut table);
                 self.uses.reads += 1;
                 let relation = self.table_relation(&table, None)?;

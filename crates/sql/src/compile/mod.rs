@@ -54,9 +54,10 @@ use variable::Variable;
 pub use view::compile_view;
 pub use write::{check_table, compile_check_when_absent, compile_rule, compile_steady_default, writable_column};
 
-use crate::catalog::Catalog;
+use crate::catalog::{Catalog, Privilege, Table};
 use crate::error::{Error, Result, fail, sqlstate, too_complex};
 use crate::plan::{Action, Data, Expr, Slot, Unit};
+use crate::role::Requirement;
 use crate::run::{evaluate_constant, pay};
 use crate::stack;
 use crate::syntax::LongInsert;
@@ -221,7 +222,15 @@ impl<'run> Compiler<'run> {
         }
     }
 
-    fn finish(self, source: &str) -> Unit {
+    /// Notes that only a role with this `privilege` on `table` may run what is being compiled.
+    fn require(&mut self, privilege: Privilege, table: &Table) {
+        self.unit.requirements.push(Requirement::new(privilege, "table", &table.name, &table.grants));
+    }
+
+    fn finish(mut self, source: &str) -> Unit {
+        self.unit.requirements.sort_unstable();
+        self.unit.requirements.dedup();
+        self.unit.bytes += self.unit.requirements.iter().map(Requirement::bytes).sum::<usize>();
         let bytes = self.unit.bytes + 2 * source.len() + self.nodes * NODE_BYTES;
         Unit { dependencies: self.catalog.dependencies.into_iter().collect(), bytes, ..self.unit }
     }

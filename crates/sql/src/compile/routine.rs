@@ -6,9 +6,10 @@ use tidemark_value::{Cast, CastContext, Modifier, SqlError, Type, Value};
 use super::step::{Body, Returns, plain_target};
 use super::variable::{Kind, Place};
 use super::{Compiler, spend_on_parsing};
-use crate::catalog::{Dependency, Function, Language, signature};
+use crate::catalog::{Dependency, Function, Language, Privilege, signature};
 use crate::error::{Error, Result, fail, sqlstate, unsupported};
 use crate::plan::{Data, Expr, Head, Routine, Rows, RowsAllowed, Step, Target, Unit};
+use crate::role::Requirement;
 use crate::syntax::tree::Statement;
 use crate::syntax::{parse_block, parse_statement, scan};
 
@@ -22,6 +23,7 @@ pub fn compile_function(
 ) -> Result<Routine> {
     spend_on_parsing(&function.body, access)?;
     let mut compiler = Compiler::new(access);
+    compiler.catalog.fixed_search_path = function.search_path.clone().map(Some);
     let compiled = compiler.function(function);
     dependencies.extend(std::mem::take(&mut compiler.catalog.dependencies));
     dependencies.sort_unstable();
@@ -35,6 +37,8 @@ pub fn compile_function(
     let results = results.iter().map(|place| place.slot).collect();
     Ok(Routine {
         title: title(function),
+        execution: execution(function),
+        is_definer: function.is_definer,
         strict: function.strict,
         volatile: function.volatile,
         returns_set: function.returns_set,
@@ -50,6 +54,8 @@ pub fn failing_routine(function: &Function, error: SqlError, dependencies: Vec<D
     let unit = Unit { frame_slots: function.arguments.len(), dependencies, ..Unit::default() };
     Routine {
         title: title(function),
+        execution: execution(function),
+        is_definer: function.is_definer,
         strict: false,
         volatile: true,
         returns_set: true,
@@ -154,6 +160,10 @@ impl Compiler<'_> {
         };
         Ok(all.into_iter().map(run).chain([last]).collect())
     }
+}
+
+fn execution(function: &Function) -> Requirement {
+    Requirement::new(Privilege::Execute, "function", &function.name, &function.grants_in_force())
 }
 
 fn title(function: &Function) -> String {

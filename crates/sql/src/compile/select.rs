@@ -15,8 +15,10 @@ use super::scope::Scope;
 use super::summary::plan_summaries;
 use super::terms::{having_to_where, push_down};
 use crate::Column;
+use crate::catalog::Privilege;
 use crate::error::{Checked, Result, fail, sqlstate, unsupported};
 use crate::plan::{Expansion, Expr, Grouping, LateOutputs, Select, SetCall, Slot, SortKey, Source};
+use crate::role::Requirement;
 use crate::syntax::tree::{self, Expr as Written, Order};
 
 /// What a query computes for each row: its select list, and then the keys that it only sorts by.
@@ -43,9 +45,18 @@ impl Compiler<'_> {
         let outermost = self.memos.is_none();
         self.memos.get_or_insert_default();
         self.unit.locks_rows |= written.locking.is_some();
+        let earlier_requirements = self.unit.requirements.len();
         let ((mut select, columns), memos) = self
             .with(&written.with, |compiler| compiler.deeper(4, |compiler| compiler.clauses(written, hints, outside)))?;
         select.memos = if outermost { self.memos.take().unwrap_or_default() } else { memos };
+        if written.locking.is_some() {
+            let read =
+                self.unit.requirements[earlier_requirements..].iter().filter(|it| it.privilege == Privilege::Select);
+            let locked: Vec<_> =
+                read.map(|read| Requirement { privilege: Privilege::Update, ..read.clone() }).collect();
+            self.count_nodes(locked.len())?;
+            self.unit.requirements.extend(locked);
+        }
         Ok((select, columns))
     }
 

@@ -8,9 +8,10 @@ use tidemark_value::Type;
 use super::Compiler;
 use super::narrowing::{Outside, Where};
 use crate::Column;
-use crate::catalog::{Table, View};
+use crate::catalog::{Privilege, Table, View};
 use crate::error::{Result, syntax_error, unsupported};
 use crate::plan::{Generator, Reference, References, Select, Source, WriteKind};
+use crate::role::Requirement;
 use crate::syntax::parse_data;
 use crate::syntax::tree::{Data, From, Name};
 
@@ -111,10 +112,14 @@ impl Compiler<'_> {
         let outer = (take(&mut self.scopes), take(&mut self.variables), take(&mut self.parameters));
         let named = (take(&mut self.named_queries), replace(&mut self.in_named_query, true));
         let widths = replace(&mut self.view_widths, view.widths.clone());
+        let earlier_requirements = self.unit.requirements.len();
         let compiled = self.under_search_path(view.search_path.clone(), |compiler| {
             compiler.deeper(VIEW_LEVELS, |compiler| compiler.query(&query, &[], outside))
         });
         (self.scopes, self.variables, self.parameters) = outer;
+        // Whoever may read the view needs no privilege on its tables.
+        self.unit.requirements.truncate(earlier_requirements);
+        self.unit.requirements.push(Requirement::new(Privilege::Select, "view", &view.name, &view.grants));
         ((self.named_queries, self.in_named_query), self.view_widths) = (named, widths);
         compiled
     }

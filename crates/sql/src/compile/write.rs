@@ -11,7 +11,7 @@ use super::scope::{Relation, Scope};
 use super::seek::plan_write;
 use super::{Compiler, Typed};
 use crate::Column;
-use crate::catalog::{Check, Identity, RowRule, Table, TableColumn, VERSION, own_name};
+use crate::catalog::{Check, Identity, Privilege, RowRule, Table, TableColumn, VERSION, own_name};
 use crate::error::{Checked, Result, fail, sqlstate, syntax_error, unsupported};
 use crate::plan::{Arbiters, Change, Conflict, Expr, Insert, Slot, Write, WriteKind};
 use crate::syntax::parse_expression;
@@ -161,7 +161,11 @@ impl Compiler<'_> {
         }
         let table = Self::with_retired_indexes(self.table_to_scan(&written.target.table)?);
         let relation = self.table_relation(&table, written.target.alias.as_deref())?;
+        let earlier_references = self.references.len();
         let change = self.change(&table, vec![relation.clone()], &written.change)?;
+        if written.change.filter.is_some() || self.references.len() > earlier_references {
+            self.require(Privilege::Select, &table);
+        }
         let (scan, filter) = plan_write(table.clone(), relation.first, change.filter);
         self.finish_write(
             table,
@@ -180,6 +184,9 @@ impl Compiler<'_> {
         self.scopes.push(Scope::new(vec![relation.clone()], "WHERE"));
         let filter = self.condition(written.filter.as_ref(), "WHERE")?;
         self.scopes.pop();
+        if written.filter.is_some() {
+            self.require(Privilege::Select, &table);
+        }
         let (scan, filter) = plan_write(table.clone(), relation.first, filter);
         self.finish_write(table, returning(relation), WriteKind::Delete(scan, filter), &written.target)
     }
@@ -230,6 +237,8 @@ impl Compiler<'_> {
 
     fn conflict(&mut self, table: &Arc<Table>, relation: &Relation, written: &tree::OnConflict) -> Result<Conflict> {
         let Some(change) = &written.update else { return Ok(Conflict::Skip) };
+        self.require(Privilege::Select, table);
+        self.require(Privilege::Update, table);
         let mut excluded = self.table_relation(table, Some("excluded"))?;
         // A row that was never written has no version.
         excluded.columns.pop();
@@ -275,6 +284,15 @@ impl Compiler<'_> {
         kind: WriteKind,
         target: &tree::Target,
     ) -> Result<(Write, Vec<Column>)> {
+        let privilege = match kind {
+            WriteKind::Insert(_) => Privilege::Insert,
+            _ if kind.deletes() => Privilege::Delete,
+            _ => Privilege::Update,
+        };
+        self.require(privilege, &table);
+        if !target.returning.is_empty() {
+            self.require(Privilege::Select, &table);
+        }
         let as_named = Relation { name: own_name(&table.name).to_owned(), ..scope.relations[0].clone() };
         let (row, checks) = (as_named.first, table.checks.iter().filter(|_| !kind.deletes()));
         let mut checks = checks.map(|check| self.check(&as_named, check)).collect::<Result<Vec<_>>>()?;

@@ -1,8 +1,8 @@
 //! `COMMENT ON`.
 
-use super::{alter, column, find_relation, function};
+use super::{alter, column, find_relation, grant};
 use crate::catalog::{Catalog, Commented, Namespace, Sequence, View, own_name};
-use crate::error::{Result, fail, sqlstate, unsupported};
+use crate::error::{Result, unsupported};
 use crate::syntax::schema_tree::{CommentSubject, RelationKind};
 
 pub fn set(subject: &CommentSubject, text: Option<&str>, catalog: &mut Catalog) -> Result {
@@ -13,14 +13,8 @@ pub fn set(subject: &CommentSubject, text: Option<&str>, catalog: &mut Catalog) 
             return Ok(catalog.put_schema(Namespace { comment, ..schema })?);
         }
         CommentSubject::Function(name, types) => {
-            let missing = || fail(sqlstate::UNDEFINED_FUNCTION, format!("function {name} does not exist"));
-            let signature = function::find(name, types.as_deref(), catalog)?.ok_or_else(missing)?;
-            let mut functions = catalog.functions(&signature.name)?;
-            functions
-                .iter_mut()
-                .filter(|it| it.signature() == signature)
-                .for_each(|it| it.comment.clone_from(&comment));
-            return Ok(catalog.put_functions(&signature.name, functions)?);
+            let signature = grant::existing_function(name, types.as_deref(), catalog)?;
+            return catalog.change_function(&signature, |function| function.comment.clone_from(&comment));
         }
         CommentSubject::Relation(kind, name) => {
             let name = find_relation(*kind, name, catalog)??;

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use tidemark_value::Type;
 
 use super::dependents::Callers;
-use crate::catalog::{Argument, Catalog, Function, Language, Signature, Table, resolve_type};
+use crate::catalog::{Argument, Catalog, Function, Grants, Language, Signature, Table, resolve_type};
 use crate::compile::{calls_in_argument_default, compile_function};
 use crate::error::{Checked, Result, fail, sqlstate, unsupported};
 use crate::syntax::schema_tree::CreateFunction;
@@ -40,15 +40,21 @@ pub fn create(written: &CreateFunction, checks_body: bool, catalog: &mut Catalog
         volatile,
         body,
         comment: None,
+        is_definer: written.is_definer,
+        search_path: written.search_path.clone(),
+        grants: Grants::default(),
+        is_revoked_from_public: false,
     };
 
     let callers = Callers::of(name, catalog)?;
-    let mut functions = catalog.functions(name)?;
+    let (mut functions, mut has_grants) = (catalog.functions(name)?, false);
     match functions.iter_mut().find(|other| other.input_types() == function.input_types()) {
         None => functions.push(function.clone()),
         Some(old) if written.or_replace => {
             check_replacement(old, &function)?;
-            *old = Function { comment: old.comment.take(), ..function.clone() };
+            let Function { comment, grants, is_revoked_from_public, .. } = old.clone();
+            has_grants = grants != Grants::default();
+            *old = Function { comment, grants, is_revoked_from_public, ..function.clone() };
         }
         Some(_) => {
             let message = format!("function \"{name}\" already exists with same argument types");
@@ -57,6 +63,9 @@ pub fn create(written: &CreateFunction, checks_body: bool, catalog: &mut Catalog
     }
     // It is stored first, because its body may call it.
     catalog.put_functions(name, functions)?;
+    if has_grants {
+        super::grant::note_write_grants(catalog)?;
+    }
     callers.require_unchanged(&function.signature(), catalog)?;
     // Defaults are checked either way. One that calls its own function could never be made again from a backup.
     for argument in &function.arguments {

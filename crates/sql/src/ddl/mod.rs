@@ -9,6 +9,7 @@ mod comment;
 mod dependents;
 mod foreign_key;
 mod function;
+mod grant;
 mod index;
 mod namespace;
 mod ownership;
@@ -88,6 +89,13 @@ pub fn run(written: &Schema, statement: &mut Statement, access: &mut dyn Access)
                 sequence::alter(sequence, options, catalog)?;
             }
             Ok(Tag::AlterSequence)
+        }
+        Schema::Grant(written) => {
+            grant::run(written, statement.engine.founder(), catalog)?;
+            Ok(if written.is_grant { Tag::Grant } else { Tag::Revoke })
+        }
+        Schema::AlterFunction { name, types, change } => {
+            grant::alter_function(name, types.as_deref(), change, catalog).map(|()| Tag::AlterFunction)
         }
         Schema::CreateView(written) => view::create(written, catalog).map(|()| Tag::CreateView),
         Schema::CreateNamespace { name, if_not_exists } => {

@@ -28,7 +28,9 @@ pub fn create(written: &CreateView, catalog: &mut Catalog) -> Result {
     };
     let (source, search_path) = (written.source.clone(), catalog.search_path_to_store());
     let comment = old.as_ref().and_then(|old| old.comment.clone());
-    let blank = View { name, serial, columns: vec![], source, search_path, uses: vec![], widths: vec![], comment };
+    let grants = old.as_ref().map(|old| old.grants.clone()).unwrap_or_default();
+    let blank =
+        View { name, serial, columns: vec![], source, search_path, uses: vec![], widths: vec![], comment, grants };
     let mut view = compile_view(&blank, catalog.access)?;
     view.source = spell_out_stars(&view, catalog)?;
     if view.uses.contains(&view.name) {

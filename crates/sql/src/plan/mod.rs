@@ -24,7 +24,7 @@ pub use window::{WindowCall, WindowFunction, WindowPass, Windows};
 pub use write::{Arbiters, Change, Conflict, Insert, JoinedWrite, Write, WriteKind};
 
 use crate::catalog::Dependency;
-use crate::role::RoleStatement;
+use crate::role::{Requirement, RoleStatement};
 use crate::syntax::schema_tree::Schema;
 use crate::{Description, Tag};
 
@@ -40,8 +40,17 @@ pub struct Plan {
     /// Each with its own links.
     pub routines: Vec<(Arc<Routine>, Vec<usize>)>,
     pub dependencies: Vec<Dependency>,
+    /// Those of the statement itself. Each function has its own.
+    pub requirements: Vec<Requirement>,
     /// Roughly the memory that it keeps alive.
     pub bytes: usize,
+}
+
+impl Plan {
+    /// What a role needs in order to begin the statement.
+    pub fn all_requirements(&self) -> impl Iterator<Item = &Requirement> {
+        self.requirements.iter().chain(self.links.iter().map(|&index| &self.routines[index].0.execution))
+    }
 }
 
 pub enum Action {
@@ -96,6 +105,7 @@ pub struct Unit {
     /// Calls go by index into this, so that a function can be compiled once, before those that it calls.
     pub callees: Vec<Callee>,
     pub dependencies: Vec<Dependency>,
+    pub requirements: Vec<Requirement>,
     pub writes: bool,
     pub locks_rows: bool,
     /// Whether it calls `nextval`, and the sequences that it names.

@@ -4,11 +4,15 @@ use tidemark_value::{Cast, Modifier, SqlError};
 
 use super::{Data, Expr, Slot, Unit};
 use crate::Severity;
+use crate::role::Requirement;
 
 /// A frame starts with the input arguments, in order.
 pub struct Routine {
     /// How an error's context names it.
     pub title: String,
+    /// What a role needs in order to call it.
+    pub execution: Requirement,
+    pub is_definer: bool,
     pub strict: bool,
     /// Whether its statements see what was written since the calling statement began.
     pub volatile: bool,

@@ -4,7 +4,8 @@ use tidemark_base::Access;
 use tidemark_value::Context;
 
 use super::syntax::{Attribute, Password, RoleStatement};
-use super::{Rights, Role, Verifier};
+use super::{Grantee, Group, PUBLIC_ROLE, Role, Verifier};
+use crate::catalog::Catalog;
 use crate::error::{Checked, Error, Result, SqlError, fail, sqlstate};
 use crate::{Notice, Severity, Tag};
 
@@ -51,10 +52,14 @@ pub fn run(
             Ok(Tag::GrantRole)
         }
         RoleStatement::Revoke { groups, names } => {
-            let revoked = rights_of(groups)?;
             for name in names {
                 let mut role = existing(name, access)?;
-                role.groups.retain(|group| !revoked.contains(group));
+                for group in groups {
+                    match Group::named(group) {
+                        Some(group) => role.groups.retain(|other| *other != group),
+                        None => drop(role.member_of.remove(&(group.clone(), parent(group, access)?.serial))),
+                    }
+                }
                 role.save(access)?;
             }
             Ok(Tag::RevokeRole)
@@ -67,7 +72,20 @@ fn apply(mut role: Role, attributes: &[Attribute], context: &mut Context, access
         match attribute {
             Attribute::Login(on) => role.can_log_in = *on,
             Attribute::Superuser(on) => role.is_superuser = *on,
-            Attribute::InGroups(groups) => role.groups.extend(rights_of(groups)?),
+            Attribute::InGroups(groups) => groups.iter().try_for_each(|group| join(&mut role, group, access))?,
+            Attribute::ConnectionsMax(most) => role.connections_max = *most,
+            Attribute::StatementTimeMax(time) => role.statement_time_max = *time,
+            Attribute::Sites(sites) => {
+                if let Some(unknown) = sites.iter().flatten().find(|site| access.placement().site_named(site).is_none())
+                {
+                    return Err(SqlError::invalid_parameter(format!("there is no site \"{unknown}\"")).into());
+                }
+                role.sites.clone_from(sites);
+            }
+            Attribute::NoSettings => {
+                (role.sites, role.statement_time_max) = (None, None);
+                Catalog::new(access).set_text_key_rule(&role.name, None)?;
+            }
             Attribute::Password(None) => role.verifier = None,
             Attribute::Password(Some(Password(text))) => {
                 // Paid for first, so that the stretching never happens on a thread that bookings wait for.
@@ -81,14 +99,24 @@ fn apply(mut role: Role, attributes: &[Attribute], context: &mut Context, access
     Ok(role.save(access)?)
 }
 
-fn rights_of(groups: &[String]) -> Checked<Vec<Rights>> {
-    let rights = |name: &String| {
-        Rights::ALL.into_iter().find(|rights| rights.group() == name).ok_or_else(|| {
-            fail(sqlstate::UNDEFINED_OBJECT, format!("group role \"{name}\" does not exist"))
-                .with_hint("The groups are tidemark_reader, tidemark_writer and tidemark_admin.")
-        })
-    };
-    groups.iter().map(rights).collect()
+fn join(role: &mut Role, group: &str, access: &mut dyn Access) -> Result {
+    if let Some(group) = Group::named(group) {
+        role.groups.push(group);
+        return Ok(());
+    }
+    let parent = parent(group, access)?;
+    let membership = (parent.name.clone(), parent.serial);
+    if Grantee::of(parent, |name| Role::find(name, access))?.includes(role.serial) {
+        let message = format!("role \"{group}\" is a member of role \"{}\"", role.name);
+        return Err(fail(sqlstate::INVALID_GRANT_OPERATION, message).into());
+    }
+    role.member_of.insert(membership);
+    Ok(())
+}
+
+fn parent(name: &str, access: &mut dyn Access) -> Result<Role> {
+    let hint = "The built-in groups are tidemark_reader, tidemark_writer and tidemark_admin.";
+    Ok(Role::find(name, access)?.filter(|_| name != PUBLIC_ROLE).ok_or_else(|| missing(name).with_hint(hint))?)
 }
 
 fn check_name(name: &str, founder: &str) -> Checked<()> {
@@ -96,8 +124,8 @@ fn check_name(name: &str, founder: &str) -> Checked<()> {
     if name == founder {
         return Err(reserved().with_hint("It is the administrator of the secrets file, and is changed there."));
     }
-    let is_group = Rights::ALL.iter().any(|rights| rights.group() == name);
-    if is_group || name.starts_with("pg_") || ["public", "none"].contains(&name) { Err(reserved()) } else { Ok(()) }
+    let is_group = Group::named(name).is_some();
+    if is_group || name.starts_with("pg_") || [PUBLIC_ROLE, "none"].contains(&name) { Err(reserved()) } else { Ok(()) }
 }
 
 fn missing(name: &str) -> SqlError {

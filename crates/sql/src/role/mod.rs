@@ -3,21 +3,30 @@
 //! A role is a row of the catalog, so it is in force at every site from one position on, like a table. The one
 //! exception is the **founder**, the administrator of the secrets file, who has no row and so can never be locked out.
 //!
-//! This module keeps roles. It enforces nothing: that is for whoever gives a statement its [`Access`].
+//! Whoever gives a statement its [`Access`] enforces the level of the role's [`Rights`]. Privileges on single objects are
+//! enforced when a plan runs, by the role's [`Grantee`].
 
 mod change;
+mod grantee;
 mod syntax;
 mod verifier;
 
+use std::collections::BTreeSet;
+use std::time::Duration;
+
 use bytes::Bytes;
 pub use change::run;
+pub use grantee::{Grantee, Requirement, Rights};
 use minicbor::{Decode, Encode};
 pub use syntax::{Attribute, Password, RoleStatement};
 use tidemark_base::{Access, Stop, encoding};
 pub use verifier::Verifier;
 
-use crate::catalog::{LAST_ROLE_SERIAL, ROLE, key, scan, unreadable};
+use crate::catalog::{EVERY_ROLE, LAST_ROLE_SERIAL, ROLE, key, scan, unreadable};
 use crate::error::{Checked, Result, fail, sqlstate};
+
+/// `PUBLIC` has a row like a role's, for its [`Role::has_write_grants`] alone.
+pub const PUBLIC_ROLE: &str = "public";
 
 #[derive(Clone, Debug, Default, Encode, Decode)]
 pub struct Role {
@@ -34,13 +43,28 @@ pub struct Role {
     pub(crate) is_superuser: bool,
     /// In order, each once.
     #[n(5)]
-    pub(crate) groups: Vec<Rights>,
+    pub(crate) groups: Vec<Group>,
+    /// The names and serials of the roles whose rights it inherits.
+    #[cbor(n(6), default)]
+    pub(crate) member_of: BTreeSet<(String, u32)>,
+    /// Whether it has a privilege through which it can write. This may stay set after the object has been dropped.
+    #[cbor(n(7), default)]
+    pub(crate) has_write_grants: bool,
+    /// For each node.
+    #[n(8)]
+    pub connections_max: Option<u32>,
+    /// The longest `statement_timeout` that its sessions can have.
+    #[n(9)]
+    pub statement_time_max: Option<Duration>,
+    /// The names of the sites where it may work, unless that is all of them.
+    #[n(10)]
+    pub(crate) sites: Option<Vec<String>>,
 }
 
-/// Each includes the ones before it, and is given by membership of one built-in group.
+/// The built-in groups. Each has the rights of the ones before it, on every object.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Encode, Decode)]
 #[cbor(index_only)]
-pub enum Rights {
+pub enum Group {
     #[n(0)]
     Reader,
     #[n(1)]
@@ -63,14 +87,31 @@ impl Role {
         Ok(access.get(&key(ROLE, name))?.map(|row| Self::decode(&row.value)).transpose()?)
     }
 
-    /// None if it has been granted nothing.
-    pub fn rights(&self) -> Option<Rights> {
-        if self.is_superuser { Some(Rights::Administrator) } else { self.groups.last().copied() }
+    pub fn may_work_at(&self, site: &str) -> bool {
+        self.sites.as_ref().is_none_or(|sites| sites.iter().any(|allowed| allowed == site))
+    }
+
+    /// The highest group that it is in directly.
+    fn group(&self) -> Option<Group> {
+        if self.is_superuser { Some(Group::Administrator) } else { self.groups.last().copied() }
     }
 
     /// By name.
     pub(crate) fn all(access: &mut dyn Access) -> Result<Vec<Self>> {
-        scan(ROLE, access)?.iter().map(|value| Ok(Self::decode(value)?)).collect()
+        let all = scan(ROLE, access)?.iter().map(|value| Self::decode(value)).collect::<Checked<Vec<_>>>()?;
+        Ok(all.into_iter().filter(|role| role.serial != EVERY_ROLE).collect())
+    }
+
+    /// `writers` are the serials of all the roles that have such a grant now.
+    pub(crate) fn set_write_grants(writers: &BTreeSet<u32>, access: &mut dyn Access) -> Result {
+        let blank = || Self { name: PUBLIC_ROLE.to_owned(), serial: EVERY_ROLE, ..Self::default() };
+        let public = Self::find(PUBLIC_ROLE, access)?.unwrap_or_else(blank);
+        for role in Self::all(access)?.into_iter().chain([public]) {
+            if role.has_write_grants != writers.contains(&role.serial) {
+                Self { has_write_grants: !role.has_write_grants, ..role }.save(access)?;
+            }
+        }
+        Ok(())
     }
 
     fn new(name: &str, access: &mut dyn Access) -> Result<Self> {
@@ -102,10 +143,14 @@ impl Role {
     }
 }
 
-impl Rights {
+impl Group {
     pub const ALL: [Self; 3] = [Self::Reader, Self::Writer, Self::Administrator];
 
-    pub fn group(self) -> &'static str {
+    pub fn named(name: &str) -> Option<Self> {
+        Self::ALL.into_iter().find(|group| group.name() == name)
+    }
+
+    pub fn name(self) -> &'static str {
         match self {
             Self::Reader => "tidemark_reader",
             Self::Writer => "tidemark_writer",

@@ -17,6 +17,11 @@ pub enum Attribute {
     Superuser(bool),
     Password(Option<Password>),
     InGroups(Vec<String>),
+    ConnectionsMax(Option<u32>),
+    StatementTimeMax(Option<std::time::Duration>),
+    Sites(Option<Vec<String>>),
+    /// `RESET ALL`
+    NoSettings,
 }
 
 #[derive(Clone, PartialEq)]

@@ -6,8 +6,10 @@ use tidemark_value::{Function, Interval, Numeric, SqlError, Value};
 use super::Machine;
 use super::expr::Values;
 use crate::catalog::Catalog;
+use crate::catalog::Privilege;
 use crate::error::{Result, fail, sqlstate, unsupported};
 use crate::plan::{Expr, Generator};
+use crate::role::Requirement;
 use crate::syntax::tree::Name;
 
 /// Takes a row, and says whether more are wanted.
@@ -34,6 +36,7 @@ impl<'run> Machine<'run> {
             _ if values.iter().any(Value::is_null) => Ok(()),
             (Generator::Series(add), [first, last, step]) => self.series(add, first.clone(), last, step, offer),
             (Generator::BuildIndex, [Value::Text(index), owner, Value::Int(rows), Value::Int(pages)]) => {
+                self.require_group("build an index")?;
                 self.build_index(index, owner, *rows, *pages, offer)
             }
             (Generator::Changes, [Value::Text(table), owner, Value::Int(after), Value::Int(most)]) => {
@@ -43,6 +46,9 @@ impl<'run> Machine<'run> {
                 let (schema, name) = crate::catalog::split_name(table);
                 let table = Catalog::new(self.access)
                     .existing_table(&Name { qualifier: Some(schema.to_owned()), name: name.to_owned() })?;
+                if let Some(grantee) = self.grantee {
+                    grantee.check([&Requirement::new(Privilege::Select, "table", &table.name, &table.grants)])?;
+                }
                 let Some(owner) = self.owner_named(owner) else { return Ok(()) };
                 self.changes(&table, Fragment { table: table.id, owner }, after, most, offer)
             }

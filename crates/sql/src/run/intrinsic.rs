@@ -41,6 +41,7 @@ impl<'run> Machine<'run> {
                 Ok(drawing::next_value(&sequence, self.draws.as_deref_mut(), self.access)?.into())
             }
             (Operation::SetValue, [Value::Int(value), rest @ ..]) => {
+                self.require_group("set a sequence")?;
                 let is_called = rest.first().and_then(Value::as_bool).unwrap_or(true);
                 self.set_value(&sequence, Counter { value: *value, is_called })
             }

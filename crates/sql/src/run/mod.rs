@@ -58,7 +58,7 @@ use crate::error::{Checked, Error, Result, fail, sqlstate, unsupported};
 use crate::plan::{Action, Data, Expr, Plan, Slot, WriteKind};
 use crate::stack;
 use crate::system::Inspector;
-use crate::{Answer, Caller, Description, Draws, Engine, Notice, RowVersion, Tag, Validation, ddl, role};
+use crate::{Answer, Caller, Description, Draws, Engine, Grantee, Notice, RowVersion, Tag, Validation, ddl, role};
 
 /// Takes the rows of a statement, one by one, and may take the values out of them.
 type Sink<'sink, 'run> = &'sink mut dyn FnMut(&mut Machine<'run>, &mut [Value]) -> Result;
@@ -84,6 +84,10 @@ struct Machine<'run> {
     /// For the statements that DDL and foreign keys run.
     engine: Option<&'run Engine>,
     draws: Option<&'run mut Draws>,
+    /// None while the code that runs may use every table, as far as `access` lets it.
+    grantee: Option<&'run Grantee>,
+    /// Whether a `SECURITY DEFINER` function is under way.
+    is_in_definer: bool,
     key_changes: KeyChanges<'run>,
     access: &'run mut dyn Access,
     context: &'run mut Context,
@@ -121,7 +125,7 @@ pub fn run(
     plan: &Plan,
     engine: &Engine,
     parameter_sets: impl IntoIterator<Item = impl AsRef<[Value]>>,
-    Caller { rows_max, draws }: Caller,
+    Caller { rows_max, draws, grantee }: Caller,
     context: &mut Context,
     access: &mut dyn Access,
 ) -> Result<Answer> {
@@ -129,6 +133,10 @@ pub fn run(
     let mut machine = Machine::new(plan, context, access, &memory);
     (machine.founder, machine.engine, machine.draws, machine.rows_left) =
         (engine.founder(), Some(engine), draws, rows_max);
+    if let Some(grantee) = grantee {
+        grantee.check(plan.all_requirements())?;
+        machine.grantee = Some(grantee);
+    }
     let mut result = Buffer::new(&memory);
     let (mut count, mut tag) = (0, Tag::Copy(0));
     let run_all = |machine: &mut Machine<'_>| {
@@ -172,7 +180,16 @@ pub fn evaluate(
 
 fn bare_plan(frame_slots: usize) -> Plan {
     let (description, action) = (Arc::new(Description::default()), Action::Do(vec![]));
-    Plan { description, action, frame_slots, links: vec![], routines: vec![], dependencies: vec![], bytes: 0 }
+    Plan {
+        description,
+        action,
+        frame_slots,
+        links: vec![],
+        routines: vec![],
+        dependencies: vec![],
+        requirements: vec![],
+        bytes: 0,
+    }
 }
 
 impl<'run> Machine<'run> {
@@ -193,6 +210,8 @@ impl<'run> Machine<'run> {
             founder: "",
             engine: None,
             draws: None,
+            grantee: None,
+            is_in_definer: false,
             key_changes: KeyChanges { notes: Vec::new(), held: Held::new(memory) },
             access,
             context,
@@ -286,6 +305,12 @@ impl<'run> Machine<'run> {
         drop(inner);
         self.record_all(earlier)?;
         self.add_key_changes(changes).map(|()| count)
+    }
+
+    /// For what no grant allows.
+    fn require_group(&self, what: &str) -> Checked<()> {
+        let denied = || fail(sqlstate::INSUFFICIENT_PRIVILEGE, format!("permission denied to {what}"));
+        self.grantee.map_or(Ok(()), |_| Err(denied().with_hint("That takes a role in tidemark_writer.")))
     }
 
     fn engine(&self) -> &'run Engine {

@@ -4,10 +4,11 @@ use tidemark_value::{CastContext, ERROR_TEXT_BYTES_MAX, Modifier, SqlError, SqlS
 
 use super::expr::Values;
 use super::{ALL, Buffer, Machine, effort};
-use crate::error::{Error, Result, fail, sqlstate};
+use crate::catalog::Privilege;
+use crate::error::{Checked, Error, Result, fail, sqlstate};
 use crate::plan::{Expr, Head, Raise, Routine, Rows, RowsAllowed, Step, Target};
 use crate::stack;
-use crate::{Notice, Severity};
+use crate::{Grantee, Notice, Severity};
 
 const CALL_DEPTH_MAX: usize = 1000;
 pub const SLOTS_MAX: usize = 400_000;
@@ -75,6 +76,9 @@ impl<'run> Machine<'run> {
             let value = self.value(argument)?;
             self.slots.push(value);
         }
+        let grantee = self.grantee.map(|caller| grantee_inside(routine, caller)).transpose()?.flatten();
+        let callers_rights = (self.grantee, self.is_in_definer);
+        (self.grantee, self.is_in_definer) = (grantee, self.is_in_definer || routine.is_definer && grantee.is_none());
         let skipped = routine.strict && self.slots[frame..].iter().any(Value::is_null);
         self.slots.resize_with(frame + routine.unit.frame_slots, Value::default);
         let caller = (self.frame, self.frame_slots, self.links, self.call_depth, self.snapshots.in_use);
@@ -89,6 +93,7 @@ impl<'run> Machine<'run> {
         };
         let outcome = outcome.and_then(|_| result(self, routine));
         (self.frame, self.frame_slots, self.links, self.call_depth, self.snapshots.in_use) = caller;
+        (self.grantee, self.is_in_definer) = callers_rights;
         self.slots.truncate(frame);
         outcome.map_err(|error| match error {
             Error::Sql(error) if error.context.as_ref().is_none_or(|context| context.len() < CONTEXT_BYTES_MAX) => {
@@ -309,4 +314,15 @@ impl<'run> Machine<'run> {
         self.notices.push(Notice { severity, fields });
         Ok(())
     }
+}
+
+/// Whose privileges a function runs with. None means that it needs none. A reader may call any function, but gains nothing by
+/// that unless it has been granted `EXECUTE`.
+#[cold]
+fn grantee_inside<'run>(routine: &Routine, caller: &'run Grantee) -> Checked<Option<&'run Grantee>> {
+    if routine.is_definer && caller.is_granted(Privilege::Execute, &routine.execution.grants) {
+        return Ok(None);
+    }
+    caller.check([&routine.execution].into_iter().chain(&routine.unit.requirements))?;
+    Ok(Some(caller))
 }

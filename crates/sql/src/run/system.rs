@@ -33,7 +33,9 @@ impl<'run> Machine<'run> {
     pub fn system_call(&mut self, function: &SystemFunction, arguments: &[Expr]) -> Result<Value> {
         let mut values = Values::new();
         self.values(arguments, &mut values)?;
+        let is_in_definer = self.is_in_definer;
         let (inspector, _, access) = self.inspector();
+        inspector.caller.is_in_definer = is_in_definer;
         let value = inspector.call(function, &values, access)?;
         self.made(value)
     }
@@ -42,7 +44,8 @@ impl<'run> Machine<'run> {
         let Self { inspector, access, context, founder, memory, .. } = self;
         let (inspector, held) = &mut **inspector.get_or_insert_with(|| {
             let site = access.placement().site_name(access.site()).into();
-            let caller = Caller { session: context.session.clone(), founder: (*founder).into(), site };
+            let caller =
+                Caller { session: context.session.clone(), founder: (*founder).into(), site, is_in_definer: false };
             Box::new((Inspector::new(caller), Held::new(memory)))
         });
         (inspector, held, *access)

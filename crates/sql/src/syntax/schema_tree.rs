@@ -4,7 +4,7 @@ use minicbor::{Decode, Encode};
 use tidemark_value::Type;
 
 use super::tree::{Name, TypeName};
-use crate::catalog::{Check, Deferral, Identity, ReferenceRules};
+use crate::catalog::{Check, Deferral, Identity, Privilege, ReferenceRules};
 
 /// A statement on the catalog.
 #[derive(Clone, Debug, PartialEq)]
@@ -43,6 +43,12 @@ pub enum Schema {
         options: SequenceOptions,
     },
     CreateView(CreateView),
+    Grant(Grant),
+    AlterFunction {
+        name: Name,
+        types: Option<Vec<TypeName>>,
+        change: FunctionChange,
+    },
     CreateNamespace {
         name: String,
         if_not_exists: bool,
@@ -256,6 +262,36 @@ pub struct CreateFunction {
     pub body: String,
     /// False after `SET check_function_bodies = off`: the body is then stored even if it does not compile.
     pub checks_body: bool,
+    pub is_definer: bool,
+    pub search_path: Option<String>,
+}
+
+/// What is None stays as it is.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct FunctionChange {
+    pub is_definer: Option<bool>,
+    pub search_path: Option<Option<String>>,
+}
+
+/// `GRANT`, or else `REVOKE`.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Grant {
+    pub is_grant: bool,
+    pub privileges: Vec<Privilege>,
+    pub on: GrantedOn,
+    pub roles: Vec<String>,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum GrantedOn {
+    Relations(Vec<Name>),
+    Functions(Vec<(Name, Option<Vec<TypeName>>)>),
+    /// All those that are in these schemas now.
+    RelationsIn(Vec<String>),
+    FunctionsIn(Vec<String>),
+    /// These two are open to every role, so the statement changes nothing.
+    Schemas(Vec<String>),
+    Unguarded,
 }
 
 /// The columns of `RETURNS TABLE` are output arguments too.

@@ -11,11 +11,17 @@ pub struct Caller {
     /// The administrator who is not in the catalog, and who is shown as the owner of every object.
     pub founder: Text,
     pub site: Text,
+    /// A `SECURITY DEFINER` function runs as its owner.
+    pub is_in_definer: bool,
 }
 
 impl Caller {
     pub fn user(&self) -> &str {
         self.session.user.as_ref().unwrap_or(&self.founder)
+    }
+
+    pub fn current_user(&self) -> &str {
+        if self.is_in_definer { &self.founder } else { self.user() }
     }
 
     /// None if there is no such setting.

@@ -8,11 +8,13 @@ use tidemark_value::Type::{
 use tidemark_value::{Element, Type, Value, choose_user_function};
 
 use super::names::{self, look_up_if_any};
+use super::objects::FIRST_USER_OID;
 use super::objects::{CATALOG_SCHEMA, DATABASE_NAME, Objects, Role, class};
 use super::{Caller, definitions};
 use crate::catalog::quoted;
+use crate::catalog::{Grants, Privilege};
 use crate::error::{Checked, SqlError, fail, sqlstate, unsupported};
-use crate::{Rights, setting};
+use crate::{Grantee, Group, setting};
 
 /// PostgreSQL's number for it.
 const UTF8: i64 = 6;
@@ -94,9 +96,8 @@ impl Functions {
     }
 
     fn add_session(&mut self) {
-        self.of_caller("current_user current_role session_user user", &[&[]], Name, |caller, _| {
-            Ok(caller.user().into())
-        });
+        self.of_caller("current_user current_role user", &[&[]], Name, |caller, _| Ok(caller.current_user().into()));
+        self.of_caller("session_user", &[&[]], Name, |caller, _| Ok(caller.user().into()));
         self.of_caller("current_database current_catalog", &[&[]], Name, |_, _| Ok(DATABASE_NAME.into()));
         self.of_caller("pg_backend_pid", &[&[]], Int4, |caller, _| Ok(caller.session.process_id.into()));
         self.of_caller("pg_client_encoding getdatabaseencoding", &[&[]], Name, |_, _| Ok("UTF8".into()));
@@ -243,19 +244,25 @@ impl Functions {
             self.of_schema(names, &forms(object).iter().map(Vec::as_slice).collect::<Vec<_>>(), Bool, body);
         };
         let plain: &[&[Type]] = &[&[Text], &[Oid]];
-        add("has_table_privilege has_any_column_privilege has_sequence_privilege", plain, |objects, a| {
-            on_relation(objects, a, 1)
+        add("has_table_privilege has_any_column_privilege", plain, |objects, a| on_relation(objects, a, 1));
+        add("has_function_privilege", plain, |objects, a| {
+            let oid = named_or_numbered(objects, Type::Regprocedure, &a[a.len() - 2])?;
+            let routine = objects.routines.iter().find(|routine| routine.oid == oid);
+            has_privilege(objects, a, 1, routine.map(|routine| routine.function.grants_in_force()).as_ref())
         });
         add(
             "has_column_privilege",
             &[&[Text, Text], &[Oid, Text], &[Text, Type::Int2], &[Oid, Type::Int2]],
             |objects, a| on_relation(objects, a, 2),
         );
-        let names = "has_schema_privilege has_database_privilege has_function_privilege has_type_privilege";
-        add(names, plain, |objects, a| has_privilege(objects, a, 1));
+        let names = "has_schema_privilege has_database_privilege has_sequence_privilege has_type_privilege";
+        add(names, plain, |objects, a| has_privilege(objects, a, 1, None));
         add("pg_has_role", &[&[Name], &[Oid]], |objects, a| {
             let (member, group) = (asking_role(objects, a, 1)?, named_role(objects, &a[a.len() - 2])?);
-            let is_in = |(member, group): (&Role, &Role)| member.oid == group.oid || member.groups.contains(&group.oid);
+            let is_in = |(member, group): (&Role, &Role)| {
+                let is_inherited = group.serial.is_some_and(|serial| member.grantee.includes(serial));
+                member.oid == group.oid || member.groups.contains(&group.oid) || is_inherited
+            };
             Ok((member.is_some_and(|member| member.is_superuser) || member.zip(group).is_some_and(is_in)).into())
         });
     }
@@ -283,22 +290,27 @@ impl Functions {
 /// `object_arguments` is how many of `a` name the object.
 fn on_relation(objects: &Objects, a: &[Value], object_arguments: usize) -> Checked<Value> {
     let relation = objects.relation(named_or_numbered(objects, Regclass, &a[a.len() - 1 - object_arguments])?);
-    relation.map_or(Ok(Value::Null), |_| has_privilege(objects, a, object_arguments))
+    relation.map_or(Ok(Value::Null), |relation| {
+        has_privilege(objects, a, object_arguments, Some(&relation.grants).filter(|_| relation.oid >= FIRST_USER_OID))
+    })
 }
 
-/// Whether the role has any of the privileges in the last argument. Rights are the same on every object.
-fn has_privilege(objects: &Objects, a: &[Value], object_arguments: usize) -> Checked<Value> {
-    let rights = asking_role(objects, a, object_arguments)?.and_then(|role| role.rights);
-    let mut has_any = false;
+/// Whether the role has any of the privileges in the last argument. An object without `grants` is open to every role.
+fn has_privilege(objects: &Objects, a: &[Value], object_arguments: usize, grants: Option<&Grants>) -> Checked<Value> {
+    let public = Grantee::public();
+    let grantee = asking_role(objects, a, object_arguments)?.map_or(&public, |role| &role.grantee);
+    let mut has_any = grantee.group() == Some(Group::Administrator);
     for written in text(&a[a.len() - 1]).split(',').map(str::trim) {
         let upper = written.to_ascii_uppercase();
-        let needed = match upper.strip_suffix(" WITH GRANT OPTION").unwrap_or(&upper) {
-            "SELECT" | "USAGE" | "CONNECT" | "EXECUTE" => Rights::Reader,
-            "INSERT" | "UPDATE" | "DELETE" => Rights::Writer,
-            "TRUNCATE" | "REFERENCES" | "TRIGGER" | "CREATE" | "TEMP" | "TEMPORARY" => Rights::Administrator,
+        let word = upper.strip_suffix(" WITH GRANT OPTION").unwrap_or(&upper);
+        let has = match (Privilege::named(word), grants, word) {
+            (Some(privilege), Some(grants), _) => grantee.has(privilege, grants),
+            (Some(privilege), None, _) => !privilege.changes_rows() || grantee.group() >= Some(Group::Writer),
+            (None, _, "USAGE" | "CONNECT") => true,
+            (None, _, "TRUNCATE" | "REFERENCES" | "TRIGGER" | "CREATE" | "TEMP" | "TEMPORARY") => false,
             _ => return Err(SqlError::invalid_parameter(format!("unrecognized privilege type: \"{written}\""))),
         };
-        has_any |= rights >= Some(if upper.ends_with("OPTION") { Rights::Administrator } else { needed });
+        has_any |= has && word == upper;
     }
     Ok(has_any.into())
 }

@@ -14,13 +14,13 @@ use super::objects::{
 };
 use super::tables::{self, types::RECORD};
 use super::{Caller, ROW_NANOSECONDS};
-use crate::Rights;
 use crate::catalog::{
     self, Catalog, Commented, Deferral, ForeignKey, Function, Identity, Namespace, PUBLIC, Table, View, literal,
     own_name, parse_name, split_name,
 };
 use crate::error::Result;
 use crate::run::pay;
+use crate::{Grantee, Group};
 
 const FIRST_GROUP_OID: u32 = 6000;
 const SOURCE_BYTE_NANOSECONDS: usize = 50;
@@ -61,7 +61,7 @@ pub fn load(caller: Caller, access: &mut dyn Access) -> Result<Objects> {
         pay(catalog.access, ROW_NANOSECONDS + function.body.len())?;
         loader.add_function(function);
     }
-    loader.add_roles(crate::Role::all(catalog.access)?);
+    loader.add_roles(crate::Role::all(catalog.access)?)?;
     Ok(loader.objects)
 }
 
@@ -118,6 +118,7 @@ impl<'tables> Loader<'tables> {
                 .map(|(column, number)| Attribute::new(&column.name, number, column.of, column.modifier))
                 .collect(),
             query: Some(view.source),
+            grants: view.grants,
             ..self.relation(serial_oid(view.serial), &view.name, 'v')
         };
         self.add_comment(class::RELATION, relation.oid, view.comment.as_ref());
@@ -131,6 +132,7 @@ impl<'tables> Loader<'tables> {
             has_indexes: !indexes.is_empty(),
             has_foreign_keys: !table.foreign_keys.is_empty() || !table.referenced_by.is_empty(),
             check_count: table.checks.len() as i32,
+            grants: table.grants.clone(),
             ..self.relation(oid, &table.name, 'r')
         };
         indexes.into_iter().for_each(|index| self.add_index(table, &relation, index));
@@ -267,28 +269,38 @@ impl<'tables> Loader<'tables> {
     }
 
     /// As in PostgreSQL, anyone may list the roles. Their passwords are left behind.
-    fn add_roles(&mut self, roles: Vec<crate::Role>) {
-        let group_oid = |rights: Rights| FIRST_GROUP_OID + rights as u32;
-        let plain = |oid, name: &str, rights| Role {
+    fn add_roles(&mut self, roles: Vec<crate::Role>) -> Result {
+        let group_oid = |group: Group| FIRST_GROUP_OID + group as u32;
+        let built_in = |oid, name: &str, group| Role {
             oid,
             name: name.into(),
             is_superuser: false,
             can_log_in: false,
-            rights,
+            serial: None,
+            grantee: Grantee::of_group(group),
+            connections_max: None,
             groups: vec![],
         };
-        let founder = plain(FOUNDER, &self.objects.caller.founder, Some(Rights::Administrator));
+        let founder = built_in(FOUNDER, &self.objects.caller.founder, Group::Administrator);
         self.objects.roles.push(Role { is_superuser: true, can_log_in: true, ..founder });
-        self.objects.roles.extend(Rights::ALL.map(|rights| plain(group_oid(rights), rights.group(), Some(rights))));
-        for role in roles {
-            let oid = self.new_oid(&format!("role {}", role.serial));
+        self.objects.roles.extend(Group::ALL.map(|group| built_in(group_oid(group), group.name(), group)));
+        let oids: BTreeMap<_, _> =
+            roles.iter().map(|role| (role.serial, self.new_oid(&format!("role {}", role.serial)))).collect();
+        let by_name: BTreeMap<_, _> = roles.iter().map(|role| (role.name.as_str(), role)).collect();
+        for role in &roles {
+            let parents = role.member_of.iter().filter_map(|(_, serial)| oids.get(serial).copied());
             self.objects.roles.push(Role {
+                oid: oids[&role.serial],
+                name: role.name.as_str().into(),
                 is_superuser: role.is_superuser,
                 can_log_in: role.can_log_in,
-                groups: role.groups.iter().copied().map(group_oid).collect(),
-                ..plain(oid, &role.name, role.rights())
+                serial: Some(role.serial),
+                grantee: Grantee::of(role.clone(), |name| Ok(by_name.get(name).map(|&role| role.clone())))?,
+                connections_max: role.connections_max,
+                groups: role.groups.iter().copied().map(group_oid).chain(parents).collect(),
             });
         }
+        Ok(())
     }
 
     /// If two keys have one hash, the second takes the next number that is free.

@@ -40,7 +40,7 @@ const ROW_BYTES: usize = 1_500;
 
 /// What one statement has learned of the schema. No statement that uses it can change the schema meanwhile.
 pub struct Inspector {
-    caller: Caller,
+    pub caller: Caller,
     objects: Option<Objects>,
     tables: Vec<(&'static SystemTable, Rc<[Vec<Value>]>)>,
 }

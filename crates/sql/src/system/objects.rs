@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, HashMap};
 use tidemark_value::{Modifier, Text, Type};
 
 use super::Caller;
-use crate::Rights;
+use crate::Grantee;
 use crate::catalog::{Function, ReferenceRules};
 
 pub const CATALOG_SCHEMA: u32 = 11;
@@ -69,6 +69,7 @@ pub struct Relation {
     pub sequence: Option<Sequence>,
     /// A view's query.
     pub query: Option<String>,
+    pub grants: crate::catalog::Grants,
 }
 
 #[derive(Clone)]
@@ -144,7 +145,10 @@ pub struct Role {
     pub name: Text,
     pub is_superuser: bool,
     pub can_log_in: bool,
-    pub rights: Option<Rights>,
+    /// None for the founder and the built-in groups.
+    pub serial: Option<u32>,
+    pub grantee: Grantee,
+    pub connections_max: Option<u32>,
     /// The groups that it is a member of.
     pub groups: Vec<u32>,
 }

@@ -1,4 +1,4 @@
-//! Lowers `CREATE FUNCTION` and `DO`. Bodies stay text, and are parsed when they are compiled.
+//! Lowers `CREATE FUNCTION`, `ALTER FUNCTION` and `DO`. Bodies stay text, and are parsed when they are compiled.
 
 use pg_query::NodeEnum;
 use pg_query::protobuf::{self as pg, FunctionParameterMode as Mode};
@@ -7,7 +7,7 @@ use super::names::{element_of_set, given, name, type_name};
 use super::{Lowering, each, inner, items, refuse, refused, required, unexpected};
 use crate::command::Command;
 use crate::error::{Checked, fail, sqlstate, syntax_error, unsupported};
-use crate::syntax::schema_tree::{Argument, CreateFunction};
+use crate::syntax::schema_tree::{Argument, CreateFunction, FunctionChange, Schema};
 use crate::syntax::tree::{Name, TypeName};
 
 impl Lowering<'_> {
@@ -31,6 +31,8 @@ impl Lowering<'_> {
             volatile: true,
             body: String::new(),
             checks_body: true,
+            is_definer: false,
+            search_path: None,
         };
         let mut seen: Vec<&str> = Vec::new();
         for option in each!(options, DefElem) {
@@ -49,6 +51,28 @@ impl Lowering<'_> {
             }
         }
         Ok(function)
+    }
+
+    pub fn alter_function(self, written: &pg::AlterFunctionStmt) -> Checked<Schema> {
+        let mut change = FunctionChange::default();
+        let refused = || unsupported("this form of ALTER FUNCTION", "Use CREATE OR REPLACE FUNCTION.");
+        for action in each!(&written.actions, DefElem) {
+            let action = action?;
+            let argument = required(&action.arg)?;
+            match (action.defname.as_str(), inner(argument)?) {
+                ("security", _) => change.is_definer = Some(self.plain_value(Some(argument))? == "true"),
+                (_, NodeEnum::VariableSetStmt(set)) => match self.set(set)? {
+                    Command::Set { name, value, .. } if name == "search_path" => change.search_path = Some(value),
+                    Command::Reset(name) if name.as_ref().is_none_or(|name| name == "search_path") => {
+                        change.search_path = Some(None)
+                    }
+                    _ => return Err(refused()),
+                },
+                _ => return Err(refused()),
+            }
+        }
+        let (name, types) = signature(required(&written.func)?)?;
+        Ok(Schema::AlterFunction { name, types, change })
     }
 
     pub fn anonymous_block(self, pg::DoStmt { args }: &pg::DoStmt) -> Checked<String> {
@@ -75,7 +99,7 @@ impl Lowering<'_> {
             "language" => function.language = value()?,
             "volatility" => function.volatile = value()? == "volatile",
             "strict" => function.strict = value()? == "true",
-            "security" => refuse(&[(value()? == "true", "SECURITY DEFINER")], "Leave it out.")?,
+            "security" => function.is_definer = value()? == "true",
             // Advice to a planner, with no bearing on any answer.
             "cost" | "rows" | "parallel" | "leakproof" => {}
             "set" => {
@@ -87,6 +111,7 @@ impl Lowering<'_> {
                         refuse(&[(!is_off, "this value for check_function_bodies")], hint)?;
                         function.checks_body = false;
                     }
+                    Command::Set { name, value, .. } if name == "search_path" => function.search_path = value,
                     _ => return Err(unsupported("SET", "Leave it out.")),
                 }
             }

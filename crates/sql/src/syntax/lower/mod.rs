@@ -15,6 +15,7 @@ mod call;
 mod copy;
 mod expression;
 mod function;
+mod grant;
 mod index;
 mod join;
 mod names;

@@ -6,11 +6,13 @@ use pg_query::protobuf::{self as pg, RoleSpecType, RoleStmtType};
 use pg_query::{Node, NodeEnum};
 
 use super::{each, inner, refuse, required};
+use crate::Command;
 use crate::error::{Checked, SqlError, syntax_error, unsupported};
 use crate::role::{Attribute, Password, RoleStatement};
+use crate::setting::parse_duration;
 
 const PASSWORD_BYTES_MAX: usize = 1024;
-pub const OPTIONS_HINT: &str = "A role may have LOGIN, PASSWORD, SUPERUSER and IN ROLE.";
+pub const OPTIONS_HINT: &str = "A role may have LOGIN, PASSWORD, SUPERUSER, CONNECTION LIMIT and IN ROLE.";
 
 pub fn create(written: &pg::CreateRoleStmt) -> Checked<RoleStatement> {
     let pg::CreateRoleStmt { role, options, stmt_type: _ } = written;
@@ -33,19 +35,35 @@ pub fn grant(written: &pg::GrantRoleStmt) -> Checked<RoleStatement> {
     refuse(&clauses, "Only administrators grant, and any may.")?;
     let group = |group: &pg::AccessPriv| match group.cols.is_empty() {
         true => Ok(group.priv_name.clone()),
-        false => Err(privilege_on_an_object()),
+        false => Err(syntax_error("column names cannot be included in GRANT/REVOKE ROLE")),
     };
     let groups = each!(granted_roles, AccessPriv).map(|granted| group(granted?)).collect::<Checked<_>>()?;
     let names = role_names(grantee_roles)?;
     Ok(if *is_grant { RoleStatement::Grant { groups, names } } else { RoleStatement::Revoke { groups, names } })
 }
 
-pub fn privilege_on_an_object() -> SqlError {
-    let hint = "Rights come from three groups: GRANT tidemark_reader, tidemark_writer or tidemark_admin TO a role.";
-    unsupported("a privilege on one object", hint)
+/// `ALTER ROLE ... SET` or `RESET`, if it is of a limit on the role.
+pub fn limit(role: &str, set: Command) -> Checked<Option<RoleStatement>> {
+    let (name, value) = match set {
+        Command::Set { name, value, .. } => (Some(name), value.filter(|value| !value.is_empty())),
+        Command::Reset(name) => (name, None),
+        _ => return Ok(None),
+    };
+    let attribute = match name.as_deref() {
+        None => Attribute::NoSettings,
+        Some("tidemark.sites") => {
+            Attribute::Sites(value.map(|sites| sites.split(',').map(|site| site.trim().to_owned()).collect()))
+        }
+        Some(name @ "statement_timeout") => {
+            let time = value.map(|value| parse_duration(name, &value)).transpose()?;
+            Attribute::StatementTimeMax(time.filter(|time| !time.is_zero()))
+        }
+        Some(_) => return Ok(None),
+    };
+    Ok(Some(RoleStatement::Alter { name: role.to_owned(), attributes: vec![attribute] }))
 }
 
-fn role_names(written: &[Node]) -> Checked<Vec<String>> {
+pub fn role_names(written: &[Node]) -> Checked<Vec<String>> {
     each!(written, RoleSpec).map(|role| role_name(role?)).collect()
 }
 
@@ -64,6 +82,10 @@ fn attributes(options: &[Node]) -> Checked<Vec<Attribute>> {
         let attribute = match (option.defname.as_str(), option.arg.as_deref().map(inner).transpose()?) {
             ("canlogin", Some(NodeEnum::Boolean(truth))) => Attribute::Login(truth.boolval),
             ("superuser", Some(NodeEnum::Boolean(truth))) => Attribute::Superuser(truth.boolval),
+            ("connectionlimit", Some(NodeEnum::Integer(most))) if most.ival < -1 => {
+                return Err(SqlError::invalid_parameter(format!("invalid connection limit: {}", most.ival)));
+            }
+            ("connectionlimit", Some(NodeEnum::Integer(most))) => Attribute::ConnectionsMax(most.ival.try_into().ok()),
             ("password", None) => Attribute::Password(None),
             ("password", Some(NodeEnum::String(text))) => Attribute::Password(password(&text.sval)?),
             ("addroleto", Some(NodeEnum::List(groups))) => Attribute::InGroups(role_names(&groups.items)?),

@@ -33,14 +33,19 @@ impl Lowering<'_> {
             NodeEnum::AlterRoleStmt(alter) => Statement::Role(role::alter(alter)?),
             NodeEnum::AlterRoleSetStmt(alter) => {
                 let role = alter.role.as_ref().map(role::role_name).transpose()?;
-                Statement::Schema(self.stored_setting(role, &alter.setstmt, crate::Tag::AlterRole)?)
+                let set = self.set(required(&alter.setstmt)?)?;
+                match role.as_ref().map(|role| role::limit(role, set)).transpose()?.flatten() {
+                    Some(limit) => Statement::Role(limit),
+                    None => Statement::Schema(self.stored_setting(role, &alter.setstmt, crate::Tag::AlterRole)?),
+                }
             }
             NodeEnum::AlterDatabaseSetStmt(alter) => {
                 Statement::Schema(self.stored_setting(None, &alter.setstmt, crate::Tag::AlterDatabase)?)
             }
             NodeEnum::DropRoleStmt(drop) => Statement::Role(role::drop(drop)?),
             NodeEnum::GrantRoleStmt(grant) => Statement::Role(role::grant(grant)?),
-            NodeEnum::GrantStmt(_) => return Err(role::privilege_on_an_object()),
+            NodeEnum::GrantStmt(grant) => Statement::Schema(Schema::Grant(super::grant::grant(grant)?)),
+            NodeEnum::AlterFunctionStmt(alter) => Statement::Schema(self.alter_function(alter)?),
             NodeEnum::ExplainStmt(explain) => Statement::Explain(self.explain(explain)?),
             NodeEnum::DoStmt(block) => Statement::Do(self.anonymous_block(block)?),
             NodeEnum::CopyStmt(copy) => Statement::Data(Data::Insert(Box::new(self.copy_insert(copy)?))),

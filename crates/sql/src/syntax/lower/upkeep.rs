@@ -1,7 +1,7 @@
 //! Lowers the statements that tools send to look after PostgreSQL, and that have nothing to do here.
 //!
-//! There are no statistics, and old row versions are collected by themselves. Objects have no owners, since rights are the same
-//! on all of them, but `pg_dump` names one for each.
+//! There are no statistics, and old row versions are collected by themselves. Objects have no owners, since any
+//! administrator may change any of them, but `pg_dump` names one for each.
 
 use pg_query::NodeEnum;
 use pg_query::protobuf::{self as pg, AlterTableType, ObjectType};

@@ -52,7 +52,8 @@ pub static TABLES: &[SystemTable] = &[
 
 fn roles(objects: &Objects, rows: &mut Rows) {
     for role in &objects.roles {
-        row!(rows, oid: role.oid, rolname: &role.name, rolsuper: role.is_superuser, rolcanlogin: role.can_log_in);
+        row!(rows, oid: role.oid, rolname: &role.name, rolsuper: role.is_superuser, rolcanlogin: role.can_log_in,
+            rolconnlimit: role.connections_max.map_or(-1, i64::from));
     }
 }
 

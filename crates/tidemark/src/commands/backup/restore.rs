@@ -128,7 +128,7 @@ impl Restore {
             let statements = format!("SET LOCAL tidemark.trust_existing_rows = on; {statement}");
             self.define_or_list(&format!("foreign key {name}"), &statements)?;
         }
-        for kind in ["view", "comment", "role", "setting"] {
+        for kind in ["view", "comment", "role", "setting", "grant"] {
             for object in manifest.definitions(kind) {
                 self.define_or_list(&format!("{kind} {}", object.name), &object.statement)?;
             }
