@@ -80,6 +80,7 @@ One file for each key decision: the problem, the options with their numbers, wha
 - [`pg_catalog` as real tables](system-catalogs.md)
 - [More types, JSON and regular expressions](types-and-patterns.md)
 - [A majority decides the schema](deciding-the-schema.md)
+- [Privileges on single objects](privileges.md)
 - [When a cached plan may be used](plans-and-schemas.md)
 - [How much of a row a query needs](summaries-in-sql.md)
 - [A review of where SQL meets the lanes](review-of-the-lanes.md)

@@ -15,7 +15,7 @@ use tidemark_base::Access;
 use tidemark_value::{Type, Value};
 
 use crate::catalog::{Catalog, Check, Commented, Function, Identity, Index, Language, Sequence, Table, TableColumn};
-use crate::catalog::{EVERY_ROLE, quoted};
+use crate::catalog::{EVERY_ROLE, Grants, quoted};
 use crate::catalog::{literal, name_beside, own_name, resolve_type, shown_name, written_name};
 use crate::error::{Checked, Result, fail, sqlstate, syntax_error};
 use crate::role::Role;
@@ -147,7 +147,12 @@ pub fn records(access: &mut dyn Access) -> Result<Vec<[Value; 3]>> {
     for (subject, text) in comments {
         text.inspect(|text| add("comment", &subject, format!("COMMENT ON {subject} IS {}", literal(text))));
     }
-    let roles = Role::all(access)?;
+    add_roles(Role::all(access)?, grants, add);
+    Ok(records)
+}
+
+/// `grants` are those on each object, which is named as `GRANT ... ON` names it.
+fn add_roles(roles: Vec<Role>, grants: Vec<(String, Grants)>, mut add: impl FnMut(&str, &str, String)) {
     let mut names: BTreeMap<_, _> = roles.iter().map(|role| (role.serial, quoted(&role.name))).collect();
     for role in &roles {
         add("role", &role.name, create_role(role));
@@ -161,7 +166,6 @@ pub fn records(access: &mut dyn Access) -> Result<Vec<[Value; 3]>> {
             add("grant", &object, format!("GRANT {} ON {object} TO {role}", privilege.name()));
         }
     }
-    Ok(records)
 }
 
 fn create_table(table: &Table) -> String {

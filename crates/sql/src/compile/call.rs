@@ -20,7 +20,7 @@ const VERSION: &str = concat!("PostgreSQL 15.0 (Tidemark ", env!("CARGO_PKG_VERS
 
 /// A call of a user's function.
 pub struct Invocation {
-    pub function: catalog::Function,
+    pub function: Box<catalog::Function>,
     pub callee: usize,
     pub arguments: Vec<Expr>,
 }
@@ -80,7 +80,7 @@ impl Compiler<'_> {
         self.volatile_calls += usize::from(function.volatile);
         self.uses.calls += 1;
         self.uses.reads += usize::from(!function.volatile);
-        Ok(Resolved::User(Invocation { function, callee: index, arguments }))
+        Ok(Resolved::User(Invocation { function: Box::new(function), callee: index, arguments }))
     }
 
     /// One default may not rely on another, so that compiling it cannot lead back to itself.

@@ -3,13 +3,14 @@
 use std::collections::BTreeSet;
 
 use super::{function, missing};
+use crate::Tag;
 use crate::catalog::{Catalog, EVERY_ROLE, Function, Grants, Privilege, Signature, split_name};
 use crate::error::{Result, fail, sqlstate, unsupported};
 use crate::role::{Group, PUBLIC_ROLE, Role};
 use crate::syntax::schema_tree::{FunctionChange, Grant, GrantedOn};
 use crate::syntax::tree::{Name, TypeName};
 
-pub fn run(grant: &Grant, founder: &str, catalog: &mut Catalog) -> Result {
+pub fn run(grant: &Grant, founder: &str, catalog: &mut Catalog) -> Result<Tag> {
     let mut roles = Vec::new();
     for name in &grant.roles {
         roles.extend(serial_of(name, grant, founder, catalog)?);
@@ -54,7 +55,8 @@ pub fn run(grant: &Grant, founder: &str, catalog: &mut Catalog) -> Result {
         GrantedOn::Schemas(schemas) => require_schemas(schemas, catalog)?,
         GrantedOn::Unguarded => {}
     }
-    note_write_grants(catalog)
+    note_write_grants(catalog)?;
+    Ok(if grant.is_grant { Tag::Grant } else { Tag::Revoke })
 }
 
 pub fn alter_function(
@@ -62,13 +64,13 @@ pub fn alter_function(
     types: Option<&[TypeName]>,
     change: &FunctionChange,
     catalog: &mut Catalog,
-) -> Result {
+) -> Result<Tag> {
     let signature = existing_function(name, types, catalog)?;
     catalog.change_function(&signature, |function| {
         function.is_definer = change.is_definer.unwrap_or(function.is_definer);
         function.search_path = change.search_path.clone().unwrap_or(function.search_path.take());
     })?;
-    note_write_grants(catalog)
+    note_write_grants(catalog).map(|()| Tag::AlterFunction)
 }
 
 /// Tells each role whether some grant lets it write, so that a session need not look at every object to learn that.

@@ -90,13 +90,8 @@ pub fn run(written: &Schema, statement: &mut Statement, access: &mut dyn Access)
             }
             Ok(Tag::AlterSequence)
         }
-        Schema::Grant(written) => {
-            grant::run(written, statement.engine.founder(), catalog)?;
-            Ok(if written.is_grant { Tag::Grant } else { Tag::Revoke })
-        }
-        Schema::AlterFunction { name, types, change } => {
-            grant::alter_function(name, types.as_deref(), change, catalog).map(|()| Tag::AlterFunction)
-        }
+        Schema::Grant(written) => grant::run(written, statement.engine.founder(), catalog),
+        Schema::AlterFunction { name, types, change } => grant::alter_function(name, types.as_deref(), change, catalog),
         Schema::CreateView(written) => view::create(written, catalog).map(|()| Tag::CreateView),
         Schema::CreateNamespace { name, if_not_exists } => {
             namespace::create(name, *if_not_exists, statement, catalog).map(|()| Tag::CreateSchema)

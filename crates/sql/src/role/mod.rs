@@ -77,7 +77,7 @@ pub enum Group {
 #[derive(Encode, Decode)]
 enum Entry {
     #[n(0)]
-    Role(#[n(0)] Role),
+    Role(#[n(0)] Box<Role>),
     #[n(1)]
     LastSerial(#[n(0)] u32),
 }
@@ -127,7 +127,7 @@ impl Role {
     }
 
     fn save(self, access: &mut dyn Access) -> Result<(), Stop> {
-        write(key(ROLE, &self.name), &Entry::Role(self), access)
+        write(key(ROLE, &self.name), &Entry::Role(Box::new(self)), access)
     }
 
     fn delete(self, access: &mut dyn Access) -> Result<(), Stop> {
@@ -137,7 +137,7 @@ impl Role {
 
     fn decode(value: &[u8]) -> Checked<Self> {
         match encoding::decode(value) {
-            Ok(Entry::Role(role)) => Ok(role),
+            Ok(Entry::Role(role)) => Ok(*role),
             _ => Err(unreadable()),
         }
     }
