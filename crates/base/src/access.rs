@@ -207,6 +207,9 @@ pub enum Stop {
     /// Other large statements are using the memory pool. It may be tried again.
     #[n(7)]
     OutOfMemory,
+    /// A site that could write these rows has been lost. See [`crate::Withheld`].
+    #[n(8)]
+    Withheld(#[n(0)] Fragment),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -2,6 +2,7 @@
 
 mod changing;
 mod lineage;
+mod retiring;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -10,6 +11,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::changing::Stage;
 pub use self::lineage::Lineage;
+pub use self::retiring::{Loss, StreamEnd, Withheld};
 use crate::{Fragment, Ids, LayoutId, NodeId, OwnerId, Position, Rank, SiteId};
 
 /// A placement by name. All that the data on a node's disk depends on is here.
@@ -35,6 +37,14 @@ pub struct PlacementSpec {
     #[n(6)]
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub homes: Option<BTreeMap<String, String>>,
+    /// Each retired site, with the site that writes its rows now. One that is still in `sites` is idle.
+    #[cbor(n(7), default)]
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub heirs: BTreeMap<String, String>,
+    /// From when a lost site is removed until the operator has accepted what is left of its rows.
+    #[n(8)]
+    #[serde(skip)]
+    pub loss: Option<Loss>,
 }
 
 /// How a site holds a fragment.
@@ -117,9 +127,9 @@ struct Site {
 #[derive(Clone, Debug, Default)]
 struct Owner {
     name: String,
-    /// `None` for a group.
+    /// `None` for a group, and for a site that has been removed.
     index: Option<usize>,
-    /// The site itself, or the group's members from the top of the order down.
+    /// The site itself or its heir, or the group's members from the top of the order down.
     writers: Vec<SiteId>,
     /// The writers, and then the sites that once were.
     authors: Vec<SiteId>,
@@ -147,7 +157,8 @@ impl Placement {
     /// A placement that follows those of which `lineage` tells. It panics as [`Self::new`] does.
     pub fn with_lineage(mut spec: PlacementSpec, mut lineage: Lineage) -> Self {
         let tables = spec.tables();
-        spec.ids.assign(spec.sites.iter().map(|(name, _)| name).chain(spec.groups.keys()), &tables);
+        let names = spec.sites.iter().map(|(name, _)| name).chain(spec.groups.keys()).chain(spec.heirs.keys());
+        spec.ids.assign(names, &tables);
         let tables: BTreeMap<_, _> =
             tables.iter().map(|name| (name.clone(), LayoutId(spec.ids.tables[name]))).collect();
         let layouts: BTreeSet<_> = tables.values().copied().filter(|&layout| layout > LayoutId::PRIVATE).collect();
@@ -160,21 +171,29 @@ impl Placement {
         let mut writers_by_name: BTreeMap<&String, BTreeSet<usize>> =
             indexes.iter().map(|(&name, &index)| (name, [index].into())).collect();
         writers_by_name.extend(spec.groups.iter().map(|(name, members)| (name, indexed(Some(members)))));
+        writers_by_name.extend(spec.heirs.iter().map(|(name, heir)| (name, [indexes[heir]].into())));
 
-        let everywhere: BTreeSet<String> = spec.sites.iter().map(|(name, _)| name.clone()).collect();
+        let in_service = spec.sites.iter().filter(|(name, _)| !spec.heirs.contains_key(name));
+        let everywhere: BTreeSet<String> = in_service.map(|(name, _)| name.clone()).collect();
         let (mut owners, mut owners_by_name) = (Vec::new(), Vec::new());
         let mut holdings = vec![Holdings::new(); ids.len()];
         for (&name, writers) in &writers_by_name {
             let (owner, index) = (OwnerId(spec.ids.owners[name]), indexes.get(name).copied());
-            let mode = if index.is_some() { Mode::Own } else { Mode::Group };
+            let is_retired = spec.heirs.contains_key(name);
+            let is_sealed = |loss: &Loss| loss.ends.is_none() && loss.holders.contains_key(&(LayoutId::PRIVATE, owner));
+            // An heir writes as the only member of a group would, since another site has written the rows before.
+            let mode = match () {
+                () if spec.loss.as_ref().is_some_and(is_sealed) => Mode::Lazy,
+                () if index.is_some() && !is_retired => Mode::Own,
+                () => Mode::Group,
+            };
             let mut place = |layout, copies, reports| {
                 for (index, holding) in hold(&ids, mode, writers, &indexed(copies), &indexed(reports)) {
                     holdings[index].insert((layout, owner), holding);
                 }
             };
             place(LayoutId::PRIVATE, None, None);
-            if mode == Mode::Own {
-                place(LayoutId::REQUESTS, None, None);
+            if index.is_some() || is_retired {
                 place(LayoutId::HOME, None, Some(&everywhere));
             }
             for (table, &layout) in &tables {
@@ -185,7 +204,8 @@ impl Placement {
             owners.resize_with(owners.len().max(slot + 1), Owner::default);
             assert!(owners[slot].writers.is_empty(), "each owner has an id of its own");
             let writers: Vec<_> = writers.iter().map(|&index| ids[index]).collect();
-            let authors = lineage.authors(owner, &writers);
+            let mut authors = lineage.authors(owner, &writers);
+            authors.extend(is_retired.then_some(SiteId(owner.0)));
             owners[slot] = Owner { name: name.clone(), index, writers, authors };
             owners_by_name.push(owner);
         }
@@ -193,6 +213,8 @@ impl Placement {
             let others: Vec<_> = ids.iter().copied().filter(|other| other != site).collect();
             let schema = Holding { mode: Mode::Group, marked_writers: vec![], eager_peers: vec![], audience: others };
             held.insert((LayoutId::SCHEMA, Fragment::SCHEMA.owner), schema);
+            let requests = Holding { mode: Mode::Own, marked_writers: vec![], eager_peers: vec![], audience: vec![] };
+            held.insert((LayoutId::REQUESTS, OwnerId(site.0)), requests);
         }
 
         let ranks = lineage.ranks_for(&ids);
@@ -259,6 +281,11 @@ impl Placement {
         self.lineage.site_with(position.rank) == Some(site)
     }
 
+    /// Whether any site, also one that has been retired, could have committed at `position`.
+    pub fn has_committer(&self, position: Position) -> bool {
+        self.lineage.site_with(position.rank).is_some()
+    }
+
     pub fn site_name(&self, site: SiteId) -> &str {
         self.owner_name(self.owner_of(site))
     }
@@ -307,7 +334,7 @@ impl Placement {
         self.owners.get(usize::from(owner.0)).map_or(&[], |owner| &owner.writers)
     }
 
-    /// Every site that may have written rows of `owner`: its writers, and then the former members of a group.
+    /// Every site that may have written rows of `owner`: its writers, and then those that once were.
     pub fn authors(&self, owner: OwnerId) -> &[SiteId] {
         &self.owners[usize::from(owner.0)].authors
     }

@@ -70,7 +70,7 @@ impl PlanSpec {
 
     /// Whether a node could run by it. The planner makes no other kind, but a peer could send anything.
     pub fn is_well_formed(&self) -> bool {
-        let PlacementSpec { sites, groups, copies, report_copies, ids, .. } = &self.placement;
+        let PlacementSpec { sites, groups, copies, report_copies, ids, heirs, .. } = &self.placement;
         let names: BTreeSet<_> = sites.iter().map(|(name, _)| name).collect();
         let are_sites = |some: &BTreeSet<String>| some.iter().all(|name| names.contains(name));
         let are_distinct = |ids: &BTreeMap<String, u16>, first| {
@@ -99,10 +99,12 @@ impl PlanSpec {
             let stops: BTreeSet<_> = relays.iter().chain([writer, holder]).copied().collect();
             stops.len() == relays.len() + 2 && stops.is_subset(&known)
         };
-        self.round_trips.len() == sites.len()
+        let ever_known = || known.iter().copied().chain(heirs.keys().map(|name| SiteId(ids.owners[name]))).collect();
+        self.placement.has_sound_retirements(&known)
+            && self.round_trips.len() == sites.len()
             && self.round_trips.iter().chain([&self.lags]).all(are_times)
             && self.relays.iter().all(is_route)
-            && self.lineage.fits(&known)
+            && self.lineage.fits(&ever_known())
     }
 }
 
@@ -123,8 +125,9 @@ impl PlacementSpec {
     pub fn check_change_to(&self, new: &Self) -> Result<(), String> {
         for (name, nodes) in &self.sites {
             match new.sites.iter().find(|(other, _)| other == name) {
+                None if new.heirs.contains_key(name) => {}
                 None => {
-                    return Err(format!("the site {name} is missing; a site that has rows cannot just be left out"));
+                    return Err(format!("the site {name} is missing; only `tidemark retire` can remove a site"));
                 }
                 Some((_, wanted)) if wanted != nodes => {
                     return Err(format!(
@@ -142,6 +145,6 @@ impl PlacementSpec {
                 return Err(format!("{name} has the id {id}, and the stored rows depend on that"));
             }
         }
-        Ok(())
+        self.check_retirements(new)
     }
 }

@@ -112,6 +112,14 @@ pub enum Mistake {
     NewCopyMissesLateTerms,
     /// A fill leaves out the rows that were last written by a former member of their group.
     FillOnlyOwnRows,
+    /// Every survivor keeps its own copy of a lost site's rows, however far that got.
+    TakeCopiesForEqual,
+    /// The fences and late marks of a site that has been removed stay in force.
+    KeepLostFences,
+    /// Transactions that can write read what is left of a lost site's rows before the operator has accepted it.
+    UseUnacceptedRows,
+    /// A change of the schema still needs a majority of the sites from before a removal.
+    CountRemovedVoter,
     /// The rows of an undecided change to the schema are read as if it had never run.
     ReadPreparedRows,
     /// A site proposes its own change to the schema, although the votes show that another may have been decided.

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tidemark_base::{Access, Fragment, Holding, Mode, Moment, Position, Span, Stage, TableId, Workload};
+use tidemark_base::{Access, Fragment, Holding, Mode, Moment, Position, Span, Stage, StreamEnd, TableId, Workload};
 use tidemark_wire::promises::FenceKind;
 
 use crate::{Attempt, Budget, ComparisonStatus, ReadRequest, Role, View};
@@ -83,6 +83,9 @@ pub struct PlacementStatus {
     pub change: Option<ChangeStatus>,
     /// Known only to the leader: the number of the last change that it was asked to begin and could not, and why.
     pub refused: Option<(u32, String)>,
+    /// By site: how far its stream has got here. For a site that has been removed, that is final.
+    #[serde(default)]
+    pub stream_ends: BTreeMap<String, StreamEnd>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -218,7 +221,10 @@ impl View {
             waiting_for: Vec::new(),
             sites_awaited: Vec::new(),
         });
-        PlacementStatus { number: self.context.placement().spec().number, change, refused: None }
+        let inboxes = self.frontier.inboxes.by_writer();
+        let stream_ends =
+            inboxes.map(|(site, inbox)| (self.context.name(site).to_owned(), inbox.stream_end())).collect();
+        PlacementStatus { number: self.context.placement().spec().number, change, refused: None, stream_ends }
     }
 
     pub(crate) fn copies(&self, now: Moment) -> Vec<CopyStatus> {

@@ -11,7 +11,7 @@ use crate::NodeAddresses;
 /// Table, then owner, to the sites that hold a copy.
 pub type Copies = BTreeMap<String, BTreeMap<String, BTreeSet<String>>>;
 
-/// Every name in here is that of a listed site or group.
+/// Every name in here is that of a listed site, retired site or group.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Cluster {
     /// In the order of the file, which has no bearing on the plan.
@@ -23,6 +23,8 @@ pub struct Cluster {
     pub report_copies: Copies,
     /// The home of each table under `[home_copies]`. Its real copies are in `copies`, and all the others in `report_copies`.
     pub homes: BTreeMap<String, String>,
+    /// Each site under `[retired]`, with its heir. Those names are still owners of rows, but no longer sites.
+    pub heirs: BTreeMap<String, String>,
     pub goal: Goal,
     /// An order that the file fixes, in place of the one that the planner would look for.
     pub order: Option<Vec<String>>,
@@ -85,10 +87,34 @@ impl Cluster {
 
     /// The recorded ids, and new ones for the other names. Those go by name, as the order of the file must not matter.
     pub fn ids_for_all(&self) -> Ids {
-        let owners: BTreeSet<_> = self.sites.iter().map(|site| &site.name).chain(self.groups.keys()).collect();
+        let owners: BTreeSet<_> =
+            self.sites.iter().map(|site| &site.name).chain(self.groups.keys()).chain(self.heirs.keys()).collect();
         let mut ids = self.ids.clone();
         ids.assign(owners, self.tables());
         ids
+    }
+
+    /// The sites that write the rows of a site, a retired site or a group.
+    pub fn writers<'a>(&'a self, owner: &'a String) -> Vec<&'a String> {
+        match self.groups.get(owner) {
+            Some(members) => members.iter().collect(),
+            None => vec![self.heirs.get(owner).unwrap_or(owner)],
+        }
+    }
+
+    /// This cluster once `site` has been retired. The planner is free to choose its order.
+    pub fn retiring(&self, site: &str, heir: &str) -> Self {
+        let kept: Vec<_> = (0..self.sites.len()).filter(|&index| self.sites[index].name != site).collect();
+        let PlacementSpec { groups, copies, report_copies, ids, heirs, .. } =
+            self.placement_spec(&kept).handed_over(site, heir);
+        let trips_from = |&from: &usize| kept.iter().map(|&to| self.round_trips[from][to]).collect();
+        let mut sites: Vec<_> = kept.iter().map(|&index| self.sites[index].clone()).collect();
+        let load = self.site(site).map_or(0.0, |site| site.load);
+        sites.iter_mut().filter(|site| site.name == heir).for_each(|heir| heir.load += load);
+        let mut settings = self.settings.clone();
+        settings.admin_sites.remove(site);
+        let round_trips = kept.iter().map(trips_from).collect();
+        Self { sites, round_trips, groups, copies, report_copies, ids, heirs, settings, order: None, ..self.clone() }
     }
 
     /// The placement with the sites in this order, given as indexes into `sites`.
@@ -102,6 +128,8 @@ impl Cluster {
             ids: self.ids_for_all(),
             number: self.placement_number,
             homes: Some(self.homes.clone()).filter(|homes| !homes.is_empty()),
+            heirs: self.heirs.clone(),
+            loss: None,
         }
     }
 }

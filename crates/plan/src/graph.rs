@@ -55,7 +55,7 @@ impl Graph {
             edges.extend(members.iter().flat_map(|one| members.iter().map(move |other| ((one, other), false))));
         }
         for (owner, holders) in cluster.copies.values().flatten() {
-            let writers = cluster.groups.get(owner).map_or(vec![owner], |members| members.iter().collect());
+            let writers = cluster.writers(owner);
             edges.extend(writers.iter().flat_map(|&writer| holders.iter().map(move |holder| ((writer, holder), true))));
         }
         let (mut writers, mut holders) = (vec![Vec::new(); numbers.len()], vec![Vec::new(); numbers.len()]);

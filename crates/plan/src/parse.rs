@@ -50,6 +50,7 @@ struct File {
     load: Section<f64>,
     links: Section<Section<f64>>,
     groups: Section<Vec<Name>>,
+    retired: Section<Name>,
     copies: Section<Section<Vec<Name>>>,
     report_copies: Section<Section<Vec<Name>>>,
     home_copies: Section<Section<Vec<Name>>>,
@@ -90,6 +91,7 @@ fn read(text: &str) -> Result<Cluster, Mistake> {
     read_load(&file, &sites, &mut cluster)?;
     cluster.round_trips = read_links(&file, &sites)?;
     cluster.groups = read_groups(&file, &sites)?;
+    cluster.heirs = read_retired(&file, &sites, &cluster)?;
     cluster.copies = read_copies(&file.copies, &sites, &cluster)?;
     cluster.report_copies = read_copies(&file.report_copies, &sites, &cluster)?;
     read_home_copies(&file, &sites, &mut cluster)?;
@@ -246,6 +248,21 @@ fn read_groups(file: &File, sites: &SiteNames) -> Result<BTreeMap<String, BTreeS
     Ok(groups)
 }
 
+/// Each line names a site that `tidemark retire` has removed, and its heir.
+fn read_retired(file: &File, sites: &SiteNames, cluster: &Cluster) -> Result<BTreeMap<String, String>, Mistake> {
+    check_count(&file.retired, SITES_MAX, "retired sites")?;
+    let mut heirs = BTreeMap::new();
+    for (name, heir) in in_file_order(&file.retired) {
+        check_name(name)?;
+        if sites.0.contains_key(name.get_ref()) || cluster.groups.contains_key(name.get_ref()) {
+            return mistake(name.span(), format!("`{name}` is retired, so no site or group can have that name"));
+        }
+        sites.index(heir)?;
+        heirs.insert(name.get_ref().clone(), heir.get_ref().clone());
+    }
+    Ok(heirs)
+}
+
 /// `cluster` has its groups by now, and its `copies` too if these are the report copies.
 fn read_copies(tables: &Section<Section<Vec<Name>>>, sites: &SiteNames, cluster: &Cluster) -> Result<Copies, Mistake> {
     check_count(tables, TABLES_MAX, "tables")?;
@@ -255,12 +272,12 @@ fn read_copies(tables: &Section<Section<Vec<Name>>>, sites: &SiteNames, cluster:
         for (owner, holders) in in_file_order(owners) {
             if owner.get_ref() == ALL {
                 let has_no_line = |site: &&String| !owners.contains_key(site.as_str());
-                for site in sites.0.keys().filter(has_no_line) {
+                for site in sites.0.keys().chain(cluster.heirs.keys()).filter(has_no_line) {
                     of_table.insert(site.clone(), read_holders(table, site, false, holders, sites, cluster)?);
                 }
                 continue;
             }
-            if !cluster.groups.contains_key(owner.get_ref()) && sites.index(owner).is_err() {
+            if !cluster.writers(owner.get_ref()).iter().all(|&writer| sites.0.contains_key(writer)) {
                 let message =
                     format!("`{owner}` is not a site or a group; correct it, or add it to [sites] or [groups]");
                 return mistake(owner.span(), message);
@@ -283,9 +300,8 @@ fn read_holders(
     cluster: &Cluster,
 ) -> Result<BTreeSet<String>, Mistake> {
     let copied = cluster.copies.get(table.get_ref()).and_then(|owners| owners.get(owner));
-    let holds = |site: &String| {
-        site == owner || [cluster.groups.get(owner), copied].into_iter().flatten().any(|set| set.contains(site))
-    };
+    let writers = cluster.writers(owner);
+    let holds = |site: &String| writers.contains(&site) || copied.is_some_and(|copied| copied.contains(site));
     let (mut all, mut named) = (BTreeSet::new(), Vec::new());
     for holder in holders {
         match cluster.groups.get(holder.get_ref()) {
@@ -316,13 +332,16 @@ fn read_home_copies(file: &File, sites: &SiteNames, cluster: &mut Cluster) -> Re
         if cluster.copies.contains_key(name) || cluster.report_copies.contains_key(name) {
             return mistake(table.span(), format!("{table} is listed with owners too; remove one of the sections"));
         }
-        sites.index(home)?;
+        if !cluster.heirs.contains_key(home.get_ref()) {
+            sites.index(home)?;
+        }
         let home = home.get_ref().clone();
-        if holders.iter().any(|holder| *holder.get_ref() == home) {
-            return mistake(table.span(), format!("{home} is the home of {table}; remove it from the list"));
+        let writer = cluster.heirs.get(&home).unwrap_or(&home);
+        if holders.iter().any(|holder| holder.get_ref() == writer) {
+            return mistake(table.span(), format!("{writer} is the home of {table}; remove it from the list"));
         }
         let copies = read_holders(table, &home, true, holders, sites, cluster)?;
-        let others = sites.0.keys().filter(|site| **site != home && !copies.contains(*site)).cloned().collect();
+        let others = sites.0.keys().filter(|site| *site != writer && !copies.contains(*site)).cloned().collect();
         cluster.report_copies.insert(name.clone(), [(home.clone(), others)].into());
         cluster.copies.insert(name.clone(), [(home.clone(), copies)].into());
         cluster.homes.insert(name.clone(), home);

@@ -26,6 +26,10 @@ impl fmt::Display for AsToml<'_> {
         for (name, members) in &cluster.groups {
             writeln!(out, "{name} = {}", list(members))?;
         }
+        if !cluster.heirs.is_empty() {
+            writeln!(out, "\n[retired]")?;
+        }
+        cluster.heirs.iter().try_for_each(|(name, heir)| writeln!(out, "{name} = \"{heir}\""))?;
         let part = |copies: &Copies, has_home| {
             Copies::from_iter(
                 copies.clone().into_iter().filter(|(table, _)| cluster.homes.contains_key(table) == has_home),

@@ -3,7 +3,7 @@
 use std::process::ExitCode;
 
 use clap::Parser;
-use tidemark_simulator::{Mix, run_reshaping_seed, run_seed, run_seeds_with, with_trace};
+use tidemark_simulator::{Mix, run_reshaping_seed, run_retiring_seed, run_seed, run_seeds_with, with_trace};
 
 /// Runs the core through seeded faults, and checks every answer.
 #[derive(Parser)]
@@ -26,6 +26,9 @@ struct Arguments {
     /// Give every seed a run in which the placement is changed, and no other.
     #[arg(long, conflicts_with = "sql")]
     reshape: bool,
+    /// Give every seed a run in which a site is retired, and no other.
+    #[arg(long, conflicts_with_all = ["sql", "reshape"])]
+    retire: bool,
     /// The default is one for each core.
     #[arg(long)]
     threads: Option<usize>,
@@ -35,8 +38,12 @@ struct Arguments {
 }
 
 fn main() -> ExitCode {
-    let Arguments { seed, seeds, trace, disks, sql, reshape, threads, failures_max } = Arguments::parse();
-    let run_seed = if reshape { run_reshaping_seed } else { run_seed };
+    let Arguments { seed, seeds, trace, disks, sql, reshape, retire, threads, failures_max } = Arguments::parse();
+    let run_seed = match () {
+        () if reshape => run_reshaping_seed,
+        () if retire => run_retiring_seed,
+        () => run_seed,
+    };
     let has_passed = match trace {
         Some(filter) => with_trace(&filter, || run_seed(seed)).inspect_err(|failure| println!("{failure}")).is_ok(),
         None => {

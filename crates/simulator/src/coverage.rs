@@ -38,6 +38,7 @@ paths! {
     FenceStanding, FencePostponed, FenceOpen, FenceClosed, TideHeld, HoldExpired, PeriodLengthened,
     LateLane, LateSummary, EarlyCommit, FencedLateCommit, TurnTaken, SummaryRead,
     PlacementChanged, ChangeFellBack, ChangeUndone, ChangeReplaced, SiteJoined, CopyFilled,
+    SiteHandedOver, LostSiteRetired, LostWriteDropped, LostTransactionTorn, UnacceptedRowsRefused,
     Shed, Prefetched, WallClockJumped,
 }
 

@@ -43,6 +43,7 @@ mod program;
 mod readers;
 mod recovery;
 mod reshaping;
+mod retiring;
 mod rot;
 mod runner;
 mod simulation;
@@ -64,6 +65,8 @@ pub use history::Read;
 pub use mix::Mix;
 pub use program::{COUNTER_START, Observation, Op, Place, counter_up_to, transcript_of};
 pub use rot::Harm;
-pub use runner::{Failure, Summary, run_reshaping_seed, run_seed, run_seeds, run_seeds_with, run_sql_seed};
+pub use runner::{
+    Failure, Summary, run_reshaping_seed, run_retiring_seed, run_seed, run_seeds, run_seeds_with, run_sql_seed,
+};
 pub use simulation::{Report, Simulation};
 pub use trace::with_trace;

@@ -6,10 +6,12 @@ use std::time::Duration;
 
 use tidemark_base::{Placement, PlacementSpec, Plan};
 use tidemark_core::Tuning;
+use tidemark_plan::Retirement;
 
 use crate::dice::Dice;
 use crate::nemesis::{Faults, Kind};
 use crate::network::Weather;
+use crate::retiring::Departure;
 use crate::topology;
 use crate::workload::Habits;
 
@@ -21,6 +23,8 @@ pub struct Mix {
     pub earlier_plans: Vec<Arc<Plan>>,
     /// The longest time between two requests for a change of placement. Zero for none.
     pub(crate) change_gap_max: Duration,
+    /// The site that is retired, if any. `plan` is replaced by the one without it when that is over.
+    pub(crate) departure: Option<Departure>,
     pub tuning: Tuning,
     /// How long work and faults are drawn for.
     pub length: Duration,
@@ -63,6 +67,7 @@ impl Mix {
             plan: Arc::new(plan),
             earlier_plans: Vec::new(),
             change_gap_max: Duration::ZERO,
+            departure: None,
             tuning: Tuning::default(),
             length: Duration::ZERO,
             disk_bytes: None,
@@ -145,9 +150,32 @@ impl Mix {
         mix
     }
 
-    /// Its own plan first.
+    /// Whether this seed is run a second time, with a retirement.
+    pub fn has_retiring_run(seed: u64) -> bool {
+        seed % 14 == 1
+    }
+
+    /// The same workload and faults, while an operator retires a site. It is lost in two seeds of three.
+    pub fn with_retirement(mut self, seed: u64) -> Self {
+        let (dice, placement) = (&mut Dice::new(seed.rotate_left(24)), &self.plan.placement);
+        let mut sites = Vec::from_iter(placement.sites());
+        dice.shuffle(&mut sites);
+        let [site, heir] = [0, 1].map(|index| placement.site_name(sites[index]).to_owned());
+        let last = topology::draw_without(dice, self.theme, &self.plan, &site, &heir);
+        self.tuning.window = self.tuning.window.max(topology::healthy_lag_max(&last));
+        self.tuning.entry_bytes = self.tuning.entry_bytes.max(20 * sites.len() * sites.len()).max(600);
+        let (is_lost, at) = (dice.chance(0.67), dice.up_to(self.length));
+        let (first, retirement) = (self.plan.clone(), Retirement { site, heir, last: last.clone() });
+        self.departure = Some(Departure { retirement, site: sites[0], first, last: Arc::new(last), is_lost, at });
+        self.length += Duration::from_secs(if sites.len() > 5 { 2 } else { 5 });
+        (self.faults.may_exceed_minority, self.faults.has_finale) = (false, false);
+        self
+    }
+
+    /// First, one that has every name.
     pub(crate) fn plans(&self) -> impl Iterator<Item = &Arc<Plan>> {
-        [&self.plan].into_iter().chain(&self.earlier_plans)
+        let (first, last) = self.departure.as_ref().map(|it| (&it.first, &it.last)).unzip();
+        [first.unwrap_or(&self.plan)].into_iter().chain(last).chain(&self.earlier_plans)
     }
 
     pub(crate) fn placements(&self) -> Vec<&Placement> {
@@ -183,6 +211,7 @@ impl Mix {
             plan: Arc::new(plan),
             earlier_plans: Vec::new(),
             change_gap_max: Duration::ZERO,
+            departure: None,
         };
         match theme {
             Theme::Anything => {}

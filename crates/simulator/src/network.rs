@@ -26,6 +26,8 @@ pub struct Network {
     pub weather: Weather,
     /// By sender and receiver.
     cuts: BTreeMap<(NodeId, NodeId), Cut>,
+    /// A site that is cut off from all others, also after the heal.
+    pub lost: Option<SiteId>,
     /// What is added to all that a site sends to others.
     pub slow_sites: BTreeMap<SiteId, Duration>,
     /// What is added to all that one node sends to other sites.
@@ -53,7 +55,7 @@ const ENCODED_SHARE: f64 = 0.1;
 
 impl Network {
     pub fn is_cut(&self, from: NodeId, to: NodeId) -> bool {
-        self.cuts.contains_key(&(from, to))
+        self.cuts.contains_key(&(from, to)) || self.lost.is_some_and(|lost| (from.site == lost) != (to.site == lost))
     }
 
     pub fn cut_since(&self, from: NodeId, to: NodeId) -> Option<Duration> {

@@ -84,6 +84,7 @@ impl Simulation {
         let sites = std::mem::take(&mut self.majority_at_fault);
         self.attend(sites)?;
         self.finish_reshaping()?;
+        self.finish_retiring()?;
         if self.mix.has_sql {
             return self.recover_sql();
         }
@@ -232,7 +233,7 @@ impl Simulation {
         for (id, receipt) in &self.history.receipts {
             let site = self.history.submissions[id].node.site;
             let key = receipt_key(self.placement().owner_of(site), *id);
-            for node in self.placement().nodes(site) {
+            for node in self.nodes().into_iter().filter(|node| node.site == site) {
                 let kept = self.machine(node).disk.store.get(&key, Position::MAX).expect("memory does not fail");
                 let is_kept = kept.is_some_and(|version| version.position == receipt.position);
                 ensure!(

@@ -47,6 +47,9 @@ impl Simulation {
     /// The plan in the cluster file that `node` starts with. A site that is to join has the last plan. So may any node once
     /// its site has been founded, since an operator may hand out a new file at any time.
     pub(crate) fn file_for(&mut self, node: NodeId) -> Arc<Plan> {
+        if let Some(later) = self.later_file_for(node) {
+            return later;
+        }
         let Some(first) = self.mix.earlier_plans.first().filter(|it| it.placement.has_site(node.site)).cloned() else {
             return self.mix.plan.clone();
         };
@@ -123,7 +126,7 @@ impl Simulation {
 
     pub(crate) fn check_dropped_copies_are_gone(&self) -> Result<(), Violation> {
         let all = Span { start: Fragment::SCHEMA.span().start, end: vec![u8::MAX; Fragment::BYTES].into() };
-        for node in self.nodes().into_iter().filter(|_| !self.mix.earlier_plans.is_empty()) {
+        for node in self.nodes().into_iter().filter(|_| self.mix.plans().count() > 1) {
             let mut stray = None;
             let visited = self.machine(node).disk.store.versions(&all, &mut |key, _| {
                 let fragment = Fragment::of(key);

@@ -28,11 +28,13 @@ pub struct Summary {
     pub trace_hash: u64,
 }
 
-/// The report is of both runs, if the seed has a second: with SQL, or with changes of placement.
+/// The report is of both runs, if the seed has a second: with SQL, with changes of placement, or with a retirement.
 pub fn run_seed(seed: u64) -> Result<Report, Failure> {
     let mut report = run(seed, Mix::draw)?;
     let with_sql = Mix::has_sql_run(seed).then(|| run_sql_seed(seed));
-    if let Some(second) = with_sql.or_else(|| Mix::has_reshaping_run(seed).then(|| run_reshaping_seed(seed))) {
+    let with_reshaping = || Mix::has_reshaping_run(seed).then(|| run_reshaping_seed(seed));
+    let with_retirement = || Mix::has_retiring_run(seed).then(|| run_retiring_seed(seed));
+    if let Some(second) = with_sql.or_else(with_reshaping).or_else(with_retirement) {
         let Report { coverage, events, simulated, trace_hash } = second?;
         report.coverage.add(&coverage);
         (report.events, report.simulated) = (report.events + events, report.simulated + simulated);
@@ -49,6 +51,11 @@ pub fn run_sql_seed(seed: u64) -> Result<Report, Failure> {
 /// Only the run with changes of placement, which any seed can have.
 pub fn run_reshaping_seed(seed: u64) -> Result<Report, Failure> {
     run(seed, |seed| Mix::draw(seed).with_reshaping(seed))
+}
+
+/// Only the run in which a site is retired, which any seed can have.
+pub fn run_retiring_seed(seed: u64) -> Result<Report, Failure> {
+    run(seed, |seed| Mix::draw(seed).with_retirement(seed))
 }
 
 fn run(seed: u64, draw: fn(u64) -> Mix) -> Result<Report, Failure> {

@@ -2,11 +2,12 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::hash::{Hash, Hasher};
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use rustc_hash::FxHasher;
-use tidemark_base::{Fragment, NodeId, Placement, SiteId, TableId, Tick};
+use tidemark_base::{Fragment, NodeId, Placement, Plan, SiteId, TableId, Tick};
 use tidemark_core::{HardState, Input, LockerId, LogState, Message, Role, Status};
 
 use crate::check::{self, Members, Violation};
@@ -19,6 +20,7 @@ use crate::mix::Mix;
 use crate::network::Network;
 use crate::program::Place;
 use crate::reshaping::Reshaping;
+use crate::retiring::Retiring;
 use crate::sql::{Address, SqlClients};
 use crate::workload::{FIXED_SERIAL, Workload};
 
@@ -34,6 +36,7 @@ pub struct Simulation {
     pub(crate) sql: Option<Box<SqlClients>>,
     pub(crate) members: Members,
     pub(crate) reshaping: Reshaping,
+    pub(crate) retiring: Retiring,
     pub(crate) coverage: Coverage,
     /// Once healed, no fault is drawn or undone, and no more work is drawn.
     pub(crate) is_healed: bool,
@@ -77,6 +80,7 @@ pub(crate) enum Event {
     DrawWork,
     DrawLanes,
     DrawChange,
+    DrawRetirement,
     UsePlace(NodeId, LockerId, Vec<Bytes>),
     /// A SQL client begins its next attempt.
     SqlAttempt(usize),
@@ -112,6 +116,7 @@ impl Simulation {
             sql: mix.has_sql.then(Box::default),
             members: Members::default(),
             reshaping: Reshaping::default(),
+            retiring: Retiring::default(),
             coverage: Coverage::default(),
             is_healed: false,
             has_changed_rows: false,
@@ -134,6 +139,9 @@ impl Simulation {
         simulation.schedule(Duration::from_millis(800), Event::DrawLanes);
         if !simulation.mix.change_gap_max.is_zero() {
             simulation.schedule(Duration::from_millis(1500), Event::DrawChange);
+        }
+        if let Some(at) = simulation.mix.departure.as_ref().map(|departure| departure.at) {
+            simulation.schedule(at, Event::DrawRetirement);
         }
         if simulation.mix.has_sql {
             // Making the schema needs every site, so the faults and the loss of packets begin only after that.
@@ -184,7 +192,17 @@ impl Simulation {
         }
         match self.mix.has_sql {
             true => self.check_sql()?,
-            false => check::history(&self.history, &self.mix.placements(), self.clock_error(), &mut self.coverage)?,
+            false if self.has_open_loss() => {}
+            false => {
+                let (remains, clock_error) = (self.remains(), self.clock_error());
+                check::history(
+                    &self.history,
+                    &self.mix.placements(),
+                    remains.as_ref(),
+                    clock_error,
+                    &mut self.coverage,
+                )?;
+            }
         }
         recovery?;
         if self.mix.faults.has_finale && !self.mix.has_sql {
@@ -192,6 +210,19 @@ impl Simulation {
         }
         let trace_hash = self.hasher.finish();
         Ok(Report { coverage: self.coverage, events: self.events_made, simulated: self.now, trace_hash })
+    }
+
+    /// Goes on under `plan`, without the machines of `site`, which must be down.
+    pub(crate) fn take_away(&mut self, site: SiteId, plan: Arc<Plan>) {
+        let mut machines: BTreeMap<_, _> = self.placement().sites().zip(std::mem::take(&mut self.machines)).collect();
+        self.machines = plan.placement.sites().filter_map(|site| machines.remove(&site)).collect();
+        self.events.retain(|_, event| match **event {
+            Event::Deliver { from, to, .. } => from.site != site && to.site != site,
+            Event::Task { node, .. } => node.site != site,
+            _ => true,
+        });
+        self.workload.holdings = Workload::new(&[&plan.placement]).holdings;
+        (self.network.lost, self.mix.plan) = (Some(site), plan);
     }
 
     /// Whether any read-only transaction or block has statements left to run.
@@ -293,7 +324,12 @@ impl Simulation {
             Event::Deliver { from, to, message } => self.perform(to, Task::Input(Input::Message { from, message })),
             Event::Task { node, start, task } if start == self.machine(node).starts => self.perform(node, task),
             Event::Task { .. } => Ok(()),
-            Event::DrawWork | Event::DrawChange | Event::UsePlace(..) | Event::DrawFault | Event::Fault(_)
+            Event::DrawWork
+            | Event::DrawChange
+            | Event::DrawRetirement
+            | Event::UsePlace(..)
+            | Event::DrawFault
+            | Event::Fault(_)
                 if self.is_healed =>
             {
                 Ok(())
@@ -311,6 +347,10 @@ impl Simulation {
             }
             Event::DrawChange => {
                 self.draw_change();
+                Ok(())
+            }
+            Event::DrawRetirement => {
+                self.draw_retirement();
                 Ok(())
             }
             Event::Watch => self.watch(),

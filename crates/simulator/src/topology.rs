@@ -57,6 +57,17 @@ pub fn draw_earlier(dice: &mut Dice, theme: Theme, last: &Plan, lacks_site: bool
     plan(dice, theme, spec, round_trips)
 }
 
+/// The plan with which the retirement of `site` from `first` ends.
+pub fn draw_without(dice: &mut Dice, theme: Theme, first: &Plan, site: &str, heir: &str) -> Plan {
+    let mut spec = first.placement.spec().handed_over(site, heir).without(site);
+    dice.shuffle(&mut spec.sites);
+    let ids: Vec<_> = spec.sites.iter().filter_map(|(name, _)| first.placement.site_named(name)).collect();
+    let round_trips = ids.iter().map(|&from| ids.iter().map(|&to| first.round_trip(from, to)).collect()).collect();
+    let plan = plan(dice, theme, spec, round_trips);
+    let placement = Placement::new(PlacementSpec { number: 1, ..plan.placement.spec().clone() });
+    Plan { placement, settings: first.settings.clone(), ..plan }
+}
+
 fn plan(dice: &mut Dice, theme: Theme, spec: PlacementSpec, round_trips: Vec<Vec<Duration>>) -> Plan {
     let settings = Settings {
         leave_behind: dice.chance(0.85) || theme == Theme::Lanes,
@@ -67,11 +78,12 @@ fn plan(dice: &mut Dice, theme: Theme, spec: PlacementSpec, round_trips: Vec<Vec
     if dice.chance(0.4) {
         return arbitrary_plan(dice, spec, round_trips, settings);
     }
-    let PlacementSpec { sites, groups, copies, report_copies, ids, .. } = spec;
+    let PlacementSpec { sites, groups, copies, report_copies, ids, heirs, .. } = spec;
     let sites = sites.into_iter().map(|(name, nodes)| Site { name, nodes: Nodes::Count(nodes), load: 1.0 }).collect();
     let goal = dice.pick(&[Goal::Paper, Goal::ShortWaits]);
-    let file = Cluster { sites, round_trips, groups, copies, report_copies, ids, goal, settings, ..Cluster::default() }
-        .to_toml();
+    let file =
+        Cluster { sites, round_trips, groups, copies, report_copies, ids, heirs, goal, settings, ..Cluster::default() }
+            .to_toml();
     plan_with(&Cluster::parse(&file).expect("the file is well formed"), Effort::Low).plan
 }
 

@@ -253,6 +253,7 @@ impl Simulation {
         if !self.machine(node).disk.is_foreign || apply.view.is_some() {
             self.check_applied(node, before, applied, apply.view.is_some())?;
             self.collect_receipts(&apply.batch)?;
+            self.note_stored_versions(node, &apply.batch);
         }
         let is_damaged = self.machine(node).disk.rot.is_in_store();
         if self.process(node).writers.has_missed_batch || is_damaged && self.dice.chance(COMPACTION_MEETS_DAMAGE) {

@@ -5,7 +5,7 @@ use tidemark_core::Mistake;
 use tidemark_simulator::Concern::{
     self, Availability, Durability, Feed, Membership, Progress, Schema, Serializability, Versions,
 };
-use tidemark_simulator::{Failure, Mix, Report, run_reshaping_seed, run_seed, run_sql_seed};
+use tidemark_simulator::{Failure, Mix, Report, run_reshaping_seed, run_retiring_seed, run_seed, run_sql_seed};
 
 const WRONG_ANSWERS: &[Concern] = &[Serializability, Versions, Feed];
 const DIVERGENT_SCHEMAS: &[Concern] = &[Schema, Progress];
@@ -185,6 +185,30 @@ mod reshaping {
 
     fn check_reshaping(mistake: Mistake, concerns: &[Concern]) {
         check_runs(run_reshaping_seed, 0.., mistake, concerns);
+    }
+}
+
+mod retiring {
+    use super::*;
+
+    #[test]
+    fn keeping_copies_that_got_unequally_far_is_caught() {
+        check_runs(run_retiring_seed, 0.., Mistake::TakeCopiesForEqual, WRONG_ANSWERS);
+    }
+
+    #[test]
+    fn keeping_a_lost_sites_fences_is_caught() {
+        check_runs(run_retiring_seed, 0.., Mistake::KeepLostFences, &[Progress]);
+    }
+
+    #[test]
+    fn letting_writers_read_unaccepted_rows_is_caught() {
+        check_runs(run_retiring_seed, 0.., Mistake::UseUnacceptedRows, &[Concern::Ownership]);
+    }
+
+    #[test]
+    fn waiting_for_the_vote_of_a_removed_site_is_caught() {
+        check_runs(run_retiring_seed, 0.., Mistake::CountRemovedVoter, &[Progress]);
     }
 }
 

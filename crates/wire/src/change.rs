@@ -125,6 +125,15 @@ impl Change {
         self.new == self.old.renewed_as(&self.new)
     }
 
+    /// Whether it removes a site that is idle or lost. That takes the one step [`Stage::Settled`], and cannot be undone.
+    pub fn is_removal(&self) -> bool {
+        self.old.placement.site_removed_by(&self.new.placement).is_some()
+    }
+
+    pub fn first_stage(&self) -> Stage {
+        if self.is_undoing() || self.is_removal() { Stage::Settled } else { Stage::Announce }
+    }
+
     fn has_right_lineage(&self) -> bool {
         let expected = self.old.to_plan().placement.followed_by(self.new.placement.clone());
         expected.lineage() == self.new.to_plan().placement.lineage()
@@ -137,7 +146,7 @@ impl FillChunk {
         let is_due = |fragment: Fragment| !fragment.is_catalog() && placement.fills(source, holder, fragment);
         let is_possible = |item: &Item| match item {
             Item::Update(update) => {
-                placement.sites().any(|site| placement.is_committer(site, update.position))
+                placement.has_committer(update.position)
                     && update.writes.iter().all(|write| {
                         write.number <= COUNT_MAX
                             && write.key.len() >= Fragment::BYTES

@@ -462,8 +462,9 @@ impl Record {
 impl Packet {
     /// Whether this names only sites that exist, and rows that its writer may write.
     pub fn is_well_formed(&self, placement: &Placement) -> bool {
-        let exists = |site: SiteId| placement.has_site(site);
-        exists(self.writer)
+        // The writer may not know yet that a site has been removed.
+        let exists = |site: SiteId| placement.has_site(site) || placement.is_retired(site);
+        placement.has_site(self.writer)
             && self.destinations.iter().all(|destination| exists(destination.site) && destination.site != self.writer)
             && self.records.iter().flat_map(|record| &record.items).all(|item| item.is_from(self.writer, placement))
     }

@@ -49,10 +49,11 @@ pub enum Stage {
 pub(super) struct SiteChange {
     /// What it holds in the placement that its transactions do not go by.
     standby: Holdings,
-    /// What it holds only in the new placement, with the sites that have the earlier rows.
+    /// What it holds only in the new placement, with the sites that have the earlier rows. A copy of a lost site's rows
+    /// counts as new if it is behind another.
     new_copies: BTreeMap<(LayoutId, OwnerId), Vec<SiteId>>,
     /// The owners whose rows it writes in only one of the two.
-    changing_writer_of: BTreeSet<OwnerId>,
+    pub changing_writer_of: BTreeSet<OwnerId>,
     is_joining: bool,
 }
 
@@ -97,8 +98,11 @@ impl Placement {
             let (mut holdings, standby) = (in_current[index].clone(), in_other[index].clone());
             let (before, after) = if stage == Stage::Switch { (&standby, &holdings) } else { (&holdings, &standby) };
             let is_joining = !old.has_site(site.id);
-            let new_copies = after.keys().filter(|key| !before.contains_key(key));
-            let new_copies = new_copies.map(|&key| (key, old.sources_of(key))).collect();
+            let sources = |key| match old.loss_agreed_by(new).filter(|loss| loss.holders.contains_key(&key)) {
+                Some(loss) => (!loss.is_kept_at(site.id, key)).then(|| Vec::from_iter(loss.source(key))),
+                None => (!before.contains_key(&key)).then(|| old.sources_of(key)),
+            };
+            let new_copies = after.keys().filter_map(|&key| Some((key, sources(key)?))).collect();
             let writes = |holdings: &Holdings, owner| {
                 holdings.get(&(LayoutId::PRIVATE, owner)).is_some_and(Holding::is_writable)
             };
@@ -113,7 +117,7 @@ impl Placement {
                 }
                 let peers = standby.get(key).map_or(&[][..], |standby| &standby.eager_peers);
                 holding.eager_peers = in_order(&order, &holding.eager_peers, |peer| peers.contains(&order[peer]));
-                if key.0 >= LayoutId::PRIVATE && holding.mode == Mode::Group && changing_writer_of.contains(&key.1) {
+                if key.0 >= LayoutId::PRIVATE && changing_writer_of.contains(&key.1) {
                     let has_writer_below = current.writers(key.1).last() != Some(&site.id);
                     holding.mode = if has_writer_below { Mode::Eager } else { Mode::Lazy };
                 }
@@ -139,6 +143,7 @@ impl Placement {
     pub fn may_write(&self, site: SiteId, fragment: Fragment) -> bool {
         let (site, key) = (self.site(site), self.key_of(fragment));
         site.holdings.get(&key).is_some_and(Holding::is_writable)
+            || self.is_sealed(fragment) && self.writers(fragment.owner).contains(&site.id)
             || key.0 >= LayoutId::PRIVATE && site.change.changing_writer_of.contains(&key.1)
             || site.change.standby.get(&key).is_some_and(Holding::is_writable)
     }

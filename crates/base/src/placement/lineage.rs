@@ -13,7 +13,7 @@ pub struct Lineage {
     /// By rank: the site that it has been given to. It only grows.
     #[n(0)]
     ranks: Vec<SiteId>,
-    /// For each group, the sites that were its members in earlier placements.
+    /// For each group or retired site, the sites that were its members or heirs in earlier placements.
     #[n(1)]
     earlier_members: BTreeMap<OwnerId, BTreeSet<SiteId>>,
     /// The sites of the first placement, unless this is the first.
@@ -64,7 +64,8 @@ impl Placement {
     /// The placement that `spec` describes, as the next after this one.
     pub fn followed_by(&self, spec: PlacementSpec) -> Self {
         let mut lineage = Lineage { founders: self.founders(), ..self.lineage.clone() };
-        for group in self.owners().filter(|&owner| !self.has_site(SiteId(owner.0))) {
+        let is_written_by_others = |&owner: &OwnerId| self.writers(owner) != [SiteId(owner.0)];
+        for group in self.owners().filter(is_written_by_others) {
             lineage.earlier_members.entry(group).or_default().extend(self.writers(group));
         }
         Self::with_lineage(spec, lineage)

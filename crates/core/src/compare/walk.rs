@@ -71,7 +71,9 @@ impl Walk {
         for (layout, owner, _) in placement.holdings(site) {
             layouts.entry(owner).or_default().push_back(layout);
         }
-        layouts.entry(placement.owner_of(site)).or_default().push_back(LayoutId::HOME);
+        if !placement.is_retired(site) {
+            layouts.entry(placement.owner_of(site)).or_default().push_back(LayoutId::HOME);
+        }
         let of_owner = |(owner, layouts)| Self::new(owner, writer_to_compare_with(placement, site, owner), layouts);
         let schema = Self::new(Fragment::SCHEMA.owner, None, [LayoutId::SCHEMA].into());
         [schema].into_iter().chain(layouts.into_iter().map(of_owner)).collect()

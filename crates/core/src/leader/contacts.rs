@@ -122,7 +122,7 @@ impl Contacts {
             self.need(now, site);
         }
         // The packets that keep a stream alive carry marks, which is all that the report copies of a home's tables need.
-        if state.frontier.is_home(self.context.site) {
+        if state.frontier.is_home(self.context.placement(), self.context.site) {
             let own = self.context.site;
             self.context.placement().sites().filter(|&site| site != own).for_each(|site| self.keep_pinging(now, site));
         }

@@ -198,7 +198,7 @@ impl Pending {
         }
         let (step, site) = (adoption.step, next.site);
         self.frontier.adopt(next.placement(), step);
-        self.stages.adopt(|fragment| is_purged(next.placement(), step.stage, site, fragment));
+        self.stages.adopt(next.placement(), |fragment| is_purged(next.placement(), step.stage, site, fragment));
         self.events.push(Event::Adopt(Box::new(adoption)));
         self.close();
         self.context = next;

@@ -96,7 +96,7 @@ impl Leader {
         chunk.items = items.filter_map(|item| item.part_for(&[site], placement)).filter_map(unless_had).collect();
         chunk.end.iter_mut().for_each(|end| end.feeds.retain(|&(fragment, ..)| placement.receives(site, fragment)));
         let is_marked = placement.holdings(site).any(|(.., held)| held.marked_writers.contains(&writer))
-            || self.pending.frontier.is_home(writer);
+            || self.pending.frontier.is_home(placement, writer);
         let is_last = chunk.end.is_some();
         self.pending.record(Event::Reseed { writer, chunk, is_marked });
         self.scheduler.note_lift_all(writer);

@@ -320,6 +320,7 @@ impl Node {
             && self.storage.is_whole(state.applied.index)
             && state.frontier.present().tick > Tick(0)
             && !self.context.placement().is_joining(self.id.site)
+            && !self.context.placement().is_retired(self.id.site)
     }
 
     fn entry_interval(&self) -> Duration {

@@ -18,7 +18,7 @@ use std::collections::BTreeSet;
 use bytes::Bytes;
 use tidemark_base::{
     Access, Changes, CopyState, Direction, Fragment, Holding, Keys, LaneTerms, LayoutId, Mode, Moment, OwnerId, Page,
-    Placement, Position, Row, SchemaBarrier, Scratch, SiteId, Span, Stop, Summary, TableId, Workload,
+    Placement, Position, Row, SchemaBarrier, Scratch, SiteId, Span, Stop, Summary, TableId, Withheld, Workload,
 };
 
 pub(crate) use self::changed::Changed;
@@ -218,21 +218,35 @@ impl<'a> Run<'a> {
     }
 
     /// A report copy is outside the copy graph, so only a transaction that writes nothing may read it. A snapshot shows
-    /// whether it is one of those as it goes. A run at the leader is never one.
+    /// whether it is one of those as it goes. A run at the leader is never one. The same goes for what is left of a lost site's
+    /// rows, until the operator has accepted it.
     fn readable(&mut self, fragment: Fragment) -> Result<&'a Holding, Stop> {
         let holding = self.view.context.holding(fragment).ok_or(Stop::NotHeld(fragment))?;
-        if holding.mode == Mode::Report {
-            if self.discipline != Discipline::Snapshot || self.usage == Usage::Writes {
-                return Err(Stop::NotHeld(fragment));
+        let withheld = self.view.context.placement().withheld(fragment);
+        #[cfg(debug_assertions)]
+        let withheld = withheld.filter(|&it| it == Withheld::Sealed || !crate::Mistake::UseUnacceptedRows.is_planted());
+        if holding.mode == Mode::Report || withheld.is_some() {
+            let may_write = self.discipline != Discipline::Snapshot || self.usage == Usage::Writes;
+            if may_write || withheld == Some(Withheld::Sealed) {
+                return Err(self.refusal_to_read(fragment));
             }
             self.usage = Usage::ReadsReportCopy(fragment);
         }
         Ok(holding)
     }
 
+    fn refusal_to_read(&self, fragment: Fragment) -> Stop {
+        let is_withheld = self.view.context.placement().withheld(fragment).is_some();
+        if is_withheld { Stop::Withheld(fragment) } else { Stop::NotHeld(fragment) }
+    }
+
     fn writable(&self, fragment: Fragment) -> Result<&'a Holding, Stop> {
-        let context = &self.view.context;
-        let is_allowed = !fragment.is_catalog() || context.plan.may_administer(context.site);
+        let (context, placement) = (&self.view.context, self.view.context.placement());
+        if placement.withheld(fragment).is_some() && placement.writers(fragment.owner).contains(&context.site) {
+            return Err(Stop::Withheld(fragment));
+        }
+        let is_allowed =
+            !fragment.is_catalog() || context.plan.may_administer(context.site) && !placement.is_retired(context.site);
         context.holding(fragment).filter(|holding| holding.is_writable() && is_allowed).ok_or(Stop::NotOwned(fragment))
     }
 
@@ -381,7 +395,7 @@ impl<'a> Run<'a> {
             return Err(Stop::NotOwned(fragment));
         }
         if let Usage::ReadsReportCopy(report_copy) = self.usage {
-            return Err(Stop::NotHeld(report_copy));
+            return Err(self.refusal_to_read(report_copy));
         }
         self.usage = Usage::Writes;
         let before = match self.writes.version_before(&key) {

@@ -165,8 +165,8 @@ impl Frontier {
         let is_ahead = self.late.is_some_and(|late| at.tick > late.tick);
         #[cfg(debug_assertions)]
         let is_ahead = is_ahead && !crate::Mistake::EarlyLaneIgnoresLate.is_planted();
-        let before_fill = self.new_copies.is_newer_than(at, fragment) && at > Position::MIN && !fragment.is_schema();
-        let before_fill = before_fill.then(|| Limit {
+        let is_unfilled = self.new_copies.is_newer_than(at, fragment) || placement.is_sealed(fragment);
+        let before_fill = (is_unfilled && at > Position::MIN && !fragment.is_schema()).then(|| Limit {
             through: Position::MIN,
             writer: writers[0],
             fence: None,
@@ -185,6 +185,8 @@ impl Frontier {
                 let obstacle = read_rule(self.promises(writer), holding.marked_writers.contains(&writer), read, at);
                 #[cfg(debug_assertions)]
                 let obstacle = obstacle.filter(|it| it.fence.is_none() || !crate::Mistake::IgnoreFence.is_planted());
+                // A gap in the rows of a site that has been removed is put down to their present writer.
+                let writer = if placement.has_site(writer) { writer } else { writers[0] };
                 let limit = move |Obstacle { through, fence, lane }| Limit { through, writer, fence, lane, fragment };
                 gap.into_iter().chain(obstacle).map(limit)
             });
@@ -289,7 +291,7 @@ impl Frontier {
         self.forget_fragments(is_gone);
         self.forget_late_terms(is_gone);
         Arc::make_mut(&mut self.new_copies).adopt(next, step, site);
-        self.inboxes.retain(|writer| next.has_site(writer));
+        self.inboxes.adopt(next);
         // A writer that no longer streams any of a fence's rows to this site may never tell it of the lift.
         let starts_afresh = starts_joining(next, step.stage, site);
         let is_received =
@@ -311,8 +313,8 @@ impl Frontier {
     }
 
     /// Whether every other site holds a report copy of some of this one's rows, and so goes by its marks.
-    pub fn is_home(&self, site: SiteId) -> bool {
-        self.schema.contains_key(&Fragment::home_marker(site))
+    pub fn is_home(&self, placement: &Placement, site: SiteId) -> bool {
+        placement.homes_written_by(site).any(|home| self.schema.contains_key(&Fragment::home_marker(home)))
     }
 
     pub fn add_schema_version(&mut self, key: Bytes, version: Version) {
@@ -396,6 +398,11 @@ impl Frontier {
         inbox.stream_id = Some(chunk.stream_id);
         inbox.reseed = Some(chunk.progress);
         inbox.reseed_chunks += 1;
+        for item in &chunk.items {
+            if let Item::Update(update) = item {
+                inbox.newest_reseeded = inbox.newest_reseeded.max(update.position);
+            }
+        }
         if chunk.progress.chunk == 0 {
             inbox.reseed_fences = None;
         }

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::sync::LazyLock;
 
 use minicbor::{Decode, Encode};
-use tidemark_base::{Position, SiteId};
+use tidemark_base::{Placement, Position, SiteId, StreamEnd};
 use tidemark_wire::promises::{Fence, Promises};
 use tidemark_wire::stream::{ReseedProgress, StreamId, StreamNumber};
 
@@ -39,6 +39,12 @@ pub(crate) struct Inbox {
     /// The fences that its chunks have brought so far.
     #[n(7)]
     pub reseed_fences: Option<Vec<Fence>>,
+    /// The newest version that any reseed has brought.
+    #[cbor(n(8), default)]
+    pub(super) newest_reseeded: Position,
+    /// Whether the writer has been removed while it had prepared rows here.
+    #[cbor(n(9), default)]
+    lacks_prepared: bool,
     /// Counts the reseed chunks that this process has seen. Only a difference between two of its frontiers means anything.
     #[cbor(skip)]
     pub reseed_chunks: u64,
@@ -52,6 +58,30 @@ impl Inbox {
         let lane = position.lane();
         position <= self.last_update[lane as usize].max(Position::end_of(self.promises.marks.of_lane(lane)))
             && self.promises.prepared.as_ref().is_none_or(|rows| rows.position != position)
+    }
+
+    pub fn newest_version(&self) -> Position {
+        self.last_update.into_iter().fold(self.newest_reseeded, Position::max)
+    }
+
+    /// How far the stream has got. That is final once its writer has been removed.
+    pub fn stream_end(&self) -> StreamEnd {
+        #[cfg(debug_assertions)]
+        if crate::Mistake::TakeCopiesForEqual.is_planted() {
+            return StreamEnd { record: 0, is_clean: true };
+        }
+        let lacks_prepared = self.lacks_prepared || self.promises.prepared.is_some();
+        StreamEnd { record: self.received.0, is_clean: self.reseed.is_none() && !lacks_prepared }
+    }
+
+    /// The writer has been removed. Nothing more will come, so its promises hold up no read. The gaps in its rows remain.
+    fn close(&mut self) {
+        #[cfg(debug_assertions)]
+        if crate::Mistake::KeepLostFences.is_planted() {
+            return;
+        }
+        self.lacks_prepared |= std::mem::take(&mut self.promises).prepared.is_some();
+        self.reseed_fences = None;
     }
 
     /// If `at` is in a gap that a reseed left, the last position before the gap.
@@ -80,8 +110,10 @@ impl Inboxes {
         self.used.values_mut()
     }
 
-    pub(super) fn retain(&mut self, is_kept: impl Fn(SiteId) -> bool) {
-        self.used.retain(|&writer, _| is_kept(writer));
+    /// Closes those of the sites that have been removed, and forgets those of the sites whose joining has been undone.
+    pub(super) fn adopt(&mut self, next: &Placement) {
+        self.used.retain(|&writer, _| next.has_site(writer) || next.is_retired(writer));
+        self.used.iter_mut().filter(|(writer, _)| next.is_removed(**writer)).for_each(|(_, inbox)| inbox.close());
     }
 
     pub fn by_writer(&self) -> impl Iterator<Item = (SiteId, &Inbox)> {

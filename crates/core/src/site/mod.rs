@@ -168,7 +168,7 @@ impl SiteState {
         self.frontier.adopt(next, adoption.step);
         self.feed.forget_fragments(is_gone, &mut batch.records);
         self.history.kept_copies.retain(|&fragment, kept| !is_gone(fragment) && next.has_site(kept.writer));
-        self.stages.adopt(is_gone).into_iter().for_each(|change| self.installs.note(change, &mut batch.records));
+        self.stages.adopt(next, is_gone).into_iter().for_each(|change| self.installs.note(change, &mut batch.records));
         self.outbox.holders.retain(|&holder, _| next.has_site(holder) && !starts_joining(next, stage, site));
 
         // A fill may be over before the next collection, which would say the same.
@@ -190,7 +190,7 @@ impl SiteState {
     /// which of them this site writes in its late lane.
     fn introduce_copies(&self, placement: &Placement, holder: SiteId) -> Vec<Item> {
         let site = self.frontier.site();
-        let is_new = |fragment| placement.fills(site, holder, fragment);
+        let is_new = |fragment| placement.fills(site, holder, fragment) && !placement.is_sealed(fragment);
         let feeds = Notice::FeedEnds(self.feed.ends_of(site).filter(|&(fragment, ..)| is_new(fragment)).collect());
         let late = self.frontier.own.late.iter().filter(|&(&fragment, _)| is_new(fragment));
         #[cfg(debug_assertions)]

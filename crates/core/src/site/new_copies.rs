@@ -83,6 +83,8 @@ impl NewCopies {
             return;
         }
         let exact_from = self.fills.values().map(|fill| fill.exact_from).max().unwrap_or_default();
+        // A copy of a lost site's rows is no writer's, and may have gaps of its own up to the time of the fill.
+        let exact_from = if next.spec().loss.is_some() { exact_from.max(step.after) } else { exact_from };
         for copy in next.new_copies(site).filter(|_| step.stage == Stage::Switch) {
             self.exact_from.insert(copy, exact_from);
             self.all_exact_from = self.all_exact_from.max(exact_from);

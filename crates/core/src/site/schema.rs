@@ -88,9 +88,18 @@ impl SchemaState {
         change.number == self.adopted.next() && change.position() > self.last_position()
     }
 
-    /// The sites of which a majority decides the next change. All sites agree on them, even while one is added or retired.
+    /// The sites of which a majority decides the next change. The last change names them, so all sites agree on them.
+    ///
+    /// One that has been removed since does not count. Other sites may still count it, but every majority of the rest meets
+    /// every majority of all. That would not hold for two, so the next change must come before the next removal.
     pub fn voters(&self, placement: &Placement) -> Vec<SiteId> {
-        self.last().map_or_else(|| placement.founders(), |last| last.voters.clone())
+        let named = self.last().map_or_else(|| placement.founders(), |last| last.voters.clone());
+        #[cfg(debug_assertions)]
+        if crate::Mistake::CountRemovedVoter.is_planted() {
+            return named;
+        }
+        let rest: Vec<_> = named.iter().copied().filter(|&site| !placement.is_removed(site)).collect();
+        if rest.len() + 1 == named.len() && !rest.is_empty() { rest } else { named }
     }
 
     /// The last change that a transaction at `position` sees here.

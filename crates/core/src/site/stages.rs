@@ -23,7 +23,7 @@ use std::ops::ControlFlow;
 
 use bytes::Bytes;
 use minicbor::{Decode, Encode};
-use tidemark_base::{Direction, Fragment, Position, SiteId};
+use tidemark_base::{Direction, Fragment, Placement, Position, SiteId};
 use tidemark_wire::event::Event;
 use tidemark_wire::piece::{Piece, StageId};
 use tidemark_wire::stream::{Item, StreamNumber, Update};
@@ -157,10 +157,12 @@ impl Stages {
 
     /// The site adopts a step of a change of placement. That ends its fills, and it will not hear what becomes of a stage
     /// whose pieces are all of copies that are gone.
-    pub fn adopt(&mut self, is_gone: impl Fn(Fragment) -> bool) -> Vec<StageChange<'static>> {
+    pub fn adopt(&mut self, next: &Placement, is_gone: impl Fn(Fragment) -> bool) -> Vec<StageChange<'static>> {
         let mut ended: Vec<_> = std::mem::take(&mut self.filled).into_values().flatten().collect();
-        for open in self.streamed.values_mut().chain(self.reseeded.values_mut().map(|(_, open)| open)) {
-            ended.extend(open.extract_if(.., |_, stage| stage.fragments().into_iter().all(&is_gone)));
+        let reseeded = self.reseeded.iter_mut().map(|(writer, (_, open))| (writer, open));
+        for (&writer, open) in self.streamed.iter_mut().chain(reseeded) {
+            let is_removed = next.is_removed(writer);
+            ended.extend(open.extract_if(.., |_, stage| is_removed || stage.fragments().into_iter().all(&is_gone)));
         }
         ended.into_iter().map(|(_, stage)| StageChange::Discarded(stage)).collect()
     }

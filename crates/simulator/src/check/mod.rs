@@ -19,6 +19,7 @@ use tidemark_base::Placement;
 
 use crate::coverage::Coverage;
 use crate::history::History;
+use crate::retiring::Remains;
 
 /// A broken promise.
 #[derive(Clone)]
@@ -96,10 +97,13 @@ pub(crate) use ensure;
 pub(crate) fn history(
     history: &History,
     placements: &[&Placement],
+    remains: Option<&Remains>,
     clock_error: Duration,
     coverage: &mut Coverage,
 ) -> Result<(), Violation> {
     effects::check(history, coverage)?;
-    replay::check(history, placements, coverage)?;
+    if !remains.is_some_and(Remains::is_ragged) {
+        replay::check(history, placements, remains, coverage)?;
+    }
     freshness::check(history, placements[0], clock_error)
 }

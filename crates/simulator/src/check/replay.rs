@@ -11,6 +11,8 @@ use super::{Violation, ensure};
 use crate::coverage::{Coverage, Path};
 use crate::history::History;
 use crate::program::{Observation, Transcript, decode};
+use crate::retiring::Remains;
+use crate::workload::FIXED_SERIAL;
 
 struct Turn<'a> {
     position: Position,
@@ -24,7 +26,12 @@ struct Turn<'a> {
     transcript: &'a [Observation],
 }
 
-pub fn check(history: &History, placements: &[&Placement], coverage: &mut Coverage) -> Result<(), Violation> {
+pub fn check(
+    history: &History,
+    placements: &[&Placement],
+    remains: Option<&Remains>,
+    coverage: &mut Coverage,
+) -> Result<(), Violation> {
     let placement = placements[0];
     let writeless = history.finished().filter(|(submission, ..)| !submission.writes());
     let writeless: Vec<(_, _, Transcript)> =
@@ -71,6 +78,12 @@ pub fn check(history: &History, placements: &[&Placement], coverage: &mut Covera
             let who = turn.id.map_or("a read".into(), |id| format!("T{id}"));
             Violation::new(concern, format!("{who} on {} at {} {words}", placement.node_name(turn.node), turn.position))
         };
+        if let Some(remains) = remains.filter(|remains| remains.site == turn.node.site) {
+            let kept = kept_writes(turn, remains, &model, coverage).map_err(blame)?;
+            let writes = model.run(kept).map_err(blame)?;
+            model.commit(turn.position, writes);
+            continue;
+        }
         check_ownership(turn, placements, &model, coverage).map_err(blame)?;
         let Turn { position, commits, id, after, transcript, .. } = *turn;
         schemas
@@ -84,6 +97,32 @@ pub fn check(history: &History, placements: &[&Placement], coverage: &mut Covera
         }
     }
     Ok(())
+}
+
+/// What is left of a lost site's transaction. Its reads are not judged, since it may have read what has been lost with it.
+fn kept_writes<'a>(
+    turn: &Turn<'a>,
+    remains: &Remains,
+    model: &Model,
+    coverage: &mut Coverage,
+) -> Result<Vec<&'a Observation>, Violation> {
+    let writes = turn.transcript.iter().filter(|seen| turn.commits && seen.is_write());
+    let (kept, lost): (Vec<_>, Vec<_>) = writes.partition(|write| remains.has(write.fragment(), turn.position));
+    coverage.reach_if(!lost.is_empty(), Path::LostWriteDropped);
+    // A deletion may have found no row, or have taken back a put, and then nothing was sent.
+    let has_deletions = turn.transcript.iter().any(|seen| matches!(seen, Observation::Deleted { .. }));
+    for fragment in lost.iter().map(|write| write.fragment()).filter(|_| !kept.is_empty() && !has_deletions) {
+        coverage.reach(Path::LostTransactionTorn);
+        let is_named = !remains.loss.is_whole((fragment.table.layout, fragment.owner));
+        let is_exempt = fragment.table.serial != FIXED_SERIAL;
+        ensure!(
+            is_named || is_exempt,
+            Durability,
+            "lost its write to {}, which is said to be whole",
+            model.name(fragment)
+        );
+    }
+    Ok(kept)
 }
 
 fn check_ownership(

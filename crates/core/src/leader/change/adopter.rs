@@ -41,17 +41,19 @@ impl Adopter {
         if !old.may_administer(site) || !plan.may_administer(site) {
             return Err(format!("{name} must be among the admin_sites both before and after the change"));
         }
+        if plan.placement.is_retired(site) {
+            return Err(format!("{name} cannot coordinate its own retirement"));
+        }
         let placement = old.placement.followed_by(plan.placement.spec().clone());
         let (old, new) = (PlanSpec::of(old), PlanSpec::of(&Plan { placement, ..plan.clone() }));
-        let (stage, new) =
-            if new.is_same_as(&old) { (Stage::Settled, old.renewed_as(&new)) } else { (Stage::Announce, new) };
+        let new = if new.is_same_as(&old) { old.renewed_as(&new) } else { new };
         let change = Change { old, new };
         if !change.is_well_formed() {
             return Err("the plan is not one that a node can run by".into());
         }
         // Some site may have yet to adopt the last step of the change before, and must wait for its tick all the same.
         let after = latest.map_or(Tick(0), |step| step.after);
-        self.offer = Some((Step { change: id, serial: 0, stage, after }, Some(Arc::new(change))));
+        self.offer = Some((Step { change: id, serial: 0, stage: change.first_stage(), after }, Some(Arc::new(change))));
         Ok(())
     }
 
@@ -61,10 +63,11 @@ impl Adopter {
         if !is_news || from != step.change.coordinator || !context.base_plan.may_administer(from) {
             return;
         }
-        let is_first_step = step.stage == if change.is_undoing() { Stage::Settled } else { Stage::Announce };
+        let is_first_step = step.stage == change.first_stage();
         // It may have missed a change that only undid another, and so gave the placement a new number.
-        let in_force = context.base_plan.placement.spec().renewed_as(&change.old.placement);
-        let follows_on = is_new_site || change.old.placement == in_force;
+        let is_in_force = |it: &PlanSpec| it.placement == context.base_plan.placement.spec().renewed_as(&it.placement);
+        // A removal that has not reached every site may be begun again at one that lacks it.
+        let follows_on = is_new_site || is_in_force(&change.old) || change.is_removal() && is_in_force(&change.new);
         let has_this_site = || change.new.to_plan().placement.has_site(context.site);
         if is_first_step && follows_on && change.is_well_formed() && has_this_site() {
             self.offer = Some((step, Some(change)));

@@ -129,7 +129,9 @@ impl Pass {
             }
         }
         let end = self.scan.is_finished().then(|| {
-            let is_by_former = |fragment: Fragment, site| !placement.writers(fragment.owner).contains(&site);
+            let is_by_former = |fragment: Fragment, site| {
+                !placement.writers(fragment.owner).contains(&site) || placement.is_sealed(fragment)
+            };
             let feeds =
                 state.feed.ends().filter(|&((fragment, site, _), _)| is_due(fragment) && is_by_former(fragment, site));
             let deleted = state.frontier.deletions().filter(|&(fragment, _)| is_due(fragment));

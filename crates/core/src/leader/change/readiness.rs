@@ -4,7 +4,7 @@
 
 use std::collections::BTreeSet;
 
-use tidemark_base::{Lane, Moment, SiteId, Stage};
+use tidemark_base::{Lane, Loss, Moment, SiteId, Stage, Tick};
 use tidemark_wire::change::PlacementReport;
 
 use crate::context::Context;
@@ -32,6 +32,8 @@ enum Wait {
     Snapshot(SiteId),
     /// It has stopped writing a group's rows, and has yet to take them out of its late lane.
     Lane,
+    /// The change misstates how far a lost site's stream got here, and so might keep the wrong copy.
+    StreamEnd,
 }
 
 impl Readiness {
@@ -63,10 +65,13 @@ impl Readiness {
         let unfinished =
             self.sources.iter().filter(|&source| !stored.new_copies.fill_from(*source).is_done && !is_silent(source));
         let wants_fill = context.stage() == Stage::Fill && unfinished.take(SOURCES_AT_ONCE).any(|&it| it == site);
+        // The heir must write above every version of a lost site's, and that site's clock may have been ahead of all others.
+        let loss = context.placement().spec().loss.as_ref();
+        let last_of_lost = loss.map_or(Tick(0), |loss| stored.inbox(loss.site).newest_version().tick);
         PlacementReport {
             number,
             step,
-            ready_at: self.waits(replica, sender).is_empty().then(|| stored.clock(Lane::Early)),
+            ready_at: self.waits(replica, sender).is_empty().then(|| stored.clock(Lane::Early).max(last_of_lost)),
             is_hindered: self.holders.iter().chain(&self.sources).any(is_silent),
             wants_fill,
             filled: stored.new_copies.fill_from(site).last_chunk.filter(|_| wants_fill),
@@ -80,6 +85,7 @@ impl Readiness {
             Wait::Fill(source) => format!("rows from {}", name(source)),
             Wait::Snapshot(source) => format!("the stream from {} to catch up", name(source)),
             Wait::Lane => "its late lane to let go of a group's rows".to_owned(),
+            Wait::StreamEnd => "a change that is right about how much it has of the lost site's stream".to_owned(),
         };
         self.waits(replica, sender).into_iter().map(words).collect()
     }
@@ -105,7 +111,13 @@ impl Readiness {
         let lane = (!state.frontier.own.late.keys().all(is_written)).then_some(Wait::Lane);
         let unreadable = self.sources.iter().filter(|&&it| context.stage() == Stage::Fence && !is_readable(state, it));
         let of_sources = sources.copied().map(Wait::Fill).chain(unreadable.copied().map(Wait::Snapshot));
-        behind.into_iter().map(Wait::Stream).chain(of_sources).chain(lane).collect()
+        let is_misstated = |loss: &Loss| {
+            let own = state.frontier.inbox(loss.site).stream_end();
+            loss.ends.as_ref().is_some_and(|ends| ends.get(&context.site) != Some(&own))
+        };
+        let loss = context.change.as_ref().and_then(|(change, _)| change.new.placement.loss.as_ref());
+        let end = loss.is_some_and(is_misstated).then_some(Wait::StreamEnd);
+        behind.into_iter().map(Wait::Stream).chain(of_sources).chain(lane).chain(end).collect()
     }
 }
 

@@ -116,7 +116,10 @@ impl SchemaQueue {
             number: env.pending.frontier.changes.adopted.next(),
             origin: self.context.site,
             catalog: Update::whole(rows.position, rows.writes.drain(..count).collect()),
-            voters: placement.sites().filter(|&site| !placement.is_joining(site)).collect(),
+            voters: placement
+                .sites()
+                .filter(|&site| !placement.is_joining(site) && !placement.is_retired(site))
+                .collect(),
         };
         let (position, change) = (rows.position, Arc::new(change));
         env.pending.prepare(self.trust.attest(change.clone(), Claim::Proposed), rows, held);

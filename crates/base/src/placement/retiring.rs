@@ -1,0 +1,224 @@
+//! The placements through which a site leaves the cluster for good. Its rows keep their owner, and its *heir* writes them.
+//!
+//! A site that is **alive** leaves in two changes. In the first it [hands over](PlacementSpec::handed_over) its rows, as a
+//! member that leaves a group does, and is then *idle*: it holds nothing and serves nobody. The second
+//! [removes](PlacementSpec::without) it, which needs no answer from it.
+//!
+//! A site that is **lost** leaves in three:
+//!
+//! 1. It is [removed](Placement::after_losing) at once. Each survivor stops taking its stream, drops its fences, and *seals*
+//!    the rows that it could write: nobody reads or writes them. How far the stream got at each survivor is now fixed.
+//! 2. Those [ends](StreamEnd) are [agreed](PlacementSpec::with_stream_ends). For each table and owner, the copy that got
+//!    furthest has all that any survivor can have read. The copies that are behind it, and the heir's, are filled from it.
+//! 3. The furthest copy of some tables may still be behind the furthest end, or there may be no copy. Only read-only
+//!    transactions may use such rows, until the operator [accepts](PlacementSpec::with_loss_accepted) them.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use minicbor::{Decode, Encode};
+use serde::{Deserialize, Serialize};
+
+use super::{Placement, PlacementSpec};
+use crate::{Fragment, LayoutId, OwnerId, SiteId};
+
+/// What is unsettled about a site that has been lost.
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct Loss {
+    #[n(0)]
+    pub site: SiteId,
+    /// All that it could write, each with the survivors that held it.
+    #[n(1)]
+    pub holders: BTreeMap<(LayoutId, OwnerId), Vec<SiteId>>,
+    /// By survivor. Until these are agreed, the rows are sealed.
+    #[n(2)]
+    pub ends: Option<BTreeMap<SiteId, StreamEnd>>,
+}
+
+/// How far a lost site's stream got at one survivor. A greater one is better.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, Encode, Decode)]
+pub struct StreamEnd {
+    /// The number of the last record.
+    #[n(0)]
+    pub record: u64,
+    /// False if the survivor has only part of a reseed, or lacks the rows of a change of the schema that may yet be decided.
+    #[n(1)]
+    pub is_clean: bool,
+}
+
+/// Why rows that a lost site could write are not in full use.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Withheld {
+    /// The copies may differ, and no transaction may use them.
+    Sealed,
+    /// The copies agree, but may lack part of a transaction whose other writes were kept.
+    Unaccepted,
+}
+
+impl Loss {
+    /// The holder whose copy is kept, once the ends are agreed.
+    pub fn source(&self, key: (LayoutId, OwnerId)) -> Option<SiteId> {
+        let ends = self.ends.as_ref()?;
+        self.holders.get(&key)?.iter().copied().max_by_key(|holder| ends.get(holder))
+    }
+
+    /// Whether the copy that is kept has every write up to the furthest end.
+    pub fn is_whole(&self, key: (LayoutId, OwnerId)) -> bool {
+        let (Some(ends), Some(source)) = (&self.ends, self.source(key)) else { return false };
+        ends.get(&source).is_some_and(|kept| kept.is_clean && ends.values().all(|end| end.record <= kept.record))
+    }
+
+    /// Whether the copy at `site` is known to be the same as the one that is kept.
+    pub(super) fn is_kept_at(&self, site: SiteId, key: (LayoutId, OwnerId)) -> bool {
+        let (Some(ends), Some(source)) = (&self.ends, self.source(key)) else { return false };
+        let is_alike = ends.get(&site).is_some_and(|end| end.is_clean && Some(end) == ends.get(&source));
+        site == source || is_alike && self.holders[&key].contains(&site)
+    }
+}
+
+impl PlacementSpec {
+    /// This placement with `site` idle. `heir` writes its rows, those that it had inherited, and those of any group that it
+    /// was the only member of.
+    pub fn handed_over(&self, site: &str, heir: &str) -> Self {
+        let mut next = self.clone();
+        next.heirs.values_mut().filter(|earlier| *earlier == site).for_each(|earlier| *earlier = heir.into());
+        next.heirs.insert(site.into(), heir.into());
+        for members in next.groups.values_mut() {
+            if members.remove(site) && members.is_empty() {
+                members.insert(heir.into());
+            }
+        }
+        for (owner, holders) in next.copies.values_mut().chain(next.report_copies.values_mut()).flatten() {
+            holders.remove(site);
+            let is_member = next.groups.get(owner).is_some_and(|members| members.contains(heir));
+            if is_member || next.heirs.get(owner).is_some_and(|it| it == heir) {
+                holders.remove(heir);
+            }
+        }
+        next
+    }
+
+    /// This placement without `site`, which must be idle.
+    pub fn without(&self, site: &str) -> Self {
+        Self { sites: self.sites.iter().filter(|(name, _)| name != site).cloned().collect(), ..self.clone() }
+    }
+
+    pub fn with_stream_ends(&self, ends: BTreeMap<SiteId, StreamEnd>) -> Self {
+        Self { loss: self.loss.clone().map(|loss| Loss { ends: Some(ends), ..loss }), ..self.clone() }
+    }
+
+    pub fn with_loss_accepted(&self) -> Self {
+        Self { loss: None, ..self.clone() }
+    }
+
+    /// The site that this placement has and `new` has not, if `new` retires one.
+    pub fn site_removed_by<'a>(&'a self, new: &Self) -> Option<&'a String> {
+        self.sites.iter().map(|(name, _)| name).find(|&name| !new.has_site(name) && new.heirs.contains_key(name))
+    }
+
+    pub(crate) fn has_site(&self, name: &str) -> bool {
+        self.sites.iter().any(|(site, _)| site == name)
+    }
+
+    /// Whether what it says of retired sites makes sense. `sites` are the ids of those that it lists.
+    pub(crate) fn has_sound_retirements(&self, sites: &BTreeSet<SiteId>) -> bool {
+        let lists = self.copies.values().chain(self.report_copies.values()).flat_map(BTreeMap::values);
+        let is_sound = |(name, heir): (&String, &String)| {
+            self.has_site(heir)
+                && !self.heirs.contains_key(heir)
+                && !self.groups.contains_key(name)
+                && !name.is_empty()
+                && self.ids.owners.contains_key(name)
+        };
+        let is_sound_loss = |loss: &Loss| {
+            loss.holders.values().flatten().all(|holder| sites.contains(holder))
+                && loss.ends.as_ref().is_none_or(|ends| ends.keys().eq(sites))
+        };
+        self.heirs.iter().all(is_sound)
+            && lists.chain(self.groups.values()).flatten().all(|site| !self.heirs.contains_key(site))
+            && self.loss.iter().all(is_sound_loss)
+    }
+
+    /// The part of [`Self::check_change_to`] that is about retiring. Both placements must be well formed.
+    pub(crate) fn check_retirements(&self, new: &Self) -> Result<(), String> {
+        let is_only = |expected: Self| *new == Self { number: new.number, ..expected };
+        let ensure = |holds: bool, reason: &str| if holds { Ok(()) } else { Err(reason.to_owned()) };
+        for name in self.heirs.keys() {
+            if !new.heirs.contains_key(name) || new.has_site(name) && !self.has_site(name) {
+                return Err(format!("{name} has been retired, and can never rejoin; list it under [retired]"));
+            }
+        }
+        if let Some(name) = new.heirs.keys().find(|&name| !self.heirs.contains_key(name) && !self.has_site(name)) {
+            return Err(format!("{name} has never been a site, and so cannot be retired"));
+        }
+        if let Some(loss) = &self.loss {
+            // Only the order may change, since a copy that is dropped or added now would not be among the loss's holders.
+            let has_same_sites = BTreeSet::from_iter(&self.sites) == BTreeSet::from_iter(&new.sites);
+            let is_next = match (&loss.ends, &new.loss) {
+                (None, Some(next)) => (loss.site, &loss.holders) == (next.site, &next.holders),
+                (None, None) => false,
+                (Some(_), next) => next.as_ref().is_none_or(|next| next == loss),
+            };
+            let expected = Self { sites: new.sites.clone(), loss: new.loss.clone(), ..self.clone() };
+            let reason = "the retirement of a lost site must be finished first; run `tidemark retire` again";
+            return ensure(has_same_sites && is_next && is_only(expected), reason);
+        }
+        let Some(name) = self.site_removed_by(new) else {
+            return ensure(new.loss.is_none(), "no site has been lost");
+        };
+        let expected = match self.heirs.contains_key(name) {
+            true => self.without(name),
+            false => Placement::new(self.clone()).after_losing(name, &new.heirs[name]),
+        };
+        ensure(is_only(expected), "a site is removed by `tidemark retire`, in a change of its own")
+    }
+}
+
+impl Placement {
+    /// This placement without the lost `site`, and with all that it could write sealed.
+    pub fn after_losing(&self, site: &str, heir: &str) -> PlacementSpec {
+        let lost = self.site_named(site).expect("only a site can be lost");
+        let holdings = self.site(lost).holdings.iter();
+        let written = holdings.filter(|((layout, _), holding)| *layout >= LayoutId::PRIVATE && holding.is_writable());
+        // By id, so that the choice among equal copies does not depend on the order.
+        let holders =
+            written.map(|(&key, holding)| (key, Vec::from_iter(BTreeSet::from_iter(holding.audience.clone()))));
+        let loss = Loss { site: lost, holders: holders.collect(), ends: None };
+        PlacementSpec { loss: Some(loss), ..self.spec.handed_over(site, heir).without(site) }
+    }
+
+    /// Whether the site has handed over its rows, or has been lost. It may be idle, or have been removed.
+    pub fn is_retired(&self, site: SiteId) -> bool {
+        !self.spec.heirs.is_empty() && self.spec.heirs.contains_key(self.site_name(site))
+    }
+
+    pub fn is_removed(&self, site: SiteId) -> bool {
+        !self.has_site(site) && self.is_retired(site)
+    }
+
+    /// The site itself, and those whose heir it is or is about to be. It writes the tables that have any of them as their home.
+    pub fn homes_written_by(&self, site: SiteId) -> impl Iterator<Item = SiteId> {
+        let of_heir = self.spec.heirs.iter().filter(move |(_, heir)| *heir == self.site_name(site));
+        let inherited = of_heir.filter_map(|(name, _)| self.owner_named(name));
+        let passing = self.has_site(site).then(|| self.site(site).change.changing_writer_of.iter().copied());
+        [site].into_iter().chain(inherited.chain(passing.into_iter().flatten()).map(|owner| SiteId(owner.0)))
+    }
+
+    pub fn withheld(&self, fragment: Fragment) -> Option<Withheld> {
+        let loss = self.spec.loss.as_ref()?;
+        let key = Some(self.key_of(fragment)).filter(|key| loss.holders.contains_key(key))?;
+        match loss.ends {
+            None => Some(Withheld::Sealed),
+            Some(_) => (!loss.is_whole(key)).then_some(Withheld::Unaccepted),
+        }
+    }
+
+    pub fn is_sealed(&self, fragment: Fragment) -> bool {
+        self.withheld(fragment) == Some(Withheld::Sealed)
+    }
+
+    /// The loss whose stream ends the change from this placement to `new` agrees on, if it is such a change.
+    pub(super) fn loss_agreed_by<'a>(&self, new: &'a Self) -> Option<&'a Loss> {
+        self.spec.loss.as_ref().filter(|loss| loss.ends.is_none())?;
+        new.spec.loss.as_ref().filter(|loss| loss.ends.is_some())
+    }
+}

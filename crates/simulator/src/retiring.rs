@@ -1,0 +1,213 @@
+//! The operator who retires a site, at any moment and whatever else is going on.
+//!
+//! A site that is "lost" here is only cut off for good, and goes on selling, which is the harder case. Now and then it is not
+//! even that, as if the operator were mistaken. What it commits counts only as far as it has reached some survivor's store.
+//! When the retirement is over, the site's machines are taken away, and the usual checks of a run's end judge the rest.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tidemark_base::{Fragment, Loss, NodeId, Plan, Position, Sequence, SiteId, Stage, StreamEnd};
+use tidemark_core::{Batch, Input, Outcome, PlacementStatus};
+use tidemark_plan::{Retirement, RetirementStep};
+
+use crate::check::{Violation, ensure};
+use crate::coverage::Path;
+use crate::fault::Fault;
+use crate::machine::Task;
+use crate::program::{Op, Place};
+use crate::simulation::{Event, Simulation};
+
+/// What a mix says of its retirement.
+#[derive(Clone, Debug)]
+pub(crate) struct Departure {
+    pub retirement: Retirement,
+    pub site: SiteId,
+    pub first: Arc<Plan>,
+    pub last: Arc<Plan>,
+    pub is_lost: bool,
+    pub at: Duration,
+}
+
+#[derive(Default)]
+pub(crate) struct Retiring {
+    number: u32,
+    /// By survivor, fragment and sequence: the last version of the lost site's that has been written to the survivor's store.
+    stored: BTreeMap<(SiteId, Fragment, Sequence), Position>,
+    /// Once the stream ends have been agreed.
+    loss: Option<Loss>,
+}
+
+/// Which writes of a lost site must still be there, as the survivors' disks tell it.
+pub(crate) struct Remains {
+    pub site: SiteId,
+    pub loss: Loss,
+    last_kept: BTreeMap<(Fragment, Sequence), Position>,
+}
+
+impl Remains {
+    pub fn has(&self, fragment: Fragment, position: Position) -> bool {
+        self.last_kept.get(&(fragment, position.sequence())).is_some_and(|&last| position <= last)
+    }
+
+    /// Whether a copy was kept that has part of a reseed. Its rows are from no one moment, so there is no model of them.
+    pub fn is_ragged(&self) -> bool {
+        let end_at = |site| self.loss.ends.as_ref().map(|ends| ends[&site]);
+        self.loss.holders.keys().filter_map(|&key| end_at(self.loss.source(key)?)).any(|end| !end.is_clean)
+    }
+}
+
+impl Simulation {
+    pub(crate) fn note_stored_versions(&mut self, node: NodeId, batch: &Batch) {
+        let Some(departure) = self.mix.departure.as_ref().filter(|it| it.is_lost && it.site != node.site) else {
+            return;
+        };
+        let Some(placement) = self.machine(node).process.as_ref().map(|process| process.node.plan().clone()) else {
+            return;
+        };
+        for (key, version) in &batch.versions {
+            if placement.placement.is_committer(departure.site, version.position) {
+                let strand = (node.site, Fragment::of(key), version.position.sequence());
+                let last = self.retiring.stored.entry(strand).or_default();
+                *last = version.position.max(*last);
+            }
+        }
+    }
+
+    pub(crate) fn remains(&self) -> Option<Remains> {
+        let (loss, mut last_kept) = (self.retiring.loss.clone()?, BTreeMap::<_, Position>::new());
+        let is_clean = |site| loss.ends.as_ref().is_some_and(|ends| ends[&site].is_clean);
+        for (&(_, fragment, sequence), &position) in self.retiring.stored.iter().filter(|(key, _)| is_clean(key.0)) {
+            let last = last_kept.entry((fragment, sequence)).or_default();
+            *last = position.max(*last);
+        }
+        Some(Remains { site: loss.site, loss, last_kept })
+    }
+
+    /// Whether the run has a loss that it never got to judge.
+    pub(crate) fn has_open_loss(&self) -> bool {
+        self.mix.departure.as_ref().is_some_and(|it| it.is_lost) && self.retiring.loss.is_none()
+    }
+
+    /// The cluster file without the site may be handed out as soon as its retirement has begun.
+    pub(crate) fn later_file_for(&mut self, node: NodeId) -> Option<Arc<Plan>> {
+        let departure = self.mix.departure.as_ref().filter(|it| it.site != node.site && self.retiring.number > 0)?;
+        let is_founded = self.history.acknowledged.contains_key(&node.site);
+        (is_founded && self.dice.chance(0.3)).then(|| departure.last.clone())
+    }
+
+    pub(crate) fn draw_retirement(&mut self) {
+        let gap = self.dice.millis(50..=600);
+        self.schedule(gap, Event::DrawRetirement);
+        let may_accept = self.dice.chance(0.3);
+        self.pursue_retirement(may_accept);
+    }
+
+    pub(crate) fn finish_retiring(&mut self) -> Result<(), Violation> {
+        let Some(departure) = self.mix.departure.clone() else { return Ok(()) };
+        let pursue = |simulation: &mut Self, may_accept| {
+            simulation.eventually(|simulation| {
+                let is_over = simulation.pursue_retirement(may_accept);
+                Ok((!is_over).then(|| format!("the retirement has not ended: {:?}", simulation.survivors())))
+            })
+        };
+        pursue(self, false)?;
+        self.check_unaccepted_rows_are_refused()?;
+        pursue(self, true)?;
+        self.coverage.reach(if departure.is_lost { Path::LostSiteRetired } else { Path::SiteHandedOver });
+        for node in self.placement().nodes(departure.site) {
+            let serves = self.status(node).is_some_and(|status| status.serving);
+            ensure!(departure.is_lost || !serves, Ownership, "{} serves after its retirement", self.name(node));
+            self.inject(Fault::Crash(node))?;
+        }
+        self.take_away(departure.site, departure.last);
+        Ok(())
+    }
+
+    /// Asks for the next change, if it is due. Returns whether no change is left, other than one that may not be asked for.
+    fn pursue_retirement(&mut self, may_accept: bool) -> bool {
+        let Departure { retirement, site, is_lost, .. } = self.mix.departure.clone().expect("the mix has one");
+        // The site must have been founded, since the others would otherwise wait for it to confirm that they are new.
+        if self.retiring.number == 0 && self.placement().sites().any(|site| !self.has_served(site)) {
+            return false;
+        }
+        if is_lost && self.retiring.number == 0 && self.network.lost.is_none() && self.dice.chance(0.8) {
+            tracing::info!("{} is lost", retirement.site);
+            self.network.lost = Some(site);
+            return false;
+        }
+        let Some(survivors) = self.survivors() else { return false };
+        let progress = |(_, it): &(_, PlacementStatus)| it.change.as_ref().map(|change| (change.number, change.stage));
+        let is_at_rest = survivors.iter().all(|it| progress(it) == progress(&survivors[0]))
+            && progress(&survivors[0]).is_none_or(|(_, stage)| stage == Stage::Settled);
+        let (leader, status) = self.dice.pick(&survivors);
+        let in_force = Plan::clone(self.process(leader).node.plan_in_force());
+        if in_force.placement.spec().number != status.number {
+            return false;
+        }
+        let loss = in_force.placement.spec().loss.as_ref();
+        if let Some(loss) = loss.filter(|loss| loss.ends.is_some()) {
+            self.retiring.loss = Some(loss.clone());
+        }
+        let tries_to_hand_over = self.network.lost.is_some() && self.retiring.number == 0 && self.dice.chance(0.2);
+        let step = retirement.next_step(&in_force, is_lost && !tries_to_hand_over);
+        let Some(step) = step.filter(|&step| may_accept || step != RetirementStep::Accept) else { return is_at_rest };
+        let is_stuck = step == RetirementStep::Seal && status.change.is_some_and(|it| it.stage != Stage::Settled);
+        let is_impatient = !self.is_healed && self.dice.chance(0.05);
+        if !is_at_rest && !is_stuck && !is_impatient {
+            return false;
+        }
+        let never_heard = StreamEnd { record: 0, is_clean: true };
+        let end = |it: &PlacementStatus| it.stream_ends.get(&retirement.site).copied().unwrap_or(never_heard);
+        let ends = survivors.iter().map(|(leader, status)| (leader.site, end(status))).collect();
+        let is_sealed_at = |(leader, status): &(NodeId, PlacementStatus)| {
+            let plan = self.machine(*leader).process.as_ref().expect("it leads").node.plan_in_force();
+            plan.placement.is_removed(site) && plan.placement.spec().number == status.number
+        };
+        if step == RetirementStep::Gather && !survivors.iter().all(is_sealed_at) {
+            return false;
+        }
+        self.retiring.number += 1;
+        tracing::info!("{} is asked for change {}: {step:?} {ends:?}", self.name(leader), self.retiring.number);
+        let plan = retirement.plan_for(step, &in_force, ends, self.retiring.number);
+        self.assign(leader, Duration::ZERO, Task::Input(Input::ChangePlan(Arc::new(plan))));
+        if self.dice.chance(0.15) && !self.is_healed {
+            self.tempt_fate(leader);
+        }
+        false
+    }
+
+    fn has_served(&self, site: SiteId) -> bool {
+        self.history.acknowledged.contains_key(&site)
+            || self.placement().nodes(site).any(|node| self.status(node).is_some_and(|status| status.serving))
+    }
+
+    /// The leaders of the sites that stay, if each has one that serves.
+    fn survivors(&self) -> Option<Vec<(NodeId, PlacementStatus)>> {
+        let standing = |site| {
+            let leader = self.leader(site)?;
+            Some((leader, self.status(leader).filter(|status| status.serving)?.placement))
+        };
+        self.mix.departure.as_ref()?.last.placement.sites().map(standing).collect()
+    }
+
+    /// A table that lacks part of a transaction must not be read by any that can write.
+    fn check_unaccepted_rows_are_refused(&mut self) -> Result<(), Violation> {
+        for (leader, _) in self.survivors().unwrap_or_default() {
+            let plan = self.process(leader).node.plan().clone();
+            let Some(loss) = &plan.placement.spec().loss else { continue };
+            let held = self.workload.holdings[self.rank_of(leader.site)].clone();
+            for (fragment, _) in held {
+                let key = (fragment.table.layout, fragment.owner);
+                if loss.holders.contains_key(&key) && !loss.is_whole(key) {
+                    let outcome = self.write(leader, vec![Op::scan_all(Place::Fixed(fragment))])?;
+                    let is_refused = !matches!(outcome, Outcome::Finished(_));
+                    ensure!(is_refused, Ownership, "{} let a writer read {fragment:?} unaccepted", self.name(leader));
+                    self.coverage.reach(Path::UnacceptedRowsRefused);
+                }
+            }
+        }
+        Ok(())
+    }
+}
