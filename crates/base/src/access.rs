@@ -210,6 +210,9 @@ pub enum Stop {
     /// A site that could write these rows has been lost. See [`crate::Withheld`].
     #[n(8)]
     Withheld(#[n(0)] Fragment),
+    /// This site has handed over its rows for good.
+    #[n(9)]
+    Retired,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

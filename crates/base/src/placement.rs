@@ -133,6 +133,7 @@ struct Owner {
     writers: Vec<SiteId>,
     /// The writers, and then the sites that once were.
     authors: Vec<SiteId>,
+    is_retired: bool,
 }
 
 /// Stands for a name that the placement does not have, as in a refusal that names a site whose joining has been undone.
@@ -206,7 +207,7 @@ impl Placement {
             let writers: Vec<_> = writers.iter().map(|&index| ids[index]).collect();
             let mut authors = lineage.authors(owner, &writers);
             authors.extend(is_retired.then_some(SiteId(owner.0)));
-            owners[slot] = Owner { name: name.clone(), index, writers, authors };
+            owners[slot] = Owner { name: name.clone(), index, writers, authors, is_retired };
             owners_by_name.push(owner);
         }
         for (site, held) in ids.iter().zip(&mut holdings) {

@@ -86,6 +86,9 @@ pub struct PlacementStatus {
     /// By site: how far its stream has got here. For a site that has been removed, that is final.
     #[serde(default)]
     pub stream_ends: BTreeMap<String, StreamEnd>,
+    /// Known only to the leader: the sites that it has just had a ping from.
+    #[serde(default)]
+    pub sites_heard: Vec<String>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -224,7 +227,7 @@ impl View {
         let inboxes = self.frontier.inboxes.by_writer();
         let stream_ends =
             inboxes.map(|(site, inbox)| (self.context.name(site).to_owned(), inbox.stream_end())).collect();
-        PlacementStatus { number: self.context.placement().spec().number, change, refused: None, stream_ends }
+        PlacementStatus { number: self.context.placement().spec().number, change, stream_ends, ..Default::default() }
     }
 
     pub(crate) fn copies(&self, now: Moment) -> Vec<CopyStatus> {
@@ -241,7 +244,7 @@ impl View {
             CopyStatus {
                 table: placement.layout_name(layout).map(str::to_owned),
                 owner: placement.owner_name(owner).to_owned(),
-                mode: holding.mode,
+                mode: placement.shown_mode(owner, holding),
                 lag_ms: lags.max().unwrap_or_default(),
             }
         };

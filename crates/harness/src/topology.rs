@@ -14,6 +14,9 @@ pub struct Topology {
     pub shares: BTreeMap<String, f64>,
     /// Each group's name and members.
     pub groups: Vec<(String, Vec<String>)>,
+    /// Each retired site, with the site that writes its rows.
+    #[serde(default)]
+    pub heirs: BTreeMap<String, String>,
     pub copies: Vec<Copies>,
     /// The sites that may change the schema, in the order of `sites`.
     #[serde(default)]
@@ -53,7 +56,7 @@ impl Topology {
         let admin_sites: Vec<_> =
             sites.iter().filter(|site| listed.is_empty() || listed.contains(site)).cloned().collect();
         ensure!(!admin_sites.is_empty(), "`admin_sites` names no site of the cluster file");
-        Ok(Self { sites, shares, groups, copies, admin_sites })
+        Ok(Self { sites, shares, groups, heirs: file.retired, copies, admin_sites })
     }
 
     /// The groups that a site is in.
@@ -62,10 +65,18 @@ impl Topology {
         joined.map(|(group, _)| group.clone()).collect()
     }
 
-    /// The sites that may write an owner's rows: a group's members, or the site itself.
+    /// The sites, the retired sites and the groups.
+    pub fn owners(&self) -> impl Iterator<Item = &String> {
+        self.sites.iter().chain(self.heirs.keys()).chain(self.groups.iter().map(|(group, _)| group))
+    }
+
+    /// The sites that may write an owner's rows: a group's members, or the site itself or its heir.
     pub fn writers(&self, owner: &str) -> Vec<String> {
         let group = self.groups.iter().find(|(group, _)| group == owner);
-        group.map_or_else(|| vec![owner.to_owned()], |(_, members)| members.clone())
+        group.map_or_else(
+            || vec![self.heirs.get(owner).map_or(owner, String::as_str).to_owned()],
+            |(_, members)| members.clone(),
+        )
     }
 
     /// The entries that give a site a read copy of some of a table.
@@ -91,6 +102,8 @@ struct File {
     load: BTreeMap<String, f64>,
     #[serde(default)]
     groups: Section<Vec<String>>,
+    #[serde(default)]
+    retired: BTreeMap<String, String>,
     #[serde(default)]
     copies: BTreeMap<String, Section<Vec<String>>>,
     #[serde(default)]

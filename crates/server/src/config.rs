@@ -33,6 +33,10 @@ impl Config {
             let node = placement.node_named(name);
             node.with_context(|| format!("{path} has no node {name}; a name is a site's, a dash and a number from 1"))
         };
+        let site = arguments.name.rsplit_once('-').map_or("", |(site, _)| site);
+        if let Some(heir) = cluster.heirs.get(site) {
+            bail!("{site} has been retired, and can never rejoin the cluster; {heir} has its rows");
+        }
         let node = named(&arguments.name)?;
         let mut lost_members = Vec::new();
         for name in &arguments.lost_members {

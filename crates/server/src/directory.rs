@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::RwLock;
-use tidemark_base::{Address, NodeId, Plan, PlanSpec};
+use tidemark_base::{Address, NodeId, Plan, PlanSpec, SiteId};
 
 pub struct Directory {
     node: NodeId,
@@ -56,6 +56,12 @@ impl Directory {
     /// The one that the core goes by.
     pub fn plan(&self) -> Arc<Plan> {
         self.known.read().plan.clone()
+    }
+
+    /// Those that have been retired and removed, by the plan that the core goes by.
+    pub fn removed_sites(&self) -> Vec<SiteId> {
+        let placement = &self.plan().placement;
+        placement.owners().map(|owner| SiteId(owner.0)).filter(|&site| placement.is_removed(site)).collect()
     }
 
     pub fn peer(&self, node: NodeId) -> Option<Peer> {

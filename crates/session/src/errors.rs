@@ -148,6 +148,11 @@ fn stopped(stop: &Stop, placement: &Placement, here: &str, table: impl Fn(Fragme
                 writers(fragment)
             ))
         }
+        Stop::Retired => {
+            let heir = placement.spec().heirs.get(here).map_or("its heir", String::as_str);
+            SqlError::new(sqlstate::INSUFFICIENT_PRIVILEGE, format!("site {here} has been retired"))
+                .with_hint(format!("Connect to {heir}, which writes its rows now."))
+        }
         Stop::Withheld(fragment) => {
             let message = format!("{} may be incomplete, because a site that wrote them has been lost", rows(fragment));
             SqlError::new(sqlstate::COPY_TOO_STALE, message).with_hint(match placement.is_sealed(*fragment) {

@@ -78,7 +78,7 @@ impl Simulation {
     pub fn submit_with(&mut self, node: NodeId, mut ops: Vec<Op>, terms: Terms) -> Result<u64, Violation> {
         // The others might decide a change of the schema whose receipt has been lost with its site, and nothing could check it.
         if self.mix.departure.as_ref().is_some_and(|it| it.is_lost && it.site == node.site) {
-            ops.retain(|op| !matches!(op, Op::CreateOrDrop { .. }));
+            ops.retain(|op| !op.is_part_of_schema_change());
         }
         let Terms { freshness, timeout, queueing, is_retry } = terms;
         let id = self.workload.next_id();
@@ -180,9 +180,9 @@ impl Simulation {
             Refusal::Overloaded => Path::RefusedOverloaded,
             Refusal::DiskFull => Path::RefusedDiskFull,
             Refusal::TimedOut => Path::RefusedTimedOut,
-            Refusal::Stopped(Stop::NotHeld(_) | Stop::NotOwned(_) | Stop::Withheld(_) | Stop::TooLarge) => {
-                Path::RefusedStopped
-            }
+            Refusal::Stopped(
+                Stop::NotHeld(_) | Stop::NotOwned(_) | Stop::Withheld(_) | Stop::Retired | Stop::TooLarge,
+            ) => Path::RefusedStopped,
             Refusal::Stopped(stop) => {
                 return Err(Violation::new(Concern::Contract, format!("a client was refused with {stop:?}")));
             }

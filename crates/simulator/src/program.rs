@@ -321,6 +321,13 @@ impl Op {
         Self::Put { place, key, padding: 0 }
     }
 
+    pub(crate) fn is_part_of_schema_change(&self) -> bool {
+        matches!(
+            self,
+            Self::CreateOrDrop { .. } | Self::FollowOlderSchemas { .. } | Self::Hold(_) | Self::ReclaimTables
+        )
+    }
+
     fn can_write(&self) -> bool {
         matches!(
             self,

@@ -116,6 +116,8 @@ impl Simulation {
         self.check_unaccepted_rows_are_refused()?;
         pursue(self, true)?;
         self.coverage.reach(if departure.is_lost { Path::LostSiteRetired } else { Path::SiteHandedOver });
+        // The receipts of its large updates are seen only once those are installed.
+        self.run_for(Duration::from_secs(2))?;
         for node in self.placement().nodes(departure.site) {
             let serves = self.status(node).is_some_and(|status| status.serving);
             ensure!(departure.is_lost || !serves, Ownership, "{} serves after its retirement", self.name(node));
@@ -158,8 +160,7 @@ impl Simulation {
         if !is_at_rest && !is_stuck && !is_impatient {
             return false;
         }
-        let never_heard = StreamEnd { record: 0, is_clean: true };
-        let end = |it: &PlacementStatus| it.stream_ends.get(&retirement.site).copied().unwrap_or(never_heard);
+        let end = |it: &PlacementStatus| it.stream_ends.get(&retirement.site).copied().unwrap_or(StreamEnd::NOTHING);
         let ends = survivors.iter().map(|(leader, status)| (leader.site, end(status))).collect();
         let is_sealed_at = |(leader, status): &(NodeId, PlacementStatus)| {
             let plan = self.machine(*leader).process.as_ref().expect("it leads").node.plan_in_force();

@@ -18,7 +18,7 @@ use std::process::ExitCode;
 
 use clap::{CommandFactory, Parser};
 
-use crate::commands::{apply, backup, check, demo, deploy, down, fault, guard, load, plan, status, up};
+use crate::commands::{apply, backup, check, demo, deploy, down, fault, guard, load, plan, retire, status, up};
 
 #[global_allocator]
 static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
@@ -37,6 +37,8 @@ enum Command {
     Down(down::Arguments),
     /// Change a running cluster to match a file: copies, groups, the order, settings, a new site. Run it again to resume
     Apply(apply::Arguments),
+    /// Remove a site for good, whether it is alive or lost. An heir takes over its rows. Run it again to resume
+    Retire(retire::Arguments),
     /// Show what is wrong, and a line for each site. Fails if a site is down
     Status(status::Arguments),
     /// Compare every copy of every row: among the nodes of each site, and with its owner's. Fails if any differ
@@ -72,6 +74,7 @@ fn main() -> ExitCode {
         Command::Up(arguments) => block_on(up::run(arguments)),
         Command::Down(arguments) => down::run(arguments),
         Command::Apply(arguments) => block_on(apply::run(arguments)),
+        Command::Retire(arguments) => block_on(retire::run(arguments)),
         Command::Status(arguments) => block_on(status::run(arguments)),
         Command::Check(arguments) => block_on(check::run(arguments)),
         Command::Page(arguments) => block_on(commands::page::run(arguments)),

@@ -63,6 +63,10 @@ impl Roster {
     /// A node by its name, or all of a site's.
     pub fn named(&self, name: &str) -> anyhow::Result<Vec<&Member>> {
         let found: Vec<_> = self.members.iter().filter(|member| member.name == name || member.site == name).collect();
+        let site = name.rsplit_once('-').filter(|_| !self.cluster.heirs.contains_key(name)).map_or(name, |it| it.0);
+        if let Some(heir) = self.cluster.heirs.get(site).filter(|_| found.is_empty()) {
+            anyhow::bail!("{site} has been retired, and can never rejoin; {heir} has its rows");
+        }
         if found.is_empty() {
             let sites: Vec<_> = self.cluster.sites.iter().map(|site| site.name.as_str()).collect();
             let (sites, example) = (sites.join(", "), &self.members[0].name);

@@ -18,7 +18,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 
-use super::{Placement, PlacementSpec};
+use super::{Holding, Mode, Placement, PlacementSpec};
 use crate::{Fragment, LayoutId, OwnerId, SiteId};
 
 /// What is unsettled about a site that has been lost.
@@ -35,7 +35,7 @@ pub struct Loss {
 }
 
 /// How far a lost site's stream got at one survivor. A greater one is better.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, Encode, Decode)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, Encode, Decode)]
 pub struct StreamEnd {
     /// The number of the last record.
     #[n(0)]
@@ -52,6 +52,11 @@ pub enum Withheld {
     Sealed,
     /// The copies agree, but may lack part of a transaction whose other writes were kept.
     Unaccepted,
+}
+
+impl StreamEnd {
+    /// At a site that has never had any of the stream.
+    pub const NOTHING: Self = Self { record: 0, is_clean: true };
 }
 
 impl Loss {
@@ -188,7 +193,7 @@ impl Placement {
 
     /// Whether the site has handed over its rows, or has been lost. It may be idle, or have been removed.
     pub fn is_retired(&self, site: SiteId) -> bool {
-        !self.spec.heirs.is_empty() && self.spec.heirs.contains_key(self.site_name(site))
+        self.owners.get(usize::from(site.0)).is_some_and(|owner| owner.is_retired)
     }
 
     pub fn is_removed(&self, site: SiteId) -> bool {
@@ -210,6 +215,11 @@ impl Placement {
             None => Some(Withheld::Sealed),
             Some(_) => (!loss.is_whole(key)).then_some(Withheld::Unaccepted),
         }
+    }
+
+    /// The mode that an operator is shown. An heir holds a retired site's rows as its own.
+    pub fn shown_mode(&self, owner: OwnerId, holding: &Holding) -> Mode {
+        if holding.is_writable() && self.is_retired(SiteId(owner.0)) { Mode::Own } else { holding.mode }
     }
 
     pub fn is_sealed(&self, fragment: Fragment) -> bool {

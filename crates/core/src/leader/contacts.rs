@@ -166,6 +166,15 @@ impl Contacts {
         self.sites.iter().filter(is_troubled).map(|(&site, _)| site)
     }
 
+    /// The sites from which a ping has just come, whether or not this one's reach them.
+    pub fn heard(&self, now: Moment) -> impl Iterator<Item = SiteId> {
+        let is_recent = move |heard: &Heard| now.since(heard.at) < self.context.tuning.silence;
+        self.sites
+            .iter()
+            .filter(move |(_, contact)| contact.heard.as_ref().is_some_and(is_recent))
+            .map(|(&site, _)| site)
+    }
+
     /// When each site that is needed last answered.
     pub fn answers(&self, now: Moment) -> impl Iterator<Item = (SiteId, Moment)> {
         let needed = self.sites.iter().filter(move |(_, contact)| now < contact.needed_until);

@@ -430,6 +430,8 @@ impl Leader {
         status.left_behind =
             left_behind.collect::<BTreeSet<_>>().into_iter().map(|site| self.context.name(site).to_owned()).collect();
         self.scheduler.describe(now, status);
+        status.placement.sites_heard =
+            self.contacts.heard(now).map(|site| self.context.name(site).to_owned()).collect();
         self.describe_change(replica, &mut status.placement);
         self.clocks.tides.describe(time + self.clocks.lead.current(), &mut status.tides);
         let (frontier, lanes) = (&self.pending.frontier, &mut status.lanes);

@@ -57,8 +57,11 @@ impl Node {
         }
     }
 
-    /// Why a site that has a leader has not begun to serve.
+    /// Why a site that has a leader has not begun to serve, or serves no more.
     pub(super) fn founding_advice(&self) -> Option<String> {
+        if let Some(heir) = self.context.placement().spec().heirs.get(self.context.name(self.id.site)) {
+            return Some(format!("the site has been retired, and {heir} has its rows; stop its nodes for good"));
+        }
         if let Some(leader) = &self.leader {
             return leader.advice();
         }

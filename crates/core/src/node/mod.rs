@@ -241,7 +241,7 @@ impl Node {
             node: placement.node_name(self.id),
             role: self.consensus.role(),
             voter: self.consensus.is_voter(),
-            serving: self.is_serving(),
+            serving: self.is_serving() && !self.context.placement().is_retired(self.id.site),
             advice: self.consensus.advice(now).or_else(|| self.storage_advice(now)).or_else(|| self.founding_advice()),
             has_stopped: self.consensus.has_stopped(),
             leader: self.consensus.leader().map(|member| placement.node_name(NodeId { member, ..self.id })),
@@ -320,7 +320,6 @@ impl Node {
             && self.storage.is_whole(state.applied.index)
             && state.frontier.present().tick > Tick(0)
             && !self.context.placement().is_joining(self.id.site)
-            && !self.context.placement().is_retired(self.id.site)
     }
 
     fn entry_interval(&self) -> Duration {

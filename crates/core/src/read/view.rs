@@ -112,6 +112,6 @@ impl View {
         let holding = self.context.holding(fragment)?;
         let complete_through = self.frontier.complete_through(self.context.placement(), holding, fragment);
         let lag_ms = self.time.at(now).since(complete_through.tick).as_micros().div_ceil(1000) as u64;
-        Some(CopyState { mode: holding.mode, complete_through, lag_ms })
+        Some(CopyState { mode: self.context.placement().shown_mode(fragment.owner, holding), complete_through, lag_ms })
     }
 }

@@ -221,6 +221,10 @@ impl<'a> Run<'a> {
     /// whether it is one of those as it goes. A run at the leader is never one. The same goes for what is left of a lost site's
     /// rows, until the operator has accepted it.
     fn readable(&mut self, fragment: Fragment) -> Result<&'a Holding, Stop> {
+        // It holds no rows, and a statement that names no owner would otherwise just find none.
+        if self.view.context.placement().is_retired(self.view.context.site) {
+            return Err(Stop::Retired);
+        }
         let holding = self.view.context.holding(fragment).ok_or(Stop::NotHeld(fragment))?;
         let withheld = self.view.context.placement().withheld(fragment);
         #[cfg(debug_assertions)]

@@ -68,7 +68,7 @@ impl Inbox {
     pub fn stream_end(&self) -> StreamEnd {
         #[cfg(debug_assertions)]
         if crate::Mistake::TakeCopiesForEqual.is_planted() {
-            return StreamEnd { record: 0, is_clean: true };
+            return StreamEnd::NOTHING;
         }
         let lacks_prepared = self.lacks_prepared || self.promises.prepared.is_some();
         StreamEnd { record: self.received.0, is_clean: self.reseed.is_none() && !lacks_prepared }

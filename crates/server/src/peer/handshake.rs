@@ -13,7 +13,7 @@ use anyhow::{Context, ensure};
 use bytes::Buf;
 use minicbor::{Decode, Encode};
 use ring::{digest, hmac};
-use tidemark_base::{NodeId, encoding};
+use tidemark_base::{NodeId, SiteId, encoding};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
 
@@ -31,6 +31,8 @@ const VERSIONS: RangeInclusive<u16> = 5..=5;
 /// byte of length and a [`Greeting`] follow.
 const OPENING_BYTES: usize = MAGIC.len() + size_of::<u16>();
 const PROOF_BYTES: usize = 32;
+/// As many as a greeting has room for.
+const REMOVED_MAX: usize = 40;
 
 /// What the dialer wants the connection for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
@@ -50,6 +52,21 @@ pub struct Call {
     pub version: u16,
     pub wire: Wire,
 }
+
+/// A peer has proved who it is, and says that this node's site has been retired.
+#[derive(Debug)]
+pub struct Retired {
+    /// Whether the peer's site is one that may change the placement.
+    pub is_believed: bool,
+}
+
+impl std::fmt::Display for Retired {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.write_str("this site has been retired, and can never rejoin the cluster; stop its nodes for good")
+    }
+}
+
+impl std::error::Error for Retired {}
 
 pub struct Handshake {
     node: NodeId,
@@ -75,6 +92,9 @@ struct Greeting {
     placement_digest: Vec<u8>,
     #[n(5)]
     placement_number: u32,
+    /// Sites that have been removed from the cluster, so that their nodes find out.
+    #[cbor(n(6), default)]
+    removed: Vec<SiteId>,
 }
 
 /// The greetings of one connection.
@@ -135,6 +155,10 @@ impl Handshake {
         stream.write_all(hmac::sign(&self.key, &transcript(b"dialer", &ours, &theirs)).as_ref()).await?;
         stream.flush().await?;
         self.check_proof(stream, &transcript(b"listener", &ours, &theirs)).await?;
+        if greeting.removed.contains(&self.node.site) {
+            let is_believed = self.directory.plan().may_administer(peer.site);
+            return Err(Retired { is_believed }.into());
+        }
         Ok(version)
     }
 
@@ -144,10 +168,15 @@ impl Handshake {
         S: AsyncRead + AsyncWrite + Unpin,
     {
         let Exchange { ours, theirs, greeting, version } = self.exchange_greetings(stream, Purpose::Messages).await?;
-        self.check(&greeting)?;
+        // A node of a retired site gets our proof, so that it can believe our greeting, and nothing else.
+        let is_removed = self.directory.removed_sites().contains(&greeting.node.site);
+        if !is_removed {
+            self.check(&greeting)?;
+        }
         self.check_proof(stream, &transcript(b"dialer", &theirs, &ours)).await?;
         stream.write_all(hmac::sign(&self.key, &transcript(b"listener", &theirs, &ours)).as_ref()).await?;
         stream.flush().await?;
+        ensure!(!is_removed, "it is a node of a site that has been retired; stop it for good");
         Ok((greeting, version))
     }
 
@@ -163,6 +192,7 @@ impl Handshake {
             nonce: random_bytes(),
             placement_digest: self.placement_digest.as_ref().to_vec(),
             placement_number: self.placement_number,
+            removed: self.directory.removed_sites().into_iter().take(REMOVED_MAX).collect(),
         });
         let length = u8::try_from(body.len()).expect("a greeting is short");
         let ours = [&MAGIC[..], &newest.to_be_bytes(), &[length], &body].concat();
@@ -236,8 +266,6 @@ fn transcript(role: &[u8], dialer: &[u8], listener: &[u8]) -> Vec<u8> {
 
 #[cfg(test)]
 mod tests {
-    use tidemark_base::SiteId;
-
     use super::*;
 
     fn node(name: &str) -> Handshake {

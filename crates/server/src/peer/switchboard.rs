@@ -15,7 +15,7 @@ use tokio::sync::{Semaphore, oneshot};
 use tokio::time::timeout;
 use tracing::{debug, warn};
 
-use super::handshake::{Call, Handshake, Purpose};
+use super::handshake::{Call, Handshake, Purpose, Retired};
 use super::snapshot::Transfer;
 use super::{Injector, Wire};
 use crate::config::Config;
@@ -142,7 +142,14 @@ impl Switchboard {
             prepare(&socket)?;
             self.handshake.call(socket, peer, purpose).await
         };
-        timeout(self.patience(peer), connect).await.context("it does not answer")?
+        let connected = timeout(self.patience(peer), connect).await.context("it does not answer")?;
+        // Its clients would otherwise go on selling rows that another site writes now. Its data is left as it is.
+        if let Some(retired @ Retired { is_believed: true }) = connected.as_ref().err().and_then(|it| it.downcast_ref())
+        {
+            tracing::error!(told_by = self.config.name_of(peer), "{retired}");
+            crate::process::exit(1);
+        }
+        connected
     }
 
     async fn identify(&self, socket: TcpStream) -> anyhow::Result<Call> {

@@ -11,5 +11,6 @@ pub mod guard;
 pub mod load;
 pub mod page;
 pub mod plan;
+pub mod retire;
 pub mod status;
 pub mod up;

@@ -4,9 +4,9 @@
 //! is in force, works out the [`target`], has one site begin the change, brings the folder and its [`nodes`] into line, and
 //! follows the [`progress`]. So it can be cut short anywhere, and run again.
 
-mod nodes;
-mod progress;
-mod standing;
+pub(super) mod nodes;
+pub(super) mod progress;
+pub(super) mod standing;
 mod target;
 
 use std::path::PathBuf;
@@ -82,10 +82,10 @@ fn describe(standing: &Standing, target: &Target) {
 
 async fn carry_out(folder: &Folder, standing: &Standing, target: Target) -> anyhow::Result<()> {
     let coordinator = match target.is_new {
-        true => Some(progress::begin(folder, standing, &target).await?),
+        true => Some(progress::begin_plan(&folder.roster()?, standing, &target.plan).await?),
         false => standing.last_coordinator.clone(),
     };
-    let (roster, mut started) = nodes::adopt(folder, standing, &target)?;
+    let (roster, mut started) = nodes::adopt_cluster(folder, standing, &target.cluster)?;
     if let Some(coordinator) = coordinator {
         if target.is_new {
             note!("Change {} has begun at {coordinator}. It goes on even if this command is stopped.", target.number());

@@ -4,9 +4,9 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use rustix::process::Signal;
+use tidemark_plan::Cluster;
 
 use super::standing::Standing;
-use super::target::Target;
 use crate::commands::deploy;
 use crate::local::{Child, Folder, Lock, Process, Processes, check_free, wait_until_gone, write_endpoints};
 use crate::output::{note, program};
@@ -14,12 +14,12 @@ use crate::survey::{Member, Roster};
 
 const STOP_PATIENCE: Duration = Duration::from_secs(10);
 
-/// Records the target. On one machine it also starts the nodes that are new or have new addresses, and returns them.
-pub fn adopt(folder: &Folder, standing: &Standing, target: &Target) -> anyhow::Result<(Roster, Vec<Child>)> {
+/// Records the cluster that a change leads to. On one machine it also starts the nodes that are new or have new addresses, and returns them.
+pub fn adopt_cluster(folder: &Folder, standing: &Standing, cluster: &Cluster) -> anyhow::Result<(Roster, Vec<Child>)> {
     let lock = folder.lock()?;
     let old = folder.roster()?;
-    ensure!(old.cluster.placement_number <= target.number(), "another change has been begun meanwhile");
-    let roster = Roster::new(target.cluster.clone(), old.secrets.clone(), old.authority_file.clone())?;
+    ensure!(old.cluster.placement_number <= cluster.placement_number, "another change has been begun meanwhile");
+    let roster = Roster::new(cluster.clone(), old.secrets.clone(), old.authority_file.clone())?;
     let has_moved =
         |member: &Member| old.members.iter().any(|had| had.name == member.name && had.addresses != member.addresses);
     let is_joining = |member: &Member| standing.in_force.placement.site_named(&member.site).is_none();

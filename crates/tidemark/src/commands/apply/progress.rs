@@ -8,8 +8,7 @@ use tidemark_core::ChangeStatus;
 use tidemark_server::AdminRefusal;
 
 use super::standing::{Standing, leaders};
-use super::target::Target;
-use crate::local::{Child, Folder};
+use crate::local::Child;
 use crate::output::note;
 use crate::survey::{Roster, ask_each};
 
@@ -19,15 +18,15 @@ const PROGRESS_INTERVAL: Duration = Duration::from_secs(5);
 const PATIENCE: Duration = Duration::from_secs(30);
 
 /// Returns the site that coordinates the change, once its log has it.
-pub async fn begin(folder: &Folder, standing: &Standing, target: &Target) -> anyhow::Result<String> {
-    let (roster, site) = (folder.roster()?, choose_coordinator(standing, &target.plan)?);
-    ensure!(!roster.secrets.placement_token.is_empty(), "{} lacks placement_token", folder.secrets_file().display());
-    let (wanted, start) = (PlanSpec::of(&target.plan), Instant::now());
+pub async fn begin_plan(roster: &Roster, standing: &Standing, plan: &Plan) -> anyhow::Result<String> {
+    let (number, site) = (plan.placement.spec().number, choose_coordinator(standing, plan)?);
+    ensure!(!roster.secrets.placement_token.is_empty(), "the folder's secrets.toml lacks placement_token");
+    let (wanted, start) = (PlanSpec::of(plan), Instant::now());
     let (mut asked, mut trouble) = (None, anyhow::anyhow!("it has no leader"));
     while start.elapsed() < PATIENCE {
         if let Some((leader, status)) = leaders(roster.members_of(&site)).await.pop() {
             let (placement, term) = (&status.core.placement, status.core.term);
-            if placement.change.as_ref().is_some_and(|change| change.number >= target.number()) {
+            if placement.change.as_ref().is_some_and(|change| change.number >= number) {
                 match leader.admin.plans().await {
                     Ok(plans) if plans.aim.as_ref().is_some_and(|aim| aim.is_same_as(&wanted)) => return Ok(site),
                     Ok(_) => bail!("somebody else has begun another change meanwhile; this one has not been begun"),
@@ -39,7 +38,7 @@ pub async fn begin(folder: &Folder, standing: &Standing, target: &Target) -> any
                     Err(error) if error.is::<AdminRefusal>() => return Err(error),
                     Err(error) => trouble = error,
                 }
-            } else if let Some((_, reason)) = placement.refused.as_ref().filter(|it| it.0 == target.number()) {
+            } else if let Some((_, reason)) = placement.refused.as_ref().filter(|it| it.0 == number) {
                 bail!("{site} refuses the change: {reason}");
             }
         }

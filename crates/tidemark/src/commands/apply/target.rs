@@ -28,7 +28,11 @@ impl Target {
         standing: &Standing,
         is_dry_run: bool,
     ) -> anyhow::Result<Self> {
-        let in_force = &standing.in_force;
+        let (in_force, aim) = (&standing.in_force, standing.aim.placement.spec());
+        // A file says nothing of a loss, so applying one would accept it unseen.
+        let is_retiring = in_force.placement.spec().loss.is_some()
+            || in_force.placement.sites().any(|site| in_force.placement.is_retired(site));
+        ensure!(!is_retiring && aim.loss.is_none(), "a retirement is unfinished; run `tidemark retire` again first");
         cluster.ids = standing.aim.placement.spec().ids.clone();
         keep_layouts(&mut cluster, &standing.layouts);
         cluster.ids = cluster.ids_for_all();

@@ -30,6 +30,9 @@ pub struct Manifest {
     /// The values of sequences that had not been drawn.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub blocks: BTreeSet<Block>,
+    /// The owners whose rows were left out, because a site that writes them was away.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub lacking: BTreeSet<String>,
 }
 
 /// A row of `tidemark.sequence_blocks`.
@@ -90,7 +93,8 @@ impl Manifest {
                 _ => schema.push(Definition { kind, name, statement: text }),
             }
         }
-        Ok(Self { format: FORMAT, position, owners: BTreeSet::new(), tables, schema, blocks: BTreeSet::new() })
+        let (owners, blocks, lacking) = Default::default();
+        Ok(Self { format: FORMAT, position, owners, tables, schema, blocks, lacking })
     }
 
     /// Adds one site's rows of `tidemark.sequence_blocks`.
@@ -168,7 +172,9 @@ impl Manifest {
 
     pub fn summary(&self) -> String {
         let rows: u64 = self.tables.iter().map(|table| table.rows).sum();
-        format!("{rows} rows of {} tables, as of position {}", self.tables.len(), self.position)
+        let lacking = Vec::from_iter(self.lacking.iter().map(String::as_str)).join(", ");
+        let lacking = if lacking.is_empty() { lacking } else { format!(", WITHOUT the rows of {lacking}") };
+        format!("{rows} rows of {} tables{lacking}, as of position {}", self.tables.len(), self.position)
     }
 
     fn files(&self) -> impl Iterator<Item = &str> {

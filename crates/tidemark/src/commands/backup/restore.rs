@@ -68,7 +68,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     let endpoints = folder.endpoints()?;
     let topology = folder.topology()?;
     for owner in manifest.owners.iter().chain(manifest.tables.iter().flat_map(|table| &table.home)) {
-        let exists = topology.sites.contains(owner) || topology.groups.iter().any(|(group, _)| group == owner);
+        let exists = topology.owners().any(|known| known == owner);
         ensure!(exists, "the backup has rows of {owner}, which is no site or group here; add it to the cluster file");
     }
     let (runtime, progress_file) = (Runtime::new()?, folder.endpoints_file().with_file_name("restore.progress"));

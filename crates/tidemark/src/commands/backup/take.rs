@@ -2,6 +2,7 @@
 //!
 //! A block keeps its position's versions at its own node only. So if a node is lost, the backup starts again.
 
+use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io::Write;
 use std::path::{Path, PathBuf};
@@ -34,31 +35,35 @@ pub struct Arguments {
 
     #[command(flatten)]
     folder: FolderArgument,
+
+    /// Go on without a site that is away. The backup then lacks its rows and those of its groups, and says so. May be repeated
+    #[arg(long, value_name = "SITE")]
+    without: Vec<String>,
 }
 
 #[derive(Clone)]
 struct Site {
     name: String,
     target: Target,
-    /// Itself, and the groups of which it is the first member.
+    /// Those of whose rows it is the first writer.
     owners: Vec<String>,
 }
 
 pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let (folder, out, began) = (arguments.folder.open()?, &arguments.backup, Instant::now());
-    let sites = sites(&folder)?;
+    let (sites, lacking) = sites(&folder, &arguments.without)?;
     ensure!(out_folder::is_missing_or_empty(out), "{} is not empty; give a new folder", out.display());
     out_folder::make_private(out)?;
 
     let (mut attempt, mut page_rows_max) = (1, PAGE_ROWS_MAX);
-    let manifest = loop {
+    let mut manifest = loop {
         let error = match copy_all(&sites, out, attempt, page_rows_max).await {
             Ok(manifest) => break manifest,
             Err(error) => error,
         };
         fs::read_dir(out)?.try_for_each(|entry| fs::remove_file(entry?.path()))?;
         match error.downcast_ref().map(Failure::code).filter(|_| attempt < ATTEMPTS) {
-            None => return Err(error.context("no backup was made; see `tidemark status`")),
+            None => return Err(error.context("no backup was made; see `tidemark status`, and --without")),
             Some(PROGRAM_LIMIT_EXCEEDED | OUT_OF_MEMORY) => page_rows_max = page_rows_max.div_ceil(16),
             Some(_) => {}
         }
@@ -66,21 +71,28 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
         attempt += 1;
         tokio::time::sleep(RETRY_PAUSE).await;
     };
+    manifest.lacking = lacking;
     manifest.table_parts().context("the backup could not be restored")?;
     manifest.seal(out).with_context(|| format!("cannot finish {}", out.display()))?;
     say!("Saved {}, in {:.1} s.", manifest.summary(), began.elapsed().as_secs_f64());
     Ok(())
 }
 
-fn sites(folder: &Folder) -> anyhow::Result<Vec<Site>> {
+/// The sites to ask, and the owners that are left out. No copy of those is complete while one of their writers is away.
+fn sites(folder: &Folder, without: &[String]) -> anyhow::Result<(Vec<Site>, BTreeSet<String>)> {
     let endpoints = folder.endpoints()?;
     let topology = folder.topology()?;
+    for name in without {
+        ensure!(topology.sites.contains(name), "there is no site {name}");
+    }
+    let is_lacking = |owner: &String| topology.writers(owner).iter().any(|writer| without.contains(writer));
+    let (lacking, copied): (BTreeSet<_>, _) = topology.owners().cloned().partition(is_lacking);
     let site = |name: &String| {
-        let groups = topology.groups.iter().filter(|(_, members)| members[0] == *name).map(|(group, _)| group);
-        let owners = std::iter::once(name).chain(groups).cloned().collect();
+        let owners = copied.iter().filter(|owner| topology.writers(owner)[0] == *name).cloned().collect();
         Ok(Site { name: name.clone(), target: endpoints.direct(name)?, owners })
     };
-    topology.sites.iter().map(site).collect()
+    let sites = topology.sites.iter().filter(|name| !without.contains(name)).map(site);
+    Ok((sites.collect::<anyhow::Result<_>>()?, lacking))
 }
 
 /// Each attempt begins with another node of each site.

@@ -258,7 +258,7 @@ fn cut(job: &Job, topology: &Topology, queues: &BTreeMap<String, mpsc::Sender<Ba
     let mut records = Records::new(BufReader::with_capacity(1 << 20, &job.file), job.format, bytes_max);
     let mut open: Vec<_> = queues.values().map(|queue| (queue, Batch::default())).collect();
     let place = |site: &String| queues.keys().position(|known| known == site);
-    let owners = topology.sites.iter().chain(topology.groups.iter().map(|(group, _)| group));
+    let owners = topology.owners();
     let places: HashMap<_, _> =
         owners.filter_map(|owner| Some((owner.as_bytes(), place(&topology.writers(owner)[0])?))).collect();
     if job.header {

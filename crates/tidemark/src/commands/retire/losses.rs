@@ -1,0 +1,59 @@
+//! Tells the operator what becomes of each table that a lost site could write.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use tidemark_base::{LayoutId, OwnerId, Placement, PlacementSpec};
+
+use crate::output::say;
+
+/// Lines about one table and owner each.
+#[derive(Default)]
+pub struct Losses {
+    whole: Vec<String>,
+    incomplete: Vec<String>,
+}
+
+impl Losses {
+    /// It is empty unless `spec` has a loss whose stream ends are agreed. `tables` are those that exist.
+    pub fn of(spec: &PlacementSpec, tables: &BTreeMap<String, LayoutId>) -> Self {
+        let (placement, mut losses) = (Placement::new(spec.clone()), Self::default());
+        let Some(loss) = spec.loss.as_ref().filter(|loss| loss.ends.is_some()) else { return losses };
+        let owners: BTreeSet<OwnerId> = loss.holders.keys().map(|&(_, owner)| owner).collect();
+        for (table, &layout) in tables {
+            let layout = if placement.layout_name(layout).is_some() { layout } else { layout.unless_named() };
+            for &owner in owners.iter().filter(|&&owner| loss.holders.contains_key(&(layout, owner))) {
+                let (key, name) = ((layout, owner), placement.owner_name(owner));
+                if placement.home_of(table).is_some_and(|home| home != name) {
+                    continue;
+                }
+                let rows = format!("  {table}, rows of {name}");
+                match loss.source(key).map(|source| placement.site_name(source)) {
+                    Some(source) if loss.is_whole(key) => {
+                        losses.whole.push(format!("{rows}: from the copy at {source}"))
+                    }
+                    Some(source) => losses.incomplete.push(format!("{rows}: the best copy, at {source}, is older")),
+                    None => losses.incomplete.push(format!("{rows}: no site has a copy, so ALL are lost")),
+                }
+            }
+        }
+        losses
+    }
+
+    /// Whether there is nothing that the operator must accept.
+    pub fn is_empty(&self) -> bool {
+        self.incomplete.is_empty()
+    }
+
+    pub fn show(&self) {
+        if !self.whole.is_empty() {
+            say!("Kept, up to the last transaction that reached any site:\n{}", self.whole.join("\n"));
+        }
+        if !self.incomplete.is_empty() {
+            say!(
+                "Incomplete, so that a sold slot could look free. These refuse writes, and reads by writers, until they are \
+                 accepted:\n{}",
+                self.incomplete.join("\n")
+            );
+        }
+    }
+}

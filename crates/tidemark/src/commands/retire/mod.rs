@@ -1,0 +1,264 @@
+//! `tidemark retire`
+//!
+//! A retirement is two or three changes of placement, which [`tidemark_plan::Retirement`] works out from the plan in force.
+//! This command has each begun and follows it, as `apply` does. So it too can be cut short anywhere, and run again.
+
+mod losses;
+
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, bail, ensure};
+use tidemark_base::{PlacementSpec, SiteId, Stage, StreamEnd};
+use tidemark_plan::{Cluster, Retirement, RetirementStep};
+
+use self::losses::Losses;
+use super::apply::standing::{Standing, leaders};
+use super::apply::{nodes, progress};
+use crate::local::{Folder, FolderArgument};
+use crate::output::{note, say};
+use crate::sql::Connection;
+use crate::survey::Roster;
+
+/// A site counts as lost only if no other has heard from it for this long. That is ample for an election.
+const WATCHED_FOR: Duration = Duration::from_secs(3);
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// How long the other sites may take until all of them serve.
+const PATIENCE: Duration = Duration::from_secs(15);
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// The site to remove for good
+    site: String,
+
+    /// The site that writes its rows from now on
+    #[arg(long, value_name = "SITE")]
+    heir: String,
+
+    #[command(flatten)]
+    folder: FolderArgument,
+
+    /// Do it. For a site that no other can reach, this also attests that it has been stopped for good
+    #[arg(long)]
+    yes: bool,
+
+    /// Let writers use the lost site's rows that may be incomplete. Until then, only read-only transactions can
+    #[arg(long, requires = "yes")]
+    accept: bool,
+
+    /// Stop waiting, and fail, after this long. The change that is under way goes on
+    #[arg(long, value_name = "SECONDS")]
+    timeout: Option<u64>,
+}
+
+struct Job {
+    folder: Folder,
+    retirement: Retirement,
+    /// The cluster without the site.
+    survivors: Roster,
+    is_lost: bool,
+}
+
+pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
+    let Arguments { site, heir, .. } = &arguments;
+    let prepared = Job::prepare(arguments.folder.open()?, site, heir).await;
+    let job = prepared.with_context(|| format!("cannot retire {site}; nothing has been changed"))?;
+    if !arguments.yes {
+        say!("\nNothing has been changed. Add --yes to go on.");
+        return Ok(());
+    }
+    let patience = Duration::from_secs(arguments.timeout.unwrap_or(u32::MAX.into()));
+    let outcome = tokio::time::timeout(patience, job.carry_out(arguments.accept)).await;
+    let outcome = outcome.with_context(|| format!("it has not ended within {patience:?}")).flatten();
+    outcome.with_context(|| format!("the retirement of {site} is unfinished; run this again to go on with it"))
+}
+
+impl Job {
+    /// Checks that the site can be retired, and says what that would do.
+    async fn prepare(folder: Folder, site: &str, heir: &str) -> anyhow::Result<Self> {
+        let roster = folder.roster()?;
+        let cluster = cluster_without(&roster.cluster, site, heir)?;
+        let retirement = Retirement { site: site.into(), heir: heir.into(), last: tidemark_plan::plan(&cluster).plan };
+        let survivors = Roster::new(cluster, roster.secrets.clone(), roster.authority_file.clone())?;
+        let mut job = Self { folder, retirement, survivors, is_lost: false };
+        let standing = job.standing().await?;
+        job.check_is_next(&standing)?;
+        let in_force = &standing.in_force;
+        if job.retirement.next_step(in_force, false) == Some(RetirementStep::HandOver) {
+            job.is_lost = !job.is_heard().await;
+        }
+        match job.retirement.next_step(in_force, job.is_lost) {
+            Some(RetirementStep::HandOver) => {
+                say!("{site} is alive, and hands over all its rows to {heir}. Nothing will be lost.");
+                say!("It then serves no client, and can never rejoin. Its request ids are not handed over.");
+            }
+            Some(RetirementStep::Remove) => say!("{site} has handed over its rows, and has yet to be removed."),
+            Some(RetirementStep::Seal) => {
+                say!("No site hears from {site}, so it is retired as lost, and can never rejoin. {heir} is its heir.");
+                say!("All that it has committed and that has reached no other site will be LOST.");
+                if !leaders(roster.members_of(site)).await.is_empty() {
+                    note!("warning: {site} is running, and only cut off. Mend the link, and it can hand over alive.");
+                }
+                let sealed = in_force.placement.after_losing(site, heir);
+                Losses::of(&sealed.with_stream_ends(job.stream_ends(&standing).await?), &standing.layouts).show();
+            }
+            Some(RetirementStep::Gather) => say!("{site} has been removed, and its rows have yet to be gathered."),
+            Some(RetirementStep::Accept) => Losses::of(in_force.placement.spec(), &standing.layouts).show(),
+            None => say!("{site} has already been retired."),
+        }
+        Ok(job)
+    }
+
+    async fn carry_out(&self, may_accept: bool) -> anyhow::Result<()> {
+        let Retirement { site, heir, .. } = &self.retirement;
+        let unaccepted = loop {
+            let standing = self.standing().await?;
+            self.check_is_next(&standing)?;
+            let step = self.retirement.next_step(&standing.in_force, self.is_lost);
+            if !standing.in_force.placement.spec().sites.iter().any(|(name, _)| name == site) {
+                self.record(&standing)?;
+            }
+            // A removal replaces whatever was waiting for the lost site.
+            if let Some(change) = standing.unfinished.as_ref().filter(|_| step != Some(RetirementStep::Seal)) {
+                progress::follow(&self.survivors, &change.coordinator, change.number, &mut []).await?;
+                continue;
+            }
+            let losses = Losses::of(standing.in_force.placement.spec(), &standing.layouts);
+            match step {
+                Some(RetirementStep::Accept) if !may_accept && !losses.is_empty() => break Some(losses),
+                Some(step) => self.take(step, &standing).await?,
+                None => break None,
+            }
+        };
+        self.renew_voters().await.context("cannot take it out of the majority that changes the schema")?;
+        say!("{site} has been retired, and {heir} writes its rows.");
+        if let Some(losses) = unaccepted {
+            losses.show();
+            let command = self.folder.command(&format!("retire {site} --heir {heir} --yes --accept"));
+            say!("Look at those rows, and then open them to writers with `{command}`.");
+        }
+        Ok(())
+    }
+
+    async fn take(&self, step: RetirementStep, standing: &Standing) -> anyhow::Result<()> {
+        let Retirement { site, heir, .. } = &self.retirement;
+        note!(
+            "{}",
+            match step {
+                RetirementStep::HandOver => format!("Handing the rows of {site} over to {heir}."),
+                RetirementStep::Remove | RetirementStep::Seal => format!("Removing {site}."),
+                RetirementStep::Gather => format!("Gathering the rows of {site} from their furthest copies."),
+                RetirementStep::Accept => format!("Opening the rows of {site} to writers."),
+            }
+        );
+        // Every survivor has removed the site before the ends are gathered, so they are final. Each checks its own again.
+        let ends = self.stream_ends(standing).await?;
+        let number = standing.number().max(self.survivors.cluster.placement_number) + 1;
+        let plan = self.retirement.plan_for(step, &standing.in_force, ends, number);
+        let coordinator = progress::begin_plan(&self.survivors, standing, &plan).await?;
+        progress::follow(&self.survivors, &coordinator, number, &mut []).await
+    }
+
+    /// Waits until all the other sites serve.
+    async fn standing(&self) -> anyhow::Result<Standing> {
+        let start = Instant::now();
+        loop {
+            let standing = Standing::ask(&self.folder, &self.survivors).await?;
+            let sites = &self.survivors.cluster.sites;
+            let Some(away) = sites.iter().find(|site| !standing.reached.contains(&site.name)) else {
+                return Ok(standing);
+            };
+            ensure!(
+                start.elapsed() < PATIENCE,
+                "{} is away too, and may have rows that no other site has. A retirement needs all the other sites",
+                away.name
+            );
+            tokio::time::sleep(POLL_INTERVAL).await;
+        }
+    }
+
+    /// Makes sure that the cluster is on its way to this retirement's last plan, or can be put on it.
+    fn check_is_next(&self, standing: &Standing) -> anyhow::Result<()> {
+        let Retirement { site, heir, last } = &self.retirement;
+        let (placement, wanted) = (&standing.in_force.placement, last.placement.spec());
+        if let Some(loss) = placement.spec().loss.as_ref().filter(|loss| placement.site_name(loss.site) != site) {
+            bail!("the retirement of {} must be finished first", placement.site_name(loss.site));
+        }
+        for plan in [&standing.in_force, &standing.aim] {
+            let chosen = plan.placement.spec().heirs.get(site);
+            ensure!(chosen.is_none_or(|chosen| chosen == heir), "its heir is {}", chosen.unwrap_or(heir));
+        }
+        let sorted = |spec: &PlacementSpec| {
+            let mut spec = PlacementSpec { loss: None, ..spec.renewed_as(wanted) };
+            spec.sites.sort();
+            spec
+        };
+        let is_ours = standing.aim.placement.spec().heirs.contains_key(site);
+        ensure!(
+            sorted(&placement.spec().handed_over(site, heir).without(site)) == sorted(wanted)
+                && (is_ours || standing.unfinished.as_ref().is_none_or(|change| change.stage == Stage::Settled)),
+            "a change of placement is unfinished. Finish it with `tidemark apply`, or undo it by applying the file from before"
+        );
+        Ok(())
+    }
+
+    async fn is_heard(&self) -> bool {
+        let start = Instant::now();
+        while start.elapsed() < WATCHED_FOR {
+            let leaders = leaders(self.survivors.members.iter()).await;
+            if leaders.iter().any(|(_, status)| status.core.placement.sites_heard.contains(&self.retirement.site)) {
+                return true;
+            }
+            tokio::time::sleep(POLL_INTERVAL).await;
+        }
+        false
+    }
+
+    /// How far the site's stream has got at each of the others.
+    async fn stream_ends(&self, standing: &Standing) -> anyhow::Result<BTreeMap<SiteId, StreamEnd>> {
+        let leaders = leaders(self.survivors.members.iter()).await;
+        let end_at = |site: &tidemark_plan::Site| {
+            let status = leaders.iter().find(|(member, status)| member.site == site.name && status.core.serving);
+            let ends = &status.with_context(|| format!("{} has no leader", site.name))?.1.core.placement.stream_ends;
+            let id = standing.in_force.placement.site_named(&site.name).context("the placement has changed")?;
+            Ok((id, ends.get(&self.retirement.site).copied().unwrap_or(StreamEnd::NOTHING)))
+        };
+        self.survivors.cluster.sites.iter().map(end_at).collect()
+    }
+
+    /// Takes the site out of the folder, and stops its nodes if they are on this machine.
+    fn record(&self, standing: &Standing) -> anyhow::Result<()> {
+        let ids = standing.aim.placement.spec().ids.clone();
+        let cluster = Cluster { placement_number: standing.number(), ids, ..self.survivors.cluster.clone() };
+        let (roster, _) = nodes::adopt_cluster(&self.folder, standing, &cluster)?;
+        nodes::stop_strays(&self.folder, &roster)
+    }
+
+    /// Each change of the schema names the sites that decide the next, so this makes two that cancel out.
+    async fn renew_voters(&self) -> anyhow::Result<()> {
+        let last = &self.retirement.last;
+        let site = last.placement.sites().find(|&site| last.may_administer(site)).context("no site may do that")?;
+        let connection = Connection::open(&self.survivors.dsn(last.placement.site_name(site))).await?;
+        connection.run("CREATE SCHEMA IF NOT EXISTS tidemark_retiring").await?;
+        connection.run("DROP SCHEMA IF EXISTS tidemark_retiring").await?;
+        Ok(())
+    }
+}
+
+/// The cluster as the retirement leaves it, with its order fixed. The folder may have that already.
+fn cluster_without(cluster: &Cluster, site: &str, heir: &str) -> anyhow::Result<Cluster> {
+    ensure!(cluster.site(heir).is_some() && heir != site, "the heir must be another site of the cluster");
+    if let Some(chosen) = cluster.heirs.get(site) {
+        ensure!(chosen == heir, "its heir is {chosen}");
+        return Ok(cluster.clone());
+    }
+    ensure!(cluster.site(site).is_some(), "there is no such site");
+    let mut rest = cluster.retiring(site, heir);
+    ensure!(
+        rest.settings.admin_sites.is_empty() == cluster.settings.admin_sites.is_empty(),
+        "it is the only one of the admin_sites; add another with `tidemark apply` first"
+    );
+    let placement = tidemark_plan::plan(&rest).plan.placement;
+    rest.order = Some(placement.sites().map(|site| placement.site_name(site).to_owned()).collect());
+    Ok(rest)
+}
