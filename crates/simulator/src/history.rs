@@ -64,10 +64,6 @@ impl History {
             _ => None,
         })
     }
-
-    pub fn last_commit(&self) -> Position {
-        self.receipts.values().map(|receipt| receipt.position).max().unwrap_or(Position::MIN)
-    }
 }
 
 impl Submission {

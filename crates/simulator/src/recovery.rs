@@ -215,7 +215,7 @@ impl Simulation {
     fn read_everything(&mut self, node: NodeId) -> Option<String> {
         let held = self.workload.holdings[self.rank_of(node.site)].iter();
         let places: Vec<_> = held.flat_map(|&(fragment, _)| [Place::Fixed(fragment), named_beside(fragment)]).collect();
-        let freshness = Freshness { max_lag: None, after: Some(self.history.last_commit()) };
+        let freshness = Freshness { max_lag: None, after: Some(self.last_surviving_commit()) };
         let feed = |place, after_seq| Op::Changes { place, after_seq, limit: 100_000 };
         let mut ops: Vec<_> = places.iter().flat_map(|&place| [Op::scan_all(place), feed(place, 0)]).collect();
         ops.push(Op::ListTables);

@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use tidemark_base::{Fragment, Loss, NodeId, Plan, Position, Sequence, SiteId, Stage, StreamEnd};
 use tidemark_core::{Batch, Input, Outcome, PlacementStatus};
 use tidemark_plan::{Retirement, RetirementStep};
@@ -15,8 +16,9 @@ use tidemark_plan::{Retirement, RetirementStep};
 use crate::check::{Violation, ensure};
 use crate::coverage::Path;
 use crate::fault::Fault;
+use crate::history::Receipt;
 use crate::machine::Task;
-use crate::program::{Op, Place};
+use crate::program::{Observation, Op, Place};
 use crate::simulation::{Event, Simulation};
 
 /// What a mix says of its retirement.
@@ -35,6 +37,8 @@ pub(crate) struct Retiring {
     number: u32,
     /// By survivor, fragment and sequence: the last version of the lost site's that has been written to the survivor's store.
     stored: BTreeMap<(SiteId, Fragment, Sequence), Position>,
+    /// By survivor and key: the same, or else a later version from before the removal. A reseed leaves out what that hides.
+    newest: BTreeMap<(SiteId, Bytes), Position>,
     /// Once the stream ends have been agreed.
     loss: Option<Loss>,
 }
@@ -67,7 +71,12 @@ impl Simulation {
             return;
         };
         for (key, version) in &batch.versions {
-            if placement.placement.is_committer(departure.site, version.position) {
+            let is_of_lost = placement.placement.is_committer(departure.site, version.position);
+            if is_of_lost || placement.placement.has_site(departure.site) {
+                let newest = self.retiring.newest.entry((node.site, Bytes::copy_from_slice(key))).or_default();
+                *newest = version.position.max(*newest);
+            }
+            if is_of_lost {
                 let strand = (node.site, Fragment::of(key), version.position.sequence());
                 let last = self.retiring.stored.entry(strand).or_default();
                 *last = version.position.max(*last);
@@ -82,7 +91,27 @@ impl Simulation {
             let last = last_kept.entry((fragment, sequence)).or_default();
             *last = position.max(*last);
         }
+        // Every write reads its key, so whoever wrote a later version had this one.
+        for (id, Receipt { position, transcript }) in &self.history.receipts {
+            let is_deleted =
+                |key| transcript.iter().any(|it| matches!(it, Observation::Deleted { key: it } if it == key));
+            for seen in transcript.iter().filter(|_| self.history.submissions[id].node.site == loss.site) {
+                let Observation::Put { key, .. } = seen else { continue };
+                let is_hidden_at = |site| self.retiring.newest.get(&(site, key.clone())) > Some(position);
+                if !is_deleted(key) && self.placement().sites().any(|site| is_hidden_at(site) && is_clean(site)) {
+                    let last = last_kept.entry((Fragment::of(key), position.sequence())).or_default();
+                    *last = (*position).max(*last);
+                }
+            }
+        }
         Some(Remains { site: loss.site, loss, last_kept })
+    }
+
+    /// A lost site's clock may have gone anywhere since, so its commits do not count.
+    pub(crate) fn last_surviving_commit(&self) -> Position {
+        let lost = self.retiring.loss.as_ref().map(|loss| loss.site);
+        let kept = self.history.receipts.iter().filter(|(id, _)| Some(self.history.submissions[id].node.site) != lost);
+        kept.map(|(_, receipt)| receipt.position).max().unwrap_or(Position::MIN)
     }
 
     /// Whether the run has a loss that it never got to judge.

@@ -10,6 +10,7 @@ mod portals;
 mod readers;
 mod report_copies;
 mod request_ids;
+mod retirement;
 mod savepoints;
 mod schema_changes;
 mod sequences;

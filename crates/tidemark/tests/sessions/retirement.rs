@@ -1,0 +1,140 @@
+//! `tidemark retire` on a cluster from `up`, while clients write.
+
+use std::collections::BTreeSet;
+use std::process::Stdio;
+use std::sync::Mutex;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use crate::support::{Cluster, NOTES, THREE_SITES, eventually, up};
+
+const OTHER_TABLES: &str = "CREATE TABLE secrets (owner text, id integer, PRIMARY KEY (owner, id));";
+
+/// Runs `act` while a client at each of `sites` saves notes of `owner`. Returns the ids that were acknowledged.
+fn while_writing(cluster: &Cluster, sites: &[&str], owner: &str, act: impl FnOnce()) -> BTreeSet<usize> {
+    struct StopOnDrop<'a>(&'a AtomicBool);
+    impl Drop for StopOnDrop<'_> {
+        fn drop(&mut self) {
+            self.0.store(true, Ordering::Relaxed);
+        }
+    }
+    let (saved, is_over) = (&Mutex::new(BTreeSet::new()), &AtomicBool::new(false));
+    std::thread::scope(|scope| {
+        let _stop = StopOnDrop(is_over);
+        for (number, site) in sites.iter().enumerate() {
+            let dsn = cluster.dsn(site);
+            scope.spawn(move || {
+                let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+                runtime.block_on(async {
+                    let (client, connection) = tokio_postgres::connect(&dsn, tokio_postgres::NoTls).await.unwrap();
+                    tokio::spawn(connection);
+                    for id in (100 + number..).step_by(sites.len()).take_while(|_| !is_over.load(Ordering::Relaxed)) {
+                        match client.batch_execute(&format!("INSERT INTO notes VALUES ('{owner}', {id})")).await {
+                            Ok(()) => drop(saved.lock().unwrap().insert(id)),
+                            Err(_) => tokio::time::sleep(std::time::Duration::from_millis(5)).await,
+                        }
+                    }
+                });
+            });
+        }
+        eventually(|| saved.lock().unwrap().len(), |&count| count >= 20);
+        act();
+    });
+    std::mem::take(&mut saved.lock().unwrap())
+}
+
+fn notes_at(cluster: &Cluster, site: &str, owner: &str) -> BTreeSet<usize> {
+    let sql = format!("SELECT id FROM notes WHERE owner = '{owner}'");
+    let rows = eventually(|| cluster.try_sql(site, &sql), Result::is_ok).unwrap();
+    rows.lines().map(|id| id.parse().unwrap()).collect()
+}
+
+#[track_caller]
+fn check_refused(cluster: &Cluster, site: &str, sql: &str, words: &str) {
+    eventually(|| cluster.try_sql(site, sql), |answer| answer.as_ref().expect_err("it is refused").contains(words));
+}
+
+#[test]
+fn a_live_site_hands_over_every_row_and_never_comes_back() {
+    let cluster = Cluster::start(THREE_SITES, &format!("{NOTES}{OTHER_TABLES}"));
+    cluster.await_rows("B", "INSERT INTO secrets VALUES ('B', 7) ON CONFLICT DO NOTHING", "");
+    cluster.await_rows("B", "CREATE TABLE IF NOT EXISTS rates (id integer PRIMARY KEY)", "");
+    cluster.await_rows("B", "INSERT INTO rates VALUES (1) ON CONFLICT DO NOTHING", "");
+    cluster.write("old.toml", &std::fs::read_to_string(cluster.path("data/resolved-cluster.toml")).unwrap());
+    cluster.check_fails("retire B --heir B --yes", "another site");
+    assert!(cluster.run("retire B --heir A").contains("Nothing will be lost"));
+
+    let saved = while_writing(&cluster, &["B", "A"], "B", || {
+        cluster.run("retire B --heir A --yes --timeout 120");
+        eventually(|| notes_at(&cluster, "A", "B"), |ids| ids.iter().any(|id| id % 2 == 1));
+    });
+    for site in ["A", "C"] {
+        eventually(|| notes_at(&cluster, site, "B"), |ids| ids.is_superset(&saved));
+    }
+    cluster.await_rows("A", "SELECT id, _version FROM secrets WHERE owner = 'B'", "7|1");
+    cluster.await_rows("A", "INSERT INTO rates VALUES (2) ON CONFLICT DO NOTHING", "");
+    cluster.await_rows("C", "SELECT id FROM rates ORDER BY id", "1\n2");
+    check_refused(&cluster, "C", "INSERT INTO notes VALUES ('B', 1)", "may not write");
+    cluster.run("check");
+
+    cluster.check_fails("fault start B", "has been retired");
+    cluster.check_fails("apply old.toml", "can never rejoin");
+    let mut old = cluster
+        .command("node old.toml --name B-1 --memory-mib 32 --data-dir data/nodes/B-1 --secrets data/secrets.toml");
+    let output = old.stdin(Stdio::null()).output().unwrap();
+    let said = [output.stdout, output.stderr].map(|it| String::from_utf8(it).unwrap()).concat();
+    assert!(!output.status.success() && said.contains("can never rejoin"), "{said}");
+
+    cluster.run("down");
+    cluster.run(&format!("{} --new-ports", up().replace(" cluster.toml", "")));
+    cluster.await_rows("A", "INSERT INTO notes VALUES ('B', 1) ON CONFLICT DO NOTHING", "");
+    assert!(cluster.run("retire B --heir A --yes").contains("already been retired"));
+    // An heir can be retired in its turn, and the last site alone then decides changes of the schema.
+    cluster.run("retire A --heir C --yes --timeout 120");
+    cluster.await_rows("C", "UPDATE secrets SET id = 8 WHERE owner = 'B'; SELECT id FROM secrets", "8");
+    cluster.run("backup saved");
+    assert!(std::fs::read_to_string(cluster.path("saved/table-1.txt")).unwrap().lines().count() > saved.len());
+}
+
+#[test]
+fn of_a_lost_site_all_that_any_other_has_read_stays_and_the_rest_waits_to_be_accepted() {
+    let file = THREE_SITES.replace("A = 3", "A = 1").replace("B = [\"C\"]", "B = [\"A\", \"C\"]");
+    let file = file.replace("A = [\"B\"]\n", "").replace("order = [\"A\", \"B\", \"C\"]", "");
+    let cluster = Cluster::start(&file, &format!("{NOTES}{OTHER_TABLES}"));
+    cluster.await_rows("B", "INSERT INTO secrets VALUES ('B', 7) ON CONFLICT DO NOTHING", "");
+    let mut read_at_c = BTreeSet::new();
+    while_writing(&cluster, &["B"], "B", || {
+        cluster.run("fault partition A B");
+        let read_at_a = notes_at(&cluster, "A", "B");
+        eventually(|| notes_at(&cluster, "C", "B"), |ids| ids.len() > read_at_a.len() + 20);
+        assert!(cluster.run("retire B --heir A").contains("is alive"), "C still hears from it");
+        read_at_c = notes_at(&cluster, "C", "B");
+        cluster.run("fault kill B");
+    });
+    cluster.run("fault heal");
+    assert!(cluster.run("backup partial --without B").contains("WITHOUT the rows of B"));
+    let shown = eventually(|| cluster.run("retire B --heir A"), |shown| shown.contains("LOST"));
+    assert!(
+        shown.contains("notes, rows of B: from the copy at") && shown.contains("secrets, rows of B: no site"),
+        "{shown}"
+    );
+
+    assert!(cluster.run("retire B --heir A --yes --timeout 120").contains("--accept"));
+    cluster.await_rows("A", "INSERT INTO notes VALUES ('B', 1) ON CONFLICT DO NOTHING", "");
+    let kept = eventually(|| notes_at(&cluster, "A", "B"), |ids| ids.contains(&1));
+    assert!(kept.is_superset(&read_at_c));
+    eventually(|| notes_at(&cluster, "C", "B"), |ids| *ids == kept);
+    cluster.await_rows("A", "SELECT count(*) FROM secrets WHERE owner = 'B'", "0");
+    check_refused(&cluster, "A", "INSERT INTO secrets VALUES ('B', 7)", "may be incomplete");
+    check_refused(
+        &cluster,
+        "A",
+        "INSERT INTO notes SELECT 'A', id FROM secrets WHERE owner = 'B'",
+        "may be incomplete",
+    );
+    cluster.check_fails("apply data/resolved-cluster.toml", "a retirement is unfinished");
+
+    cluster.run("retire B --heir A --yes --accept --timeout 120");
+    cluster.await_rows("A", "INSERT INTO secrets VALUES ('B', 7) ON CONFLICT DO NOTHING", "");
+    cluster.run("check");
+    assert!(cluster.run("apply data/resolved-cluster.toml").contains("already goes by this file"));
+}
