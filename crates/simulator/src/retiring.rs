@@ -9,14 +9,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use tidemark_base::{Fragment, Loss, NodeId, Plan, Position, Sequence, SiteId, Stage, StreamEnd};
+use tidemark_base::{Loss, NodeId, Plan, Position, SiteId, Stage, StreamEnd};
 use tidemark_core::{Batch, Input, Outcome, PlacementStatus};
 use tidemark_plan::{Retirement, RetirementStep};
 
 use crate::check::{Violation, ensure};
 use crate::coverage::Path;
 use crate::fault::Fault;
-use crate::history::Receipt;
 use crate::machine::Task;
 use crate::program::{Observation, Op, Place};
 use crate::simulation::{Event, Simulation};
@@ -35,9 +34,7 @@ pub(crate) struct Departure {
 #[derive(Default)]
 pub(crate) struct Retiring {
     number: u32,
-    /// By survivor, fragment and sequence: the last version of the lost site's that has been written to the survivor's store.
-    stored: BTreeMap<(SiteId, Fragment, Sequence), Position>,
-    /// By survivor and key: the same, or else a later version from before the removal. A reseed leaves out what that hides.
+    /// By survivor and key: the last version that has been written to its store, of the lost site's or from before its removal.
     newest: BTreeMap<(SiteId, Bytes), Position>,
     /// Once the stream ends have been agreed.
     loss: Option<Loss>,
@@ -47,12 +44,14 @@ pub(crate) struct Retiring {
 pub(crate) struct Remains {
     pub site: SiteId,
     pub loss: Loss,
-    last_kept: BTreeMap<(Fragment, Sequence), Position>,
+    newest: BTreeMap<Bytes, Position>,
 }
 
 impl Remains {
-    pub fn has(&self, fragment: Fragment, position: Position) -> bool {
-        self.last_kept.get(&(fragment, position.sequence())).is_some_and(|&last| position <= last)
+    /// Every write reads its key, so whoever wrote a later version had this one. A reseed may have left it out for that reason.
+    pub fn has(&self, write: &Observation, position: Position) -> bool {
+        let (Observation::Put { key, .. } | Observation::Deleted { key }) = write else { return false };
+        self.newest.get(key).is_some_and(|&newest| position <= newest)
     }
 
     /// Whether a copy was kept that has part of a reseed. Its rows are from no one moment, so there is no model of them.
@@ -76,35 +75,17 @@ impl Simulation {
                 let newest = self.retiring.newest.entry((node.site, Bytes::copy_from_slice(key))).or_default();
                 *newest = version.position.max(*newest);
             }
-            if is_of_lost {
-                let strand = (node.site, Fragment::of(key), version.position.sequence());
-                let last = self.retiring.stored.entry(strand).or_default();
-                *last = version.position.max(*last);
-            }
         }
     }
 
     pub(crate) fn remains(&self) -> Option<Remains> {
-        let (loss, mut last_kept) = (self.retiring.loss.clone()?, BTreeMap::<_, Position>::new());
+        let (loss, mut newest) = (self.retiring.loss.clone()?, BTreeMap::<_, Position>::new());
         let is_clean = |site| loss.ends.as_ref().is_some_and(|ends| ends[&site].is_clean);
-        for (&(_, fragment, sequence), &position) in self.retiring.stored.iter().filter(|(key, _)| is_clean(key.0)) {
-            let last = last_kept.entry((fragment, sequence)).or_default();
-            *last = position.max(*last);
+        for ((_, key), &position) in self.retiring.newest.iter().filter(|((site, _), _)| is_clean(*site)) {
+            let newest = newest.entry(key.clone()).or_default();
+            *newest = position.max(*newest);
         }
-        // Every write reads its key, so whoever wrote a later version had this one.
-        for (id, Receipt { position, transcript }) in &self.history.receipts {
-            let is_deleted =
-                |key| transcript.iter().any(|it| matches!(it, Observation::Deleted { key: it } if it == key));
-            for seen in transcript.iter().filter(|_| self.history.submissions[id].node.site == loss.site) {
-                let Observation::Put { key, .. } = seen else { continue };
-                let is_hidden_at = |site| self.retiring.newest.get(&(site, key.clone())) > Some(position);
-                if !is_deleted(key) && self.placement().sites().any(|site| is_hidden_at(site) && is_clean(site)) {
-                    let last = last_kept.entry((Fragment::of(key), position.sequence())).or_default();
-                    *last = (*position).max(*last);
-                }
-            }
-        }
-        Some(Remains { site: loss.site, loss, last_kept })
+        Some(Remains { site: loss.site, loss, newest })
     }
 
     /// A lost site's clock may have gone anywhere since, so its commits do not count.

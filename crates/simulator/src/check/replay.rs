@@ -107,9 +107,9 @@ fn kept_writes<'a>(
     coverage: &mut Coverage,
 ) -> Result<Vec<&'a Observation>, Violation> {
     let writes = turn.transcript.iter().filter(|seen| turn.commits && seen.is_write());
-    let (kept, lost): (Vec<_>, Vec<_>) = writes.partition(|write| remains.has(write.fragment(), turn.position));
+    let (kept, lost): (Vec<_>, Vec<_>) = writes.partition(|write| remains.has(write, turn.position));
     coverage.reach_if(!lost.is_empty(), Path::LostWriteDropped);
-    // A deletion may have found no row, or have taken back a put, and then nothing was sent.
+    // A deletion may have found no row, or have taken back a put, and then nothing was sent. A dropped table keeps nothing.
     let has_deletions = turn.transcript.iter().any(|seen| matches!(seen, Observation::Deleted { .. }));
     for fragment in lost.iter().map(|write| write.fragment()).filter(|_| !kept.is_empty() && !has_deletions) {
         coverage.reach(Path::LostTransactionTorn);

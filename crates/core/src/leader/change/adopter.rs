@@ -66,8 +66,13 @@ impl Adopter {
         let is_first_step = step.stage == change.first_stage();
         // It may have missed a change that only undid another, and so gave the placement a new number.
         let is_in_force = |it: &PlanSpec| it.placement == context.base_plan.placement.spec().renewed_as(&it.placement);
-        // A removal that has not reached every site may be begun again at one that lacks it.
-        let follows_on = is_new_site || is_in_force(&change.old) || change.is_removal() && is_in_force(&change.new);
+        // A removal may be begun again before it has reached every site, at one that has it or at one that lacks it.
+        let (own, new) = (context.base_plan.placement.spec(), &change.new.placement);
+        let repeats_removal = || match own.site_removed_by(new) {
+            Some(_) => step.stage == Stage::Settled && change.is_well_formed() && own.check_change_to(new).is_ok(),
+            None => change.is_removal() && is_in_force(&change.new),
+        };
+        let follows_on = is_new_site || is_in_force(&change.old) || repeats_removal();
         let has_this_site = || change.new.to_plan().placement.has_site(context.site);
         if is_first_step && follows_on && change.is_well_formed() && has_this_site() {
             self.offer = Some((step, Some(change)));
@@ -96,7 +101,11 @@ impl Adopter {
         state: &SiteState,
     ) -> Option<(Step, Option<Arc<Change>>)> {
         // Those who hold prepared rows under the next placement have not been told of them.
-        if pending.changes.prepared.is_some() {
+        // A removal gives nobody any rows to read, and the change of the schema may lack a majority until it is in force.
+        let removes =
+            |it: &Arc<Change>| context.base_plan.placement.spec().site_removed_by(&it.new.placement).is_some();
+        let is_removal = self.offer.as_ref().is_some_and(|(_, change)| change.as_ref().is_some_and(removes));
+        if pending.changes.prepared.is_some() && !is_removal {
             return None;
         }
         self.offer.take_if(|(step, change)| {

@@ -135,6 +135,9 @@ impl Proposer {
             return Vec::new();
         }
         self.slot.note_ballot(now, pending.vote.promised);
+        // A voter that has been removed meanwhile would never answer.
+        let placement = self.context.placement();
+        self.slot.attempt.take_if(|attempt| attempt.voters != committed.voters(placement));
         if !is_wanted {
             self.slot.attempt = None;
             return Vec::new();
