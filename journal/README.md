@@ -34,6 +34,7 @@ One file for each key decision: the problem, the options with their numbers, wha
 - [Numbered fields on disk and on the wire](tagged-formats.md)
 - [Stable ids, and ranks only in positions](stable-ids.md)
 - [Changing the placement while bookings run](changing-placement.md)
+- [Retiring a port, alive or lost](retiring.md)
 - [One memory budget, and bulk loads](memory-and-loading.md)
 - [Too much work, and too many logins](overload.md)
 - [A flight recorder, and the stalls that it showed](flight-recorder.md)

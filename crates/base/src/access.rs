@@ -110,6 +110,9 @@ pub trait Access {
     /// until they have the change. What it has read there then still holds when the change is in force.
     fn hold_fragment(&mut self, fragment: Fragment) -> Result<(), Stop>;
 
+    /// Sets whether the run may use [unaccepted](crate::Withheld::Unaccepted) rows like any others, from here on.
+    fn use_unaccepted_rows(&mut self, _is_allowed: bool) {}
+
     /// Whether a change of the schema would be in force everywhere from its own position on, as with one site and one lane.
     fn is_schema_change_immediate(&self) -> bool {
         false

@@ -1,6 +1,7 @@
 //! Runs a program's calls in order, on any [`Access`].
 
 use tidemark_base::{Access, Stop};
+use tidemark_sql::setting::{USE_UNACCEPTED_ROWS, changed};
 use tidemark_sql::{Caller, Draws, Engine, Error, Grantee, Group, Rights, Tag};
 use tidemark_value::{Context, SessionFacts, SqlError, Timestamp};
 
@@ -49,6 +50,8 @@ impl Run<'_> {
                 settings: call.settings.clone(),
                 has_cursors: call.has_cursors,
             };
+            let is_mending = || changed(call.settings.as_deref(), USE_UNACCEPTED_ROWS) == Some("on");
+            access.use_unaccepted_rows(self.rights == Rights::Administrator && is_mending());
             let mut guard = Guard::new(access, call, self.rights, self.has_stopwatch);
             if self.is_on_snapshot || call.seen.is_some() {
                 guard.keep_notes();

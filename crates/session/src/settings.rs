@@ -9,7 +9,8 @@ use tidemark_base::Position;
 use tidemark_core::Freshness;
 pub use tidemark_sql::setting::{KNOWN, parse_bool, unrecognized};
 use tidemark_sql::setting::{
-    Kind, Known, TEXT_KEYS_NAME_OWNERS, TRUST_EXISTING_ROWS, changed, known, parse_duration, show_duration,
+    Kind, Known, TEXT_KEYS_NAME_OWNERS, TRUST_EXISTING_ROWS, USE_UNACCEPTED_ROWS, changed, known, parse_duration,
+    show_duration,
 };
 use tidemark_sql::{Column, SettingCall};
 use tidemark_value::{ChangedSettings, Result, SqlError, Type, sqlstate};
@@ -111,13 +112,15 @@ impl Settings {
                 self.set_other(name, value).map(|()| self.notice_level = NoticeLevel::of(value))?
             }
             "check_function_bodies" => self.set_other(name, &show_bool(parse_bool(name, value)?))?,
-            TEXT_KEYS_NAME_OWNERS | TRUST_EXISTING_ROWS => {
+            TEXT_KEYS_NAME_OWNERS | TRUST_EXISTING_ROWS | USE_UNACCEPTED_ROWS => {
                 let value = given.map(|value| parse_bool(name, value)).transpose()?;
                 self.set_other(name, &value.map(show_bool).unwrap_or_default())?
             }
             _ => self.set_other(name, value)?,
         }
-        if !name.starts_with("tidemark.") || [TEXT_KEYS_NAME_OWNERS, TRUST_EXISTING_ROWS].contains(&name) {
+        if !name.starts_with("tidemark.")
+            || [TEXT_KEYS_NAME_OWNERS, TRUST_EXISTING_ROWS, USE_UNACCEPTED_ROWS].contains(&name)
+        {
             self.note_change(name);
         }
         Ok(())

@@ -38,6 +38,9 @@ pub const TEXT_KEYS_NAME_OWNERS: &str = "tidemark.text_keys_name_owners";
 /// While it is on, a new foreign key counts as valid without a look at the rows. A restore uses it.
 pub const TRUST_EXISTING_ROWS: &str = "tidemark.trust_existing_rows";
 
+/// While it is on, an administrator may write, and so mend, the rows of a lost site that have yet to be accepted.
+pub const USE_UNACCEPTED_ROWS: &str = "tidemark.use_unaccepted_rows";
+
 const ISOLATION: Kind = Kind::OneOf(&["serializable", "repeatable read", "read committed", "read uncommitted"]);
 const ON: Kind = Kind::OneOf(&["on", "true", "yes", "1"]);
 const OFF: Kind = Kind::OneOf(&["off", "false", "no", "0"]);
@@ -131,6 +134,7 @@ pub const KNOWN: &[Known] = &[
     quiet("tidemark.site", Kind::Session),
     quiet(TEXT_KEYS_NAME_OWNERS, Kind::Free("")),
     quiet(TRUST_EXISTING_ROWS, Kind::Free("")),
+    quiet(USE_UNACCEPTED_ROWS, Kind::Free("")),
     quiet("tidemark.waited_for", Kind::Session),
     reported("TimeZone", UTC),
     quiet("transaction_deferrable", Kind::Free("off")),

@@ -103,6 +103,7 @@ pub(crate) struct Run<'a> {
     pub spent: u64,
     /// Whether it must follow every site's transactions under older schemas.
     needs_all_sites: bool,
+    may_use_unaccepted: bool,
     /// The fragments that it keeps others from, whether or not it writes them.
     held_fragments: BTreeSet<Fragment>,
     /// What the executor has last said that it holds.
@@ -165,6 +166,7 @@ impl<'a> Run<'a> {
             pin: None,
             spent: 0,
             needs_all_sites: false,
+            may_use_unaccepted: false,
             held_fragments: BTreeSet::new(),
             held_bytes: 0,
             feed: None,
@@ -226,7 +228,7 @@ impl<'a> Run<'a> {
             return Err(Stop::Retired);
         }
         let holding = self.view.context.holding(fragment).ok_or(Stop::NotHeld(fragment))?;
-        let withheld = self.view.context.placement().withheld(fragment);
+        let withheld = self.withheld(fragment);
         #[cfg(debug_assertions)]
         let withheld = withheld.filter(|&it| it == Withheld::Sealed || !crate::Mistake::UseUnacceptedRows.is_planted());
         if holding.mode == Mode::Report || withheld.is_some() {
@@ -239,14 +241,18 @@ impl<'a> Run<'a> {
         Ok(holding)
     }
 
+    fn withheld(&self, fragment: Fragment) -> Option<Withheld> {
+        let withheld = self.view.context.placement().withheld(fragment);
+        withheld.filter(|&it| it == Withheld::Sealed || !self.may_use_unaccepted)
+    }
+
     fn refusal_to_read(&self, fragment: Fragment) -> Stop {
-        let is_withheld = self.view.context.placement().withheld(fragment).is_some();
-        if is_withheld { Stop::Withheld(fragment) } else { Stop::NotHeld(fragment) }
+        if self.withheld(fragment).is_some() { Stop::Withheld(fragment) } else { Stop::NotHeld(fragment) }
     }
 
     fn writable(&self, fragment: Fragment) -> Result<&'a Holding, Stop> {
         let (context, placement) = (&self.view.context, self.view.context.placement());
-        if placement.withheld(fragment).is_some() && placement.writers(fragment.owner).contains(&context.site) {
+        if self.withheld(fragment).is_some() && placement.writers(fragment.owner).contains(&context.site) {
             return Err(Stop::Withheld(fragment));
         }
         let is_allowed =
@@ -530,6 +536,10 @@ impl Access for Run<'_> {
 
     fn keys_written(&self, fragment: Fragment) -> Vec<Bytes> {
         self.writes.within(fragment).map(|(key, ..)| key.clone()).collect()
+    }
+
+    fn use_unaccepted_rows(&mut self, is_allowed: bool) {
+        self.may_use_unaccepted = is_allowed;
     }
 
     /// A run commits only above all that it has seen. Another writer of a group's rows needs this site's mark to get that far,

@@ -50,7 +50,7 @@ fn notes_at(cluster: &Cluster, site: &str, owner: &str) -> BTreeSet<usize> {
 
 #[track_caller]
 fn check_refused(cluster: &Cluster, site: &str, sql: &str, words: &str) {
-    eventually(|| cluster.try_sql(site, sql), |answer| answer.as_ref().expect_err("it is refused").contains(words));
+    eventually(|| cluster.try_sql(site, sql).expect_err("it is refused"), |error| error.contains(words));
 }
 
 #[test]
@@ -101,6 +101,8 @@ fn of_a_lost_site_all_that_any_other_has_read_stays_and_the_rest_waits_to_be_acc
     let file = file.replace("A = [\"B\"]\n", "").replace("order = [\"A\", \"B\", \"C\"]", "");
     let cluster = Cluster::start(&file, &format!("{NOTES}{OTHER_TABLES}"));
     cluster.await_rows("B", "INSERT INTO secrets VALUES ('B', 7) ON CONFLICT DO NOTHING", "");
+    cluster.run("backup whole");
+    cluster.await_rows("B", "INSERT INTO secrets VALUES ('B', 8) ON CONFLICT DO NOTHING", "");
     let mut read_at_c = BTreeSet::new();
     while_writing(&cluster, &["B"], "B", || {
         cluster.run("fault partition A B");
@@ -131,10 +133,16 @@ fn of_a_lost_site_all_that_any_other_has_read_stays_and_the_rest_waits_to_be_acc
         "INSERT INTO notes SELECT 'A', id FROM secrets WHERE owner = 'B'",
         "may be incomplete",
     );
+    cluster.check_fails("retire B --heir A --yes --backup partial", "made without the rows of B");
+    for loaded in ["Loaded 1 rows", "Loaded 0 rows"] {
+        assert!(cluster.run("retire B --heir A --yes --backup whole").contains(loaded));
+    }
+    cluster.await_rows("A", "SELECT id FROM secrets WHERE owner = 'B'", "7");
+    check_refused(&cluster, "A", "DELETE FROM secrets WHERE owner = 'B'", "may be incomplete");
     cluster.check_fails("apply data/resolved-cluster.toml", "a retirement is unfinished");
 
     cluster.run("retire B --heir A --yes --accept --timeout 120");
-    cluster.await_rows("A", "INSERT INTO secrets VALUES ('B', 7) ON CONFLICT DO NOTHING", "");
+    cluster.await_rows("A", "INSERT INTO secrets VALUES ('B', 9) ON CONFLICT DO NOTHING", "");
     cluster.run("check");
     assert!(cluster.run("apply data/resolved-cluster.toml").contains("already goes by this file"));
 }

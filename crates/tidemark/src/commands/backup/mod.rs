@@ -2,7 +2,7 @@
 //!
 //! It holds statements and rows, and nothing of the plan, so it can be restored under another cluster file.
 
-mod manifest;
+pub(super) mod manifest;
 mod pages;
 pub mod restore;
 pub mod take;

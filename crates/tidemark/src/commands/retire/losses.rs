@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use tidemark_base::{LayoutId, OwnerId, Placement, PlacementSpec};
 
+use super::from_backup::Backup;
 use crate::output::say;
 
 /// Lines about one table and owner each.
@@ -11,11 +12,13 @@ use crate::output::say;
 pub struct Losses {
     whole: Vec<String>,
     incomplete: Vec<String>,
+    /// Those tables and owners among the incomplete that are to come from the backup.
+    pub from_backup: Vec<(String, String)>,
 }
 
 impl Losses {
     /// It is empty unless `spec` has a loss whose stream ends are agreed. `tables` are those that exist.
-    pub fn of(spec: &PlacementSpec, tables: &BTreeMap<String, LayoutId>) -> Self {
+    pub fn of(spec: &PlacementSpec, tables: &BTreeMap<String, LayoutId>, backup: Option<&Backup>) -> Self {
         let (placement, mut losses) = (Placement::new(spec.clone()), Self::default());
         let Some(loss) = spec.loss.as_ref().filter(|loss| loss.ends.is_some()) else { return losses };
         let owners: BTreeSet<OwnerId> = loss.holders.keys().map(|&(_, owner)| owner).collect();
@@ -32,7 +35,13 @@ impl Losses {
                         losses.whole.push(format!("{rows}: from the copy at {source}"))
                     }
                     Some(source) => losses.incomplete.push(format!("{rows}: the best copy, at {source}, is older")),
-                    None => losses.incomplete.push(format!("{rows}: no site has a copy, so ALL are lost")),
+                    None if let Some(position) = backup.and_then(|backup| backup.position_of(table, name)) => {
+                        losses.incomplete.push(format!("{rows}: from the backup, so all since {position} is lost"));
+                        losses.from_backup.push((table.clone(), name.to_owned()));
+                    }
+                    None => losses
+                        .incomplete
+                        .push(format!("{rows}: no site has a copy, so ALL are lost but for a --backup")),
                 }
             }
         }

@@ -3,15 +3,19 @@
 //! A retirement is two or three changes of placement, which [`tidemark_plan::Retirement`] works out from the plan in force.
 //! This command has each begun and follows it, as `apply` does. So it too can be cut short anywhere, and run again.
 
+mod from_backup;
 mod losses;
 
 use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
 use tidemark_base::{PlacementSpec, SiteId, Stage, StreamEnd};
 use tidemark_plan::{Cluster, Retirement, RetirementStep};
 
+use self::from_backup::Backup;
 use self::losses::Losses;
 use super::apply::standing::{Standing, leaders};
 use super::apply::{nodes, progress};
@@ -42,6 +46,10 @@ pub struct Arguments {
     #[arg(long)]
     yes: bool,
 
+    /// A folder from `tidemark backup`, for the rows of a lost site that no other site has a copy of
+    #[arg(long, value_name = "DIR")]
+    backup: Option<PathBuf>,
+
     /// Let writers use the lost site's rows that may be incomplete. Until then, only read-only transactions can
     #[arg(long, requires = "yes")]
     accept: bool,
@@ -57,11 +65,12 @@ struct Job {
     /// The cluster without the site.
     survivors: Roster,
     is_lost: bool,
+    backup: Option<Arc<Backup>>,
 }
 
 pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let Arguments { site, heir, .. } = &arguments;
-    let prepared = Job::prepare(arguments.folder.open()?, site, heir).await;
+    let prepared = Job::prepare(arguments.folder.open()?, site, heir, arguments.backup.as_deref()).await;
     let job = prepared.with_context(|| format!("cannot retire {site}; nothing has been changed"))?;
     if !arguments.yes {
         say!("\nNothing has been changed. Add --yes to go on.");
@@ -75,12 +84,13 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
 
 impl Job {
     /// Checks that the site can be retired, and says what that would do.
-    async fn prepare(folder: Folder, site: &str, heir: &str) -> anyhow::Result<Self> {
+    async fn prepare(folder: Folder, site: &str, heir: &str, backup: Option<&Path>) -> anyhow::Result<Self> {
+        let backup = backup.map(|path| Backup::open(path, site).map(Arc::new)).transpose()?;
         let roster = folder.roster()?;
         let cluster = cluster_without(&roster.cluster, site, heir)?;
         let retirement = Retirement { site: site.into(), heir: heir.into(), last: tidemark_plan::plan(&cluster).plan };
         let survivors = Roster::new(cluster, roster.secrets.clone(), roster.authority_file.clone())?;
-        let mut job = Self { folder, retirement, survivors, is_lost: false };
+        let mut job = Self { folder, retirement, survivors, is_lost: false, backup };
         let standing = job.standing().await?;
         job.check_is_next(&standing)?;
         let in_force = &standing.in_force;
@@ -100,10 +110,17 @@ impl Job {
                     note!("warning: {site} is running, and only cut off. Mend the link, and it can hand over alive.");
                 }
                 let sealed = in_force.placement.after_losing(site, heir);
-                Losses::of(&sealed.with_stream_ends(job.stream_ends(&standing).await?), &standing.layouts).show();
+                Losses::of(
+                    &sealed.with_stream_ends(job.stream_ends(&standing).await?),
+                    &standing.layouts,
+                    job.backup.as_deref(),
+                )
+                .show();
             }
             Some(RetirementStep::Gather) => say!("{site} has been removed, and its rows have yet to be gathered."),
-            Some(RetirementStep::Accept) => Losses::of(in_force.placement.spec(), &standing.layouts).show(),
+            Some(RetirementStep::Accept) => {
+                Losses::of(in_force.placement.spec(), &standing.layouts, job.backup.as_deref()).show()
+            }
             None => say!("{site} has already been retired."),
         }
         Ok(job)
@@ -123,7 +140,11 @@ impl Job {
                 progress::follow(&self.survivors, &change.coordinator, change.number, &mut []).await?;
                 continue;
             }
-            let losses = Losses::of(standing.in_force.placement.spec(), &standing.layouts);
+            let losses = Losses::of(standing.in_force.placement.spec(), &standing.layouts, self.backup.as_deref());
+            if let Some(backup) = self.backup.clone().filter(|_| !losses.from_backup.is_empty()) {
+                let (folder, site, wanted) = (self.folder.clone(), site.clone(), losses.from_backup.clone());
+                tokio::task::spawn_blocking(move || backup.load(&folder, &site, &wanted)).await??;
+            }
             match step {
                 Some(RetirementStep::Accept) if !may_accept && !losses.is_empty() => break Some(losses),
                 Some(step) => self.take(step, &standing).await?,
