@@ -51,7 +51,7 @@ impl Run<'_> {
                 has_cursors: call.has_cursors,
             };
             let is_mending = || changed(call.settings.as_deref(), USE_UNACCEPTED_ROWS) == Some("on");
-            access.use_unaccepted_rows(self.rights == Rights::Administrator && is_mending());
+            access.use_unaccepted_rows(self.rights.level == Group::Administrator && is_mending());
             let mut guard = Guard::new(access, call, self.rights, self.has_stopwatch);
             if self.is_on_snapshot || call.seen.is_some() {
                 guard.keep_notes();
