@@ -13,6 +13,8 @@ use crate::{Consensus, DiskError, EntryId, HardState, LogEntry, LogIndex, LogWri
 const CATCH_UP_FACTOR: u64 = 32;
 /// How much of the log is read from disk at once for a store that is catching up with it.
 const REPLAY_BYTES: u64 = 1 << 20;
+/// The longest that a slow sync of a vote puts off the next election, once it has ended.
+const VOTE_HEARTBEATS_MAX: u32 = 60;
 /// A sync that takes longer than this has hung.
 const SLOW_SYNC_MAX: Duration = Duration::from_millis(1500);
 
@@ -30,6 +32,8 @@ pub(crate) struct Syncs {
     stuck_heartbeats: u32,
     /// The last write that had a term or a vote.
     hard_state_write: u64,
+    /// Twice the heartbeats for which that write was under way, less those that have passed since.
+    vote_heartbeats: u32,
     /// Where the log ended at each of the last few heartbeats, the oldest first.
     recent_ends: [u64; 4],
 }
@@ -52,6 +56,7 @@ impl Syncs {
             announced: 0,
             stuck_heartbeats: 0,
             hard_state_write: 0,
+            vote_heartbeats: 0,
             recent_ends: [0; 4],
         }
     }
@@ -60,7 +65,21 @@ impl Syncs {
         self.waiting.is_empty()
     }
 
+    /// Whether an election may only be waiting for slow disks. A candidate asks for votes once its own is synced, and the
+    /// others' are likely to take as long. If it began again meanwhile, no election would ever end.
+    pub fn is_vote_under_way(&self) -> bool {
+        self.vote_heartbeats > 2
+    }
+
+    fn is_hard_state_synced(&self) -> bool {
+        self.hard_state_write < self.waiting.front().map_or(self.last_number + 1, |waiting| waiting.write)
+    }
+
     pub fn note_heartbeat(&mut self, last_index: u64) {
+        self.vote_heartbeats = match self.is_hard_state_synced() {
+            true => self.vote_heartbeats.saturating_sub(1),
+            false => (self.vote_heartbeats + 2).min(VOTE_HEARTBEATS_MAX),
+        };
         self.recent_ends.rotate_left(1);
         self.recent_ends[3] = last_index;
         self.stuck_heartbeats = if self.waiting.is_empty() { 0 } else { self.stuck_heartbeats.saturating_add(1) };
@@ -226,11 +245,9 @@ impl Consensus {
     /// The answer to a heartbeat promises only the term. Behind slow syncs it would come so late that the leader took itself
     /// for cut off, and an election on those same disks would silence the site for seconds. A disk that hangs still shows.
     fn need_not_wait(&self, message: &eraftpb::Message) -> bool {
-        let syncs = &self.syncs;
-        let first_unsynced = syncs.waiting.front().map_or(syncs.last_number + 1, |waiting| waiting.write);
         message.get_msg_type() == eraftpb::MessageType::MsgHeartbeatResponse
-            && syncs.hard_state_write < first_unsynced
-            && self.config.heartbeat * syncs.stuck_heartbeats < SLOW_SYNC_MAX
+            && self.syncs.is_hard_state_synced()
+            && self.config.heartbeat * self.syncs.stuck_heartbeats < SLOW_SYNC_MAX
     }
 
     fn write_then_send(

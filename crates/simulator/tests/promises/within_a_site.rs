@@ -367,3 +367,15 @@ fn a_site_whose_disks_are_all_slow_keeps_its_leader() -> Script {
     cluster.commit(members(LOW)[0], slots, 0)?;
     cluster.finish().map(drop)
 }
+
+#[test]
+fn a_site_elects_a_leader_although_every_vote_takes_longer_to_sync_than_the_election_timeout() -> Script {
+    let mut cluster = start()?;
+    let [leader, others @ ..] = cluster.roles(TOP);
+    let term = cluster.hard_state(leader).term;
+    others.into_iter().try_for_each(|node| cluster.inject(Fault::SlowDisk(node, millis(1200))))?;
+    cluster.inject(Fault::Kill(leader))?;
+    assert!(cluster.run_until(millis(8000), |cluster| cluster.leader(TOP).is_some())?);
+    assert!(cluster.hard_state(others[0]).term.0 <= term.0 + 2, "{:?}", cluster.hard_state(others[0]));
+    cluster.finish().map(drop)
+}
