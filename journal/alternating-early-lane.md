@@ -55,7 +55,10 @@ From the simulator's `freight` example, with 3,000 writers a second. Each is one
 
 § Before the second mistake below was mended. ‡ At 2,000 a second.
 
-REALFIGURES
+On real nodes, at 12,000 transactions a second on three 8-core virtual machines and with debug assertions, replans had a p99 of 337 and 343 on dense, and 331 to 338 in three runs on cluster.
+One run of `mixed`, left to choose, kept two lanes: plain bookings 32, exact 214, spanning 650, replans 560, and none refused. One of `exact` on dense gave 168.
+
+In those runs 0.5 to 1.3% of plain bookings used a stale plan, by up to 30 ms. The three machines' clocks were up to 137 ms apart. On one machine, at 8,000 a second, none of 22,000 did, on either graph.
 
 **More ports.** On the networks of `workloads/growth`, with 100 writers a second at each port, replans had a p99 of 236 ms at 14 ports and 313 at 100. That is 1.33
 times, where 1.2 was wanted. But the 14 ports lie in two regions, so their phase is 64 ms, against 90 for the 100. In phases it is 3.7 and 3.5, and the 14 freight ports,

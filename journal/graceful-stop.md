@@ -18,7 +18,8 @@ for as long as connections keep leaving, and 5 s at most. Then it ends the idle 
 
 All 42 nodes were restarted in turn under load, with 15,000 terminals on three virtual machines.
 
-ROLLFIGURES
+That was one run at 8,000 transactions a second, and 4 of about 880,000 requests lost their connection. Nothing else was refused, and the booking p99 over the whole restart was 15.5 ms.
+That build stopped waiting after 0.1 s without a departure, and after 3.5 s at most. The longer waits above came afterwards, and have not been measured.
 
 What is left are terminals that stayed idle for the whole wait, and then spoke within a round trip of the farewell. Their requests had no effect. No server can rule that out, and a client that
 never looks at an idle socket, such as pgbench, finds out only with its next request in any case.

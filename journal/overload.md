@@ -71,7 +71,9 @@ One run each, on an 8-core virtual machine, with debug assertions and 15,000 ter
 | one site on 2 cores | 28,000 | 9,800 | 9; 235 | 18; 392 |
 | 42 nodes on 6 cores, with the probe that failed | 24,000 | 15,900 | 1,223; 8,888 | 3,555; 9,822 |
 | 42 nodes on 6 cores | 24,000 | 9,600 | 50; 613 | 122; 703 |
-OVERFIGURES
 
 So the median refusal meets the target of 50 ms, and the p99 does not. Goodput falls where cores are the limit, because a refusal costs a third to a half as much as a quote: the request must still be read, parsed and answered.
 A long queue avoids that only by leaving the excess with the clients. The 42 nodes are slow on 6 cores at any rate: at 7,000 a second, with nothing refused, their bookings took 64 and 384 ms.
+
+**The new probe then saw too much.** On a machine that other programs kept full, it refused a quarter of the retail workload's 900 transactions a second, and the rest were no quicker. So a probe now counts as late
+only if 200 transactions began while it waited, or 20 once the node is shedding. The same run then had no refusal. The table is from before that change, and before the share was made to fall more slowly.

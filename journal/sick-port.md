@@ -36,4 +36,8 @@ stayed at a p99 of 10 to 17 ms. But ZADUR changed its leader three times, each e
 Raft's library has a follower hold *every* message until its log is synced, answers to heartbeats too. With syncs of 400 ms the leader heard nothing for an election timeout, and stepped down. Such an answer promises only the term, so it
 now goes at once if the term is on the disk, unless the disk has hung for 1.5 s. And a leader whose own sync is slow now hands over only if the others' are prompt. No script had slowed all three disks of a site for long.
 
-SICKFIGURES
+The same cap was then applied again. For 29 s there was no election, no other port refused anything, and their bookings had a p99 of 8 to 20 ms in each second, at the ports that read ZADUR too.
+Then the disk grew slower still, the leader stepped down, and eleven seconds of elections followed, during which the ports that need ZADUR refused writes. A vote took longer to sync than the election timeout, so every candidate
+began again before it could win. A member now puts off its next election by twice the time that its last vote took to sync. A script shows that; it has not been run on real disks.
+
+Recovery on real nodes was seen only in the first run, where refusals ended and ZADUR's bookings were back at 6 ms within about a second of the cure. With NLRTM's link 200 ms slower for 13 s of a 25 s run, bookings had a p99 of 15 ms and replans of 707, and nothing was refused.
