@@ -53,11 +53,18 @@ if some survivor's store was given that version or a later one of the key, and r
 - **Two wrong checkers.** The first kept a lost site's writes up to the last that had arrived in each lane. But a reseed leaves out versions that
   later ones hide, so it expected too few. Patching that for inserts still missed deletions. Going by key removed both cases.
 
-After that, 2,000 seeds of `simulate --retire` passed. In them, 619 sites handed over and 1,381 were lost. Four planted mistakes are
+After that, 5,000 seeds of `simulate --retire` passed. In the first 2,000, 619 sites handed over and 1,381 were lost. Four planted mistakes are
 each caught within 30 seeds: keeping unequal copies, keeping the lost site's fences, letting writers read unaccepted rows, and counting the removed vote.
 
 **Not checked by any seed:** a change of the schema that the lost site itself had in flight; the rows of a run in which the best copy was in the middle of a
 reseed, which count as incomplete; SQL clients; and a second retirement, which only a test on real nodes makes. The model check does not cover retirement.
+
+## What a real cluster found
+
+We retired two of the 14 freight ports, with one node each and 200,000 records, at 2,000 transactions a second on a busy machine. The live one took 5 s.
+We killed the other and ran the command at once. The survivors had heard from it a moment before, so the command took it for alive, and waited for
+a handover that could not come. It now lets 1.5 s pass before it listens, and gives up on a handover whose port falls silent. Afterwards `tidemark check` found
+all copies equal. No retirement has been run at peak load, with a recorded history, or on separate machines.
 
 ## Not built
 

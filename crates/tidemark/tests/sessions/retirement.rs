@@ -111,6 +111,7 @@ fn of_a_lost_site_all_that_any_other_has_read_stays_and_the_rest_waits_to_be_acc
         assert!(cluster.run("retire B --heir A").contains("is alive"), "C still hears from it");
         read_at_c = notes_at(&cluster, "C", "B");
         cluster.run("fault kill B");
+        assert!(cluster.run("retire B --heir A").contains("LOST"), "its last pings do not make it alive");
     });
     cluster.run("fault heal");
     assert!(cluster.run("backup partial --without B").contains("WITHOUT the rows of B"));

@@ -26,6 +26,10 @@ use crate::survey::Roster;
 
 /// A site counts as lost only if no other has heard from it for this long. That is ample for an election.
 const WATCHED_FOR: Duration = Duration::from_secs(3);
+/// By then the pings that a site sent before it died have arrived, and no longer count as recent.
+const ECHOES_FOR: Duration = Duration::from_millis(1500);
+/// A handover is given up on when its site has been silent for this long.
+const HANDOVER_PATIENCE: Duration = Duration::from_secs(15);
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// How long the other sites may take until all of them serve.
 const PATIENCE: Duration = Duration::from_secs(15);
@@ -95,7 +99,8 @@ impl Job {
         job.check_is_next(&standing)?;
         let in_force = &standing.in_force;
         if job.retirement.next_step(in_force, false) == Some(RetirementStep::HandOver) {
-            job.is_lost = !job.is_heard().await;
+            tokio::time::sleep(ECHOES_FOR).await;
+            job.is_lost = !job.is_heard_within(WATCHED_FOR).await;
         }
         match job.retirement.next_step(in_force, job.is_lost) {
             Some(RetirementStep::HandOver) => {
@@ -137,7 +142,7 @@ impl Job {
             }
             // A removal replaces whatever was waiting for the lost site.
             if let Some(change) = standing.unfinished.as_ref().filter(|_| step != Some(RetirementStep::Seal)) {
-                progress::follow(&self.survivors, &change.coordinator, change.number, &mut []).await?;
+                self.follow(&change.coordinator, change.number, step).await?;
                 continue;
             }
             let losses = Losses::of(standing.in_force.placement.spec(), &standing.layouts, self.backup.as_deref());
@@ -177,7 +182,24 @@ impl Job {
         let number = standing.number().max(self.survivors.cluster.placement_number) + 1;
         let plan = self.retirement.plan_for(step, &standing.in_force, ends, number);
         let coordinator = progress::begin_plan(&self.survivors, standing, &plan).await?;
-        progress::follow(&self.survivors, &coordinator, number, &mut []).await
+        self.follow(&coordinator, number, Some(step)).await
+    }
+
+    /// Waits for the end of a change. A handover never turns into a loss by itself, since the operator was promised none.
+    async fn follow(&self, coordinator: &str, number: u32, step: Option<RetirementStep>) -> anyhow::Result<()> {
+        let silence = async {
+            while self.is_heard_within(HANDOVER_PATIENCE).await {
+                tokio::time::sleep(ECHOES_FOR).await;
+            }
+        };
+        let needs_site = matches!(step, Some(RetirementStep::HandOver | RetirementStep::Remove));
+        let (site, mut no_nodes) = (&self.retirement.site, []);
+        tokio::select! {
+            ended = progress::follow(&self.survivors, coordinator, number, &mut no_nodes) => ended,
+            () = silence, if needs_site => {
+                bail!("{site} has fallen silent. Bring it back; or, if it is gone, see without --yes what would be lost")
+            }
+        }
     }
 
     /// Waits until all the other sites serve.
@@ -223,9 +245,9 @@ impl Job {
         Ok(())
     }
 
-    async fn is_heard(&self) -> bool {
+    async fn is_heard_within(&self, patience: Duration) -> bool {
         let start = Instant::now();
-        while start.elapsed() < WATCHED_FOR {
+        while start.elapsed() < patience {
             let leaders = leaders(self.survivors.members.iter()).await;
             if leaders.iter().any(|(_, status)| status.core.placement.sites_heard.contains(&self.retirement.site)) {
                 return true;
