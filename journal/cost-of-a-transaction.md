@@ -32,6 +32,8 @@ With it, and with the help for busy leaders below, it did all 100,000, with a p9
 | A flush looks only at the links that have something queued, and a leader's own sync does not wake it before a follower has answered. | About 5 µs for the first. The second was not measured alone. |
 | The core thread applies small batches itself. | 654 µs against 677. |
 
+On a slow or busy host, dense's leaders reach that 70% at peak. Prefetching then takes about 35 µs a transaction, and we do not know whether it repays that there.
+
 ## Tried, and not kept
 
 | guess | result |
@@ -46,6 +48,7 @@ With it, and with the help for busy leaders below, it did all 100,000, with a p9
 ## Not reached
 
 - **100,000 a second with a p99 under 100.** The machine is full: the servers take 23 cores, and the driver and the kernel most of the rest. It needs about a sixth less of everything.
+  At `8edc7fa`, which also sheds load sooner, only 75,500 were done, at 278 µs each. We did not trace that. Shedding may keep the queues too short for large batches.
 - **50,000 writes a second at one site,** which leaves 20 µs for each on the leader's thread. In a profile of one saturated site, on the slower machine, that thread spent about 55 µs on a write,
   of which running its SQL was 23. So even running transactions on other threads and only validating them there would not be enough. The gateway, the log entry and the site's state would have to leave that thread too.
 - **A third replica that syncs lazily** would save about 7%, by our estimate. Every commit would then depend on two particular disks, so we did not try it.
