@@ -1,5 +1,6 @@
 //! Stock tools, ORMs and drivers that know nothing of Tidemark, against real nodes.
 
+mod booking_desk;
 mod postgres;
 mod psql;
 mod quick_starts;

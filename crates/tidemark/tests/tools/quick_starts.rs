@@ -8,7 +8,7 @@ use std::sync::Once;
 use crate::postgres::{PROGRAMS, Postgres, psql};
 use crate::support::Cluster;
 
-const TOOLS: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../tests/tools");
+pub const TOOLS: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../tests/tools");
 /// The tools connect to SGSIN, which becomes the home of their tables. NLRTM gets report copies.
 const TWO_SITES: &str = "[sites]\nSGSIN = 1\nNLRTM = 1\n[links]\nSGSIN = { NLRTM = 2 }\n";
 
@@ -87,9 +87,13 @@ fn a_plain_dump_of_postgres_loads_and_means_the_same() {
     }
 }
 
-fn run_script(interpreter: &[&str], script: &str, more_arguments: &[&str]) -> Cluster {
+pub fn install_tools() {
     static INSTALL: Once = Once::new();
     INSTALL.call_once(|| drop(output_of(&mut Command::new(format!("{TOOLS}/install")))));
+}
+
+fn run_script(interpreter: &[&str], script: &str, more_arguments: &[&str]) -> Cluster {
+    install_tools();
     let (cluster, folder) = (Cluster::start(TWO_SITES, ""), tempfile::tempdir().unwrap());
     let mut command = Command::new(interpreter[0]);
     command.args(&interpreter[1..]).args([format!("{TOOLS}/{script}"), cluster.dsn("SGSIN")]).args(more_arguments);

@@ -1,0 +1,37 @@
+"""The desk's transactions. Each names the port in every query, so that it depends on no other port's rows by accident."""
+
+from django.conf import settings
+
+from .failures import retried_transaction
+from .models import Berth, Booking, Voyage
+
+
+class Refused(Exception):
+    """The business says no. The message is for the planner."""
+
+
+@retried_transaction
+def book(voyage_id, container):
+    voyages = Voyage.objects.filter(port=settings.PORT, id=voyage_id)
+    voyage = voyages.get()
+    if voyage.bookings.filter(port=settings.PORT, container=container).exists():
+        raise Refused(f"{container} already has a slot on {voyage.ship}.")
+    if voyage.free == 0:
+        raise Refused(f"{voyage.ship} is full.")
+    if Berth.objects.filter(port=voyage.destination, is_open=False).exists():
+        raise Refused(f"{voyage.destination} has closed its berth.")
+    voyages.update(free=voyage.free - 1)
+    voyage.bookings.create(port=settings.PORT, container=container)
+
+
+@retried_transaction
+def cancel(voyage_id, container):
+    voyages = Voyage.objects.filter(port=settings.PORT, id=voyage_id)
+    voyage = voyages.get()
+    cancelled, _ = Booking.objects.filter(port=settings.PORT, voyage=voyage, container=container).delete()
+    voyages.update(free=voyage.free + cancelled)
+
+
+@retried_transaction
+def set_berth(is_open):
+    Berth.objects.filter(port=settings.PORT).update(is_open=is_open)

@@ -1,0 +1,11 @@
+from django.urls import path
+
+from . import slots, views
+
+urlpatterns = [
+    path("", views.board, name="board"),
+    path("voyages/<int:voyage_id>/book", views.change_slot, {"change": slots.book, "outcome": "booked"}, name="book"),
+    path("voyages/<int:voyage_id>/cancel", views.change_slot, {"change": slots.cancel, "outcome": "cancelled"}, name="cancel"),
+    path("berth/open", views.set_berth, {"is_open": True}, name="open"),
+    path("berth/close", views.set_berth, {"is_open": False}, name="close"),
+]

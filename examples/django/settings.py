@@ -1,0 +1,39 @@
+"""Settings for trying the desk on your own machine. It has no logins, so do not put it on a network."""
+
+import os
+import secrets
+
+from psycopg import IsolationLevel
+from psycopg.conninfo import conninfo_to_dict
+
+# The port whose slots this desk sells. On Tidemark, it is also the name of the site that DATABASE_URL leads to.
+PORT = os.environ.get("DESK_PORT", "SGSIN")
+
+connection = conninfo_to_dict(os.environ["DATABASE_URL"])
+DATABASES = {
+    "default": {
+        "ENGINE": "django.db.backends.postgresql",
+        "NAME": connection.pop("dbname"),
+        # PostgreSQL must be asked for this level. Tidemark has no other.
+        "OPTIONS": {**connection, "isolation_level": IsolationLevel.SERIALIZABLE},
+    }
+}
+DEFAULT_AUTO_FIELD = "django.db.models.BigAutoField"
+
+DEBUG = True
+SECRET_KEY = secrets.token_urlsafe()
+ROOT_URLCONF = "desk.urls"
+INSTALLED_APPS = ["django.contrib.messages", "desk"]
+MIDDLEWARE = [
+    "django.middleware.csrf.CsrfViewMiddleware",
+    "django.contrib.messages.middleware.MessageMiddleware",
+    "desk.failures.FailurePages",
+]
+MESSAGE_STORAGE = "django.contrib.messages.storage.cookie.CookieStorage"
+TEMPLATES = [
+    {
+        "BACKEND": "django.template.backends.django.DjangoTemplates",
+        "APP_DIRS": True,
+        "OPTIONS": {"context_processors": ["django.contrib.messages.context_processors.messages"]},
+    }
+]
