@@ -177,19 +177,20 @@ fn the_retry_of_a_compare_and_set_wins_at_the_lower_site() {
 fn a_block_sees_the_change_to_a_groups_row_that_was_acknowledged_before_it_began() {
     let cluster = Cluster::start(FAR_APART, SCHEMA);
     cluster.await_rows("A", "INSERT INTO pools VALUES ('BOTH', 1, 0) ON CONFLICT DO NOTHING", "");
-    let mut wires = ["A", "B"].map(|site| Wire::connect(&cluster.dsn(site)));
-    let mut commits = |writer: usize| {
-        wires[writer].query("UPDATE pools SET free = free + 1 WHERE owner = 'BOTH' AND id = 1").replies();
-        let block = &mut wires[1 - writer];
-        block.query("BEGIN; SELECT free FROM pools WHERE owner = 'BOTH' AND id = 1").replies();
-        block.query("UPDATE pools SET free = free + 1 WHERE owner = 'BOTH' AND id = 1").replies();
-        let has_committed = block.query("COMMIT").replies() == "COMMIT; idle";
-        // Otherwise the connection's next block would count as a retry, and get a lease.
-        block.value("SELECT 1");
-        has_committed
+    let add_one = "UPDATE pools SET free = free + 1 WHERE owner = 'BOTH' AND id = 1 RETURNING free";
+    let sees_and_commits = |(writer, reader)| {
+        // A connection that has been used starts from its own last position, or counts as a retry and gets a lease.
+        let [mut writer, mut block] = [writer, reader].map(|site| Wire::connect(&cluster.dsn(site)));
+        // The last block's commit reaches the other site meanwhile.
+        std::thread::sleep(Duration::from_millis(200));
+        let written = writer.value(add_one);
+        let seen = block.value("BEGIN; SELECT free FROM pools WHERE owner = 'BOTH' AND id = 1");
+        block.query(add_one).replies();
+        (seen == written, block.query("COMMIT").replies() == "COMMIT; idle")
     };
     // A block waits only so long, which a busy machine may exceed.
-    eventually(|| [0, 1, 0, 1].map(&mut commits), |outcomes| !outcomes.contains(&false));
+    let round = || [("A", "B"), ("A", "B"), ("B", "A"), ("B", "A")].map(sees_and_commits);
+    eventually(round, |outcomes| *outcomes == [(true, true); 4]);
 }
 
 #[test]
