@@ -83,9 +83,27 @@ After the heal of every seed that has SQL clients, they all send blocks on the s
 - A COMMIT whose replay moved to another thread, or had to be staged, gave up its lease. And writers that ran there ignored leases.
 - A block that was spared on another block's rehearsal, and failed early, kept that rehearsal for its retries.
 
-The bound is not checked in seeds whose limits make every block long or short of memory, nor for a try that the leader refused its turn.
-Four of 64,000 seeds failed before the first of those exceptions was made. Reading the code showed two more faults: a writer waited behind
-the whole queue and then broke into a lease, and a retry that sold a voyage out got no fence on the summary.
+Reading the code showed two more faults: a writer waited behind the whole queue and then broke into a lease, and a retry that sold a voyage
+out got no fence on the summary.
+
+Four of 64,000 seeds still failed, all with a budget so small that every COMMIT was replayed on another thread. Such seeds were exempted
+for a while, which was wrong: a real block that is merely long takes the same path. There were these causes.
+
+- **A long COMMIT read past its lease.** Its first run was optimistic, and so read the newest version of a copy, which is above the clock that
+  the lease holds still. Or it waited for its share of the site until the lease was over. Now it has the site to itself at once. The others
+  keep their four fifths of the time, since the next long retry gets its lease only when that has been made up.
+- **A lease ran out while its COMMIT was at the leader**, behind a long run. That time no longer counts.
+- **A writer's patience ran out while it waited for something else**, and it then broke into a lease. It now gives way to up to three more
+  leases of blocks that have lost twice. Giving way without limit would let slow clients hold a writer until its deadline.
+- **A standing fence was postponed during a lease.** It now stays for a block's last try.
+- **A retry that was refused its turn forgot that it writes**, if it then failed at a read. Its next tries asked for no lease.
+
+With that budget forced, 3 of 1,500 seeds failed before, and none after the first three changes. Of 6,000 runs of the contest alone, 6 failed
+before and 2 after those three, which showed the last two causes. With all five, none failed.
+
+Two kinds of try are not counted, and `docs/sql.md` says so: one that the leader refused its turn, and one during which its session or its
+site's leader waited for memory. Both are needed. Without the first, 13 of 600 contests failed, and the six that we read allowed only 500 ms
+in a queue. Without the second, 160 of 600 failed with pools of 2,000 bytes. At first all seeds with such pools were exempt, which is half of them.
 
 ## Near full CPU
 

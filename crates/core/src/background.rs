@@ -89,6 +89,13 @@ impl BackgroundJob {
     }
 }
 
+impl BackgroundResult {
+    /// Whether it is of a long run that must be made again once others have given back their memory.
+    pub fn is_out_of_memory(&self) -> bool {
+        matches!(&self.done, Ok(Done::Long(result)) if result.ran.result == Err(Stop::OutOfMemory))
+    }
+}
+
 impl LongJob {
     fn run(self, clock: &dyn Fn() -> Moment) -> Result<LongResult, DiskError> {
         let began = clock();

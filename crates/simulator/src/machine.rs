@@ -160,6 +160,9 @@ impl Simulation {
                     began + took.replace(took.get() + step)
                 });
                 self.history.refused_memory.extend(REFUSED_MEMORY.take().filter(|_| !is_brief));
+                if result.is_out_of_memory() {
+                    self.note_memory_shortage(node.site);
+                }
                 self.assign(node, took.get(), Task::Input(Input::BackgroundFinished(result)));
                 Ok(())
             }

@@ -22,11 +22,11 @@ use super::fences::Claim;
 use super::late::fences::LateClaim;
 use super::transaction::Transaction;
 use super::waiting::{Blocker, Waiting};
-use crate::LockerId;
 use crate::context::Context;
 use crate::rules::Read;
 use crate::run::{Ran, Reads};
 use crate::site::Frontier;
+use crate::{LockerId, Tuning};
 
 pub(super) struct Leases {
     context: Arc<Context>,
@@ -50,6 +50,9 @@ struct Lease {
     rows: Vec<Bytes>,
     reads: Reads,
     is_retry: bool,
+    /// Whether its block has lost twice, and so has asked for a lease of any length.
+    is_last_try: bool,
+    has_commit_arrived: bool,
     /// Whether it keeps the clock from every step, and not only from those that would make one of its copies incomplete.
     stops_clock: bool,
     /// Whether a transaction is waiting for it that would miss its own turn or tide if the clock moved on.
@@ -79,6 +82,8 @@ impl Leases {
             has_standing_fence: join.claim.is_sharing(),
             claims: (std::mem::take(&mut join.claim), std::mem::take(&mut join.late_claim)),
             is_retry: join.is_retry,
+            is_last_try: join.is_retry && join.lease == Duration::MAX,
+            has_commit_arrived: false,
             stops_clock: join.is_retry && depends_on_clock,
             is_awaited: false,
             until: now + if is_long { tuning.retry_lease_max.max(asked) } else { tuning.lease_max },
@@ -104,6 +109,8 @@ impl Leases {
             rows: Vec::new(),
             reads: Reads::default(),
             is_retry: false,
+            is_last_try: false,
+            has_commit_arrived: false,
             stops_clock: false,
             is_awaited: false,
             until: now + self.context.tuning.lease_max,
@@ -121,11 +128,23 @@ impl Leases {
     pub fn hand_over(&mut self, now: Moment, locker: LockerId, commit: &mut Transaction) {
         if let Some(lease) = self.leases.get_mut(&locker) {
             (commit.claim, commit.late_claim) = std::mem::take(&mut lease.claims);
-            if lease.is_retry {
-                lease.until = lease.until.max(now + self.context.tuning.lease_hold_max);
-            }
+            lease.has_commit_arrived = true;
+            lease.allow_for_commit(now + self.context.tuning.lease_hold_max);
             commit.has_left_early = commit.late_claim.has_fence();
         }
+    }
+
+    /// While a long run has the site to itself, no COMMIT has a chance. The clocks stand then in any case.
+    pub fn allow_for_long_run(&mut self, now: Moment) {
+        let until = now + self.context.tuning.lease_hold_max;
+        self.leases.values_mut().for_each(|lease| lease.allow_for_commit(until));
+    }
+
+    /// Whether the transaction is the COMMIT of a retry whose lease still lasts.
+    pub fn covers_retry(&self, it: &Transaction) -> bool {
+        it.locker()
+            .and_then(|own| self.leases.get(&own))
+            .is_some_and(|lease| lease.is_retry && lease.has_commit_arrived)
     }
 
     /// Ends the lease of `locker`, and returns its fences to be lifted.
@@ -153,7 +172,7 @@ impl Leases {
     /// That is one that protects a row which it would write or, if it asks for a retry's lease, one that would change its own
     /// reads. The COMMIT of a retry therefore never waits for another lease, and that of any other block with a lease waits only
     /// for retries. A writer runs as soon as the lease has ended, ahead of the next block in line. It may then meet a lease on
-    /// another of its rows, so it gives way to only about two.
+    /// another of its rows, so it gives way to only about two, and then only to a few of blocks that have lost twice.
     pub fn blocker(&mut self, now: Moment, it: &mut Transaction, ran: &Ran) -> Option<Blocker> {
         let own = it.locker().and_then(|locker| self.leases.get(&locker)).map(|lease| lease.is_retry);
         if self.leases.is_empty() || own == Some(true) {
@@ -162,7 +181,7 @@ impl Leases {
         let conflicts = |lease: &Lease| match it.joining() {
             _ if own.is_some() && !lease.is_retry => false,
             Some((_, rows)) => lease.protects(rows.iter()) || it.is_retry && has_any(&ran.reads, lease.rows.iter()),
-            None => now < it.gives_way_until && lease.protects(ran.writes.keys()),
+            None => lease.is_respected_by(now, it) && lease.protects(ran.writes.keys()),
         };
         let is_in_way = |lease: &Lease| lease.lane == it.lane && lease.until < it.deadline && conflicts(lease);
         let (&locker, lease) = self.leases.iter_mut().find(|(_, lease)| is_in_way(lease))?;
@@ -170,16 +189,15 @@ impl Leases {
         if it.joining().is_some() {
             return Some(Blocker::Lease(locker));
         }
-        it.gives_way_until = it.gives_way_until.min(now + 2 * self.context.tuning.retry_lease_max);
+        lease.note_giving_way(now, it, &self.context.tuning);
         Some(Blocker::LeasedRow(locker))
     }
 
     /// The same for a transaction that is about to have the site to itself. It could not wait once its writes were known.
     pub fn blocker_of_any_write(&mut self, now: Moment, it: &mut Transaction) -> Option<Blocker> {
-        let is_in_way = |lease: &Lease| lease.is_retry && now < it.gives_way_until && lease.until < it.deadline;
-        let is_retry = it.locker().is_some_and(|own| self.leases.get(&own).is_some_and(|lease| lease.is_retry));
-        let (&locker, _) = self.leases.iter().find(|(_, lease)| !is_retry && is_in_way(lease))?;
-        it.gives_way_until = it.gives_way_until.min(now + 2 * self.context.tuning.retry_lease_max);
+        let is_in_way = |lease: &Lease| lease.is_retry && lease.is_respected_by(now, it) && lease.until < it.deadline;
+        let (&locker, lease) = self.leases.iter().find(|(_, lease)| !it.has_retry_lease && is_in_way(lease))?;
+        lease.note_giving_way(now, it, &self.context.tuning);
         Some(Blocker::LeasedRow(locker))
     }
 
@@ -210,7 +228,13 @@ impl Leases {
         (holds || lingers) && note_hold(&mut self.early_held, now, clock)
     }
 
-    /// The same for the late clock.
+    /// Whether a block would lose its last try if a standing fence were postponed now, as one is when a holder begins to read
+    /// behind it. The clock stands meanwhile.
+    pub fn holds_standing_fences(&self) -> bool {
+        self.leases.values().any(|lease| lease.is_last_try && lease.has_standing_fence && lease.stops_clock)
+    }
+
+    /// Whether moving the late clock to `step` would cost a block its chance.
     pub fn holds_late_clock(&mut self, now: Moment, frontier: &Frontier, step: Tick) -> bool {
         let at = Position::start_of(step, self.context.rank());
         let holds = self.leases.values().filter(|lease| lease.lane == Lane::Late).any(|lease| {
@@ -233,6 +257,25 @@ impl Leases {
 }
 
 impl Lease {
+    fn allow_for_commit(&mut self, until: Moment) {
+        if self.is_retry && self.has_commit_arrived {
+            self.until = self.until.max(until);
+        }
+    }
+
+    /// A writer's patience may have run out while it waited for something else, such as a fence or the site. That must not cost
+    /// a block its last try.
+    fn is_respected_by(&self, now: Moment, writer: &Transaction) -> bool {
+        now < writer.gives_way_until || self.is_last_try && writer.last_tries_to_await > 0
+    }
+
+    fn note_giving_way(&self, now: Moment, writer: &mut Transaction, tuning: &Tuning) {
+        if now >= writer.gives_way_until {
+            writer.last_tries_to_await -= 1;
+        }
+        writer.gives_way_until = writer.gives_way_until.min(now + 2 * tuning.retry_lease_max);
+    }
+
     /// A block that has not lost yet may well have read other columns than writers change, so only its own rows count.
     fn protects<'a>(&self, mut keys: impl Iterator<Item = &'a Bytes>) -> bool {
         if self.is_retry { has_any(&self.reads, keys) } else { keys.any(|key| self.rows.contains(key)) }

@@ -10,6 +10,10 @@
 //! stand at a turn for a transaction that may not run yet, so that one gets the site once more, as soon as it has all that it
 //! lacked. The site's other transactions are then left alone for that much longer.
 //!
+//! The COMMIT of a retry that has a [lease](super::leases) gets the site at once. The lease keeps its rows unchanged only at the
+//! site's next position, and an optimistic run would read the newer versions that other sites go on sending. That time is made up
+//! to the others afterwards, and the next long retry waits for its lease until it has been.
+//!
 //! A run stops at its deadline only between steps, and one step, such as a sort, can take seconds. So the leader does not
 //! wait for a run that is well overdue: it refuses the transaction, takes the site back, and discards the result.
 //!
@@ -47,6 +51,8 @@ pub(super) struct LongRuns {
     alone: Option<TransactionId>,
     /// When one may next have it. The others get four fifths of the time at least.
     alone_from: Moment,
+    /// What was left of the others' time when the latest one went ahead of them.
+    rest_owed: Duration,
     /// When the latest one was given it.
     alone_since: Moment,
     /// The oldest version in its copy of the overlay.
@@ -62,6 +68,8 @@ struct Long {
     overlong_runs: u32,
     /// Whether it has run out of time while it had the site.
     has_failed_alone: bool,
+    /// Whether its latest run was given the site for the sake of a lease.
+    has_gone_first: bool,
     /// How long all its runs have taken.
     time_spent: Duration,
     is_cancelled: Arc<AtomicBool>,
@@ -121,6 +129,7 @@ impl LongRuns {
             running: 0,
             alone: None,
             alone_from: Moment(0),
+            rest_owed: Duration::ZERO,
             alone_since: Moment(0),
             alone_oldest: Position::MAX,
             alone_staging: None,
@@ -182,7 +191,7 @@ impl LongRuns {
     /// Counts the time for which a run has had the site so far, in case it is cancelled or abandoned and never finishes.
     pub fn note_time(&mut self, now: Moment) {
         if self.has_site() && self.alone_staging.is_none() {
-            self.alone_from = self.alone_from.max(now + 4 * now.since(self.alone_since));
+            self.alone_from = self.alone_from.max(now + self.rest_owed + 4 * now.since(self.alone_since));
         }
     }
 
@@ -239,14 +248,17 @@ impl LongRuns {
         // The rest after a turn is longer than this only if that turn was prolonged, by its staging or by a fault.
         let is_site_far_off = self.alone_from.since(now) > 4 * tuning.exclusive_time_max;
         let does_without_site = may_try_on && (is_site_far_off || long.has_failed_alone);
-        let is_alone = matches!(long.stage, Stage::Conflicted) && long.overlong_runs == 0 && !does_without_site;
+        let goes_first = transaction.has_retry_lease && !is_site_far_off && !long.has_failed_alone;
+        let is_alone =
+            goes_first || matches!(long.stage, Stage::Conflicted) && long.overlong_runs == 0 && !does_without_site;
         let lacks_memory = long.is_crowded_out && !self.context.memory.write.is_mostly_free();
         let first_run = match long.rerun {
             Rerun::Due(took) if is_alone && limit.is_none() => Some(took),
             _ => None,
         };
-        let is_too_soon = is_alone && now < self.alone_from && first_run.is_none();
-        if lacks_memory || is_too_soon || self.running >= RUNNING_MAX || self.alone.is_some() {
+        let asks_for_lease = transaction.is_retry && transaction.joining().is_some();
+        let is_too_soon = (is_alone || asks_for_lease) && now < self.alone_from && first_run.is_none();
+        if lacks_memory || !goes_first && (is_too_soon || self.running >= RUNNING_MAX) || self.alone.is_some() {
             if long.is_crowded_out {
                 (long.waiting_since, transaction.may_wait_for_room_until) = (Some(now), now + (allowance - waited));
             }
@@ -255,6 +267,7 @@ impl LongRuns {
         let client_deadline = transaction.has_timeout.then_some(transaction.deadline);
         let deadline = if is_alone {
             (self.alone, self.alone_since, self.alone_oldest) = (Some(id), now, pending.overlay.oldest());
+            self.rest_owed = if goes_first { self.alone_from.since(now) } else { Duration::ZERO };
             long.rerun = first_run.map_or(Rerun::NotDue, Rerun::Running);
             client_deadline.unwrap_or(Moment::MAX).min(now + tuning.exclusive_time_max)
         } else {
@@ -264,7 +277,7 @@ impl LongRuns {
             client_deadline.unwrap_or(now + tuning.background_time_max)
         };
         self.running += 1;
-        long.started_at = now;
+        (long.started_at, long.has_gone_first) = (now, goes_first);
         long.abandon_at = Some(deadline + tuning.exclusive_time_max / 2);
         let job = Job::Long(Box::new(LongJob {
             id: id.0,
@@ -304,7 +317,7 @@ impl LongRuns {
         let was_alone = self.alone.take_if(|alone| *alone == id).is_some();
         if was_alone {
             let earlier = if let Rerun::Running(earlier) = long.rerun { Some(earlier) } else { None };
-            self.alone_from = now + 4 * (took + earlier.unwrap_or_default());
+            self.alone_from = now + self.rest_owed + 4 * (took + earlier.unwrap_or_default());
             let is_due = earlier.is_none() && transaction.lane == Lane::Late;
             long.rerun = if is_due { Rerun::Due(took) } else { Rerun::NotDue };
         }
@@ -312,7 +325,8 @@ impl LongRuns {
             (long.stage, long.is_crowded_out) = (Stage::New, true);
             return None;
         }
-        if was_alone && ran.result == Err(Stop::OutOfTime) && transaction.has_timeout && !long.has_failed_alone {
+        let may_try_on = transaction.has_timeout || long.has_gone_first;
+        if was_alone && ran.result == Err(Stop::OutOfTime) && may_try_on && !long.has_failed_alone {
             long.has_failed_alone = true;
             return None;
         }

@@ -220,6 +220,9 @@ impl Scheduler {
 
     pub fn finish_long_run(&mut self, env: &mut Environment, result: LongResult) -> Result<(), DiskError> {
         self.transactions.waiting.wake(Blocker::Capacity);
+        if self.execution.long.has_site() {
+            self.leases.allow_for_long_run(env.now);
+        }
         let Some(mut taken) = self.transactions.take_to_run(TransactionId(result.id)) else {
             self.execution.long.finish(env.now, env.pending, result, None);
             return Ok(());
@@ -247,6 +250,9 @@ impl Scheduler {
         self.admission.note_poll(env.now);
         env.outputs.extend(self.prefetch.start_jobs(env.view).map(Output::RunInBackground));
         self.execution.begin_poll(env.pending);
+        if self.execution.long.has_site() {
+            self.leases.allow_for_long_run(env.now);
+        }
         self.end_leases(env.now, env.pending);
         self.follow_choice(env);
         self.follow_schema(env);
@@ -279,8 +285,8 @@ impl Scheduler {
 
     /// Runs what can run at the present tick, as far as this poll has time for.
     pub fn run(&mut self, env: &mut Environment) -> Result<(), DiskError> {
-        // A run that has the site to itself was judged by the fences as they stood.
-        if !self.execution.long.has_site() {
+        // A run that has the site to itself was judged by the fences as they stood. So was a lease.
+        if !self.execution.long.has_site() && !self.leases.holds_standing_fences() {
             self.early.fences.postpone_standing(env.contacts, env.pending);
         }
         let is_in_batch = self.transactions.waiting.has_woken();
@@ -474,6 +480,7 @@ impl Scheduler {
         if let Some(decision) = known {
             return Ok(decision);
         }
+        it.has_retry_lease = self.leases.covers_retry(it);
         if self.execution.long.wants_site(id, env.pending)
             && let Some(lease) = self.leases.blocker_of_any_write(env.now, it)
         {
@@ -695,6 +702,7 @@ impl Scheduler {
             }
             // A COMMIT that must wait has missed its chance, and may now need the clock to move.
             Some(Queueing::Leave(locker)) if has_missed_chance => {
+                tracing::debug!(?locker, ?state, "a COMMIT must wait");
                 self.end_lease(locker, env.pending);
                 if taken.transaction.turn.is_some() {
                     self.row_queues.note_missed_lease(locker, &mut self.transactions.waiting);

@@ -24,6 +24,8 @@ use super::waiting::Blocker;
 use crate::site::Limit;
 use crate::{LockerId, Queueing};
 
+const LAST_TRIES_AWAITED_MAX: u8 = 3;
+
 pub(super) struct Transaction {
     pub origin: Origin,
     pub program: Bytes,
@@ -48,6 +50,10 @@ pub(super) struct Transaction {
     pub must_find_rows: bool,
     /// It waits for no further lease from this moment on.
     pub gives_way_until: Moment,
+    /// Except for this many more of blocks that have lost twice.
+    pub last_tries_to_await: u8,
+    /// Whether it is the COMMIT of a retry whose lease still lasted when the scheduler last looked at it.
+    pub has_retry_lease: bool,
     /// The lane that it runs in, while the site has two.
     pub lane: Lane,
     /// Whether it has had to leave the early lane, so that it must not go back.
@@ -102,6 +108,8 @@ impl Transaction {
             lease: request.lease.unwrap_or_default(),
             must_find_rows: request.is_retry,
             gives_way_until: Moment::MAX,
+            last_tries_to_await: LAST_TRIES_AWAITED_MAX,
+            has_retry_lease: false,
             queueing: request.queueing,
             lane: Lane::Late,
             has_left_early: false,

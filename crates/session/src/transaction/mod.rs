@@ -87,6 +87,8 @@ pub struct Transaction {
     pub known_write: Option<KnownWrite>,
     /// How it avoids the fate of an earlier try. It is set before its first run.
     pub remedy: Option<Remedy>,
+    /// How it asked for a lease, if the leader refused. Its retry asks again, even if this try fails before its first write.
+    refused_lease: Option<Arc<Rehearsal>>,
     /// For what it has written to its snapshot.
     memory: Reservation,
 }
@@ -149,6 +151,7 @@ impl Transaction {
             interactive: None,
             known_write: None,
             remedy: None,
+            refused_lease: None,
             memory,
         }
     }
@@ -306,14 +309,16 @@ impl Transaction {
     fn answer_changed(&mut self, call: usize, reads: &[Read]) -> Cause {
         let row = self.interactive.as_ref().and_then(|interactive| interactive.changed_row(call, reads));
         let only_reads = !self.has_written() && !self.possible_writes().any(|statement| statement.is_write());
-        let retry_hint = if only_reads && self.leased_retry().is_none() {
+        let has_asked_for_lease = self.leased_retry().is_some() || self.refused_lease.is_some();
+        let retry_hint = if only_reads && !has_asked_for_lease {
             let program = std::mem::replace(&mut self.program, Program::empty());
             RetryHint::for_read(program, self.answered).filter(|_| self.unanswered_bytes <= INLINE_BYTES_MAX)
         } else if self.client_time > LEASED_CLIENT_TIME_MAX {
             None
         } else {
             let rows = self.interactive.iter().flat_map(|it| it.wanted_rows()).take(QUEUED_ROWS_MAX).cloned().collect();
-            self.rehearsal().and_then(|calls| RetryHint::for_write(calls, rows, self.client_time, self.leased_retry()))
+            let earlier = self.leased_retry().or(self.refused_lease.as_deref());
+            self.rehearsal().and_then(|calls| RetryHint::for_write(calls, rows, self.client_time, earlier))
         };
         Cause::AnswerChanged { call, row, retry_hint }
     }

@@ -252,7 +252,11 @@ impl Queueing {
                 transaction.interactive.iter_mut().for_each(|interactive| interactive.has_had_turn = true);
             }
             (None, Some(run)) => return self.execution.conclude(run),
-            (None, None) => transaction.remedy = None,
+            (None, None) => {
+                if let Some(Remedy::Lease(rehearsal)) = transaction.remedy.take() {
+                    transaction.refused_lease = Some(rehearsal);
+                }
+            }
         }
         State::Running(Running(self.execution))
     }

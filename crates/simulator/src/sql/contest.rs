@@ -2,12 +2,12 @@
 //!
 //! Every client that may write sends a few blocks that read the same rows as the others and write back to one of them, and
 //! retries each at once. The first client of every site meanwhile keeps changing those rows in one piece. No block may need more than
-//! [`TRIES_MAX`] tries. Some seeds allow so little time or room that the leader refuses a retry its turn. The count then starts
-//! again, as it does after any other refusal.
+//! [`TRIES_MAX`] tries. Some seeds allow so little time or room that the leader refuses a retry its turn, or that a try
+//! meets a wait for memory. The count then starts again, as it does after any other refusal.
 
 use std::time::Duration;
 
-use tidemark_base::{Mode, SiteId, Workload};
+use tidemark_base::{Mode, SiteId};
 
 use super::request::{Request, Style, Told, held};
 use super::statement::{Key, Statement, TABLES};
@@ -16,8 +16,6 @@ use crate::coverage::Path;
 use crate::simulation::Simulation;
 
 const TRIES_MAX: usize = 3;
-/// What the replay of one of these blocks may cost.
-const SHORT_BLOCK_UNITS: u64 = 1000;
 const BLOCKS_PER_CLIENT: usize = 2;
 /// The contest ends after this, whatever is left. Some seeds refuse most blocks for want of time or room.
 const TIME_MAX: Duration = Duration::from_secs(8);
@@ -56,15 +54,14 @@ impl Simulation {
         if self.sql().clients[it.client].sending.is_some() {
             return Ok(());
         }
-        // The bound is not promised to blocks that are long, or large enough to wait for memory. In some seeds all are.
-        let tuning = &self.mix.tuning;
-        let is_bound =
-            tuning.memory_pool_bytes[Workload::Read] > 1 << 20 && tuning.serial_units_max >= SHORT_BLOCK_UNITS;
         if let Some(number) = it.request.take() {
             let requests = &self.sql().requests;
             let attempt = requests[number].attempts.last();
             match attempt.map(|attempt| &attempt.told) {
-                Some(told) if told.is_error("40001") && (!is_bound || attempt.is_some_and(|it| it.was_turned_away)) => {
+                Some(told)
+                    if told.is_error("40001")
+                        && attempt.is_some_and(|it| it.was_turned_away || it.was_short_of_memory) =>
+                {
                     it.lost = vec![number];
                 }
                 Some(told) if told.is_error("40001") => {

@@ -51,6 +51,8 @@ pub enum Effect {
     Cancel,
     PollAt(Moment),
     RanInBackground,
+    /// It sleeps until there is memory for its statement, or an advisory lock or a validated index.
+    Slept,
 }
 
 struct SimulatedHost(Rc<RefCell<Port>>);
@@ -143,6 +145,7 @@ impl Host for SimulatedHost {
 
     async fn sleep(&mut self, time: Duration) -> Result<(), Cancelled> {
         let end = self.now() + time;
+        self.ask(Effect::Slept);
         self.ask(Effect::PollAt(end));
         self.until(|port| match std::mem::take(&mut port.has_cancel_request) {
             true => Some(Err(Cancelled)),

@@ -217,6 +217,7 @@ impl Simulation {
             was_warned: false,
             was_cancelled: false,
             was_turned_away: false,
+            was_short_of_memory: false,
             told: Told::Nothing,
         });
         true
@@ -364,6 +365,14 @@ impl Simulation {
         }
     }
 
+    /// A run at the leader of `site` has found no memory. A COMMIT or a request for a lease may have to wait for it.
+    pub(crate) fn note_memory_shortage(&mut self, site: SiteId) {
+        let Some(SqlClients { clients, requests, .. }) = self.sql.as_deref_mut() else { return };
+        for sending in clients.iter().filter(|client| client.site == site).filter_map(|it| it.sending.as_ref()) {
+            requests[sending.request].attempts.last_mut().expect("it is being attempted").was_short_of_memory = true;
+        }
+    }
+
     /// Passes on an outcome, which in a run with SQL clients is always for a session.
     pub(crate) fn answer_session(&mut self, node: NodeId, ticket: Ticket, outcome: Outcome) -> Result<(), Violation> {
         let waiting = self.sql().tickets.remove(&ticket);
@@ -421,6 +430,7 @@ impl Simulation {
         // A view that is kept would keep an old store alive.
         port.view = None;
         drop(port);
+        attempt.was_short_of_memory |= effects.iter().any(|effect| matches!(effect, Effect::Slept));
         let submits = effects.iter().any(|effect| matches!(effect, Effect::Submit { .. }));
         ensure!(!(submits && *is_reader), Contract, "Q{} of a reader went to the leader", sending.request);
         let is_ready = replies.into_iter().fold(false, |_, reply| sending.receive(reply, attempt));
@@ -433,6 +443,7 @@ impl Simulation {
                     let delay = clock.reaches(moment).saturating_sub(now);
                     self.assign(node, delay, Task::Session(address, SessionTask::Poll));
                 }
+                Effect::Slept => {}
                 Effect::RanInBackground => self.coverage.reach(Path::SqlRanInBackground),
                 Effect::Submit { request, awaits_outcome } => {
                     let ticket = Ticket(self.workload.next_id());

@@ -51,6 +51,8 @@ pub struct Attempt {
     pub was_cancelled: bool,
     /// Whether any request that its session made of the leader came to nothing.
     pub was_turned_away: bool,
+    /// Whether its session had to sleep, as it does to wait for memory, or its site's leader found none for a run meanwhile.
+    pub was_short_of_memory: bool,
     pub told: Told,
 }
 

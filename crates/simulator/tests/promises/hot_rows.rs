@@ -168,3 +168,18 @@ fn the_bound_on_tries_catches_a_cluster_that_gives_no_leases() {
     };
     assert!((0..50).filter_map(|seed| run(seed).err()).any(|it| it.to_string().contains("a block keeps losing")));
 }
+
+/// With so small a budget every COMMIT is replayed on another thread, as that of a long block is.
+#[test]
+fn the_bound_on_tries_holds_for_blocks_that_are_too_long_for_the_leaders_own_thread() -> Script {
+    // Each of these has failed.
+    let seeds = [(100, 538), (100, 1230), (100, 1623), (100, 2245), (100, 2998), (200, 566), (200, 832), (200, 1556)];
+    for (units, seed) in seeds {
+        let mut mix = Mix::draw(seed).with_sql();
+        (mix.tuning.serial_units_max, mix.length) = (units, millis(1));
+        let mut simulation = Simulation::new(mix, !seed)?;
+        simulation.run_for(millis(1))?;
+        simulation.finish()?;
+    }
+    Ok(())
+}
