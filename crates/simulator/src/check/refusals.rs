@@ -102,12 +102,13 @@ impl Simulation {
         let joins = matches!(submission.queueing, Some(Queueing::Join(..)));
         let mut limit = timeout.unwrap_or(if joins { self.mix.tuning.queue_max } else { wait_max }) + OUTCOME_SLACK;
         if program.changes_schema() {
-            // It is decided and then spreads. Without a timeout, its wait also begins again whenever another has had its turn.
+            // Its answer waits for it to spread. Without a timeout, it may also queue behind others, for a bounded time.
             let is_rival = |it: &&Submission| {
                 let is_over = it.ended.as_ref().is_some_and(|(end, it)| end < began && *it != Outcome::Unknown);
                 timeout.is_none() && it.program.changes_schema() && it.program.id != program.id && !is_over
             };
-            limit += wait_max * (2 + self.history.submissions.values().filter(is_rival).count() as u32);
+            let queueing = wait_max * self.history.submissions.values().filter(is_rival).count() as u32;
+            limit += wait_max + queueing.min(self.mix.tuning.background_time_max / 2);
         }
         let is_excused = self.had_to_wait_for_slow_node(*node, *began)
             || program.ops.iter().any(|op| matches!(op, Op::Compute(_)))

@@ -53,6 +53,8 @@ pub struct SqlClients {
     receipts: BTreeMap<usize, Position>,
     /// The highest position of a write that each site has acknowledged.
     acknowledged: BTreeMap<SiteId, Position>,
+    /// See [`Attempt::function_acknowledged`].
+    function_acknowledged: Position,
     /// Where the schema was made. No client reads from before that.
     schema: Position,
     /// The connection that is waiting for each open request, if any is.
@@ -203,7 +205,7 @@ impl Simulation {
             }
             return false;
         }
-        let (began, SqlClients { clients, requests, acknowledged, .. }) = (self.now, self.sql());
+        let (began, SqlClients { clients, requests, acknowledged, function_acknowledged, .. }) = (self.now, self.sql());
         let (client, request) = (&mut clients[index], &mut requests[number]);
         let connection = client.connection.as_mut().expect("it has connected");
         let (unsent, rolls_back) = (request.exchanges(&mut connection.prepared), request.rolls_back);
@@ -213,6 +215,7 @@ impl Simulation {
             began,
             previous: connection.last_position,
             site_had_acknowledged: acknowledged.get(&request.site).copied().unwrap_or(Position::MIN),
+            function_acknowledged: *function_acknowledged,
             answers: Vec::new(),
             was_warned: false,
             was_cancelled: false,
@@ -248,7 +251,7 @@ impl Simulation {
         let (repeats_commit, hangs_up) = (self.dice.chance(0.1), self.dice.chance(0.05));
         // After the heal, the contest decides what is retried, and needs the same connection for that.
         let (is_healed, hangs_up) = (self.is_healed, hangs_up && !self.is_healed);
-        let SqlClients { clients, requests, acknowledged, habits, .. } = self.sql();
+        let SqlClients { clients, requests, acknowledged, function_acknowledged, habits, .. } = self.sql();
         let client = &mut clients[index];
         let Some(Sending { request: number, .. }) = client.sending.take() else { return };
         let request = &requests[number];
@@ -264,6 +267,10 @@ impl Simulation {
         match (&attempt.told, &mut client.connection) {
             (&Told::Committed(Some(position)), Some(connection)) => {
                 connection.last_position = position;
+                // A repeat gets the first answer at once, and without its warning.
+                if request.changes_function() && matches!(&request.attempts[..], [only] if !only.was_warned) {
+                    *function_acknowledged = position.max(*function_acknowledged);
+                }
                 let highest = acknowledged.entry(request.site).or_default();
                 *highest = if request.writes { position.max(*highest) } else { *highest };
             }

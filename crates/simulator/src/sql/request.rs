@@ -45,6 +45,8 @@ pub struct Attempt {
     pub previous: Position,
     /// The highest position of a write that its site had acknowledged when it began.
     pub site_had_acknowledged: Position,
+    /// The position of the newest change of the function that had been acknowledged, with no site left out, when it began.
+    pub function_acknowledged: Position,
     /// Each statement's rows and command tag.
     pub answers: Vec<String>,
     pub was_warned: bool,
@@ -175,6 +177,10 @@ pub fn held<'a>(placement: &'a Placement, site: SiteId, table: &str) -> impl Ite
 }
 
 impl Request {
+    pub fn changes_function(&self) -> bool {
+        self.statements.iter().any(|statement| matches!(statement, Statement::SetBonus(_)))
+    }
+
     /// One query string, with no settings.
     pub fn new(site: SiteId, statements: Vec<Statement>, writes: bool) -> Self {
         let style = Style { is_block: false, is_interactive: false, is_prepared: false };

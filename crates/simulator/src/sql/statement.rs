@@ -53,8 +53,7 @@ pub enum Statement {
 #[derive(Clone, Default)]
 pub struct Model {
     rows: BTreeMap<Key, i64>,
-    bonus: i64,
-    older_bonuses: Vec<i64>,
+    pub bonus: i64,
 }
 
 fn schema() -> String {
@@ -157,7 +156,7 @@ impl Model {
                 }
             }
             Statement::SetBonus(bonus) => {
-                self.older_bonuses.push(std::mem::replace(&mut self.bonus, *bonus));
+                self.bonus = *bonus;
                 "CREATE FUNCTION".into()
             }
             Statement::Compute => "[60000] SELECT 1".into(),
@@ -166,10 +165,10 @@ impl Model {
         }
     }
 
-    /// Whether `answers` are those that are `due`, but for one older form of the function, which a site may still have had.
-    pub fn fits_older_schema(&self, answers: &[String], due: &[String]) -> bool {
-        let with = |older: &i64, due: &String| due.replace(&format!("+{}]", self.bonus), &format!("+{older}]"));
-        self.older_bonuses.iter().any(|older| due.iter().map(|due| with(older, due)).eq(answers.iter().cloned()))
+    /// Whether `answers` are those that are `due`, but with an `older` form of the function.
+    pub fn fits_older_function(&self, older: i64, answers: &[String], due: &[String]) -> bool {
+        let replaced = |due: &String| due.replace(&format!("+{}]", self.bonus), &format!("+{older}]"));
+        due.iter().map(replaced).eq(answers.iter().cloned())
     }
 
     fn add(&mut self, key: &Key, amount: i64) -> i64 {
