@@ -104,7 +104,9 @@ impl Simulation {
         if program.changes_schema() {
             // Its answer waits for it to spread. Without a timeout, it may also queue behind others, for a bounded time.
             let is_rival = |it: &&Submission| {
-                let is_over = it.ended.as_ref().is_some_and(|(end, it)| end < began && *it != Outcome::Unknown);
+                let is_over = it.ended.as_ref().is_some_and(|(end, it)| {
+                    matches!(it, Outcome::Refused(_)) || end < began && *it != Outcome::Unknown
+                });
                 timeout.is_none() && it.program.changes_schema() && it.program.id != program.id && !is_over
             };
             let queueing = wait_max * self.history.submissions.values().filter(is_rival).count() as u32;
