@@ -3,6 +3,7 @@
 use super::Compiler;
 use super::scope::Scope;
 use crate::Column;
+use crate::catalog::split_name;
 use crate::error::Result;
 use crate::plan::{JoinedWrite, Write, WriteKind};
 use crate::syntax::tree::{self, JoinKind, Matching, Name};
@@ -18,7 +19,8 @@ impl Compiler<'_> {
     ) -> Result<(Write, Vec<Column>)> {
         let table = Self::with_retired_indexes(self.catalog.existing_table(&target.table)?);
         // With its schema, so that no query in WITH can hide it.
-        let source = tree::Source::Table(Name { qualifier: Some("public".to_owned()), name: table.name.clone() });
+        let (schema, name) = split_name(&table.name);
+        let source = tree::Source::Table(Name { qualifier: Some(schema.to_owned()), name: name.to_owned() });
         let written = tree::From { alias: target.alias.clone(), ..tree::From::of(source) };
         let from = tree::From::join(JoinKind::Inner, written, others.clone(), Matching::All);
         let first_reference = self.references.len();
