@@ -30,7 +30,8 @@ pub fn add(
     // A NULL equals nothing, so rows that are older than such a column have no rivals.
     let is_null_before =
         |first| columns.iter().any(|&column| column >= first && table.absent.get(column).is_none_or(Value::is_null));
-    if is_null_before(first_new) {
+    // A new column that gave each row a value of its own has made the whole table new.
+    if !table.is_new() && is_null_before(first_new) {
         return index::add(table, name, columns, written.kind, catalog);
     }
     if table.is_new() || is_null_before(table.older_columns) {
