@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use super::ownership::{Ownership, arrange_key, require_generated_id};
+use super::ownership::{Ownership, arrange_key, id_sequence, require_generated_id, require_no_older_ids};
 use super::proof::{self, Rule};
 use super::table::{name_checks, primary_key, second_primary_key};
 use super::{Statement, column, dependents, excuse, foreign_key, index, rewrite, unique};
@@ -18,7 +18,8 @@ use crate::syntax::schema_tree::{Alteration, ColumnChange, Constraints, IndexDef
 
 pub fn alter(name: &str, alterations: &[Alteration], statement: &mut Statement, catalog: &mut Catalog) -> Result {
     require_no_deferred_checks(name, catalog.access)?;
-    let first_new = catalog.named_table(name)?.columns.len();
+    let before = catalog.named_table(name)?;
+    let (first_new, old_source) = (before.columns.len(), source_of_ids(&before, catalog)?);
     let mut alterations: Vec<_> = alterations.iter().collect();
     // As in PostgreSQL, whatever the order in which they are written.
     alterations.sort_by_key(|alteration| match alteration {
@@ -73,10 +74,19 @@ pub fn alter(name: &str, alterations: &[Alteration], statement: &mut Statement, 
         }
     }
     let table = catalog.named_table(name)?;
+    if !before.accepts_ids && source_of_ids(&table, catalog)?.is_some_and(|source| Some(source) != old_source) {
+        require_no_older_ids(&table, "another sequence for the ids")?;
+    }
     match table.has_owner_outside_key() {
         true => require_generated_id(&table, table.key_columns(), table.key[0], catalog),
         false => Ok(()),
     }
+}
+
+/// The serial of the table's [`id_sequence`]. Its name would not tell it from a new one that has taken its place.
+fn source_of_ids(table: &Table, catalog: &mut Catalog) -> Result<Option<u32>> {
+    let sequence = id_sequence(table, catalog)?.map(|name| catalog.sequence(&name)).transpose()?;
+    Ok(sequence.flatten().map(|sequence| sequence.serial))
 }
 
 pub fn prove_check(table: &Table, check: &Check, statement: &mut Statement, catalog: &mut Catalog) -> Result {

@@ -7,10 +7,12 @@ use bytes::Bytes;
 use tidemark_base::{Fragment, LayoutId};
 use tidemark_value::{Modifier, Type, key};
 
-use crate::catalog::{Catalog, HOME_COLUMN, ROW_ID_COLUMN, Table, TableColumn, literal};
+use crate::catalog::{Catalog, HOME_COLUMN, ROW_ID_COLUMN, Table, TableColumn, literal, resolve_type, shown_name};
 use crate::compile::sequences_in_default;
 use crate::error::{Checked, Result, SqlError, fail, sqlstate, unsupported};
+use crate::syntax::parse_expression;
 use crate::syntax::schema_tree::TableOptions;
+use crate::syntax::tree::Expr;
 
 const LOCAL_SITE: &str = "tidemark.local_site()";
 
@@ -129,10 +131,10 @@ pub fn is_string(of: Type) -> bool {
 pub fn require_generated_id(table: &Table, key: &[usize], owner: usize, catalog: &mut Catalog) -> Result {
     if let [id] = key {
         let column = &table.columns[*id];
-        let is_call =
-            |name| column.default.as_ref().is_some_and(|source| source.to_ascii_lowercase().starts_with(name));
-        let is_drawn = is_call("nextval(") && sequences_in_default(table, column, catalog.access)?.len() == 1;
-        if is_drawn || is_call("gen_random_uuid()") || table.accepts_ids {
+        let default = column.default.as_deref().map(parse_expression).transpose()?;
+        let is_call = |name| default.as_ref().is_some_and(|default| is_call_of(name, default));
+        let is_drawn = is_call("nextval") && sequences_in_default(table, column, catalog.access)?.len() == 1;
+        if is_drawn || is_call("gen_random_uuid") || table.accepts_ids {
             return Ok(());
         }
     }
@@ -141,6 +143,44 @@ pub fn require_generated_id(table: &Table, key: &[usize], owner: usize, catalog:
         table.columns[owner].name
     );
     Err(unsupported("a primary key that has neither the owner column nor a generated id", &hint).into())
+}
+
+/// Whether `expr` is that call and no more, except for casts that lose nothing. Anything else might make two values equal.
+fn is_call_of(function: &str, expr: &Expr) -> bool {
+    match expr {
+        Expr::Call(call) => {
+            call.name.name == function && call.name.qualifier.as_deref().is_none_or(|it| it == "pg_catalog")
+        }
+        Expr::Cast(operand, to) => {
+            resolve_type(to).is_ok_and(|(of, modifier)| {
+                modifier == Modifier::None && (is_string(of) || of.is_integer() || of == Type::Uuid)
+            }) && is_call_of(function, operand)
+        }
+        _ => false,
+    }
+}
+
+/// The sequence on which alone it rests that the table's primary keys differ between owners, if there is one.
+pub fn id_sequence(table: &Table, catalog: &mut Catalog) -> Result<Option<String>> {
+    match table.key_columns() {
+        [id] if table.has_owner_outside_key() => {
+            Ok(sequences_in_default(table, &table.columns[*id], catalog.access)?.pop())
+        }
+        _ => Ok(None),
+    }
+}
+
+/// Refuses a change, called `what`, after which the table's sequence may give ids that its rows have already.
+pub fn require_no_older_ids(table: &Table, what: &str) -> Checked<()> {
+    if table.is_new() || table.accepts_ids {
+        return Ok(());
+    }
+    let hint = format!(
+        "No site can see whether another has an id. If you know that none will repeat, first run ALTER TABLE {} SET \
+         (tidemark.accepts_ids = on).",
+        shown_name(&table.name)
+    );
+    Err(unsupported(format!("{what} of a table whose owner is outside its key"), &hint))
 }
 
 fn internal_column(table: &mut Table, name: &str, of: Type, default: String) -> usize {

@@ -3,6 +3,7 @@
 use tidemark_base::{LayoutId, TableId};
 use tidemark_value::{SqlError, Type};
 
+use super::ownership::{id_sequence, require_no_older_ids};
 use super::{already_exists, made_up_name};
 use crate::catalog::{Catalog, Counter, Sequence, Table, literal, name_beside, own_name, resolve_type, shown_name};
 use crate::compile::writable_column;
@@ -62,6 +63,12 @@ pub fn alter(mut sequence: Sequence, options: &SequenceOptions, catalog: &mut Ca
 
 /// Forgets all that any site has drawn.
 pub fn restart_at(mut sequence: Sequence, value: i64, catalog: &mut Catalog) -> Result {
+    for table in catalog.tables()? {
+        if id_sequence(&table, catalog)?.is_some_and(|name| name == sequence.name) {
+            // Read by its name, it is known to be new if this transaction has made or emptied it.
+            require_no_older_ids(&*catalog.named_table(&table.name)?, "restarting the sequence for the ids")?;
+        }
+    }
     catalog.discard_rows(sequence.counters)?;
     sequence.counters = new_counters(catalog)?;
     start_at(sequence, value, catalog).map(drop)

@@ -47,3 +47,24 @@ fn no_value_repeats_between_sites_that_are_cut_apart_or_after_a_crash() {
     cluster.run("fault start A");
     ["A", "B"].into_iter().for_each(&mut draw);
 }
+
+#[test]
+fn no_change_of_the_schema_lets_two_sites_give_one_id() {
+    let cluster = Cluster::start("sites = { A = 1, B = 1 }\nlinks.A.B = 5", TICKETS);
+    let mut wire = Wire::connect(&cluster.dsn("B"));
+    cluster.await_rows("B", "CREATE SEQUENCE IF NOT EXISTS other", "");
+    for change in [
+        "ALTER SEQUENCE tickets_id_seq RESTART",
+        "ALTER TABLE tickets ALTER id SET DEFAULT nextval('other')",
+        "ALTER TABLE tickets ALTER id SET DEFAULT nextval('tickets_id_seq') % 10",
+        "ALTER TABLE tickets ALTER id DROP DEFAULT, ALTER id ADD GENERATED ALWAYS AS IDENTITY",
+    ] {
+        wire.check(change, "!0A000; idle");
+    }
+    cluster.await_rows("B", "ALTER SEQUENCE tickets_id_seq RESTART 1000; ALTER TABLE tickets ALTER id TYPE bigint", "");
+    cluster.await_rows(
+        "B",
+        "ALTER TABLE tickets SET (tidemark.accepts_ids = on); ALTER SEQUENCE tickets_id_seq RESTART",
+        "",
+    );
+}
