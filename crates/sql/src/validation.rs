@@ -11,7 +11,8 @@
 //! checks that owner's suspects again itself. So no step reads more than a page of the table, however large that is.
 //!
 //! A `CHECK` or `NOT NULL` is proved in the same way, by a validation that has a [`RowRule`] and no entries. A row that breaks
-//! the rule before the owner has vouched for it fails the validation, and one that would afterwards is refused.
+//! the rule before the owner has vouched for it fails the validation, and one that would afterwards is refused. A new foreign
+//! key has a rule on its parent, which asks nothing of the rows that there are, and refuses only the writes that take a key away.
 //!
 //! A validation whose session has died must not refuse writes for ever, so it has a *lease*: a note that the session keeps
 //! writing. Ending a validation is always safe, since a statement that does not find it asks again.
@@ -44,7 +45,7 @@ pub struct Validation {
     pub(crate) table_id: TableId,
     #[n(4)]
     pub(crate) columns: Vec<usize>,
-    /// The owners whose rows the statement's own transaction has changed. For a rule, those that it proves by itself.
+    /// The owners whose rows the statement's own transaction has changed. For a rule, those whose verdicts it does not need.
     #[n(5)]
     pub(crate) changed: Vec<OwnerId>,
     /// Where its session is.
@@ -267,9 +268,7 @@ pub fn note_breaking_write(table: &Table, trial: &Index, owner: OwnerId, access:
     let mut progress = indexing::progress(trial, owner, access)?;
     match progress.stage {
         Stage::Built => {
-            let message = format!("a constraint is being added to {}, and this write would break it", table.name);
-            let hint = "Nothing was written. Retry when the statement that adds the constraint has ended.";
-            Err(fail(sqlstate::OBJECT_NOT_IN_PREREQUISITE_STATE, message).with_hint(hint).into())
+            Err(pending(format!("a constraint is being added to {}, and this write would break it", table.name)).into())
         }
         Stage::Building if !progress.is_spoilt => {
             progress.is_spoilt = true;
@@ -277,6 +276,19 @@ pub fn note_breaking_write(table: &Table, trial: &Index, owner: OwnerId, access:
         }
         Stage::Building | Stage::Failed => Ok(()),
     }
+}
+
+/// A write has taken away values that `trial` is to keep. It is refused only if the owner has promised to keep them.
+pub fn note_lost_key(table: &Table, trial: &Index, owner: OwnerId, access: &mut dyn Access) -> Result {
+    if indexing::progress(trial, owner, access)?.stage != Stage::Built {
+        return Ok(());
+    }
+    Err(pending(format!("a foreign key to {} is being added, and this write might break it", table.name)).into())
+}
+
+fn pending(message: String) -> SqlError {
+    fail(sqlstate::OBJECT_NOT_IN_PREREQUISITE_STATE, message)
+        .with_hint("Nothing was written. Retry when the statement that adds the constraint has ended.")
 }
 
 /// The first of an owner's suspects that is still in two rows, in words.

@@ -59,6 +59,10 @@ pub struct RowRule {
     /// What it calls the table's columns, which a transaction may be renaming.
     #[n(1)]
     pub column_names: Vec<String>,
+    /// The columns that a new foreign key is to refer to, if that is what the rule is for. No row may then give up its values
+    /// in them, and the predicate is `true`.
+    #[cbor(n(2), default)]
+    pub kept_columns: Vec<usize>,
 }
 
 /// Where one row is in one index.

@@ -68,8 +68,18 @@ pub fn refresh(child: &str, name: &str, validates: bool, statement: &mut Stateme
         table.foreign_keys.iter_mut().filter(|other| other.name == name).for_each(|other| other.clone_from(&key));
     };
     catalog.change_table(child, replace)?;
+    if validates || key.is_valid && key.crossings != reference.key.crossings {
+        keep_parents(child, name, statement, catalog)?;
+    }
     let is_trusted = changed(statement.context.session.settings.as_deref(), TRUST_EXISTING_ROWS) == Some("on");
     if validates && !is_trusted { prove(&reference, statement, catalog) } else { Ok(()) }
+}
+
+/// Sees to it that no site removes a parent that another owner's row may refer to, unless it has heard of this change.
+pub fn keep_parents(child: &str, name: &str, statement: &mut Statement, catalog: &mut Catalog) -> Result {
+    let Some(Reference { key, parent, .. }) = catalog.reference(child, name)? else { return Ok(()) };
+    let owners: Vec<_> = key.crossings.iter().map(|&(parent_owner, _)| parent_owner).collect();
+    proof::keep_keys(&mut Arc::unwrap_or_clone(parent), &key.parent_columns, &owners, statement, catalog)
 }
 
 fn prove(reference: &Reference, statement: &mut Statement, catalog: &mut Catalog) -> Result {

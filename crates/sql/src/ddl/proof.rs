@@ -11,7 +11,7 @@ use tidemark_value::{SqlError, Value};
 use super::Statement;
 use crate::catalog::{Catalog, RowRule, Table, TableColumn, literal, quoted, written_name};
 use crate::compile::compile_rule;
-use crate::error::{Result, unsupported};
+use crate::error::{Result, fail, sqlstate, unsupported};
 use crate::validation::{Finding, Validation};
 
 /// What must hold for every row.
@@ -53,11 +53,44 @@ pub fn prove(table: &mut Table, rule: &Rule, statement: &mut Statement, catalog:
         rule: Some((on_trial, (rule.violation)(&[]))),
         ..Validation::new(table, statement.context.draw(), catalog.access.site())
     };
+    let held = validation.changed.clone();
+    conclude_or_await(table, validation, &held, statement, catalog)
+}
+
+/// Has each of `owners` promise that no row of `table` gives up its values in `columns` until that owner knows the outcome of
+/// this change. Otherwise a site that had not heard of a new foreign key could delete a row that another site's row refers to.
+pub fn keep_keys(
+    table: &mut Table,
+    columns: &[usize],
+    owners: &[OwnerId],
+    statement: &mut Statement,
+    catalog: &mut Catalog,
+) -> Result {
+    if owners.is_empty() || hold_if_here(table, catalog)? {
+        return Ok(());
+    }
+    let rule = RowRule { kept_columns: columns.to_vec(), ..row_rule(table, "true") };
+    let never_fails = fail(sqlstate::INTERNAL_ERROR, "an owner has not promised to keep its keys");
+    let validation = Validation {
+        changed: table.owners(catalog.access.placement()).into_iter().filter(|owner| !owners.contains(owner)).collect(),
+        rule: Some((rule, never_fails)),
+        ..Validation::new(table, statement.context.draw(), catalog.access.site())
+    };
+    conclude_or_await(table, validation, &[], statement, catalog)
+}
+
+/// If the validation has passed, the rows of the `held` owners are held until the change is in force.
+fn conclude_or_await(
+    table: &mut Table,
+    validation: Validation,
+    held: &[OwnerId],
+    statement: &mut Statement,
+    catalog: &mut Catalog,
+) -> Result {
     match validation.finding_in(table, catalog.access)? {
         Finding::Failed(error) => Err(error.into()),
         Finding::Passed => {
-            let mut held = validation.changed.iter().map(|&owner| Fragment { table: table.id, owner });
-            held.try_for_each(|fragment| catalog.access.hold_fragment(fragment))?;
+            held.iter().try_for_each(|&owner| catalog.access.hold_fragment(Fragment { table: table.id, owner }))?;
             validation.conclude(table, catalog)?;
             Ok(catalog.change_table(&table.name, |stored| stored.indexes.clone_from(&table.indexes))?)
         }
@@ -83,9 +116,7 @@ fn for_older_rows(table: &Table, rule: &Rule, catalog: &mut Catalog) -> Result<O
     if !rule.is_of_one_row {
         return Ok(None);
     }
-    let name = |column: &TableColumn| if column.is_hidden { String::new() } else { column.name.clone() };
-    let mut on_trial =
-        RowRule { predicate: rule.predicate.clone(), column_names: table.columns.iter().map(name).collect() };
+    let mut on_trial = row_rule(table, &rule.predicate);
     let compiled = compile_rule(table, &on_trial, catalog.access)?;
     let new_columns = compiled.columns.range(table.older_columns..).count();
     if new_columns > 0 {
@@ -93,6 +124,12 @@ fn for_older_rows(table: &Table, rule: &Rule, catalog: &mut Catalog) -> Result<O
         on_trial.predicate = "false".to_owned();
     }
     Ok((compiled.is_steady && (new_columns == 0 || new_columns == compiled.columns.len())).then_some(on_trial))
+}
+
+fn row_rule(table: &Table, predicate: &str) -> RowRule {
+    let name = |column: &TableColumn| if column.is_hidden { String::new() } else { column.name.clone() };
+    let column_names = table.columns.iter().map(name).collect();
+    RowRule { predicate: predicate.to_owned(), column_names, kept_columns: vec![] }
 }
 
 /// Whether this statement sees every row that the table has. If so, nobody adds to those until the change is in force.

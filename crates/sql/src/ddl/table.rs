@@ -45,7 +45,11 @@ pub fn create(name: String, written: &CreateTable, statement: &mut Statement, ca
     }
     table.indexes.iter_mut().for_each(|index| index.always_built = true);
     catalog.put_table(table)?;
-    written.constraints.foreign_keys.iter().try_for_each(|key| foreign_key::add(&name, key, catalog).map(drop))
+    for key in &written.constraints.foreign_keys {
+        let key = foreign_key::add(&name, key, catalog)?;
+        foreign_key::keep_parents(&name, &key, statement, catalog)?;
+    }
+    Ok(())
 }
 
 /// Appends a column to the definition, and makes its sequence if it has one.

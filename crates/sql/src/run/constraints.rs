@@ -4,7 +4,7 @@ use tidemark_value::{SqlError, Value};
 
 use super::scan::LARGE_ROW_BYTES;
 use super::{BYTES_PER_EIGHTH, Held, Machine};
-use crate::catalog::Check;
+use crate::catalog::{Check, Privilege, Table};
 use crate::error::{Error, Result, fail, sqlstate};
 use crate::plan::Write;
 
@@ -38,11 +38,20 @@ impl Machine<'_> {
     #[cold]
     pub fn duplicate(&self, write: &Write, constraint: &str, columns: &[usize]) -> Error {
         let constraint = crate::catalog::own_name(constraint);
-        fail(sqlstate::UNIQUE_VIOLATION, format!("duplicate key value violates unique constraint \"{constraint}\""))
+        let message = format!("duplicate key value violates unique constraint \"{constraint}\"");
+        let error = fail(sqlstate::UNIQUE_VIOLATION, message)
             .with_detail(format!("Key {} already exists.", write.table.describe_values(columns, self.row(write))))
             .with_table(&write.table.name)
-            .with_constraint(constraint)
-            .into()
+            .with_constraint(constraint);
+        self.for_reader_of(&write.table, error)
+    }
+
+    /// An `error` whose detail shows values from `table`, without that detail if the role may not read them.
+    pub fn for_reader_of(&self, table: &Table, mut error: SqlError) -> Error {
+        if self.grantee.is_some_and(|grantee| !grantee.has(Privilege::Select, &table.grants)) {
+            error.detail = None;
+        }
+        error.into()
     }
 
     #[cold]
@@ -53,6 +62,7 @@ impl Machine<'_> {
             .map(|(at, _)| &self.row(write)[at])
             .map(|value| format!("{:.64}", value.to_string()))
             .collect();
-        error.with_table(&write.table.name).with_detail(format!("Failing row contains ({}).", values.join(", "))).into()
+        let detail = format!("Failing row contains ({}).", values.join(", "));
+        self.for_reader_of(&write.table, error.with_table(&write.table.name).with_detail(detail))
     }
 }

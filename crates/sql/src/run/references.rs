@@ -66,6 +66,9 @@ impl<'run> Machine<'run> {
     /// Notes that the row in the slots is being deleted from `key`.
     #[inline]
     pub fn note_deleted(&mut self, write: &Write, key: &[u8]) -> Result {
+        if !write.table.rules_on_trial.is_empty() {
+            self.try_kept_keys(write, key, None)?;
+        }
         let Some(references) = &write.references else { return Ok(()) };
         let changes = key_changes(references, Some((key, self.row(write))), None)?;
         self.add_key_changes(changes)
@@ -74,6 +77,9 @@ impl<'run> Machine<'run> {
     /// Notes that the row in the slots is being written at `key`, in place of any `old` one.
     #[inline]
     pub fn note_written(&mut self, write: &Write, old: Option<Written>, key: &[u8]) -> Result {
+        if let Some((old_key, old_row)) = old.filter(|_| !write.table.rules_on_trial.is_empty()) {
+            self.try_kept_keys(write, old_key, Some((old_row, key)))?;
+        }
         let Some(references) = &write.references else { return Ok(()) };
         let changes = key_changes(references, old, Some((key, self.row(write))))?;
         self.add_key_changes(changes)
@@ -211,8 +217,8 @@ impl<'run> Machine<'run> {
     ) -> Result {
         match self.has_child(reference, owner, values)? {
             false => Ok(()),
-            true if is_for_parent => Err(reference.still_referenced(values).into()),
-            true => Err(reference.missing_parent(values).into()),
+            true if is_for_parent => Err(self.for_reader_of(&reference.parent, reference.still_referenced(values))),
+            true => Err(self.for_reader_of(&reference.child, reference.missing_parent(values))),
         }
     }
 

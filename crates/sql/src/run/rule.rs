@@ -3,6 +3,7 @@
 use std::cell::Cell;
 
 use tidemark_base::{Fragment, OwnerId};
+use tidemark_value::Value;
 
 use super::{Machine, bare_plan};
 use crate::catalog::{Index, Table};
@@ -24,6 +25,27 @@ impl Machine<'_> {
         Ok(())
     }
 
+    /// For a row that leaves `old_key`. Unless it is deleted, `updated` has its old values and its new key, and the slots its new values.
+    #[cold]
+    pub(super) fn try_kept_keys(
+        &mut self,
+        write: &Write,
+        old_key: &[u8],
+        updated: Option<(&[Value], &[u8])>,
+    ) -> Result {
+        let owner = Fragment::of(old_key).owner;
+        for trial in &write.table.rules_on_trial {
+            let columns = trial.rule.as_ref().map_or(&[][..], |rule| &rule.kept_columns);
+            let is_kept = |(old, key): (&[Value], &[u8])| {
+                Fragment::of(key).owner == owner && columns.iter().all(|&at| old.get(at) == self.row(write).get(at))
+            };
+            if !columns.is_empty() && !updated.is_some_and(is_kept) {
+                validation::note_lost_key(&write.table, trial, owner, self.access)?;
+            }
+        }
+        Ok(())
+    }
+
     /// As [`indexing::build`], for the validation of a rule. It ends at the first row that breaks the rule.
     pub(super) fn try_older_rows(
         &mut self,
@@ -36,6 +58,10 @@ impl Machine<'_> {
         let (plan, memory) = (bare_plan(compiled.frame_slots), Cell::new(0));
         let mut machine = Machine::new(&plan, self.context, self.access, &memory);
         'pages: for _ in 0..pages {
+            if !rule.kept_columns.is_empty() {
+                progress.stage = Stage::Built;
+                break;
+            }
             for (key, stored) in indexing::next_page(table, owner, progress, machine.access)?.rows {
                 machine.access.spend(4 + table.columns.len() as u32)?;
                 table.decode(&key, &stored.value, machine.access.placement(), &mut machine.slots[compiled.row..])?;

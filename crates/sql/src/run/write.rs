@@ -296,7 +296,8 @@ impl<'run> Machine<'run> {
             values.push(self.value(expr)?);
         }
         let old_entries = self.entries(write, old_key, change.indexes.iter().copied());
-        let old_row = write.references.as_ref().map(|_| self.row(write).to_vec());
+        let needs_old_row = write.references.is_some() || !write.table.rules_on_trial.is_empty();
+        let old_row = needs_old_row.then(|| self.row(write).to_vec());
         for ((column, _), value) in change.assignments.iter().zip(&mut values) {
             self.set(write.row + column, std::mem::take(value));
         }

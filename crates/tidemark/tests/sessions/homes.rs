@@ -96,3 +96,27 @@ fn a_child_and_the_delete_of_its_parent_never_both_commit() {
     wire.check("COMMIT", "!23503; idle");
     assert_eq!(wire.value("SELECT string_agg(stock::text, ' ') FROM holds"), "2");
 }
+
+#[test]
+fn a_site_that_has_not_heard_of_a_foreign_key_cannot_delete_a_parent() {
+    let cluster = Cluster::start(WITH_REAL_COPY, "CREATE TABLE countries (id integer PRIMARY KEY, name text)");
+    let [mut a, mut b] = ["A", "B"].map(|site| Wire::connect(&cluster.dsn(site)));
+    let position = b.value(&format!("INSERT INTO countries VALUES (1), (2); {POSITION}"));
+    let create = "CREATE TABLE ships (id integer PRIMARY KEY, country integer REFERENCES countries)";
+    a.check(&format!("SET tidemark.after = '{position}'; SET client_min_messages = error"), "SET; SET; idle");
+
+    // The key is not made while the parent's home is away.
+    cluster.run("fault partition B rest");
+    a.check(create, "!55T01; idle");
+    cluster.run("fault heal");
+
+    // Once the home has agreed to it, the home keeps its keys until it knows the outcome.
+    let begin = format!("ROLLBACK; BEGIN; {create}; INSERT INTO ships VALUES (1, 1)");
+    eventually(|| a.query(&begin).replies(), |replies| replies.ends_with("INSERT 0 1; open"));
+    b.check("DELETE FROM countries WHERE id = 1", "!55000; idle");
+    b.check("UPDATE countries SET id = 3 WHERE id = 1", "!55000; idle");
+    b.check("UPDATE countries SET id = id, name = 'Chile'", "UPDATE 2; idle");
+    a.check("COMMIT", "COMMIT; idle");
+    eventually(|| b.query("DELETE FROM countries WHERE id = 1").replies(), |replies| replies == "!55T03; idle");
+    assert_eq!(a.value("SELECT count(*) FROM ships JOIN countries ON country = countries.id"), "1");
+}

@@ -7,6 +7,7 @@ mod locks;
 mod outcomes;
 mod placement;
 mod portals;
+mod privileges;
 mod readers;
 mod report_copies;
 mod request_ids;
