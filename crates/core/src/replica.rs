@@ -100,6 +100,9 @@ impl Replica {
         let next = self.context.at_step(adoption.step, adoption.change.clone());
         let (record, purged) = self.state.adopt(self.context.placement(), next.placement(), id, adoption, batch);
         self.view.readers.note_purged(purged);
+        // A node that gets a snapshot of this store serves while it replays the log from the saved state. That state must not be
+        // from before the step, or it would count on copies whose rows the step has removed.
+        self.save_if_past(id.index, batch);
         self.context = next;
         record
     }
