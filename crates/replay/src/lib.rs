@@ -19,7 +19,7 @@ mod script;
 mod wire;
 mod workload;
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, AtomicI64, Ordering};
 use std::thread::{self, ScopedJoinHandle};
@@ -38,7 +38,7 @@ use crate::faults::Fault;
 use crate::history::Record;
 use crate::judge::Anomalies;
 use crate::layout::{Holdings, TABLES};
-use crate::script::{Position, Statement};
+use crate::script::{Effect, Position, Statement};
 use crate::workload::{Dice, Mix, SCHEMA, Workload};
 
 /// However busy the machine, each site must commit this many random requests before the run ends.
@@ -127,6 +127,9 @@ fn record_and_judge(options: &Options, cluster: &Cluster) -> Result<()> {
     })?;
     run.load_under_faults()?;
     run.read_final_state()?;
+    if !options.skip.iter().any(|name| name == "ddl") {
+        run.reuse_prepared_statements()?;
+    }
     // After the last read, so that the feeds have every write that any read can have seen.
     let feeds = feed::collect(cluster, &run.latest.lock())?;
 
@@ -225,6 +228,51 @@ impl Run<'_> {
             }
             Ok(())
         })
+    }
+
+    /// Has each node run the same prepared statements before and after a change to the function and the table that they
+    /// use. Under faults no answer is owed to a change until it is acknowledged, but here a stale plan is a wrong answer.
+    fn reuse_prepared_statements(&self) -> Result<()> {
+        let mut readers = Vec::from_iter(self.cluster.nodes.iter().map(|node| self.client(vec![node], u64::MAX)));
+        for _ in ["before", "after"] {
+            self.replace_definitions_everywhere()?;
+            let changed = self.latest.lock().clone();
+            self.at_each_site(|client| {
+                let request = client.workload.scratch_row(&changed);
+                client.insist(request)
+            })?;
+            let end = self.latest.lock().clone();
+            for client in &mut readers {
+                let scratch = "SELECT * FROM scratch WHERE port = $1 ORDER BY id";
+                let scratch = Statement::new(Effect::Reads, scratch, [client.workload.dice.here()]);
+                for statement in [Statement::plain("SELECT fee()"), scratch] {
+                    let request = client.workload.prepared_read_after(&end, statement);
+                    client.insist(request)?;
+                }
+            }
+        }
+        for mut client in readers {
+            let connections = client.records.iter().flat_map(|record| &record.attempts).map(|one| one.connection);
+            ensure!(HashSet::<_>::from_iter(connections).len() == 1, "a connection was lost with no fault in force");
+            self.records.lock().append(&mut client.records);
+        }
+        Ok(())
+    }
+
+    /// Replaces `fee()` and `scratch`, again if need be, until an answer says that every site has the change.
+    fn replace_definitions_everywhere(&self) -> Result<()> {
+        let (site, began) = (&self.cluster.topology.admin_sites[0], Instant::now());
+        let mut client = self.client(self.cluster.nodes_of(site), u64::MAX);
+        loop {
+            let request = client.workload.new_definitions();
+            client.insist(request)?;
+            // The answer to a repeat says nothing of the other sites.
+            if client.records.last().is_some_and(|it| matches!(&it.attempts[..], [only] if !only.has_warning)) {
+                self.records.lock().append(&mut client.records);
+                return Ok(());
+            }
+            ensure!(began.elapsed() < cluster::RECOVERY_TIME_MAX, "with no fault in force, DDL gets a WARNING");
+        }
     }
 
     fn at_each_site(&self, work: impl Fn(&mut Client) -> Result<()> + Sync) -> Result<()> {

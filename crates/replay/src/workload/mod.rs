@@ -108,14 +108,54 @@ impl Workload<'_> {
     /// Writes nothing but a row with its `tx`.
     pub fn stamp(&mut self) -> Request {
         self.begin_request();
-        let query = Action::Query(vec![statements::stamp(&mut self.dice)]);
-        Request { has_id: true, always_stamps: true, ..self.request("string", vec![vec![query]]) }
+        self.stamped(Vec::new())
     }
 
     pub fn read_after(&mut self, position: &Position, statement: Statement) -> Request {
         self.begin_request();
         let query = Action::Query(vec![set("after", position), Statement { kind: "final-state", ..statement }]);
         Request { bound: Bound::AtLeast(position.clone()), ..self.request("string", vec![vec![query]]) }
+    }
+
+    /// As [`Self::read_after`], with a statement that is parsed only once on each connection.
+    pub fn prepared_read_after(&mut self, position: &Position, statement: Statement) -> Request {
+        self.begin_request();
+        let run = |statement, is_prepared| {
+            let bind = Action::Bind { portal: "", statement, is_prepared, wants_binary: false };
+            vec![bind, Action::Execute { portal: "", row_limit: 0 }]
+        };
+        let read = Statement { kind: "final-state", ..statement };
+        let actions = [run(set("after", position), false), run(read, true), vec![Action::Sync]].concat();
+        Request { bound: Bound::AtLeast(position.clone()), ..self.request("pipeline", vec![actions]) }
+    }
+
+    /// Gives `fee()` a new value, and makes `scratch` anew. Its types stay, so that a prepared read has no cause to fail.
+    pub fn new_definitions(&mut self) -> Request {
+        self.begin_request();
+        let number = self.dice.request;
+        let texts = [
+            format!("CREATE OR REPLACE FUNCTION fee() RETURNS bigint AS 'SELECT {number}::bigint' LANGUAGE sql"),
+            "DROP TABLE IF EXISTS scratch".into(),
+            format!(
+                "CREATE TABLE scratch (port text, id integer, extra bigint DEFAULT {number}, PRIMARY KEY (port, id))"
+            ),
+        ];
+        let changes = texts.map(|text| Statement { kind: "ddl", ..Statement::new(Effect::Writes, text, []) });
+        self.stamped(changes.into())
+    }
+
+    pub fn scratch_row(&mut self, position: &Position) -> Request {
+        self.begin_request();
+        let insert =
+            Statement::new(Effect::Writes, "INSERT INTO scratch (port, id) VALUES ($1, 1)", [self.dice.here()]);
+        let request = self.stamped(vec![set("after", position), Statement { kind: "scratch", ..insert }]);
+        Request { bound: Bound::AtLeast(position.clone()), ..request }
+    }
+
+    /// One query string that also writes a row with its `tx`, and may be repeated.
+    fn stamped(&mut self, mut statements: Vec<Statement>) -> Request {
+        statements.push(statements::stamp(&mut self.dice));
+        Request { has_id: true, always_stamps: true, ..self.request("string", vec![vec![Action::Query(statements)]]) }
     }
 
     /// Whether to use a feature this time.
