@@ -63,7 +63,11 @@ impl Control {
     }
 
     pub async fn plan(&self) -> Result<Value> {
-        Ok(serde_json::from_slice(&run(program()?.arg("plan").arg(self.cluster_file()).arg("--json")).await?)?)
+        Self::plan_of(&self.cluster_file()).await
+    }
+
+    pub async fn plan_of(file: &Path) -> Result<Value> {
+        Ok(serde_json::from_slice(&run(program()?.arg("plan").arg(file).arg("--json")).await?)?)
     }
 
     fn command(&self, name: &str) -> Result<Command> {

@@ -52,6 +52,8 @@ pub struct Record {
     pub blackouts: Vec<Range<Time>>,
     /// When a sync of its own, on the nodes' disk, took this long.
     pub disk_stalls: Vec<Range<Time>>,
+    /// In order of time. There are none unless the placement changes during the run.
+    pub plans: Vec<Plan>,
     pub reshapings: Vec<Range<Time>>,
     /// Whether the run got as far as its final reads.
     pub complete: bool,
@@ -74,6 +76,7 @@ pub enum Event {
     Recovery(Recovery),
     Blackout(Range<Time>),
     DiskStall(Range<Time>),
+    Plan(Plan),
     /// A change of placement that `apply` has seen to its end.
     Reshaped(Range<Time>),
     Complete,
@@ -94,7 +97,7 @@ pub struct Layout {
     /// Those of the two tables of counters, if the run has them.
     #[serde(default)]
     pub counters: Vec<Fragment>,
-    /// Whether the placement changes during the run. No writer is then known to need, or not to need, any of its holders.
+    /// Whether the placement changes during the run. The eager peers are then in each [`Plan`], and not in the fragments.
     #[serde(default)]
     pub is_reshaped: bool,
 }
@@ -118,6 +121,15 @@ pub struct Fragment {
     pub passing_copies: Vec<SiteIndex>,
     /// For each writer, the other sites that its writes need, as `tidemark plan` tells.
     pub eager_peers: BTreeMap<SiteIndex, Vec<SiteIndex>>,
+}
+
+/// The first placement of a run, or one that `apply` was asked for. [`Event::Reshaped`] follows if it was seen to its end.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Plan {
+    pub tried_at: Time,
+    pub lacks_passing_copies: bool,
+    /// By table, owner and writer, as in [`Fragment`].
+    pub eager_peers: Vec<(String, String, BTreeMap<SiteIndex, Vec<SiteIndex>>)>,
 }
 
 /// What a client asks for.
@@ -208,6 +220,9 @@ pub struct Commit {
     /// For each step.
     pub results: Vec<Vec<Row>>,
     pub warned: bool,
+    /// For an added column, the sites that its WARNING names as not known to have it yet.
+    #[serde(default)]
+    pub named_sites: Vec<SiteIndex>,
     /// Absent if the connection was lost before it could be asked for.
     pub view: Option<View>,
 }
@@ -234,7 +249,7 @@ pub struct FeedRead {
     pub end: Time,
     pub after_seq: u64,
     pub changes: Vec<Change>,
-    /// Whether it is the whole feed, read after all else has ended.
+    /// Whether it is all that the node keeps of the feed, read after all else has ended.
     pub is_final: bool,
 }
 
@@ -317,6 +332,7 @@ impl Record {
                 Event::Recovery(recovery) => record.recoveries.push(recovery),
                 Event::Blackout(blackout) => record.blackouts.push(blackout),
                 Event::DiskStall(stall) => record.disk_stalls.push(stall),
+                Event::Plan(plan) => record.plans.push(plan),
                 Event::Reshaped(time) => record.reshapings.push(time),
                 Event::Complete => record.complete = true,
             }

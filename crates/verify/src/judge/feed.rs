@@ -76,9 +76,10 @@ fn check_end(history: &History, replayed: &Replayed, read: &FeedRead, verdict: &
     let Some(last) = changes.iter().rposition(|(id, _)| history.transactions[id].fate == Fate::Committed) else {
         return;
     };
-    verdict.require(Promise::Feed, read.changes.len() > last, read.end, || {
+    let length = read.after_seq as usize + read.changes.len();
+    verdict.require(Promise::Feed, length > last, read.end, || {
         let (source, writer) = (source(history, read), history.describe_id(changes[last].0));
-        format!("{source} ends after {} changes, but {writer} made number {}.", read.changes.len(), last + 1)
+        format!("{source} ends after {length} changes, but {writer} made number {}.", last + 1)
     });
 }
 

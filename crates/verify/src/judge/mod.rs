@@ -8,6 +8,7 @@ mod cycles;
 mod feed;
 mod history;
 mod lists;
+mod plans;
 mod progress;
 mod reach;
 mod refusals;

@@ -5,7 +5,7 @@
 use std::collections::BTreeMap;
 
 use super::history::{History, seconds};
-use super::{Promise, Verdict, reach};
+use super::{Promise, Verdict, plans, reach};
 use crate::record::{Attempt, MILLISECOND, Phase, Purpose, SchemaChange, Style, Time};
 
 /// For a failover, or for a lost site to be left behind.
@@ -30,7 +30,8 @@ pub fn check(history: &History, verdict: &mut Verdict) {
     }
     let end = history.record.attempts.iter().map(|attempt| attempt.end).max().unwrap_or(0);
     if history.layout.is_reshaped {
-        verdict.require(Promise::Progress, !history.record.reshapings.is_empty(), end, || {
+        // The last one only puts the first placement back, after the faults.
+        verdict.require(Promise::Progress, history.record.reshapings.len() > 1, end, || {
             "No change of placement came into force.".to_owned()
         });
     }
@@ -97,8 +98,7 @@ fn disk_stalls(history: &History, phase: &Phase) -> String {
 fn duties<'a>(history: &'a History, phase: &Phase, attempt: &Attempt) -> Vec<(&'static str, &'a str, bool)> {
     let (request, layout, site) = (&attempt.request, history.layout, history.site_of(attempt.node));
     let may_fail = request.purpose != Purpose::Load || request.style == Style::RolledBack || attempt.repeat;
-    let may_fail =
-        may_fail || attempt.outcome.code() == Some("55T03") && reach::uses_passing_copy(layout, site, request);
+    let may_fail = may_fail || attempt.outcome.code() == Some("55T03") && plans::may_lack_copy(history, attempt);
     if may_fail || attempt.outcome.code() == Some("40001") || !reach::is_serving(&phase.faults, attempt.node) {
         return Vec::new();
     }

@@ -20,7 +20,7 @@ pub fn is_serving(faults: &Faults, node: NodeIndex) -> bool {
 }
 
 /// The sites that must take part for these fragments to be written at `site`: itself and its eager peers.
-pub fn needed_to_write(layout: &Layout, site: SiteIndex, fragments: impl Iterator<Item = usize>) -> Vec<SiteIndex> {
+fn needed_to_write(layout: &Layout, site: SiteIndex, fragments: impl Iterator<Item = usize>) -> Vec<SiteIndex> {
     let peers = fragments.filter_map(|fragment| layout.fragments[fragment].eager_peers.get(&site)).flatten();
     [site].into_iter().chain(peers.copied()).collect()
 }
@@ -32,11 +32,6 @@ pub fn depended_on(layout: &Layout, site: SiteIndex, request: &Request) -> Vec<S
     sites.extend(locked.filter(|_| layout.is_reshaped).flat_map(|step| &layout.fragments[step.fragment].copies));
     sites.extend(request.steps.iter().flat_map(|step| &layout.fragments[step.fragment].writers));
     sites
-}
-
-/// Whether the request uses a copy that its site may have dropped, or not have filled yet.
-pub fn uses_passing_copy(layout: &Layout, site: SiteIndex, request: &Request) -> bool {
-    request.steps.iter().any(|step| layout.fragments[step.fragment].is_passing_at(site))
 }
 
 fn connected(faults: &Faults, from: NodeIndex, to: NodeIndex) -> bool {

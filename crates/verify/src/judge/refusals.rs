@@ -3,7 +3,7 @@
 use tidemark_harness::is_passing_refusal;
 
 use super::history::{ALREADY_COMMITTED, History};
-use super::{Promise, Verdict, counters, reach};
+use super::{Promise, Verdict, counters, plans, reach};
 use crate::record::{Attempt, MILLISECOND, NodeIndex, Outcome, Phase, Purpose, SECOND, SiteIndex, Time};
 
 /// How long after a cut writes may still commit.
@@ -38,7 +38,9 @@ pub fn check(history: &History, verdict: &mut Verdict) {
                 None => steps.map(|step| step.fragment).collect(),
             };
             if !written.is_empty() {
-                let needed = reach::needed_to_write(history.layout, history.site_of(attempt.node), written.into_iter());
+                let (site, time) = (history.site_of(attempt.node), (attempt.start, attempt.end));
+                let written = written.into_iter().map(|fragment| &history.layout.fragments[fragment]);
+                let needed = plans::needed_to_write(history.record, site, written, time);
                 let write =
                     Write { node: attempt.node, start: attempt.start, end: attempt.end, outcome: &attempt.outcome };
                 check_cut(history, &write, &needed, || history.describe(attempt), verdict);
@@ -47,8 +49,8 @@ pub fn check(history: &History, verdict: &mut Verdict) {
     }
     for attempt in history.record.counter_attempts.iter().filter(|it| !it.repeat && it.added_to().next().is_some()) {
         let site = history.site_of(attempt.node);
-        let peers = attempt.added_to().filter_map(|fragment| history.layout.counters[fragment].eager_peers.get(&site));
-        let needed: Vec<_> = peers.flatten().copied().chain([site]).collect();
+        let written = attempt.added_to().map(|fragment| &history.layout.counters[fragment]);
+        let needed = plans::needed_to_write(history.record, site, written, (attempt.start, attempt.end));
         let write = Write { node: attempt.node, start: attempt.start, end: attempt.end, outcome: &attempt.outcome };
         check_cut(history, &write, &needed, || counters::describe(history, attempt), verdict);
     }
@@ -130,7 +132,7 @@ fn is_documented(history: &History, attempt: &Attempt, code: &str) -> bool {
     let serving = phase.is_some_and(|phase| reach::is_serving(&phase.faults, attempt.node));
     match code {
         "rollback" => true,
-        "55T03" if reach::uses_passing_copy(history.layout, history.site_of(attempt.node), request) => true,
+        "55T03" if plans::may_lack_copy(history, attempt) => true,
         "lost" => !serving,
         "silent" => time_to_answer(history, attempt) < SILENCE_MAX,
         "40001" | ALREADY_COMMITTED => !request.in_one_piece(),

@@ -233,6 +233,54 @@ fn a_write_that_commits_without_its_eager_peer() {
 }
 
 #[test]
+fn a_write_that_commits_without_a_peer_that_every_possible_plan_needs() {
+    let reshape = |record: &mut Record, first: &[usize], second: &[usize]| {
+        let plan = |tried_at, peers: &[usize]| Plan {
+            tried_at,
+            eager_peers: vec![("t".into(), "A".into(), [(A, peers.to_vec())].into())],
+            ..Plan::default()
+        };
+        record.plans = vec![plan(0, first), plan(1, second)];
+        record.phases.push(cut_off(B));
+    };
+    catches(Promise::RefusedAfterCut, "T5", |record| reshape(record, &[B], &[B]));
+    catches(Promise::RefusedAfterCut, "T5", |record| {
+        reshape(record, &[], &[B]);
+        record.reshapings.push(1..2);
+    });
+    let mut record = sound();
+    reshape(&mut record, &[], &[B]);
+    assert!(judge(&record).anomalies.iter().all(|anomaly| anomaly.promise != Promise::RefusedAfterCut));
+}
+
+#[test]
+fn a_missing_copy_that_every_possible_plan_has() {
+    let miss = |record: &mut Record| {
+        record.layout.fragments[A].passing_copies.push(B);
+        let plan = |tried_at, lacks_passing_copies| Plan { tried_at, lacks_passing_copies, ..Plan::default() };
+        record.plans = vec![plan(0, false), plan(1, true), plan(2, false)];
+        attempt(record, 6).outcome = refused("55T03");
+    };
+    catches(Promise::DocumentedErrors, "T6", |record| {
+        miss(record);
+        record.reshapings.push(2..3);
+    });
+    let mut record = sound();
+    miss(&mut record);
+    assert!(judge(&record).anomalies.is_empty());
+}
+
+#[test]
+fn a_feed_that_begins_late_must_still_reach_the_end() {
+    let mut record = sound();
+    record.feeds[2].changes.drain(..3);
+    record.feeds[2].after_seq = 3;
+    assert!(judge(&record).anomalies.is_empty());
+    record.feeds[2].changes.pop();
+    expect_anomaly(&record, Promise::Feed, "ends after 5");
+}
+
+#[test]
 fn failures_that_are_not_documented() {
     for code in ["XX000", "40001", "42501"] {
         catches(Promise::DocumentedErrors, code, |record| attempt(record, 4).outcome = refused(code));
@@ -309,7 +357,8 @@ pub fn expect_anomaly(record: &Record, promise: Promise, words: &str) {
 fn committed(id: Id, node: NodeIndex, answers: Vec<(Step, Vec<Row>)>) -> Attempt {
     let (steps, results) = answers.into_iter().unzip();
     let (start, view) = (id * 100 * MILLISECOND, Some(View { position: format!("p{id}"), lag_ms: 0.0 }));
-    let (request, outcome) = (Request { id, steps, ..Request::default() }, Commit { results, warned: false, view });
+    let (request, outcome) =
+        (Request { id, steps, ..Request::default() }, Commit { results, view, ..Commit::default() });
     let (end, outcome) = (start + 10 * MILLISECOND, Outcome::Committed(outcome));
     Attempt { request, repeat: false, node, connection: node as u64, start, end, outcome }
 }

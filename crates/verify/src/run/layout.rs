@@ -1,6 +1,6 @@
 //! Works out the nodes and fragments of a run from the cluster file, the endpoints and the plan.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::UNIX_EPOCH;
 
 use anyhow::{Context, Result};
@@ -56,23 +56,29 @@ pub fn layout(settings: &Settings, topology: &Topology, endpoints: &Endpoints, p
 }
 
 fn fragment(topology: &Topology, plan: &Value, table: &str, owner: &str) -> Result<Fragment> {
-    let indexes = |names: &[String]| -> Result<Vec<SiteIndex>> {
-        let index =
-            |name| topology.sites.iter().position(|site| site == name).with_context(|| format!("no site {name}"));
-        names.iter().map(index).collect()
-    };
-    let writers = indexes(&topology.writers(owner))?;
+    let writers = indexes(&topology.sites, &topology.writers(owner))?;
     let mut fragment = Fragment { table: table.to_owned(), owner: owner.to_owned(), writers, ..Fragment::default() };
     for copies in topology.copies.iter().filter(|copies| copies.table == table && copies.owner == owner) {
         let holders = if copies.report { &mut fragment.report_copies } else { &mut fragment.copies };
-        holders.extend(indexes(&copies.holders)?);
+        holders.extend(indexes(&topology.sites, &copies.holders)?);
     }
+    fragment.eager_peers = eager_peers(&topology.sites, plan, &fragment)?;
+    Ok(fragment)
+}
+
+/// For each writer of the fragment, the other sites that its writes need. `plan` is what `tidemark plan --json` prints.
+pub fn eager_peers(sites: &[String], plan: &Value, fragment: &Fragment) -> Result<BTreeMap<SiteIndex, Vec<SiteIndex>>> {
     // The plan lists the tables that the file does not name as "*".
     let tables = &plan["eager_peers"];
-    let by_writer = &tables.get(table).unwrap_or(&tables["*"])[owner];
-    for &writer in &fragment.writers {
-        let peers: Option<Vec<String>> = serde_json::from_value(by_writer[&topology.sites[writer]].clone())?;
-        fragment.eager_peers.insert(writer, indexes(&peers.unwrap_or_default())?);
-    }
-    Ok(fragment)
+    let by_writer = &tables.get(&fragment.table).unwrap_or(&tables["*"])[&fragment.owner];
+    let peers_of = |&writer: &SiteIndex| {
+        let peers: Option<Vec<String>> = serde_json::from_value(by_writer[&sites[writer]].clone())?;
+        Ok((writer, indexes(sites, &peers.unwrap_or_default())?))
+    };
+    fragment.writers.iter().map(peers_of).collect()
+}
+
+fn indexes(sites: &[String], names: &[String]) -> Result<Vec<SiteIndex>> {
+    let index = |name| sites.iter().position(|site| site == name).with_context(|| format!("no site {name}"));
+    names.iter().map(index).collect()
 }

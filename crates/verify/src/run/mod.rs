@@ -67,6 +67,8 @@ struct Run {
     began: Instant,
     ids: AtomicU64,
     stopping: AtomicBool,
+    /// Whether the last plan that settled, or one tried since, lacks the passing copies.
+    may_lack_copies: AtomicBool,
     highest_position: Mutex<Option<String>>,
     /// Every table that a client has tried to create.
     tables: Mutex<Vec<String>>,
@@ -218,6 +220,7 @@ impl Run {
             began: Instant::now(),
             ids: AtomicU64::new(1),
             stopping: AtomicBool::new(false),
+            may_lack_copies: AtomicBool::new(false),
             highest_position: Mutex::default(),
             tables: Mutex::default(),
             file: Mutex::new(BufWriter::new(file)),

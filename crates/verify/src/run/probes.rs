@@ -1,9 +1,10 @@
 //! What is asked of every node once the faults are undone: first that it serves, and at the very end all that it holds.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 use tokio::task::JoinSet;
@@ -11,7 +12,7 @@ use tokio::task::JoinSet;
 use super::clients::read_feed;
 use super::requests::Requests;
 use super::session::{Failed, Session};
-use super::{Run, booker, tagger};
+use super::{Run, booker, sql, tagger};
 use crate::record::{
     Action, Change, Event, FeedRead, FragmentIndex, NodeIndex, Outcome, Purpose, Recovery, Request, Step, Style,
     TableProbe,
@@ -105,9 +106,9 @@ impl Prober {
         let key = write.steps[0].action.written_key().expect("it appends");
         let action = Action::Read { from: key, to: key, for_update: false };
         let (layout, reportable) = (&self.run.layout, self.requests.reportable.iter());
-        let lasting =
-            reportable.filter(|&&it| !layout.fragments[it].is_passing_at(layout.nodes[self.session.node].site));
-        let steps = lasting.map(|&fragment| Step { fragment, action }).collect();
+        let (site, may_lack) = (layout.nodes[self.session.node].site, self.run.may_lack_copies.load(Ordering::Relaxed));
+        let held = reportable.filter(|&&it| !(may_lack && layout.fragments[it].is_passing_at(site)));
+        let steps = held.map(|&fragment| Step { fragment, action }).collect();
         let read = Request { id: self.run.next_id(), steps, max_lag_ms: Some(FRESH_MS), ..Request::default() };
         self.commit_each([write, read]).await
     }
@@ -154,19 +155,37 @@ impl Prober {
     }
 
     async fn whole_feed(&mut self, fragment: FragmentIndex) -> Result<Result<(), Failed>> {
-        if self.run.layout.fragments[fragment].is_passing_at(self.run.layout.nodes[self.session.node].site) {
-            return Ok(Ok(()));
-        }
+        let after_seq = match self.feed_start(fragment).await? {
+            Ok(seq) => seq,
+            Err(failed) => return Ok(Err(failed)),
+        };
         let mut changes: Vec<Change> = Vec::new();
         loop {
-            match read_feed(&self.run, &mut self.session, fragment, changes.len() as u64).await? {
+            match read_feed(&self.run, &mut self.session, fragment, after_seq + changes.len() as u64).await? {
                 Ok(page) if page.is_empty() => break,
                 Ok(page) => changes.extend(page),
                 Err(failed) => return Ok(Err(failed)),
             }
         }
         let (node, end) = (self.session.node, self.run.now());
-        self.run.record(&Event::Feed(FeedRead { node, fragment, end, after_seq: 0, changes, is_final: true })).map(Ok)
+        self.run.record(&Event::Feed(FeedRead { node, fragment, end, after_seq, changes, is_final: true })).map(Ok)
+    }
+
+    /// How many changes come before the first that the node must keep. A copy's feed begins when it was last filled.
+    async fn feed_start(&mut self, fragment: FragmentIndex) -> Result<Result<u64, Failed>> {
+        const CHANGES_TRIMMED: &str = "55T04";
+        let fragment = &self.run.layout.fragments[fragment];
+        if !fragment.is_passing_at(self.run.layout.nodes[self.session.node].site) {
+            return Ok(Ok(0));
+        }
+        match self.session.query(&sql::changes(fragment, 0, 1)).await {
+            Ok(_) => Ok(Ok(0)),
+            Err(Outcome::Refused { code, message }) if code == CHANGES_TRIMMED => {
+                let last_gone = message.split(' ').find_map(|word| word.parse().ok());
+                last_gone.map(Ok).with_context(|| format!("no number in: {message}"))
+            }
+            Err(failed) => Ok(Err(failed)),
+        }
     }
 
     async fn table(&mut self, table: String) -> Result<Result<(), Failed>> {

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, HashSet};
 
 use super::history::{History, seconds};
 use super::{Promise, Verdict, is_excusable};
-use crate::record::{FragmentIndex, MILLISECOND, Outcome, Time};
+use crate::record::{FragmentIndex, MILLISECOND, Outcome, SiteIndex, Time};
 use crate::tags::{BUCKETS, FIRST_COLUMNS, TagAction, TagAttempt, TagChange, Tagged};
 
 const UNIQUE_VIOLATION: &str = "23505";
@@ -31,8 +31,8 @@ struct Replay<'a> {
     fragments: Vec<Rows>,
     /// The defaults of the columns added so far.
     added: Vec<Option<i64>>,
-    /// For each of those, when its client heard that every site had it, if it did.
-    everywhere_at: Vec<Option<Time>>,
+    /// For each of those, when it was acknowledged, and the sites that were not known to have it then.
+    acknowledged: Vec<(Time, Vec<SiteIndex>)>,
     /// Those of columns that may have been added, at no known position. They are left out of every answer.
     unplaced: HashSet<Option<i64>>,
 }
@@ -55,7 +55,7 @@ pub fn check(history: &History, verdict: &mut Verdict) {
         history,
         fragments: vec![Rows::new(); record.layout.tags.len()],
         added: vec![],
-        everywhere_at: vec![],
+        acknowledged: vec![],
         unplaced: HashSet::new(),
     };
     for attempt in &record.tag_attempts {
@@ -105,7 +105,7 @@ impl Replay<'_> {
             });
             if let (TagAction::AddColumn, Outcome::Committed(commit)) = (writer.action, &writer.outcome) {
                 self.added.push(Some(writer.id as i64));
-                self.everywhere_at.push((!commit.warned).then_some(writer.end));
+                self.acknowledged.push((writer.end, commit.named_sites.clone()));
             }
         }
         for &(fragment, key, row) in &turn.effects {
@@ -133,11 +133,13 @@ impl Replay<'_> {
             row.iter().enumerate().filter(is_placed).map(|(_, value)| *value).collect()
         };
         let got: Answer = attempt.rows.iter().map(placed).collect();
-        // Its site may not have adopted the latest columns yet. But it has those that every site had when it began, or for a
-        // read, when its view was made.
+        // Its site may not have adopted the latest columns yet. But it has those that it was known to have when the attempt
+        // began, or for a read, when its view was made.
         let view = if let Outcome::Committed(commit) = &attempt.outcome { commit.view.as_ref() } else { None };
         let lag = view.filter(|_| change.is_none()).map_or(0, |view| view.lag_ms.ceil() as Time * MILLISECOND);
-        let known = self.everywhere_at.iter().rposition(|at| at.is_some_and(|at| at + lag < attempt.start));
+        let site = self.history.site_of(attempt.node);
+        let known =
+            self.acknowledged.iter().rposition(|(at, named)| at + lag < attempt.start && !named.contains(&site));
         let width = got.first().map_or(0, Vec::len).max(FIRST_COLUMNS + known.map_or(0, |last| last + 1));
         expected.iter_mut().for_each(|row| row.truncate(width));
         verdict.require(Promise::Indexes, got == expected, attempt.end, || {

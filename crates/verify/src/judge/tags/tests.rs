@@ -77,6 +77,19 @@ fn a_column_that_is_early_missing_null_or_was_refused() {
     catches(Promise::Indexes, "T7", |record| record.tag_attempts[1].outcome = refused("55T01"));
 }
 
+#[test]
+fn a_warning_excuses_a_missing_column_only_at_the_sites_that_it_names() {
+    let miss = |record: &mut Record, named| {
+        let Outcome::Committed(commit) = &mut record.tag_attempts[1].outcome else { panic!("it did not commit") };
+        (commit.warned, commit.named_sites) = (true, vec![named]);
+        record.tag_attempts[7].rows[0].truncate(4);
+    };
+    catches(Promise::Indexes, "T8", |record| miss(record, 1));
+    let mut record = sound();
+    miss(&mut record, 0);
+    assert!(judge(&record).anomalies.is_empty());
+}
+
 #[track_caller]
 fn catches(promise: Promise, words: &str, plant: impl FnOnce(&mut Record)) {
     let mut record = sound();
