@@ -52,6 +52,8 @@ pub struct AnswerGap {
     pub has_iso_intervals: bool,
     /// The state that the session goes back to if the call fails.
     pub checkpoint: Checkpoint,
+    /// Whether its command tag also says that the transaction has committed.
+    pub confirms_commit: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -129,6 +131,13 @@ impl Replies {
         self.gaps.push((self.output.len(), Gap::Answer(gap)));
     }
 
+    /// For a query string that commits at its end. As in PostgreSQL, its last statement gets no tag if that commit fails.
+    pub fn let_last_tag_confirm_commit(&mut self) {
+        if let Some((offset, Gap::Answer(gap))) = self.gaps.last_mut() {
+            gap.confirms_commit = *offset == self.output.len();
+        }
+    }
+
     /// Leaves a gap for the row of a SHOW.
     pub fn leave_gap_for_setting(&mut self, name: &'static str) {
         assert!(self.has_gaps(), "only a call that has yet to run can change it");
@@ -168,13 +177,15 @@ impl Replies {
         Some(failed.checkpoint)
     }
 
-    /// Fills every gap. `show` gives the value of a setting. Returns the last description of a
+    /// Fills every gap. `show` gives the value of a setting, and `has_failed` says that an error follows.
+    /// Returns the last description of a
     /// [`Style::DescribedPortal`] whose answer had other columns, if any had.
     ///
     /// This cannot fail, because the answers may be those of a commit. If the client has gone, the next flush says so.
     pub async fn fill_gaps(
         &mut self,
         answers: Vec<Answer>,
+        has_failed: bool,
         show: impl Fn(&str) -> Option<String>,
         host: &mut impl Host,
     ) -> Option<Arc<Description>> {
@@ -194,7 +205,8 @@ impl Replies {
                     {
                         replaced = Some(description.clone());
                     }
-                    self.write_answer(answer, gap, host).await;
+                    let has_tag = !(has_failed && gap.confirms_commit);
+                    self.write_answer(answer, gap, has_tag, host).await;
                 }
                 Gap::Fetch(fetch) => self.write_fetch(&fetch, host).await,
                 Gap::Show(name) => {
@@ -235,7 +247,7 @@ impl Replies {
         std::mem::take(&mut self.output)
     }
 
-    async fn write_answer(&mut self, mut answer: Answer, gap: AnswerGap, host: &mut impl Host) {
+    async fn write_answer(&mut self, mut answer: Answer, gap: AnswerGap, has_tag: bool, host: &mut impl Host) {
         if gap.has_iso_intervals {
             let cells = answer.rows.iter_mut().flat_map(|row| row.iter_mut().enumerate());
             cells.filter(|(column, _)| gap.style.is_text(*column)).for_each(|(_, value)| show_in_iso_8601(value));
@@ -271,7 +283,9 @@ impl Replies {
             }
         };
         self.write_rows(&answer.rows, |out, row| reply::data_row(out, row, columns, &formats), host).await;
-        reply::command_complete(&mut self.output, answer.tag);
+        if has_tag {
+            reply::command_complete(&mut self.output, answer.tag);
+        }
     }
 
     async fn write_fetch(&mut self, fetch: &Fetch, host: &mut impl Host) {

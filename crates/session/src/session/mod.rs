@@ -262,7 +262,13 @@ impl<H: Host> Session<H> {
         let savepoints = self.block.savepoints.state();
         let checkpoint = Checkpoint { block: self.block.status, savepoints, statements: self.statements.savepoint() };
         let Settings { notice_level, has_iso_intervals, .. } = *self.settings;
-        self.replies.leave_gap(AnswerGap { style, notice_level, has_iso_intervals, checkpoint });
+        self.replies.leave_gap(AnswerGap {
+            style,
+            notice_level,
+            has_iso_intervals,
+            checkpoint,
+            confirms_commit: false,
+        });
         Ok(())
     }
 
@@ -396,7 +402,7 @@ impl<H: Host> Session<H> {
             warning.inspect(|warning| self.replies.warn_before_answers(warning, self.settings.notice_level));
             answers
         });
-        let mut savepoint = None;
+        let (mut savepoint, has_failed) = (None, error.is_some());
         if let Some(error) = error {
             let checkpoint = self.replies.discard_from(answers.len(), error);
             let is_commit_error = error.context.is_none() && COMMIT_ERRORS.contains(&error.code);
@@ -412,7 +418,7 @@ impl<H: Host> Session<H> {
         let (history, Runner { host, location, .. }) = (&self.history, &mut self.runner);
         let show = |name: &str| history.show(name, &location.plan.placement);
         // The client now believes in other columns than the unnamed statement has, and must not execute it again.
-        if let Some(replaced) = self.replies.fill_gaps(answers, show, host).await
+        if let Some(replaced) = self.replies.fill_gaps(answers, has_failed, show, host).await
             && self.statements.get("").is_ok_and(|unnamed| unnamed.columns().as_deref() == replaced.columns.as_deref())
         {
             self.statements.remove("");

@@ -44,6 +44,9 @@ impl<H: Host> Session<H> {
                 self.host().yield_now().await;
             }
         }
+        if !self.block.has_begun() {
+            self.replies.let_last_tag_confirm_commit();
+        }
         Ok(self.answer_or_commit().await?)
     }
 

@@ -81,6 +81,10 @@ fn a_child_and_the_delete_of_its_parent_never_both_commit() {
     let child = "CREATE TABLE holds (owner text, stock integer, PRIMARY KEY (owner, stock),
         FOREIGN KEY (owner, stock) REFERENCES stock DEFERRABLE INITIALLY DEFERRED)";
     wire.check(child, "CREATE TABLE; idle");
+    // No tag says that it has succeeded, unless the COMMIT is a statement of its own.
+    wire.check("INSERT INTO holds VALUES ('A', 9)", "!23503; idle");
+    wire.check("BEGIN; INSERT INTO holds VALUES ('A', 9); COMMIT", "BEGIN; INSERT 0 1; !23503; idle");
+
     wire.check("BEGIN; INSERT INTO holds VALUES ('A', 1)", "BEGIN; INSERT 0 1; open");
     other.check("DELETE FROM stock WHERE id = 1", "DELETE 1; idle");
     wire.check("COMMIT", "!23503; idle");
