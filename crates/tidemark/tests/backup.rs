@@ -175,3 +175,17 @@ fn write_once(cluster: &Cluster, site: &str, sql: &str) {
     let may_pass = |error: &String| ["55T", "53T", "57", "40"].iter().any(|class| error.starts_with(class));
     eventually(|| cluster.try_sql(site, &sql), |answer| !answer.as_ref().is_err_and(may_pass)).unwrap();
 }
+
+#[test]
+fn an_index_whose_name_has_a_dot_is_restored_from_a_backup_that_knew_no_schemas() {
+    let cluster = Cluster::start("[sites]\nA = 1\n", &format!("{NOTES} CREATE INDEX \"by.body\" ON notes (body)"));
+    cluster.run("backup saved");
+    let path = cluster.path("saved/manifest.json");
+    let manifest = fs::read_to_string(&path).unwrap();
+    assert!(manifest.contains("public.by.body"), "{manifest}");
+    fs::write(&path, manifest.replace("public.by.body", "by.body")).unwrap();
+    let mut sum = std::process::Command::new("sh");
+    sum.args(["-c", "sha256sum manifest.json table-* > SHA256SUMS"]).current_dir(cluster.path("saved"));
+    assert!(sum.status().unwrap().success());
+    Cluster::start("[sites]\nA = 1\n", "").run(&format!("restore {}", cluster.path("saved").display()));
+}

@@ -183,8 +183,10 @@ impl Restore {
     /// Makes again the indexes that [`Self::load`] has dropped, in this run or an earlier one.
     fn postponed_indexes(&mut self, indexes: &[&Definition]) -> anyhow::Result<()> {
         let schema = self.runtime.block_on(read_schema(&self.endpoints.direct(&self.topology.admin_sites[0])?))?;
-        let exists =
-            |name: &str| schema.iter().any(|row| row[0].as_deref() == Some("index") && row[1].as_deref() == Some(name));
+        let made =
+            || schema.iter().filter(|row| row[0].as_deref() == Some("index")).filter_map(|row| row[1].as_deref());
+        // A backup from before there were schemas lacks the `public.` that a name with a dot has now.
+        let exists = |name: &str| made().any(|made| made == name || made.strip_prefix("public.") == Some(name));
         for Definition { name, statement, .. } in indexes.iter().filter(|index| !exists(&index.name)) {
             note!(
                 "warning: a row is too long for index {name}, which will show as failed, as it did before the backup"
