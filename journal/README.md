@@ -83,6 +83,7 @@ One file for each key decision: the problem, the options with their numbers, wha
 - [A majority decides the schema](deciding-the-schema.md)
 - [Privileges on single objects](privileges.md)
 - [When a cached plan may be used](plans-and-schemas.md)
+- [Foreign keys and ids beside a site with an older schema](keys-under-an-older-schema.md)
 - [How much of a row a query needs](summaries-in-sql.md)
 - [A review of where SQL meets the lanes](review-of-the-lanes.md)
 
