@@ -15,6 +15,8 @@ use crate::cluster::{Script, millis, start_with};
 const LOCAL: Duration = Duration::from_millis(30);
 /// A phase is 72 ms here. A replan waits for the next that suits it, and then for the lead.
 const REPLAN_MAX: Duration = Duration::from_millis(300);
+/// No clock stands for a copy that is further behind it than this. See journal/sick-port.md.
+const COPY_LAG_MAX: Duration = Duration::from_millis(600);
 
 #[test]
 fn a_replan_waits_no_longer_among_ten_ports_than_among_three() -> Script {
@@ -37,6 +39,10 @@ fn a_port_with_slow_disks_holds_up_no_other_and_all_are_well_three_seconds_after
     let replans = others(ports.send(2000, Ports::replan)?);
     assert!(ports.longest_wait(&at_first)?.max(ports.longest_wait(&bookings)?) < LOCAL);
     // By now the sick port promises far enough ahead, unless a sync takes much longer than the last few did.
+    for (sent, (_, finished)) in bookings.iter().zip(ports.results(&bookings)?) {
+        let limit = if ports.partner(sent.site, sent.step) == sick { COPY_LAG_MAX } else { millis(100) };
+        assert!(finished.lag < limit, "T{} at {:?} had a lag of {:?}", sent.id, sent.site, finished.lag);
+    }
     let fresh = ports.results(&bookings)?.into_iter().filter(|(_, finished)| finished.lag < LOCAL).count();
     assert!(fresh * 4 > bookings.len() * 3, "only {fresh} of {} ran at the present", bookings.len());
     assert!(ports.longest_wait(&replans)? < REPLAN_MAX + millis(200), "{:?}", ports.longest_wait(&replans));
@@ -180,6 +186,8 @@ impl Ports {
         let (replans, bookings) = (self.send(1000, Self::replan)?, self.send(500, Self::booking)?);
         assert!(self.longest_wait(&replans)? < REPLAN_MAX, "{:?}", self.longest_wait(&replans));
         assert!(self.longest_wait(&bookings)? < LOCAL);
+        let lag = self.results(&bookings)?.into_iter().map(|(_, finished)| finished.lag).max().expect("some were sent");
+        assert!(lag < LOCAL, "a booking had a lag of {lag:?}");
         self.cluster.finish().map(drop)
     }
 

@@ -15,7 +15,7 @@ const CHANGED: u8 = 9;
 fn a_cut_at_any_moment_of_a_change_keeps_no_site_from_its_rows_and_the_majority_goes_on_changing() -> Script {
     for (author, lost) in SITES.into_iter().flat_map(|author| SITES.map(|lost| (author, lost))) {
         let mut unknown_count = 0;
-        for delay in (0..400).step_by(40) {
+        for delay in (0..500).step_by(25) {
             let mut cluster = start()?;
             let notes = cluster.place("notes", cluster.placement().site_name(author).to_owned().as_str());
             let id = cluster.submit(members(author)[0], vec![toggle(&cluster, CHANGED), Op::put(notes, 1)])?;
@@ -26,9 +26,13 @@ fn a_cut_at_any_moment_of_a_change_keeps_no_site_from_its_rows_and_the_majority_
             assert!(author == lost || matches!(outcome, Outcome::Finished(_)), "{case}");
             unknown_count += usize::from(outcome == Outcome::Unknown);
 
-            for site in SITES {
-                let place = Place::Named { name: CHANGED, owner: cluster.placement().owner_of(site) };
-                cluster.commit(members(site)[0], place, 0)?;
+            // Every site has its rows both at once, and when the cut has long been noticed.
+            for pause in [0, 1500] {
+                cluster.run_for(millis(pause))?;
+                for site in SITES {
+                    let place = Place::Named { name: CHANGED, owner: cluster.placement().owner_of(site) };
+                    cluster.commit(members(site)[0], place, 0)?;
+                }
             }
             // Only the row that an undecided change has written is out of use.
             cluster.commit(members(author)[0], notes, 2)?;
