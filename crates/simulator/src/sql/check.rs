@@ -67,7 +67,7 @@ impl Check<'_> {
         let (first, is_repeat) = (&request.attempts[0], index > 0);
         let is_present = !request.writes || position > first.site_had_acknowledged;
         ensure!(is_present, Freshness, "Q{number} is before what its site had acknowledged: {request:#?}");
-        let is_monotonic = is_repeat || position >= first.previous || first.was_warned;
+        let is_monotonic = is_repeat || position >= first.previous || !first.warnings.is_empty();
         ensure!(is_monotonic, Freshness, "Q{number} went back without a warning: {request:#?}");
         Ok(())
     }
@@ -145,14 +145,14 @@ impl Check<'_> {
 }
 
 fn note_coverage(request: &Request, index: usize, has_taken_effect: bool, coverage: &mut Coverage) {
-    let Attempt { told, was_warned, was_cancelled, .. } = &request.attempts[index];
+    let Attempt { told, warnings, was_cancelled, .. } = &request.attempts[index];
     let is_committed = matches!(told, Told::Committed(_));
     let has = |is_wanted: fn(&Statement) -> bool| is_committed && request.statements.iter().any(is_wanted);
     for (is_reached, path) in [
         (is_committed && request.writes && !request.style.is_interactive, Path::SqlCommittedInOnePiece),
         (is_committed && request.writes && request.style.is_interactive, Path::SqlBlockCommitted),
         (is_committed && !request.writes, Path::SqlRead),
-        (is_committed && *was_warned, Path::SqlReadWithWarning),
+        (is_committed && !warnings.is_empty(), Path::SqlReadWithWarning),
         (is_committed && request.writes && *was_cancelled, Path::SqlCancelledTooLate),
         (is_committed && request.writes && index > 0, Path::SqlRepeatAnswered),
         (has(|statement| matches!(statement, Statement::SetBonus(_))), Path::SqlFunctionReplaced),

@@ -54,7 +54,7 @@ pub struct SqlClients {
     /// The highest position of a write that each site has acknowledged.
     acknowledged: BTreeMap<SiteId, Position>,
     /// See [`Attempt::function_acknowledged`].
-    function_acknowledged: Position,
+    function_acknowledged: BTreeMap<SiteId, Position>,
     /// Where the schema was made. No client reads from before that.
     schema: Position,
     /// The connection that is waiting for each open request, if any is.
@@ -215,9 +215,9 @@ impl Simulation {
             began,
             previous: connection.last_position,
             site_had_acknowledged: acknowledged.get(&request.site).copied().unwrap_or(Position::MIN),
-            function_acknowledged: *function_acknowledged,
+            function_acknowledged: function_acknowledged.get(&request.site).copied().unwrap_or(Position::MIN),
             answers: Vec::new(),
-            was_warned: false,
+            warnings: Vec::new(),
             was_cancelled: false,
             was_turned_away: false,
             was_short_of_memory: false,
@@ -251,6 +251,7 @@ impl Simulation {
         let (repeats_commit, hangs_up) = (self.dice.chance(0.1), self.dice.chance(0.05));
         // After the heal, the contest decides what is retried, and needs the same connection for that.
         let (is_healed, hangs_up) = (self.is_healed, hangs_up && !self.is_healed);
+        let plan = self.mix.plan.clone();
         let SqlClients { clients, requests, acknowledged, function_acknowledged, habits, .. } = self.sql();
         let client = &mut clients[index];
         let Some(Sending { request: number, .. }) = client.sending.take() else { return };
@@ -268,8 +269,13 @@ impl Simulation {
             (&Told::Committed(Some(position)), Some(connection)) => {
                 connection.last_position = position;
                 // A repeat gets the first answer at once, and without its warning.
-                if request.changes_function() && matches!(&request.attempts[..], [only] if !only.was_warned) {
-                    *function_acknowledged = position.max(*function_acknowledged);
+                if request.changes_function() && request.attempts.len() == 1 {
+                    for site in
+                        plan.placement.sites().filter(|&site| !attempt.was_warned_of(plan.placement.site_name(site)))
+                    {
+                        let newest = function_acknowledged.entry(site).or_default();
+                        *newest = position.max(*newest);
+                    }
                 }
                 let highest = acknowledged.entry(request.site).or_default();
                 *highest = if request.writes { position.max(*highest) } else { *highest };

@@ -45,17 +45,27 @@ pub struct Attempt {
     pub previous: Position,
     /// The highest position of a write that its site had acknowledged when it began.
     pub site_had_acknowledged: Position,
-    /// The position of the newest change of the function that had been acknowledged, with no site left out, when it began.
+    /// The position of the newest change of the function that had been acknowledged, with no WARNING that names its
+    /// site, when it began.
     pub function_acknowledged: Position,
     /// Each statement's rows and command tag.
     pub answers: Vec<String>,
-    pub was_warned: bool,
+    pub warnings: Vec<String>,
     pub was_cancelled: bool,
     /// Whether any request that its session made of the leader came to nothing.
     pub was_turned_away: bool,
     /// Whether its session had to sleep, as it does to wait for memory, or its site's leader found none for a run meanwhile.
     pub was_short_of_memory: bool,
     pub told: Told,
+}
+
+impl Attempt {
+    /// Whether a WARNING said that `site` may not have its change to the schema yet.
+    pub fn was_warned_of(&self, site: &str) -> bool {
+        let lists =
+            self.warnings.iter().filter_map(|warning| warning.strip_prefix("the change is committed, but site"));
+        lists.flat_map(|list| list.split([' ', ','])).any(|word| word == site)
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

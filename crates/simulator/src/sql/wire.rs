@@ -13,7 +13,7 @@ pub enum Reply {
         code: String,
         message: String,
     },
-    Warning,
+    Warning(String),
     /// Says whether the connection is outside any block.
     Ready(bool),
     Other,
@@ -58,12 +58,8 @@ pub fn replies(mut bytes: &[u8]) -> Vec<Reply> {
                 Reply::Row(format!("[{}]", (0..count).map(value).collect::<Vec<_>>().join(",")))
             }
             b'C' => Reply::Complete(text(&body[..body.len() - 1])),
-            b'E' => {
-                let field =
-                    |code| body.split(|&byte| byte == 0).find_map(|field| field.strip_prefix(&[code])).map(text);
-                Reply::Error { code: field(b'C').unwrap_or_default(), message: field(b'M').unwrap_or_default() }
-            }
-            b'N' => Reply::Warning,
+            b'E' => Reply::Error { code: field(body, b'C'), message: field(body, b'M') },
+            b'N' => Reply::Warning(field(body, b'M')),
             b'Z' => Reply::Ready(body == b"I"),
             _ => Reply::Other,
         });
@@ -77,4 +73,10 @@ fn frame(tag: u8, parts: &[&[u8]]) -> Frame {
 
 fn text(bytes: &[u8]) -> String {
     String::from_utf8_lossy(bytes).into()
+}
+
+/// One field of an error or a notice. It is empty if there is none with this code.
+fn field(body: &[u8], code: u8) -> String {
+    let found = body.split(|&byte| byte == 0).find_map(|field| field.strip_prefix(&[code]));
+    String::from_utf8_lossy(found.unwrap_or_default()).into_owned()
 }
