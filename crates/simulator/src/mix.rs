@@ -146,7 +146,7 @@ impl Mix {
         mix.change_gap_max = dice.millis(300..=3000);
         mix.length += Duration::from_secs(if sites > 5 { 2 } else { 8 });
         // The operator who mends a site's disks waits for it to serve, which a site that is to join does not.
-        (mix.faults.may_exceed_minority, mix.faults.has_finale) = (false, false);
+        mix.faults.may_exceed_minority &= mix.earlier_plans[0].placement.site_count() == sites;
         mix
     }
 
