@@ -7,6 +7,7 @@ use tidemark_base::{NodeId, Position, SiteId};
 use tidemark_core::{Finished, Freshness, Outcome, Queueing};
 
 use crate::program::{Program, Transcript};
+use crate::settlements::Settlements;
 
 #[derive(Default)]
 pub struct History {
@@ -19,6 +20,7 @@ pub struct History {
     pub refused_memory: BTreeSet<u64>,
     /// The highest position that each site has acknowledged.
     pub acknowledged: BTreeMap<SiteId, Position>,
+    pub settlements: Settlements,
 }
 
 /// A transaction that went through its site's leader.
@@ -43,9 +45,12 @@ pub struct Read {
     /// The position of its connection's last transaction.
     pub previous: Position,
     pub began: Duration,
+    pub ended: Duration,
     pub position: Position,
     pub lag: Duration,
     pub went_back: bool,
+    /// Whether it was given a view that its node had replaced before it began, as a thread that is held up may have.
+    pub used_older_view: bool,
     /// Whether it was a BEGIN...COMMIT that wrote, and so may not have used report copies.
     pub can_write: bool,
     pub transcript: Transcript,

@@ -18,6 +18,7 @@
 //! | SQL clients | `sql` runs real sessions and the real executor instead, in a second run of one seed in seven |
 //! | trouble, and its end | `nemesis` draws `fault`s, as far as `tampering` allows; `recovery` and the `operator` heal them; a `finale` may follow |
 //! | changes of placement | `reshaping` begins, replaces and undoes them, in a second run of another seed in seven |
+//! | when each site had settled on a placement | `settlements` records it, for the checks of ownership and of eager peers |
 //! | the verdict | `check` judges the `history`; `coverage` says which paths were taken |
 //!
 //! Tests script rare cases on the same [`Simulation`], and the same checkers judge them.
@@ -46,6 +47,7 @@ mod reshaping;
 mod retiring;
 mod rot;
 mod runner;
+mod settlements;
 mod simulation;
 mod sql;
 mod tampering;

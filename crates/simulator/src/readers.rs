@@ -16,6 +16,7 @@ use crate::simulation::Simulation;
 pub struct Reader {
     id: u64,
     began: Duration,
+    uses_older_view: bool,
     request: ReadRequest,
     statements: Vec<Program>,
     /// `None` for a transaction that was sent in one piece.
@@ -74,6 +75,7 @@ impl Simulation {
         }
         let Some(view) = self.process(node).view.clone() else { return Ok(()) };
         let older_view = self.process(node).older_view.clone().filter(|_| reader.waits == 0 && self.dice.chance(0.1));
+        reader.uses_older_view = older_view.is_some() && reader.snapshot.is_none();
         let next = match reader.snapshot {
             Some(_) => self.run_statement(node, &view, &mut reader)?,
             None => match self.attempt(node, older_view.as_ref().unwrap_or(&view), &reader) {
@@ -115,6 +117,7 @@ impl Simulation {
         Some(Box::new(Reader {
             id,
             began: self.now,
+            uses_older_view: false,
             request: ReadRequest {
                 began,
                 freshness,
@@ -208,9 +211,11 @@ impl Simulation {
             freshness,
             previous,
             began,
+            ended: self.now,
             position,
             lag,
             went_back,
+            used_older_view: reader.uses_older_view,
             can_write,
             transcript,
         })

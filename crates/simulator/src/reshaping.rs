@@ -33,6 +33,7 @@ impl Simulation {
         let spec = PlacementSpec { number: self.reshaping.number, ..plan.placement.spec().clone() };
         tracing::info!("{} is asked for {spec:?} with {:?}", self.placement().site_name(site), plan.settings);
         let plan = Arc::new(Plan { placement: Placement::new(spec), ..plan.clone() });
+        self.history.settlements.note_plan(self.reshaping.number, plan.clone());
         if let Some(leader) = self.leader(site) {
             self.assign(leader, Duration::ZERO, Task::Input(Input::ChangePlan(plan)));
         }
@@ -70,8 +71,11 @@ impl Simulation {
         }
     }
 
-    /// Counts the stages that sites reach, and now and then has a fault meet a node that has just reached one.
+    /// Records and counts the stages that sites reach, and now and then has a fault meet a node that has just reached one.
     pub(crate) fn watch_change(&mut self, node: NodeId, status: &Status) {
+        let view = self.machine(node).process.as_ref().and_then(|process| process.view.as_ref());
+        let view_number = view.map(|view| view.plan().placement.spec().number);
+        self.history.settlements.note_status(self.now, node, status, view_number);
         let Some(change) = &status.placement.change else { return };
         let (now, before) = ((change.number, change.stage), self.reshaping.seen.get(&node.site).copied());
         if before == Some(now) || status.role != Role::Leader {

@@ -130,6 +130,8 @@ impl Simulation {
             mix,
         };
         simulation.network.weather = simulation.mix.weather;
+        let first = simulation.mix.earlier_plans.first().unwrap_or(&simulation.mix.plan);
+        simulation.history.settlements.note_plan(0, first.clone());
         for node in simulation.nodes() {
             simulation.machine_mut(node).disk.capacity_bytes = simulation.mix.disk_bytes;
             wall.map_or(Ok(()), |wall| simulation.inject(Fault::SetWallClock(node, wall)))?;

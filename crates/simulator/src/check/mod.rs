@@ -103,7 +103,7 @@ pub(crate) fn history(
 ) -> Result<(), Violation> {
     effects::check(history, coverage)?;
     if !remains.is_some_and(Remains::is_ragged) {
-        replay::check(history, placements, remains, coverage)?;
+        replay::check(history, placements, remains, clock_error, coverage)?;
     }
     freshness::check(history, placements[0], clock_error)
 }

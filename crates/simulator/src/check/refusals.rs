@@ -40,7 +40,7 @@ impl Simulation {
         {
             let transcript: Transcript = decode(&finished.answer);
             let puts = transcript.iter().filter(|observation| matches!(observation, crate::Observation::Put { .. }));
-            let peers = puts.flat_map(|put| self.constant_eager_peers(node.site, put.fragment()));
+            let peers = puts.flat_map(|put| self.eager_peers(submission, put.fragment()));
             for peer in peers.filter(|_| only_puts(submission)) {
                 ensure!(
                     !was_cut(&members, &self.placement().nodes(peer).collect::<Vec<_>>()),
@@ -54,13 +54,20 @@ impl Simulation {
         self.check_punctuality(submission, outcome)
     }
 
-    /// The sites that a write of `fragment` at `site` needs under every placement of the run.
-    fn constant_eager_peers(&self, site: SiteId, fragment: Fragment) -> Vec<SiteId> {
+    /// The sites that a write of `fragment` needs. If its site has not been settled on one placement from its beginning
+    /// until now, they are those that it needs under every placement of the run.
+    fn eager_peers(&self, submission: &Submission, fragment: Fragment) -> Vec<SiteId> {
+        let (site, settlements) = (submission.node.site, &self.history.settlements);
+        let mut statuses = self.placement().nodes(site).filter_map(|node| self.status(node));
+        let settled = settlements
+            .of_submission(site, submission.began, None)
+            .filter(|_| self.mix.plans().count() > 1 && !statuses.any(|status| settlements.is_news(site, &status)));
+        let placements = settled.map_or_else(|| self.mix.placements(), |placement| vec![placement]);
         let is_eager = |placement: &Placement, peer| {
             placement.has_site(site)
                 && placement.holding(site, fragment).is_some_and(|it| it.eager_peers.contains(&peer))
         };
-        self.placement().sites().filter(|&peer| self.mix.plans().all(|plan| is_eager(&plan.placement, peer))).collect()
+        self.placement().sites().filter(|&peer| placements.iter().all(|placement| is_eager(placement, peer))).collect()
     }
 
     /// No other site is ever to blame for a transaction on rows that only its own site holds, whatever becomes of the schema.

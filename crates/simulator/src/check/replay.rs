@@ -2,14 +2,16 @@
 //! catalog is judged apart, by [`Schemas`].
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use tidemark_base::{Mode, NodeId, Placement, Position};
+use tidemark_core::Outcome;
 
 use super::model::Model;
 use super::schema::{Schemas, Use};
 use super::{Violation, ensure};
 use crate::coverage::{Coverage, Path};
-use crate::history::History;
+use crate::history::{History, Submission};
 use crate::program::{Observation, Transcript, decode};
 use crate::retiring::Remains;
 use crate::workload::FIXED_SERIAL;
@@ -22,6 +24,10 @@ struct Turn<'a> {
     /// `None` if it ran on a view.
     id: Option<u64>,
     node: NodeId,
+    /// It must have every change to the schema that was acknowledged before this.
+    current_at: Duration,
+    /// The one placement that it can have gone by, if it lay wholly within a settled period.
+    settled: Option<&'a Placement>,
     after: Option<Position>,
     transcript: &'a [Observation],
 }
@@ -30,47 +36,21 @@ pub fn check(
     history: &History,
     placements: &[&Placement],
     remains: Option<&Remains>,
+    clock_error: Duration,
     coverage: &mut Coverage,
 ) -> Result<(), Violation> {
     let placement = placements[0];
     let writeless = history.finished().filter(|(submission, ..)| !submission.writes());
     let writeless: Vec<(_, _, Transcript)> =
         writeless.map(|(submission, _, finished)| (submission, finished.position, decode(&finished.answer))).collect();
-    let mut turns = Vec::new();
-    for (&id, receipt) in &history.receipts {
-        let (position, node, transcript) = (receipt.position, history.submissions[&id].node, &receipt.transcript);
-        let after = history.submissions[&id].freshness.after;
-        turns.push(Turn { position, commits: true, can_write: true, id: Some(id), node, after, transcript });
-    }
-    let deletions =
-        turns.iter().flat_map(|turn| turn.transcript).filter(|seen| matches!(seen, Observation::Deleted { .. }));
+    let turns = turns_in_order(history, &writeless, clock_error);
+    let deletions = turns
+        .iter()
+        .filter(|turn| turn.commits)
+        .flat_map(|turn| turn.transcript)
+        .filter(|seen| matches!(seen, Observation::Deleted { .. }));
     let thinned: BTreeSet<_> = deletions.map(Observation::fragment).collect();
     let (mut model, mut schemas) = (Model::new(placement, thinned.clone()), Schemas::new(placement, thinned));
-    for &(submission, position, ref transcript) in &writeless {
-        let (id, node) = (Some(submission.program.id), submission.node);
-        turns.push(Turn {
-            position,
-            commits: false,
-            can_write: true,
-            id,
-            node,
-            after: submission.freshness.after,
-            transcript,
-        });
-    }
-    for read in &history.reads {
-        let crate::Read { position, can_write, node, ref transcript, .. } = *read;
-        turns.push(Turn {
-            position,
-            commits: false,
-            can_write,
-            id: None,
-            node,
-            after: read.freshness.after,
-            transcript,
-        });
-    }
-    turns.sort_by_key(|turn| (turn.position, !turn.commits));
 
     let mut last_commit = None;
     for turn in &turns {
@@ -85,9 +65,9 @@ pub fn check(
             continue;
         }
         check_ownership(turn, placements, &model, coverage).map_err(blame)?;
-        let Turn { position, commits, id, after, transcript, .. } = *turn;
+        let Turn { position, commits, id, current_at, after, transcript, .. } = *turn;
         schemas
-            .run(&Use { site: turn.node.site, position, id, commits, after, transcript }, history, coverage)
+            .run(&Use { site: turn.node.site, position, id, current_at, commits, after, transcript }, history, coverage)
             .map_err(blame)?;
         let writes = model.run(transcript.iter().filter(|seen| !seen.fragment().is_schema())).map_err(blame)?;
         if turn.commits {
@@ -97,6 +77,63 @@ pub fn check(
         }
     }
     Ok(())
+}
+
+/// `writeless` are the submissions that finished without a receipt.
+fn turns_in_order<'a>(
+    history: &'a History,
+    writeless: &'a [(&Submission, Position, Transcript)],
+    clock_error: Duration,
+) -> Vec<Turn<'a>> {
+    let settled_for = |Submission { node, began, ended, .. }: &Submission| {
+        let ended = ended.as_ref().filter(|(_, outcome)| *outcome != Outcome::Unknown).map(|&(at, _)| at);
+        history.settlements.of_submission(node.site, *began, ended)
+    };
+    let mut turns = Vec::new();
+    for (&id, receipt) in &history.receipts {
+        let submission = &history.submissions[&id];
+        turns.push(Turn {
+            position: receipt.position,
+            commits: true,
+            can_write: true,
+            id: Some(id),
+            node: submission.node,
+            current_at: submission.began,
+            settled: settled_for(submission),
+            after: submission.freshness.after,
+            transcript: &receipt.transcript,
+        });
+    }
+    for &(submission, position, ref transcript) in writeless {
+        let (id, node) = (Some(submission.program.id), submission.node);
+        turns.push(Turn {
+            position,
+            commits: false,
+            can_write: true,
+            id,
+            node,
+            current_at: submission.began,
+            settled: settled_for(submission),
+            after: submission.freshness.after,
+            transcript,
+        });
+    }
+    for read in &history.reads {
+        let crate::Read { position, can_write, node, began, ended, ref transcript, .. } = *read;
+        turns.push(Turn {
+            position,
+            commits: false,
+            can_write,
+            id: None,
+            node,
+            current_at: began.saturating_sub(read.lag + clock_error),
+            settled: history.settlements.of_read(node, began, ended).filter(|_| !read.used_older_view),
+            after: read.freshness.after,
+            transcript,
+        });
+    }
+    turns.sort_by_key(|turn| (turn.position, !turn.commits));
+    turns
 }
 
 /// What is left of a lost site's transaction. Its reads are not judged, since it may have read what has been lost with it.
@@ -131,6 +168,7 @@ fn check_ownership(
     model: &Model,
     coverage: &mut Coverage,
 ) -> Result<(), Violation> {
+    let placements = if turn.settled.is_some() { turn.settled.as_slice() } else { placements };
     for observation in turn.transcript {
         let fragment = observation.fragment();
         let of_site = placements.iter().filter(|placement| placement.has_site(turn.node.site));

@@ -4,7 +4,8 @@
 //! it stood after exactly one change before its position. That may be an old one, but no older than:
 //!
 //! - the schema under which any row that it reads was written, and the change that wrote it, if one did;
-//! - a change that was acknowledged before it began, unless its site was named as absent;
+//! - a change that was acknowledged before it began, unless its site was named as absent. A read on a view may miss one
+//!   that was acknowledged within the lag that it is told;
 //! - a change whose position its client named in `tidemark.after`;
 //! - what an earlier transaction saw that followed all older schemas, at its site or everywhere;
 //! - an earlier change that held a fragment that it writes.
@@ -39,6 +40,8 @@ pub(super) struct Use<'a> {
     pub position: Position,
     /// `None` if it ran on a view, which may trail its site's leader.
     pub id: Option<u64>,
+    /// When it began. For a read on a view, that is less the lag that it was told.
+    pub current_at: Duration,
     pub commits: bool,
     pub after: Option<Position>,
     pub transcript: &'a [Observation],
@@ -56,7 +59,7 @@ impl<'a> Schemas<'a> {
         let of_catalog: Vec<_> = it.transcript.iter().filter(|seen| seen.fragment().is_schema()).cloned().collect();
         let newest = self.catalogs.len() - 1;
         let is_change = it.commits && of_catalog.iter().any(Observation::is_write);
-        let oldest = if is_change { newest } else { self.oldest_allowed(it, history) };
+        let oldest = if is_change { newest } else { self.oldest_allowed(it) };
         let mut tries = (oldest..=newest).rev().map(|number| (number, self.catalogs[number].run(&of_catalog)));
         let (number, writes) = match tries.next().expect("no bound is above the newest change") {
             (number, Ok(writes)) => (number, writes),
@@ -96,13 +99,13 @@ impl<'a> Schemas<'a> {
         Ok(())
     }
 
-    fn oldest_allowed(&self, it: &Use, history: &History) -> usize {
+    fn oldest_allowed(&self, it: &Use) -> usize {
         let rows = it.transcript.iter().flat_map(rows_seen);
         let by_rows = rows.filter_map(|row| self.ran_under.get(&row.position).copied());
         let writes = it.transcript.iter().filter(|seen| it.commits && seen.is_write());
         let by_holds = writes.filter_map(|write| self.held.get(&write.fragment()).copied());
-        let began = it.id.map(|id| history.submissions[&id].began);
-        let is_known = |(_, at, absent): &&(_, Duration, Vec<SiteId>)| Some(*at) < began && !absent.contains(&it.site);
+        let is_known =
+            |(_, at, absent): &&(_, Duration, Vec<SiteId>)| *at < it.current_at && !absent.contains(&it.site);
         let by_answer = self.acknowledged.iter().rfind(is_known).map(|(number, ..)| *number);
         let by_name =
             it.after.filter(|after| after.is_prepared()).and_then(|after| self.ran_under.get(&after).copied());
