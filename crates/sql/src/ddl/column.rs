@@ -51,6 +51,8 @@ pub fn add(mut table: Table, written: &ColumnDefinition, statement: &mut Stateme
 /// Its indexes, constraints and sequence go with it.
 pub fn drop(mut table: Table, at: usize, cascade: bool, statement: &mut Statement, catalog: &mut Catalog) -> Result {
     let name = table.name.clone();
+    // A migration may have copied the values to another column. A row that was added under the older schema would lose its own.
+    proof::hold_if_here(&table, catalog)?;
     if table.key.contains(&at) {
         alter::drop_stored_key(table, statement, catalog)?;
         table = catalog.table_to_change(&name)?;

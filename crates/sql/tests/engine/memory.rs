@@ -26,6 +26,7 @@ pub struct Memory {
     /// Of users' tables: each `get`, and each row that a `scan` returned.
     pub rows_read: usize,
     pub owners_read: Vec<OwnerId>,
+    pub fragments_held: usize,
     pub time_left: u64,
     pub last_summary: Option<Summary>,
     /// By the serial number of the table. If there are none, the site has one lane.
@@ -59,6 +60,7 @@ impl Memory {
             commits: 0,
             rows_read: 0,
             owners_read: vec![],
+            fragments_held: 0,
             time_left: u64::MAX,
             last_summary: None,
             lanes: BTreeMap::new(),
@@ -200,6 +202,7 @@ impl Access for Memory {
     fn follow_older_schemas(&mut self, _: SchemaBarrier) {}
 
     fn hold_fragment(&mut self, _: Fragment) -> Result<(), Stop> {
+        self.fragments_held += 1;
         Ok(())
     }
 

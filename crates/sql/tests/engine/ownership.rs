@@ -102,3 +102,13 @@ fn a_check_that_needs_rows_which_are_not_held_is_refused_and_says_why() {
     assert!(error.code.as_str() == "55T03" && error.message.contains("rows of bookings"), "{error:?}");
     assert_eq!(database.answer("CREATE TABLE far (country integer REFERENCES countries)"), "55T03");
 }
+
+#[test]
+fn a_home_that_drops_a_column_lets_no_row_in_under_the_older_schema() {
+    let mut database = Database::new("CREATE TABLE remarks (old text)");
+    database.memory.fragments_held = 0;
+    database
+        .run("ALTER TABLE remarks ADD new text; UPDATE remarks SET new = old; ALTER TABLE remarks DROP old")
+        .unwrap();
+    assert_eq!(database.memory.fragments_held, 1);
+}
