@@ -146,7 +146,7 @@ impl Proposer {
         others.for_each(|site| contacts.need(now, site));
         // A transaction that needs every site takes no ballot while one is missing, so that it delays nobody.
         let needs_ballot = demand.majority || pending.prepared.is_some() || self.adopted_everywhere_by().is_some();
-        if self.slot.attempt.is_none() && needs_ballot && !self.must_stand_back(now, contacts) {
+        if self.slot.attempt.is_none() && needs_ballot && !self.must_stand_back(now, pending, contacts) {
             self.begin_attempt(now, committed);
         }
         if let Some(attempt) = self.slot.attempt.as_mut().filter(|it| it.is_majority(&it.promised))
@@ -163,7 +163,7 @@ impl Proposer {
     }
 
     /// Whether another site has a higher ballot, and has not had its time to use it.
-    fn must_stand_back(&self, now: Moment, contacts: &Contacts) -> bool {
+    fn must_stand_back(&self, now: Moment, pending: &SchemaState, contacts: &Contacts) -> bool {
         let Context { plan, site, tuning, .. } = &*self.context;
         let Some((ballot, since)) = self.slot.highest.filter(|(ballot, _)| ballot.site != *site) else { return false };
         if !plan.placement.has_site(ballot.site) || contacts.is_silent(now, ballot.site) {
@@ -171,8 +171,13 @@ impl Proposer {
         }
         let farthest =
             plan.placement.sites().map(|other| plan.round_trip(ballot.site, other)).max().unwrap_or_default();
+        // A site with a prepared change goes first. The others may be waiting for its rows, and would outbid each other in vain.
+        let patience = match pending.prepared {
+            Some(_) => 2 * farthest + tuning.silence / 2,
+            None => 3 * farthest + tuning.silence,
+        };
         // It varies with the round, so that two sites cannot keep outbidding each other in step.
-        now.since(since) < 3 * farthest + tuning.silence + tuning.heartbeat * (ballot.round % 8) as u32
+        now.since(since) < patience + tuning.heartbeat * (ballot.round % 8) as u32
     }
 
     fn begin_attempt(&mut self, now: Moment, committed: &SchemaState) {
