@@ -208,6 +208,11 @@ impl Placement {
         [site].into_iter().chain(inherited.chain(passing.into_iter().flatten()).map(|owner| SiteId(owner.0)))
     }
 
+    /// Whether a lost site could write `fragment`, and its retirement has yet to end.
+    pub fn is_left_by_lost_site(&self, fragment: Fragment) -> bool {
+        self.spec.loss.as_ref().is_some_and(|loss| loss.holders.contains_key(&self.key_of(fragment)))
+    }
+
     pub fn withheld(&self, fragment: Fragment) -> Option<Withheld> {
         let loss = self.spec.loss.as_ref()?;
         let key = Some(self.key_of(fragment)).filter(|key| loss.holders.contains_key(key))?;

@@ -5,7 +5,8 @@
 //! - A change to the schema, or to a table under `await_holders`, waits until its holders can see it or have had their time.
 //!
 //! They wait here and not at the leader, because a gateway takes a failover without an outcome to mean that its request
-//! never ran. Nothing can refuse them any more: each ends in success, or in `40003` if this node is stranded.
+//! never ran. Nothing can refuse them any more: each ends in success, or in `40003` if this node is stranded
+//! or the present stands still.
 
 use std::time::Duration;
 
@@ -84,8 +85,10 @@ impl Answers {
     pub fn take_overdue(&mut self, now: Moment, reach: Reach) -> Vec<(Ticket, Outcome)> {
         // Once the present has passed it, only the margin is missing, and that is not worth the deadline.
         let is_early = |held: &Held| held.awaited > held.position && held.position > reach.published;
+        let grace = self.wait_max * 3 / 4;
         let is_overdue = |held: &mut Held| {
-            let is_stranded = !reach.has_majority || reach.leader.is_none() || reach.is_disk_full;
+            let is_stranded =
+                !reach.has_majority || reach.leader.is_none() || reach.is_disk_full || now >= held.due + grace;
             let is_over = if is_early(held) { is_stranded } else { held.position <= reach.published };
             let limit = if is_early(held) { held.deadline.max(held.due) } else { held.deadline };
             now >= limit && (is_over || reach.is_store_blocked)

@@ -252,7 +252,12 @@ impl<'a> Run<'a> {
 
     fn writable(&self, fragment: Fragment) -> Result<&'a Holding, Stop> {
         let (context, placement) = (&self.view.context, self.view.context.placement());
-        if self.withheld(fragment).is_some() && placement.writers(fragment.owner).contains(&context.site) {
+        // A writer whose copy is being filled again from the best one has not lost its right to write.
+        let is_refilling =
+            || placement.is_left_by_lost_site(fragment) && !context.holding(fragment).is_some_and(Holding::is_writable);
+        if (self.withheld(fragment).is_some() || is_refilling())
+            && placement.writers(fragment.owner).contains(&context.site)
+        {
             return Err(Stop::Withheld(fragment));
         }
         let is_allowed =
