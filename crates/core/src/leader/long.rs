@@ -68,8 +68,6 @@ struct Long {
     overlong_runs: u32,
     /// Whether it has run out of time while it had the site.
     has_failed_alone: bool,
-    /// Whether the site has been taken from its present run, whose result therefore means nothing.
-    is_evicted: bool,
     /// Whether its latest run was given the site for the sake of a lease.
     has_gone_first: bool,
     /// How long all its runs have taken.
@@ -190,20 +188,6 @@ impl LongRuns {
         self.transactions.iter().filter(|(_, long)| is_overdue(long)).map(|(&id, _)| id).collect()
     }
 
-    /// Takes the site from an overdue run whose client has allowed it more time, and says whether it did. The transaction
-    /// tries on without the site once that run has ended, as it would if the run had noticed its deadline by itself.
-    pub fn evict(&mut self, now: Moment, id: TransactionId, transaction: &Transaction) -> bool {
-        let long = self.transactions.get_mut(&id).expect("it is overdue");
-        let may_try_on = transaction.has_timeout && now < transaction.deadline && !long.has_failed_alone;
-        if !may_try_on || self.alone.take_if(|alone| *alone == id).is_none() {
-            return false;
-        }
-        std::mem::take(&mut long.is_cancelled).store(true, Ordering::Relaxed);
-        (long.is_evicted, long.has_failed_alone) = (true, true);
-        (long.abandon_at, long.rerun) = (Some(transaction.deadline), Rerun::NotDue);
-        true
-    }
-
     /// Counts the time for which a run has had the site so far, in case it is cancelled or abandoned and never finishes.
     pub fn note_time(&mut self, now: Moment) {
         if self.has_site() && self.alone_staging.is_none() {
@@ -294,7 +278,8 @@ impl LongRuns {
         };
         self.running += 1;
         (long.started_at, long.has_gone_first) = (now, goes_first);
-        long.abandon_at = Some(deadline + tuning.exclusive_time_max / 2);
+        // A run that has noticed its deadline may still take a while to come back, on a busy machine.
+        long.abandon_at = Some(deadline + tuning.exclusive_time_max);
         let job = Job::Long(Box::new(LongJob {
             id: id.0,
             program: transaction.program.clone(),
@@ -322,10 +307,6 @@ impl LongRuns {
         self.follow_writes(pending);
         let (transaction, long) = transaction.zip(self.transactions.get_mut(&id))?;
         long.abandon_at = None;
-        if std::mem::take(&mut long.is_evicted) {
-            long.stage = Stage::Conflicted;
-            return None;
-        }
         let is_crowded_out = ran.result == Err(Stop::OutOfMemory);
         long.time_spent += took;
         if is_crowded_out && long.is_crowded_out {

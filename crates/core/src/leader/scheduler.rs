@@ -757,11 +757,8 @@ impl Scheduler {
         });
         self.execution.long.note_time(env.now);
         for id in self.execution.long.overdue(env.now) {
-            let it = self.transactions.get_mut(id).expect("a long run is forgotten with its transaction");
-            if !self.execution.long.evict(env.now, id, it) {
-                let taken = self.transactions.take(id).expect("it was just found");
-                self.carry_out(env, taken, Decision::End(Outcome::Refused(Refusal::TimedOut)));
-            }
+            let taken = self.transactions.take(id).expect("a long run is forgotten with its transaction");
+            self.carry_out(env, taken, Decision::End(Outcome::Refused(Refusal::TimedOut)));
         }
         let (outlook, open) = (env.outlook(), &self.transactions);
         self.admission.count_dormant(open.len(), || open.iter().filter(|(_, it)| outlook.is_dormant(it)).count());
