@@ -110,5 +110,15 @@ fn a_home_that_drops_a_column_lets_no_row_in_under_the_older_schema() {
     database
         .run("ALTER TABLE remarks ADD new text; UPDATE remarks SET new = old; ALTER TABLE remarks DROP old")
         .unwrap();
+    assert!(database.memory.fragments_held > 0);
+}
+
+#[test]
+fn a_home_that_changes_a_default_lets_no_row_in_under_the_older_one() {
+    let mut database = Database::new("CREATE TABLE remarks (rank integer DEFAULT 1)");
+    database.memory.fragments_held = 0;
+    database.run("ALTER TABLE remarks ADD body text").unwrap();
+    assert_eq!(database.memory.fragments_held, 0);
+    database.run("ALTER TABLE remarks ALTER rank SET DEFAULT 2").unwrap();
     assert_eq!(database.memory.fragments_held, 1);
 }
