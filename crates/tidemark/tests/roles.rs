@@ -99,6 +99,18 @@ fn a_role_logs_in_and_reads_at_a_node_that_is_cut_off() {
 }
 
 #[test]
+fn a_site_that_has_not_heard_of_an_object_does_not_claim_to_have_dropped_it() {
+    let cluster = start(THREE_SITES);
+    let mut chief = log_in(&cluster, "C", "chief");
+    cluster.run("fault partition C rest");
+    let make = "CREATE ROLE late; CREATE TABLE late (n integer); ALTER TABLE notes ADD late text";
+    eventually(|| cluster.try_sql("A", make).map(drop), Result::is_ok).unwrap();
+    for sql in ["DROP ROLE IF EXISTS late", "DROP TABLE IF EXISTS late", "ALTER TABLE notes DROP IF EXISTS late"] {
+        assert_eq!(ask(&mut chief, sql), "55T01", "{sql}");
+    }
+}
+
+#[test]
 fn a_change_to_a_role_reaches_its_open_connections() {
     let cluster = start(ONE_NODE);
     let (mut chief, mut desk) = (log_in(&cluster, "A", "chief"), log_in(&cluster, "A", "desk"));

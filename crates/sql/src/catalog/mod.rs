@@ -258,18 +258,30 @@ impl<'run> Catalog<'run> {
         Ok(self.put_functions(&signature.name, functions)?)
     }
 
+    /// Makes the transaction a change of the schema, even if it changes nothing else. It then commits only if a majority of the
+    /// sites confirms that the schema it ran under is the newest. Otherwise `DROP ... IF EXISTS` at a site that has yet to hear
+    /// of the object would be acknowledged, and the object would stay.
+    pub fn require_newest(&mut self) -> Result {
+        let last = self.last_serial()?;
+        Ok(self.write(key(LAST_SERIAL, ""), &Entry::LastSerial(last))?)
+    }
+
     pub fn new_table_id(&mut self, name: &str) -> Result<TableId> {
-        let last = match self.read(key(LAST_SERIAL, ""))? {
-            None => 0,
-            Some(Entry::LastSerial(last)) => last,
-            Some(_) => return Err(unreadable().into()),
-        };
-        let serial = last
+        let serial = self
+            .last_serial()?
             .checked_add(1)
             .filter(|&serial| serial < TableId::INDEX)
             .ok_or_else(|| fail(sqlstate::PROGRAM_LIMIT_EXCEEDED, "every table id has been used"))?;
         self.write(key(LAST_SERIAL, ""), &Entry::LastSerial(serial))?;
         Ok(TableId { layout: self.access.placement().layout(name), serial })
+    }
+
+    fn last_serial(&mut self) -> Result<u32> {
+        match self.read(key(LAST_SERIAL, ""))? {
+            None => Ok(0),
+            Some(Entry::LastSerial(last)) => Ok(last),
+            Some(_) => Err(unreadable().into()),
+        }
     }
 
     fn read(&mut self, key: Bytes) -> Result<Option<Entry>> {

@@ -44,6 +44,13 @@ pub struct Statement<'run> {
 
 pub fn run(written: &Schema, statement: &mut Statement, access: &mut dyn Access) -> Result<Tag> {
     let catalog = &mut Catalog::new(access);
+    if written.may_skip_what_is_missing() {
+        catalog.require_newest()?;
+    }
+    carry_out(written, statement, catalog)
+}
+
+fn carry_out(written: &Schema, statement: &mut Statement, catalog: &mut Catalog) -> Result<Tag> {
     match written {
         Schema::CreateTable(written) => {
             if let Some(name) = free_name(&written.name, written.if_not_exists, statement, catalog)? {

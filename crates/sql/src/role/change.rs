@@ -36,6 +36,7 @@ pub fn run(
                 match find(name, access)? {
                     Some(role) => role.delete(access)?,
                     None if *if_exists => {
+                        Catalog::new(access).require_newest()?;
                         let message = format!("{}, skipping", missing(name).message);
                         let fields = fail(sqlstate::SUCCESSFUL_COMPLETION, message);
                         notices.push(Notice { severity: Severity::Notice, fields });

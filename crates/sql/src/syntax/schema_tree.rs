@@ -304,6 +304,27 @@ pub struct Argument {
     pub default: Option<String>,
 }
 
+impl Schema {
+    /// Whether it has an `IF EXISTS`.
+    pub fn may_skip_what_is_missing(&self) -> bool {
+        let may_skip = |it: &Alteration| {
+            matches!(
+                it,
+                Alteration::DropColumn { if_exists: true, .. } | Alteration::DropConstraint { if_exists: true, .. }
+            )
+        };
+        match self {
+            Self::AlterTable { if_exists, alterations, .. } => *if_exists || alterations.iter().any(may_skip),
+            Self::DropRelations { if_exists, .. }
+            | Self::DropNamespaces { if_exists, .. }
+            | Self::DropFunctions { if_exists, .. }
+            | Self::AlterSequence { if_exists, .. }
+            | Self::Rename { if_exists, .. } => *if_exists,
+            _ => false,
+        }
+    }
+}
+
 impl CreateTable {
     pub fn empty(name: Name) -> Self {
         Self {
