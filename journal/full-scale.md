@@ -84,6 +84,17 @@ up to 2 s, and the last restart lost 83. But that one also had more drivers, and
 One driver machine could not carry 30,000 terminals through a storm of logins. Its tunnel dropped 1.4 million packets, and
 it showed waits of 27 s while the leaders were nearly idle. A quote's median was 5 ms with it, and 1.5 ms with the four of the last run.
 
+## Again with two lanes, on the dense graph
+
+The question was whether local bookings stay local when the data does not fit in memory, and for longer than any benchmark on one machine. They do:
+100.0% were local for 75 minutes, with a p99 of 21 to 29 ms. [docs/scale.md](../docs/scale.md) has the figures.
+
+- We expected the write-back cache, which came between the two runs and cut the tail on one machine, to lower the p99 here. It did not: 30 ms against 29. The median is about 10 ms
+  in both, so the cost is in every commit and not in stalls. We have not split it between the sync, the tunnel and the reads from disk.
+- In a first short run, one driver saw 62 ms where the others saw 17 to 21. The host was taking 41% of the time of one leader's machine. A leader that is merely slow does not hand over.
+- Starting the long run early gave it the most time, but on a build without the flight recorder. So its bursts of refusals are unexplained, and the
+  five minutes with the recorder had none to explain. The next long run should have it.
+
 ## Smaller things
 
 - In the first run, three bursts of refusals came with no fault injected. The first guess was shedding behind cold reads. UDP probes

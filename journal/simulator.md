@@ -196,6 +196,33 @@ One check was made stricter. Any slow or paused node used to excuse every late o
 the client's own node, or was needed for a majority. Another was wrong: the last comparison of a run took any change to a row
 for damage, though a request with an unknown outcome could still be on its way. It now begins only when no such message is left.
 
+## What sweeps found after the schema and the placement could change
+
+Each of those features had passed about a thousand seeds. Together they failed one seed in 500, some with wrong answers, so a thousand seeds are too few for a new protocol.
+[Deciding the schema](deciding-the-schema.md) and [changing the placement](changing-placement.md) have their own findings. The rest, each at the commit where its seed fails:
+
+| what a seed showed | the cause | seed |
+| --- | --- | --- |
+| **A read found no row where there was one.** | A node that gets a snapshot serves while it replays the log from the state that was last saved. That state was from before a step of a change, whose removal of a copy was already in the rows. A step now saves the state. | about 1 in 12,000, all with a change of placement |
+| A fence was never lifted. | A block had handed it on to the next in its queue, and a step of a change dropped it. | 21400343 with `--reshape`, at `04f51ee` |
+| Three changes of the schema waited for 15 s with no fault. | One was prepared. The other two waited for its rows, and meanwhile outbid each other, so that its site never got a ballot. A site with a prepared change now bids first. | 1 in about 20,000 with `--reshape` |
+| A transaction with a timeout of 15 s was refused after 246 ms. | Its run had the site to itself, noticed its deadline, and took over 50 ms to say so. | 1 in about 40,000 |
+
+For the last we first took the site from such a run and let its transaction try again (`2d1f7dd`). That broke a script which demands that a run that cannot be
+interrupted is refused at once. So we removed it, and doubled the time that a run has to report.
+
+An independent reading of the changes to the checks found several that had been loosened along with the features: the time that DDL may take, how old a site's function may be, the bound
+on a block's tries, and ownership during a change. They were tightened again. The tighter bound on tries led to [five fixes](retries.md).
+
+**Seeds that still fail.** Of 102,000 fresh seeds at `9e64636`, a third of them with `--reshape`, seven fail. None lost a write or misplaced a user's row.
+
+| what the seed shows | seeds |
+| --- | --- |
+| A transaction saw no catalog that it was allowed to see. | 60600525 with `--reshape` |
+| A read that demands nothing has to wait, during a change of placement or a retirement. | 60003911 and 60905782 with `--reshape`; 60504515, and one more between 60500000 and 60506000 |
+| A block loses more than twice. | 60102955 |
+| A transaction with a long timeout ends in `57014` with no fault. | 60405530 |
+
 ## What it cannot see
 
 The server, RocksDB, SQL and request ids are outside it. Readers come between a batch and its view and use old views, but
