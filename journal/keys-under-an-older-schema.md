@@ -30,3 +30,16 @@ gave the id 1, which A had. PostgreSQL would report the duplicate, and here no s
 
 UNIQUE skipped its proof for a column of its own statement, since older rows read as NULL there. But a volatile default rewrites the table and
 gives every row a value. `ADD COLUMN coin boolean DEFAULT (random() < 0.5) UNIQUE` was accepted on three rows. A rewritten table is now checked as a new one is.
+
+## A home that alters its own table
+
+The replay test failed in 2 of 14 runs. In the one whose record was kept, a migration had copied a column and dropped it, and a row that was inserted
+under the older schema, but later in the order, lost its value. The home now holds its table while such a change is undecided. Reading the
+workload showed that SET DEFAULT and DROP CONSTRAINT have the same window, so every ALTER at the home does so, unless it only adds columns. The price
+is that the table waits if its home is cut off at that moment. Afterwards 56 runs with fresh seeds passed. We did not trace the failure itself, so those runs are the evidence.
+
+## An IF EXISTS that finds nothing
+
+An independent audit cut a site off, made a role elsewhere, and ran `DROP ROLE IF EXISTS` at the cut-off site. It was acknowledged, and the role stayed. The
+statement had written nothing, so it had been taken for a read. It now rewrites one entry of the catalog, and so needs a majority like any change. We left
+`CREATE ... IF NOT EXISTS` as a read, because applications send it at every start, also at a port that is cut off.

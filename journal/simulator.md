@@ -218,10 +218,12 @@ on a block's tries, and ownership during a change. They were tightened again. Th
 
 | what the seed shows | seeds |
 | --- | --- |
-| A transaction saw no catalog that it was allowed to see. | 60600525 with `--reshape` |
+| A site that `apply` had added ran a transaction under an older schema than the check allows, just after a restart in a cut. The cause is not known. | 60600525 with `--reshape` |
 | A read that demands nothing has to wait, during a change of placement or a retirement. | 60003911 and 60905782 with `--reshape`; 60504515, and one more between 60500000 and 60506000 |
 | A block loses more than twice. | 60102955 |
-| A transaction with a long timeout ends in `57014` with no fault. | 60405530 |
+| With no fault, an early write on a large network waits out its 15 s timeout. The mark that it needs stays 665 ms behind its clock, and it has no turn that would stop the clock. | 60405530 |
+
+Seed 50102044, just before that commit, had an unknown outcome 0.17 s past the limit on its time. It has not been looked into.
 
 ## What it cannot see
 
