@@ -24,7 +24,7 @@ pub use access::{
 };
 pub use address::{Address, NodeAddresses};
 pub use key::{Fragment, Keys, Span, TableId};
-pub use memory::{MemoryPool, PerWorkload, Reservation, Workload};
+pub use memory::{MemoryPool, PerWorkload, Reservation, SHARE_PER_FREE, Workload};
 pub use names::{Ids, LayoutId, NodeId, OwnerId, Rank, SiteId};
 pub use placement::{Holding, Lineage, Loss, Mode, Placement, PlacementSpec, Stage, StreamEnd, Withheld};
 pub use plan::{FencePolicy, LanePolicy, Plan, Settings};

@@ -4,8 +4,11 @@
 //! full. Amounts are rounded down to whole grains. An ordinary transaction stays under one grain, so it never takes the
 //! pool's lock, and is never refused because of what others hold.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+
+/// A user's [share](MemoryPool::share) is at most this many times what it leaves free.
+pub const SHARE_PER_FREE: usize = 8;
 
 /// What a statement is run for. Each workload has pools of its own, so nothing that readers can use up is needed by a write.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -26,7 +29,9 @@ pub struct MemoryPool {
     grain_bytes: usize,
     grains_max: usize,
     allows_overdraft: bool,
-    ledger: Mutex<Ledger>,
+    /// Set if this is one user's share.
+    user: Option<u64>,
+    ledger: Arc<Mutex<Ledger>>,
 }
 
 /// What one user holds of a pool. Dropping it gives all back.
@@ -42,6 +47,8 @@ struct Ledger {
     grains: usize,
     /// The reservations that hold an eighth of the pool or more, in the order in which they came to.
     large: BTreeSet<u64>,
+    /// The grains of each user that holds any through a share.
+    shares: BTreeMap<u64, usize>,
 }
 
 impl<T> PerWorkload<T> {
@@ -65,7 +72,7 @@ impl MemoryPool {
     /// A pool that grants no more than `bytes` in all. It suits buffers, whose owners can pass a refusal on to a client.
     pub fn strict(bytes: usize, grain_bytes: usize) -> Arc<Self> {
         let grains_max = bytes / grain_bytes;
-        Arc::new(Self { grain_bytes, grains_max, allows_overdraft: false, ledger: Mutex::default() })
+        Arc::new(Self { grain_bytes, grains_max, allows_overdraft: false, user: None, ledger: Arc::default() })
     }
 
     /// A pool for statements, which find out only as they run how much they need. One that is refused gives back what it
@@ -74,7 +81,12 @@ impl MemoryPool {
     pub fn with_overdraft(bytes: usize) -> Arc<Self> {
         const GRAINS: usize = 128;
         let grain_bytes = bytes.div_ceil(GRAINS);
-        Arc::new(Self { grain_bytes, grains_max: GRAINS, allows_overdraft: true, ledger: Mutex::default() })
+        Arc::new(Self { grain_bytes, grains_max: GRAINS, allows_overdraft: true, user: None, ledger: Arc::default() })
+    }
+
+    /// The same pool, for one of its users. All the reservations of that user together cannot fill it: see [`SHARE_PER_FREE`].
+    pub fn share(&self, user: u64) -> Arc<Self> {
+        Arc::new(Self { user: Some(user), ledger: self.ledger.clone(), ..*self })
     }
 
     /// A reservation of nothing so far.
@@ -123,6 +135,14 @@ impl Reservation {
             if wanted > had && others + wanted > pool.grains_max && !may_overdraw && !is_forced {
                 return false;
             }
+            if let Some(user) = pool.user {
+                let share = ledger.shares.get(&user).unwrap_or(&0) - had + wanted;
+                let free = pool.grains_max.saturating_sub(others + wanted);
+                if wanted > had && share > SHARE_PER_FREE * free && !is_forced {
+                    return false;
+                }
+                let _ = if share == 0 { ledger.shares.remove(&user) } else { ledger.shares.insert(user, share) };
+            }
             ledger.grains = others + wanted;
             // A small one is never the oldest, or one that is small and slow would keep that place from the rest.
             match (self.ticket, wanted >= (pool.grains_max / 8).max(1)) {
@@ -161,6 +181,16 @@ mod tests {
         assert_eq!(second.bytes(), 100);
         drop(first);
         assert!(second.try_resize(1100));
+    }
+
+    #[test]
+    fn one_user_cannot_fill_a_pool_however_many_reservations_it_has() {
+        let pool = MemoryPool::strict(9000, 10);
+        let mut hoard = [(); 9].map(|()| pool.share(1).reserve());
+        assert_eq!(hoard.each_mut().map(|it| it.try_resize(1000)).iter().filter(|&&has| has).count(), 8);
+        assert!(!hoard[8].try_resize(10) && pool.share(2).reserve().try_resize(800));
+        drop(hoard);
+        assert!(pool.share(1).reserve().try_resize(8000) && pool.ledger().shares.is_empty());
     }
 
     #[test]

@@ -58,7 +58,8 @@ impl Scratch {
         }
     }
 
-    fn replace(&mut self, key: Bytes, value: Option<Bytes>) -> Option<Bytes> {
+    /// Gives what the key held. Unlike [`Self::set`] this is neither counted nor undone, so the caller must put that back.
+    pub fn replace(&mut self, key: Bytes, value: Option<Bytes>) -> Option<Bytes> {
         match value {
             Some(value) => self.entries.insert(key, value),
             None => self.entries.remove(&key),

@@ -19,9 +19,7 @@ pub fn internal(what: &str) -> SqlError {
 
 /// For a role that lacks the rights that are `needed`.
 pub fn denied(needed: Group) -> SqlError {
-    let what = if needed == Group::Administrator { "change the schema or roles" } else { "write or lock rows" };
-    SqlError::new(sqlstate::INSUFFICIENT_PRIVILEGE, format!("permission denied to {what}"))
-        .with_hint(format!("That takes a role in {}.", needed.name()))
+    needed.denied()
 }
 
 /// For a prepared statement whose columns are no longer those that its client was told of.

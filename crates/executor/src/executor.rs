@@ -6,7 +6,7 @@ use tidemark_sql::{Engine, Error, Group, Rights, RowVersion, advisory};
 use tidemark_value::Context;
 
 use crate::program::encode;
-use crate::{Call, End, Input, Program, Read, Report, Run, errors, rights_of};
+use crate::{Call, End, Input, Program, Read, Report, Run, errors, grantee_of, rights_of};
 
 /// Answers travel in the site's log.
 const ANSWER_BYTES_MAX: usize = 64 << 20;
@@ -118,7 +118,8 @@ fn replay(run: Run, program: &Program, access: &mut dyn Access) -> Result<Report
     if program.commit && matches!(report.end, End::Done) {
         let check = || {
             program.lock_holder.map_or(Ok(()), |holder| advisory::require_holder(holder, access))?;
-            run.engine.check_deferred(&mut Context::new(program.now, program.seed), access)
+            let grantee = |access: &mut dyn Access| grantee_of(program.identity.as_deref(), run.rights, access);
+            run.engine.check_deferred(grantee, &mut Context::new(program.now, program.seed), access)
         };
         report.end = Error::apart(crate::catch_panic(check))?.map_or_else(End::Failed, |()| End::Done);
     }

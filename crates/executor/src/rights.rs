@@ -52,7 +52,7 @@ pub fn grantee_of(
 }
 
 /// Refuses by a statement's first word, so that it is refused even if it would change nothing. Safety does not rest on
-/// this, but on the guard, which sees every write.
+/// this, but on the engine, which goes by what the statement compiled to, and on the guard, which sees every write.
 pub fn check(statement: &Statement, rights: Rights) -> Result<(), SqlError> {
     match rights.level {
         Group::Administrator => Ok(()),

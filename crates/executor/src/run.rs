@@ -115,8 +115,9 @@ impl Run<'_> {
         rights::check(&call.statement, self.rights)?;
         tidemark_sql::set_search_path(call.search_path(), access);
         access.spend(u32::try_from(call.bytes() / BYTES_PER_UNIT).unwrap_or(u32::MAX))?;
+        let caller = Caller { rows_max: call.rows_max, draws: Some(draws), grantee, level: Some(self.rights.level) };
         let tidemark_sql::Answer { description, rows, tag, notices, won, unvalidated } =
-            self.execute(call, Caller { rows_max: call.rows_max, draws: Some(draws), grantee }, context, access)?;
+            self.execute(call, caller, context, access)?;
         let last_values = draws.end_statement(access).map(Box::new);
         let (columns, locks_rows) = (description.columns.clone(), description.locks_rows);
         if locks_rows && call.read_only {

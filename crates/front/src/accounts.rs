@@ -40,6 +40,8 @@ pub struct Account {
     pub position: Position,
     /// [`Workload::Write`] only if the role may write.
     pub workload: Workload,
+    /// See [`tidemark_session::Login::is_confined`].
+    pub is_confined: bool,
     pub may_work_here: bool,
     pub connections_max: Option<u32>,
     pub statement_time_max: Option<Duration>,
@@ -67,6 +69,7 @@ impl Accounts {
                 identity: None,
                 position: Position::MIN,
                 workload: Workload::Write,
+                is_confined: false,
                 may_work_here: true,
                 connections_max: None,
                 statement_time_max: None,
@@ -77,7 +80,17 @@ impl Accounts {
         let Role { name, serial, verifier, connections_max, statement_time_max, .. } = role;
         let verifier = verifier.unwrap_or_else(|| Verifier::decoy(salt(&self.salts, user)));
         let identity = Some(Identity { name, serial });
-        Ok(Account { verifier, identity, position, workload, may_work_here, connections_max, statement_time_max })
+        let is_confined = rights.is_limited || !rights.may_write();
+        Ok(Account {
+            verifier,
+            identity,
+            position,
+            workload,
+            is_confined,
+            may_work_here,
+            connections_max,
+            statement_time_max,
+        })
     }
 
     pub fn note_proved(&self, user: &str, origin: Origin) {

@@ -31,6 +31,7 @@ struct Connection {
     registration: Registration,
 
     workload: Workload,
+    is_confined: bool,
     /// When the session last waited for something, and so gave up its thread.
     resumed: Instant,
 }
@@ -39,8 +40,15 @@ struct Connection {
 pub async fn run_session(front: Arc<Front>, mut socket: Socket, registration: Registration, login: Login) {
     reply::backend_key(&mut socket.output, registration.key);
     let shared = front.sessions.clone();
-    socket.move_to(&shared.memory[login.workload]);
-    let connection = Connection { front, socket, registration, workload: login.workload, resumed: Instant::now() };
+    socket.move_to(&shared.memory.share_of(&login));
+    let connection = Connection {
+        front,
+        socket,
+        registration,
+        workload: login.workload,
+        is_confined: login.is_confined,
+        resumed: Instant::now(),
+    };
     let mut session = Session::new(connection, shared, login);
     let (hangup, unsent) = session.run().await;
     let socket = &mut session.host().socket;
@@ -94,12 +102,15 @@ impl Host for Connection {
     async fn receive(&mut self, idle_max: Option<Duration>, is_at_rest: bool) -> Result<bool, Hangup> {
         let is_at_rest = is_at_rest && !self.socket.has_input();
         let signals = &self.registration.signals;
+        if signals.is_revoked() {
+            return Err(role_dropped());
+        }
         if is_at_rest && self.front.registry.is_draining() || signals.has_been_closing_for(CLOSING_GRACE) {
             return Err(shutting_down());
         }
         let closing = async {
             signals.closing().await;
-            if !is_at_rest {
+            if !is_at_rest && !signals.is_revoked() {
                 Box::pin(sleep(CLOSING_GRACE)).await;
             }
         };
@@ -107,7 +118,7 @@ impl Host for Connection {
             // A request that has come is under way, as far as its client knows.
             biased;
             filled = self.socket.fill() => filled.map(|()| true),
-            () = closing => Err(shutting_down()),
+            () = closing => Err(if signals.is_revoked() { role_dropped() } else { shutting_down() }),
             () = async { sleep(idle_max.unwrap_or_default()).await }, if idle_max.is_some() => Ok(false),
         };
         self.resumed = Instant::now();
@@ -118,7 +129,11 @@ impl Host for Connection {
         // Only the end of the login is ever waiting there. The one buffer is lent to the socket, to save a copy.
         bytes.splice(..0, std::mem::take(&mut self.socket.output));
         self.socket.output = std::mem::take(bytes);
-        let sent = self.socket.flush(self.front.limits.stall_max).await;
+        let sent = tokio::select! {
+            biased;
+            sent = self.socket.flush(self.front.limits.stall_max) => sent,
+            () = self.registration.signals.revoked() => Err(Hangup::Quiet),
+        };
         *bytes = std::mem::take(&mut self.socket.output);
         sent
     }
@@ -173,10 +188,15 @@ impl Host for Connection {
         let (front, stop) = (self.front.clone(), StopOnDrop::default());
         let is_stopped = stop.0.clone();
         let threads = front.background_threads[pool].clone();
+        let share = (self.is_confined && pool == Workload::Write).then(|| front.confined_threads.clone());
         let run = async move {
+            let share = match share {
+                Some(share) => Some(share.acquire_owned().await),
+                None => None,
+            };
             let permit = threads.acquire_owned().await.expect("the semaphore is never closed");
             let work = move || {
-                let _permit = permit;
+                let _permits = (share, permit);
                 let budget = Budget { units: u64::MAX, interrupted: &|| is_stopped.load(Ordering::Relaxed) };
                 work(front.backend.view(), front.backend.now(), budget)
             };
@@ -249,6 +269,10 @@ impl Host for Connection {
 /// Whatever the client has sent since its last complete transaction has had no effect.
 fn shutting_down() -> Hangup {
     SqlError::new(sqlstate::ADMIN_SHUTDOWN, "terminating connection due to administrator command").into()
+}
+
+fn role_dropped() -> Hangup {
+    SqlError::new(sqlstate::INSUFFICIENT_PRIVILEGE, "terminating connection because its role has been dropped").into()
 }
 
 /// Tells a background thread to stop, however the session comes to lose interest in it.

@@ -102,23 +102,25 @@ async fn close_sessions_while_not_serving(front: Arc<Front>) {
     }
 }
 
-/// A dropped role's next statement is refused anyway. This ends those that are under way.
+/// A dropped role's next statement is refused anyway. This ends its connections, which may hold locks and memory.
 async fn stop_dropped_roles(front: Arc<Front>) {
-    let mut checked = None;
+    let (mut checked, mut checked_roles) = (None, Vec::new());
     loop {
         tokio::time::sleep(CATCH_UP_WAIT).await;
         let Some(view) = front.backend.view() else { continue };
-        if checked.as_ref().is_some_and(|version| view.has_schema_version(version)) {
+        let roles = front.registry.roles();
+        // A login that began before its role was dropped may have ended since the last look.
+        let serials = Vec::from_iter(roles.iter().map(|role| role.serial));
+        if serials == checked_roles && checked.as_ref().is_some_and(|version| view.has_schema_version(version)) {
             continue;
         }
-        let roles = front.registry.roles();
         let dropped = front.backend.read_newest(|access| {
             let found = roles.iter().map(|role| Ok(role.role(access)?.is_none().then_some(role.serial)));
             found.filter_map(Result::transpose).collect()
         });
         if let Some((dropped, position)) = dropped {
             front.registry.revoke(&dropped);
-            checked = view.schema_version(position);
+            (checked, checked_roles) = (view.schema_version(position), serials);
         }
     }
 }
@@ -163,8 +165,16 @@ async fn log_in(front: &Front, socket: &mut Socket, origin: Origin) -> Result<(L
     let (plan, site) =
         views.borrow().as_ref().map(|view| (view.plan().clone(), view.site())).ok_or_else(errors::catching_up)?;
     let user = parameters.get("user").cloned().unwrap_or_default();
-    let Account { verifier, identity, position, workload, may_work_here, connections_max, statement_time_max } =
-        front.accounts.find(&user, origin, &*front.backend).await?;
+    let Account {
+        verifier,
+        identity,
+        position,
+        workload,
+        is_confined,
+        may_work_here,
+        connections_max,
+        statement_time_max,
+    } = front.accounts.find(&user, origin, &*front.backend).await?;
     // Boxed, so that a connection that says nothing holds little.
     let proof = Box::pin(front.gate.authenticate(socket, origin, &user, verifier)).await;
     if matches!(&proof, Err(Hangup::Fatal(error)) if error.code == sqlstate::INVALID_PASSWORD) {
@@ -197,7 +207,10 @@ async fn log_in(front: &Front, socket: &mut Socket, origin: Origin) -> Result<(L
         })?;
     front.tally.count_login(LoginOutcome::Accepted);
     tracing::info!(target: AUDIT, %origin, user, process_id = registration.process_id(), "logged in");
-    Ok((Login { user, identity, position, workload, settings, location: Location { plan, site } }, registration))
+    Ok((
+        Login { user, identity, position, workload, is_confined, settings, location: Location { plan, site } },
+        registration,
+    ))
 }
 
 fn refuse_as_full(front: &Front) -> Hangup {

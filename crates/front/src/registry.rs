@@ -103,11 +103,11 @@ impl Registry {
         self.roles.lock().values().map(|(identity, _)| identity.clone()).collect()
     }
 
-    /// Stops whatever the connections of the roles with these serials are running.
+    /// Ends the connections of the roles with these serials, and stops whatever they are running.
     pub fn revoke(&self, roles: &BTreeSet<u32>) {
         for signals in self.connections.lock().values().filter(|it| it.role.is_some_and(|role| roles.contains(&role))) {
             signals.is_revoked.store(true, Ordering::Relaxed);
-            signals.changed.notify_one();
+            signals.close();
         }
     }
 
@@ -175,7 +175,17 @@ impl Signals {
 
     /// The same, or as soon as the connection's role has been dropped.
     pub async fn cancelled_or_revoked(&self) {
-        while !self.take_cancel() && !self.is_revoked.load(Ordering::Relaxed) {
+        while !self.take_cancel() && !self.is_revoked() {
+            self.changed.notified().await;
+        }
+    }
+
+    pub fn is_revoked(&self) -> bool {
+        self.is_revoked.load(Ordering::Relaxed)
+    }
+
+    pub async fn revoked(&self) {
+        while !self.is_revoked() {
             self.changed.notified().await;
         }
     }

@@ -21,6 +21,8 @@ pub struct Front {
     pub limits: Limits,
     /// A permit for each background thread.
     pub background_threads: PerWorkload<Arc<Semaphore>>,
+    /// Confined roles need one of these too, for a writer's thread, so that they cannot take all of those.
+    pub confined_threads: Arc<Semaphore>,
     /// The queue for the client threads that readers join once they have had their turn. See `Connection::yield_now`.
     pub reader_queue: Semaphore,
     pub shedding: Arc<Shedding>,
@@ -45,6 +47,7 @@ impl Front {
                 stocks: Default::default(),
             }),
             background_threads: PerWorkload { read: threads, write: threads }.map(Semaphore::new).map(Arc::new),
+            confined_threads: Arc::new(Semaphore::new(threads.div_ceil(2))),
             reader_queue: Semaphore::new(READERS_RELEASED_AT_ONCE),
             registry: config.connections.0.clone(),
             gate: Gate::new(&config),

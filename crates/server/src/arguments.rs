@@ -66,8 +66,8 @@ pub struct NodeArguments {
     #[arg(long, value_name = "N")]
     pub client_threads: Option<NonZeroUsize>,
 
-    /// The threads that run long transactions
-    #[arg(long, value_name = "N", default_value = "2")]
+    /// The threads that run long transactions. With fewer than four, one role's endless statements can keep the others waiting
+    #[arg(long, value_name = "N", default_value = "4")]
     pub background_threads: NonZeroUsize,
 
     /// For tests: delay messages as the cluster file's round trips say, start with the faults in FILE (if it exists),

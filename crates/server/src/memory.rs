@@ -4,7 +4,7 @@
 //! | --- | --- |
 //! | 7/16 | the store's caches and write buffers |
 //! | 4/16 | client connections; and since few nodes have that many, large statements too: half for reads, half for writes |
-//! | 2/16 | clients' large messages, open transactions and unsent answers; readers and writers may each have this much |
+//! | 2/16 | clients' large messages, open transactions and unsent answers; readers, writers and confined roles may each have this much, and an eighth more |
 //! | 1/16 | frames that wait for peers |
 //! | 2/16 | the core: log entries on their way to the store, the tails of the log and the stream, and open requests |
 //!

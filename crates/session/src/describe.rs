@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use tidemark_base::{Access, Moment, Position, Stop, Workload};
 use tidemark_core::{Freshness, ReadRequest, Snapshot, Step};
-use tidemark_executor::{End, Guard, Program, Statement, catch_panic, rights_of};
+use tidemark_executor::{End, Guard, Identity, Program, Statement, catch_panic, rights_of};
 use tidemark_sql::{Command, Description, Error, spend_on_statement, split_paying};
 use tidemark_value::Result;
 
@@ -22,6 +22,7 @@ pub type Parts = Vec<(Range<usize>, Command)>;
 /// Learns what a statement takes and returns, under the schema that it is most likely to run on.
 pub struct Describe {
     pub statement: Arc<Statement>,
+    pub identity: Option<Arc<Identity>>,
     pub search_path: Option<String>,
     /// The open transaction's own DDL, which the statement must see.
     pub schema_changes: Option<Program>,
@@ -70,6 +71,14 @@ impl Job for Describe {
 
     fn attempt(&mut self, attempt: &Attempt) -> Progress<Self::Output> {
         done!(attempt.may_parse(Workload::Write, self.statement.text.len()));
+        // At the newest position, since the one that it is described at may be from before the role was made.
+        if let Some(identity) = &self.identity {
+            let rights = |access: &mut dyn Access| Error::apart(rights_of(Some(identity), access));
+            let answer = done!(attempt.read(Workload::Write, self.request, rights));
+            if let Err(error) = &answer.value {
+                return Progress::Done((Err(error.clone()), Receipt::of_read(&answer)));
+            }
+        }
         let Attempt { view, now, budget, .. } = *attempt;
         let mut describe = |access: &mut dyn Access| self.describe(attempt, access);
         if self.schema_changes.is_some() {

@@ -7,12 +7,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use tidemark_base::{MemoryPool, Moment, PerWorkload, Plan, SiteId, Workload};
+use tidemark_base::{Moment, Plan, SiteId, Workload};
 use tidemark_core::{Budget, LockerId, Outcome, Refusal, Request, View};
 use tidemark_executor::{Program, SqlExecutor};
 use tidemark_sql::Validation;
 use tidemark_value::{SqlState, Timestamp};
 
+use crate::memory::ClientPools;
 use crate::protocol::{Frame, Hangup};
 use crate::{Forecast, Limits, Stocks};
 
@@ -106,7 +107,7 @@ pub struct Shared {
     pub executor: Arc<SqlExecutor>,
     pub limits: Limits,
     /// See [`crate::memory`].
-    pub memory: PerWorkload<Arc<MemoryPool>>,
+    pub memory: ClientPools,
     pub forecast: Forecast,
     pub stocks: Stocks,
 }

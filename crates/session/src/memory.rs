@@ -1,18 +1,41 @@
 //! The memory for clients' messages, prepared statements, open transactions and unsent answers.
 //!
-//! A connection draws on one of two pools, by the rights that its role had when it logged in. So whatever readers hold,
-//! such as answers that they never fetch, a writer's message still fits.
+//! A connection draws on one of three pools, by the rights that its role had when it logged in. So whatever readers or
+//! terminals hold, such as answers that they never fetch, a writer's message still fits. No one role can fill its pool.
 
 use std::sync::Arc;
 
-use tidemark_base::{MemoryPool, PerWorkload, Reservation};
+use tidemark_base::{MemoryPool, Reservation, SHARE_PER_FREE, Workload};
 use tidemark_value::{Result, SqlError, sqlstate};
+
+use crate::Login;
 
 /// A buffer smaller than this is never refused.
 const GRAIN_BYTES: usize = 16 << 10;
 
-pub fn client_pools(bytes_each: usize) -> PerWorkload<Arc<MemoryPool>> {
-    PerWorkload { read: bytes_each, write: bytes_each }.map(|bytes| MemoryPool::strict(bytes, GRAIN_BYTES))
+pub struct ClientPools {
+    /// Also for connections that have yet to log in.
+    pub read: Arc<MemoryPool>,
+    /// For roles that may write only through grants on single objects.
+    confined: Arc<MemoryPool>,
+    write: Arc<MemoryPool>,
+}
+
+/// A role that is alone in its pool can hold `role_bytes_max`.
+pub fn client_pools(role_bytes_max: usize) -> ClientPools {
+    let pool = || MemoryPool::strict(role_bytes_max + role_bytes_max / SHARE_PER_FREE, GRAIN_BYTES);
+    ClientPools { read: pool(), confined: pool(), write: pool() }
+}
+
+impl ClientPools {
+    pub fn share_of(&self, login: &Login) -> Arc<MemoryPool> {
+        let pool = match login.workload {
+            Workload::Read => &self.read,
+            Workload::Write if login.is_confined => &self.confined,
+            Workload::Write => &self.write,
+        };
+        pool.share(login.identity.as_ref().map_or(u64::MAX, |identity| identity.serial.into()))
+    }
 }
 
 /// Changes to a reservation that fail with the error for the client.

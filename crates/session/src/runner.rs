@@ -7,8 +7,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidemark_base::{Access, Moment, Position, Stop, Workload};
-use tidemark_core::{Budget, Freshness, LockerId, Outcome, Queueing, ReadRequest, Refusal, Request, RowClaim, View};
-use tidemark_executor::{Identity, Program, rights_of};
+use tidemark_core::{
+    Budget, Freshness, LockerId, Outcome, Queueing, ReadRequest, Refusal, Request, RowClaim, Sender, View,
+};
+use tidemark_executor::{Identity, Program, grantee_of, rights_of};
 use tidemark_sql::{Description, Error, LastValues, Validation};
 use tidemark_value::{Result, SqlError};
 
@@ -35,6 +37,8 @@ pub struct Runner<H: Host> {
     pub location: Location,
     /// None is the founder.
     pub identity: Option<Arc<Identity>>,
+    /// Whose share of the leader's threads it uses.
+    pub sender: Option<Sender>,
     /// What the connection has drawn from sequences.
     pub last_values: LastValues,
     pub locks: Locks<H::Repetition>,
@@ -50,13 +54,20 @@ pub struct Runner<H: Host> {
 }
 
 impl<H: Host> Runner<H> {
-    pub fn new(host: H, shared: Arc<Shared>, location: Location, identity: Option<Arc<Identity>>) -> Self {
+    pub fn new(
+        host: H,
+        shared: Arc<Shared>,
+        location: Location,
+        identity: Option<Arc<Identity>>,
+        sender: Option<Sender>,
+    ) -> Self {
         let (last_values, locks, queue_id, keeps_place, claim, retries, validations) = Default::default();
         Self {
             host,
             shared,
             location,
             identity,
+            sender,
             last_values,
             locks,
             queue_id,
@@ -233,7 +244,7 @@ impl<H: Host> Runner<H> {
     }
 
     pub async fn submit(&mut self, mut request: Request, limit: TimeLimit) -> Submission {
-        request.timeout = limit.left(self.host.now());
+        (request.timeout, request.sender) = (limit.left(self.host.now()), self.sender);
         self.host.submit(request).await
     }
 
@@ -243,12 +254,22 @@ impl<H: Host> Runner<H> {
             Cause::Error(error) => error.clone(),
             Cause::Refused(refusal) => self.explain_refusal(refusal),
             Cause::AnswerChanged { call, row, .. } => {
-                let row = row.as_ref().and_then(|key| self.peek(|access| tidemark_sql::describe_key(key, access)));
+                let row = row.as_ref().and_then(|key| self.peek(|access| self.describe_row(key, access))?.ok());
                 errors::answer_changed(call + 1, row)
             }
             Cause::ResultTypeChanged(_) => errors::result_type_changed(),
             Cause::AlreadyCommitted(position) => errors::already_committed(*position),
         }
+    }
+
+    /// The row may have been read through a view or a definer, and its key be none of this role's business.
+    fn describe_row(&self, key: &[u8], access: &mut dyn Access) -> Result<String, Error> {
+        let identity = self.identity.as_deref();
+        let rights = rights_of(identity, access)?;
+        Ok(match grantee_of(identity, rights, access)? {
+            Some(grantee) => tidemark_sql::describe_key_to(&grantee, key, access),
+            None => tidemark_sql::describe_key(key, access),
+        })
     }
 
     /// A session may outlast many changes of placement.

@@ -85,6 +85,7 @@ impl Simulation {
         let program = Program { id, ops };
         tracing::debug!("T{id} goes to {}: {:?} {freshness:?} {timeout:?} {queueing:?}", self.name(node), program.ops);
         let request = Request {
+            sender: None,
             program: encode(&program),
             freshness,
             timeout,

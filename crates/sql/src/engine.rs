@@ -17,7 +17,7 @@ use crate::catalog::{Catalog, Dependency};
 use crate::compile::{Compiled, compile_function, compile_statement, failing_routine};
 use crate::error::{Result, fail, sqlstate};
 use crate::plan::{Action, Callee, Plan, Routine};
-use crate::{Answer, Description, Draws, Error, Grantee, run};
+use crate::{Answer, Description, Draws, Error, Grantee, Group, run};
 
 const CACHE_BYTES_MAX: u64 = 32 << 20;
 /// Few, because an entry that is larger than a shard is never kept.
@@ -43,6 +43,8 @@ pub struct Caller<'run> {
     pub draws: Option<&'run mut Draws>,
     /// Set for a role whose rights are [limited](crate::Rights::is_limited).
     pub grantee: Option<&'run Grantee>,
+    /// The most that its role may do. None is the node itself, which may do anything.
+    pub level: Option<Group>,
 }
 
 type OwnedPlanKey = (Box<str>, Box<[Type]>);
@@ -124,12 +126,21 @@ impl Engine {
     }
 
     /// Makes the checks that the transaction has deferred. It must not commit if this fails.
+    ///
+    /// `grantee` finds the rights of a role that has only some, which decide what the error may show.
     #[inline]
-    pub fn check_deferred(&self, context: &mut Context, access: &mut dyn Access) -> Result {
+    pub fn check_deferred(
+        &self,
+        grantee: impl FnOnce(&mut dyn Access) -> Result<Option<Grantee>>,
+        context: &mut Context,
+        access: &mut dyn Access,
+    ) -> Result {
         if !run::has_deferred_checks(access) {
             return Ok(());
         }
-        self.execute("SET CONSTRAINTS ALL IMMEDIATE", &[], &[], context, access).map(drop)
+        let grantee = grantee(access)?;
+        let caller = Caller { grantee: grantee.as_ref(), ..Caller::default() };
+        self.execute_portal("SET CONSTRAINTS ALL IMMEDIATE", &[], &[], caller, context, access).map(drop)
     }
 
     pub(crate) fn founder(&self) -> &str {
@@ -154,16 +165,17 @@ impl Engine {
     /// Gathers every function that the statement may reach.
     fn link(&self, Compiled { action, mut description, mut unit }: Compiled, access: &mut dyn Access) -> Result<Plan> {
         let (mut reached, mut indexes) = (Vec::new(), HashMap::new());
-        let mut links_of = |callees: &[Callee], reached: &mut Vec<Callee>| -> Vec<usize> {
+        let mut links_of = |callees: &[Callee], path: &Option<Arc<str>>, reached: &mut Vec<Callee>| -> Vec<usize> {
             let mut index_of = |callee: &Callee| {
+                let callee = Callee { inherited_path: path.clone(), ..callee.clone() };
                 *indexes.entry(callee.clone()).or_insert_with(|| {
-                    reached.push(callee.clone());
+                    reached.push(callee);
                     reached.len() - 1
                 })
             };
             callees.iter().map(&mut index_of).collect()
         };
-        let links = links_of(&unit.callees, &mut reached);
+        let links = links_of(&unit.callees, &None, &mut reached);
         let mut routines = Vec::new();
         while let Some(callee) = reached.get(routines.len()) {
             let routine = self.routine(callee, access)?;
@@ -171,7 +183,7 @@ impl Engine {
             unit.writes |= routine.unit.writes;
             unit.draws |= routine.unit.draws;
             unit.locks_rows |= routine.unit.locks_rows;
-            let links = links_of(&routine.unit.callees, &mut reached);
+            let links = links_of(&routine.unit.callees, &routine.search_path, &mut reached);
             routines.push((routine, links));
         }
         let mut dependencies = unit.dependencies;
@@ -202,10 +214,11 @@ impl Engine {
             return Ok(routine);
         }
         let mut catalog = Catalog::new(access);
-        let functions = catalog.functions(&callee.name)?;
+        let mut functions = catalog.functions(&callee.name)?;
         let function = functions
-            .get(callee.overload)
+            .get_mut(callee.overload)
             .ok_or_else(|| fail(sqlstate::UNDEFINED_FUNCTION, format!("function {} does not exist", callee.name)))?;
+        function.search_path = function.search_path.take().or_else(|| callee.inherited_path.as_deref().map(Into::into));
         let mut dependencies = catalog.dependencies.into_iter().collect();
         let routine = Arc::new(match compile_function(function, access, &mut dependencies) {
             Err(Error::Sql(error)) => failing_routine(function, error, dependencies),

@@ -6,7 +6,8 @@ use std::sync::Arc;
 use tidemark_base::{Access, Fragment, LayoutId, TableId};
 use tidemark_value::key;
 
-use crate::catalog::{Catalog, Table, describe_entry};
+use crate::Grantee;
+use crate::catalog::{Catalog, Privilege, Table, describe_entry};
 
 /// A key, or the start of a span, in words for a message: `sailings (SGSIN, 7)`, or `table sailings` for a key of the
 /// catalog. It does the best it can, and never fails.
@@ -29,6 +30,16 @@ pub fn describe_key(key: &[u8], access: &mut dyn Access) -> String {
     match table.iter().flat_map(|table| &table.indexes).find(|index| index.id == fragment.table) {
         Some(index) => format!("{} (index {}: {})", table_name(fragment, access), index.name, values.join(", ")),
         None => format!("{} ({})", table_name(fragment, access), values.join(", ")),
+    }
+}
+
+/// As [`describe_key`], for a role with only some privileges. Unless it may read the row's table, this names only that.
+pub fn describe_key_to(grantee: &Grantee, key: &[u8], access: &mut dyn Access) -> String {
+    let fragment = (key.len() >= Fragment::BYTES).then(|| Fragment::of(key)).filter(|it| !it.is_schema());
+    let may_read = |table: Arc<Table>| grantee.has(Privilege::Select, &table.grants);
+    match fragment {
+        Some(fragment) if !find_table(fragment, access).is_some_and(may_read) => table_name(fragment, access),
+        _ => describe_key(key, access),
     }
 }
 

@@ -124,7 +124,7 @@ fn a_change_to_a_role_reaches_its_open_connections() {
     assert_eq!(ask(&mut chief, "REVOKE tidemark_reader FROM desk"), "");
     assert_eq!(ask(&mut desk, "SELECT count(*) FROM notes"), "42501");
     assert_eq!(ask(&mut chief, "DROP ROLE desk; CREATE USER desk SUPERUSER PASSWORD 'desk-secret'"), "");
-    assert_eq!(ask(&mut desk, "SELECT count(*) FROM notes"), "42501");
+    assert_refused_or_closed(&mut desk, "SELECT count(*) FROM notes", &["42501"]);
     assert_eq!(ask(&mut log_in(&cluster, "A", "desk"), "DROP ROLE auditor"), "");
 
     for (sql, code) in [
@@ -275,11 +275,11 @@ fn a_role_cannot_pass_its_limits_and_its_statements_end_with_it() {
 
     let mut auditor = log_in(&cluster, "C", "auditor");
     assert_eq!(ask(&mut auditor, "SET statement_timeout = '1h'"), "");
-    let running = std::thread::spawn(move || ask(&mut auditor, forever));
+    let running = std::thread::spawn(move || assert_refused_or_closed(&mut auditor, forever, &["57014", "42501"]));
     std::thread::sleep(std::time::Duration::from_millis(500));
     cluster.try_sql("A", "DROP ROLE auditor").unwrap();
     eventually(|| running.is_finished(), |is_finished| *is_finished);
-    assert!(["57014", "42501"].contains(&running.join().unwrap().as_str()));
+    running.join().unwrap();
 }
 
 #[test]
@@ -347,6 +347,12 @@ fn ask(client: &mut Client, sql: &str) -> String {
         _ => None,
     };
     client.simple_query(sql).map_or_else(code, |all| all.iter().filter_map(first).collect::<Vec<_>>().join(" "))
+}
+
+/// For a dropped role, whose connection may be closed before its client has read why.
+fn assert_refused_or_closed(client: &mut Client, sql: &str, codes: &[&str]) {
+    let error = client.simple_query(sql).expect_err("the role has been dropped");
+    assert!(error.code().is_none_or(|code| codes.contains(&code.code())), "{error:?}");
 }
 
 fn copy(client: &mut Client, id: u32) -> String {

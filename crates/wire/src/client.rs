@@ -35,6 +35,19 @@ pub struct Request {
     /// With [`Queueing::Leave`]: how soon the client is expected to ask for the same rows again.
     #[n(6)]
     pub lease: Option<Duration>,
+    /// Whose share of the leader's threads a long run counts against. None is the founder, or the node itself.
+    #[n(20)]
+    pub sender: Option<Sender>,
+}
+
+/// A role, as far as sharing goes. It has no bearing on what the transaction may do.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct Sender {
+    #[n(0)]
+    pub role: u32,
+    /// Whether it may write only through grants on single objects, as a terminal does.
+    #[n(1)]
+    pub is_confined: bool,
 }
 
 /// Tells the members of a site that a block wants some rows. It gets no answer, and may be lost.

@@ -17,6 +17,8 @@
 //! A run stops at its deadline only between steps, and one step, such as a sort, can take seconds. So the leader does not
 //! wait for a run that is well overdue: it refuses the transaction, takes the site back, and discards the result.
 //!
+//! The places for such runs are shared among roles, so that one role's endless functions leave room for the others' writes.
+//!
 //! A large result must be staged before it commits (see [`super::pacing`]). An optimistic run goes on being checked
 //! meanwhile. One that had the site to itself keeps the site.
 
@@ -34,7 +36,7 @@ use crate::background::{Job, LongJob, LongResult};
 use crate::context::Context;
 use crate::run::{Ran, ReadIndex};
 use crate::site::Limit;
-use crate::{BackgroundJob, Refusal, Term, View};
+use crate::{BackgroundJob, Refusal, Sender, Term, View};
 
 const RUNNING_MAX: usize = 4;
 /// The first may have been slow only because its rows were not in memory.
@@ -46,7 +48,8 @@ pub(super) struct LongRuns {
     context: Arc<Context>,
     term: Term,
     transactions: BTreeMap<TransactionId, Long>,
-    running: usize,
+    /// The runs that have a thread, and who sent each.
+    running: Vec<(TransactionId, Option<Sender>)>,
     /// The transaction that has the site to itself.
     alone: Option<TransactionId>,
     /// When one may next have it. The others get four fifths of the time at least.
@@ -126,7 +129,7 @@ impl LongRuns {
             context,
             term,
             transactions: BTreeMap::new(),
-            running: 0,
+            running: Vec::new(),
             alone: None,
             alone_from: Moment(0),
             rest_owed: Duration::ZERO,
@@ -258,7 +261,8 @@ impl LongRuns {
         };
         let asks_for_lease = transaction.is_retry && transaction.joining().is_some();
         let is_too_soon = (is_alone || asks_for_lease) && now < self.alone_from && first_run.is_none();
-        if lacks_memory || !goes_first && (is_too_soon || self.running >= RUNNING_MAX) || self.alone.is_some() {
+        let has_place = has_place(&self.running, transaction.sender);
+        if lacks_memory || !goes_first && (is_too_soon || !has_place) || self.alone.is_some() {
             if long.is_crowded_out {
                 (long.waiting_since, transaction.may_wait_for_room_until) = (Some(now), now + (allowance - waited));
             }
@@ -276,7 +280,7 @@ impl LongRuns {
             long.stage = Stage::Optimistic(Some(Written { keys, large_updates }));
             client_deadline.unwrap_or(now + tuning.background_time_max)
         };
-        self.running += 1;
+        self.running.push((id, transaction.sender));
         (long.started_at, long.has_gone_first) = (now, goes_first);
         // A run that has noticed its deadline may still take a while to come back, on a busy machine.
         long.abandon_at = Some(deadline + tuning.exclusive_time_max);
@@ -303,7 +307,8 @@ impl LongRuns {
         transaction: Option<&mut Transaction>,
     ) -> Option<Ran> {
         let (id, LongResult { ran, reads, took, .. }) = (TransactionId(result.id), result);
-        self.running -= 1;
+        let place = self.running.iter().position(|&(running, _)| running == id);
+        self.running.remove(place.expect("only a run that was started finishes"));
         self.follow_writes(pending);
         let (transaction, long) = transaction.zip(self.transactions.get_mut(&id))?;
         long.abandon_at = None;
@@ -375,6 +380,15 @@ impl LongRuns {
             _ => Some(ran),
         }
     }
+}
+
+/// A role gets a place only while more are free than it has, and confined roles together never get the last one.
+fn has_place(running: &[(TransactionId, Option<Sender>)], sender: Option<Sender>) -> bool {
+    let free = RUNNING_MAX.saturating_sub(running.len());
+    let Some(Sender { role, is_confined }) = sender else { return free > 0 };
+    let others = || running.iter().filter_map(|(_, other)| *other);
+    let has_confined_most = others().filter(|other| other.is_confined).count() + 1 >= RUNNING_MAX;
+    others().filter(|other| other.role == role).count() < free && !(is_confined && has_confined_most)
 }
 
 impl Written {

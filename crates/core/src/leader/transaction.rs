@@ -22,13 +22,14 @@ use super::last_run::LastRun;
 use super::late::fences::LateClaim;
 use super::waiting::Blocker;
 use crate::site::Limit;
-use crate::{LockerId, Queueing};
+use crate::{LockerId, Queueing, Sender};
 
 const LAST_TRIES_AWAITED_MAX: u8 = 3;
 
 pub(super) struct Transaction {
     pub origin: Origin,
     pub program: Bytes,
+    pub sender: Option<Sender>,
     /// It must run after this position.
     pub floor: Position,
     /// The position that its client named. If that is a change of the schema, the site must have adopted it too.
@@ -97,6 +98,7 @@ impl Transaction {
         Self {
             origin,
             program: request.program,
+            sender: request.sender,
             floor: request.freshness.floor(began),
             after: request.freshness.after.unwrap_or_default(),
             began,

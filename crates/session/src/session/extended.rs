@@ -109,7 +109,7 @@ impl<H: Host> Session<H> {
 
     async fn read_in_background(&mut self, sent: SentParameters) -> Result<Vec<Value>> {
         let limit = TimeLimit { began: self.host().now(), timeout: self.settings.statement_timeout };
-        let memory = self.runner.shared.memory[self.workload].reserve();
+        let memory = self.memory.reserve();
         let read = move |_, _, budget: Budget| sent.read_at_length(memory, budget.interrupted);
         self.runner.run_in_background(self.workload, limit, read).await?
     }
@@ -234,6 +234,7 @@ impl<H: Host> Session<H> {
             schema_changes: transaction.and_then(|transaction| transaction.schema_changes()),
             runs_at: self.history.stalled_position(&statement.text).or(runs_at),
             statement,
+            identity: self.runner.identity.clone(),
             search_path: self.settings.search_path().map(str::to_owned),
             request: ReadRequest {
                 began,

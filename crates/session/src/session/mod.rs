@@ -10,8 +10,9 @@ mod simple;
 
 use std::sync::Arc;
 
-use tidemark_base::{Access, Moment, Position, Workload};
+use tidemark_base::{Access, MemoryPool, Moment, Position, Workload};
 use tidemark_core::Refusal;
+use tidemark_core::Sender;
 use tidemark_executor::{Call, Identity, Input, Nesting, Program, catch_panic};
 use tidemark_value::{Result, SqlError, SqlState, sqlstate};
 
@@ -58,6 +59,8 @@ pub struct Login {
     pub position: Position,
     /// Whose memory and threads it uses: [`Workload::Read`] if its role may not write.
     pub workload: Workload,
+    /// Whether its role is in neither `tidemark_writer` nor `tidemark_admin`, and so gets less of what roles share.
+    pub is_confined: bool,
     pub settings: Settings,
     pub location: Location,
 }
@@ -66,6 +69,8 @@ pub struct Session<H: Host> {
     runner: Runner<H>,
     user: String,
     workload: Workload,
+    /// Its role's share.
+    memory: Arc<MemoryPool>,
     settings: ScopedSettings,
     statements: Statements,
     portals: Portals,
@@ -96,7 +101,8 @@ enum Failure {
 
 impl<H: Host> Session<H> {
     pub fn new(host: H, shared: Arc<Shared>, login: Login) -> Self {
-        let (memory, limits) = (&shared.memory[login.workload], &shared.limits);
+        let (memory, limits) = (shared.memory.share_of(&login), &shared.limits);
+        let sender = login.identity.as_ref().map(|it| Sender { role: it.serial, is_confined: login.is_confined });
         Self {
             user: login.user,
             workload: login.workload,
@@ -108,7 +114,8 @@ impl<H: Host> Session<H> {
             replies: Replies::new(memory.clone()),
             history: History::new(login.position),
             exchange: Exchange::default(),
-            runner: Runner::new(host, shared, login.location, login.identity),
+            runner: Runner::new(host, shared, login.location, login.identity, sender),
+            memory,
         }
     }
 
@@ -285,7 +292,7 @@ impl<H: Host> Session<H> {
 
     fn begin_transaction(&mut self) -> Box<Transaction> {
         self.runner.follow_plan();
-        let Runner { host, shared, location, identity, .. } = &mut self.runner;
+        let Runner { host, location, identity, .. } = &mut self.runner;
         let now = host.now();
         Box::new(Transaction::new(Start {
             location: location.clone(),
@@ -298,7 +305,7 @@ impl<H: Host> Session<H> {
             },
             now,
             exactly_at: self.settings.at,
-            memory: shared.memory[self.workload].reserve(),
+            memory: self.memory.reserve(),
         }))
     }
 
@@ -353,7 +360,7 @@ impl<H: Host> Session<H> {
         let is_due = |transaction: &mut Box<Transaction>| transaction.has_unanswered() || ending == Ending::Commit;
         let Some(transaction) = self.block.transaction.take_if(is_due) else { return Ok(()) };
         if self.block.savepoints.are_used() {
-            let memory = || self.runner.shared.memory[self.workload].reserve();
+            let memory = || self.memory.reserve();
             self.block.spare = Some(transaction.update_spare(self.block.spare.take(), memory));
         }
         let limit = TimeLimit { began: self.host().now(), timeout: transaction.timeout(&self.settings) };

@@ -333,6 +333,7 @@ impl Simulation {
         let login = Login {
             user: String::new(),
             workload: if is_reader { Workload::Read } else { Workload::Write },
+            is_confined: is_reader,
             identity,
             position: sql.schema,
             settings,

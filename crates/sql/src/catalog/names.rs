@@ -79,6 +79,11 @@ pub fn set_search_path(setting: Option<&str>, access: &mut dyn Access) {
     }
 }
 
+/// Sets the search path while a function runs, and gives the one before. The caller must put that back in the same way.
+pub fn replace_search_path(setting: Option<Bytes>, access: &mut dyn Access) -> Option<Bytes> {
+    access.scratch().replace(Bytes::from_static(SEARCH_PATH), setting)
+}
+
 #[inline]
 pub fn search_path(access: &mut dyn Access) -> Option<String> {
     let setting = access.has_scratch().then(|| access.scratch().get(SEARCH_PATH))??;

@@ -72,7 +72,7 @@ impl Compiler<'_> {
         for argument in function.inputs().skip(types.len()) {
             arguments.push(self.argument_default(argument)?);
         }
-        let callee = Callee { name: function.name.clone(), overload };
+        let callee = Callee { name: function.name.clone(), overload, inherited_path: None };
         let index = self.unit.callees.iter().position(|known| *known == callee).unwrap_or_else(|| {
             self.unit.callees.push(callee);
             self.unit.callees.len() - 1

@@ -12,6 +12,7 @@ mod function;
 mod grant;
 mod index;
 mod namespace;
+mod owner;
 mod ownership;
 mod proof;
 mod rename;
@@ -99,6 +100,7 @@ fn carry_out(written: &Schema, statement: &mut Statement, catalog: &mut Catalog)
         }
         Schema::Grant(written) => grant::run(written, statement.engine.founder(), catalog),
         Schema::AlterFunction { name, types, change } => grant::alter_function(name, types.as_deref(), change, catalog),
+        Schema::ChangeOwner { object, owner, tag } => owner::change(object, owner, statement, catalog).map(|()| *tag),
         Schema::CreateView(written) => view::create(written, catalog).map(|()| Tag::CreateView),
         Schema::CreateNamespace { name, if_not_exists } => {
             namespace::create(name, *if_not_exists, statement, catalog).map(|()| Tag::CreateSchema)

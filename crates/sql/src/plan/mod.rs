@@ -119,4 +119,6 @@ pub struct Unit {
 pub struct Callee {
     pub name: String,
     pub overload: usize,
+    /// The `SET search_path` of the innermost function with one that it is called from. Linking fills this in.
+    pub inherited_path: Option<Arc<str>>,
 }

@@ -1,5 +1,7 @@
 //! Compiled functions. Both languages come down to the same few steps.
 
+use std::sync::Arc;
+
 use tidemark_value::{Cast, Modifier, SqlError};
 
 use super::{Data, Expr, Slot, Unit};
@@ -13,6 +15,8 @@ pub struct Routine {
     /// What a role needs in order to call it.
     pub execution: Requirement,
     pub is_definer: bool,
+    /// The search path that holds while it runs, and for all that it calls. None is the session's.
+    pub search_path: Option<Arc<str>>,
     pub strict: bool,
     /// Whether its statements see what was written since the calling statement began.
     pub volatile: bool,

@@ -6,7 +6,7 @@ use tidemark_base::Access;
 
 use super::{Group, PUBLIC_ROLE, Role};
 use crate::catalog::{EVERY_ROLE, Grants, Privilege};
-use crate::error::{Checked, Result, fail, sqlstate};
+use crate::error::{Checked, Result, SqlError, fail, sqlstate};
 
 /// What is known of a role's rights without looking at any table. It decides where the role's statements run.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -33,6 +33,15 @@ pub struct Requirement {
     /// As an error names it: `table payroll`.
     pub object: String,
     pub grants: Grants,
+}
+
+impl Group {
+    /// The error for a role that lacks this group's rights.
+    pub fn denied(self) -> SqlError {
+        let what = if self == Self::Administrator { "change the schema or roles" } else { "write or lock rows" };
+        fail(sqlstate::INSUFFICIENT_PRIVILEGE, format!("permission denied to {what}"))
+            .with_hint(format!("That takes a role in {}.", self.name()))
+    }
 }
 
 impl Rights {

@@ -48,7 +48,7 @@ impl Machine<'_> {
 
     /// An `error` whose detail shows values from `table`, without that detail if the role may not read them.
     pub fn for_reader_of(&self, table: &Table, mut error: SqlError) -> Error {
-        if self.grantee.is_some_and(|grantee| !grantee.has(Privilege::Select, &table.grants)) {
+        if self.told.is_some_and(|grantee| !grantee.has(Privilege::Select, &table.grants)) {
             error.detail = None;
         }
         error.into()

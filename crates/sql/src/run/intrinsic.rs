@@ -12,7 +12,7 @@ use crate::catalog::{Block, Catalog, Counter, Sequence, parse_name, written_name
 use crate::compile::writable_column;
 use crate::error::{Result, fail, sqlstate, unsupported};
 use crate::plan::{Intrinsic, Operation};
-use crate::{Notice, Severity, drawing};
+use crate::{Group, Notice, Severity, drawing};
 
 impl<'run> Machine<'run> {
     #[inline(never)]
@@ -79,6 +79,10 @@ impl<'run> Machine<'run> {
     }
 
     fn lock(&mut self, call: LockCall) -> Result<Value> {
+        // Taking a lock, and each try at it, is a commit at the leader, where a reader has no business.
+        if matches!(call, LockCall::Take { .. }) && self.level == Group::Reader {
+            return Err(Group::Writer.denied().into());
+        }
         // If it has yet to be made, the error only ends this run.
         let has_succeeded = self.draws.as_mut().and_then(|draws| draws.lock_result(call));
         let has_succeeded = has_succeeded.ok_or_else(|| unsupported("an advisory lock here", "Take it in a query."))?;

@@ -58,7 +58,9 @@ use crate::error::{Checked, Error, Result, fail, sqlstate, unsupported};
 use crate::plan::{Action, Data, Expr, Plan, Slot, WriteKind};
 use crate::stack;
 use crate::system::Inspector;
-use crate::{Answer, Caller, Description, Draws, Engine, Grantee, Notice, RowVersion, Tag, Validation, ddl, role};
+use crate::{
+    Answer, Caller, Description, Draws, Engine, Grantee, Group, Notice, RowVersion, Tag, Validation, ddl, role,
+};
 
 /// Takes the rows of a statement, one by one, and may take the values out of them.
 type Sink<'sink, 'run> = &'sink mut dyn FnMut(&mut Machine<'run>, &mut [Value]) -> Result;
@@ -86,6 +88,10 @@ struct Machine<'run> {
     draws: Option<&'run mut Draws>,
     /// None while the code that runs may use every table, as far as `access` lets it.
     grantee: Option<&'run Grantee>,
+    /// Whose privileges decide what an error shows. Unlike `grantee`, it stays the same in a definer and in a cascade.
+    told: Option<&'run Grantee>,
+    /// See [`Caller::level`].
+    level: Group,
     /// Whether a `SECURITY DEFINER` function is under way.
     is_in_definer: bool,
     key_changes: KeyChanges<'run>,
@@ -125,7 +131,7 @@ pub fn run(
     plan: &Plan,
     engine: &Engine,
     parameter_sets: impl IntoIterator<Item = impl AsRef<[Value]>>,
-    Caller { rows_max, draws, grantee }: Caller,
+    Caller { rows_max, draws, grantee, level }: Caller,
     context: &mut Context,
     access: &mut dyn Access,
 ) -> Result<Answer> {
@@ -133,6 +139,11 @@ pub fn run(
     let mut machine = Machine::new(plan, context, access, &memory);
     (machine.founder, machine.engine, machine.draws, machine.rows_left) =
         (engine.founder(), Some(engine), draws, rows_max);
+    (machine.told, machine.level) = (grantee, level.unwrap_or(Group::Administrator));
+    // Before anything is read: such a statement's errors show rows, and its validations are run by the node itself.
+    if matches!(plan.action, Action::Schema(_) | Action::Role(_)) && machine.level != Group::Administrator {
+        return Err(Group::Administrator.denied().into());
+    }
     if let Some(grantee) = grantee {
         grantee.check(plan.all_requirements())?;
         machine.grantee = Some(grantee);
@@ -211,6 +222,8 @@ impl<'run> Machine<'run> {
             engine: None,
             draws: None,
             grantee: None,
+            told: None,
+            level: Group::Administrator,
             is_in_definer: false,
             key_changes: KeyChanges { notes: Vec::new(), held: Held::new(memory) },
             access,
@@ -295,6 +308,7 @@ impl<'run> Machine<'run> {
         let Action::Data(data) = &plan.action else { unreachable!("a foreign key's statements are on rows") };
         let mut inner = Machine::new(&plan, self.context, self.access, &memory);
         (inner.engine, inner.draws, inner.call_depth) = (Some(engine), self.draws.as_deref_mut(), self.call_depth + 1);
+        (inner.told, inner.level) = (self.told, self.level);
         inner.slots[..values.len()].clone_from_slice(values);
         if records {
             inner.begin_recording();

@@ -1,10 +1,11 @@
 //! Calls functions, and runs their steps.
 
+use bytes::Bytes;
 use tidemark_value::{CastContext, ERROR_TEXT_BYTES_MAX, Modifier, SqlError, SqlState, Value, array};
 
 use super::expr::Values;
 use super::{ALL, Buffer, Machine, effort};
-use crate::catalog::Privilege;
+use crate::catalog::{Privilege, replace_search_path};
 use crate::error::{Checked, Error, Result, fail, sqlstate};
 use crate::plan::{Expr, Head, Raise, Routine, Rows, RowsAllowed, Step, Target};
 use crate::stack;
@@ -85,6 +86,9 @@ impl<'run> Machine<'run> {
         self.frame_slots = routine.unit.frame_slots;
         self.snapshots.in_use &= !routine.volatile;
         (self.frame, self.links, self.call_depth) = (frame, links, self.call_depth + 1);
+        // For the names that are looked up only as it runs, such as a sequence's that is given as a string.
+        let own_path = routine.search_path.as_deref().map(|path| Bytes::copy_from_slice(path.as_bytes()));
+        let callers_path = own_path.map(|path| replace_search_path(Some(path), self.access));
         let outcome = if skipped {
             routine.results.iter().for_each(|&slot| self.set(slot, Value::Null));
             Ok(Flow::Return)
@@ -94,6 +98,9 @@ impl<'run> Machine<'run> {
         let outcome = outcome.and_then(|_| result(self, routine));
         (self.frame, self.frame_slots, self.links, self.call_depth, self.snapshots.in_use) = caller;
         (self.grantee, self.is_in_definer) = callers_rights;
+        if let Some(path) = callers_path {
+            replace_search_path(path, self.access);
+        }
         self.slots.truncate(frame);
         outcome.map_err(|error| match error {
             Error::Sql(error) if error.context.as_ref().is_none_or(|context| context.len() < CONTEXT_BYTES_MAX) => {

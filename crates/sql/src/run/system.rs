@@ -6,6 +6,7 @@ use tidemark_value::Value;
 use super::expr::Values;
 use super::generator::Offer;
 use super::{Held, Machine};
+use crate::catalog::search_path;
 use crate::error::Result;
 use crate::plan::Expr;
 use crate::system::{Caller, Inspector, SystemFunction, SystemTable};
@@ -42,10 +43,13 @@ impl<'run> Machine<'run> {
 
     fn inspector(&mut self) -> (&mut Inspector, &mut Held<'run>, &mut dyn Access) {
         let Self { inspector, access, context, founder, memory, .. } = self;
+        // A function may have a search path of its own.
+        let search_path = search_path(*access);
+        inspector.take_if(|it| it.0.caller.search_path != search_path);
         let (inspector, held) = &mut **inspector.get_or_insert_with(|| {
             let site = access.placement().site_name(access.site()).into();
-            let caller =
-                Caller { session: context.session.clone(), founder: (*founder).into(), site, is_in_definer: false };
+            let (session, founder) = (context.session.clone(), (*founder).into());
+            let caller = Caller { session, founder, site, is_in_definer: false, search_path };
             Box::new((Inspector::new(caller), Held::new(memory)))
         });
         (inspector, held, *access)

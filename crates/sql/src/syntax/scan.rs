@@ -56,7 +56,8 @@ fn first_piece(text: &str) -> Option<(Piece, usize)> {
         [first, ..] if is_letter_or_digit(first) => {
             (Piece::Atom, run(1, |byte| is_letter_or_digit(byte) || byte == b'$'))
         }
-        [first, ..] if first.is_ascii_whitespace() => (Piece::Blank, 1),
+        // The parser skips a vertical tab too.
+        [first, ..] if first.is_ascii_whitespace() || first == 0x0b => (Piece::Blank, 1),
         _ => (Piece::Symbol(*bytes.first()?), 1),
     })
 }

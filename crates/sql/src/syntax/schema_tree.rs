@@ -49,6 +49,12 @@ pub enum Schema {
         types: Option<Vec<TypeName>>,
         change: FunctionChange,
     },
+    /// No owner means the role that runs it.
+    ChangeOwner {
+        object: Owned,
+        owner: Option<String>,
+        tag: crate::Tag,
+    },
     CreateNamespace {
         name: String,
         if_not_exists: bool,
@@ -335,4 +341,12 @@ impl CreateTable {
             options: TableOptions::default(),
         }
     }
+}
+
+/// What `OWNER TO` is said of.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Owned {
+    Relation { name: Name, if_exists: bool },
+    Function(Name, Option<Vec<TypeName>>),
+    Schema(String),
 }

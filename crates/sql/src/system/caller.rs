@@ -13,6 +13,8 @@ pub struct Caller {
     pub site: Text,
     /// A `SECURITY DEFINER` function runs as its owner.
     pub is_in_definer: bool,
+    /// The one in force, which inside a function may not be the session's. None is the default.
+    pub search_path: Option<String>,
 }
 
 impl Caller {
@@ -26,6 +28,9 @@ impl Caller {
 
     /// None if there is no such setting.
     pub fn setting(&self, name: &str) -> Checked<Option<&str>> {
+        if let Some(path) = self.search_path.as_ref().filter(|_| name.eq_ignore_ascii_case("search_path")) {
+            return Ok(Some(path));
+        }
         let mut changed = self.session.settings.iter().flat_map(|changed| changed.iter());
         if let Some((_, value)) = changed.find(|(known, _)| known.eq_ignore_ascii_case(name)) {
             return Ok(Some(value));

@@ -45,7 +45,7 @@ impl Database {
                     break;
                 }
             }
-            database.engine.check_deferred(&mut context(), &mut database.memory)?;
+            database.engine.check_deferred(|_| Ok(None), &mut context(), &mut database.memory)?;
             Ok(last)
         })
     }

@@ -4,36 +4,59 @@
 //! administrator may change any of them, but `pg_dump` names one for each.
 
 use pg_query::NodeEnum;
-use pg_query::protobuf::{self as pg, AlterTableType, ObjectType};
+use pg_query::protobuf::{self as pg, AlterTableType, ObjectType, RoleSpecType};
 
 use super::names::table_name;
-use super::{each, inner, required};
+use super::{each, function, inner, required};
 use crate::Tag;
 use crate::error::Checked;
+use crate::syntax::schema_tree::{Owned, Schema};
 use crate::syntax::tree::Statement;
 
 /// None if it is any other statement.
 pub fn statement(written: &NodeEnum) -> Checked<Option<Statement>> {
-    let (tag, tables) = match written {
+    let (tag, object, owner) = match written {
         NodeEnum::VacuumStmt(pg::VacuumStmt { rels, is_vacuumcmd, options: _ }) => {
             let tables = each!(rels, VacuumRelation).map(|table| table_name(required(&table?.relation)?));
-            (if *is_vacuumcmd { Tag::Vacuum } else { Tag::Analyze }, tables.collect::<Checked<_>>()?)
+            let tag = if *is_vacuumcmd { Tag::Vacuum } else { Tag::Analyze };
+            return Ok(Some(Statement::Nothing { tag, tables: tables.collect::<Checked<_>>()? }));
         }
-        NodeEnum::AlterTableStmt(alter) if alter.cmds.iter().all(changes_owner) => match alter.objtype() {
-            ObjectType::ObjectSequence => (Tag::AlterSequence, vec![]),
-            ObjectType::ObjectView => (Tag::AlterView, vec![]),
-            _ => (Tag::AlterTable, vec![]),
-        },
-        NodeEnum::AlterOwnerStmt(alter) => match alter.object_type() {
-            ObjectType::ObjectFunction => (Tag::AlterFunction, vec![]),
-            ObjectType::ObjectSchema => (Tag::AlterSchema, vec![]),
+        NodeEnum::AlterTableStmt(alter) if let Some(owner) = new_owner(&alter.cmds) => {
+            let tag = match alter.objtype() {
+                ObjectType::ObjectSequence => Tag::AlterSequence,
+                ObjectType::ObjectView => Tag::AlterView,
+                _ => Tag::AlterTable,
+            };
+            let name = table_name(required(&alter.relation)?)?;
+            (tag, Owned::Relation { name, if_exists: alter.missing_ok }, owner)
+        }
+        NodeEnum::AlterOwnerStmt(alter) => match (alter.object_type(), alter.object.as_deref().map(inner).transpose()?)
+        {
+            (ObjectType::ObjectFunction, Some(NodeEnum::ObjectWithArgs(written))) => {
+                let (name, types) = function::signature(written)?;
+                (Tag::AlterFunction, Owned::Function(name, types), required(&alter.newowner)?)
+            }
+            (ObjectType::ObjectSchema, Some(NodeEnum::String(name))) => {
+                (Tag::AlterSchema, Owned::Schema(name.sval.clone()), required(&alter.newowner)?)
+            }
             _ => return Ok(None),
         },
         _ => return Ok(None),
     };
-    Ok(Some(Statement::Nothing { tag, tables }))
+    let owner = match owner.roletype() {
+        RoleSpecType::RolespecCstring => Some(owner.rolename.clone()),
+        RoleSpecType::RolespecPublic => Some("public".to_owned()),
+        _ => None,
+    };
+    Ok(Some(Statement::Schema(Schema::ChangeOwner { object, owner, tag })))
 }
 
-fn changes_owner(command: &pg::Node) -> bool {
-    matches!(inner(command), Ok(NodeEnum::AlterTableCmd(command)) if command.subtype() == AlterTableType::AtChangeOwner)
+/// If the only command is `OWNER TO`.
+fn new_owner(commands: &[pg::Node]) -> Option<&pg::RoleSpec> {
+    match commands {
+        [only] if let Ok(NodeEnum::AlterTableCmd(command)) = inner(only) => {
+            command.newowner.as_ref().filter(|_| command.subtype() == AlterTableType::AtChangeOwner)
+        }
+        _ => None,
+    }
 }
