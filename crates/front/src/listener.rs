@@ -11,6 +11,7 @@ use std::time::Duration;
 use socket2::{SockRef, TcpKeepalive};
 use tidemark_base::Workload;
 use tidemark_session::{Location, Login};
+use tidemark_sql::DATABASE_NAME;
 use tidemark_value::{SqlError, sqlstate};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::task::JoinSet;
@@ -194,6 +195,11 @@ async fn log_in(front: &Front, socket: &mut Socket, origin: Origin) -> Result<(L
     if !may_work_here {
         let message = format!("role \"{user}\" may not log in at {}", plan.placement.site_name(site));
         return Err(refuse(sqlstate::INVALID_AUTHORIZATION_SPECIFICATION, message));
+    }
+    // A tool that takes another name for a scratch database would empty the real one.
+    if let Some(name) = parameters.get("database").filter(|name| !name.is_empty() && *name != DATABASE_NAME) {
+        let error = SqlError::new(sqlstate::INVALID_CATALOG_NAME, format!("database \"{name}\" does not exist"));
+        return Err(error.with_hint(format!("There is one database, {DATABASE_NAME}.")).into());
     }
     let settings = Settings::at_startup(&parameters, statement_time_max)?;
     let identity = identity.map(Arc::new);

@@ -51,4 +51,5 @@ pub use indexing::unbuilt_indexes;
 pub use naming::{describe_key, describe_key_to, table_layouts, table_name, table_names};
 pub use role::{Grantee, Group, Rights, Role, Verifier};
 pub use syntax::{NAME_BYTES_MAX, split, split_paying};
+pub use system::DATABASE_NAME;
 pub use validation::{Finding, Validation, ValidationStep};

@@ -216,7 +216,8 @@ impl<H: Host> Session<H> {
                 Box::pin(self.fail(error)).await;
             }
             self.exchange.unsent = Unsent::Nothing;
-            self.replies.flush(&mut self.runner.host).await?;
+            // The host has read ahead while the calls ran, so whole messages may be waiting.
+            return self.replies.flush(&mut self.runner.host).await;
         }
         self.receive().await?;
         // A cancel request that came while nothing ran means nothing.

@@ -26,6 +26,7 @@ pub use caller::Caller;
 pub use definitions::argument;
 pub use functions::{SystemFunction, reference_lookup, resolve_function};
 pub use load::table_oid;
+pub use objects::DATABASE_NAME;
 use objects::Objects;
 pub use tables::{SystemTable, find_table};
 use tidemark_base::Access;

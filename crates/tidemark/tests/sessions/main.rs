@@ -4,6 +4,7 @@ mod freshness;
 mod homes;
 mod lanes;
 mod locks;
+mod messages;
 mod outcomes;
 mod placement;
 mod portals;
