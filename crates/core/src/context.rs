@@ -93,6 +93,11 @@ impl Context {
         self.placement().holding(self.site, fragment)
     }
 
+    /// The other sites to which this one streams its writes to a table's `fragment`.
+    pub fn holders_of_rows(&self, fragment: Fragment) -> &[SiteId] {
+        self.holding(fragment).filter(|_| !fragment.is_schema()).map_or(&[], |holding| &holding.audience)
+    }
+
     pub fn rank(&self) -> Rank {
         self.placement().rank(self.site)
     }

@@ -99,6 +99,11 @@ impl Gateway {
         }
     }
 
+    /// The placement has changed, and with it the sites that a change of the schema must reach.
+    pub fn replan(&mut self, context: Arc<Context>) {
+        self.context = context;
+    }
+
     pub fn open_count(&self) -> usize {
         self.held.len() + self.sent.len() + self.undecided.iter().len() + self.answers.len()
     }

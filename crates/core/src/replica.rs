@@ -132,6 +132,7 @@ impl Replica {
             self.retention = Arc::new(retention.clone());
             self.view.readers.retain(retention);
             let oldest_read = retention.oldest_read();
+            self.state.frontier.forget_old_schema(retention);
             self.state.reclaim_dropped(oldest_read, batch);
         }
         let view = Arc::new(View {

@@ -26,8 +26,13 @@ impl Retention {
         match Fragment::of(key).table.layout {
             LayoutId::SCHEMA => false,
             LayoutId::REQUESTS => position < self.requests_from,
-            _ => newer.is_some_and(|newer| newer <= self.horizon && !self.has_pin_within(position, newer)),
+            _ => newer.is_some_and(|newer| self.is_hidden(position, newer)),
         }
+    }
+
+    /// Whether no read can see a version at `position`, given a newer one at `newer`.
+    pub(crate) fn is_hidden(&self, position: Position, newer: Position) -> bool {
+        newer <= self.horizon && !self.has_pin_within(position, newer)
     }
 
     /// Whether a deletion of `key` at `position` may go. Every older version must go with it, at once or before it.

@@ -89,6 +89,11 @@ pub struct PlacementStatus {
     /// Known only to the leader: the sites that it has just had a ping from.
     #[serde(default)]
     pub sites_heard: Vec<String>,
+    /// The number of the last change of the schema that it has adopted, and the sites that this names to decide the next.
+    #[serde(default)]
+    pub schema_change: u64,
+    #[serde(default)]
+    pub voters: Vec<String>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -227,7 +232,11 @@ impl View {
         let inboxes = self.frontier.inboxes.by_writer();
         let stream_ends =
             inboxes.map(|(site, inbox)| (self.context.name(site).to_owned(), inbox.stream_end())).collect();
-        PlacementStatus { number: self.context.placement().spec().number, change, stream_ends, ..Default::default() }
+        let (placement, changes) = (self.context.placement(), &self.frontier.changes);
+        let voters =
+            changes.named_voters(placement).into_iter().map(|site| self.context.name(site).to_owned()).collect();
+        let (number, schema_change) = (placement.spec().number, changes.adopted.0);
+        PlacementStatus { number, change, stream_ends, schema_change, voters, ..Default::default() }
     }
 
     pub(crate) fn copies(&self, now: Moment) -> Vec<CopyStatus> {

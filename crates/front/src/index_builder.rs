@@ -3,15 +3,19 @@
 //! It keeps nothing: how far an index is built is a row, so any node can go on where another stopped. Every node of the
 //! site tries, and a step takes effect only for one that knows the count of rows so far, so the others fall back to
 //! checking now and then that it moves. No answer depends on any of this; until an index is built, scans stand in.
+//!
+//! A statement waits for a validation, though. If the steps for one are refused for long, the statement is told why, and fails.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use tidemark_base::{Moment, encoding};
-use tidemark_core::Outcome;
-use tidemark_executor::{Call, Input, Program, Report, Statement};
-use tidemark_sql::unbuilt_indexes;
-use tidemark_value::{Type, Value};
+use tidemark_core::{Outcome, Refusal};
+use tidemark_executor::{Call, End, Input, Program, Report, Statement};
+use tidemark_session::{errors, validation_step};
+use tidemark_sql::{Validation, ValidationStep, unbuilt_indexes};
+use tidemark_value::{SqlError, Timestamp, Type, Value};
 use tokio::time::sleep;
 
 use crate::Backend;
@@ -23,21 +27,39 @@ const BUSY_RATE: f64 = 1000.0;
 const PAGES_MAX: f64 = 32.0;
 /// After a step of one page. Larger ones get less.
 const BUSY_PAUSE: Duration = Duration::from_millis(25);
+/// A failover or a pause at a site that a step needs is over sooner.
+const REFUSED_FOR_MAX: Duration = Duration::from_secs(10);
 const STEP: &str = "SELECT rows_built, advanced FROM tidemark.build_index($1, $2, $3, $4)";
 
 /// Never returns.
 pub async fn build_indexes(backend: Arc<dyn Backend>) {
-    let mut load = Load::default();
+    let (mut load, mut refused_since) = (Load::default(), BTreeMap::new());
     loop {
         sleep(LOOK_INTERVAL).await;
         load.measure(&*backend);
-        for (index, owner) in backend.list(unbuilt_indexes) {
-            let mut rows_built = 0;
+        let parts = backend.list(unbuilt_indexes);
+        refused_since.retain(|part, _| parts.contains(part));
+        for part in parts {
+            let ((index, owner), mut rows_built) = (&part, 0);
             // After a refusal too it goes on to the next, and comes back to this one with the next look.
-            while let Some((rows, advanced)) = step(&*backend, &index, &owner, rows_built, load.pages().into()).await {
-                rows_built = rows;
-                sleep(if advanced { BUSY_PAUSE / load.pages() } else { 2 * LOOK_INTERVAL }).await;
-                load.measure(&*backend);
+            let obstacle = loop {
+                match step(&*backend, index, owner, rows_built, load.pages().into()).await {
+                    Ok(Some((rows, advanced))) => {
+                        rows_built = rows;
+                        refused_since.remove(&part);
+                        sleep(if advanced { BUSY_PAUSE / load.pages() } else { 2 * LOOK_INTERVAL }).await;
+                        load.measure(&*backend);
+                    }
+                    ended => break ended.err(),
+                }
+            };
+            let Some(obstacle) = obstacle else { continue };
+            let since = refused_since.entry(part.clone()).or_insert(backend.now());
+            if backend.now().since(*since) >= REFUSED_FOR_MAX {
+                *since = backend.now();
+                if let Some(validation) = Validation::obstructed(backend.list(Validation::all), index, obstacle) {
+                    backend.run(&validation_step(&validation, ValidationStep::Report)).await;
+                }
             }
         }
     }
@@ -65,19 +87,39 @@ impl Load {
     }
 }
 
-/// The rows built so far and whether this step added to them, if there are more to do.
-async fn step(backend: &dyn Backend, index: &str, owner: &str, rows_built: i64, pages: i64) -> Option<(i64, bool)> {
+/// The rows built so far and whether this step added to them, if there are more to do. The error is one that may last.
+async fn step(
+    backend: &dyn Backend,
+    index: &str,
+    owner: &str,
+    rows_built: i64,
+    pages: i64,
+) -> Result<Option<(i64, bool)>, SqlError> {
     let statement = Statement {
         text: STEP.to_owned(),
         parameters: vec![Type::Text, Type::Text, Type::Int8, Type::Int8],
         results: None,
     };
     let input = Input::Parameters(vec![Value::text(index), Value::text(owner), rows_built.into(), pages.into()]);
-    let program = Program::of(Call::new(Arc::new(statement), input));
-    let Outcome::Finished(finished) = backend.run(&program).await else { return None };
-    let report: Report = encoding::decode(&finished.answer).ok()?;
-    match report.answers.first()?.rows.first()?[..] {
-        [Value::Int(rows), Value::Bool(advanced)] => Some((rows, advanced)),
-        _ => None,
+    // A rule on trial may ask for the time.
+    let since_epoch = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
+    let now = Timestamp::from_unix_micros(since_epoch.as_micros() as i64);
+    let program = Program { now, ..Program::of(Call::new(Arc::new(statement), input)) };
+    let (outcome, Some(view)) = (backend.run(&program).await, backend.view()) else { return Ok(None) };
+    let finished = match outcome {
+        Outcome::Finished(finished) => finished,
+        // The site is only busy, or another of its nodes may be doing better.
+        Outcome::Unknown | Outcome::Refused(Refusal::Overloaded | Refusal::TimedOut) => return Ok(None),
+        Outcome::Refused(Refusal::Unreachable(site)) if site == view.site() => return Ok(None),
+        Outcome::Refused(refusal) => {
+            let error = errors::refused(&refusal, &view.plan().placement, view.site(), |_| "the table".into());
+            return Err(error.with_detail(format!("That keeps the rows of {owner} from being checked.")));
+        }
+    };
+    let Ok(Report { answers, end }) = encoding::decode(&finished.answer) else { return Ok(None) };
+    match (end, answers.first().and_then(|answer| answer.rows.first()).map(|row| &row[..])) {
+        (End::Failed(error), _) => Err(error),
+        (_, Some(&[Value::Int(rows), Value::Bool(advanced)])) => Ok(Some((rows, advanced))),
+        _ => Ok(None),
     }
 }

@@ -2,7 +2,8 @@
 //!
 //! `listener` accepts a connection and takes it through `protocol::login`. `connection` then runs a
 //! [`tidemark_session::Session`] on it, which decides everything about statements and transactions. `shedding` refuses
-//! work when these threads cannot keep up. `index_builder`, `validation_lease` and `schema_cleanup` are the node's own clients.
+//! work when these threads cannot keep up. `index_builder`, `validation_lease`, `schema_cleanup` and `voters` are the
+//! node's own clients.
 
 mod accounts;
 mod backend;
@@ -18,6 +19,7 @@ mod shedding;
 mod tally;
 mod unauthenticated;
 mod validation_lease;
+mod voters;
 
 pub use accounts::founder_verifier;
 pub use backend::{Backend, Submitted};
@@ -30,6 +32,7 @@ pub use tidemark_session::Limits;
 use tidemark_session::{errors, memory, settings};
 pub use tokio_rustls::rustls;
 pub use unauthenticated::{ConnectionLimiter, LogThrottle, Origin, PendingConnection};
+pub use voters::RENEWAL_OF_VOTERS;
 
 /// The target of the log records that say who did what.
 pub const AUDIT: &str = "tidemark::audit";

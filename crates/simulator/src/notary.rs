@@ -3,6 +3,7 @@
 use std::hash::{Hash, Hasher};
 
 use bytes::Bytes;
+use tidemark_base::Tick;
 use tidemark_core::Notary;
 
 /// Signs as the node with this name.
@@ -13,7 +14,7 @@ impl Notary for NameNotary {
         checksum(&self.0, statement).to_vec().into()
     }
 
-    fn verify(&self, signer: &str, statement: &[u8], signature: &[u8]) -> bool {
+    fn verify(&self, signer: &str, statement: &[u8], signature: &[u8], _: Tick) -> bool {
         checksum(signer, statement) == signature
     }
 }

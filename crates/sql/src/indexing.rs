@@ -16,7 +16,7 @@ use tidemark_value::Value;
 
 use crate::catalog::{Catalog, Index, IndexEntry, Table};
 use crate::error::{Result, fail, sqlstate};
-use crate::validation::{first_duplicate, give_verdict, note_suspect};
+use crate::validation::{first_duplicate, give_verdict, lacks_verdict, note_suspect};
 
 /// The rows of one page of a scan, and of the least step. That is short enough for the site's own thread.
 pub const PAGE_ROWS: usize = 256;
@@ -65,7 +65,11 @@ pub fn unbuilt_indexes(access: &mut dyn Access) -> Result<Vec<(String, String)>>
         let mut owners = table.owners(access.placement());
         owners.retain(|owner| built_here.contains(owner));
         for (index, &owner) in table.indexes.iter().flat_map(|index| owners.iter().map(move |owner| (index, owner))) {
-            if !index.always_built && progress(index, owner, access)?.stage == Stage::Building {
+            if index.always_built {
+                continue;
+            }
+            let progress = progress(index, owner, access)?;
+            if progress.stage == Stage::Building || lacks_verdict(index, owner, &progress, access)? {
                 let at = if index.is_validating() { 0 } else { unbuilt.len() };
                 unbuilt.insert(at, (index.name.clone(), access.placement().owner_name(owner).to_owned()));
             }

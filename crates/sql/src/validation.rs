@@ -60,9 +60,12 @@ pub struct Validation {
     /// If it is not for a unique index: the rule, and the error for rows that break it.
     #[n(9)]
     pub(crate) rule: Option<(RowRule, SqlError)>,
+    /// Only for [`ValidationStep::Report`]: what keeps a site from building its part.
+    #[n(10)]
+    pub(crate) obstacle: Option<SqlError>,
 }
 
-/// A transaction that is run for a validation. All but a renewal are changes to the schema.
+/// A transaction that is run for a validation. All but a renewal and a report are changes to the schema.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
 #[cbor(index_only)]
 pub enum ValidationStep {
@@ -76,6 +79,9 @@ pub enum ValidationStep {
     /// The same, unless the lease has been renewed since [`Validation::all`] looked.
     #[n(3)]
     Expire,
+    /// Tells every site that this one cannot build its part, so that the statement fails and does not wait for ever.
+    #[n(4)]
+    Report,
 }
 
 /// How a validation stands.
@@ -114,6 +120,7 @@ impl Validation {
             renewed_at: None,
             suspects: None,
             rule: None,
+            obstacle: None,
         }
     }
 
@@ -132,10 +139,16 @@ impl Validation {
         self.name == other.name
     }
 
+    /// The validation whose index is called `name`, ready to report `obstacle`.
+    pub fn obstructed(all: Vec<Self>, name: &str, obstacle: SqlError) -> Option<Self> {
+        all.into_iter().find(|it| it.name == name).map(|it| Self { obstacle: Some(obstacle), ..it })
+    }
+
     pub fn take(&self, step: ValidationStep, access: &mut dyn Access) -> Result {
         match step {
             ValidationStep::Begin => self.begin(&mut Catalog::new(access)),
             ValidationStep::Renew => Ok(access.put(self.lease_key(), Bytes::new()).map(drop)?),
+            ValidationStep::Report => self.report_obstacle(access),
             ValidationStep::Expire if self.last_renewal(access)? != self.renewed_at => Ok(()),
             ValidationStep::End | ValidationStep::Expire => self.end(&mut Catalog::new(access)),
         }
@@ -161,7 +174,13 @@ impl Validation {
                     return Ok(Finding::Failed(self.rule.as_ref().map_or_else(too_long, |(_, error)| error.clone())));
                 }
                 Some(Verdict { stage: Stage::Built, .. }) => {}
-                _ => finding = Finding::Awaiting,
+                _ => {
+                    let note = access.get(&self.obstacle_key(access.placement().writers(owner)[0]))?;
+                    match note.map(|note| decode::<(TableId, SqlError)>(&note.value)).transpose()? {
+                        Some((trial, obstacle)) if trial == index.id => return Ok(Finding::Failed(obstacle)),
+                        _ => finding = Finding::Awaiting,
+                    }
+                }
             }
         }
         Ok(finding)
@@ -199,10 +218,12 @@ impl Validation {
     fn begin(&self, catalog: &mut Catalog) -> Result {
         // The statement's transaction may have renamed the table.
         let table = catalog.tables()?.into_iter().find(|table| table.id == self.table_id);
-        let Some(mut table) = table.filter(|table| self.place_in(table).is_none()).map(|table| (*table).clone()) else {
+        let Some(table) = table.filter(|table| self.place_in(table).is_none()) else {
             return Ok(());
         };
-        self.forget(catalog)?;
+        // An earlier run of the statement may have asked for another under this name, if the table has changed since.
+        self.end(catalog)?;
+        let mut table = (*catalog.named_table(&table.name)?).clone();
         ddl::add_index(&mut table, self.name.clone(), self.columns.clone(), IndexKind::Validating, catalog)?;
         catalog.new_table_id(&table.name)?;
         let rule = self.rule.as_ref().map(|(rule, _)| rule.clone());
@@ -217,7 +238,7 @@ impl Validation {
 
     fn end(&self, catalog: &mut Catalog) -> Result {
         if let Some(mut table) = catalog.indexed_table(&self.name)?.map(|table| (*table).clone())
-            && let Some(at) = self.place_in(&table)
+            && let Some(at) = table.indexes.iter().position(|index| index.is_validating() && index.name == self.name)
         {
             catalog.drop_index(&mut table, at)?;
             catalog.put_table(table)?;
@@ -233,6 +254,17 @@ impl Validation {
         Ok(catalog.access.delete(key)?)
     }
 
+    fn report_obstacle(&self, access: &mut dyn Access) -> Result {
+        let table = Catalog::new(access).indexed_table(&self.name)?;
+        let trial = table.and_then(|table| Some(table.indexes[self.place_in(&table)?].id));
+        let Some(note) = trial.zip(self.obstacle.clone()) else { return Ok(()) };
+        Ok(access.put(self.obstacle_key(access.site()), encode(&note)).map(drop)?)
+    }
+
+    fn obstacle_key(&self, builder: SiteId) -> Bytes {
+        Fragment::note_key(builder, format!("obstacle {}\0", self.name).as_bytes())
+    }
+
     fn last_renewal(&self, access: &mut dyn Access) -> Result<Option<Position>> {
         Ok(access.get(&self.lease_key())?.map(|lease| lease.position))
     }
@@ -246,6 +278,16 @@ impl Validation {
 pub fn give_verdict(index: &Index, owner: OwnerId, progress: &Progress, access: &mut dyn Access) -> Result {
     let verdict = Verdict { index: index.id, stage: progress.stage, duplicate: progress.duplicate.clone() };
     Ok(access.put(verdict_key(&index.name, owner, access), encode(&verdict)).map(drop)?)
+}
+
+/// Whether `owner`'s part of a validation is finished, but the site that builds it has not said so. That site has then taken the
+/// part over from another, in a change of placement.
+pub fn lacks_verdict(index: &Index, owner: OwnerId, progress: &Progress, access: &mut dyn Access) -> Result<bool> {
+    if !index.is_validating() || progress.stage == Stage::Building {
+        return Ok(false);
+    }
+    let stored = access.get(&verdict_key(&index.name, owner, access))?.map(|row| decode::<Verdict>(&row.value));
+    Ok(stored.transpose()?.is_none_or(|verdict| verdict.index != index.id || verdict.stage == Stage::Building))
 }
 
 /// Lists the values of `entry`, which another entry of the validation has too.

@@ -27,6 +27,10 @@ pub struct SchemaChange {
     /// The sites of which a majority decides the next change.
     #[n(3)]
     pub voters: Vec<SiteId>,
+    /// What else the transaction wrote that other sites hold. If that is large, this only names its pieces, which every
+    /// holder has already. A holder uses it only if the origin is lost before its stream has brought the rows.
+    #[n(4)]
+    pub rows: Option<Update>,
 }
 
 /// A change as it travels and is stored, with the word of a site that may change the schema.
@@ -134,13 +138,25 @@ impl SchemaChange {
         self.catalog.position
     }
 
-    /// Whether it writes the catalog and nothing else. Nothing may be done with a peer's change until this holds.
+    pub fn bytes(&self) -> usize {
+        self.catalog.bytes() + self.rows.as_ref().map_or(0, Update::bytes)
+    }
+
+    /// Whether `catalog` writes the catalog and nothing else, and `rows` none of it. Nothing may be done with a peer's change
+    /// until this holds.
     pub fn is_well_formed(&self) -> bool {
         let is_catalog = |key: &[u8]| key.len() >= Fragment::BYTES && Fragment::of(key).is_catalog();
+        let is_row = |key: &[u8]| key.len() >= Fragment::BYTES && !Fragment::of(key).is_schema();
+        let are_rows = |rows: &Update| {
+            rows.position == self.position()
+                && rows.writes.iter().all(|write| is_row(&write.key) && write.number <= COUNT_MAX)
+                && rows.staged().iter().all(|it| !it.fragment.is_schema() && it.deleted <= COUNT_MAX)
+        };
         self.catalog.writes.iter().all(|write| is_catalog(&write.key) && write.number <= COUNT_MAX)
             && self.catalog.manifest.is_none()
             && self.position().is_prepared()
             && !self.voters.is_empty()
+            && self.rows.iter().all(are_rows)
     }
 }
 
@@ -148,9 +164,9 @@ impl SchemaEvent {
     /// Roughly what it adds to an entry.
     pub fn bytes(&self) -> usize {
         match self {
-            Self::Prepare { proposal, rows } => proposal.change.catalog.bytes() + rows.bytes(),
+            Self::Prepare { proposal, rows } => proposal.change.bytes() + rows.bytes(),
             Self::Promise(_) => 0,
-            Self::Accept(_, it) | Self::Adopt(it) => it.change.catalog.bytes(),
+            Self::Accept(_, it) | Self::Adopt(it) => it.change.bytes(),
         }
     }
 }

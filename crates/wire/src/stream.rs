@@ -409,6 +409,14 @@ impl Update {
         self.manifest.as_ref().map_or(&[], |manifest| &manifest.fragments)
     }
 
+    /// The part of it that is in the fragments for which `is_kept` holds, unless that is nothing.
+    pub fn part_in(&self, is_kept: impl Fn(Fragment) -> bool) -> Option<Self> {
+        let writes = self.writes.iter().filter(|write| is_kept(Fragment::of(&write.key))).cloned().collect();
+        let mut part = Self { position: self.position, writes, manifest: self.manifest.clone() };
+        part.retain_staged(is_kept);
+        (!part.is_empty()).then_some(part)
+    }
+
     pub fn retain_staged(&mut self, mut is_kept: impl FnMut(Fragment) -> bool) {
         self.manifest.take_if(|manifest| {
             manifest.fragments.retain(|summary| is_kept(summary.fragment));

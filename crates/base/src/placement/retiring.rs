@@ -213,6 +213,17 @@ impl Placement {
         self.spec.loss.as_ref().is_some_and(|loss| loss.holders.contains_key(&self.key_of(fragment)))
     }
 
+    /// The site that has been lost, from its removal until the ends of its stream are agreed.
+    pub fn sealed_site(&self) -> Option<SiteId> {
+        self.spec.loss.as_ref().filter(|loss| loss.ends.is_none()).map(|loss| loss.site)
+    }
+
+    /// Whether a lost site could write `fragment`, and `holder` had a copy of it then.
+    pub fn held_before_loss(&self, holder: SiteId, fragment: Fragment) -> bool {
+        let holders = self.spec.loss.as_ref().and_then(|loss| loss.holders.get(&self.key_of(fragment)));
+        holders.is_some_and(|holders| holders.contains(&holder))
+    }
+
     pub fn withheld(&self, fragment: Fragment) -> Option<Withheld> {
         let loss = self.spec.loss.as_ref()?;
         let key = Some(self.key_of(fragment)).filter(|key| loss.holders.contains_key(key))?;

@@ -308,6 +308,7 @@ impl Leader {
             return Ok(None);
         }
         if !self.is_adopting(host) {
+            self.pending.complete_changes_of_lost_site();
             self.adopt_if_due(host)?;
         }
         if self.is_adopting {
@@ -388,7 +389,7 @@ impl Leader {
             self.contacts.need_those_with_business(host.now, &host.replica.state);
             self.coordinate(host);
         }
-        if self.schema.publish(host, &self.contacts, &self.pending) && host.can_propose && !self.is_adopting {
+        if self.schema.publish(host, &self.contacts, &self.pending)? && host.can_propose && !self.is_adopting {
             self.wake_at = host.now;
         }
         // Under load that is more recent than what the members' heartbeats show.

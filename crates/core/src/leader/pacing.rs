@@ -2,24 +2,29 @@
 //!
 //! A step is one piece. Only a few may be on their way through the log and into the store at a time, and those are all
 //! that a small write ever waits behind. [`crate::site::Stages`] explains the phases.
+//!
+//! A transaction that changes the schema is staged only once every holder has its pieces too. The other sites may decide the
+//! change after this one is lost, and its rows must then be there.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use tidemark_base::{Fragment, Moment};
+use tidemark_base::{Fragment, Moment, SiteId};
 use tidemark_wire::event::Event;
 use tidemark_wire::message::Origin;
 use tidemark_wire::piece::{Piece, StageId};
-use tidemark_wire::stream::Item;
+use tidemark_wire::stream::{Item, StreamNumber};
 
+use super::contacts::Contacts;
 use super::pending::Pending;
+use super::sender::Sender;
 use super::waiting::TransactionId;
 use crate::context::Context;
 use crate::replica::Replica;
 use crate::run::Packed;
-use crate::{LogIndex, Term, Tuning};
+use crate::{LogIndex, Refusal, Term, Tuning};
 
 /// How many pieces' worth of steps of each kind may be unstored. Installing takes the store far longer than staging.
 const STAGING_STEPS_MAX: usize = 4;
@@ -50,6 +55,13 @@ struct Staging {
     /// What has been logged so far.
     fragments: Vec<Fragment>,
     answer_bytes: usize,
+    /// The entry with the latest step, and when that was logged.
+    last_step: (LogIndex, Moment),
+    /// The holders that must confirm the pieces and have yet to, each with how far in the stream, once that is known.
+    unconfirmed: BTreeMap<SiteId, Option<StreamNumber>>,
+    /// How long they may take after the last step.
+    holders_allowance: Duration,
+    is_complete: bool,
 }
 
 /// Has the committed large updates written to the store, whichever site wrote them.
@@ -74,14 +86,23 @@ impl Stager {
     }
 
     pub fn has_work(&self) -> bool {
-        !self.transactions.iter().all(Staging::is_complete)
+        !self.transactions.iter().all(|staging| staging.is_complete)
     }
 
     /// Whether all the pieces of the transaction's run are in the log. If none is yet, it takes them, and begins.
-    pub fn stage(&mut self, now: Moment, (id, origin): (TransactionId, Origin), packed: &mut Packed) -> bool {
+    pub fn stage(
+        &mut self,
+        now: Moment,
+        (id, origin): (TransactionId, Origin),
+        packed: &mut Packed,
+        changes_schema: bool,
+    ) -> bool {
         if let Some(staging) = self.transactions.iter().find(|staging| staging.id == id) {
-            return staging.is_complete();
+            return staging.is_complete;
         }
+        let (context, awaited) = (&self.context, packed.fragments.iter().filter(|_| changes_schema));
+        let unconfirmed = awaited.flat_map(|it| context.holders_of_rows(it.fragment)).map(|&it| (it, None)).collect();
+        let holders_allowance = context.tuning.wait_max + transfer_time(&packed.pieces, &context.tuning);
         let ahead: usize = self.transactions.iter().flat_map(|staging| &staging.pieces).map(Piece::weight).sum();
         self.transactions.push(Staging {
             id,
@@ -93,6 +114,10 @@ impl Stager {
             answer_parts: std::mem::take(&mut packed.answer_parts).into(),
             fragments: Vec::new(),
             answer_bytes: 0,
+            last_step: (LogIndex(0), now),
+            unconfirmed,
+            holders_allowance,
+            is_complete: false,
         });
         self.next_stage.serial += 1;
         false
@@ -102,6 +127,30 @@ impl Stager {
     pub fn is_overdue(&self, now: Moment, origin: Origin) -> bool {
         let is_late = |it: &Staging| it.queue_allowance.is_some_and(|allowance| now.since(it.began) >= allowance);
         self.transactions.iter().any(|staging| staging.origin == origin && is_late(staging))
+    }
+
+    /// Takes note of the holders that have confirmed pieces. Returns a transaction that is waiting for one in vain.
+    pub fn hear_holders(
+        &mut self,
+        now: Moment,
+        replica: &Replica,
+        sender: &Sender,
+        contacts: &mut Contacts,
+    ) -> Option<(TransactionId, Refusal)> {
+        for staging in &mut self.transactions {
+            let is_in_stream = staging.is_logged() && staging.last_step.0 <= replica.state.applied.index;
+            let is_overdue = is_in_stream && now.since(staging.last_step.1) >= staging.holders_allowance;
+            staging.unconfirmed.retain(|&holder, due| {
+                contacts.need(now, holder);
+                let addressed = replica.state.outbox.holders.get(&holder).map(|it| it.addressed);
+                *due = due.or(addressed.filter(|_| is_in_stream));
+                due.is_none() || sender.confirmed_by(holder) < *due
+            });
+            if let Some(&holder) = staging.unconfirmed.keys().find(|&&it| is_overdue || contacts.is_silent(now, it)) {
+                return Some((staging.id, Refusal::Unreachable(holder)));
+            }
+        }
+        None
     }
 
     /// Logs as many pieces as the pace allows. If that completes a transaction, returns it and when it began, not counting
@@ -118,23 +167,26 @@ impl Stager {
         self.uninstalled_bytes = replica.state.installs.backlog_bytes();
         let is_store_behind = self.uninstalled_bytes > tuning.uninstalled_bytes_max;
         let is_served = |staging: &Staging| exclusive.map_or(!is_store_behind, |id| id == staging.id);
-        let staging = self.transactions.iter_mut().find(|staging| !staging.is_complete() && is_served(staging))?;
+        let can_go_on = |it: &Staging| !it.is_complete && (!it.is_logged() || it.unconfirmed.is_empty());
+        let staging = self.transactions.iter_mut().find(|staging| can_go_on(staging) && is_served(staging))?;
         self.unstored.note_stored(replica.stored);
-        while !staging.is_complete() && may_stage_more(&self.unstored, pending, tuning) {
+        while !staging.is_logged() && may_stage_more(&self.unstored, pending, tuning) {
             if let Some(allowance) = staging.queue_allowance.take() {
                 staging.began = staging.began.max(now - allowance);
             }
             let (event, weight) = staging.next_step();
             self.unstored.0.push_back((pending.next_index(), weight));
             pending.record(event);
+            staging.last_step = (pending.next_index(), now);
         }
-        staging.is_complete().then_some((staging.id, staging.began))
+        staging.is_complete = staging.is_logged() && staging.unconfirmed.is_empty();
+        staging.is_complete.then_some((staging.id, staging.began))
     }
 
     /// The transaction commits. Returns the stage for its commit record to name.
     pub fn finish(&mut self, id: TransactionId) -> StageId {
         let staging = self.remove(id).expect("a large transaction commits only after staging");
-        assert!(staging.is_complete(), "a commit record comes after all its pieces");
+        assert!(staging.is_complete, "a commit record comes after all its pieces");
         staging.stage
     }
 
@@ -156,7 +208,7 @@ impl Stager {
 }
 
 impl Staging {
-    fn is_complete(&self) -> bool {
+    fn is_logged(&self) -> bool {
         self.pieces.is_empty() && self.answer_parts.is_empty()
     }
 
@@ -169,7 +221,7 @@ impl Staging {
             }
             return (Event::Publish(Item::Piece { stage: self.stage, piece }), bytes);
         }
-        let part = self.answer_parts.pop_front().expect("it is not complete");
+        let part = self.answer_parts.pop_front().expect("something is left to log");
         let (offset, bytes) = (self.answer_bytes, part.len());
         self.answer_bytes += bytes;
         (Event::AnswerPart { origin: self.origin, offset, part }, bytes)

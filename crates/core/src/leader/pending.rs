@@ -9,16 +9,16 @@ use tidemark_base::{Moment, Position, Rank, Reservation, Span};
 use tidemark_wire::change::Adoption;
 use tidemark_wire::event::Event;
 use tidemark_wire::piece::Manifest;
-use tidemark_wire::promises::{FenceId, PreparedRows, Sites};
+use tidemark_wire::promises::{FenceId, Marks, PreparedRows, Sites};
 use tidemark_wire::schema::{Attested, SchemaEvent};
-use tidemark_wire::stream::{Item, Notice, Update, Write};
+use tidemark_wire::stream::{Item, Notice, StreamId, Update, Write};
 
 use crate::context::Context;
 use crate::large_update::LargeUpdate;
 use crate::rules::Covered;
 use crate::run::{Changed, Overlay};
 use crate::site::{Frontier, SiteState, StageChange, Stages, is_purged};
-use crate::{LogIndex, Outcome, Tuning};
+use crate::{LogIndex, Outcome, Retention, Tuning};
 
 pub(super) struct Pending {
     pub frontier: Frontier,
@@ -105,6 +105,10 @@ impl Pending {
         // The grants that matter are those made when the entry is committed. They will be the same.
         let mut grants = Vec::new();
         self.frontier.apply(self.context.placement(), &event, &mut grants);
+        if let Event::CollectGarbage(_) = event {
+            // No run at the leader is below the present.
+            self.frontier.forget_old_schema(&Retention { horizon: self.frontier.present(), ..Retention::default() });
+        }
         self.bytes += event.bytes();
         for update in event.updates() {
             for write in &update.writes {
@@ -155,6 +159,21 @@ impl Pending {
         if let Some(manifest) = lost_stage {
             let fragments = manifest.fragments.iter().map(|summary| summary.fragment).collect();
             self.record(Event::Publish(Item::Discard { stage: manifest.stage, fragments }));
+        }
+        self.complete_changes_of_lost_site();
+    }
+
+    /// Takes in the rows of a lost site's changes of the schema that its stream never brought, as if it had.
+    pub fn complete_changes_of_lost_site(&mut self) {
+        let Some(writer) = self.context.placement().sealed_site() else { return };
+        let inbox = self.frontier.inbox(writer);
+        let (stream_id, through) = (inbox.stream_id.unwrap_or(StreamId(0)), inbox.received);
+        for mut rows in Arc::unwrap_or_clone(inbox.rows_due.clone()) {
+            // Pieces are missing only from a copy that a reseed has left unfinished, and that is known to be incomplete.
+            rows.manifest.take_if(|it| self.stages.of(writer).all(|(stage, _)| stage != it.stage));
+            let (items, marks) = (vec![Item::Update(rows)], Marks::default());
+            self.record(Event::Receive { writer, stream_id, items, through, marks });
+            self.is_urgent = true;
         }
     }
 

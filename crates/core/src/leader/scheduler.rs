@@ -6,6 +6,7 @@
 //! The scheduler only joins its parts, each of which owns its state and knows nothing of the scheduler.
 
 mod replan;
+mod staging;
 
 use std::sync::Arc;
 
@@ -27,7 +28,7 @@ use super::late::lane::LateLane;
 use super::leases::Leases;
 use super::long::Next;
 use super::needs::Needs;
-use super::pacing::{Stager, transfer_time};
+use super::pacing::Stager;
 use super::pending::Pending;
 use super::prefetch::Prefetch;
 use super::refusals::Outlook;
@@ -41,7 +42,6 @@ use super::transactions::{Order, Taken, Transactions};
 use super::waiting::{Blocker, TransactionId};
 use crate::background::LongResult;
 use crate::context::Context;
-use crate::replica::Replica;
 use crate::rules::Covered;
 use crate::run::Ran;
 use crate::site::{Frontier, Limit};
@@ -260,27 +260,6 @@ impl Scheduler {
         if env.now >= self.sweep_at {
             self.sweep(env);
         }
-    }
-
-    /// Logs the next pieces of large transactions, and says whether there are more.
-    pub fn stage(&mut self, env: &mut Environment, replica: &Replica) -> bool {
-        if let Some((id, began)) = self.stager.poll(env.now, replica, env.pending, self.execution.long.staging_alone())
-        {
-            let mut taken = self.transactions.take_to_run(id).expect("a transaction that ends stops staging");
-            let (it, took) = (&mut taken.transaction, env.now.since(began));
-            it.extend_deadline(took);
-            match self.execution.long.finish_staging(id, took) {
-                Some(ran) => {
-                    let decision = self.judge(env, id, it, ran);
-                    self.carry_out(env, taken, decision);
-                }
-                None => {
-                    self.carry_out(env, taken, Decision::Wait(Blocker::Staging(id)));
-                    self.transactions.waiting.wake(Blocker::Staging(id));
-                }
-            }
-        }
-        self.stager.has_work()
     }
 
     /// Runs what can run at the present tick, as far as this poll has time for.
@@ -607,19 +586,6 @@ impl Scheduler {
         decision
     }
 
-    /// Whether all that the run has in pieces is in the log. If not, staging begins or goes on.
-    fn is_staged(&mut self, now: Moment, id: TransactionId, it: &mut Transaction, ran: &mut Ran) -> bool {
-        let Some(packed) = &mut ran.packed else { return true };
-        // Its request for fences will queue behind the pieces, which take time to reach the peers.
-        it.extend_deadline(transfer_time(&packed.pieces, &self.context.tuning));
-        self.stager.stage(now, (id, it.origin), packed)
-    }
-
-    fn wait_for_staging(&mut self, id: TransactionId, ran: Ran) -> Decision {
-        self.execution.long.keep_while_staging(id, ran);
-        Decision::Wait(Blocker::Staging(id))
-    }
-
     fn commit(
         &mut self,
         env: &mut Environment,
@@ -640,7 +606,10 @@ impl Scheduler {
         };
         assert!(ran.newest_seen < position, "a run commits only above every version that it read");
         let written = || ran.writes.fragments().chain(ran.ranges().iter().map(Span::fragment));
-        let is_spreading = ran.schema_change.is_some() || self.spreading.note_commit(env.now, position, written());
+        let changes = &env.pending.frontier.changes;
+        let absent = ran.repeats.and_then(|first| self.spreading.note_repeat(env.now, position, first, changes));
+        let is_spreading =
+            absent.is_some() || ran.schema_change.is_some() || self.spreading.note_commit(env.now, position, written());
         let held = ran.schema_change.map(|_| ran.spans_held());
         env.pending.keep_until_stored(ran.writes.reservation.take());
         let manifest = ran.packed.map(|packed| Manifest { stage: self.stager.finish(id), fragments: packed.fragments });
@@ -673,8 +642,13 @@ impl Scheduler {
             late.note_early_commit(position.tick);
         }
         let waited_for = self.tally.count(env.now, self.context.site, env.clocks.late.is_some(), it);
-        let finished =
-            Finished { answer, position, lag: it.began.since(position.tick), waited_for, absent: Vec::new() };
+        let finished = Finished {
+            answer,
+            position,
+            lag: it.began.since(position.tick),
+            waited_for,
+            absent: absent.unwrap_or_default(),
+        };
         if is_spreading { Decision::Spread(finished) } else { Decision::End(Outcome::Finished(finished)) }
     }
 

@@ -2,12 +2,13 @@
 //!
 //! A client that has changed the schema expects to find the change at every site next. The `await_holders` setting promises
 //! the same of a table's rows, at the sites that hold a copy. A site that is out of reach is not waited for, and one that is
-//! merely slow gets as long as any other wait may take.
+//! merely slow gets as long as any other wait may take. A repeat under a request id may be the only answer that its client
+//! gets, so it waits in the same way.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use tidemark_base::{Fragment, LayoutId, Moment, Position};
+use tidemark_base::{Fragment, LayoutId, Moment, Position, SiteId, Tick};
 use tidemark_wire::event::Event;
 use tidemark_wire::promises::Sites;
 use tidemark_wire::schema::{ChangeNumber, SchemaChange};
@@ -15,6 +16,7 @@ use tidemark_wire::schema::{ChangeNumber, SchemaChange};
 use super::contacts::Contacts;
 use super::pending::Pending;
 use crate::context::Context;
+use crate::site::SchemaState;
 
 pub(super) struct Spreading {
     context: Arc<Context>,
@@ -24,7 +26,10 @@ pub(super) struct Spreading {
 }
 
 struct Commit {
+    /// Of the transaction whose answer waits.
     position: Position,
+    /// What the holders must see. For a repeat, that is the tick of the first try.
+    tick: Tick,
     /// Those that cannot see it yet.
     holders: Sites,
     /// Whether the client is told which of them were given up on.
@@ -61,6 +66,7 @@ impl Spreading {
         let deadline = now + self.context.tuning.wait_max;
         self.commits.push(Commit {
             position,
+            tick: position.tick,
             holders: holders.into_iter().collect(),
             names_absent,
             change: None,
@@ -69,10 +75,41 @@ impl Spreading {
         true
     }
 
+    /// The transaction at `position` repeats the one at `first`. If its answer must wait, returns the sites to name as absent
+    /// until more is known.
+    pub fn note_repeat(
+        &mut self,
+        now: Moment,
+        position: Position,
+        first: Position,
+        changes: &SchemaState,
+    ) -> Option<Vec<SiteId>> {
+        let (placement, site) = (self.context.placement(), self.context.site);
+        let change = first.is_prepared().then(|| changes.in_force_at(first));
+        let holders: BTreeSet<_> = match change {
+            Some(_) => placement.sites().filter(|&other| other != site).collect(),
+            None if self.layouts.is_empty() => return None,
+            // Nothing says what the first try wrote, so it may have been any of these tables.
+            None => {
+                let awaited = placement.holdings(site).filter(|it| self.layouts.contains(&it.0) && it.2.is_writable());
+                awaited.flat_map(|(.., holding)| holding.audience.iter().copied()).collect()
+            }
+        };
+        if holders.is_empty() {
+            return None;
+        }
+        let (names_absent, deadline) = (change.is_some(), now + self.context.tuning.wait_max);
+        let absent = holders.iter().copied().filter(|_| names_absent).collect();
+        let holders = holders.into_iter().collect();
+        self.commits.push(Commit { position, tick: first.tick, holders, names_absent, change, deadline });
+        Some(absent)
+    }
+
     /// A change of the schema that this site ran has been decided.
     pub fn note_change(&mut self, now: Moment, change: &SchemaChange) {
         self.commits.push(Commit {
             position: change.position(),
+            tick: change.position().tick,
             holders: self.context.placement().sites().filter(|&site| site != self.context.site).collect(),
             names_absent: true,
             change: Some(change.number),
@@ -82,10 +119,10 @@ impl Spreading {
 
     /// Lets the answers go that have waited enough.
     pub fn poll(&mut self, now: Moment, contacts: &mut Contacts, pending: &mut Pending) {
-        self.commits.retain_mut(|Commit { position, holders, names_absent, change, deadline }| {
+        self.commits.retain_mut(|Commit { position, tick, holders, names_absent, change, deadline }| {
             holders.retain(|&mut holder| {
                 contacts.need(now, holder);
-                !change.map_or(contacts.can_see(holder, position.tick), |number| contacts.has_in_force(holder, number))
+                !change.map_or(contacts.can_see(holder, *tick), |number| contacts.has_in_force(holder, number))
             });
             let is_over = holders.iter().all(|&holder| contacts.is_silent(now, holder)) || now >= *deadline;
             if is_over {

@@ -375,6 +375,7 @@ impl Node {
         if is_new {
             self.context = self.replica.context.clone();
             self.survey = LinkSurvey::new(self.context.clone(), self.id);
+            self.gateway.replan(self.context.clone());
             self.leader.iter_mut().for_each(|leader| leader.note_step_committed(now, &self.replica));
         }
         is_new

@@ -91,7 +91,7 @@ impl View {
     }
 
     /// Whether a copy that sends a read back to `at` is further behind than a healthy one gets.
-    pub(super) fn has_stalled(&self, now: Moment, at: Position) -> bool {
+    pub(crate) fn has_stalled(&self, now: Moment, at: Position) -> bool {
         self.time.at(now).since(at.tick) > 2 * self.context.tuning.stall
     }
 

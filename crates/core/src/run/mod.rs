@@ -104,6 +104,7 @@ pub(crate) struct Run<'a> {
     /// Whether it must follow every site's transactions under older schemas.
     needs_all_sites: bool,
     may_use_unaccepted: bool,
+    repeats: Option<Position>,
     /// The fragments that it keeps others from, whether or not it writes them.
     held_fragments: BTreeSet<Fragment>,
     /// What the executor has last said that it holds.
@@ -167,6 +168,7 @@ impl<'a> Run<'a> {
             spent: 0,
             needs_all_sites: false,
             may_use_unaccepted: false,
+            repeats: None,
             held_fragments: BTreeSet::new(),
             held_bytes: 0,
             feed: None,
@@ -210,6 +212,7 @@ impl<'a> Run<'a> {
             packed: None,
             ranges,
             schema_change,
+            repeats: self.repeats,
             summary_changes,
             reads,
             memo,
@@ -325,6 +328,9 @@ impl<'a> Run<'a> {
         let version = version.map_err(|error| self.fail(error))?;
         self.check_still_held(fragment)?;
         let row = version.and_then(|version| self.note_version(key, version));
+        if is_request_id {
+            self.repeats = self.repeats.max(row.as_ref().map(|row| row.position));
+        }
         self.spend(units_to_read(row.as_ref().map_or(0, |row| row.value.len())))?;
         if summary.is_none() {
             self.writes.note_read(key, row.as_ref().map(|row| row.version));

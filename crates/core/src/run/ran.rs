@@ -26,6 +26,8 @@ pub(crate) struct Ran {
     /// Rising, and at most one in each fragment: the least span that has all its packed writes, or all of one that it holds.
     pub ranges: Vec<Span>,
     pub schema_change: Option<ChangesSchema>,
+    /// If it has found its request id used: where the transaction that used it committed.
+    pub repeats: Option<Position>,
     pub summary_changes: SummaryChanges,
     pub reads: Reads,
     pub memo: Option<Memo>,

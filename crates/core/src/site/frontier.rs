@@ -4,6 +4,7 @@
 //! committed log; the leader has a second that runs ahead, through the entries that it has proposed.
 
 use std::collections::BTreeMap;
+use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -24,7 +25,7 @@ use super::notices::{Holder, take_grant, take_own_notice};
 use super::placing::{is_purged, starts_joining};
 use super::schema::SchemaState;
 use crate::rules::{Obstacle, Read, prepared_obstacle, read_rule};
-use crate::{Refusal, Version};
+use crate::{DiskError, Refusal, Retention, Store, Version};
 
 #[derive(Clone, Debug, Encode, Decode)]
 pub(crate) struct Frontier {
@@ -51,7 +52,7 @@ pub(crate) struct Frontier {
     pub new_copies: Arc<NewCopies>,
     #[cbor(n(10), with = "adapter", default)]
     pub changes: Arc<SchemaState>,
-    /// Every version of every row of the schema, oldest first. The store has them too.
+    /// The versions of every row of the schema that a read may need, oldest first. The store has them all.
     #[cbor(skip)]
     pub schema: Arc<BTreeMap<Bytes, Vec<Version>>>,
     /// The position of the newest of those versions.
@@ -253,6 +254,9 @@ impl Frontier {
                 if let SchemaEvent::Prepare { rows, .. } = event {
                     self.note_own_commit(rows.position);
                 }
+                if let SchemaEvent::Adopt(decided) = event {
+                    self.inboxes.expect_rows(placement, self.site, &decided.change);
+                }
                 // Other members of a group may write without this site's marks until a late fragment's start.
                 let reached = self.own.late.values().map(|late| late.from).fold(self.early.tick, Tick::max);
                 Arc::make_mut(&mut self.changes).apply(event, reached);
@@ -265,6 +269,9 @@ impl Frontier {
                 inbox.stream_id = Some(*stream_id);
                 inbox.received = inbox.received.max(*through);
                 inbox.promises.marks = inbox.promises.marks.raised_to(*marks);
+                let updates =
+                    items.iter().filter_map(|it| if let Item::Update(it) = it { Some(it.position) } else { None });
+                inbox.settle_rows_due(placement.is_removed(*writer), updates);
             }
             Event::Reseed { writer, chunk, is_marked } => self.reseed(placement, *writer, chunk, *is_marked, grants),
             Event::Fill { source, chunk } => {
@@ -291,7 +298,7 @@ impl Frontier {
         self.forget_fragments(is_gone);
         self.forget_late_terms(is_gone);
         Arc::make_mut(&mut self.new_copies).adopt(next, step, site);
-        self.inboxes.adopt(next);
+        self.inboxes.adopt(next, site);
         // A writer that no longer streams any of a fence's rows to this site may never tell it of the lift.
         let starts_afresh = starts_joining(next, step.stage, site);
         let is_received =
@@ -318,7 +325,7 @@ impl Frontier {
     }
 
     pub fn add_schema_version(&mut self, key: Bytes, version: Version) {
-        // They are kept for good, and may be slices of a whole log entry.
+        // They may be kept for good, and may be slices of a whole log entry.
         let (key, value) = (Bytes::copy_from_slice(&key), version.value.as_deref().map(Bytes::copy_from_slice));
         let version = Version { value, ..version };
         self.newest_schema_change = self.newest_schema_change.max(version.position);
@@ -326,6 +333,33 @@ impl Frontier {
         if let Err(place) = versions.binary_search_by_key(&version.position, |other| other.position) {
             versions.insert(place, version);
         }
+    }
+
+    /// Forgets the versions of the schema that no read can see.
+    pub fn forget_old_schema(&mut self, retention: &Retention) {
+        let is_hidden = |pair: &[Version]| retention.is_hidden(pair[0].position, pair[1].position);
+        let has_hidden = |key: &[u8], all: &[Version]| all.windows(2).any(is_hidden) && !is_kept_for_good(key);
+        if !self.schema.iter().any(|(key, versions)| has_hidden(key, versions)) {
+            return;
+        }
+        for (_, versions) in Arc::make_mut(&mut self.schema).iter_mut().filter(|(key, all)| has_hidden(key, all)) {
+            let kept = versions.windows(2).filter(|pair| !is_hidden(pair)).map(|pair| &pair[0]);
+            *versions = kept.chain(versions.last()).cloned().collect();
+        }
+    }
+
+    /// Reads back the versions of the schema that a read may need.
+    pub fn load_schema(&mut self, store: &dyn Store, retention: &Retention) -> Result<(), DiskError> {
+        let all = Span { start: Fragment::SCHEMA.span().start, end: Fragment::NOTES.span().end };
+        let mut newer = (Bytes::new(), Position::MAX);
+        store.versions(&all, &mut |key, version| {
+            let is_hidden = newer.0 == key && retention.is_hidden(version.position, newer.1) && !is_kept_for_good(key);
+            newer = (Bytes::copy_from_slice(key), version.position);
+            if !is_hidden {
+                self.add_schema_version(newer.0.clone(), version);
+            }
+            ControlFlow::Continue(())
+        })
     }
 
     pub fn forget_fragments(&mut self, is_gone: impl Fn(Fragment) -> bool) {
@@ -425,6 +459,7 @@ impl Frontier {
             &current,
             stop,
         );
+        inbox.settle_rows_due(false, std::iter::empty());
         if placement.sources(self.site).contains(&writer) {
             Arc::make_mut(&mut self.new_copies).note_reseed(writer, end.exact_from);
         }
@@ -463,4 +498,9 @@ impl Limit {
     pub fn refusal(self, time: Tick) -> Refusal {
         Refusal::Behind { owner: Some(self.fragment.owner), site: self.writer, lag: time.since(self.through.tick) }
     }
+}
+
+/// A table is dropped from the first version of its row on.
+fn is_kept_for_good(key: &[u8]) -> bool {
+    Fragment::of(key) == Fragment::DROPPED
 }

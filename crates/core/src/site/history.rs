@@ -85,7 +85,7 @@ impl History {
 }
 
 /// Every position at which a mark or a fence now stops some read. All that can still arrive is after the lowest.
-fn limits(placement: &Placement, frontier: &Frontier) -> Vec<Position> {
+pub(crate) fn limits(placement: &Placement, frontier: &Frontier) -> Vec<Position> {
     let mut marked = placement.marked_writers(frontier.site());
     marked.extend(placement.sites().filter(|&site| site != frontier.site() && frontier.is_home(placement, site)));
     // A lazy writer that has never been heard from has no inbox, and stops every read.

@@ -2,12 +2,13 @@
 //! copies them all, and a site hears from its partners alone however many sites there are.
 
 use std::collections::BTreeMap;
-use std::sync::LazyLock;
+use std::sync::{Arc, LazyLock};
 
 use minicbor::{Decode, Encode};
-use tidemark_base::{Placement, Position, SiteId, StreamEnd};
+use tidemark_base::{Fragment, Placement, Position, SiteId, StreamEnd, adapter};
 use tidemark_wire::promises::{Fence, Promises};
-use tidemark_wire::stream::{ReseedProgress, StreamId, StreamNumber};
+use tidemark_wire::schema::SchemaChange;
+use tidemark_wire::stream::{ReseedProgress, StreamId, StreamNumber, Update};
 
 #[derive(Clone, Debug, Default, Encode, Decode)]
 #[cbor(transparent)]
@@ -42,9 +43,13 @@ pub(crate) struct Inbox {
     /// The newest version that any reseed has brought.
     #[cbor(n(8), default)]
     pub(super) newest_reseeded: Position,
-    /// Whether the writer has been removed while it had prepared rows here.
+    /// Whether the writer has been removed while it had prepared rows here, or before its stream brought the rows of a change.
     #[cbor(n(9), default)]
     lacks_prepared: bool,
+    /// This site's part of the rows of the writer's changes of the schema that it has adopted, until the stream brings them.
+    /// If the writer is lost first, they are taken from here. Otherwise a table that a change has copied would be empty.
+    #[cbor(n(10), with = "adapter", default)]
+    pub rows_due: Arc<Vec<Update>>,
     /// Counts the reseed chunks that this process has seen. Only a difference between two of its frontiers means anything.
     #[cbor(skip)]
     pub reseed_chunks: u64,
@@ -70,8 +75,21 @@ impl Inbox {
         if crate::Mistake::TakeCopiesForEqual.is_planted() {
             return StreamEnd::NOTHING;
         }
-        let lacks_prepared = self.lacks_prepared || self.promises.prepared.is_some();
+        let lacks_prepared = self.lacks_prepared || self.promises.prepared.is_some() || !self.rows_due.is_empty();
         StreamEnd { record: self.received.0, is_clean: self.reseed.is_none() && !lacks_prepared }
+    }
+
+    /// Forgets the rows that were due and have come with `updates`, or with anything else from a writer that is still there.
+    pub(super) fn settle_rows_due(&mut self, is_removed: bool, updates: impl Iterator<Item = Position> + Clone) {
+        if self.rows_due.is_empty() {
+            return;
+        }
+        // They do not follow on from the end of the stream, so the copy may have part of a transaction that is lost.
+        self.lacks_prepared |= is_removed;
+        let has_come = |due| updates.clone().any(|position| position == due) || !is_removed && self.has_had(due);
+        if self.rows_due.iter().any(|rows| has_come(rows.position)) {
+            self.rows_due = Arc::new(self.rows_due.iter().filter(|rows| !has_come(rows.position)).cloned().collect());
+        }
     }
 
     /// The writer has been removed. Nothing more will come, so its promises hold up no read. The gaps in its rows remain.
@@ -111,9 +129,24 @@ impl Inboxes {
     }
 
     /// Closes those of the sites that have been removed, and forgets those of the sites whose joining has been undone.
-    pub(super) fn adopt(&mut self, next: &Placement) {
+    pub(super) fn adopt(&mut self, next: &Placement, site: SiteId) {
+        for (&writer, inbox) in self.used.iter_mut().filter(|(_, inbox)| !inbox.rows_due.is_empty()) {
+            let parts = inbox.rows_due.iter().filter_map(|rows| rows.part_in(|it| is_due(next, writer, site, it)));
+            inbox.rows_due = Arc::new(parts.collect());
+        }
         self.used.retain(|&writer, _| next.has_site(writer) || next.is_retired(writer));
         self.used.iter_mut().filter(|(writer, _)| next.is_removed(**writer)).for_each(|(_, inbox)| inbox.close());
+    }
+
+    /// `site` adopts `change`. Its rows cannot have come yet, since no packet is taken ahead of its schema. But a new copy
+    /// may have been filled with them.
+    pub(super) fn expect_rows(&mut self, placement: &Placement, site: SiteId, change: &SchemaChange) {
+        let (writer, rows) = (change.origin, change.rows.as_ref().filter(|_| change.origin != site));
+        let Some(part) = rows.and_then(|rows| rows.part_in(|it| is_due(placement, writer, site, it))) else { return };
+        let inbox = self.get_mut(writer);
+        if placement.is_removed(writer) || !inbox.has_had(part.position) {
+            Arc::make_mut(&mut inbox.rows_due).push(part);
+        }
     }
 
     pub fn by_writer(&self) -> impl Iterator<Item = (SiteId, &Inbox)> {
@@ -123,5 +156,13 @@ impl Inboxes {
     /// The writers that have a fence here.
     pub fn fencing(&self) -> impl Iterator<Item = SiteId> {
         self.used.iter().filter(|(_, inbox)| !inbox.promises.fences.is_empty()).map(|(&writer, _)| writer)
+    }
+}
+
+/// Whether `site` needs what `writer` has written to `fragment`. Once a lost writer's rows are being gathered, it is too late.
+fn is_due(placement: &Placement, writer: SiteId, site: SiteId, fragment: Fragment) -> bool {
+    match placement.has_site(writer) {
+        true => placement.receives(site, fragment),
+        false => placement.sealed_site() == Some(writer) && placement.held_before_loss(site, fragment),
     }
 }

@@ -17,7 +17,6 @@ mod schema;
 mod stages;
 
 use std::collections::BTreeSet;
-use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -32,6 +31,7 @@ use self::feed::Feed;
 pub(crate) use self::feed_reader::{FeedRequest, UnstoredChanges, read_feed};
 pub(crate) use self::frontier::{Frontier, Limit};
 use self::history::History;
+pub(crate) use self::history::limits;
 use self::installs::Installs;
 pub(crate) use self::outbox::Outbox;
 use self::placing::Placing;
@@ -82,11 +82,7 @@ impl SiteState {
         state.stages.load_pieces(store)?;
         state.installs.load_updates(store)?;
         Arc::make_mut(&mut state.frontier.changes).load(store)?;
-        let schema = Span { start: Fragment::SCHEMA.span().start, end: Fragment::NOTES.span().end };
-        store.versions(&schema, &mut |key, version| {
-            state.frontier.add_schema_version(Bytes::copy_from_slice(key), version);
-            ControlFlow::Continue(())
-        })?;
+        state.frontier.load_schema(store, &state.history.retention)?;
         Ok(state)
     }
 

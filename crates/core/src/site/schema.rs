@@ -1,7 +1,8 @@
 //! What a site's log has settled about the schema: the changes that it has adopted, its vote on the next, and its own
 //! transaction that is waiting to become the next. `leader/schema/mod.rs` explains the protocol.
 //!
-//! The catalog's rows are stored like any others. Each change is also kept whole, as a record, for sites that lack it.
+//! The catalog's rows are stored like any others. Each change is also kept whole, as a record, for sites that lack it. Memory
+//! has only the last few whole, and of the others what tells them apart.
 
 use std::ops::ControlFlow;
 use std::sync::Arc;
@@ -10,10 +11,14 @@ use bytes::Bytes;
 use minicbor::{Decode, Encode};
 use tidemark_base::{Direction, Placement, Position, SiteId, Tick};
 use tidemark_wire::schema::{Attested, ChangeNumber, SchemaChange, SchemaEvent, Vote};
-use tidemark_wire::stream::Update;
+use tidemark_wire::stream::{Update, Write};
 
 use crate::codec::{decode, encode};
 use crate::{DiskError, RecordWrite, Store};
+
+/// How much of the latest changes is kept whole in memory, besides the very last.
+const WHOLE_BYTES_MAX: usize = 256 << 10;
+const WHOLE_CHANGES_MAX: usize = 4;
 
 #[derive(Clone, Debug, Default, Encode, Decode)]
 pub(crate) struct SchemaState {
@@ -30,20 +35,25 @@ pub(crate) struct SchemaState {
     /// Every adopted change. Their positions rise.
     #[cbor(skip)]
     log: Arc<Vec<Attested>>,
+    /// How many of them, from the first, have lost their writes and their signature. And the size of the rest.
+    #[cbor(skip)]
+    abridged: usize,
+    #[cbor(skip)]
+    whole_bytes: usize,
 }
 
 impl SchemaState {
     /// Reads back the changes, which the saved state only counts. Replaying the log will add any later ones.
     pub fn load(&mut self, store: &dyn Store) -> Result<(), DiskError> {
-        let mut log = Vec::new();
-        store.records(&key(ChangeNumber(1)), &key(self.adopted.next()), Direction::Forward, &mut |_, value| {
-            log.push(decode(&value));
-            ControlFlow::Continue(())
+        let (end, mut decoded) = (key(self.adopted.next()), Ok(()));
+        store.records(&key(ChangeNumber(1)), &end, Direction::Forward, &mut |_, value| {
+            decoded = decode(&value).map(|decided| self.append(decided));
+            if decoded.is_ok() { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
         })?;
-        if log.len() as u64 != self.adopted.0 {
+        decoded?;
+        if self.log.len() as u64 != self.adopted.0 {
             return Err(DiskError::Corrupt(format!("the store lacks some of {} schema changes", self.adopted.0)));
         }
-        self.log = Arc::new(log.into_iter().collect::<Result<_, _>>()?);
         Ok(())
     }
 
@@ -64,7 +74,7 @@ impl SchemaState {
             }
             SchemaEvent::Adopt(decided) => {
                 assert!(self.may_be_next(&decided.change), "changes are adopted in order, and none is skipped");
-                Arc::make_mut(&mut self.log).push(decided.clone());
+                self.append(decided.clone());
                 (self.adopted, self.adopted_by) = (decided.change.number, reached);
                 (self.vote, self.prepared) = (Vote::default(), None);
             }
@@ -93,7 +103,7 @@ impl SchemaState {
     /// One that has been removed since does not count. Other sites may still count it, but every majority of the rest meets
     /// every majority of all. That would not hold for two, so the next change must come before the next removal.
     pub fn voters(&self, placement: &Placement) -> Vec<SiteId> {
-        let named = self.last().map_or_else(|| placement.founders(), |last| last.voters.clone());
+        let named = self.named_voters(placement);
         #[cfg(debug_assertions)]
         if crate::Mistake::CountRemovedVoter.is_planted() {
             return named;
@@ -102,14 +112,59 @@ impl SchemaState {
         if rest.len() + 1 == named.len() && !rest.is_empty() { rest } else { named }
     }
 
+    pub fn named_voters(&self, placement: &Placement) -> Vec<SiteId> {
+        self.last().map_or_else(|| placement.founders(), |last| last.voters.clone())
+    }
+
     /// The last change that a transaction at `position` sees here.
     pub fn in_force_at(&self, position: Position) -> ChangeNumber {
         ChangeNumber(self.log.partition_point(|it| it.change.position() <= position) as u64)
     }
 
+    /// The older ones are abridged. See [`Self::make_whole`].
     pub fn after(&self, number: ChangeNumber) -> &[Attested] {
         self.log.get(number.0.min(self.adopted.0) as usize..).unwrap_or_default()
     }
+
+    /// Makes consecutive `changes` fit to be sent. If the first is abridged, they are replaced by as many as `store` has by now,
+    /// until those come to `bytes_max`.
+    pub fn make_whole(
+        &self,
+        changes: &mut Vec<Attested>,
+        store: &dyn Store,
+        bytes_max: usize,
+    ) -> Result<(), DiskError> {
+        let first = changes.first().map(|it| it.change.number).filter(|first| first.0 <= self.abridged as u64);
+        let Some(first) = first else { return Ok(()) };
+        let (mut values, mut bytes) = (Vec::new(), 0);
+        store.records(&key(first), &key(self.adopted.next()), Direction::Forward, &mut |_, value| {
+            bytes += value.len();
+            values.push(value);
+            if bytes < bytes_max { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
+        })?;
+        *changes = values.iter().map(|value| decode(value)).collect::<Result<_, _>>()?;
+        Ok(())
+    }
+
+    fn append(&mut self, decided: Attested) {
+        let log = Arc::make_mut(&mut self.log);
+        while self.whole_bytes > WHOLE_BYTES_MAX || log.len() - self.abridged > WHOLE_CHANGES_MAX {
+            let oldest = &mut log[self.abridged];
+            (self.abridged, self.whole_bytes) = (self.abridged + 1, self.whole_bytes - weight(oldest));
+            // One empty write shows that it had any.
+            let blank = |write: &Write| Write { key: Bytes::new(), value: Bytes::new(), ..*write };
+            let writes = oldest.change.catalog.writes.iter().take(1).map(blank).collect();
+            let catalog = Update::whole(oldest.change.position(), writes);
+            let change = SchemaChange { catalog, rows: None, ..SchemaChange::clone(&oldest.change) };
+            *oldest = Attested { change: Arc::new(change), signature: None };
+        }
+        self.whole_bytes += weight(&decided);
+        log.push(decided);
+    }
+}
+
+fn weight(decided: &Attested) -> usize {
+    decided.change.bytes() + decided.signature.as_ref().map_or(0, |signature| signature.bytes.len())
 }
 
 pub(super) fn record_of(decided: &Attested) -> RecordWrite {

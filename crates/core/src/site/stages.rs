@@ -156,12 +156,13 @@ impl Stages {
     }
 
     /// The site adopts a step of a change of placement. That ends its fills, and it will not hear what becomes of a stage
-    /// whose pieces are all of copies that are gone.
+    /// whose pieces are all of copies that are gone. A lost site's are kept until its rows are gathered, because a change of
+    /// the schema may yet commit them.
     pub fn adopt(&mut self, next: &Placement, is_gone: impl Fn(Fragment) -> bool) -> Vec<StageChange<'static>> {
         let mut ended: Vec<_> = std::mem::take(&mut self.filled).into_values().flatten().collect();
         let reseeded = self.reseeded.iter_mut().map(|(writer, (_, open))| (writer, open));
         for (&writer, open) in self.streamed.iter_mut().chain(reseeded) {
-            let is_removed = next.is_removed(writer);
+            let is_removed = next.is_removed(writer) && next.sealed_site() != Some(writer);
             ended.extend(open.extract_if(.., |_, stage| is_removed || stage.fragments().into_iter().all(&is_gone)));
         }
         ended.into_iter().map(|(_, stage)| StageChange::Discarded(stage)).collect()

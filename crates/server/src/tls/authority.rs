@@ -25,7 +25,7 @@ impl Authority {
     /// The one in `folder`, which is made if there is none.
     pub fn load_or_generate(folder: &Path) -> anyhow::Result<Self> {
         let (certificate_file, key_file) = (folder.join(AUTHORITY_FILE), folder.join(AUTHORITY_KEY_FILE));
-        let mut parameters = parameters("Tidemark cluster authority", Vec::new(), AUTHORITY_YEARS)?;
+        let mut parameters = parameters("Tidemark cluster authority", Vec::new(), years_from_now(AUTHORITY_YEARS))?;
         parameters.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
         parameters.key_usages = vec![KeyUsagePurpose::KeyCertSign];
         if !certificate_file.exists() {
@@ -46,9 +46,13 @@ impl Authority {
 
     /// Writes a fresh key, and all else that `node` needs. Clients may reach it by any of `hosts`.
     pub fn issue(&self, folder: &Path, node: &str, hosts: &[&str]) -> anyhow::Result<()> {
+        self.issue_until(folder, node, hosts, years_from_now(NODE_YEARS))
+    }
+
+    pub(super) fn issue_until(&self, folder: &Path, node: &str, hosts: &[&str], end: SystemTime) -> anyhow::Result<()> {
         let mut names: Vec<_> = hosts.iter().map(|&host| host.to_owned()).chain([identity(node)]).collect();
         names.dedup();
-        let mut parameters = parameters(node, names, NODE_YEARS)?;
+        let mut parameters = parameters(node, names, end)?;
         parameters.key_usages = vec![KeyUsagePurpose::DigitalSignature];
         parameters.extended_key_usages = vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
         parameters.use_authority_key_identifier_extension = true;
@@ -69,11 +73,14 @@ fn generate_key() -> Result<KeyPair, rcgen::Error> {
 }
 
 /// Valid from long ago, so that a clock that is behind does no harm.
-fn parameters(subject: &str, names: Vec<String>, years: u64) -> anyhow::Result<CertificateParams> {
+fn parameters(subject: &str, names: Vec<String>, end: SystemTime) -> anyhow::Result<CertificateParams> {
     let mut parameters = CertificateParams::new(names)?;
     parameters.distinguished_name = DistinguishedName::new();
     parameters.distinguished_name.push(DnType::CommonName, subject);
-    let lifetime = std::time::Duration::from_secs(years * 365 * 24 * 3600);
-    parameters.not_after = (SystemTime::now() + lifetime).into();
+    parameters.not_after = end.into();
     Ok(parameters)
+}
+
+fn years_from_now(years: u64) -> SystemTime {
+    SystemTime::now() + std::time::Duration::from_secs(years * 365 * 24 * 3600)
 }

@@ -1,13 +1,15 @@
 //! Signs changes to the schema with the node's TLS key, so that they can pass through sites that may not make any.
 //!
-//! A signature carries the signer's certificate, which is checked as if that node had called.
+//! A signature carries the signer's certificate, which is checked as if that node had called. A change is passed on with
+//! its first signature for good, so the certificate may have expired since, provided that it had not when the change was made.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::Context;
 use bytes::Bytes;
 use minicbor::{Decode, Encode};
-use tidemark_base::encoding;
+use tidemark_base::{Tick, encoding};
 use tidemark_core::Notary;
 use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer, UnixTime};
 use tokio_rustls::rustls::server::danger::ClientCertVerifier;
@@ -47,12 +49,16 @@ impl CertificateNotary {
         Ok(Self { certificate, signer, verifier })
     }
 
-    fn check(&self, signer: &str, statement: &[u8], signature: &[u8]) -> Option<()> {
+    fn check(&self, signer: &str, statement: &[u8], signature: &[u8], dated: Tick) -> Option<()> {
         let Signed { certificate, scheme, signature } = encoding::decode(signature).ok()?;
         let parsed = x509_cert::Certificate::from_der(&certificate).ok()?;
         let public_key = parsed.tbs_certificate.subject_public_key_info.subject_public_key.as_bytes()?;
         let chain = [CertificateDer::from(&certificate[..])];
-        self.verifier.verify_client_cert(&chain[0], &[], UnixTime::now()).ok()?;
+        // A change that one site has made and another finishes may be older than the certificate.
+        let then = Duration::from_micros(dated.0).max(parsed.tbs_certificate.validity.not_before.to_unix_duration());
+        let is_valid_at = |time| self.verifier.verify_client_cert(&chain[0], &[], time).is_ok();
+        let now = UnixTime::now();
+        (is_valid_at(now) || is_valid_at(UnixTime::since_unix_epoch(then).min(now))).then_some(())?;
         check_identity(&chain, signer).ok()?;
         let mut schemes = provider().signature_verification_algorithms.mapping.iter();
         let (_, algorithms) = schemes.find(|(known, _)| u16::from(*known) == scheme)?;
@@ -67,14 +73,20 @@ impl Notary for CertificateNotary {
         encoding::encode(&Signed { certificate, scheme, signature }).into()
     }
 
-    fn verify(&self, signer: &str, statement: &[u8], signature: &[u8]) -> bool {
-        self.check(signer, statement, signature).is_some()
+    fn verify(&self, signer: &str, statement: &[u8], signature: &[u8], dated: Tick) -> bool {
+        self.check(signer, statement, signature, dated).is_some()
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use crate::tls::{Authority, Credentials};
+    use std::time::{SystemTime, UNIX_EPOCH};
+
+    use tokio_rustls::rustls::pki_types::pem::PemObject;
+    use tokio_rustls::rustls::server::WebPkiClientVerifier;
+
+    use super::*;
+    use crate::tls::{AUTHORITY_FILE, Authority, CERTIFICATE_FILE, Credentials, KEY_FILE, roots};
 
     #[test]
     fn a_signature_holds_only_for_its_statement_its_node_and_its_cluster() {
@@ -86,10 +98,29 @@ mod tests {
         };
         let (signer, checker, stranger) = (notary("ours", "A-1"), notary("ours", "B-1"), notary("theirs", "A-1"));
         let signature = signer.sign(b"decided");
-        assert!(checker.verify("A-1", b"decided", &signature));
-        assert!(!checker.verify("A-1", b"proposed", &signature));
-        assert!(!checker.verify("A-1", b"decided", &checker.sign(b"decided")));
-        assert!(!checker.verify("A-1", b"decided", &stranger.sign(b"decided")));
-        assert!(!checker.verify("A-1", b"decided", &signature[..signature.len() - 1]));
+        assert!(checker.verify("A-1", b"decided", &signature, Tick(0)));
+        assert!(!checker.verify("A-1", b"proposed", &signature, Tick(0)));
+        assert!(!checker.verify("A-1", b"decided", &checker.sign(b"decided"), Tick(0)));
+        assert!(!checker.verify("A-1", b"decided", &stranger.sign(b"decided"), Tick(0)));
+        assert!(!checker.verify("A-1", b"decided", &signature[..signature.len() - 1], Tick(0)));
+    }
+
+    #[test]
+    fn an_expired_certificate_vouches_only_for_what_is_dated_from_before_its_end() {
+        let folder = tempfile::tempdir().unwrap();
+        let notary = |node: &str, end: Duration| {
+            let (own, authority) = (folder.path().join(node), Authority::load_or_generate(folder.path()).unwrap());
+            authority.issue_until(&own, node, &[], UNIX_EPOCH + end).unwrap();
+            let key = PrivateKeyDer::from_pem_file(own.join(KEY_FILE)).unwrap();
+            let certificate = CertificateDer::from_pem_file(own.join(CERTIFICATE_FILE)).unwrap();
+            let roots = Arc::new(roots(&own.join(AUTHORITY_FILE)).unwrap());
+            let verifier = WebPkiClientVerifier::builder_with_provider(roots, provider()).build().unwrap();
+            CertificateNotary::new(certificate, key, verifier).unwrap()
+        };
+        let (now, day) = (SystemTime::now().duration_since(UNIX_EPOCH).unwrap(), Duration::from_secs(86_400));
+        let (signature, checker) = (notary("A-1", now - 2 * day).sign(b"decided"), notary("B-1", now + day));
+        let is_believed =
+            |dated: Duration| checker.verify("A-1", b"decided", &signature, Tick(dated.as_micros() as u64));
+        assert_eq!([now - 3 * day, now - day, now + day].map(is_believed), [true, false, false]);
     }
 }

@@ -12,6 +12,7 @@ mod lanes;
 mod large_updates;
 mod leaders_links;
 mod long_runs;
+mod lost_changes;
 mod many_ports;
 mod reseeds;
 mod resending;

@@ -14,6 +14,7 @@ use super::{Held, Machine};
 use crate::catalog::{Catalog, Index};
 use crate::error::{Result, unsupported};
 use crate::indexing::{self, Stage};
+use crate::validation;
 
 impl<'run> Machine<'run> {
     /// Visits the first `wanted` rows whose entries are in `pieces`, which are in the order of the reading.
@@ -101,7 +102,9 @@ impl<'run> Machine<'run> {
         let mut progress = indexing::progress(index, owner, self.access)?;
         let advanced = progress.rows.cast_signed() == rows_built;
         let pages = pages.try_into().unwrap_or(1);
-        if advanced && index.rule.is_some() {
+        if validation::lacks_verdict(index, owner, &progress, self.access)? {
+            validation::give_verdict(index, owner, &progress, self.access)?;
+        } else if advanced && index.rule.is_some() {
             self.try_older_rows((table, index, owner), pages, &mut progress)?;
         } else if advanced {
             indexing::build(table, index, owner, pages, &mut progress, self.access)?;

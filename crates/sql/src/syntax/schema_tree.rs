@@ -311,7 +311,7 @@ pub struct Argument {
 }
 
 impl Schema {
-    /// Whether it has an `IF EXISTS`.
+    /// Whether it succeeds without doing anything to an object that it does not find, as with `IF EXISTS`.
     pub fn may_skip_what_is_missing(&self) -> bool {
         let may_skip = |it: &Alteration| {
             matches!(
@@ -326,6 +326,8 @@ impl Schema {
             | Self::DropFunctions { if_exists, .. }
             | Self::AlterSequence { if_exists, .. }
             | Self::Rename { if_exists, .. } => *if_exists,
+            // These go through whatever there is, and a site that is cut off may not know of all of it.
+            Self::Grant(_) | Self::SetTextKeyRule { .. } => true,
             _ => false,
         }
     }

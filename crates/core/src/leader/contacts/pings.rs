@@ -3,14 +3,14 @@
 
 use std::time::Duration;
 
-use tidemark_base::{Moment, NodeId, SiteId, Tick};
+use tidemark_base::{Moment, NodeId, Position, SiteId, Tick};
 use tidemark_wire::change::PlacementReport;
 use tidemark_wire::message::{Acquaintance, Body, Ping, Progress, Reply, TimetableNews};
 use tidemark_wire::promises::Sites;
 
 use super::{Contact, Contacts, Heard};
 use crate::leader::Host;
-use crate::site::Frontier;
+use crate::site::{Frontier, limits};
 use crate::{Output, Term, Tuning};
 
 impl Contacts {
@@ -81,6 +81,7 @@ impl Contacts {
                 due.push(site);
             }
         }
+        let readable_through = if due.is_empty() { Tick(0) } else { readable_through(host) };
         for site in due {
             let contact = &self.sites[&site];
             let (state, stored) = (&host.replica.state, &host.replica.view.frontier);
@@ -99,7 +100,7 @@ impl Contacts {
                 lanes: pending.choice.clone(),
                 interest: self.interest.in_writer(&self.context, site),
                 wants_reply: now < contact.needed_until,
-                reply: contact.reply(host, site, pending),
+                reply: contact.reply(host, site, pending, readable_through),
                 placement: placement(self, site),
                 schema: state.frontier.changes.adopted,
                 schema_in_force: stored.changes.in_force_at(stored.present()),
@@ -130,7 +131,7 @@ impl Contact {
     }
 
     /// The answer to its latest ping.
-    fn reply(&self, host: &Host, site: SiteId, pending: &Frontier) -> Option<Reply> {
+    fn reply(&self, host: &Host, site: SiteId, pending: &Frontier, readable_through: Tick) -> Option<Reply> {
         let (heard, stored) = (self.heard.as_ref()?, &host.replica.view.frontier);
         let inbox = stored.inbox(site);
         let for_leader = |(term, sent)| if term == heard.term { sent } else { Moment(0) };
@@ -138,7 +139,7 @@ impl Contact {
             stream_id: inbox.stream_id,
             confirmed: inbox.received,
             accepted: pending.inbox(site).received,
-            visible_through: inbox.promises.marks.late.min(stored.own.marks.late),
+            visible_through: inbox.promises.marks.late.min(readable_through),
             reseed: inbox.reseed,
             gap: for_leader(self.gap),
             relayed: for_leader(self.relayed),
@@ -146,4 +147,17 @@ impl Contact {
         let doubt = heard.at.since(host.majority_at);
         Some(Reply { term: heard.term, echo: (heard.sent, host.now.since(heard.at)), doubt, progress })
     }
+}
+
+/// The last tick that every read here sees. One that joins several sites' rows goes back to the copy that is furthest behind,
+/// which matters only to the writers of awaited tables. They do not wait for a copy that has stalled.
+fn readable_through(host: &Host) -> Tick {
+    let view = &host.replica.view;
+    let own = view.frontier.own.marks.late;
+    if view.plan().settings.await_holders.is_empty() {
+        return own;
+    }
+    let moving =
+        limits(&view.plan().placement, &view.frontier).into_iter().filter(|&at| !view.has_stalled(host.now, at));
+    moving.map(|at| if at == Position::end_of(at.tick) { at.tick } else { at.tick.previous() }).fold(own, Tick::min)
 }

@@ -94,7 +94,7 @@ impl CatchUp {
         let (mut bytes, bytes_max) = (0, self.context.tuning.packet_bytes);
         let fits = |it: &&Attested| {
             let has_room = bytes < bytes_max;
-            bytes += it.change.catalog.bytes() + it.signature.as_ref().map_or(0, |signature| signature.bytes.len());
+            bytes += it.change.bytes() + it.signature.as_ref().map_or(0, |signature| signature.bytes.len());
             has_room
         };
         let sent: Vec<_> = changes.iter().take_while(fits).cloned().collect();

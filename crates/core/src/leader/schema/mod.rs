@@ -45,7 +45,7 @@ use super::Host;
 use super::contacts::Contacts;
 use super::pending::Pending;
 use crate::context::Context;
-use crate::{Output, Term};
+use crate::{DiskError, Output, Term};
 
 pub(super) struct SchemaAgreement {
     context: Arc<Context>,
@@ -88,7 +88,7 @@ impl SchemaAgreement {
             _ => {}
         }
         self.catch_up.note(from.site, adopted);
-        if self.trust.admits(from.site, &content) {
+        if self.trust.admits(from.site, &content, &pending.frontier.changes) {
             self.take_in(now, from.site, adopted, content, pending);
         }
     }
@@ -110,7 +110,7 @@ impl SchemaAgreement {
 
     /// Tells other sites what is committed, and says whether [`Self::poll`] now has more to do. It must come before the
     /// stream is sent, whose packets may need the change.
-    pub fn publish(&mut self, host: &mut Host, contacts: &Contacts, pending: &Pending) -> bool {
+    pub fn publish(&mut self, host: &mut Host, contacts: &Contacts, pending: &Pending) -> Result<bool, DiskError> {
         let state = &host.replica.state;
         let committed = &state.frontier.changes;
         let mut has_news =
@@ -123,10 +123,13 @@ impl SchemaAgreement {
                 send(host, contacts, site, Content::Report(report));
             }
         }
-        for (site, content) in self.catch_up.poll(host.now, committed, contacts) {
+        for (site, mut content) in self.catch_up.poll(host.now, committed, contacts) {
+            if let Content::Decided(changes) = &mut content {
+                committed.make_whole(changes, &*host.replica.view.store, self.context.tuning.packet_bytes)?;
+            }
             send(host, contacts, site, content);
         }
-        has_news
+        Ok(has_news)
     }
 
     fn take_in(&mut self, now: Moment, from: SiteId, adopted: ChangeNumber, content: Content, pending: &mut Pending) {

@@ -120,6 +120,7 @@ impl SchemaQueue {
                 .sites()
                 .filter(|&site| !placement.is_joining(site) && !placement.is_retired(site))
                 .collect(),
+            rows: rows.part_in(|fragment| !self.context.holders_of_rows(fragment).is_empty()),
         };
         let (position, change) = (rows.position, Arc::new(change));
         env.pending.prepare(self.trust.attest(change.clone(), Claim::Proposed), rows, held);

@@ -13,6 +13,7 @@ use tidemark_wire::schema::{Attested, Content, SchemaChange, Signature};
 
 use crate::Notary;
 use crate::context::Context;
+use crate::site::SchemaState;
 
 pub(super) struct Trust {
     context: Arc<Context>,
@@ -39,14 +40,21 @@ impl Trust {
     }
 
     /// Whether `content` is well formed, and `from` may say it.
-    pub fn admits(&self, from: SiteId, content: &Content) -> bool {
+    pub fn admits(&self, from: SiteId, content: &Content, own: &SchemaState) -> bool {
+        // A proposal that this site has made or accepted needs no signature, and its own may be from an earlier authority.
+        let is_known = |it: &Attested| {
+            let known = own.prepared.iter().map(|(it, _)| it).chain(own.vote.accepted.iter().map(|(_, it)| it));
+            known.map(|known| encoding::encode(&*known.change)).any(|known| known == encoding::encode(&*it.change))
+        };
         let is_listed = |site| self.context.plan.may_administer(site);
         match content {
             Content::Solicit(ballot) => ballot.is_none_or(|ballot| ballot.site == from && is_listed(from)),
             Content::Propose(ballot, it) => {
                 ballot.site == from && is_listed(from) && self.believes(from, it, Claim::Proposed)
             }
-            Content::Report(report) => report.proposal.iter().all(|it| self.believes(from, it, Claim::Proposed)),
+            Content::Report(report) => {
+                report.proposal.iter().all(|it| self.believes(from, it, Claim::Proposed) || is_known(it))
+            }
             Content::Decided(changes) => changes.iter().all(|it| self.believes(from, it, Claim::Decided)),
         }
     }
@@ -57,7 +65,12 @@ impl Trust {
             (None, _) => plan.may_administer(change.origin),
             (Some((_, notary)), Some(Signature { signer, bytes })) => {
                 plan.may_administer(signer.site)
-                    && notary.verify(&plan.placement.node_name(*signer), &claim.about(change), bytes)
+                    && notary.verify(
+                        &plan.placement.node_name(*signer),
+                        &claim.about(change),
+                        bytes,
+                        change.position().tick,
+                    )
             }
             (Some(_), None) => false,
         };

@@ -8,6 +8,7 @@ pub(super) mod nodes;
 pub(super) mod progress;
 pub(super) mod standing;
 mod target;
+pub(super) mod voters;
 
 use std::path::PathBuf;
 use std::time::Duration;
@@ -96,6 +97,12 @@ async fn carry_out(folder: &Folder, standing: &Standing, target: Target) -> anyh
     let now = Standing::ask(folder, &roster).await?;
     ensure!(now.unfinished.is_none() || now.number() == target.number(), "another change has begun meanwhile");
     target::check_layouts(&target.cluster, standing, &now.layouts).context("a table was made during the change")?;
+    let named = voters::named(&roster).await;
+    if !named.is_empty() && roster.cluster.sites.iter().any(|site| !named.contains(&site.name)) {
+        voters::renew(&roster, &target.plan)
+            .await
+            .context("the new sites have no vote on the schema; run this again")?;
+    }
     if target.is_new || standing.unfinished.is_some() {
         say!("Placement {} is in force at every site.", target.number());
     }

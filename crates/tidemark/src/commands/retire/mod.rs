@@ -18,10 +18,9 @@ use tidemark_plan::{Cluster, Retirement, RetirementStep};
 use self::from_backup::Backup;
 use self::losses::Losses;
 use super::apply::standing::{Standing, leaders};
-use super::apply::{nodes, progress};
+use super::apply::{nodes, progress, voters};
 use crate::local::{Folder, FolderArgument};
 use crate::output::{note, say};
-use crate::sql::Connection;
 use crate::survey::Roster;
 
 /// A site counts as lost only if no other has heard from it for this long. That is ample for an election.
@@ -156,7 +155,9 @@ impl Job {
                 None => break None,
             }
         };
-        self.renew_voters().await.context("cannot take it out of the majority that changes the schema")?;
+        voters::renew(&self.survivors, &self.retirement.last)
+            .await
+            .context("cannot take it out of the majority that changes the schema")?;
         say!("{site} has been retired, and {heir} writes its rows.");
         if let Some(losses) = unaccepted {
             losses.show();
@@ -177,12 +178,30 @@ impl Job {
                 RetirementStep::Accept => format!("Opening the rows of {site} to writers."),
             }
         );
+        self.settle_schema(step).await.context("the sites cannot agree on the schema")?;
         // Every survivor has removed the site before the ends are gathered, so they are final. Each checks its own again.
         let ends = self.stream_ends(standing).await?;
         let number = standing.number().max(self.survivors.cluster.placement_number) + 1;
         let plan = self.retirement.plan_for(step, &standing.in_force, ends, number);
         let coordinator = progress::begin_plan(&self.survivors, standing, &plan).await?;
         self.follow(&coordinator, number, Some(step)).await
+    }
+
+    /// Makes the change of the schema that must come before `step`, if any must.
+    async fn settle_schema(&self, step: RetirementStep) -> anyhow::Result<()> {
+        let (survivors, last) = (&self.survivors, &self.retirement.last);
+        match step {
+            // The site still votes now, and without it nobody could name other voters.
+            RetirementStep::Remove if !voters::have_majority(survivors).await => voters::renew(survivors, last).await,
+            // A change that the lost site proposed is decided first, or else never. With it, its holders take in its rows.
+            RetirementStep::Gather => {
+                if voters::have_majority(survivors).await {
+                    voters::renew(survivors, last).await?;
+                }
+                voters::await_adoption(survivors).await
+            }
+            _ => Ok(()),
+        }
     }
 
     /// Waits for the end of a change. A handover never turns into a loss by itself, since the operator was promised none.
@@ -275,16 +294,6 @@ impl Job {
         let cluster = Cluster { placement_number: standing.number(), ids, ..self.survivors.cluster.clone() };
         let (roster, _) = nodes::adopt_cluster(&self.folder, standing, &cluster)?;
         nodes::stop_strays(&self.folder, &roster)
-    }
-
-    /// Each change of the schema names the sites that decide the next, so this makes two that cancel out.
-    async fn renew_voters(&self) -> anyhow::Result<()> {
-        let last = &self.retirement.last;
-        let site = last.placement.sites().find(|&site| last.may_administer(site)).context("no site may do that")?;
-        let connection = Connection::open(&self.survivors.dsn(last.placement.site_name(site))).await?;
-        connection.run("CREATE SCHEMA IF NOT EXISTS tidemark_retiring").await?;
-        connection.run("DROP SCHEMA IF EXISTS tidemark_retiring").await?;
-        Ok(())
     }
 }
 

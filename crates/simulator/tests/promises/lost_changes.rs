@@ -1,0 +1,90 @@
+//! Changes of the schema beside sites that join, or that are lost and retired in the middle of one.
+
+use std::collections::BTreeSet;
+
+use tidemark_base::{Placement, Plan, Stage, StreamEnd};
+use tidemark_core::{Freshness, Outcome};
+use tidemark_plan::{Retirement, RetirementStep};
+use tidemark_simulator::{Fault, Observation, Op, Simulation};
+
+use crate::cluster::*;
+
+#[test]
+fn a_change_that_outlives_its_site_keeps_its_rows_whether_they_are_few_or_in_pieces() -> Script {
+    for row_count in [3, 100] {
+        let mut outcomes = BTreeSet::new();
+        for delay in (0..900).step_by(30) {
+            let mut mix = mix();
+            mix.tuning.piece_bytes = 4096;
+            let mut cluster = start_with(mix)?;
+            let (berths, layout) = (cluster.place("berths", "TOP"), cluster.placement().layout("notes"));
+            let rows = (0..row_count).map(|key| Op::Put { place: berths, key, padding: 200 });
+            cluster.submit(members(TOP)[0], rows.chain([Op::CreateOrDrop { name: 1, layout }]).collect())?;
+            cluster.run_for(millis(delay))?;
+            members(TOP).into_iter().try_for_each(|node| cluster.inject(Fault::Crash(node)))?;
+            retire_top(&mut cluster)?;
+            for site in [MIDDLE, LOW] {
+                let node = cluster.roles(site)[0];
+                let tables = cluster.read(node, vec![Op::ListTables], Freshness::default()).expect("reads go on");
+                let [Observation::Scanned { rows: tables, .. }] = &tables.transcript[..] else { panic!("not a scan") };
+                let has_change = tables.iter().any(|(key, _)| key.last() == Some(&1));
+                let found = keys(&cluster.scan(node, berths)).len();
+                let expected = if has_change { usize::from(row_count) } else { 0 };
+                assert_eq!(found, expected, "rows at {site:?}, when TOP was lost after {delay} ms");
+                outcomes.insert(has_change);
+            }
+        }
+        assert_eq!(outcomes.len(), 2, "TOP is lost both before and after its change can be decided");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_node_that_loses_its_leader_names_a_site_that_has_joined_since_it_started() -> Script {
+    let (last, mut spec) = (plan(), plan().placement.spec().clone());
+    spec.sites.pop();
+    spec.copies.clear();
+    let mut cluster = Simulation::new(mix().founded_with(last.with_placement(Placement::new(spec), &last)), 0)?;
+    cluster.run_for(millis(3000))?;
+    let number = cluster.change_plan(TOP, &last);
+    assert!(cluster.run_until(millis(30_000), |it| it.stage_at(LOW) == Some((number, Stage::Settled)))?);
+    cluster.run_for(millis(2000))?;
+
+    // The node is cut off once it has adopted the change, and before the leader can say who else has.
+    let (node, layout) = (cluster.roles(TOP)[1], cluster.placement().layout("notes"));
+    let id = cluster.submit(node, vec![Op::CreateOrDrop { name: 1, layout }])?;
+    assert!(cluster.run_until(millis(2000), |it| it.status(node).is_some_and(|it| it.placement.schema_change > 0))?);
+    cluster.separate(vec![node], cluster.nodes().into_iter().filter(|&other| other != node).collect())?;
+    let Outcome::Finished(finished) = cluster.await_outcome(id)? else { panic!("the change has committed") };
+    assert_eq!(finished.absent, [MIDDLE, LOW]);
+    Ok(())
+}
+
+/// As `tidemark retire` does it, up to the acceptance of the loss.
+fn retire_top(cluster: &mut Simulation) -> Script {
+    let first = plan();
+    let rest = Placement::new(first.placement.spec().handed_over("TOP", "MIDDLE").without("TOP"));
+    let last = first.with_placement(rest, &first);
+    let retirement = Retirement { site: "TOP".into(), heir: "MIDDLE".into(), last };
+    let sealed = retirement.plan_for(RetirementStep::Seal, &first, Default::default(), 1);
+    change_to(cluster, &sealed)?;
+
+    // Whatever becomes of this one, the lost site's change is decided before it.
+    cluster.write(members(MIDDLE)[0], vec![Op::CreateOrDrop { name: 2, layout: first.placement.layout("notes") }])?;
+    cluster.run_for(millis(3000))?;
+    let end_at = |site| {
+        let status = cluster.status(cluster.roles(site)[0]).expect("it leads");
+        (site, status.placement.stream_ends.get("TOP").copied().unwrap_or(StreamEnd::NOTHING))
+    };
+    let gathered = retirement.plan_for(RetirementStep::Gather, &sealed, [MIDDLE, LOW].map(end_at).into(), 2);
+    change_to(cluster, &gathered)?;
+    cluster.run_for(millis(1000))
+}
+
+fn change_to(cluster: &mut Simulation, plan: &Plan) -> Script {
+    let number = cluster.change_plan(MIDDLE, plan);
+    let is_settled =
+        |it: &Simulation| [MIDDLE, LOW].map(|site| it.stage_at(site)) == [Some((number, Stage::Settled)); 2];
+    assert!(cluster.run_until(millis(30_000), is_settled)?, "change {number} does not end");
+    Ok(())
+}
