@@ -1,6 +1,7 @@
 //! Small numbers that stand for the names in the cluster file. [`crate::Placement`] maps between the two.
 //!
-//! An *id* is given to a name once, and never changes or passes to another name. Keys, stored state and messages use
+//! An *id* is given to a name once, and never changes or passes to another name, unless that is a table's name which the
+//! cluster file has ceased to list. Keys, stored state and messages use
 //! ids, so a cluster can gain a site or a table, or change its order, without rewriting any of them. Ids sort, so that
 //! they can be the keys of maps, but their order means nothing: ask the [`crate::Placement`] for a site's place in the order.
 
@@ -78,6 +79,9 @@ pub struct Ids {
 
 impl Ids {
     pub const FIRST_OWNER: u16 = 0;
+    /// Groups that a running cluster gains are numbered from here. A site that joins finds its part of each sequence by its
+    /// id, and those parts shrink as the ids rise, so groups must not use the low ones up.
+    pub const FIRST_LATER_GROUP: u16 = 12_000;
     pub const FIRST_TABLE: u16 = LayoutId::PRIVATE.0 + 1;
 
     /// Gives each name that has no id yet a new one. A table may have brought a high one with it: see [`LayoutId::for_table`].
@@ -86,11 +90,21 @@ impl Ids {
         owners: impl IntoIterator<Item = &'a String>,
         tables: impl IntoIterator<Item = &'a String>,
     ) {
-        let above_all = self.owners.values().max().map_or(Self::FIRST_OWNER, |highest| highest + 1);
-        assign(&mut self.owners, above_all, owners);
+        let first = self.next_site().0;
+        assign(&mut self.owners, first, owners);
         let given = self.tables.values().filter(|&&id| id < LayoutId::PRIVATE.for_table(0).0);
         let above_given = given.max().map_or(Self::FIRST_TABLE, |highest| highest + 1);
         assign(&mut self.tables, above_given, tables);
+    }
+
+    pub fn assign_later_groups<'a>(&mut self, groups: impl IntoIterator<Item = &'a String>) {
+        assign(&mut self.owners, Self::FIRST_LATER_GROUP, groups);
+    }
+
+    /// No site has had this id or a higher one.
+    pub fn next_site(&self) -> SiteId {
+        let given = self.owners.values().filter(|&&id| id < Self::FIRST_LATER_GROUP);
+        SiteId(given.max().map_or(Self::FIRST_OWNER, |highest| highest + 1))
     }
 }
 

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 pub use self::changing::Stage;
 pub use self::lineage::Lineage;
 pub use self::retiring::{Loss, StreamEnd, Withheld};
-use crate::{Fragment, Ids, LayoutId, NodeId, OwnerId, Position, Rank, SiteId};
+use crate::{Fragment, Ids, LayoutId, NodeId, OwnerId, Position, Rank, SiteId, TableId};
 
 /// A placement by name. All that the data on a node's disk depends on is here.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
@@ -194,9 +194,9 @@ impl Placement {
                 }
             };
             place(LayoutId::PRIVATE, None, None);
-            if index.is_some() || is_retired {
-                place(LayoutId::HOME, None, Some(&everywhere));
-            }
+            // A group is no table's home. Its members hold this layout all the same, so that whichever layout a table
+            // has, naming it or ceasing to never takes rows from their writers.
+            place(LayoutId::HOME, None, Some(&everywhere).filter(|_| index.is_some() || is_retired));
             for (table, &layout) in &tables {
                 let [copies, reports] = [&spec.copies, &spec.report_copies].map(|copies| copies.get(table)?.get(name));
                 place(layout, copies, reports);
@@ -215,6 +215,11 @@ impl Placement {
             let schema = Holding { mode: Mode::Group, marked_writers: vec![], eager_peers: vec![], audience: others };
             held.insert((LayoutId::SCHEMA, Fragment::SCHEMA.owner), schema);
             let requests = Holding { mode: Mode::Own, marked_writers: vec![], eager_peers: vec![], audience: vec![] };
+            // An heir answers for the request ids of the sites whose rows it writes.
+            let inherited = spec.heirs.keys().map(|name| OwnerId(spec.ids.owners[name]));
+            for owner in inherited.filter(|owner| owners[usize::from(owner.0)].writers == [*site]) {
+                held.insert((LayoutId::REQUESTS, owner), requests.clone());
+            }
             held.insert((LayoutId::REQUESTS, OwnerId(site.0)), requests);
         }
 
@@ -377,6 +382,19 @@ impl Placement {
     /// matters only for the sites that have a [`Fragment::home_marker`].
     pub fn holdings(&self, site: SiteId) -> impl Iterator<Item = (LayoutId, OwnerId, &Holding)> {
         of_users(&self.site(site).holdings)
+    }
+
+    /// Whether `site` holds the same rows here as in `other`, however it holds them.
+    pub fn holds_the_same(&self, other: &Self, site: SiteId) -> bool {
+        // A layout that only one of the two names is held in the other like those that it does not name.
+        let is_within = |one: &Self, other: &Self| {
+            let layouts = BTreeSet::from_iter(other.layouts.iter().chain(&[LayoutId::PRIVATE, LayoutId::HOME]));
+            let fragments = layouts.into_iter().flat_map(|&layout| {
+                one.owners().map(move |owner| Fragment { table: TableId { layout, serial: 0 }, owner })
+            });
+            fragments.into_iter().all(|it| one.holding(site, it).is_some() == other.holding(site, it).is_some())
+        };
+        is_within(self, other) && is_within(other, self)
     }
 
     /// The sites with a lazy edge into `site`. Its clock follows their marks.

@@ -57,6 +57,10 @@ impl PlanSpec {
         }
     }
 
+    pub fn settings(&self) -> &Settings {
+        &self.settings
+    }
+
     /// This plan with the number and the ids of `later`. An id that a change has given out stays taken if that is undone.
     pub fn renewed_as(&self, later: &Self) -> Self {
         Self { placement: self.placement.renewed_as(&later.placement), ..self.clone() }
@@ -140,8 +144,11 @@ impl PlacementSpec {
         if let Some(name) = self.groups.keys().find(|&name| !new.groups.contains_key(name)) {
             return Err(format!("the group {name} is missing; its rows would have no owner, so keep one member in it"));
         }
-        for (old_ids, new_ids) in [(&self.ids.owners, &new.ids.owners), (&self.ids.tables, &new.ids.tables)] {
-            if let Some((name, id)) = old_ids.iter().find(|&(name, id)| new_ids.get(name) != Some(id)) {
+        // A name that is no longer listed places no rows, so it may come back with the layout of another table.
+        let is_listed = |name: &String| self.copies.contains_key(name) || self.report_copies.contains_key(name);
+        let tables = self.ids.tables.iter().filter(|(name, _)| is_listed(name)).map(|it| (it, &new.ids.tables));
+        for ((name, id), new_ids) in self.ids.owners.iter().map(|it| (it, &new.ids.owners)).chain(tables) {
+            if new_ids.get(name) != Some(id) {
                 return Err(format!("{name} has the id {id}, and the stored rows depend on that"));
             }
         }

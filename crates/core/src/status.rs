@@ -231,7 +231,7 @@ impl View {
         });
         let inboxes = self.frontier.inboxes.by_writer();
         let stream_ends =
-            inboxes.map(|(site, inbox)| (self.context.name(site).to_owned(), inbox.stream_end())).collect();
+            inboxes.map(|(site, _)| (self.context.name(site).to_owned(), self.frontier.stream_end(site))).collect();
         let (placement, changes) = (self.context.placement(), &self.frontier.changes);
         let voters =
             changes.named_voters(placement).into_iter().map(|site| self.context.name(site).to_owned()).collect();

@@ -7,7 +7,7 @@
 
 use bytes::Bytes;
 use minicbor::{Decode, Encode};
-use tidemark_base::{Access, Fragment, Position, Stop, adapter, encoding};
+use tidemark_base::{Access, Fragment, Position, Row, Stop, adapter, encoding};
 
 use crate::program::{Digest, digest, encode};
 use crate::{Answer, Call, End, Identity, Input, Report, errors};
@@ -71,12 +71,26 @@ impl RequestId {
         requests.key(&[&role, self.name.as_bytes(), &[0]].concat())
     }
 
+    /// Looks under `key`, and then among the ids that this site has inherited from retired ones.
+    fn find(key: &[u8], access: &mut dyn Access) -> Result<Option<Row>, Stop> {
+        let (placement, site) = (access.placement(), access.site());
+        let inherited = placement.homes_written_by(site).skip(1).map(|it| Fragment::requests(placement.owner_of(it)));
+        let held = inherited.filter(|&it| it != Fragment::of(key) && placement.holding(site, it).is_some());
+        let others: Vec<_> = held.map(|fragment| fragment.key(&key[Fragment::BYTES..])).collect();
+        for key in [key].into_iter().chain(others.iter().map(|key| &key[..])) {
+            if let Some(row) = access.get(key)? {
+                return Ok(Some(row));
+            }
+        }
+        Ok(None)
+    }
+
     /// The report for an attempt whose id is used already, if it is.
     ///
     /// An attempt that is about to commit must have the same calls as the first. Any other has shown only its first few
     /// calls, and counts as a repeat if the first attempt began with those.
     pub(crate) fn look_up(&self, key: &[u8], commits: bool, access: &mut dyn Access) -> Result<Option<Report>, Stop> {
-        let Some(row) = access.get(key)? else { return Ok(None) };
+        let Some(row) = Self::find(key, access)? else { return Ok(None) };
         let Ok((first, answers)) = encoding::decode_first::<Header>(&row.value) else {
             return Ok(Some(Report::failed(errors::internal("the record of this request id cannot be read"))));
         };

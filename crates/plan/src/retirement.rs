@@ -33,8 +33,8 @@ impl Retirement {
     pub fn next_step(&self, in_force: &Plan, is_lost: bool) -> Option<RetirementStep> {
         let placement = &in_force.placement;
         Some(match (placement.site_named(&self.site), &placement.spec().loss) {
-            (Some(site), _) if placement.is_retired(site) => RetirementStep::Remove,
             (Some(_), _) if is_lost => RetirementStep::Seal,
+            (Some(site), _) if placement.is_retired(site) => RetirementStep::Remove,
             (Some(_), _) => RetirementStep::HandOver,
             (None, Some(loss)) if loss.ends.is_none() => RetirementStep::Gather,
             (None, Some(_)) => RetirementStep::Accept,

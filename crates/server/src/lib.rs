@@ -23,6 +23,7 @@ mod directory;
 mod disk;
 mod driver;
 mod faults;
+mod file_edits;
 mod hot_rows;
 mod lifetime;
 mod limited_port;
@@ -48,3 +49,6 @@ pub use listeners::is_loopback;
 pub use secrets::{NodeSecrets, Secrets};
 pub use start::run;
 pub use tls::{AUTHORITY_FILE, Authority, Credentials, Trust};
+
+/// The exit status of a node that has been told that its site is retired.
+pub const EXIT_RETIRED: i32 = 3;

@@ -80,6 +80,7 @@ impl Parts {
     fn start(self, poller: Poller, listeners: Listeners, clients: &Handle) -> anyhow::Result<Lifetime> {
         let executor = Arc::new(SqlExecutor::with_founder(&self.config.secrets.client_user));
         let mut node = self.start_node(executor.clone());
+        crate::file_edits::check_and_note(&self.config.plan, &node, &self.arguments.data_dir)?;
         for lost in self.disk.expect(self.disk.folder().lost_logs()) {
             self.disk.expect(node.handle(clock::now(), Input::DataSetAside(lost)));
         }

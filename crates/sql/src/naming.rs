@@ -66,6 +66,12 @@ pub fn table_layouts(access: &mut dyn Access) -> Option<BTreeMap<String, LayoutI
     Some(Catalog::new(access).tables().ok()?.iter().map(|table| (table.name.clone(), table.id.layout)).collect())
 }
 
+/// The home of each table that has one. `None` if the catalog cannot be read now.
+pub fn table_homes(access: &mut dyn Access) -> Option<BTreeMap<String, String>> {
+    let tables = Catalog::new(access).tables().ok()?;
+    Some(tables.iter().filter_map(|table| Some((table.name.clone(), table.home.clone()?))).collect())
+}
+
 fn find_table(fragment: Fragment, access: &mut dyn Access) -> Option<Arc<Table>> {
     let has =
         |table: &Arc<Table>| table.id == fragment.table || table.indexes.iter().any(|index| index.id == fragment.table);

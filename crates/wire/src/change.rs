@@ -79,6 +79,20 @@ pub struct PlacementReport {
     /// The last chunk of that fill which it has stored.
     #[n(5)]
     pub filled: Option<ReseedProgress>,
+    /// At [`Stage::Switch`], once it is ready or waits for just one site.
+    #[n(10)]
+    pub switched: Option<Switched>,
+}
+
+/// What the other sites must know of one at the switch, to end a change without a site that has been lost.
+#[derive(Clone, Copy, Debug, Encode, Decode)]
+pub struct Switched {
+    /// The holder that has yet to confirm its stream.
+    #[n(0)]
+    pub awaited: Option<SiteId>,
+    /// Its early clock, or the newest version that it has of another site's if that is later.
+    #[n(1)]
+    pub clock: Tick,
 }
 
 /// Part of the rows that one writer has of another site's new copies.

@@ -4,6 +4,9 @@
 //! member that leaves a group does, and is then *idle*: it holds nothing and serves nobody. The second
 //! [removes](PlacementSpec::without) it, which needs no answer from it.
 //!
+//! A site that is lost during its handover is retired as lost. An heir that it had filled counts as a holder of all that it
+//! inherits. If the handover had got to the switch, the site is idle already, and nothing has to be sealed.
+//!
 //! A site that is **lost** leaves in three:
 //!
 //! 1. It is [removed](Placement::after_losing) at once. Each survivor stops taking its stream, drops its fences, and *seals*
@@ -26,7 +29,8 @@ use crate::{Fragment, LayoutId, OwnerId, SiteId};
 pub struct Loss {
     #[n(0)]
     pub site: SiteId,
-    /// All that it could write, each with the survivors that held it.
+    /// All that it could write, each with the survivors that held it. Once the ends are agreed, those include an heir that
+    /// it had filled.
     #[n(1)]
     pub holders: BTreeMap<(LayoutId, OwnerId), Vec<SiteId>>,
     /// By survivor. Until these are agreed, the rows are sealed.
@@ -40,9 +44,14 @@ pub struct StreamEnd {
     /// The number of the last record.
     #[n(0)]
     pub record: u64,
-    /// False if the survivor has only part of a reseed, or lacks the rows of a change of the schema that may yet be decided.
+    /// False if the survivor has only part of a reseed, was filled with rows that are ahead of the stream, or lacks the rows of
+    /// a change of the schema that may yet be decided.
     #[n(1)]
     pub is_clean: bool,
+    /// Whether the survivor is the heir, and had been sent all the site's rows in a handover that was cut short.
+    #[cbor(n(2), default)]
+    #[serde(default)]
+    pub is_filled: bool,
 }
 
 /// Why rows that a lost site could write are not in full use.
@@ -56,7 +65,7 @@ pub enum Withheld {
 
 impl StreamEnd {
     /// At a site that has never had any of the stream.
-    pub const NOTHING: Self = Self { record: 0, is_clean: true };
+    pub const NOTHING: Self = Self { record: 0, is_clean: true, is_filled: false };
 }
 
 impl Loss {
@@ -75,7 +84,8 @@ impl Loss {
     /// Whether the copy at `site` is known to be the same as the one that is kept.
     pub(super) fn is_kept_at(&self, site: SiteId, key: (LayoutId, OwnerId)) -> bool {
         let (Some(ends), Some(source)) = (&self.ends, self.source(key)) else { return false };
-        let is_alike = ends.get(&site).is_some_and(|end| end.is_clean && Some(end) == ends.get(&source));
+        let clean_record = |site| ends.get(&site).filter(|end| end.is_clean).map(|end| end.record);
+        let is_alike = clean_record(site).is_some() && clean_record(site) == clean_record(source);
         site == source || is_alike && self.holders[&key].contains(&site)
     }
 }
@@ -108,7 +118,23 @@ impl PlacementSpec {
     }
 
     pub fn with_stream_ends(&self, ends: BTreeMap<SiteId, StreamEnd>) -> Self {
-        Self { loss: self.loss.clone().map(|loss| Loss { ends: Some(ends), ..loss }), ..self.clone() }
+        let Some(mut loss) = self.loss.clone() else { return self.clone() };
+        for (&heir, _) in ends.iter().filter(|(_, end)| end.is_filled) {
+            for (_, holders) in loss.holders.iter_mut().filter(|((_, owner), _)| self.is_only_writer(heir, *owner)) {
+                if let Err(place) = holders.binary_search(&heir) {
+                    holders.insert(place, heir);
+                }
+            }
+        }
+        Self { loss: Some(Loss { ends: Some(ends), ..loss }), ..self.clone() }
+    }
+
+    /// Whether `site` alone writes the rows of `owner`, which is a retired site or a group.
+    fn is_only_writer(&self, site: SiteId, owner: OwnerId) -> bool {
+        let is_site = |name: &String| self.ids.owners.get(name) == Some(&site.0);
+        let is_owner = |name: &String| self.ids.owners.get(name) == Some(&owner.0);
+        self.heirs.iter().any(|(name, heir)| is_site(heir) && is_owner(name))
+            || self.groups.iter().any(|(name, members)| members.iter().all(is_site) && is_owner(name))
     }
 
     pub fn with_loss_accepted(&self) -> Self {
@@ -159,7 +185,8 @@ impl PlacementSpec {
             // Only the order may change, since a copy that is dropped or added now would not be among the loss's holders.
             let has_same_sites = BTreeSet::from_iter(&self.sites) == BTreeSet::from_iter(&new.sites);
             let is_next = match (&loss.ends, &new.loss) {
-                (None, Some(next)) => (loss.site, &loss.holders) == (next.site, &next.holders),
+                (None, Some(Loss { ends: Some(ends), .. })) => self.with_stream_ends(ends.clone()).loss == new.loss,
+                (None, Some(next)) => next == loss,
                 (None, None) => false,
                 (Some(_), next) => next.as_ref().is_none_or(|next| next == loss),
             };
@@ -170,7 +197,7 @@ impl PlacementSpec {
         let Some(name) = self.site_removed_by(new) else {
             return ensure(new.loss.is_none(), "no site has been lost");
         };
-        let expected = match self.heirs.contains_key(name) {
+        let expected = match self.heirs.contains_key(name) && new.loss.is_none() {
             true => self.without(name),
             false => Placement::new(self.clone()).after_losing(name, &new.heirs[name]),
         };
@@ -206,6 +233,12 @@ impl Placement {
         let inherited = of_heir.filter_map(|(name, _)| self.owner_named(name));
         let passing = self.has_site(site).then(|| self.site(site).change.changing_writer_of.iter().copied());
         [site].into_iter().chain(inherited.chain(passing.into_iter().flatten()).map(|owner| SiteId(owner.0)))
+    }
+
+    /// The site that is handing its rows over to `site` in this change, if any is.
+    pub fn predecessor_of(&self, site: SiteId) -> Option<SiteId> {
+        let mut passing = self.site(site).change.changing_writer_of.iter().map(|owner| SiteId(owner.0));
+        passing.find(|&other| other != site && self.has_site(other))
     }
 
     /// Whether a lost site could write `fragment`, and its retirement has yet to end.

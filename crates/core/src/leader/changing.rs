@@ -12,7 +12,7 @@ use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use tidemark_base::{Fragment, Moment, OwnerId, Plan, SiteId, Span, Stage, TableId};
+use tidemark_base::{Fragment, Moment, OwnerId, Plan, SiteId, Span, Stage, TableId, Tick};
 use tidemark_wire::change::{Adoption, Change, FillChunk, PlacementReport, Step};
 use tidemark_wire::event::Event;
 use tidemark_wire::stream::ReseedProgress;
@@ -26,9 +26,35 @@ use crate::{DiskError, PlacementStatus, Store};
 
 impl Leader {
     pub fn begin_change(&mut self, plan: &Plan) {
+        match self.site_lost_at_switch(plan) {
+            Some(_) => self.awaited_removal = Some(Box::new(plan.clone())),
+            None => self.begin_now(plan, None),
+        }
+    }
+
+    /// The site that `plan` removes as lost, if this one stands at the switch, and so must first hear from all the others.
+    fn site_lost_at_switch(&self, plan: &Plan) -> Option<SiteId> {
+        let lost = plan.placement.spec().loss.as_ref()?.site;
+        (self.context.stage() == Stage::Switch && self.context.placement().has_site(lost)).then_some(lost)
+    }
+
+    fn begin_removal_if_due(&mut self, host: &Host) {
+        let Some(plan) = self.awaited_removal.take() else { return };
+        let Some((lost, step)) = self.site_lost_at_switch(&plan).zip(self.context.step()) else {
+            return self.begin_now(&plan, None);
+        };
+        let site = self.context.site;
+        self.coordinator.hear(site, self.readiness.report(host.now, site, host.replica, &self.sender, &self.contacts));
+        match self.coordinator.switched_without(lost, step, host, &mut self.contacts) {
+            Some(after) => self.begin_now(&plan, Some(after)),
+            None => self.awaited_removal = Some(plan),
+        }
+    }
+
+    fn begin_now(&mut self, plan: &Plan, switched: Option<Tick>) {
         let begun = match self.recognition.advice().filter(|_| self.recognition.is_waiting()) {
             Some(advice) => Err(advice),
-            None => self.adopter.begin(&self.context, plan),
+            None => self.adopter.begin(&self.context, plan, switched),
         };
         self.refused_change = begun.err().map(|reason| (plan.placement.spec().number, reason));
     }
@@ -109,6 +135,7 @@ impl Leader {
 
     /// What the coordinator does at each heartbeat.
     pub(super) fn coordinate(&mut self, host: &mut Host) {
+        self.begin_removal_if_due(host);
         let (replica, site) = (host.replica, self.context.site);
         let step = Coordinator::own_step(&replica.context, replica.state.placing.has_ended);
         let Some(step) = step.filter(|_| !self.is_adopting && !self.adopter.is_waiting()) else { return };

@@ -104,6 +104,8 @@ pub(crate) struct Leader {
     fills: Fills,
     /// The number of the last change of placement that it could not begin, and why.
     refused_change: Option<(u32, String)>,
+    /// The removal of a site that was lost at the switch, until all the others are known to have switched.
+    awaited_removal: Option<Box<tidemark_base::Plan>>,
     /// By member: the run that this leader has proposed to admit, and the entry once it is committed.
     admissions: BTreeMap<u8, (Incarnation, Option<EntryId>)>,
     deduplicator: Deduplicator,
@@ -147,6 +149,7 @@ impl Leader {
             coordinator: Coordinator::default(),
             fills: Fills::default(),
             refused_change: None,
+            awaited_removal: None,
             context,
             installer: Installer::default(),
             admissions: BTreeMap::new(),

@@ -212,6 +212,11 @@ impl Node {
         self.context.change.as_ref().map(|(change, _)| &change.new)
     }
 
+    /// What the changes with this number that the site has learned of were to lead to. It reads the store.
+    pub fn plans_numbered(&self, number: u32) -> Result<Vec<PlanSpec>, DiskError> {
+        crate::site::plans_numbered(&*self.replica.view.store, self.context.placement(), number)
+    }
+
     /// When to poll again if no input comes.
     pub fn wake_at(&self) -> Moment {
         if self.has_entries_to_apply() {

@@ -2,8 +2,10 @@
 //!
 //! Nothing here commits a write: at COMMIT the statements go to the leader and run again.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
-use tidemark_base::{Access, Moment, Placement, Position, SiteId, Stop, Workload};
+use tidemark_base::{Access, Moment, Placement, Plan, Position, SiteId, Stop, Workload};
 use tidemark_wire::schema::ChangeNumber;
 
 use super::{Answer, Pin, ReadRequest, View};
@@ -38,6 +40,17 @@ struct Anchor {
     /// The last change of the schema that its statements could see. A change arrives after its position has passed, so
     /// this can move while the position does not.
     schema: Option<ChangeNumber>,
+    /// The plan that its statements ran under. A statement that names no owner reads those whose rows the site holds.
+    plan: Option<Arc<Plan>>,
+}
+
+impl Anchor {
+    /// Whether the site has gained or lost a copy since the last statement.
+    fn has_other_copies_than(&self, view: &View) -> bool {
+        self.plan.as_ref().is_some_and(|plan| {
+            !Arc::ptr_eq(plan, view.plan()) && !plan.placement.holds_the_same(&view.plan().placement, view.site())
+        })
+    }
 }
 
 /// What came of one statement on a [`Snapshot`].
@@ -120,8 +133,10 @@ impl Snapshot {
             return refusal.filter(|_| before.anchor.position.is_none()).map_or(Step::Replay, Step::Wait);
         };
         let schema_at = |at| Some(view.frontier.changes.in_force_at(at));
-        if before.anchor.schema.is_some() && before.anchor.schema != schema_at(at) {
-            self.anchor = Anchor { pin: Some(pin), schema: None, ..before.anchor };
+        if before.anchor.schema.is_some() && before.anchor.schema != schema_at(at)
+            || before.anchor.has_other_copies_than(view)
+        {
+            self.anchor = Anchor { pin: Some(pin), schema: None, plan: None, ..before.anchor };
             return Step::Replay;
         }
         let mut run = Run::on_snapshot(view, now, at, self.request.workload, budget);
@@ -162,6 +177,7 @@ impl Snapshot {
                     pin,
                     newest_answered,
                     schema: schema_at(run.at),
+                    plan: Some(view.plan().clone()),
                 };
                 self.usage = run.usage;
                 self.may_miss_commit = run.may_miss_commit && run.at.tick < view.time.at(self.request.began);
@@ -227,9 +243,13 @@ impl Snapshot {
         // Taken anew each time, since a new store knows nothing of the old pin.
         self.anchor.pin = view.readers.pin(at).filter(|_| at > Position::MIN);
         let schema = view.frontier.changes.in_force_at(at);
-        if self.anchor.pin.is_none() || *self.anchor.schema.get_or_insert(schema) != schema {
+        if self.anchor.pin.is_none()
+            || *self.anchor.schema.get_or_insert(schema) != schema
+            || self.anchor.has_other_copies_than(view)
+        {
             return Step::Refused(Refusal::Expired(at));
         }
+        self.anchor.plan = Some(view.plan().clone());
         let mut run = Run::on_snapshot(view, now, at, self.request.workload, budget);
         match (statement(&mut run), run.limit) {
             (Err(stop @ (Stop::Disk(_) | Stop::OutOfTime | Stop::OutOfMemory)), _) | (Err(stop), None) => {

@@ -297,6 +297,7 @@ impl Frontier {
         let is_gone = |fragment| is_purged(next, step.stage, site, fragment);
         self.forget_fragments(is_gone);
         self.forget_late_terms(is_gone);
+        self.keep_inheritance(next);
         Arc::make_mut(&mut self.new_copies).adopt(next, step, site);
         self.inboxes.adopt(next, site);
         // A writer that no longer streams any of a fence's rows to this site may never tell it of the lift.
@@ -312,6 +313,27 @@ impl Frontier {
         for (&fragment, late) in Arc::make_mut(&mut self.own.late) {
             late.missing.retain(|&mut peer| next.has_site(peer) && next.receives(peer, fragment));
         }
+    }
+
+    /// If `next` removes a site that was handing over to this one, what that site has sent may be the only copy of its rows.
+    fn keep_inheritance(&mut self, next: &Placement) {
+        let is_written_here = |owner| next.writers(owner) == [self.site];
+        let Some(loss) = next.spec().loss.as_ref().filter(|loss| is_written_here(next.owner_of(loss.site))) else {
+            return;
+        };
+        let Some(inheritance) = self.new_copies.inheritance(loss.site, self.inbox(loss.site)) else { return };
+        let filled =
+            loss.holders.iter().filter(|(key, holders)| is_written_here(key.1) && !holders.contains(&self.site));
+        Arc::make_mut(&mut self.new_copies).keep_inheritance(loss.site, filled.map(|(&key, _)| key));
+        let (newest, inbox) = (self.new_copies.fill_from(loss.site).newest, self.inboxes.get_mut(loss.site));
+        inbox.newest_reseeded = newest.into_iter().fold(inbox.newest_reseeded, Position::max);
+        inbox.inheritance = Some(inheritance);
+    }
+
+    /// How far the stream of `writer` has got here. That is final once the writer has been removed.
+    pub fn stream_end(&self, writer: SiteId) -> tidemark_base::StreamEnd {
+        let inbox = self.inbox(writer);
+        inbox.stream_end(inbox.inheritance.or_else(|| self.new_copies.inheritance(writer, inbox)))
     }
 
     /// The highest `_version` that a deletion has had, for each fragment that has had any.

@@ -50,9 +50,20 @@ pub(crate) struct Inbox {
     /// If the writer is lost first, they are taken from here. Otherwise a table that a change has copied would be empty.
     #[cbor(n(10), with = "adapter", default)]
     pub rows_due: Arc<Vec<Update>>,
+    /// What this site had of the writer's rows as its heir, if the writer was lost during its handover.
+    #[n(20)]
+    pub(super) inheritance: Option<Inheritance>,
     /// Counts the reseed chunks that this process has seen. Only a difference between two of its frontiers means anything.
     #[cbor(skip)]
     pub reseed_chunks: u64,
+}
+
+/// All the rows of a site that was handing them over to this one.
+#[derive(Clone, Copy, Debug, Encode, Decode)]
+pub(crate) struct Inheritance {
+    /// Whether the stream has caught up with the fill. Until then the copy may have part of a transaction.
+    #[n(0)]
+    pub is_clean: bool,
 }
 
 static UNUSED: LazyLock<Inbox> = LazyLock::new(Inbox::default);
@@ -70,13 +81,14 @@ impl Inbox {
     }
 
     /// How far the stream has got. That is final once its writer has been removed.
-    pub fn stream_end(&self) -> StreamEnd {
+    pub(super) fn stream_end(&self, inheritance: Option<Inheritance>) -> StreamEnd {
         #[cfg(debug_assertions)]
         if crate::Mistake::TakeCopiesForEqual.is_planted() {
             return StreamEnd::NOTHING;
         }
         let lacks_prepared = self.lacks_prepared || self.promises.prepared.is_some() || !self.rows_due.is_empty();
-        StreamEnd { record: self.received.0, is_clean: self.reseed.is_none() && !lacks_prepared }
+        let is_clean = self.reseed.is_none() && !lacks_prepared && inheritance.is_none_or(|it| it.is_clean);
+        StreamEnd { record: self.received.0, is_clean, is_filled: inheritance.is_some() }
     }
 
     /// Forgets the rows that were due and have come with `updates`, or with anything else from a writer that is still there.
@@ -131,7 +143,8 @@ impl Inboxes {
     /// Closes those of the sites that have been removed, and forgets those of the sites whose joining has been undone.
     pub(super) fn adopt(&mut self, next: &Placement, site: SiteId) {
         for (&writer, inbox) in self.used.iter_mut().filter(|(_, inbox)| !inbox.rows_due.is_empty()) {
-            let parts = inbox.rows_due.iter().filter_map(|rows| rows.part_in(|it| is_due(next, writer, site, it)));
+            let is_due = |fragment| is_due(next, writer, site, fragment, inbox);
+            let parts = inbox.rows_due.iter().filter_map(|rows| rows.part_in(is_due));
             inbox.rows_due = Arc::new(parts.collect());
         }
         self.used.retain(|&writer, _| next.has_site(writer) || next.is_retired(writer));
@@ -142,7 +155,8 @@ impl Inboxes {
     /// may have been filled with them.
     pub(super) fn expect_rows(&mut self, placement: &Placement, site: SiteId, change: &SchemaChange) {
         let (writer, rows) = (change.origin, change.rows.as_ref().filter(|_| change.origin != site));
-        let Some(part) = rows.and_then(|rows| rows.part_in(|it| is_due(placement, writer, site, it))) else { return };
+        let is_due = |fragment| is_due(placement, writer, site, fragment, self.get(writer));
+        let Some(part) = rows.and_then(|rows| rows.part_in(is_due)) else { return };
         let inbox = self.get_mut(writer);
         if placement.is_removed(writer) || !inbox.has_had(part.position) {
             Arc::make_mut(&mut inbox.rows_due).push(part);
@@ -160,9 +174,12 @@ impl Inboxes {
 }
 
 /// Whether `site` needs what `writer` has written to `fragment`. Once a lost writer's rows are being gathered, it is too late.
-fn is_due(placement: &Placement, writer: SiteId, site: SiteId, fragment: Fragment) -> bool {
+fn is_due(placement: &Placement, writer: SiteId, site: SiteId, fragment: Fragment, inbox: &Inbox) -> bool {
+    let is_inherited = inbox.inheritance.is_some() && placement.writers(fragment.owner) == [site];
     match placement.has_site(writer) {
         true => placement.receives(site, fragment),
-        false => placement.sealed_site() == Some(writer) && placement.held_before_loss(site, fragment),
+        false => {
+            placement.sealed_site() == Some(writer) && (is_inherited || placement.held_before_loss(site, fragment))
+        }
     }
 }

@@ -21,7 +21,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use minicbor::{Decode, Encode};
-use tidemark_base::{Fragment, OwnerId, Placement, Position, SiteId, Span, Stage, TableId};
+use tidemark_base::{Fragment, LayoutId, Loss, OwnerId, Placement, Position, SiteId, Span, Stage, TableId};
 use tidemark_wire::change::Adoption;
 use tidemark_wire::event::{Event, GarbageCollection};
 use tidemark_wire::schema::SchemaEvent;
@@ -35,7 +35,7 @@ pub(crate) use self::history::limits;
 use self::installs::Installs;
 pub(crate) use self::outbox::Outbox;
 use self::placing::Placing;
-pub(crate) use self::placing::{is_filling, is_purged, starts_joining};
+pub(crate) use self::placing::{is_filling, is_purged, plans_numbered, starts_joining};
 pub(crate) use self::schema::SchemaState;
 pub(crate) use self::stages::{PieceRecords, StageChange, Stages};
 use crate::codec::{decode, encode};
@@ -153,7 +153,18 @@ impl SiteState {
         batch: &mut Batch,
     ) -> (Option<Record>, Vec<Fragment>) {
         let (site, stage) = (self.frontier.site(), adoption.step.stage);
-        let is_gone = |fragment| is_purged(next, stage, site, fragment);
+        // A request id says that its transaction's rows are there. So an heir keeps a lost site's ids only with all its rows.
+        let lacks_rows_of = |loss: &Loss| {
+            let end = self.frontier.stream_end(loss.site);
+            old.has_site(loss.site) && !loss.holders.is_empty() && !(end.is_filled && end.is_clean)
+        };
+        let loss = next.spec().loss.as_ref().filter(|loss| lacks_rows_of(loss));
+        let is_void_id = |fragment: Fragment| {
+            fragment == Fragment::requests(fragment.owner)
+                && loss.is_some_and(|loss| loss.holders.contains_key(&(LayoutId::PRIVATE, fragment.owner)))
+                && fragment.owner != next.owner_of(site)
+        };
+        let is_gone = |fragment| is_purged(next, stage, site, fragment) || is_void_id(fragment);
         let with_rows =
             adoption.tables.iter().flat_map(|&table| old.owners().map(move |owner| Fragment { table, owner }));
         let mut purged: Vec<_> = with_rows.filter(|&it| old.receives(site, it) && is_gone(it)).collect();

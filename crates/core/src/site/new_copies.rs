@@ -7,6 +7,8 @@ use tidemark_base::{Fragment, LayoutId, OwnerId, Placement, Position, SiteId, St
 use tidemark_wire::change::{FillChunk, Step};
 use tidemark_wire::stream::{Item, ReseedProgress};
 
+use super::inboxes::{Inbox, Inheritance};
+
 #[derive(Clone, Debug, Default, Encode, Decode)]
 pub(crate) struct NewCopies {
     /// By source, for the present change.
@@ -18,6 +20,9 @@ pub(crate) struct NewCopies {
     /// The latest of them.
     #[n(2)]
     all_exact_from: Tick,
+    /// The site that hands its rows over to this one in the present change.
+    #[n(3)]
+    predecessor: Option<SiteId>,
 }
 
 #[derive(Clone, Copy, Debug, Default, Encode, Decode)]
@@ -31,6 +36,9 @@ pub(crate) struct Fill {
     pub rows: u64,
     #[n(3)]
     pub exact_from: Tick,
+    /// By lane: the newest version that it has brought.
+    #[cbor(n(4), default)]
+    pub newest: [Position; 2],
 }
 
 impl NewCopies {
@@ -50,9 +58,29 @@ impl NewCopies {
     /// The same for one copy. A new member of a group has got its rows of every table, whichever the file has named since.
     pub fn is_newer_than(&self, at: Position, fragment: Fragment) -> bool {
         let is_newer = |layout| self.exact_from.get(&(layout, fragment.owner)).is_some_and(|&from| at.tick < from);
+        let layout = fragment.table.layout;
         self.any_is_newer_than(at)
-            && fragment.table.layout >= LayoutId::PRIVATE
-            && [fragment.table.layout, LayoutId::PRIVATE].into_iter().any(is_newer)
+            && layout >= LayoutId::PRIVATE
+            && [layout, layout.unless_named(), LayoutId::PRIVATE].into_iter().any(is_newer)
+    }
+
+    /// What this site has from `source` in the present change, if that is a handover to it and the fill is done.
+    pub(super) fn inheritance(&self, source: SiteId, inbox: &Inbox) -> Option<Inheritance> {
+        let fill = self.fill_from(source);
+        let last_chunk = fill.last_chunk.filter(|_| fill.is_done && self.predecessor == Some(source))?;
+        let has_all_versions = fill.newest.into_iter().all(|position| inbox.has_had(position));
+        Some(Inheritance { is_clean: inbox.received >= last_chunk.base && has_all_versions })
+    }
+
+    /// The handover from `source` has been cut short, and its rows are kept. They have no history from before the fill.
+    pub(super) fn keep_inheritance(&mut self, source: SiteId, copies: impl Iterator<Item = (LayoutId, OwnerId)>) {
+        let exact_from = self.fill_from(source).exact_from;
+        copies.for_each(|copy| self.note_exact_from(copy, exact_from));
+    }
+
+    fn note_exact_from(&mut self, copy: (LayoutId, OwnerId), tick: Tick) {
+        self.exact_from.insert(copy, tick);
+        self.all_exact_from = self.all_exact_from.max(tick);
     }
 
     pub(super) fn note_chunk(&mut self, source: SiteId, chunk: &FillChunk) {
@@ -60,8 +88,16 @@ impl NewCopies {
         let earlier_rows = if chunk.progress.chunk == 0 { 0 } else { fill.rows };
         let rows = chunk.items.iter().filter(|item| matches!(item, Item::Update(_))).count() as u64;
         let exact_from = chunk.end.as_ref().map_or(Tick(0), |end| end.exact_from).max(fill.exact_from);
+        let mut newest = fill.newest;
+        for item in &chunk.items {
+            if let Item::Update(update) = item {
+                let of_lane = &mut newest[update.position.lane() as usize];
+                *of_lane = update.position.max(*of_lane);
+            }
+        }
         *fill = Fill {
             exact_from,
+            newest,
             last_chunk: Some(chunk.progress),
             is_done: chunk.end.is_some(),
             rows: earlier_rows + rows,
@@ -78,6 +114,7 @@ impl NewCopies {
         if step.stage < Stage::Fill {
             self.fills.clear();
         }
+        self.predecessor = next.predecessor_of(site);
         #[cfg(debug_assertions)]
         if crate::Mistake::ReadNewCopyInThePast.is_planted() {
             return;
@@ -86,8 +123,7 @@ impl NewCopies {
         // A copy of a lost site's rows is no writer's, and may have gaps of its own up to the time of the fill.
         let exact_from = if next.spec().loss.is_some() { exact_from.max(step.after) } else { exact_from };
         for copy in next.new_copies(site).filter(|_| step.stage == Stage::Switch) {
-            self.exact_from.insert(copy, exact_from);
-            self.all_exact_from = self.all_exact_from.max(exact_from);
+            self.note_exact_from(copy, exact_from);
         }
     }
 }

@@ -7,8 +7,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use minicbor::{Decode, Encode};
-use tidemark_base::{Fragment, LayoutId, Placement, PlacementSpec, SiteId, Stage};
-use tidemark_wire::change::{Adoption, ChangeId, Step};
+use tidemark_base::{Fragment, LayoutId, Placement, PlacementSpec, PlanSpec, SiteId, Stage};
+use tidemark_wire::change::{Adoption, Change, ChangeId, Step};
 use tidemark_wire::stream::StreamNumber;
 
 use crate::codec::{decode, encode};
@@ -61,7 +61,7 @@ pub(crate) fn is_purged(next: &Placement, stage: Stage, site: SiteId, fragment: 
     if crate::Mistake::KeepDroppedCopy.is_planted() {
         return false;
     }
-    fragment.table.layout >= LayoutId::PRIVATE
+    fragment.table.layout != LayoutId::SCHEMA
         && (!next.receives(site, fragment) || stage == Stage::Clear && next.is_new_copy(site, fragment))
 }
 
@@ -75,6 +75,20 @@ pub(crate) fn is_filling(placement: &Placement, site: SiteId) -> bool {
 /// makes the other sites forget it. So it forgets their fences and prepared rows, and how much of its stream they have confirmed.
 pub(crate) fn starts_joining(next: &Placement, stage: Stage, site: SiteId) -> bool {
     stage == Stage::Announce && next.is_joining(site)
+}
+
+pub(crate) fn plans_numbered(
+    store: &dyn Store,
+    placement: &Placement,
+    number: u32,
+) -> Result<Vec<PlanSpec>, DiskError> {
+    let mut plans = Vec::new();
+    for coordinator in placement.owners().map(|owner| SiteId(owner.0)) {
+        if let Some(bytes) = store.record(&change_key(ChangeId { number, coordinator }))? {
+            plans.push(decode::<Change>(&bytes)?.new);
+        }
+    }
+    Ok(plans)
 }
 
 fn change_key(ChangeId { number, coordinator }: ChangeId) -> Bytes {

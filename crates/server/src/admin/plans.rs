@@ -7,7 +7,7 @@ use axum::extract::State;
 use axum::http::StatusCode;
 use bytes::Bytes;
 use minicbor::{Decode, Encode};
-use tidemark_base::{LayoutId, PlanSpec, encoding};
+use tidemark_base::{Access, LayoutId, PlanSpec, encoding};
 use tidemark_core::Input;
 use tokio::sync::oneshot;
 
@@ -28,16 +28,20 @@ pub struct Plans {
     /// Of every table in the schema, by name. A table that is given copies must keep the layout that its rows have.
     #[n(2)]
     pub layouts: BTreeMap<String, LayoutId>,
+    /// Of those that have one.
+    #[cbor(n(3), default)]
+    pub homes: BTreeMap<String, String>,
 }
 
 pub async fn get(State(admin): State<Arc<Admin>>) -> Result<Vec<u8>, Rejection> {
     let view = admin.views.borrow().clone();
-    let layouts = view.and_then(|view| read_catalog(&view, tidemark_sql::table_layouts).flatten());
-    let layouts = layouts.ok_or((StatusCode::SERVICE_UNAVAILABLE, "catching up\n".into()))?;
+    let read = |access: &mut dyn Access| tidemark_sql::table_layouts(access).zip(tidemark_sql::table_homes(access));
+    let tables = view.and_then(|view| read_catalog(&view, read).flatten());
+    let (layouts, homes) = tables.ok_or((StatusCode::SERVICE_UNAVAILABLE, "catching up\n".into()))?;
     let (reply, plans) = oneshot::channel();
     admin.mailbox.post(Event::Plans(reply));
     let (in_force, aim) = plans.await.expect("the core thread answers");
-    Ok(encoding::encode(&Plans { in_force, aim, layouts }).to_vec())
+    Ok(encoding::encode(&Plans { in_force, aim, layouts, homes }).to_vec())
 }
 
 /// Only a leader acts on it. The caller follows the change in `/status`, which also says if it was refused.

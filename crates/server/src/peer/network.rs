@@ -14,7 +14,7 @@ use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 use rustc_hash::FxHashMap;
 use tidemark_base::encoding::{Decodable, Encodable};
-use tidemark_base::{Moment, NodeId, Plan};
+use tidemark_base::{Moment, NodeId, Plan, SiteId};
 use tracing::{debug, info, warn};
 
 use super::connection::Connection;
@@ -58,6 +58,8 @@ pub struct Network {
     /// The nodes of neighbouring sites, and when next to dial those that have no connection.
     neighbours: Vec<NodeId>,
     neighbours_due: Moment,
+    /// The sites with which there may be no connection.
+    removed: Vec<SiteId>,
 }
 
 /// What the last flush left to do on a link.
@@ -75,6 +77,7 @@ impl Network {
         let mut network = Self {
             neighbours: Vec::new(),
             neighbours_due: Moment(0),
+            removed: Vec::new(),
             config,
             poller,
             faults,
@@ -95,6 +98,12 @@ impl Network {
         let sites = plan.neighbours(self.config.node.site);
         self.neighbours = sites.into_iter().flat_map(|site| plan.placement.nodes(site)).collect();
         self.neighbours_due = Moment(0);
+        // A node of a removed site then dials again, and the handshake tells it to stop.
+        self.removed = self.config.directory.removed_sites();
+        let of_removed = self.connections.iter().filter(|(_, connection)| self.removed.contains(&connection.peer.site));
+        for token in Vec::from_iter(of_removed.map(|(&token, _)| token)) {
+            self.close(clock::now(), token, &io::Error::other("its site has been retired"));
+        }
     }
 
     /// Nothing leaves before the next [`Network::flush`].
@@ -213,6 +222,9 @@ impl Network {
 
     /// The newest connection is the one to send on: a peer that has lost power does not close its old one.
     pub fn connected(&mut self, peer: NodeId, wire: Wire) {
+        if self.removed.contains(&peer.site) {
+            return self.dial_failed(clock::now(), peer);
+        }
         let token = Token(self.next_token);
         self.next_token += 1;
         self.activate(peer);

@@ -2,6 +2,7 @@
 
 use std::net::Shutdown;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use anyhow::Context;
@@ -39,6 +40,8 @@ pub struct Switchboard {
     disk: Arc<Disk>,
     injector: Arc<Injector>,
     snapshots_sent: Semaphore,
+    /// Whether [`Self::ask_admin_sites`] is at work.
+    is_asking: AtomicBool,
     /// Apart, so that calls from just anyone cannot hide that this node fails to reach a peer.
     dial_warning: LogThrottle,
     call_warning: LogThrottle,
@@ -62,6 +65,7 @@ impl Switchboard {
             disk,
             injector,
             snapshots_sent,
+            is_asking: AtomicBool::new(false),
             dial_warning,
             call_warning,
         })
@@ -72,6 +76,9 @@ impl Switchboard {
         let own = self.clone();
         self.runtime.spawn(async move {
             let connected = own.connect(peer, Purpose::Messages).await;
+            if connected.as_ref().is_err_and(|error| error.is::<Retired>()) {
+                own.clone().ask_admin_sites();
+            }
             if let Err(error) =
                 connected.and_then(|wire| own.hand_to_core(peer, wire, |peer, wire| Event::Connected { peer, wire }))
             {
@@ -80,6 +87,26 @@ impl Switchboard {
                 log_failure(&own.dial_warning, &error.context(context));
                 own.mailbox.post(Event::DialFailed(peer));
             }
+        });
+    }
+
+    /// A site that has no say in the placement has called this one retired. The sites that have one may be no neighbours
+    /// of this one, and so would never be dialed.
+    fn ask_admin_sites(self: Arc<Self>) {
+        if self.is_asking.swap(true, Ordering::Relaxed) {
+            return;
+        }
+        self.runtime.clone().spawn(async move {
+            let plan = self.config.directory.plan();
+            let sites = plan.placement.sites().filter(|&it| it != self.config.node.site && plan.may_administer(it));
+            for node in Vec::from_iter(sites.flat_map(|site| plan.placement.nodes(site))) {
+                // The process ends here if it is true.
+                if let Ok(wire) = self.connect(node, Purpose::Messages).await {
+                    drop(self.hand_to_core(node, wire, |peer, wire| Event::Connected { peer, wire }));
+                }
+            }
+            tokio::time::sleep(PATIENCE).await;
+            self.is_asking.store(false, Ordering::Relaxed);
         });
     }
 
@@ -147,7 +174,7 @@ impl Switchboard {
         if let Some(retired @ Retired { is_believed: true }) = connected.as_ref().err().and_then(|it| it.downcast_ref())
         {
             tracing::error!(told_by = self.config.name_of(peer), "{retired}");
-            crate::process::exit(1);
+            crate::process::exit(crate::EXIT_RETIRED);
         }
         connected
     }

@@ -18,6 +18,7 @@ mod reseeds;
 mod resending;
 mod restart_rule;
 mod restarts;
+mod retirements;
 mod schema_changes;
 mod tides;
 mod within_a_site;

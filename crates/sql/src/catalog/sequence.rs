@@ -225,6 +225,13 @@ impl Sequence {
             from += size;
         }
         if reserved > 0 {
+            // A name whose joining was undone keeps its id, which is too low for a claim to the reserve. It may yet come back.
+            let absent = absent_sites(placement);
+            let size = reserved / 2 / (absent.len() as i128).max(SITES_PER_TIER.into());
+            for site in absent.into_iter().filter(|_| size > 0) {
+                self.blocks.push((site, self.block((from, from + size - 1))));
+                from += size;
+            }
             self.reserves.push((next_site_id(placement), self.block((from, last))));
         }
     }
@@ -285,7 +292,14 @@ fn slot((mut first, last): Rising, index: u16) -> Rising {
 
 /// Ids are given out in rising order, and never twice.
 fn next_site_id(placement: &Placement) -> SiteId {
-    SiteId(placement.spec().ids.owners.values().max().map_or(0, |highest| highest + 1))
+    placement.spec().ids.next_site()
+}
+
+/// The ids that have been given out, and that no site or group has now or has had for good.
+fn absent_sites(placement: &Placement) -> Vec<SiteId> {
+    let (given, next) = (placement.spec().ids.owners.iter(), next_site_id(placement));
+    let absent = given.filter(|(name, _)| placement.owner_named(name).is_none()).map(|(_, &id)| SiteId(id));
+    absent.filter(|&site| site < next && !placement.has_site(site)).collect()
 }
 
 #[cfg(test)]

@@ -223,6 +223,7 @@ fn set_options(mut table: Table, options: &TableOptions, statement: &mut Stateme
     rewrite::rewrite(&old, table, layout, &[], statement, catalog)?;
     let outbound = old.foreign_keys.iter().map(|key| (old.name.clone(), key.clone()));
     for (child, key) in outbound.chain(catalog.references_to(&old)?) {
+        foreign_key::follow_owners(&child, &key.name, &old, statement, catalog)?;
         foreign_key::refresh(&child, &key.name, false, statement, catalog)?;
     }
     Ok(())

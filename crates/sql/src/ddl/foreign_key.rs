@@ -75,6 +75,38 @@ pub fn refresh(child: &str, name: &str, validates: bool, statement: &mut Stateme
     if validates && !is_trusted { prove(&reference, statement, catalog) } else { Ok(()) }
 }
 
+/// The rows of `old`, which is the key's parent or child or both, have been given other owners. They still refer and are
+/// referred to as before, whatever copies there are now, so the new owners take the old ones' places in the crossings.
+pub fn follow_owners(child: &str, name: &str, old: &Table, statement: &mut Statement, catalog: &mut Catalog) -> Result {
+    let Some(reference) = catalog.reference(child, name)? else { return Ok(()) };
+    let (before, new) = (old.owners(catalog.access.placement()), catalog.named_table(&old.name)?);
+    let after = proof::written_here(&new, catalog);
+    let now = |table: &Table, owner| match table.name == old.name && before.contains(&owner) {
+        true => after.clone(),
+        false => vec![owner],
+    };
+    let mut crossings = reference.key.crossings.clone();
+    for &(parent_owner, child_owner) in &reference.key.crossings {
+        for parent_owner in now(&reference.parent, parent_owner) {
+            let others = now(&reference.child, child_owner).into_iter().filter(|&owner| owner != parent_owner);
+            crossings.extend(others.map(|child_owner| (parent_owner, child_owner)));
+        }
+    }
+    crossings.sort_unstable();
+    crossings.dedup();
+    if crossings == reference.key.crossings {
+        return Ok(());
+    }
+    catalog.change_table(child, |table| {
+        table
+            .foreign_keys
+            .iter_mut()
+            .filter(|key| key.name == name)
+            .for_each(|key| key.crossings.clone_from(&crossings));
+    })?;
+    keep_parents(child, name, statement, catalog)
+}
+
 /// Sees to it that no site removes a parent that another owner's row may refer to, unless it has heard of this change.
 pub fn keep_parents(child: &str, name: &str, statement: &mut Statement, catalog: &mut Catalog) -> Result {
     let Some(Reference { key, parent, .. }) = catalog.reference(child, name)? else { return Ok(()) };

@@ -80,6 +80,21 @@ impl Ownership {
     }
 }
 
+/// Copies go by a table's layout, which is in its rows' keys. So a table cannot take a name that the cluster file places
+/// otherwise: queries would silently lack the rows that the file promises.
+pub fn require_placed_as(table: &Table, name: &str, catalog: &Catalog) -> Checked<()> {
+    let listed = catalog.access.placement().layout(name);
+    if listed == LayoutId::PRIVATE || listed == table.id.layout {
+        return Ok(());
+    }
+    let name = shown_name(name);
+    let hint = format!(
+        "It would not get those copies. Rename the old table instead, create {name} anew, and copy the rows into it; or \
+         first take {name} out of the cluster file with `tidemark apply`."
+    );
+    Err(unsupported("renaming a table to a name that the cluster file gives copies", &hint))
+}
+
 /// Sets the key of a table that has no rows under its present id. `primary_key` is its name and columns, if it has one.
 pub fn arrange_key(
     table: &mut Table,

@@ -139,6 +139,7 @@ fn column_in_view(
 fn table(old: &str, new: &str, catalog: &mut Catalog) -> Result {
     require_no_deferred_checks(old, catalog.access)?;
     let mut table = catalog.table_to_change(old)?;
+    super::ownership::require_placed_as(&table, new, catalog)?;
     new.clone_into(&mut table.name);
     for check in &mut table.checks {
         let words = words(&check.source)?;

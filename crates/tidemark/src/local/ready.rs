@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use anyhow::ensure;
-use tidemark_server::Faults;
+use tidemark_server::{EXIT_RETIRED, Faults};
 
 use crate::local::{Child, Folder};
 use crate::output::note;
@@ -30,6 +30,10 @@ pub async fn wait_until_serving(
     while !waiting.is_empty() && start.elapsed() < patience {
         tokio::time::sleep(POLL).await;
         check_alive(nodes)?;
+        // A retirement that was cut short may have removed a site that the folder still lists.
+        for site in retired_sites(nodes) {
+            waiting.retain(|member| member.site != site);
+        }
         let ready = ask_each(waiting.iter().copied(), |member| async move { member.admin.is_ready().await }).await;
         waiting =
             waiting.into_iter().zip(ready).filter_map(|(member, is_ready)| (!is_ready).then_some(member)).collect();
@@ -50,14 +54,27 @@ pub async fn wait_until_serving(
     }
     // A write that came now would be refused if its site had not yet heard from an eager peer.
     let start = Instant::now();
-    while faults.cuts.is_empty() && start.elapsed() < LINK_PATIENCE && !are_linked(roster).await {
+    while faults.cuts.is_empty() && start.elapsed() < LINK_PATIENCE && !are_linked(roster, &retired_sites(nodes)).await
+    {
         tokio::time::sleep(POLL).await;
     }
     check_alive(nodes)
 }
 
 fn check_alive(nodes: &mut [Child]) -> anyhow::Result<()> {
-    nodes.iter_mut().try_for_each(|node| node.exit_status().map_or(Ok(()), |status| Err(node.failure(status))))
+    nodes.iter_mut().try_for_each(|node| {
+        let failed = node.exit_status().filter(|status| status.code() != Some(EXIT_RETIRED));
+        failed.map_or(Ok(()), |status| Err(node.failure(status)))
+    })
+}
+
+/// The sites of the nodes that have stopped because they were told that they are retired.
+fn retired_sites(nodes: &mut [Child]) -> Vec<String> {
+    let site = |node: &mut Child| {
+        node.exit_status().filter(|status| status.code() == Some(EXIT_RETIRED))?;
+        Some(node.name.rsplit_once('-')?.0.to_owned())
+    };
+    nodes.iter_mut().filter_map(site).collect()
 }
 
 /// A site with a cut between its own nodes may not be able to start until it is healed.
@@ -66,9 +83,9 @@ fn is_split(roster: &Roster, faults: &Faults, site: &str) -> bool {
     faults.cuts.iter().any(|cut| cut.from.iter().any(is_inside) && cut.to.iter().any(is_inside))
 }
 
-async fn are_linked(roster: &Roster) -> bool {
+async fn are_linked(roster: &Roster, retired: &[String]) -> bool {
     let statuses = ask_each(&roster.members, |member| async move { member.admin.status().await.ok() }).await;
-    roster.cluster.sites.iter().all(|site| {
+    roster.cluster.sites.iter().filter(|site| !retired.contains(&site.name)).all(|site| {
         let of_site = roster.members.iter().zip(&statuses).filter(|(member, _)| member.site == site.name);
         leader(of_site.filter_map(|(_, status)| status.as_ref())).is_some_and(|leader| {
             leader.core.left_behind.is_empty() && leader.core.streams.iter().all(|stream| stream.reachable)

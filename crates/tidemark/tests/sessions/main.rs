@@ -6,6 +6,7 @@ mod lanes;
 mod locks;
 mod messages;
 mod outcomes;
+mod placed_tables;
 mod placement;
 mod portals;
 mod privileges;

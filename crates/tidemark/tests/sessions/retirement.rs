@@ -5,6 +5,8 @@ use std::process::Stdio;
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, Ordering};
 
+use rustix::process::{Pid, Signal, kill_process};
+
 use crate::support::{Cluster, NOTES, THREE_SITES, eventually, up};
 
 const OTHER_TABLES: &str = "CREATE TABLE secrets (owner text, id integer, PRIMARY KEY (owner, id));";
@@ -61,7 +63,7 @@ fn a_live_site_hands_over_every_row_and_never_comes_back() {
     cluster.await_rows("B", "INSERT INTO rates VALUES (1) ON CONFLICT DO NOTHING", "");
     cluster.write("old.toml", &std::fs::read_to_string(cluster.path("data/resolved-cluster.toml")).unwrap());
     cluster.check_fails("retire B --heir B --yes", "another site");
-    assert!(cluster.run("retire B --heir A").contains("Nothing will be lost"));
+    assert!(cluster.run("retire B --heir A").contains("No row will be lost"));
 
     let saved = while_writing(&cluster, &["B", "A"], "B", || {
         cluster.run("retire B --heir A --yes --timeout 120");
@@ -146,4 +148,61 @@ fn of_a_lost_site_all_that_any_other_has_read_stays_and_the_rest_waits_to_be_acc
     cluster.await_rows("A", "INSERT INTO secrets VALUES ('B', 9) ON CONFLICT DO NOTHING", "");
     cluster.run("check");
     assert!(cluster.run("apply data/resolved-cluster.toml").contains("already goes by this file"));
+}
+
+/// A node that the folder's commands do not know of, as on another machine.
+struct FarNode(std::process::Child);
+
+impl FarNode {
+    /// Restarts a site's only node, with this cluster file.
+    fn start(cluster: &Cluster, site: &str, file: &str) -> Self {
+        cluster.run(&format!("fault kill {site}"));
+        std::fs::rename(cluster.path(&format!("data/nodes/{site}-1")), cluster.path("far")).unwrap();
+        cluster.write("far.toml", file);
+        let words = format!("node far.toml --name {site}-1 --memory-mib 32 --data-dir far --secrets data/secrets.toml");
+        let node = Self(cluster.command(&words).stdin(Stdio::null()).stderr(Stdio::null()).spawn().unwrap());
+        cluster.save_note(site, 1);
+        node
+    }
+
+    fn signal(&self, signal: Signal) {
+        kill_process(Pid::from_child(&self.0), signal).unwrap();
+    }
+}
+
+impl Drop for FarNode {
+    fn drop(&mut self) {
+        let _ = self.0.kill().and_then(|()| self.0.wait());
+    }
+}
+
+/// C's only neighbour is B, whose word on a retirement it does not take.
+fn start_with_one_admin_site() -> (Cluster, String) {
+    let file = THREE_SITES.replace("A = 3", "A = 1").replace("C = [\"A\"]\n", "") + "admin_sites = [\"A\"]\n";
+    let cluster = Cluster::start(&file, NOTES);
+    let resolved = std::fs::read_to_string(cluster.path("data/resolved-cluster.toml")).unwrap();
+    (cluster, resolved)
+}
+
+#[test]
+fn a_frozen_site_that_was_retired_as_lost_stops_when_it_wakes() {
+    let (cluster, file) = start_with_one_admin_site();
+    let mut far = FarNode::start(&cluster, "C", &file);
+    cluster.save_note("B", 1);
+    cluster.await_notes("C", "B", &[1]);
+    far.signal(Signal::STOP);
+    eventually(|| cluster.report("retire C --heir A"), |shown| shown.contains("LOST"));
+    cluster.run("retire C --heir A --yes --accept --timeout 120");
+    far.signal(Signal::CONT);
+    let status = eventually(|| far.0.try_wait().unwrap(), Option::is_some);
+    assert_eq!(status.unwrap().code(), Some(tidemark_server::EXIT_RETIRED));
+}
+
+#[test]
+fn the_plan_in_force_is_not_taken_from_a_site_outside_the_admin_sites() {
+    let (cluster, file) = start_with_one_admin_site();
+    let _far = FarNode::start(&cluster, "C", &file.replace("admin_sites = [\"A\"]", "admin_sites = [\"A\", \"C\"]"));
+    // `retire` builds its plans on the same answer.
+    let shown = cluster.run("apply cluster.toml --dry-run");
+    assert!(!shown.contains("Set admin_sites") && shown.contains("Not every node"), "{shown}");
 }

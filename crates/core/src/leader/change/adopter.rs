@@ -16,8 +16,9 @@ pub(in crate::leader) struct Adopter {
 }
 
 impl Adopter {
-    /// Begins a change to `plan`, with this site as its coordinator, or says why not.
-    pub fn begin(&mut self, context: &Context, plan: &Plan) -> Result<(), String> {
+    /// Begins a change to `plan`, with this site as its coordinator, or says why not. `switched` is given if `plan` removes a
+    /// lost site and all the others are known to have switched: it is the tick after which they may settle.
+    pub fn begin(&mut self, context: &Context, plan: &Plan, switched: Option<Tick>) -> Result<(), String> {
         let (old, site, name) = (&context.base_plan, context.site, context.name(context.site));
         let id = ChangeId { number: plan.placement.spec().number, coordinator: site };
         let latest = self.latest(context);
@@ -31,7 +32,7 @@ impl Adopter {
         if context.placement().is_joining(site) {
             return Err(format!("{name} is only joining the cluster"));
         }
-        if let Some(step) = context.step().filter(|step| may_have_switched(step, site)) {
+        if let Some(step) = context.step().filter(|step| switched.is_none() && may_have_switched(step, site)) {
             let coordinator = context.name(step.change.coordinator);
             return Err(format!(
                 "change {number}, which {coordinator} coordinates, is too far along to be replaced here"
@@ -52,7 +53,11 @@ impl Adopter {
             return Err("the plan is not one that a node can run by".into());
         }
         // Some site may have yet to adopt the last step of the change before, and must wait for its tick all the same.
-        let after = latest.map_or(Tick(0), |step| step.after);
+        // From `Clear` on, all have. The ticks of the stages that are given up guard nothing, and a clock that follows a lost
+        // site may never pass them.
+        let is_given_up = |step: &Step| (Stage::Clear..=Stage::Fence).contains(&step.stage);
+        let after = latest.filter(|step| !is_given_up(step)).map_or(Tick(0), |step| step.after);
+        let after = after.max(switched.unwrap_or_default());
         self.offer = Some((Step { change: id, serial: 0, stage: change.first_stage(), after }, Some(Arc::new(change))));
         Ok(())
     }

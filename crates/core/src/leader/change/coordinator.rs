@@ -70,8 +70,7 @@ impl Coordinator {
                 host.outputs.push(Output::send(leader, Body::Change(step, change.clone())));
             }
         }
-        // A tick from far in the future would keep every site from ever adopting another step.
-        let limit = host.time.at(now) + context.tuning.window + context.tuning.lead_max;
+        let limit = clock_limit(host);
         let clocks: Option<Vec<_>> =
             context.placement().sites().map(|site| self.ready_at(site, step).filter(|&clock| clock <= limit)).collect();
         let issue = |stage, after| Some(Verdict::Issue(Step { serial: step.serial + 1, stage, after, ..step }));
@@ -86,7 +85,30 @@ impl Coordinator {
         }
     }
 
+    /// Once every site but `lost` has switched in the change of `step`: the tick after which they may give up the old
+    /// placement. Any site may ask, since the lost one may be the coordinator.
+    pub fn switched_without(&self, lost: SiteId, step: Step, host: &Host, contacts: &mut Contacts) -> Option<Tick> {
+        let context = &host.replica.context;
+        let survivors = || context.placement().sites().filter(|&site| site != lost);
+        survivors().filter(|&site| site != context.site).for_each(|site| contacts.need(host.now, site));
+        let clock = |site| {
+            let report = self.reports.get(&site)?;
+            let clock = match report.step.filter(|its| its.change == step.change)? {
+                Step { stage: Stage::Settled, after, .. } => after,
+                _ => report.switched.filter(|it| it.awaited.is_none_or(|awaited| awaited == lost))?.clock,
+            };
+            (clock <= clock_limit(host)).then_some(clock)
+        };
+        survivors().try_fold(step.after, |latest, site| Some(latest.max(clock(site)?)))
+    }
+
     fn ready_at(&self, site: SiteId, step: Step) -> Option<Tick> {
         self.reports.get(&site).filter(|report| report.step == Some(step))?.ready_at
     }
+}
+
+/// A tick from far in the future would keep every site from ever adopting another step.
+fn clock_limit(host: &Host) -> Tick {
+    let tuning = &host.replica.context.tuning;
+    host.time.at(host.now) + tuning.window + tuning.lead_max
 }

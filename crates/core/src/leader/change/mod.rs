@@ -25,6 +25,9 @@
 //! A change with a greater id replaces an unfinished one, and a change to the plan in force just undoes it. A site begins
 //! one only if it knows that the unfinished change has not reached `Switch`. That then never can, because it would need
 //! this site to be ready. So no other site has to answer for a change to be undone.
+//!
+//! At `Switch` there is no way back. If a site is lost there, the change that removes it takes the place of `Settled`. It is
+//! begun only when all the other sites have switched and told their clocks, which is all that `Settled` needs of them.
 
 pub(super) mod adopter;
 pub(super) mod coordinator;

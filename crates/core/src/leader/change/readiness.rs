@@ -5,7 +5,7 @@
 use std::collections::BTreeSet;
 
 use tidemark_base::{Lane, Loss, Moment, SiteId, Stage, Tick};
-use tidemark_wire::change::PlacementReport;
+use tidemark_wire::change::{PlacementReport, Switched};
 
 use crate::context::Context;
 use crate::leader::contacts::Contacts;
@@ -68,10 +68,21 @@ impl Readiness {
         // The heir must write above every version of a lost site's, and that site's clock may have been ahead of all others.
         let loss = context.placement().spec().loss.as_ref();
         let last_of_lost = loss.map_or(Tick(0), |loss| stored.inbox(loss.site).newest_version().tick);
+        let waits = self.waits(replica, sender);
+        let switched = |awaited| {
+            let newest = stored.inboxes.iter().map(|inbox| inbox.newest_version().tick);
+            Switched { awaited, clock: newest.fold(stored.clock(Lane::Early), Tick::max) }
+        };
         PlacementReport {
             number,
             step,
-            ready_at: self.waits(replica, sender).is_empty().then(|| stored.clock(Lane::Early).max(last_of_lost)),
+            switched: match waits[..] {
+                _ if context.stage() != Stage::Switch => None,
+                [] => Some(switched(None)),
+                [Wait::Stream(holder)] => Some(switched(Some(holder))),
+                _ => None,
+            },
+            ready_at: waits.is_empty().then(|| stored.clock(Lane::Early).max(last_of_lost)),
             is_hindered: self.holders.iter().chain(&self.sources).any(is_silent),
             wants_fill,
             filled: stored.new_copies.fill_from(site).last_chunk.filter(|_| wants_fill),
@@ -112,7 +123,7 @@ impl Readiness {
         let unreadable = self.sources.iter().filter(|&&it| context.stage() == Stage::Fence && !is_readable(state, it));
         let of_sources = sources.copied().map(Wait::Fill).chain(unreadable.copied().map(Wait::Snapshot));
         let is_misstated = |loss: &Loss| {
-            let own = state.frontier.inbox(loss.site).stream_end();
+            let own = state.frontier.stream_end(loss.site);
             loss.ends.as_ref().is_some_and(|ends| ends.get(&context.site) != Some(&own))
         };
         let loss = context.change.as_ref().and_then(|(change, _)| change.new.placement.loss.as_ref());

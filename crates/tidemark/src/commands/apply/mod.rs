@@ -7,6 +7,7 @@
 pub(super) mod nodes;
 pub(super) mod progress;
 pub(super) mod standing;
+mod tables;
 mod target;
 pub(super) mod voters;
 
@@ -52,7 +53,12 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let (cluster, roster) = (source.cluster()?, folder.roster()?);
     let standing = Standing::ask(&folder, &roster).await?;
     let target = Target::new(cluster, &folder, &roster, &standing, arguments.dry_run);
-    let target = target.with_context(|| format!("cannot apply {}; nothing has been changed", source.name))?;
+    let mut target = target.with_context(|| format!("cannot apply {}; nothing has been changed", source.name))?;
+    if !target.is_new && standing.unfinished.is_none() && !standing::is_in_force_everywhere(&roster, &target.plan).await
+    {
+        say!("Not every node is known to go by this file, so it has to be put in force.");
+        target.renew();
+    }
     describe(&standing, &target);
     if arguments.dry_run {
         if target.is_new {
@@ -96,7 +102,8 @@ async fn carry_out(folder: &Folder, standing: &Standing, target: Target) -> anyh
     nodes::stop_strays(folder, &roster)?;
     let now = Standing::ask(folder, &roster).await?;
     ensure!(now.unfinished.is_none() || now.number() == target.number(), "another change has begun meanwhile");
-    target::check_layouts(&target.cluster, standing, &now.layouts).context("a table was made during the change")?;
+    tables::check(&target.plan.placement, &standing.in_force.placement, &now)
+        .context("a table was made during the change")?;
     let named = voters::named(&roster).await;
     if !named.is_empty() && roster.cluster.sites.iter().any(|site| !named.contains(&site.name)) {
         voters::renew(&roster, &target.plan)

@@ -1,10 +1,13 @@
-//! Where the cluster stands, by the word of the site that knows most.
+//! Where the cluster stands, by the word of the admin site that knows most.
+//!
+//! What is learned here goes into the next plan, settings and addresses included. So no site is believed that may not change
+//! those itself.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
-use tidemark_base::{LayoutId, Plan, Stage};
+use tidemark_base::{LayoutId, Plan, PlanSpec, Stage};
 use tidemark_core::ChangeStatus;
 use tidemark_server::{NodeStatus, Plans};
 
@@ -23,6 +26,8 @@ pub struct Standing {
     pub last_coordinator: Option<String>,
     /// Of the tables that exist.
     pub layouts: BTreeMap<String, LayoutId>,
+    /// Of those that have one.
+    pub homes: BTreeMap<String, String>,
     /// The sites that have a leader.
     pub reached: BTreeSet<String>,
 }
@@ -48,9 +53,11 @@ impl Standing {
         let reached = leaders.iter().map(|(member, _)| member.site.clone()).collect();
         leaders.retain(|(_, status)| status.core.serving);
         let progress = |status: &NodeStatus| status.core.placement.change.as_ref().map(|it| (it.number, it.stage));
-        let (member, status) =
-            leaders.iter().max_by_key(|(_, it)| progress(it)).context("no site of the cluster serves")?;
-        let Plans { in_force, aim, layouts } = member.admin.plans().await?;
+        anyhow::ensure!(!leaders.is_empty(), "no site of the cluster serves");
+        let believed = ask_admin_sites(roster, &leaders).await?.into_iter().max_by_key(|(it, _)| progress(it));
+        let (status, Plans { in_force, aim, layouts, homes }) = believed.context(
+            "the sites disagree on the admin_sites, so none can be believed; correct those in the folder's resolved-cluster.toml",
+        )?;
         let change = status.core.placement.change.as_ref();
         anyhow::ensure!(
             change.map(|it| it.number) == aim.as_ref().map(|it| it.placement.number),
@@ -64,9 +71,43 @@ impl Standing {
             last_coordinator: change.map(|change| change.coordinator.clone()),
             unfinished,
             layouts,
+            homes,
             reached,
         })
     }
+}
+
+/// The plans of those `leaders` that are of the admin sites, by the folder and by each other's word. The folder's list may
+/// be out of date.
+async fn ask_admin_sites<'a>(
+    roster: &Roster,
+    leaders: &'a [(Member, NodeStatus)],
+) -> anyhow::Result<Vec<(&'a NodeStatus, Plans)>> {
+    let admits = |list: &BTreeSet<String>, member: &Member| list.is_empty() || list.contains(&member.site);
+    let listed = &roster.cluster.settings.admin_sites;
+    let asked = Vec::from_iter(leaders.iter().filter(|(member, _)| admits(listed, member)));
+    anyhow::ensure!(!asked.is_empty(), "none of the sites that may change the placement serves: {listed:?}");
+    let answers = ask_each(asked.iter().map(|(member, _)| member), async |member| member.admin.plans().await).await;
+    let answers = answers.into_iter().collect::<Result<Vec<_>, _>>()?;
+    let lists = BTreeSet::from_iter(answers.iter().map(|plans| plans.in_force.settings().admin_sites.clone()));
+    let believed = asked.into_iter().zip(answers).filter(|((it, _), _)| lists.iter().all(|list| admits(list, it)));
+    Ok(believed.map(|((_, status), plans)| (status, plans)).collect())
+}
+
+/// Whether every node says that it goes by `plan`. Each takes its settings and addresses from its own file, so none can
+/// speak for another.
+pub async fn is_in_force_everywhere(roster: &Roster, plan: &Plan) -> bool {
+    let ask = async |member: Member| {
+        let start = Instant::now();
+        loop {
+            match member.admin.plans().await {
+                Err(_) if start.elapsed() < PATIENCE => tokio::time::sleep(Duration::from_millis(200)).await,
+                plans => return plans.ok().map(|plans| plans.in_force),
+            }
+        }
+    };
+    let wanted = PlanSpec::of(plan);
+    ask_each(&roster.members, ask).await.iter().all(|it| it.as_ref().is_some_and(|it| it.is_same_as(&wanted)))
 }
 
 /// The leader of each site that has one among `members`.

@@ -1,12 +1,11 @@
 //! Turns the user's file into the next plan of this cluster: with its ids, its addresses and a number.
 
-use std::collections::BTreeMap;
-
 use anyhow::{anyhow, bail, ensure};
-use tidemark_base::{LayoutId, Plan, PlanSpec};
+use tidemark_base::{Ids, Plan, PlanSpec};
 use tidemark_plan::{Cluster, Nodes, Site};
 
 use super::standing::Standing;
+use super::tables;
 use crate::local::{Folder, Reservation, fill_in_ports, is_on_loopback};
 use crate::output::note;
 use crate::survey::Roster;
@@ -34,9 +33,12 @@ impl Target {
             || in_force.placement.sites().any(|site| in_force.placement.is_retired(site));
         ensure!(!is_retiring && aim.loss.is_none(), "a retirement is unfinished; run `tidemark retire` again first");
         cluster.ids = standing.aim.placement.spec().ids.clone();
-        keep_layouts(&mut cluster, &standing.layouts);
+        keep_ids_of_folder(&mut cluster.ids, &roster.cluster.ids);
+        cluster.ids.assign_later_groups(cluster.groups.keys());
+        tables::keep_layouts(&mut cluster, standing);
         cluster.ids = cluster.ids_for_all();
-        check_layouts(&cluster, standing, &standing.layouts)?;
+        check_no_heir_is_emptied(standing, roster)?;
+        check_folders_of_joining(&cluster, folder, in_force)?;
         let is_deployed = folder.state()?.is_deployed;
         for site in &mut cluster.sites {
             keep_addresses(site, is_deployed, roster, &standing.aim)?;
@@ -45,6 +47,7 @@ impl Target {
         planned.explanation.warnings.iter().for_each(|warning| note!("warning: {warning}"));
         let placement = &planned.plan.placement;
         in_force.placement.spec().check_change_to(placement.spec()).map_err(|reason| anyhow!(reason))?;
+        tables::check(placement, &in_force.placement, standing)?;
         check_moves(&roster.cluster, &cluster)?;
         cluster.order = Some(placement.sites().map(|site| placement.site_name(site).to_owned()).collect());
 
@@ -57,31 +60,50 @@ impl Target {
         Ok(Self { plan: tidemark_plan::plan(&cluster).plan, cluster, is_new, _ports })
     }
 
+    /// Makes a change of a target that seemed to be in force.
+    pub fn renew(&mut self) {
+        self.cluster.placement_number += 1;
+        (self.plan, self.is_new) = (tidemark_plan::plan(&self.cluster).plan, true);
+    }
+
     pub fn number(&self) -> u32 {
         self.cluster.placement_number
     }
 }
 
-/// A table that the file names for the first time may exist already, and its rows' keys begin with the layout that it has.
-fn keep_layouts(cluster: &mut Cluster, layouts: &BTreeMap<String, LayoutId>) {
-    let named: Vec<_> = cluster.tables().into_iter().cloned().collect();
-    for (table, layout) in layouts.iter().filter(|(table, _)| named.contains(table)) {
-        let is_shared = *layout == layout.unless_named() || layouts.values().filter(|&it| it == layout).count() > 1;
-        if !is_shared && !cluster.ids.tables.values().any(|&id| id == layout.0) {
-            cluster.ids.tables.entry(table.clone()).or_insert(layout.0);
+/// The folder may know of a change that only sites which are now out of reach have heard of. The nodes that it was to add
+/// may be running under the ids that it gave them.
+fn keep_ids_of_folder(ids: &mut Ids, folder: &Ids) {
+    for (name, &id) in &folder.owners {
+        if !ids.owners.values().any(|&taken| taken == id) {
+            ids.owners.entry(name.clone()).or_insert(id);
         }
     }
 }
 
-/// Makes sure that the copies of each newly named table are copies of the rows that it has.
-pub fn check_layouts(cluster: &Cluster, before: &Standing, layouts: &BTreeMap<String, LayoutId>) -> anyhow::Result<()> {
-    let old = before.in_force.placement.spec();
-    let is_new = |table: &&String| !old.copies.contains_key(*table) && !old.report_copies.contains_key(*table);
-    for table in cluster.tables().into_iter().filter(is_new) {
+/// Undoing a handover drops the heir's copy, which is the only one if the site never comes back.
+fn check_no_heir_is_emptied(standing: &Standing, roster: &Roster) -> anyhow::Result<()> {
+    for (site, heir) in &standing.aim.placement.spec().heirs {
         ensure!(
-            layouts.get(table).is_none_or(|layout| layout.0 == cluster.ids.tables[table]),
-            "the rows of {table} are not stored apart from those of other tables, so they cannot be placed apart. Rename the \
-             table, apply the file, create {table} anew, and copy the rows into it"
+            roster.cluster.site(site).is_none() || standing.reached.contains(site),
+            "{site} is away, and {heir} may have the only copy of its rows. Bring it back, or run `tidemark retire` again"
+        );
+    }
+    Ok(())
+}
+
+/// The log of a node from an earlier try to add its site has that try's number of nodes, and the node ignores any others.
+fn check_folders_of_joining(cluster: &Cluster, folder: &Folder, in_force: &Plan) -> anyhow::Result<()> {
+    for Site { name, nodes, .. } in cluster.sites.iter().filter(|it| in_force.placement.site_named(&it.name).is_none())
+    {
+        let tried = (1..).take_while(|member| folder.nodes().join(format!("{name}-{member}")).exists()).count();
+        // `apply` may have been cut short while it was starting the nodes.
+        let is_resumed = tried < nodes.count().into()
+            && folder.roster()?.cluster.site(name).is_some_and(|known| known.nodes.count() == nodes.count());
+        ensure!(
+            tried == 0 || tried == usize::from(nodes.count()) || is_resumed,
+            "an earlier try to add {name} had another number of nodes. Undo that try if it is unfinished, and remove \
+             {folder}/nodes/{name}-*, which have no rows of their own"
         );
     }
     Ok(())

@@ -1,10 +1,11 @@
 //! Tells the operator what becomes of each table that a lost site could write.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
-use tidemark_base::{LayoutId, OwnerId, Placement, PlacementSpec};
+use tidemark_base::{OwnerId, Placement, PlacementSpec};
 
 use super::from_backup::Backup;
+use crate::commands::apply::standing::Standing;
 use crate::output::say;
 
 /// Lines about one table and owner each.
@@ -17,16 +18,16 @@ pub struct Losses {
 }
 
 impl Losses {
-    /// It is empty unless `spec` has a loss whose stream ends are agreed. `tables` are those that exist.
-    pub fn of(spec: &PlacementSpec, tables: &BTreeMap<String, LayoutId>, backup: Option<&Backup>) -> Self {
+    /// It is empty unless `spec` has a loss whose stream ends are agreed. `standing` has the tables that exist.
+    pub fn of(spec: &PlacementSpec, standing: &Standing, backup: Option<&Backup>) -> Self {
         let (placement, mut losses) = (Placement::new(spec.clone()), Self::default());
         let Some(loss) = spec.loss.as_ref().filter(|loss| loss.ends.is_some()) else { return losses };
         let owners: BTreeSet<OwnerId> = loss.holders.keys().map(|&(_, owner)| owner).collect();
-        for (table, &layout) in tables {
+        for (table, &layout) in &standing.layouts {
             let layout = if placement.layout_name(layout).is_some() { layout } else { layout.unless_named() };
             for &owner in owners.iter().filter(|&&owner| loss.holders.contains_key(&(layout, owner))) {
                 let (key, name) = ((layout, owner), placement.owner_name(owner));
-                if placement.home_of(table).is_some_and(|home| home != name) {
+                if standing.homes.get(table).is_some_and(|home| home != name) {
                     continue;
                 }
                 let rows = format!("  {table}, rows of {name}");

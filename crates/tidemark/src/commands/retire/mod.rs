@@ -97,16 +97,22 @@ impl Job {
         let standing = job.standing().await?;
         job.check_is_next(&standing)?;
         let in_force = &standing.in_force;
-        if job.retirement.next_step(in_force, false) == Some(RetirementStep::HandOver) {
+        let step = job.retirement.next_step(in_force, false);
+        let is_at_switch = standing.unfinished.as_ref().is_some_and(|change| change.stage == Stage::Switch);
+        if step == Some(RetirementStep::HandOver) || step == Some(RetirementStep::Remove) && is_at_switch {
             tokio::time::sleep(ECHOES_FOR).await;
             job.is_lost = !job.is_heard_within(WATCHED_FOR).await;
         }
         match job.retirement.next_step(in_force, job.is_lost) {
             Some(RetirementStep::HandOver) => {
-                say!("{site} is alive, and hands over all its rows to {heir}. Nothing will be lost.");
-                say!("It then serves no client, and can never rejoin. Its request ids are not handed over.");
+                say!("{site} is alive, and hands over all its rows to {heir}. No row will be lost.");
+                say!("It then serves no client, and can never rejoin. Its request ids are handed over too.");
+                say!("Where {heir} has no copy yet, the change feed begins anew: let its consumers catch up first.");
             }
             Some(RetirementStep::Remove) => say!("{site} has handed over its rows, and has yet to be removed."),
+            Some(RetirementStep::Seal) if step == Some(RetirementStep::Remove) => {
+                say!("No site hears from {site}, but {heir} has all its rows. It is removed, and can never rejoin.");
+            }
             Some(RetirementStep::Seal) => {
                 say!("No site hears from {site}, so it is retired as lost, and can never rejoin. {heir} is its heir.");
                 say!("All that it has committed and that has reached no other site will be LOST.");
@@ -116,14 +122,14 @@ impl Job {
                 let sealed = in_force.placement.after_losing(site, heir);
                 Losses::of(
                     &sealed.with_stream_ends(job.stream_ends(&standing).await?),
-                    &standing.layouts,
+                    &standing,
                     job.backup.as_deref(),
                 )
                 .show();
             }
             Some(RetirementStep::Gather) => say!("{site} has been removed, and its rows have yet to be gathered."),
             Some(RetirementStep::Accept) => {
-                Losses::of(in_force.placement.spec(), &standing.layouts, job.backup.as_deref()).show()
+                Losses::of(in_force.placement.spec(), &standing, job.backup.as_deref()).show()
             }
             None => say!("{site} has already been retired."),
         }
@@ -144,7 +150,7 @@ impl Job {
                 self.follow(&change.coordinator, change.number, step).await?;
                 continue;
             }
-            let losses = Losses::of(standing.in_force.placement.spec(), &standing.layouts, self.backup.as_deref());
+            let losses = Losses::of(standing.in_force.placement.spec(), &standing, self.backup.as_deref());
             if let Some(backup) = self.backup.clone().filter(|_| !losses.from_backup.is_empty()) {
                 let (folder, site, wanted) = (self.folder.clone(), site.clone(), losses.from_backup.clone());
                 tokio::task::spawn_blocking(move || backup.load(&folder, &site, &wanted)).await??;
@@ -258,7 +264,7 @@ impl Job {
         let is_ours = standing.aim.placement.spec().heirs.contains_key(site);
         ensure!(
             sorted(&placement.spec().handed_over(site, heir).without(site)) == sorted(wanted)
-                && (is_ours || standing.unfinished.as_ref().is_none_or(|change| change.stage == Stage::Settled)),
+                && (is_ours || standing.unfinished.as_ref().is_none_or(|change| change.stage >= Stage::Switch)),
             "a change of placement is unfinished. Finish it with `tidemark apply`, or undo it by applying the file from before"
         );
         Ok(())
