@@ -80,8 +80,16 @@ impl MemoryPool {
     /// oldest of the large ones may overdraw the pool, as may one that finds it mostly free. The caller must bound those.
     pub fn with_overdraft(bytes: usize) -> Arc<Self> {
         const GRAINS: usize = 128;
-        let grain_bytes = bytes.div_ceil(GRAINS);
-        Arc::new(Self { grain_bytes, grains_max: GRAINS, allows_overdraft: true, user: None, ledger: Arc::default() })
+        // A result of this size waits in memory to be staged, and thousands may do so at once.
+        const GRAIN_BYTES_MAX: usize = 256 << 10;
+        let grain_bytes = bytes.div_ceil(GRAINS).min(GRAIN_BYTES_MAX);
+        Arc::new(Self {
+            grain_bytes,
+            grains_max: GRAINS.max(bytes / grain_bytes),
+            allows_overdraft: true,
+            user: None,
+            ledger: Arc::default(),
+        })
     }
 
     /// The same pool, for one of its users. All the reservations of that user together cannot fill it: see [`SHARE_PER_FREE`].
@@ -191,6 +199,13 @@ mod tests {
         assert!(!hoard[8].try_resize(10) && pool.share(2).reserve().try_resize(800));
         drop(hoard);
         assert!(pool.share(1).reserve().try_resize(8000) && pool.ledger().shares.is_empty());
+    }
+
+    #[test]
+    fn a_large_pool_is_filled_by_many_results_of_under_a_mebibyte() {
+        let pool = MemoryPool::with_overdraft(512 << 20);
+        let mut results = Vec::from_iter((0..4000).map(|_| pool.reserve()));
+        assert!(results.iter_mut().map(|it| it.try_resize(750_000)).filter(|&has| has).count() <= 1024);
     }
 
     #[test]

@@ -4,9 +4,13 @@ use bytes::Buf;
 use tidemark_sql::{CopyFormat, CopyOptions};
 use tidemark_value::{Result, SqlError, Type, Value, sqlstate, wire};
 
+use crate::errors;
+
 /// The first bytes of COPY data in the binary format.
 pub const BINARY_SIGNATURE: &[u8] = b"PGCOPY\n\xff\r\n\0";
 
+/// More than a transaction may write. A field can grow three hundred times as it is converted, and nothing else counts it yet.
+const ROW_BYTES_MAX: usize = 80 << 20;
 const END_MARKER: &[u8] = b"\\.";
 const LINE_ENDS: [&[u8]; 3] = [b"\r\n", b"\n", b"\r"];
 
@@ -41,13 +45,14 @@ impl<'a> CopyReader<'a> {
             return Ok(None);
         }
         let mut row = Vec::with_capacity(self.types.len());
-        let mut more = true;
+        let (mut more, mut bytes) = (true, 0);
         for &of in self.types {
             if !more {
                 return Err(bad_format(format!("missing data for column {}", row.len() + 1)));
             }
             let is_null = self.read_field()?;
-            row.push(if is_null { Value::Null } else { wire::read_text(of, wire::read_utf8(&self.field)?)? });
+            let value = if is_null { Value::Null } else { wire::read_text(of, wire::read_utf8(&self.field)?)? };
+            row.push(counted(value, &mut bytes)?);
             more = self.take_delimiter()?;
         }
         if more { Err(bad_format("extra data after last expected column")) } else { Ok(Some(row)) }
@@ -169,9 +174,10 @@ impl<'a> CopyReader<'a> {
         if usize::try_from(count) != Ok(self.types.len()) {
             return Err(bad_format(format!("row field count is {count}, expected {}", self.types.len())));
         }
+        let mut bytes = 0;
         let fields = self.types.iter().map(|&of| match self.take(4)?.get_u32() {
             u32::MAX => Ok(Value::Null),
-            length => wire::read_binary(of, self.take(length as usize)?),
+            length => counted(wire::read_binary(of, self.take(length as usize)?)?, &mut bytes),
         });
         fields.collect::<Result<_>>().map(Some)
     }
@@ -197,6 +203,11 @@ impl Iterator for CopyReader<'_> {
     fn next(&mut self) -> Option<Self::Item> {
         self.row().map_err(|error| error.with_context(format!("COPY {}, line {}", self.table, self.line))).transpose()
     }
+}
+
+fn counted(value: Value, row_bytes: &mut usize) -> Result<Value> {
+    *row_bytes += value.footprint();
+    if *row_bytes > ROW_BYTES_MAX { Err(errors::too_large("the values of one row", ROW_BYTES_MAX)) } else { Ok(value) }
 }
 
 fn bad_format(message: impl Into<String>) -> SqlError {

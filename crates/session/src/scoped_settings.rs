@@ -3,9 +3,14 @@
 use std::ops::Deref;
 use std::sync::Arc;
 
+use tidemark_base::Reservation;
 use tidemark_value::Result;
 
+use crate::memory::Reserve;
 use crate::settings::Settings;
+
+/// How many times over the names and values may be in memory: twice in each of the copies that can differ.
+const COPIES: usize = 8;
 
 /// Derefs to the settings in force.
 pub struct ScopedSettings {
@@ -16,6 +21,8 @@ pub struct ScopedSettings {
     on_commit: Option<Arc<Settings>>,
     /// What the client was last told, if anything has changed since.
     unreported: Option<Arc<Settings>>,
+    /// For the most that they have been. Copies at savepoints are counted by their block.
+    memory: Reservation,
 }
 
 /// The settings as they were at a savepoint.
@@ -25,13 +32,16 @@ pub struct SavedSettings {
 }
 
 impl ScopedSettings {
-    pub fn new(settings: Settings) -> Self {
+    pub fn new(settings: Settings, memory: Reservation) -> Self {
         let current = Arc::new(settings);
-        Self { initial: current.clone(), current, on_rollback: None, on_commit: None, unreported: None }
+        Self { initial: current.clone(), current, on_rollback: None, on_commit: None, unreported: None, memory }
     }
 
     /// No value means the one at login.
     pub fn set(&mut self, name: &str, value: Option<&str>, local: bool) -> Result<()> {
+        if value.is_some() {
+            self.memory.resize(self.memory.bytes().max(COPIES * self.current.changed_bytes()))?;
+        }
         let initial = self.initial.clone();
         self.change(local, |settings| match value {
             Some(value) => settings.set(name, value),

@@ -16,6 +16,7 @@ use tidemark_sql::{Column, SettingCall};
 use tidemark_value::{ChangedSettings, Result, SqlError, Type, sqlstate};
 
 const VALUE_BYTES_MAX: usize = 1024;
+const NAME_BYTES_MAX: usize = 256;
 const CUSTOM_SETTINGS_MAX: usize = 100;
 const INTERVAL_STYLES: [&str; 2] = ["postgres", "iso_8601"];
 
@@ -88,6 +89,10 @@ impl Settings {
 
     /// `name` is in lower case, here and below.
     pub fn set(&mut self, name: &str, value: &str) -> Result<()> {
+        if name.len() > NAME_BYTES_MAX {
+            let message = format!("the name of a setting may have at most {NAME_BYTES_MAX} bytes");
+            return Err(SqlError::new(sqlstate::PROGRAM_LIMIT_EXCEEDED, message));
+        }
         if value.len() > VALUE_BYTES_MAX {
             return Err(invalid(name, "...").with_detail(format!("The limit is {VALUE_BYTES_MAX} bytes.")));
         }
@@ -129,6 +134,12 @@ impl Settings {
     /// None is the default.
     pub fn search_path(&self) -> Option<&str> {
         changed(self.changed.as_deref(), "search_path")
+    }
+
+    /// About the memory of the names and values that go with each statement. A copy of the settings has them twice.
+    pub fn changed_bytes(&self) -> usize {
+        let changed = self.changed.iter().flat_map(|changed| changed.iter());
+        changed.map(|(name, value)| 2 * size_of::<String>() + name.len() + value.len()).sum()
     }
 
     fn note_change(&mut self, name: &str) {

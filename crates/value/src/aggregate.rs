@@ -94,6 +94,12 @@ impl Aggregate {
 }
 
 impl Accumulator {
+    /// The memory of the sums or the extreme that it has so far, beyond its own size.
+    #[inline]
+    pub fn running_bytes(&self) -> usize {
+        self.so_far.footprint() + self.squares.footprint() - 2 * size_of::<Value>()
+    }
+
     /// Takes one row's arguments, NULL or not; none for `count(*)`.
     pub fn add(&mut self, arguments: &[Value]) -> Result<()> {
         let value = arguments.first().unwrap_or(&Value::Bool(true));

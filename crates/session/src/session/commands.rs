@@ -133,7 +133,8 @@ impl<H: Host> Session<H> {
 
     fn savepoint(&mut self, name: &str) -> Result<()> {
         self.require_block("SAVEPOINT")?;
-        self.block.reserve(SAVEPOINT_BYTES)?;
+        // It keeps two copies of the settings alive, once they change.
+        self.block.reserve(SAVEPOINT_BYTES + 4 * self.settings.changed_bytes())?;
         self.block.savepoints.push(Savepoint {
             name: name.to_owned(),
             calls: self.block.transaction.as_ref().map_or(0, |transaction| transaction.call_count()),

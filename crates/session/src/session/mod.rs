@@ -106,7 +106,7 @@ impl<H: Host> Session<H> {
         Self {
             user: login.user,
             workload: login.workload,
-            settings: ScopedSettings::new(login.settings),
+            settings: ScopedSettings::new(login.settings, memory.reserve()),
             statements: Statements::new(memory.reserve(), limits.statements_max),
             portals: Portals::new(limits.statements_max),
             cursors: Cursors::new(limits.statements_max),

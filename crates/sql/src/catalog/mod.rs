@@ -61,6 +61,8 @@ pub struct Catalog<'run> {
     pub dependencies: BTreeSet<Dependency>,
     /// While a stored text is compiled: the search path that it was written under, in place of the session's.
     pub fixed_search_path: Option<Option<String>>,
+    /// Roughly the memory of the tables that have been looked up. A plan keeps one for each mention.
+    pub decoded_bytes: usize,
 }
 
 /// What a row of the catalog holds.
@@ -95,12 +97,14 @@ enum Entry {
 
 impl<'run> Catalog<'run> {
     pub fn new(access: &'run mut dyn Access) -> Self {
-        Self { access, dependencies: BTreeSet::new(), fixed_search_path: None }
+        Self { access, dependencies: BTreeSet::new(), fixed_search_path: None, decoded_bytes: 0 }
     }
 
     pub fn table(&mut self, name: &str) -> Result<Option<Arc<Table>>> {
         let Some(row) = self.read_row(key(TABLE, name))? else { return Ok(None) };
-        Ok(Some(decode(&row.value)?.into_table(row.position == Position::MAX)?))
+        let table = decode(&row.value)?.into_table(row.position == Position::MAX)?;
+        self.decoded_bytes += 2 * row.value.len() + size_of_val(&table.columns[..]);
+        Ok(Some(table))
     }
 
     /// The table that has this index.

@@ -174,7 +174,7 @@ impl Compiler<'_> {
         };
         if is_ours(name, "changes") {
             let arguments = self.convert_arguments(arguments, &CHANGES_ARGUMENTS, missing)?;
-            return Ok((Generator::Changes, arguments, columns(&CHANGES)));
+            return Ok((Generator::Changes { with_rows: true }, arguments, columns(&CHANGES)));
         }
         if is_ours(name, "build_index") {
             self.unit.writes = true;

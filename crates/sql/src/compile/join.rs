@@ -82,7 +82,8 @@ impl Compiler<'_> {
     ) -> Result<Vec<Input>> {
         // Each source may be weighed at each step.
         self.catalog.access.spend(u32::try_from(sources.count().pow(2) * nodes / 4).unwrap_or(u32::MAX))?;
-        Ok(plan_join(sources, filter, &self.references[first_reference..]))
+        let inputs = plan_join(sources, filter, &self.references[first_reference..], &mut self.copies);
+        self.count_copies().map(|()| inputs)
     }
 
     fn side(&mut self, written: &tree::From, place: Place) -> Result<Side> {

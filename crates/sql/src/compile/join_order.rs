@@ -7,7 +7,8 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use super::seek::{Precision, plan_input, precision};
+use super::copies::Copies;
+use super::seek::{Precision, plan_input, precision, skip_unread_feed_rows};
 use super::terms::{conjunction, lookup_key, push_down, split_terms, with_lookup};
 use crate::plan::{Comparison, Expr, FullJoin, Hashing, Input, Slot, Source};
 
@@ -127,6 +128,7 @@ pub fn plan_join(
     Sources { list: sources, conditions }: Sources,
     filter: Option<Expr>,
     references: &[Slot],
+    copies: &mut Copies,
 ) -> Vec<Input> {
     let rows = Rows(sources.iter().map(|joined| joined.row.clone()).collect());
     let mut pool = rows.terms(filter);
@@ -142,7 +144,7 @@ pub fn plan_join(
         let lateral = rows.sources(|row| joined.reads.iter().any(|slot| row.contains(slot))) & ((1 << index) - 1);
         waiting.insert(0, Waiting { joined, bit: 1 << index, on, lateral });
     }
-    spread_constants(&mut pool, &rows);
+    spread_constants(&mut pool, &rows, copies);
 
     let (mut inputs, mut placed) = (Vec::new(), 0);
     while !waiting.is_empty() {
@@ -152,7 +154,7 @@ pub fn plan_join(
         let before = placed;
         placed |= next.bit;
         let due = pool.extract_if(.., |term| term.needs & !placed == 0).collect();
-        inputs.push(next.place(due, before, &rows, references));
+        inputs.push(next.place(due, before, &rows, references, copies));
     }
     inputs
 }
@@ -177,7 +179,7 @@ impl Waiting {
     }
 
     /// `due` are the terms of the pool that can be tested once this input's row is there.
-    fn place(self, due: Vec<Term>, before: SourceSet, rows: &Rows, references: &[Slot]) -> Input {
+    fn place(self, due: Vec<Term>, before: SourceSet, rows: &Rows, references: &[Slot], copies: &mut Copies) -> Input {
         let Joined { part, row, memo, optional, for_update, .. } = self.joined;
         let (terms, after) = if optional { (self.on, due) } else { (due, vec![]) };
         let own = || terms.iter().filter(|term| term.needs & !self.bit == 0).map(|term| &term.expr);
@@ -202,31 +204,38 @@ impl Waiting {
         let (mut source, columns) = match part {
             Part::Source(source) => (with_lookup(source, memo, filter.as_ref(), &row), row.clone().collect()),
             Part::Group(sources) => {
-                let inputs = plan_join(sources, filter.take(), references);
+                let inputs = plan_join(sources, filter.take(), references, copies);
                 let columns = columns_of(&inputs);
                 (Source::Join(inputs), columns)
             }
             Part::Full(sides, on) => {
-                let join = plan_full_join(*sides, on, references);
+                let join = plan_full_join(*sides, on, references, copies);
                 let columns = join.columns.concat();
                 (Source::FullJoin(Box::new(join)), columns)
             }
         };
         if let Source::Table(scan) = &mut source {
             plan_input(scan, &mut filter, references);
+            copies.note_probes(scan);
         }
-        let filter = push_down(filter, &mut source, &row);
+        skip_unread_feed_rows(&mut source, &row, references);
+        let filter = push_down(filter, &mut source, &row, copies);
         Input { source, row, columns, filter, hashing, optional, for_update, after: all_of(after) }
     }
 }
 
-fn plan_full_join(sides: [(Sources, Range<Slot>); 2], on: Option<Expr>, references: &[Slot]) -> FullJoin {
+fn plan_full_join(
+    sides: [(Sources, Range<Slot>); 2],
+    on: Option<Expr>,
+    references: &[Slot],
+    copies: &mut Copies,
+) -> FullJoin {
     const RIGHT: SourceSet = 0b10;
     let rows = Rows(sides.iter().map(|(_, slots)| slots.clone()).collect());
     // A row of the right side that fails a term of its own is still part of the result.
     let (own, Hashing { keys, rest, .. }) = hash(rows.terms(on), &Part::Source(Source::Nothing), RIGHT, &rows);
     let hashing = Hashing { owner: None, keys, rest: conjunction(own.into_iter().chain(rest).collect()) };
-    let sides = sides.map(|(sources, _)| plan_join(sources, None, references));
+    let sides = sides.map(|(sources, _)| plan_join(sources, None, references, copies));
     FullJoin { columns: sides.each_ref().map(|inputs| columns_of(inputs)), sides, hashing }
 }
 
@@ -277,7 +286,7 @@ fn hash(terms: Vec<Term>, part: &Part, bit: SourceSet, rows: &Rows) -> (Option<E
 }
 
 /// From `a.port = b.port AND b.port = 'X'`, adds `a.port = 'X'`, so that either may be read first. Likewise for `IN`.
-fn spread_constants(pool: &mut Vec<Term>, rows: &Rows) {
+fn spread_constants(pool: &mut Vec<Term>, rows: &Rows, copies: &mut Copies) {
     let column = |expr: &Expr| expr.as_slot().filter(|_| rows.needs(expr) != 0);
     let (mut known, mut equals) = (BTreeMap::<Slot, Expr>::new(), BTreeMap::<Slot, Vec<Slot>>::new());
     for term in pool.iter() {
@@ -305,6 +314,9 @@ fn spread_constants(pool: &mut Vec<Term>, rows: &Rows) {
         for to in equals.remove(&from).unwrap_or_default() {
             if known.contains_key(&to) {
                 continue;
+            }
+            if !copies.allow_nodes(2 * known[&from].nodes()) {
+                return;
             }
             let mut expr = known[&from].clone();
             if let Expr::Compare(_, operands) | Expr::Member { operands, .. } = &mut expr {

@@ -17,6 +17,7 @@ mod aggregate;
 mod arbiter;
 mod call;
 mod combination;
+mod copies;
 mod expr;
 mod from;
 mod intrinsic;
@@ -113,6 +114,7 @@ struct Compiler<'run> {
     /// Whether the latest statement of a SQL function is a query that calls users' functions.
     ends_in_query_with_calls: bool,
     nodes: usize,
+    copies: copies::Copies,
     /// As the syntax counts it, but through the queries that `WITH` puts in.
     depth: usize,
     deepest: usize,
@@ -213,6 +215,7 @@ impl<'run> Compiler<'run> {
             in_argument_default: false,
             ends_in_query_with_calls: false,
             nodes: 0,
+            copies: copies::Copies::default(),
             depth: 0,
             deepest: 0,
             in_named_query: false,
@@ -237,6 +240,9 @@ impl<'run> Compiler<'run> {
 
     /// A statement, with its result's columns if it has a result. Literals in that take their types from `hints`.
     fn data(&mut self, data: &tree::Data, hints: &[Type]) -> Result<(Data, Option<Vec<Column>>)> {
+        if self.depth == 0 && self.scopes.is_empty() {
+            self.copies = copies::Copies::default();
+        }
         let earlier = self.uses;
         if let tree::Data::Select(select) = data {
             let (mut select, columns) = self.select(select, hints)?;
@@ -298,6 +304,7 @@ impl<'run> Compiler<'run> {
     }
 
     fn count_nodes(&mut self, count: usize) -> Result {
+        let count = count + std::mem::take(&mut self.catalog.decoded_bytes) / NODE_BYTES;
         self.nodes += count;
         if self.nodes > NODES_MAX {
             return Err(too_complex().into());
@@ -306,6 +313,12 @@ impl<'run> Compiler<'run> {
             self.catalog.access.hold(self.nodes * NODE_BYTES + self.unit.bytes)?;
         }
         Ok(self.catalog.access.spend(count as u32 * NODE_UNITS)?)
+    }
+
+    /// Must follow each step of planning that is given the [`copies::Copies`].
+    fn count_copies(&mut self) -> Result {
+        let nodes = self.copies.take_nodes().ok_or_else(too_complex)?;
+        self.count_nodes(nodes)
     }
 
     /// None if there is no such cast in this context.

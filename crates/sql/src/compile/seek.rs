@@ -3,17 +3,23 @@
 //! It matters beyond speed. Whatever is read must be complete at this site, so a needless read of another owner's rows
 //! can make a transaction wait for a distant port, or be refused.
 
+use std::ops::Range;
 use std::sync::Arc;
 
+use super::copies::Copies;
 use super::seek_order::{Following, Freedom, follow_all, wanted_orders};
 use super::terms::{conjunction, split_terms, terms_of};
 use crate::catalog::Table;
-use crate::plan::{Bound, Choice, Comparison, Expr, Probe, Scan, Select, Slot, Source};
+use crate::plan::{Bound, Choice, Comparison, Expr, Generator, Probe, Scan, Select, Slot, Source};
 
 /// The most probes that multiplying out `(a OR b) AND (c OR d)` may give. One long `OR` may give more.
 const PROBES_MAX: usize = 256;
 /// Each arm of such a long `OR` gets a copy of the other terms, so those must be few.
 const REPEATED_TERMS_MAX: usize = 16;
+/// And small. Multiplying out may copy this many nodes, and so many more for each arm.
+const REPEATED_NODES_MAX: (usize, usize) = (16_384, 64);
+/// Where `new_row` is among the columns of `tidemark.changes`.
+const NEW_ROW_COLUMN: usize = 4;
 
 /// What one term of a condition says about one key column.
 #[derive(Clone, Copy)]
@@ -42,7 +48,8 @@ struct Narrowed {
 }
 
 /// `references` are the query's uses of columns.
-pub fn plan_select(select: &mut Select, references: &[Slot]) {
+pub fn plan_select(select: &mut Select, references: &[Slot], copies: &mut Copies) {
+    skip_unread_feed_rows(&mut select.source, &select.row, references);
     let Source::Table(whole) = &select.source else { return };
     let (mut scan, orders) = (whole.clone(), wanted_orders(select));
     let may_stop = !orders.is_empty() && (select.limit.is_some() || select.grouping.is_some());
@@ -54,6 +61,7 @@ pub fn plan_select(select: &mut Select, references: &[Slot]) {
     choose_index(&mut scan, select.filter.as_ref(), |way| may_stop && follows(way));
     let mut filter = select.filter.clone();
     let Narrowed { freedom, absorbed } = plan_keys(&mut scan, &mut filter);
+    copies.note_probes(&scan);
     scan.decode_only(references, &absorbed);
     for Following { direction, only_by_range } in follow_all(&scan, &freedom, &orders) {
         scan.limits_each_range |= only_by_range;
@@ -70,10 +78,11 @@ pub fn plan_select(select: &mut Select, references: &[Slot]) {
 }
 
 /// A scan of whole rows for a statement that writes them, and what is left of its condition.
-pub fn plan_write(table: Arc<Table>, row: Slot, mut filter: Option<Expr>) -> (Scan, Option<Expr>) {
+pub fn plan_write(table: Arc<Table>, row: Slot, mut filter: Option<Expr>, copies: &mut Copies) -> (Scan, Option<Expr>) {
     let mut scan = Scan::whole(table, row);
     choose_index(&mut scan, filter.as_ref(), |_| false);
     plan_keys(&mut scan, &mut filter);
+    copies.note_probes(&scan);
     // A compare-and-set that has lost does not evaluate its condition, so that must have no effects.
     let terms = filter.iter().filter(|filter| !filter.is_volatile()).flat_map(terms_of);
     scan.expected_version = terms.into_iter().find_map(|term| scan.version_demanded_by(term)).cloned();
@@ -86,6 +95,13 @@ pub fn plan_input(scan: &mut Scan, filter: &mut Option<Expr>, references: &[Slot
     plan_keys(scan, filter);
     // The terms of a join are copied about, so no column counts as absorbed.
     scan.decode_only(references, &[]);
+}
+
+/// A row can be too large to show as JSON. Its reader must still be able to learn its `seq` and key, and go on.
+pub fn skip_unread_feed_rows(source: &mut Source, row: &Range<Slot>, references: &[Slot]) {
+    if let Source::Function { generator: Generator::Changes { with_rows }, .. } = source {
+        *with_rows = references.contains(&(row.start + NEW_ROW_COLUMN));
+    }
 }
 
 /// The best that the primary key or any index can do with `terms`.
@@ -250,7 +266,16 @@ fn alternatives<'expr>(scan: &Scan, terms: Vec<&'expr Expr>) -> Vec<Vec<&'expr E
         let size = product.len() * factor.len();
         let affordable = size <= PROBES_MAX
             || product.len() == 1 && product[0].len() <= REPEATED_TERMS_MAX && factor.len() == arms.len();
-        if helps && factor.len() > 1 && affordable {
+        let copied = |all: &[Vec<&Expr>], times: usize| {
+            let is_kept = |term: &&&Expr| scan.constraint(term).is_some() || term.is_steady(&|slot| scan.holds(slot));
+            (times - 1) * all.iter().flatten().filter(is_kept).map(|term| term.nodes()).sum::<usize>()
+        };
+        let copied_max = REPEATED_NODES_MAX.0 + REPEATED_NODES_MAX.1 * factor.len();
+        if helps
+            && factor.len() > 1
+            && affordable
+            && copied(&product, factor.len()) + copied(&factor, product.len()) <= copied_max
+        {
             product =
                 product.iter().flat_map(|left| factor.iter().map(move |right| [&left[..], right].concat())).collect();
         }

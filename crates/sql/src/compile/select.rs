@@ -135,7 +135,8 @@ impl Compiler<'_> {
             limit,
             offset,
         };
-        super::seek::plan_select(&mut select, &self.references[first_reference..]);
+        super::seek::plan_select(&mut select, &self.references[first_reference..], &mut self.copies);
+        self.count_copies()?;
         plan_summaries(
             &mut select,
             &self.references[first_reference..],
@@ -157,7 +158,8 @@ impl Compiler<'_> {
         let Some((mut source, row)) = sources.take_single(filter.as_ref()) else {
             return Ok((Source::Join(self.join_order(sources, filter, first_reference, nodes)?), 0..0, None));
         };
-        let filter = push_down(filter, &mut source, &row);
+        let filter = push_down(filter, &mut source, &row, &mut self.copies);
+        self.count_copies()?;
         Ok((source, row, filter))
     }
 

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::ops::Range;
 
+use super::copies::Copies;
 use crate::plan::{Comparison, Expr, Lookup, Select, Slot, Source};
 use crate::syntax::tree::SetOperator;
 
@@ -29,7 +30,7 @@ pub fn conjunction(mut terms: Vec<Expr>) -> Option<Expr> {
 
 /// Moves into a subquery the terms that do not need its volatile outputs, and returns the rest. As in PostgreSQL,
 /// `SELECT * FROM (SELECT id, book(id) FROM requests) s WHERE id = 1` then books once. `row` has the subquery's result.
-pub fn push_down(filter: Option<Expr>, source: &mut Source, row: &Range<Slot>) -> Option<Expr> {
+pub fn push_down(filter: Option<Expr>, source: &mut Source, row: &Range<Slot>, copies: &mut Copies) -> Option<Expr> {
     let mut terms = Vec::new();
     split_terms(filter?, &mut terms);
     // A volatile term would be tested more often below what removes duplicates.
@@ -57,7 +58,9 @@ pub fn push_down(filter: Option<Expr>, source: &mut Source, row: &Range<Slot>) -
                 && !(term.is_volatile() && (merges_rows || queries.iter().any(|query| query.distinct)))
         };
         let moved: Vec<_> = terms.extract_if(.., can_move).collect();
-        queries.iter_mut().for_each(|query| add_terms(query, &moved, row));
+        if copies.allow_levels(moved.iter().map(|term| outputs_read(term, row).len()).max().unwrap_or(0)) {
+            queries.iter_mut().for_each(|query| add_terms(query, &moved, row, copies));
+        }
     }
     conjunction(terms)
 }
@@ -115,19 +118,25 @@ fn is_volatile_output(query: &Select, index: usize) -> bool {
 }
 
 /// `terms` read the query's result from the slots of `row`, so each is given the outputs that it needs.
-fn add_terms(query: &mut Select, terms: &[Expr], row: &Range<Slot>) {
+fn add_terms(query: &mut Select, terms: &[Expr], row: &Range<Slot>, copies: &mut Copies) {
     let with_outputs = |term: &Expr| {
-        let mut slots = BTreeSet::new();
-        term.add_slots_read(&mut slots);
-        let bind = |term, &slot: &Slot| Expr::Let(slot, Box::new([query.outputs[slot - row.start].clone(), term]));
-        slots.range(row.clone()).fold(term.clone(), bind)
+        let (slots, output) = (outputs_read(term, row), |slot: Slot| &query.outputs[slot - row.start]);
+        let nodes = term.nodes() + slots.iter().map(|&slot| 1 + output(slot).nodes()).sum::<usize>();
+        let bind = |term, slot: Slot| Expr::Let(slot, Box::new([output(slot).clone(), term]));
+        copies.allow_nodes(nodes).then(|| slots.into_iter().fold(term.clone(), bind))
     };
-    let terms: Vec<_> = terms.iter().map(with_outputs).collect();
+    let Some(terms) = terms.iter().map(with_outputs).collect::<Option<Vec<_>>>() else { return };
     let condition = match (&mut query.grouping, &mut query.source) {
         (Some(grouping), _) => &mut grouping.having,
         (None, Source::Join(inputs)) => &mut inputs.last_mut().expect("a join has inputs").after,
         (None, _) => &mut query.filter,
     };
     *condition = conjunction(condition.take().into_iter().chain(terms).collect());
-    query.filter = push_down(query.filter.take(), &mut query.source, &query.row);
+    query.filter = push_down(query.filter.take(), &mut query.source, &query.row, copies);
+}
+
+fn outputs_read(term: &Expr, row: &Range<Slot>) -> Vec<Slot> {
+    let mut slots = BTreeSet::new();
+    term.add_slots_read(&mut slots);
+    slots.range(row.clone()).copied().collect()
 }

@@ -166,7 +166,8 @@ impl Compiler<'_> {
         if written.change.filter.is_some() || self.references.len() > earlier_references {
             self.require(Privilege::Select, &table);
         }
-        let (scan, filter) = plan_write(table.clone(), relation.first, change.filter);
+        let (scan, filter) = plan_write(table.clone(), relation.first, change.filter, &mut self.copies);
+        self.count_copies()?;
         self.finish_write(
             table,
             returning(relation),
@@ -187,7 +188,8 @@ impl Compiler<'_> {
         if written.filter.is_some() {
             self.require(Privilege::Select, &table);
         }
-        let (scan, filter) = plan_write(table.clone(), relation.first, filter);
+        let (scan, filter) = plan_write(table.clone(), relation.first, filter, &mut self.copies);
+        self.count_copies()?;
         self.finish_write(table, returning(relation), WriteKind::Delete(scan, filter), &written.target)
     }
 

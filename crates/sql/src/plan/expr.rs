@@ -166,6 +166,11 @@ impl Expr {
         }
     }
 
+    /// How many nodes a clone makes. Subqueries are shared.
+    pub fn nodes(&self) -> usize {
+        1 + self.children().iter().map(Self::nodes).sum::<usize>()
+    }
+
     /// Whether it has the same value each time, as long as only the slots that `vary` do.
     pub fn is_steady(&self, vary: &impl Fn(Slot) -> bool) -> bool {
         let by_itself = match self {

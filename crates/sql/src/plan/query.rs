@@ -197,7 +197,10 @@ pub enum Generator {
     /// Its one argument, as one row.
     Single,
     Copies,
-    Changes,
+    /// Unless `with_rows`, nothing reads `new_row`, and it is left NULL.
+    Changes {
+        with_rows: bool,
+    },
     Indexes,
     SchemaDump,
     /// A table of `pg_catalog` or `information_schema`.

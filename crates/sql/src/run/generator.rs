@@ -39,7 +39,7 @@ impl<'run> Machine<'run> {
                 self.require_group("build an index")?;
                 self.build_index(index, owner, *rows, *pages, offer)
             }
-            (Generator::Changes, [Value::Text(table), owner, Value::Int(after), Value::Int(most)]) => {
+            (&Generator::Changes { with_rows }, [Value::Text(table), owner, Value::Int(after), Value::Int(most)]) => {
                 let (Ok(after), Ok(most)) = (u64::try_from(*after), u64::try_from(*most)) else {
                     return Err(SqlError::invalid_parameter("after_seq and max_rows must not be negative").into());
                 };
@@ -50,7 +50,7 @@ impl<'run> Machine<'run> {
                     grantee.check([&Requirement::new(Privilege::Select, "table", &table.name, &table.grants)])?;
                 }
                 let Some(owner) = self.owner_named(owner) else { return Ok(()) };
-                self.changes(&table, Fragment { table: table.id, owner }, after, most, offer)
+                self.changes(&table, Fragment { table: table.id, owner }, after, most, with_rows, offer)
             }
             _ => Err(fail(sqlstate::INTERNAL_ERROR, "a function in FROM got arguments of the wrong types").into()),
         }

@@ -16,6 +16,8 @@ type States = SmallVec<[State; 2]>;
 /// One aggregate in one group.
 struct State {
     accumulator: Accumulator,
+    /// The most that its running values have taken.
+    counted_bytes: usize,
     /// With `DISTINCT` or `ORDER BY`, the arguments wait here until the group is complete.
     distinct: BTreeSet<Vec<Value>>,
     waiting: Vec<Vec<Value>>,
@@ -83,13 +85,17 @@ impl<'run> Machine<'run> {
                     held.add_row(&arguments)?;
                 }
                 state.accumulator.add(&arguments[..call.aggregate.arguments.len()])?;
+                if let grown @ 1.. = state.accumulator.running_bytes().saturating_sub(state.counted_bytes) {
+                    state.counted_bytes += grown;
+                    held.add(grown)?;
+                }
             }
         }
         Ok(())
     }
 
     fn finish(&mut self, grouping: &Grouping, states: States, visit: Visit<'_, 'run>) -> Result {
-        for (call, State { mut accumulator, distinct, mut waiting }) in grouping.aggregates.iter().zip(states) {
+        for (call, State { mut accumulator, distinct, mut waiting, .. }) in grouping.aggregates.iter().zip(states) {
             if call.distinct || !call.sort.is_empty() {
                 waiting.extend(distinct);
                 self.sort(&mut waiting, &call.sort)?;
@@ -105,6 +111,7 @@ impl<'run> Machine<'run> {
 fn start(grouping: &Grouping) -> States {
     let state = |call: &AggregateCall| State {
         accumulator: call.aggregate.start(),
+        counted_bytes: 0,
         distinct: BTreeSet::new(),
         waiting: Vec::new(),
     };

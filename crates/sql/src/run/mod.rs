@@ -303,7 +303,8 @@ impl<'run> Machine<'run> {
     fn run_inner(&mut self, text: &str, types: &[Type], values: &[Value]) -> Result<u64> {
         self.spend(64)?;
         self.settle()?;
-        let (engine, memory, records) = (self.engine(), Cell::new(0), self.snapshots.is_any_kept());
+        // What this machine holds stays held meanwhile.
+        let (engine, memory, records) = (self.engine(), Cell::new(self.held_bytes()), self.snapshots.is_any_kept());
         let plan = engine.plan(text, types, self.access)?;
         let Action::Data(data) = &plan.action else { unreachable!("a foreign key's statements are on rows") };
         let mut inner = Machine::new(&plan, self.context, self.access, &memory);
@@ -408,9 +409,13 @@ impl<'run> Machine<'run> {
         Ok(value)
     }
 
-    fn settle(&mut self) -> Result<(), Stop> {
+    fn held_bytes(&self) -> usize {
         // Large values are mostly in collected rows or in variables, and seldom in both.
-        let bytes = self.memory.get().max(self.large_values.bytes_in_use()) + self.slots.len() * LARGE_VALUE_BYTES;
+        self.memory.get().max(self.large_values.bytes_in_use()) + self.slots.len() * LARGE_VALUE_BYTES
+    }
+
+    fn settle(&mut self) -> Result<(), Stop> {
+        let bytes = self.held_bytes();
         if bytes >= 1 << 20 {
             self.access.hold(bytes)?;
         }

@@ -69,7 +69,7 @@ impl<'run> Machine<'run> {
     ) -> Result<T> {
         let (routine, links) = &self.plan.routines[self.links[callee]];
         let frame = self.slots.len();
-        if self.call_depth == CALL_DEPTH_MAX || frame > SLOTS_MAX {
+        if self.call_depth >= CALL_DEPTH_MAX || frame > SLOTS_MAX {
             return Err(fail(sqlstate::STATEMENT_TOO_COMPLEX, "stack depth limit exceeded").into());
         }
         self.spend(8 + routine.unit.frame_slots / 8)?;

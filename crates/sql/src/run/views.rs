@@ -3,12 +3,14 @@
 use tidemark_base::{Change, Changes, Fragment, Operation};
 use tidemark_value::{Value, json};
 
-use super::Machine;
 use super::generator::Offer;
+use super::{Held, Machine};
 use crate::catalog::{Catalog, Table};
 use crate::error::{Result, fail, sqlstate};
 
 const CHANGES_PAGE: u64 = 512;
+/// How many times over a row is in memory while it is turned into JSON.
+const COPIES_OF_JSON: usize = 3;
 
 impl<'run> Machine<'run> {
     pub fn copies(&mut self, offer: Offer<'_, 'run>) -> Result {
@@ -45,6 +47,7 @@ impl<'run> Machine<'run> {
         fragment: Fragment,
         mut after: u64,
         mut left: u64,
+        with_rows: bool,
         offer: Offer<'_, 'run>,
     ) -> Result {
         while left > 0 {
@@ -63,7 +66,7 @@ impl<'run> Machine<'run> {
             for change in &page.rows {
                 after = change.seq;
                 self.spend(64 + change.value.len())?;
-                let mut row = self.change_row(table, change)?;
+                let mut row = self.change_row(table, change, with_rows)?;
                 if !offer(self, &mut row)? {
                     return Ok(());
                 }
@@ -73,7 +76,7 @@ impl<'run> Machine<'run> {
         Ok(())
     }
 
-    fn change_row(&self, table: &Table, change: &Change) -> Result<[Value; 5]> {
+    fn change_row(&mut self, table: &Table, change: &Change, with_rows: bool) -> Result<[Value; 5]> {
         let mut row = vec![Value::Null; table.columns.len()];
         let (operation, deleted) = match change.operation {
             Operation::Insert => ("insert", false),
@@ -88,9 +91,15 @@ impl<'run> Machine<'run> {
         };
         let key = object(&row, &mut table.key.iter().copied().filter(|&column| !table.is_home_column(column)));
         let mut new_row = Value::Null;
-        if !deleted {
+        if !deleted && with_rows {
             table.decode_value(&change.value, std::iter::repeat(true), &mut row)?;
-            new_row = object(&row, &mut table.visible_columns().map(|(column, _)| column));
+            let bytes = row.iter().map(json::rendered_bytes).sum::<usize>();
+            let mut held = Held::new(self.memory);
+            held.add(COPIES_OF_JSON * bytes).map_err(|error| {
+                error.with_hint(format!("Read change {} without new_row, and its row from the table.", change.seq))
+            })?;
+            self.spend(bytes)?;
+            new_row = self.made(object(&row, &mut table.visible_columns().map(|(column, _)| column)))?;
         }
         Ok([change.seq.cast_signed().into(), change.position.to_string().into(), operation.into(), key, new_row])
     }

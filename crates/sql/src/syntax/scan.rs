@@ -56,8 +56,7 @@ fn first_piece(text: &str) -> Option<(Piece, usize)> {
         [first, ..] if is_letter_or_digit(first) => {
             (Piece::Atom, run(1, |byte| is_letter_or_digit(byte) || byte == b'$'))
         }
-        // The parser skips a vertical tab too.
-        [first, ..] if first.is_ascii_whitespace() || first == 0x0b => (Piece::Blank, 1),
+        [first, ..] if is_space(first) => (Piece::Blank, 1),
         _ => (Piece::Symbol(*bytes.first()?), 1),
     })
 }
@@ -74,9 +73,30 @@ fn quoted_length(bytes: &[u8], backslash_escapes: bool) -> Option<usize> {
             b'\\' if backslash_escapes => 2,
             byte if byte != quote => 1,
             _ if bytes.get(index + 1) == Some(&quote) => 2,
+            // The next part has backslash escapes too, although no `E` stands before it.
+            _ if backslash_escapes && let Some(length) = continuation_length(&bytes[index + 1..]) => 1 + length,
             _ => return Some(index + 1),
         };
     }
+}
+
+/// A string goes on if only blanks and `--` comments, with a newline among them, come before another quote. Counts that quote.
+fn continuation_length(bytes: &[u8]) -> Option<usize> {
+    let (mut has_newline, mut is_in_comment) = (false, false);
+    for (index, &byte) in bytes.iter().enumerate() {
+        match byte {
+            b'\n' | b'\r' => (has_newline, is_in_comment) = (true, false),
+            _ if is_in_comment || is_space(byte) => {}
+            b'-' if bytes.get(index + 1) == Some(&b'-') => is_in_comment = true,
+            _ => return (byte == b'\'' && has_newline).then_some(index + 1),
+        }
+    }
+    None
+}
+
+/// The parser skips a vertical tab too.
+fn is_space(byte: u8) -> bool {
+    byte.is_ascii_whitespace() || byte == 0x0b
 }
 
 fn comment_length(bytes: &[u8]) -> Option<usize> {
@@ -94,6 +114,22 @@ fn comment_length(bytes: &[u8]) -> Option<usize> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    /// The limits on a statement's cost go by the pieces, so no token may hide from them in what they take for a string.
+    #[test]
+    fn the_parsers_own_lexer_finds_the_same_commas() {
+        use pg_query::protobuf::Token;
+        let parts = ["E'a'", "'", "\\'", "\n", "\x0b", "--", "/*", "*/", "$a$", "\"", "1", "U&", ","];
+        for number in 0..parts.len().pow(5) {
+            let text: String = (0..5).map(|place| parts[number / parts.len().pow(place) % parts.len()]).collect();
+            for text in [format!("{text},"), format!("E''{text},--'")] {
+                let Ok(lexed) = pg_query::scan(&text) else { continue };
+                let commas = lexed.tokens.iter().filter(|it| it.token() == Token::Ascii44).map(|it| it.start as usize);
+                let found = pieces(&text).filter(|(piece, _)| *piece == Piece::Symbol(b',')).map(|(_, at)| at.start);
+                assert!(commas.eq(found), "{text:?}");
+            }
+        }
+    }
 
     #[test]
     fn semicolons_inside_quotes_and_comments_do_not_split() {

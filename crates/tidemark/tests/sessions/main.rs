@@ -3,6 +3,7 @@
 mod freshness;
 mod homes;
 mod lanes;
+mod limits;
 mod locks;
 mod messages;
 mod outcomes;

@@ -21,11 +21,30 @@ impl Layout {
     pub const AGGREGATED: Self = Self { open: "{ ", close: " }", ..Self::BUILT };
 }
 
-/// A row as an object by column name. It has no limit on its size: a stored row must never make the change feed unreadable.
+/// A row as an object by column name. It may be larger than any other value, so its caller must first ask [`rendered_bytes`].
 pub fn object<'a>(columns: impl IntoIterator<Item = (&'a str, &'a Value)>) -> Value {
-    let members: Vec<_> =
-        columns.into_iter().map(|(name, value)| format!("{}:{}", quote(name), render(value))).collect();
-    Value::Json(format!("{{{}}}", members.join(",")).into())
+    let mut out = "{".to_owned();
+    for (index, (name, value)) in columns.into_iter().enumerate() {
+        out.extend([if index > 0 { "," } else { "" }, &quote(name), ":", &render(value)]);
+    }
+    Value::Json((out + "}").into())
+}
+
+/// About how long a value is as JSON.
+pub fn rendered_bytes(value: &Value) -> usize {
+    let escaped = |byte: u8| match byte {
+        b'"' | b'\\' | b'\n' | b'\r' | b'\t' => 2,
+        ..b' ' => 6,
+        _ => 1,
+    };
+    match value {
+        Value::Text(text) => 3 + text.bytes().map(escaped).sum::<usize>(),
+        Value::Json(_) | Value::Jsonb(_) => value.footprint(),
+        Value::Numeric(number) => 1 + number.to_string().len(),
+        Value::Null | Value::Bool(_) | Value::Int(_) => 21,
+        _ if let Some(elements) = value.as_array() => 2 + elements.iter().map(rendered_bytes).sum::<usize>(),
+        _ => 2 * value.footprint(),
+    }
 }
 
 /// From keys and values by turns. `of` is `Json` or `Jsonb`.

@@ -12,8 +12,8 @@ use std::collections::BTreeMap;
 use serde::de::{Deserializer, MapAccess, SeqAccess, Visitor};
 use serde_json::value::RawValue;
 
-pub use build::object;
 pub(crate) use build::{Layout, array_of, object_of, render};
+pub use build::{object, rendered_bytes};
 pub(crate) use order::{compare, contains, sort_key};
 
 use crate::value::check_size;

@@ -1,0 +1,115 @@
+//! Short statements that once took a node's stack or all its memory, and now get an answer or a clean error.
+
+use super::*;
+
+fn list(item: &str, separator: &str, count: usize) -> String {
+    Vec::from_iter((0..count).map(|number| item.replace('#', &number.to_string()))).join(separator)
+}
+
+/// A node on which no statement is refused for its time alone.
+fn start_patient() -> (Cluster, Wire) {
+    let (cluster, mut wire, _) = start();
+    wire.check("SET statement_timeout = '100s'", "SET; idle");
+    (cluster, wire)
+}
+
+#[track_caller]
+fn check_refused(wire: &mut Wire, sql: &str) {
+    let replies = wire.query(sql).skim();
+    assert!(["!54000", "!54001", "!53200"].iter().any(|code| replies.contains(code)), "{replies}");
+}
+
+#[test]
+fn pushing_a_condition_down_makes_it_no_deeper_than_the_stack_allows() {
+    let (_cluster, mut wire) = start_patient();
+    let through = |levels, columns| {
+        let first = format!("SELECT random() r, {}", list("1 c#", ", ", columns));
+        let query = (0..levels).fold(first, |query, _| format!("SELECT * FROM ({query}) s"));
+        format!("SELECT count(*) FROM ({query}) s WHERE coalesce({}) = 1", list("c#", ", ", columns))
+    };
+    assert_eq!(wire.value(&through(9, 25)), "1");
+    check_refused(&mut wire, &through(45, 1600));
+    check_refused(&mut wire, &through(45, 200));
+}
+
+#[test]
+fn the_planners_copies_are_counted() {
+    let (_cluster, mut wire) = start_patient();
+    let large = format!("coalesce({})", list("free", ", ", 2000));
+    let terms = list("a > #", " AND ", 2000);
+    check_refused(&mut wire, &format!("SELECT 1 FROM (SELECT random(), {large} a FROM stock) s WHERE {terms}"));
+
+    let (owner, arms) = (format!("concat({})", list("now()", ", ", 2000)), list("id = #", " OR ", 2000));
+    assert_eq!(wire.value(&format!("SELECT count(*) FROM stock WHERE owner = {owner} AND ({arms})")), "0");
+}
+
+#[test]
+fn each_mention_of_a_table_counts_its_definition() {
+    let (_cluster, mut wire) = start_patient();
+    wire.check(&format!("COMMENT ON TABLE stock IS '{}'", "x".repeat(50_000)), "COMMENT; idle");
+    let mentions = format!("coalesce({})", list("(SELECT 1 FROM stock LIMIT 1)", ", ", 100));
+    check_refused(&mut wire, &format!("SELECT {}", list(&mentions, ", ", 40)));
+}
+
+#[test]
+fn a_row_of_a_copy_is_counted_as_it_is_converted() {
+    let (_cluster, mut wire) = start_patient();
+    wire.check(&format!("CREATE TABLE wide ({}, last integer)", list("c# jsonb", ", ", 6)), "CREATE TABLE; idle");
+    let field = format!("[{}1]\t", "1e1999,".repeat(12_000));
+    wire.query("COPY wide FROM STDIN").replies();
+    // It must give up before it comes to the last field.
+    wire.message(b'd', &[field.repeat(6).as_bytes(), b"no number\n"]).message(b'c', &[]);
+    assert_eq!(wire.replies(), "!54000; idle");
+}
+
+#[test]
+fn the_values_that_aggregates_keep_are_counted() {
+    let (_cluster, mut wire) = start_patient();
+    let maxima = list("max(repeat('a', 490) || i || #)", ", ", 100);
+    check_refused(
+        &mut wire,
+        &format!("SELECT count(*) FROM (SELECT {maxima} FROM generate_series(1, 6000) i GROUP BY i) q"),
+    );
+}
+
+#[test]
+fn recursion_through_a_cascade_ends_whatever_depth_it_starts_at() {
+    let (cluster, mut wire) = start_patient();
+    let schema = "CREATE TABLE parent (id integer PRIMARY KEY, code integer UNIQUE);
+        CREATE TABLE calls (n integer); INSERT INTO calls VALUES (-1);
+        CREATE FUNCTION again() RETURNS boolean LANGUAGE plpgsql AS 'DECLARE made integer; BEGIN
+            UPDATE calls SET n = n + 1 RETURNING n INTO made;
+            IF made BETWEEN 1 AND 2000 THEN UPDATE parent SET code = 0; UPDATE parent SET code = 1; END IF; RETURN true; END';
+        CREATE FUNCTION outside() RETURNS boolean LANGUAGE plpgsql AS 'BEGIN RETURN again(); END';
+        CREATE TABLE child (code integer REFERENCES parent (code) ON UPDATE CASCADE CHECK (again()));
+        INSERT INTO parent VALUES (1, 0); INSERT INTO child VALUES (0)";
+    cluster.try_sql("A", schema).unwrap();
+    for call in ["SELECT again()", "SELECT outside()"] {
+        wire.check(call, "!54001; idle");
+    }
+}
+
+#[test]
+fn the_feed_can_be_read_past_a_row_that_is_too_large_as_json() {
+    let (_cluster, mut wire) = start_patient();
+    wire.check("CREATE TABLE scans (id integer PRIMARY KEY, body text)", "CREATE TABLE; idle");
+    wire.check("INSERT INTO scans VALUES (1, repeat(chr(1), 16000000))", "INSERT 0 1; idle");
+    wire.check("INSERT INTO scans VALUES (2, repeat('x', 16000000))", "INSERT 0 1; idle");
+    let feed = |after| format!("tidemark.changes('scans', 'A', {after}, 10) c");
+    check_refused(&mut wire, &format!("SELECT new_row IS NULL FROM {}", feed(0)));
+    assert_eq!(wire.value(&format!("SELECT max(seq) FROM {}", feed(0))), "2");
+    for from in [feed(1), format!("generate_series(1, 1), {}", feed(1)), format!("(SELECT * FROM {}) s", feed(1))] {
+        assert_eq!(wire.value(&format!("SELECT new_row IS NULL FROM {from}")), "f");
+    }
+}
+
+#[test]
+fn settings_are_counted_at_each_savepoint_and_statement() {
+    let (_cluster, mut wire) = start_patient();
+    check_refused(&mut wire, &format!("SELECT set_config('app.{}', '1', false)", "x".repeat(1000)));
+    assert!(!wire.query(&list(&format!("SET app.v# = '{}'", "x".repeat(1000)), "; ", 100)).skim().contains('!'));
+    for step in ["SAVEPOINT s; SET app.v0 = '#'", "SET app.v0 = '#'; SELECT 1"] {
+        check_refused(&mut wire, &format!("BEGIN; {}", list(step, "; ", 1500)));
+        wire.query("ROLLBACK").replies();
+    }
+}
