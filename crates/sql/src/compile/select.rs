@@ -135,14 +135,10 @@ impl Compiler<'_> {
             limit,
             offset,
         };
-        super::seek::plan_select(&mut select, &self.references[first_reference..], &mut self.copies);
+        let references = &self.references[first_reference..];
+        super::seek::plan_select(&mut select, references, &mut self.copies);
+        plan_summaries(&mut select, references, &self.comparisons[first_comparison..], first_slot);
         self.count_copies()?;
-        plan_summaries(
-            &mut select,
-            &self.references[first_reference..],
-            &self.comparisons[first_comparison..],
-            first_slot,
-        );
         postpone_volatile_outputs(&mut select);
         Ok((select, columns))
     }
