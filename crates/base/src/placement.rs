@@ -300,6 +300,11 @@ impl Placement {
         self.sites().find(|&site| self.site_name(site) == name)
     }
 
+    /// The same, but it may have been retired and removed.
+    pub fn site_ever_named(&self, name: &str) -> Option<SiteId> {
+        self.owner_named(name).map(|owner| SiteId(owner.0)).filter(|&site| self.has_site(site) || self.is_retired(site))
+    }
+
     pub fn nodes(&self, site: SiteId) -> impl ExactSizeIterator<Item = NodeId> + use<> {
         (0..self.site(site).node_count).map(move |member| NodeId { site, member })
     }

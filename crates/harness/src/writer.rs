@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use crate::{Connection, Failure, Target, is_passing_refusal};
+use crate::{Answer, Connection, Failure, Outcome, Target, is_passing_refusal};
 
 const RETRY_FOR: Duration = Duration::from_secs(60);
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
@@ -22,11 +22,31 @@ impl Writer {
 
     /// Runs `sql`, with `copy` for its `COPY ... FROM STDIN`, unless `request_id` has taken effect already.
     pub async fn write(&mut self, request_id: &str, sql: &str, copy: &[u8]) -> Result<(), Failure> {
+        self.insist(Some(request_id), sql, copy).await.map(drop)
+    }
+
+    /// Runs one query at the site's present, with the same patience.
+    pub async fn read(&mut self, query: &str) -> Result<Outcome, Failure> {
+        let mut answer = self.insist(None, &format!("SET LOCAL tidemark.max_lag = 0; {query}"), &[]).await?;
+        Ok(answer.outcomes.pop().unwrap_or_default())
+    }
+
+    /// Whether the same request may succeed if it is sent again.
+    pub fn may_pass(failure: &Failure) -> bool {
+        // A conflict, a deadlock, a lack of memory, or a node that is stopping: a long load must outlast these too.
+        const SETBACKS: [&str; 4] = ["40001", "40P01", "53200", "57P01"];
+        failure.outcome_unknown() || is_passing_refusal(failure.code()) || SETBACKS.contains(&failure.code())
+    }
+
+    async fn insist(&mut self, request_id: Option<&str>, sql: &str, copy: &[u8]) -> Result<Answer, Failure> {
         let mut first_failure = None;
         loop {
             let attempt = tokio::time::timeout(ANSWER_TIMEOUT, self.attempt(request_id, sql, copy)).await;
-            let Err(failure) = attempt.unwrap_or_else(|late| Err(Failure::Lost(late.into()))) else { return Ok(()) };
-            if !may_pass(&failure) || first_failure.get_or_insert_with(Instant::now).elapsed() > RETRY_FOR {
+            let failure = match attempt.unwrap_or_else(|late| Err(Failure::Lost(late.into()))) {
+                Ok(answer) => return Ok(answer),
+                Err(failure) => failure,
+            };
+            if !Self::may_pass(&failure) || first_failure.get_or_insert_with(Instant::now).elapsed() > RETRY_FOR {
                 return Err(failure);
             }
             tokio::time::sleep(RETRY_PAUSE).await;
@@ -34,7 +54,7 @@ impl Writer {
     }
 
     /// After any failure the next one tries another node.
-    async fn attempt(&mut self, request_id: &str, sql: &str, copy: &[u8]) -> Result<(), Failure> {
+    async fn attempt(&mut self, request_id: Option<&str>, sql: &str, copy: &[u8]) -> Result<Answer, Failure> {
         let mut connection = match self.connection.take() {
             Some(connection) => connection,
             None => {
@@ -45,16 +65,11 @@ impl Writer {
                 connection
             }
         };
-        connection.query(&format!("SET tidemark.request_id = '{}'", request_id.replace('\'', "''"))).await?;
-        connection.copy_in(sql, copy).await?;
+        if let Some(request_id) = request_id {
+            connection.query(&format!("SET tidemark.request_id = '{}'", request_id.replace('\'', "''"))).await?;
+        }
+        let answer = connection.copy_in(sql, copy).await?;
         self.connection = Some(connection);
-        Ok(())
+        Ok(answer)
     }
-}
-
-/// Whether the same request may succeed if it is sent again.
-fn may_pass(failure: &Failure) -> bool {
-    // A conflict, a deadlock, a lack of memory, or a node that is stopping: a long load must outlast these too.
-    const SETBACKS: [&str; 4] = ["40001", "40P01", "53200", "57P01"];
-    failure.outcome_unknown() || is_passing_refusal(failure.code()) || SETBACKS.contains(&failure.code())
 }

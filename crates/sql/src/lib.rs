@@ -37,14 +37,15 @@ mod system;
 mod validation;
 
 pub use answer::{Answer, Column, Description, Notice, RowVersion, Severity, Tag};
-pub use catalog::{Series, set_search_path, summarize};
+pub use catalog::{Series, literal, set_search_path, summarize};
 pub use cleanup::{clean_up, garbage};
 pub use command::{
     Argument, Command, CopyFormat, CopyOptions, Declaration, Discard, Modes, Motion, SettingCall, Statement, Way,
 };
 pub use compile::spend_on_statement;
 pub use drawing::{Demand, Draws, LastValues, Reserved, Shortfall, Supply};
-pub use dump::TableParts;
+pub use dump::older::{mend_name, mend_sequences, mend_statement};
+pub use dump::{ConstraintParts, TableParts, qualified_name};
 pub use engine::{Caller, Engine};
 pub use error::Error;
 pub use indexing::unbuilt_indexes;

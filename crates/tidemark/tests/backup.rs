@@ -1,5 +1,7 @@
 //! A backup under load is one position of all sites, can be restored under another cluster file, and is refused if damaged.
 
+#[path = "backup/exactness.rs"]
+mod exactness;
 #[path = "backup/round_trip.rs"]
 mod round_trip;
 mod support;

@@ -38,3 +38,58 @@ fn a_load_resumes_after_a_bad_row_a_kill_and_lost_progress() {
     cluster.write("other.txt", "A\t-1\t\\N\nZ\t-2\t\\N\n");
     cluster.check_fails("load notes other.txt", "line 2: \"Z\" is not a site");
 }
+
+const ONE_SITE: &str = "[sites]\nA = 1\n";
+const EVENTS: &str =
+    "CREATE TABLE events (port text, id uuid DEFAULT gen_random_uuid(), n int, PRIMARY KEY (port, id))";
+const LOAD: &str = "load events(port,n) rows.csv --connections 1";
+
+/// Loads 10,000 rows, and stops at the next. Then mends that.
+fn stopped_load() -> Cluster {
+    let cluster = Cluster::start(ONE_SITE, EVENTS);
+    let rows: String = (0..10_000).map(|n| format!("A,{n}\n")).collect();
+    cluster.write("rows.csv", &format!("{rows}A,bad\n"));
+    cluster.check_fails(LOAD, "22P02");
+    cluster.write("rows.csv", &format!("{rows}A,10000\n"));
+    cluster
+}
+
+#[test]
+fn a_load_does_not_resume_into_a_table_that_has_been_emptied() {
+    let cluster = stopped_load();
+    cluster.await_rows("A", "DELETE FROM events WHERE n = 7", "");
+    cluster.check_fails(LOAD, "now has fewer");
+    cluster.await_rows("A", "TRUNCATE events; INSERT INTO events (port) SELECT 'A' FROM generate_series(1, 10000)", "");
+    cluster.check_fails(LOAD, "truncated");
+    cluster.await_rows("A", "SELECT count(n) FROM events", "0");
+}
+
+#[test]
+fn a_load_does_not_resume_once_a_loaded_row_has_changed() {
+    let cluster = stopped_load();
+    let rows = fs::read_to_string(cluster.path("rows.csv")).unwrap();
+    for changed in [rows.replace("A,7\n", "A,8\n"), format!("A,-1\n{rows}"), "A,0\n".to_owned()] {
+        cluster.write("rows.csv", &changed);
+        cluster.check_fails(LOAD, "changed or moved");
+    }
+    cluster.write("rows.csv", &rows);
+    // The rows are still there after this, so the load goes on.
+    cluster.await_rows("A", "ALTER TABLE events ALTER n TYPE numeric", "");
+    cluster.run(LOAD);
+    cluster.await_rows("A", "SELECT count(*), count(DISTINCT n) FROM events", "10001|10001");
+}
+
+#[test]
+fn a_batch_whose_request_id_has_run_out_is_not_sent_again_on_a_guess() {
+    let cluster = stopped_load();
+    let progress = fs::read_to_string(cluster.path("rows.csv.progress")).unwrap();
+    let (start, sent) = progress.split_once("\"sent_at\":").unwrap();
+    let in_doubt_for_years =
+        format!("{start}\"sent_at\":1,{}", sent.lines().next().unwrap().split_once(',').unwrap().1);
+    cluster.write("rows.csv.progress", &in_doubt_for_years);
+    let refusal = String::from_utf8(cluster.command(LOAD).output().unwrap().stderr).unwrap();
+    let if_loaded = refusal.lines().find(|line| line.contains("\"loaded\"")).expect(&refusal);
+    cluster.write("rows.csv.progress", &format!("{in_doubt_for_years}\n{if_loaded}\n"));
+    cluster.run(LOAD);
+    cluster.await_rows("A", "SELECT count(*), count(DISTINCT n) FROM events", "10001|10001");
+}

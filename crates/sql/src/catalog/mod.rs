@@ -27,8 +27,8 @@ pub use index::{Index, IndexEntry, RowRule};
 pub use layout::summarize;
 use minicbor::{Decode, Encode};
 pub use names::{
-    PUBLIC, full_name, identifiers, literal, name_beside, own_name, parse_name, quoted, replace_search_path,
-    search_path, set_search_path, shown_name, split_name, written_name,
+    NEWER_KEYWORDS, PUBLIC, full_name, identifiers, literal, name_beside, own_name, parse_name, quoted,
+    replace_search_path, search_path, set_search_path, shown_name, split_name, written_name,
 };
 pub use objects::{Namespace, View};
 pub use sequence::{Block, Counter, Sequence, Series};

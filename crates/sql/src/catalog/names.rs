@@ -120,7 +120,27 @@ pub fn shown_name(full_name: &str) -> String {
     if let (PUBLIC, name) = split_name(full_name) { quoted(name) } else { written_name(full_name) }
 }
 
+/// The words that our parser reserves in some places, and PostgreSQL 15 nowhere.
+pub const NEWER_KEYWORDS: [&str; 13] = [
+    "json",
+    "json_array",
+    "json_arrayagg",
+    "json_exists",
+    "json_object",
+    "json_objectagg",
+    "json_query",
+    "json_scalar",
+    "json_serialize",
+    "json_table",
+    "json_value",
+    "merge_action",
+    "system_user",
+];
+
 pub fn quoted(name: &str) -> String {
+    if NEWER_KEYWORDS.contains(&name) {
+        return format!("\"{name}\"");
+    }
     quote_identifier(name).expect("a name is short")
 }
 

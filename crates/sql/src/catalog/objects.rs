@@ -78,9 +78,9 @@ impl Catalog<'_> {
         Ok(all)
     }
 
-    pub fn sequence_of(&mut self, table: &str, column: usize) -> Result<Option<Sequence>> {
+    pub fn sequences_of_column(&mut self, table: &str, column: usize) -> Result<Vec<Sequence>> {
         let is_column = |sequence: &Sequence| sequence.owned_by.as_ref().is_some_and(|(_, at)| *at == column);
-        Ok(self.sequences_of(table)?.into_iter().find(is_column))
+        Ok(self.sequences_of(table)?.into_iter().filter(is_column).collect())
     }
 
     pub fn put_sequence(&mut self, sequence: Sequence) -> Result<(), Stop> {

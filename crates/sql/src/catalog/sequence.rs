@@ -58,6 +58,9 @@ pub struct Sequence {
     pub divided_through: i64,
     #[n(14)]
     pub comment: Option<String>,
+    /// Where sites' counters stood in the backup that it was restored from. Each counts until its site has one of its own.
+    #[cbor(n(30), default)]
+    pub restored_counters: Vec<(SiteId, Counter)>,
 }
 
 /// The values from `first` to `last`, in the sequence's direction.
@@ -99,6 +102,7 @@ impl Sequence {
         let (lowest, floor) = (self.bounds().0, self.after(self.floor));
         self.blocks = Vec::from_iter((lowest < floor).then(|| (site, self.block((lowest, floor - 1)))));
         self.reserves.clear();
+        self.restored_counters.clear();
         self.divide_from(floor, site, placement);
     }
 
@@ -109,7 +113,10 @@ impl Sequence {
         self.divide_from(self.rising(self.divided_through) + 1, first, placement);
     }
 
-    /// Replaces its blocks by what a backup has found undrawn. What belongs to no site goes to the sites that have nothing.
+    /// Replaces its blocks by those of a backup. What belongs to no site goes to the sites that have nothing.
+    ///
+    /// An older backup has neither the floor nor the counters. Its sites' blocks each start with a value that the site would have
+    /// drawn, and those give the steps to keep to. The caller sets the floor and the counters if it has them.
     pub fn restore(&mut self, undrawn: &[(Option<SiteId>, Block)], divided_through: i64, placement: &Placement) {
         self.blocks = undrawn.iter().filter_map(|&(site, block)| Some((site?, block))).collect();
         let lacking: Vec<_> = placement.sites().filter(|&site| self.blocks.iter().all(|it| it.0 != site)).collect();
@@ -122,8 +129,26 @@ impl Sequence {
         }
         let sign = self.rising(1);
         self.blocks.sort_by_key(|(_, block)| sign * i128::from(block.first));
-        self.floor = Counter { value: self.real(self.bounds().0), is_called: false };
+        let owned = || undrawn.iter().filter_map(|&(site, block)| Some((site?, block.first)));
+        let on_step = owned().map(|(_, first)| self.rising(first)).max().unwrap_or(self.rising(self.start));
+        let (lowest, highest) = self.bounds();
+        let floor = lowest + (on_step - lowest).rem_euclid(i128::from(self.increment).abs());
+        self.floor = Counter { value: self.real(floor.min(highest)), is_called: false };
+        self.restored_counters.clear();
         self.divided_through = divided_through;
+    }
+
+    pub fn restore_counter(&mut self, site: SiteId, counter: Counter) {
+        self.restored_counters.push((site, counter));
+    }
+
+    pub fn restored_counter(&self, site: SiteId) -> Option<Counter> {
+        self.restored_counters.iter().find(|(other, _)| *other == site).map(|&(_, counter)| counter)
+    }
+
+    /// All of a site's blocks, drawn or not.
+    pub fn blocks_of(&self, site: SiteId) -> Vec<Block> {
+        self.ranges_of(site).into_iter().map(|range| self.block(range)).collect()
     }
 
     /// Draws up to `wanted` of a site's values. It gives fewer only if there are no more.
@@ -145,6 +170,7 @@ impl Sequence {
     /// What is left of a site's blocks. Each starts with a value that it would draw.
     pub fn undrawn(&self, site: SiteId, counter: Option<Counter>) -> Vec<Block> {
         let (step, (lowest, highest)) = (i128::from(self.increment).abs(), self.bounds());
+        let counter = counter.or(self.restored_counter(site));
         let next = counter.map_or(i128::MIN, |counter| self.after(counter)).max(self.after(self.floor)).max(lowest);
         let left = |(first, last): Rising| {
             let first = if first > next { first + (next - first).rem_euclid(step) } else { next };
@@ -331,6 +357,7 @@ mod tests {
             reserves: vec![],
             divided_through: start,
             comment: None,
+            restored_counters: vec![],
         };
         sequence.divide_anew(SiteId(2), &placement(14));
         sequence

@@ -68,6 +68,12 @@ pub struct Table {
     pub retired_indexes: Vec<Index>,
     #[cbor(n(18), default)]
     pub grants: Grants,
+    /// What is added to the stored version of a row, so that versions go on from where they were before a restore.
+    #[cbor(n(19), default)]
+    pub version_base: u64,
+    /// When it was made or last truncated, in microseconds. It tells a `load` that resumes whether its rows are still there.
+    #[n(30)]
+    pub rows_since: Option<i64>,
     /// Taken out of `indexes` by the compiler, in the table that a write works with.
     #[cbor(skip)]
     pub rules_on_trial: Vec<Index>,
@@ -177,13 +183,21 @@ impl Table {
             comments: vec![],
             retired_indexes: vec![],
             grants: Grants::default(),
+            version_base: 0,
             rules_on_trial: vec![],
+            rows_since: None,
         }
     }
 
     /// A number that it keeps for life.
     pub fn oid_serial(&self) -> u32 {
         self.first_serial.unwrap_or(self.id.serial)
+    }
+
+    /// The `_version` of a row that is `stored` with this one.
+    #[inline]
+    pub fn version(&self, stored: u64) -> i64 {
+        (self.version_base + stored).cast_signed()
     }
 
     /// Whether all its rows are from the transaction that has read this definition.

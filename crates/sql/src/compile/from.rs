@@ -250,6 +250,7 @@ fn view(name: &Name) -> Option<(Generator, &'static [(&'static str, Type)])> {
         ("tidemark", "copies") => (Generator::Copies, &COPIES),
         ("tidemark", "sequence_blocks") => (Generator::SequenceBlocks, &SEQUENCE_BLOCKS),
         ("tidemark", "indexes") => (Generator::Indexes, &INDEXES),
+        ("tidemark", "schema_state") => (Generator::SchemaState, &SCHEMA_DUMP),
         ("tidemark", "schema_dump") => (Generator::SchemaDump, &SCHEMA_DUMP),
         _ => return None,
     })

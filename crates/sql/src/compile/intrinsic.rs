@@ -16,13 +16,18 @@ impl Compiler<'_> {
     /// None if it is a call of some other function.
     pub fn intrinsic(&mut self, call: &Call) -> Result<Option<Typed>> {
         let is_ours = call.name.qualifier.as_deref() == Some("tidemark");
-        let (names, numbers) = (Type::Text.array()?, Type::Int8.array()?);
+        let (names, numbers, flags) = (Type::Text.array()?, Type::Int8.array()?, Type::Bool.array()?);
         let (operation, wanted, result): (_, &[Type], _) = match (call.name.name.as_str(), call.arguments.len()) {
             _ if !call.named.is_empty() => return Ok(None),
             ("local_site", 0) if is_ours => (Operation::LocalSite, &[], Type::Text),
             ("new_row_id", 0) if is_ours => (Operation::NewRowId, &[], Type::Uuid),
-            ("restore_sequence", 5) if is_ours => {
-                (Operation::RestoreSequence, &[Type::Text, names, numbers, numbers, Type::Int8], Type::Void)
+            ("restore_sequence", 5 | 8) if is_ours => (
+                Operation::RestoreSequence,
+                &[Type::Text, names, numbers, numbers, Type::Int8, names, numbers, flags],
+                Type::Void,
+            ),
+            ("restore_crossings", 4) if is_ours => {
+                (Operation::RestoreCrossings, &[Type::Text, Type::Text, names, names], Type::Void)
             }
             _ if !is_builtin_schema(&call.name) => return Ok(None),
             ("nextval", 1) => (Operation::NextValue, &[Type::Text], Type::Int8),
@@ -52,7 +57,8 @@ impl Compiler<'_> {
         let sequence = name.map(|name| self.catalog.sequence_written_as(name)).transpose()?.map(Arc::new);
         self.volatile_calls += usize::from(operation.is_volatile());
         self.unit.draws |= operation == Operation::NextValue;
-        self.unit.writes |= matches!(operation, Operation::SetValue | Operation::RestoreSequence);
+        self.unit.writes |=
+            matches!(operation, Operation::SetValue | Operation::RestoreSequence | Operation::RestoreCrossings);
         self.unit.sequences.extend(sequence.as_ref().map(|sequence| sequence.name.clone()));
         Ok(Some(Typed::new(Expr::Intrinsic(Box::new(Intrinsic { operation, sequence, arguments })), result)))
     }

@@ -50,7 +50,9 @@ use tidemark_value::{Cast, CastContext, Context, Modifier, Timestamp, Type, Valu
 
 pub use routine::{compile_function, failing_routine};
 use scope::Scope;
-pub use stored::{calls_in_argument_default, calls_in_check, calls_in_default, sequences_in_default};
+pub use stored::{
+    calls_in_argument_default, calls_in_check, calls_in_default, identity_sequence, sequences_in_default,
+};
 use variable::Variable;
 pub use view::compile_view;
 pub use write::{check_table, compile_check_when_absent, compile_rule, compile_steady_default, writable_column};

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use tidemark_base::Access;
 
 use super::Compiler;
-use crate::catalog::{Argument, Check, Signature, Table, TableColumn};
+use crate::catalog::{Argument, Catalog, Check, Sequence, Signature, Table, TableColumn};
 use crate::error::Result;
 
 pub fn calls_in_default(table: &Table, column: &TableColumn, access: &mut dyn Access) -> Result<Vec<Signature>> {
@@ -19,6 +19,15 @@ pub fn sequences_in_default(table: &Table, column: &TableColumn, access: &mut dy
         compiler.default(table, column)?;
     }
     Ok(compiler.unit.sequences)
+}
+
+/// The sequence that an identity column draws from. The column may own others too.
+pub fn identity_sequence(table: &Table, at: usize, access: &mut dyn Access) -> Result<Option<Sequence>> {
+    if table.columns[at].identity.is_none() {
+        return Ok(None);
+    }
+    let name = sequences_in_default(table, &table.columns[at], access)?.pop();
+    name.map_or(Ok(None), |name| Catalog::new(access).sequence(&name))
 }
 
 pub fn calls_in_check(table: &Arc<Table>, check: &Check, access: &mut dyn Access) -> Result<Vec<Signature>> {

@@ -142,7 +142,7 @@ fn add_constraints(
         }
     }
     for written in &constraints.foreign_keys {
-        let key = foreign_key::add(name, written, catalog)?;
+        let key = foreign_key::add(name, written, statement, catalog)?;
         foreign_key::refresh(name, &key, written.is_valid, statement, catalog)?;
     }
     Ok(())

@@ -13,12 +13,18 @@ use super::proof::{self, Rule};
 use super::table::{add_column, check_column_type};
 use super::{Statement, alter, excuse, foreign_key, index, rewrite, sequence};
 use crate::catalog::{Catalog, Check, Table, TableColumn, quoted, resolve_type};
-use crate::compile::{check_table, compile_check_when_absent, compile_steady_default, writable_column};
+use crate::compile::{
+    check_table, compile_check_when_absent, compile_steady_default, identity_sequence, writable_column,
+};
 use crate::error::{Checked, Error, Result, SqlError, fail, sqlstate, syntax_error, unsupported};
 use crate::run::evaluate;
 use crate::syntax::schema_tree::{ColumnChange, ColumnDefinition, SequenceOptions};
 use crate::syntax::tree::{Expr, Name, TypeName};
 use crate::syntax::{COLUMNS_MAX, parse_expression};
+
+/// Older rows read as if they had their added columns' values, and a restore must write them so. Beyond this size the values are
+/// written into the rows at once, so that a row which would be too large is refused.
+const ABSENT_BYTES_MAX: usize = 1 << 20;
 
 /// A column that users may change.
 pub fn find(table: &Table, name: &str) -> Checked<usize> {
@@ -44,6 +50,9 @@ pub fn add(mut table: Table, written: &ColumnDefinition, statement: &mut Stateme
     let needs_proof = written.not_null && absent.is_null();
     table.absent.resize(added, Value::Null);
     table.absent.push(absent);
+    if table.absent.iter().map(Value::footprint).sum::<usize>() > ABSENT_BYTES_MAX {
+        return rewrite::rewrite(&old, table, old.id.layout, &[], statement, catalog);
+    }
     catalog.put_table(table.clone())?;
     if needs_proof { prove_not_null(&mut table, added, statement, catalog) } else { Ok(()) }
 }
@@ -69,7 +78,7 @@ pub fn drop(mut table: Table, at: usize, cascade: bool, statement: &mut Statemen
     for key in keys.iter().filter(|key| key.columns.contains(&at)) {
         foreign_key::remove(&name, &key.name, catalog)?;
     }
-    let sequences = catalog.sequence_of(&name, at)?.into_iter().collect();
+    let sequences = catalog.sequences_of_column(&name, at)?;
     Removal { sequences, ..Removal::default() }.carry_out(cascade, catalog, statement.notices)?;
     dependents::settle(&name, cascade, catalog, statement.notices)
 }
@@ -112,9 +121,9 @@ pub fn change(
             excuse(*if_exists, wrong_state("is not an identity column"), statement.notices)?;
         }
         ColumnChange::DropIdentity { .. } => {
+            let sequences = identity_sequence(&table, at, catalog.access)?.into_iter().collect();
             (table.columns[at].identity, table.columns[at].default) = (None, None);
             catalog.put_table(table)?;
-            let sequences = catalog.sequence_of(&table_name, at)?.into_iter().collect();
             return Removal { sequences, ..Removal::default() }.carry_out(false, catalog, statement.notices);
         }
         ColumnChange::SetIdentity(_) if identity.is_none() => {
@@ -233,5 +242,5 @@ fn keeps_values((from, limit): (Type, Modifier), (to, new_limit): (Type, Modifie
 }
 
 fn alter_sequence(table: &Table, at: usize, options: &SequenceOptions, catalog: &mut Catalog) -> Result {
-    catalog.sequence_of(&table.name, at)?.map_or(Ok(()), |owned| sequence::alter(owned, options, catalog))
+    identity_sequence(table, at, catalog.access)?.map_or(Ok(()), |owned| sequence::alter(owned, options, catalog))
 }

@@ -13,7 +13,12 @@ use crate::setting::{TRUST_EXISTING_ROWS, changed};
 use crate::syntax::schema_tree::ForeignKeyDefinition;
 
 /// Adds it to the table `child`, without a look at any row. Returns its name.
-pub fn add(child: &str, written: &ForeignKeyDefinition, catalog: &mut Catalog) -> Result<String> {
+pub fn add(
+    child: &str,
+    written: &ForeignKeyDefinition,
+    statement: &Statement,
+    catalog: &mut Catalog,
+) -> Result<String> {
     let (child, parent) = (catalog.named_table(child)?, catalog.existing_table(&written.parent)?);
     let (columns, parent_columns) = (columns(&child, &written.columns)?, parent_columns(&parent, written)?);
     if columns.len() != parent_columns.len() {
@@ -31,6 +36,11 @@ pub fn add(child: &str, written: &ForeignKeyDefinition, catalog: &mut Catalog) -
     let mut key =
         ForeignKey { name, columns, parent: parent.name.clone(), parent_columns, rules, is_valid, crossings: vec![] };
     admit_copies(&mut key, &child, &parent, catalog.access.placement());
+    // A key that is restored may be older than the loss of the copy that it was made with.
+    if is_trusted(statement) && child.home.is_some() && parent.home.is_some() && child.home != parent.home {
+        let placement = catalog.access.placement();
+        key.crossings = parent.owners(placement).into_iter().zip(child.owners(placement)).collect();
+    }
     if let (Some(home), Some(other)) = (&child.home, &parent.home)
         && home != other
         && key.crossings.is_empty()
@@ -71,8 +81,11 @@ pub fn refresh(child: &str, name: &str, validates: bool, statement: &mut Stateme
     if validates || key.is_valid && key.crossings != reference.key.crossings {
         keep_parents(child, name, statement, catalog)?;
     }
-    let is_trusted = changed(statement.context.session.settings.as_deref(), TRUST_EXISTING_ROWS) == Some("on");
-    if validates && !is_trusted { prove(&reference, statement, catalog) } else { Ok(()) }
+    if validates && !is_trusted(statement) { prove(&reference, statement, catalog) } else { Ok(()) }
+}
+
+fn is_trusted(statement: &Statement) -> bool {
+    changed(statement.context.session.settings.as_deref(), TRUST_EXISTING_ROWS) == Some("on")
 }
 
 /// The rows of `old`, which is the key's parent or child or both, have been given other owners. They still refer and are

@@ -44,7 +44,8 @@ impl Ownership {
                 }
                 Some(Self::Column(column))
             }
-            (None, Some(site)) if placement.site_named(site).is_some() => Some(Self::Home(site.to_owned())),
+            // A retired site stays the home of its tables, which its heir writes.
+            (None, Some(site)) if placement.site_ever_named(site).is_some() => Some(Self::Home(site.to_owned())),
             (None, Some("local")) => Some(Self::Home(placement.site_name(catalog.access.site()).to_owned())),
             (None, Some(other)) => {
                 let error =
@@ -110,7 +111,7 @@ pub fn arrange_key(
     let owner = match ownership {
         Ownership::Home(site) => {
             let owner = internal_column(table, HOME_COLUMN, Type::Text, literal(&site));
-            if let Some(marker) = catalog.access.placement().site_named(&site).map(Fragment::home_marker)
+            if let Some(marker) = catalog.access.placement().site_ever_named(&site).map(Fragment::home_marker)
                 && catalog.access.get(&marker)?.is_none()
             {
                 catalog.access.put(marker, Bytes::new())?;

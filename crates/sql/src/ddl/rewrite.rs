@@ -80,7 +80,7 @@ pub fn truncate(
             tables.push(child);
         }
         require_no_deferred_checks(&name, catalog.access)?;
-        let mut new = (*old).clone();
+        let mut new = Table { rows_since: Some(statement.context.now.0), ..(*old).clone() };
         renew(&old, &mut new, old.id.layout, catalog)?;
         catalog.put_table(new)?;
         for owned in if restarts { catalog.sequences_of(&name)? } else { vec![] } {

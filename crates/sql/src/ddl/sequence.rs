@@ -6,7 +6,7 @@ use tidemark_value::{SqlError, Type};
 use super::ownership::{id_sequence, require_no_older_ids};
 use super::{already_exists, made_up_name};
 use crate::catalog::{Catalog, Counter, Sequence, Table, literal, name_beside, own_name, resolve_type, shown_name};
-use crate::compile::writable_column;
+use crate::compile::{identity_sequence, writable_column};
 use crate::drawing;
 use crate::error::{Checked, Result, fail, sqlstate, unsupported};
 use crate::syntax::schema_tree::{Generator, SequenceOptions};
@@ -30,6 +30,7 @@ pub fn create(name: String, options: &SequenceOptions, catalog: &mut Catalog) ->
         reserves: vec![],
         divided_through: 0,
         comment: None,
+        restored_counters: vec![],
     };
     set_options(&mut sequence, options, catalog)?;
     sequence.start = options.start.unwrap_or(if is_rising { sequence.min } else { sequence.max });
@@ -156,7 +157,8 @@ fn set_options(sequence: &mut Sequence, options: &SequenceOptions, catalog: &mut
     }
     if let Some(owner) = &options.owned_by {
         if let Some((table, column)) = &sequence.owned_by
-            && catalog.named_table(table)?.columns[*column].identity.is_some()
+            && identity_sequence(&*catalog.named_table(table)?, *column, catalog.access)?
+                .is_some_and(|it| it.name == sequence.name)
         {
             return Err(unsupported("changing the owner of an identity column's sequence", "Drop the identity.").into());
         }

@@ -32,6 +32,7 @@ pub fn create(name: String, written: &CreateTable, statement: &mut Statement, ca
     };
     table.id = TableId { layout: ownership.layout(&table, catalog), ..table.id };
     table.accepts_ids = written.options.accepts_ids.unwrap_or_default();
+    (table.version_base, table.rows_since) = (written.options.version_base, Some(statement.context.now.0));
     arrange_key(&mut table, primary_key, ownership, catalog)?;
     table.checks.clone_from(&written.constraints.checks);
     let checked_columns = check_table(&Arc::new(table.clone()), catalog.access)?;
@@ -46,7 +47,7 @@ pub fn create(name: String, written: &CreateTable, statement: &mut Statement, ca
     table.indexes.iter_mut().for_each(|index| index.always_built = true);
     catalog.put_table(table)?;
     for key in &written.constraints.foreign_keys {
-        let key = foreign_key::add(&name, key, catalog)?;
+        let key = foreign_key::add(&name, key, statement, catalog)?;
         foreign_key::keep_parents(&name, &key, statement, catalog)?;
     }
     Ok(())

@@ -29,9 +29,12 @@ pub fn create(written: &CreateView, catalog: &mut Catalog) -> Result {
     let (source, search_path) = (written.source.clone(), catalog.search_path_to_store());
     let comment = old.as_ref().and_then(|old| old.comment.clone());
     let grants = old.as_ref().map(|old| old.grants.clone()).unwrap_or_default();
-    let blank =
-        View { name, serial, columns: vec![], source, search_path, uses: vec![], widths: vec![], comment, grants };
+    let widths = written_widths(written, catalog)?;
+    let blank = View { name, serial, columns: vec![], source, search_path, uses: vec![], widths, comment, grants };
     let mut view = compile_view(&blank, catalog.access)?;
+    for (relation, width) in &mut view.widths {
+        *width = blank.widths.iter().find(|(other, _)| other == relation).map_or(*width, |&(_, written)| written);
+    }
     view.source = spell_out_stars(&view, catalog)?;
     if view.uses.contains(&view.name) {
         let message = format!("infinite recursion detected in rules for relation \"{}\"", view.name);
@@ -60,6 +63,16 @@ pub fn create(written: &CreateView, catalog: &mut Catalog) -> Result {
         catalog.put_view(View { uses, ..user })?;
     }
     Ok(())
+}
+
+/// As in [`View::widths`]. The statement counts only the columns that can be seen, since a restore brings back no dropped ones.
+fn written_widths(written: &CreateView, catalog: &mut Catalog) -> Result<Vec<(String, usize)>> {
+    let width = |(name, count): &(String, usize)| {
+        let first_unseen = catalog.table(name)?.and_then(|table| Some(table.visible_columns().nth(*count)?.0));
+        let of_view = catalog.view(name)?.map(|_| *count);
+        Ok(first_unseen.or(of_view).map(|width| (name.clone(), width)))
+    };
+    written.widths.iter().map(width).filter_map(Result::transpose).collect()
 }
 
 /// The query with each `*` of its own select list replaced by the columns that it stands for now. The text then means the same

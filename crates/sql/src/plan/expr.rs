@@ -97,6 +97,7 @@ pub enum Operation {
     SetValue,
     SerialSequence,
     RestoreSequence,
+    RestoreCrossings,
     LocalSite,
     NewRowId,
     /// The arguments give its key.

@@ -203,6 +203,7 @@ pub enum Generator {
     },
     Indexes,
     SchemaDump,
+    SchemaState,
     /// A table of `pg_catalog` or `information_schema`.
     System(&'static SystemTable),
     BuildIndex,

@@ -77,7 +77,8 @@ fn apply(mut role: Role, attributes: &[Attribute], context: &mut Context, access
             Attribute::ConnectionsMax(most) => role.connections_max = *most,
             Attribute::StatementTimeMax(time) => role.statement_time_max = *time,
             Attribute::Sites(sites) => {
-                if let Some(unknown) = sites.iter().flatten().find(|site| access.placement().site_named(site).is_none())
+                if let Some(unknown) =
+                    sites.iter().flatten().find(|site| access.placement().site_ever_named(site).is_none())
                 {
                     return Err(SqlError::invalid_parameter(format!("there is no site \"{unknown}\"")).into());
                 }

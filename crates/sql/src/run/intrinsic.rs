@@ -9,7 +9,7 @@ use super::expr::Values;
 use super::generator::Offer;
 use crate::advisory::LockCall;
 use crate::catalog::{Block, Catalog, Counter, Sequence, parse_name, written_name};
-use crate::compile::writable_column;
+use crate::compile::{identity_sequence, writable_column};
 use crate::error::{Result, fail, sqlstate, unsupported};
 use crate::plan::{Intrinsic, Operation};
 use crate::{Group, Notice, Severity, drawing};
@@ -33,6 +33,10 @@ impl<'run> Machine<'run> {
             }
             Operation::LastValue => return self.last_value(None),
             Operation::SerialSequence => return self.serial_sequence(text(0), text(1)),
+            Operation::RestoreCrossings => {
+                let owners = [2, 3].map(|index| values[index].as_array().unwrap_or_default());
+                return self.restore_crossings(text(0), text(1), owners);
+            }
             _ if let Some(sequence) = &intrinsic.sequence => sequence.clone(),
             _ => Arc::new(Catalog::new(self.access).sequence_written_as(text(0))?),
         };
@@ -45,9 +49,10 @@ impl<'run> Machine<'run> {
                 let is_called = rest.first().and_then(Value::as_bool).unwrap_or(true);
                 self.set_value(&sequence, Counter { value: *value, is_called })
             }
-            (Operation::RestoreSequence, [sites, firsts, lasts, Value::Int(divided_through)]) => {
+            (Operation::RestoreSequence, [sites, firsts, lasts, Value::Int(divided_through), counters @ ..]) => {
                 let arrays = [sites, firsts, lasts].map(|array| array.as_array().unwrap_or_default());
-                self.restore_sequence(Arc::unwrap_or_clone(sequence), arrays, *divided_through)
+                let counters = [0, 1, 2].map(|index| counters.get(index).and_then(Value::as_array).unwrap_or_default());
+                self.restore_sequence(Arc::unwrap_or_clone(sequence), arrays, *divided_through, counters)
             }
             _ => self.last_value(Some(&sequence)),
         }
@@ -57,7 +62,9 @@ impl<'run> Machine<'run> {
     pub fn sequence_state(&mut self, sequence: &Sequence, offer: Offer<'_, 'run>) -> Result {
         let next = sequence.undrawn(self.access.site(), None).first().map(|block| block.first);
         let unmoved = next.map_or(sequence.floor, |value| Counter { value, is_called: false });
-        let counter = drawing::counter(sequence, self.access)?.unwrap_or(unmoved);
+        let counter = drawing::counter(sequence, self.access)?
+            .or(sequence.restored_counter(self.access.site()))
+            .unwrap_or(unmoved);
         offer(self, &mut [counter.value.into(), Value::Int(0), counter.is_called.into()]).map(drop)
     }
 
@@ -118,11 +125,13 @@ impl<'run> Machine<'run> {
         Ok(value.into())
     }
 
+    /// Among the `counters`, the one without a site is the floor.
     fn restore_sequence(
         &mut self,
         mut sequence: Sequence,
         arrays: [&[Value]; 3],
         divided_through: i64,
+        [counter_sites, values, are_called]: [&[Value]; 3],
     ) -> Result<Value> {
         let ([sites, firsts, lasts], placement) = (arrays, self.access.placement());
         let mut undrawn = Vec::new();
@@ -132,15 +141,44 @@ impl<'run> Machine<'run> {
             undrawn.push((site.as_str().and_then(|name| placement.site_named(name)), Block { first, last }));
         }
         sequence.restore(&undrawn, divided_through, placement);
+        for ((site, value), is_called) in counter_sites.iter().zip(values).zip(are_called) {
+            let counter = value.as_int().zip(is_called.as_bool());
+            let (value, is_called) =
+                counter.ok_or_else(|| SqlError::invalid_parameter("a counter must have a value"))?;
+            match site.as_str().map(|name| placement.site_named(name)) {
+                None => sequence.floor = Counter { value, is_called },
+                Some(Some(site)) => sequence.restore_counter(site, Counter { value, is_called }),
+                Some(None) => return Err(SqlError::invalid_parameter("a counter must be that of a site").into()),
+            }
+        }
         self.spend(64 * sequence.blocks.len())?;
         Catalog::new(self.access).put_sequence(sequence)?;
+        Ok(Value::VOID)
+    }
+
+    /// Adds to [`crate::catalog::ForeignKey::crossings`]. An owner that this cluster lacks has no rows, and is passed over.
+    fn restore_crossings(&mut self, table: &str, key: &str, [parents, children]: [&[Value]; 2]) -> Result<Value> {
+        self.spend(16 * parents.len())?;
+        let owner = |name: &Value| self.access.placement().owner_named(name.as_str()?);
+        let pairs =
+            Vec::from_iter(parents.iter().zip(children).filter_map(|(one, other)| owner(one).zip(owner(other))));
+        let mut catalog = Catalog::new(self.access);
+        let mut table = Arc::unwrap_or_clone(catalog.existing_table(&parse_name(table)?)?);
+        let missing = || fail(sqlstate::UNDEFINED_OBJECT, format!("foreign key \"{key:.63}\" does not exist"));
+        let crossings = &mut table.foreign_keys.iter_mut().find(|it| it.name == key).ok_or_else(missing)?.crossings;
+        crossings.extend(pairs.into_iter().filter(|(parent, child)| parent != child));
+        crossings.sort_unstable();
+        crossings.dedup();
+        catalog.put_table(table)?;
         Ok(Value::VOID)
     }
 
     fn serial_sequence(&mut self, table: &str, column: &str) -> Result<Value> {
         let mut catalog = Catalog::new(self.access);
         let table = catalog.existing_table(&parse_name(table)?)?;
-        let owned = catalog.sequence_of(&table.name, writable_column(&table, column)?)?;
+        let at = writable_column(&table, column)?;
+        let first = catalog.sequences_of_column(&table.name, at)?.into_iter().next();
+        let owned = identity_sequence(&table, at, self.access)?.or(first);
         Ok(owned.map_or(Value::Null, |sequence| Value::text(written_name(&sequence.name))))
     }
 }

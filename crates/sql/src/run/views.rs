@@ -1,6 +1,6 @@
-//! What the store tells of itself: `tidemark.copies`, `tidemark.changes` and `tidemark.schema_dump`.
+//! What the store tells of itself: `tidemark.copies`, `tidemark.changes`, `tidemark.schema_dump` and `tidemark.schema_state`.
 
-use tidemark_base::{Change, Changes, Fragment, Operation};
+use tidemark_base::{Access, Change, Changes, Fragment, Operation};
 use tidemark_value::{Value, json};
 
 use super::generator::Offer;
@@ -32,8 +32,8 @@ impl<'run> Machine<'run> {
         Ok(())
     }
 
-    pub fn schema_dump(&mut self, offer: Offer<'_, 'run>) -> Result {
-        for mut record in crate::dump::records(self.access)? {
+    pub fn records(&mut self, read: fn(&mut dyn Access) -> Result<Vec<[Value; 3]>>, offer: Offer<'_, 'run>) -> Result {
+        for mut record in read(self.access)? {
             if !offer(self, &mut record)? {
                 break;
             }

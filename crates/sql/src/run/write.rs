@@ -201,7 +201,7 @@ impl<'run> Machine<'run> {
                     self.slots.swap(self.frame + write.row + column, self.frame + excluded + column);
                 }
                 self.load(write, &key, &old.value)?;
-                self.set(write.row + write.table.columns.len(), old.version.cast_signed());
+                self.set(write.row + write.table.columns.len(), write.table.version(old.version));
                 if !self.passes(change.filter.as_ref())? {
                     return Ok(0);
                 }
@@ -333,7 +333,7 @@ impl<'run> Machine<'run> {
         if let Some((key, entries)) = &indexed {
             self.add_entries(write, key, entries)?;
         }
-        self.set(write.row + write.table.columns.len(), version.cast_signed());
+        self.set(write.row + write.table.columns.len(), write.table.version(version));
         Ok(indexed)
     }
 

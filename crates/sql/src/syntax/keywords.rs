@@ -32,3 +32,14 @@ pub fn keywords() -> &'static [Value; 2] {
     });
     &KEYWORDS
 }
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn every_word_that_the_parser_reserves_anywhere_is_quoted() {
+        let [words, letters] = super::keywords().each_ref().map(|array| array.as_array().unwrap());
+        let reserved = words.iter().zip(letters).filter(|(_, letter)| letter.as_str() != Some("U"));
+        let bare = reserved.filter_map(|(word, _)| word.as_str()).filter(|word| crate::catalog::quoted(word) == *word);
+        assert_eq!(Vec::from_iter(bare), [""; 0]);
+    }
+}

@@ -113,6 +113,8 @@ pub struct TableOptions {
     pub accepts_ids: Option<bool>,
     /// For a backup to say what the table was made under.
     pub search_path: Option<String>,
+    /// For a restore: see [`crate::catalog::Table::version_base`].
+    pub version_base: u64,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -211,6 +213,8 @@ pub struct CreateView {
     pub or_replace: bool,
     pub columns: Vec<String>,
     pub source: String,
+    /// For a restore: the relations of which the query sees only so many columns, because the others are newer than the view.
+    pub widths: Vec<(String, usize)>,
 }
 
 #[derive(Clone, Debug, PartialEq)]

@@ -160,6 +160,12 @@ impl Running {
             Some(_) => {
                 note!("warning: the cluster has another schema, so {} is not run. Use psql to change it.", schema.name)
             }
+            None if !self.is_blank && self.has_objects().await? => {
+                note!(
+                    "warning: the cluster already has a schema, so {} is not run. Use psql to change it.",
+                    schema.name
+                )
+            }
             None => {
                 let listed = self.roster.cluster.settings.admin_sites.first();
                 let connection =
@@ -171,6 +177,17 @@ impl Running {
             }
         }
         Ok(())
+    }
+
+    /// Whether any site has a table, a function, a role or the like, as after a restore.
+    async fn has_objects(&self) -> anyhow::Result<bool> {
+        for site in &self.roster.cluster.sites {
+            let connection = Connection::open(&self.roster.dsn(&site.name)).await?;
+            if connection.value("SET tidemark.max_lag = 0; SELECT count(*) FROM tidemark.schema_dump").await? != "0" {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     fn stop(&mut self) -> anyhow::Result<()> {

@@ -11,8 +11,8 @@ use rand_chacha::ChaCha8Rng;
 use crate::support::{Cluster, eventually};
 use crate::write_once;
 
-const ONE_SITE: &str = "[sites]\nA = 1\n";
-const TWO_SITES: &str = "[sites]\nA = 1\nB = 1\n[links]\nA = { B = 2 }\n[groups]\nLANE = ['A', 'B']\n";
+pub const ONE_SITE: &str = "[sites]\nA = 1\n";
+pub const TWO_SITES: &str = "[sites]\nA = 1\nB = 1\n[links]\nA = { B = 2 }\n[groups]\nLANE = ['A', 'B']\n";
 const DUMP: &str = "SELECT kind, name, text FROM tidemark.schema_dump";
 const STEPS: usize = 250;
 
@@ -215,11 +215,11 @@ fn a_restore_that_cannot_make_something_loads_the_rest_and_fails() {
     );
 }
 
-fn fixture(name: &str) -> String {
+pub fn fixture(name: &str) -> String {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("../../tests/backups").join(name).display().to_string()
 }
 
-fn restored(old: &Cluster, cluster_file: &str) -> Cluster {
+pub fn restored(old: &Cluster, cluster_file: &str) -> Cluster {
     old.run("backup saved");
     let new = Cluster::start(cluster_file, "");
     new.run(&format!("restore {}", old.path("saved").display()));
@@ -245,7 +245,7 @@ fn require_same(old: &Cluster, new: &Cluster, sites: &[&str], tables: &[&str]) -
 }
 
 /// A connection whose reads are at the present.
-fn connect(cluster: &Cluster, site: &str) -> Client {
+pub fn connect(cluster: &Cluster, site: &str) -> Client {
     let mut client = None;
     eventually(|| Client::connect(&cluster.dsn(site), NoTls).map(|connected| client = Some(connected)), Result::is_ok)
         .unwrap();
@@ -255,7 +255,7 @@ fn connect(cluster: &Cluster, site: &str) -> Client {
 }
 
 /// The rows as `a|b` lines, or the SQLSTATE, once that is not a passing refusal.
-fn settled(client: &mut Client, sql: &str) -> Result<String, String> {
+pub fn settled(client: &mut Client, sql: &str) -> Result<String, String> {
     let may_pass =
         |code: &String| ["55T01", "55T02", "53T", "532", "57", "40"].iter().any(|class| code.starts_with(class));
     let line = |message: &SimpleQueryMessage| match message {

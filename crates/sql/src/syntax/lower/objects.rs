@@ -36,7 +36,16 @@ impl Lowering<'_> {
     pub fn create_view(self, written: &pg::ViewStmt) -> Checked<Schema> {
         let pg::ViewStmt { view, aliases, query, replace, options, with_check_option: _ } = written;
         let has_check = written.with_check_option() != ViewCheckOption::NoCheckOption;
-        refuse(&[(has_check, "WITH CHECK OPTION"), (!options.is_empty(), "CREATE VIEW ... WITH")], "Leave it out.")?;
+        refuse(&[(has_check, "WITH CHECK OPTION")], "Leave it out.")?;
+        let width = |option: &pg::DefElem| {
+            let value = self.plain_value(option.arg.as_deref()).ok()?;
+            let (count, relation) = value.split_once(" of ")?;
+            let is_ours = option.defnamespace == "tidemark" && option.defname == "sees_columns";
+            Some((relation.to_owned(), count.parse().ok()?)).filter(|_| is_ours)
+        };
+        let other = || crate::error::unsupported("CREATE VIEW ... WITH", "Leave it out.");
+        let widths =
+            super::each!(options, DefElem).map(|option| width(option?).ok_or_else(other)).collect::<Checked<_>>()?;
         self.query(inner(required(query)?)?)?;
         let start = self.end_of_first(self.rest_from(required(view)?.location), &["as"])?;
         Ok(Schema::CreateView(CreateView {
@@ -44,6 +53,7 @@ impl Lowering<'_> {
             or_replace: *replace,
             columns: identifiers(aliases)?,
             source: self.text_until_closed(start..self.text.len()).to_owned(),
+            widths,
         }))
     }
 

@@ -13,6 +13,8 @@ use crate::syntax::schema_tree::{
 };
 
 pub const COLUMNS_MAX: usize = 1600;
+/// It leaves room below the highest `bigint`.
+const VERSION_BASE_MAX: u64 = 1 << 62;
 const CONSTRAINTS_HINT: &str =
     "A table may have PRIMARY KEY, UNIQUE, FOREIGN KEY, NOT NULL, DEFAULT, CHECK and identity columns.";
 const DEFERRABLE_HINT: &str = "Only a foreign key can be deferred.";
@@ -61,6 +63,9 @@ impl Lowering<'_> {
             match (defnamespace.as_str(), defname.as_str(), value.as_str()) {
                 ("tidemark", "owner_column", _) => options.owner_column = Some(value),
                 ("tidemark", "search_path", _) => options.search_path = Some(value),
+                ("tidemark", "version_base", _) if let Ok(base @ ..=VERSION_BASE_MAX) = value.parse() => {
+                    options.version_base = base;
+                }
                 ("tidemark", "home", _) => options.home = Some(value),
                 ("tidemark", "accepts_ids", "on" | "true") => options.accepts_ids = Some(true),
                 ("tidemark", "accepts_ids", "off" | "false") => options.accepts_ids = Some(false),

@@ -2,7 +2,7 @@
 //!
 //! The checksums are written last, once all else is on disk, so a backup that was cut short is refused like a damaged one.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::io::{BufRead, BufReader};
 use std::path::Path;
@@ -11,13 +11,16 @@ use anyhow::{Context, bail, ensure};
 use ring::digest;
 use serde::{Deserialize, Serialize};
 use tidemark_harness::Row;
-use tidemark_sql::TableParts;
+use tidemark_sql::{TableParts, literal, mend_name, mend_sequences, mend_statement, qualified_name};
 
-use super::pages::literal;
-
-const FORMAT: u32 = 1;
+/// A program that knows only format 1 would silently leave out what it has never heard of, and so must refuse this one.
+const FORMAT: u32 = 2;
+const FIRST_FORMAT: u32 = 1;
+/// How far above the old cluster's versions a restore starts: more transactions than can have changed any one row there, also
+/// after the backup.
+const VERSION_STEP: u64 = 1 << 40;
 const MANIFEST: &str = "manifest.json";
-const SUMS: &str = "SHA256SUMS";
+pub const SUMS: &str = "SHA256SUMS";
 
 #[derive(Serialize, Deserialize)]
 pub struct Manifest {
@@ -33,6 +36,37 @@ pub struct Manifest {
     /// The owners whose rows were left out, because a site that writes them was away.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub lacking: BTreeSet<String>,
+    /// The owners of rows that a lost site had left, and that had yet to be accepted.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub incomplete: BTreeSet<String>,
+    /// By sequence, and then by site.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    counters: BTreeMap<String, BTreeMap<String, Counters>>,
+    /// What a restore will not bring back as it was, as far as `backup` could tell.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub flaws: Vec<String>,
+}
+
+/// How far one site had got in a sequence. A counter is a value, and whether that had been drawn.
+#[derive(Serialize, Deserialize)]
+struct Counters {
+    floor: (i64, bool),
+    counter: Option<(i64, bool)>,
+    /// The first and the last value of each, drawn or not.
+    blocks: Vec<(i64, i64)>,
+}
+
+/// One site's rows of `tidemark.schema_state`.
+pub struct State(pub Vec<Row>);
+
+impl State {
+    /// The name and the text of each.
+    pub fn records<'a>(&'a self, kind: &'a str) -> impl Iterator<Item = (&'a str, &'a str)> {
+        self.0.iter().filter_map(move |row| match &row[..] {
+            [Some(of), Some(name), Some(text)] if of == kind => Some((name.as_str(), text.as_str())),
+            _ => None,
+        })
+    }
 }
 
 /// A row of `tidemark.sequence_blocks`.
@@ -57,6 +91,20 @@ pub struct Table {
     /// The only owner of its rows, if it has no owner column.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub home: Option<String>,
+    /// What the old cluster added to each stored `_version`.
+    #[serde(default)]
+    version_base: u64,
+}
+
+impl Table {
+    /// Without its schema, the name could mean a table of `pg_catalog`.
+    pub fn qualified_name(&self) -> String {
+        qualified_name(&self.name).unwrap_or_else(|_| self.name.clone())
+    }
+
+    pub fn copy_statement(&self) -> String {
+        format!("COPY {} ({}) FROM STDIN", self.qualified_name(), self.columns.join(", "))
+    }
 }
 
 #[derive(Serialize, Deserialize)]
@@ -65,6 +113,9 @@ pub struct Definition {
     pub kind: String,
     pub name: String,
     pub statement: String,
+    /// For a foreign key: each pair of different owners, the parent's and the child's, between whose rows there may be a reference.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub crossings: Vec<(String, String)>,
 }
 
 impl Manifest {
@@ -84,48 +135,94 @@ impl Manifest {
                     key: Vec::new(),
                     rows: 0,
                     home: None,
+                    version_base: 0,
                 });
             }
             match (kind.as_str(), tables.last_mut()) {
                 ("column", Some(table)) => table.columns.push(text),
                 ("key", Some(table)) => table.key.extend(table.columns.iter().position(|column| *column == text)),
                 ("home", Some(table)) => table.home = Some(text),
-                _ => schema.push(Definition { kind, name, statement: text }),
+                _ => schema.push(Definition { kind, name, statement: text, crossings: Vec::new() }),
             }
         }
-        let (owners, blocks, lacking) = Default::default();
-        Ok(Self { format: FORMAT, position, owners, tables, schema, blocks, lacking })
+        let (owners, blocks, lacking, incomplete, counters, flaws) = Default::default();
+        Ok(Self { format: FORMAT, position, owners, tables, schema, blocks, lacking, incomplete, counters, flaws })
     }
 
-    /// Adds one site's rows of `tidemark.sequence_blocks`.
-    pub fn add_blocks(&mut self, rows: Vec<Row>) -> anyhow::Result<()> {
-        for row in rows {
+    /// Adds what is the same at all sites that have one catalog.
+    pub fn add_shared_state(&mut self, state: &State) -> anyhow::Result<()> {
+        let bases: BTreeMap<_, _> = state.records("version base").collect();
+        for table in &mut self.tables {
+            table.version_base = bases.get(&*table.qualified_name()).context("a table has no versions")?.parse()?;
+        }
+        let mut keys = BTreeMap::from_iter(self.schema.iter_mut().map(|it| (it.statement.as_str(), &mut it.crossings)));
+        for (statement, owners) in state.records("crossing") {
+            let (key, (parent, child)) =
+                keys.get_mut(statement).zip(owners.split_once(' ')).context("a foreign key is unknown")?;
+            key.push((parent.to_owned(), child.to_owned()));
+        }
+        Ok(())
+    }
+
+    /// Adds what only `here` knows: its state, and its rows of `tidemark.sequence_blocks`.
+    pub fn add_site(&mut self, here: &str, state: &State, blocks: Vec<Row>) -> anyhow::Result<()> {
+        self.incomplete.extend(state.records("incomplete").map(|(owner, _)| owner.to_owned()));
+        for (sequence, text) in state.records("counter") {
+            self.counters.entry(sequence.to_owned()).or_default().insert(here.to_owned(), serde_json::from_str(text)?);
+        }
+        for row in blocks {
             let Ok([Some(sequence), site, Some(first), Some(last)]) = <[_; 4]>::try_from(row) else {
                 bail!("a sequence's blocks came in an unknown form");
             };
+            ensure!(site.as_ref().is_none_or(|site| site == here), "{here} answers as another site");
             self.blocks.insert(Block { sequence, site, first: first.parse()?, last: last.parse()? });
         }
         Ok(())
     }
 
-    /// For each sequence, the statement that leaves it only the values that had not been drawn.
-    pub fn sequence_states(&self) -> impl Iterator<Item = String> {
-        self.definitions("divided").map(|Definition { name, statement: divided_through, .. }| {
-            let array = |value: fn(&Block) -> String| {
-                Vec::from_iter(self.blocks.iter().filter(|block| block.sequence == *name).map(value)).join(", ")
-            };
-            format!(
-                "SELECT tidemark.restore_sequence({}, ARRAY[{}]::text[], '{{{}}}', '{{{}}}', {})",
-                literal(name),
-                array(|block| block.site.as_deref().map_or("NULL".to_owned(), literal)),
-                array(|block| block.first.to_string()),
-                array(|block| block.last.to_string()),
-                literal(divided_through)
-            )
-        })
+    /// The statement that has a sequence go on where it was. A site that the target has too gets back its whole blocks and its
+    /// counter. Of any other site's values, only those that it had not drawn are given out again.
+    pub fn sequence_state(&self, name: &str, has_site: impl Fn(&str) -> bool) -> String {
+        let whole = self.counters.get(name);
+        let (mut blocks, mut counters) = (Vec::new(), Vec::new());
+        counters.extend(whole.and_then(|sites| sites.values().next()).map(|any| (None, any.floor)));
+        for (site, state) in whole.into_iter().flatten().filter(|(site, _)| has_site(site)) {
+            blocks.extend(state.blocks.iter().map(|&(first, last)| (Some(site), first, last)));
+            counters.extend(state.counter.map(|counter| (Some(site), counter)));
+        }
+        let mut undrawn = Vec::from_iter(self.blocks.iter().filter(|block| block.sequence == name));
+        if undrawn.iter().any(|block| block.first > block.last) {
+            undrawn.reverse();
+        }
+        for Block { site, first, last, .. } in undrawn {
+            match site.as_ref().filter(|site| has_site(site)) {
+                Some(_) if whole.is_some() => continue,
+                // An older backup has no counters, but a site's first block starts with its next value.
+                Some(site) if counters.iter().all(|(other, _)| *other != Some(site)) => {
+                    counters.push((Some(site), (*first, false)));
+                }
+                _ => {}
+            }
+            blocks.push((site.as_ref(), *first, *last));
+        }
+        let site = |site: Option<&String>| site.map_or("NULL".to_owned(), |site| literal(site));
+        let number = |number: i64| literal(&number.to_string());
+        let arguments = [
+            literal(name),
+            array(blocks.iter().map(|block| site(block.0)), "text"),
+            array(blocks.iter().map(|block| number(block.1)), "bigint"),
+            array(blocks.iter().map(|block| number(block.2)), "bigint"),
+            self.definitions("divided")
+                .find(|it| it.name == name)
+                .map_or("'unknown'".to_owned(), |it| literal(&it.statement)),
+            array(counters.iter().map(|(holder, _)| site(*holder)), "text"),
+            array(counters.iter().map(|(_, (value, _))| number(*value)), "bigint"),
+            array(counters.iter().map(|(_, (_, is_called))| is_called.to_string()), "boolean"),
+        ];
+        format!("SELECT tidemark.restore_sequence({})", arguments.join(", "))
     }
 
-    /// Makes the backup whole and durable. The tables' files must have been written.
+    /// Makes the backup whole, and its files durable. The tables' files must have been written.
     pub fn seal(&self, folder: &Path) -> anyhow::Result<()> {
         fs::write(folder.join(MANIFEST), format!("{}\n", serde_json::to_string_pretty(self)?))?;
         let mut sums = String::new();
@@ -134,7 +231,7 @@ impl Manifest {
             sums += &sum_line(folder, name)?;
         }
         fs::write(folder.join(SUMS), sums)?;
-        [SUMS, ".", ".."].iter().try_for_each(|name| Ok(File::open(folder.join(name))?.sync_all()?))
+        Ok(File::open(folder.join(SUMS))?.sync_all()?)
     }
 
     /// Reads every byte of the backup, and fails unless all are as they were written.
@@ -146,40 +243,76 @@ impl Manifest {
             Ok(())
         };
         check(MANIFEST)?;
-        let manifest: Self = serde_json::from_slice(&fs::read(folder.join(MANIFEST))?)?;
-        ensure!(manifest.format == FORMAT, "it has format {}, and this program reads {FORMAT}", manifest.format);
+        let mut manifest: Self = serde_json::from_slice(&fs::read(folder.join(MANIFEST))?)?;
+        ensure!(
+            (FIRST_FORMAT..=FORMAT).contains(&manifest.format),
+            "it has format {}, and this program reads up to {FORMAT}",
+            manifest.format
+        );
         manifest.files().skip(1).try_for_each(check)?;
         ensure!(lines.next().is_none(), "{SUMS} has lines too many");
+        if manifest.is_older() {
+            manifest.mend();
+        }
         Ok(manifest)
+    }
+
+    /// Whether an earlier release made it.
+    pub fn is_older(&self) -> bool {
+        self.format < FORMAT
+    }
+
+    fn mend(&mut self) {
+        for table in &mut self.tables {
+            table.columns.iter_mut().chain([&mut table.name]).for_each(|name| *name = mend_name(name));
+        }
+        let (mut sequences, mut tables) = (Vec::new(), Vec::new());
+        for Definition { kind, name, statement, .. } in &mut self.schema {
+            *statement = mend_statement(kind, statement);
+            match kind.as_str() {
+                "sequence" => sequences.push(statement),
+                "table" => {
+                    *name = mend_name(name);
+                    tables.push(statement.as_str());
+                }
+                _ => {}
+            }
+        }
+        mend_sequences(&mut sequences, &tables);
     }
 
     pub fn definitions(&self, kind: &str) -> impl Iterator<Item = &Definition> {
         self.schema.iter().filter(move |definition| definition.kind == kind)
     }
 
-    /// Each table, with its definition in the form that a restore needs.
-    pub fn table_parts(&self) -> anyhow::Result<Vec<(&Table, TableParts)>> {
-        let parts = |table: &Table| {
-            let definition =
-                self.definitions("table").find(|one| one.name == table.name).context("it has no definition")?;
-            anyhow::Ok(TableParts::of(&definition.statement)?)
-        };
-        self.tables
-            .iter()
-            .map(|table| Ok((table, parts(table).with_context(|| format!("table {}", table.name))?)))
-            .collect()
+    /// A table's definition, in the form that a restore needs.
+    pub fn parts_of(&self, table: &Table) -> anyhow::Result<TableParts> {
+        let definition =
+            self.definitions("table").find(|one| one.name == table.name).context("it has no definition")?;
+        Ok(TableParts::of(&definition.statement, table.version_base.saturating_add(VERSION_STEP))?)
     }
 
     pub fn summary(&self) -> String {
         let rows: u64 = self.tables.iter().map(|table| table.rows).sum();
         let lacking = Vec::from_iter(self.lacking.iter().map(String::as_str)).join(", ");
         let lacking = if lacking.is_empty() { lacking } else { format!(", WITHOUT the rows of {lacking}") };
-        format!("{rows} rows of {} tables{lacking}, as of position {}", self.tables.len(), self.position)
+        let incomplete = Vec::from_iter(self.incomplete.iter().map(String::as_str)).join(", ");
+        let incomplete = if incomplete.is_empty() {
+            incomplete
+        } else {
+            format!(", with rows of {incomplete} that may be INCOMPLETE")
+        };
+        format!("{rows} rows of {} tables{lacking}{incomplete}, as of position {}", self.tables.len(), self.position)
     }
 
     fn files(&self) -> impl Iterator<Item = &str> {
         std::iter::once(MANIFEST).chain(self.tables.iter().map(|table| table.file.as_str()))
     }
+}
+
+/// An array of SQL, from its elements.
+pub fn array(elements: impl Iterator<Item = String>, of: &str) -> String {
+    format!("ARRAY[{}]::{of}[]", Vec::from_iter(elements).join(", "))
 }
 
 /// As `sha256sum` writes it.

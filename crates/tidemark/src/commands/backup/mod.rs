@@ -3,15 +3,21 @@
 //! It holds statements and rows, and nothing of the plan, so it can be restored under another cluster file.
 
 pub(super) mod manifest;
+mod owners;
 mod pages;
+mod reader;
+mod rehearsal;
 pub mod restore;
+pub(super) mod schema;
 pub mod take;
+mod workspace;
 
 use std::time::Duration;
 
 use tidemark_harness::{Answer, Connection, Failure};
 
 const SCHEMA_QUERY: &str = "SELECT kind, name, text FROM tidemark.schema_dump";
+const STATE_QUERY: &str = "SELECT kind, name, text FROM tidemark.schema_state";
 /// A node gives up on a statement long before, so this only ends the wait for one that is paused or cut off.
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(60);
 

@@ -3,16 +3,19 @@
 //! After the key (a, b, c) come the rows with the same a and b and a higher c, then those with the same a and a higher b,
 //! and then those with a higher a. Each of these is one seek.
 
-use tidemark_harness::{Connection, Failure, Row};
+use anyhow::ensure;
+use tidemark_harness::Row;
+use tidemark_sql::literal;
 
-use super::ask;
 use super::manifest::Table;
+use super::reader::Reader;
 
 const FIRST_PAGE_ROWS: usize = 16;
 const PAGE_BYTES: usize = 1 << 20;
 
 pub struct Pages<'a> {
     table: &'a Table,
+    owner: &'a str,
     /// The last key that was read, as literals. At first, only the owner.
     last: Vec<String>,
     /// How many key columns the next page shares with `last`. None is left when it is 0.
@@ -28,16 +31,19 @@ pub struct Page {
 }
 
 impl<'a> Pages<'a> {
-    pub fn new(table: &'a Table, owner: &str, rows_max: usize) -> Self {
-        Self { table, last: vec![literal(owner)], shared: 1, rows: FIRST_PAGE_ROWS.min(rows_max), rows_max }
+    pub fn new(table: &'a Table, owner: &'a str, rows_max: usize) -> Self {
+        Self { table, owner, last: vec![literal(owner)], shared: 1, rows: FIRST_PAGE_ROWS.min(rows_max), rows_max }
     }
 
     /// A page may be empty without being the last.
-    pub async fn next(&mut self, connection: &mut Connection) -> Result<Option<Page>, Failure> {
+    pub async fn next(&mut self, reader: &mut Reader) -> anyhow::Result<Option<Page>> {
         if self.shared == 0 {
             return Ok(None);
         }
-        let rows = ask(connection, &self.query()).await?.outcomes.pop().unwrap_or_default().rows;
+        let rows = reader.rows(&self.query()).await?;
+        let is_owners =
+            |row: &Row| row.len() == self.table.columns.len() && row[self.table.key[0]].as_deref() == Some(self.owner);
+        ensure!(rows.iter().all(is_owners), "it sent a row of {} that is not one of {}", self.table.name, self.owner);
         let mut data = Vec::new();
         rows.iter().for_each(|row| encode(row, &mut data));
         match rows.last().filter(|_| rows.len() == self.rows) {
@@ -52,17 +58,13 @@ impl<'a> Pages<'a> {
     }
 
     fn query(&self) -> String {
-        let Table { name, columns, key, .. } = self.table;
+        let (Table { columns, key, .. }, name) = (self.table, self.table.qualified_name());
         let key: Vec<_> = key.iter().map(|&at| columns[at].as_str()).collect();
         let term = |(at, value)| format!("{} {} {value}", key[at], if at < self.shared { "=" } else { ">" });
         let terms: Vec<_> = self.last.iter().take(self.shared + 1).enumerate().map(term).collect();
         let (columns, terms, key) = (columns.join(", "), terms.join(" AND "), key.join(", "));
         format!("SELECT {columns} FROM {name} WHERE {terms} ORDER BY {key} LIMIT {}", self.rows)
     }
-}
-
-pub fn literal(text: &str) -> String {
-    format!("'{}'", text.replace('\'', "''"))
 }
 
 fn encode(row: &Row, out: &mut Vec<u8>) {

@@ -1,30 +1,30 @@
 //! `tidemark restore`: checks all of a backup and the target, and only then makes the schema and loads the rows.
 //!
-//! It reproduces what the old cluster held, and does not judge it again. So defaults, checks and foreign keys are added after the rows,
-//! the checks as `NOT VALID`, and the bodies of functions are stored without being compiled. If something cannot be made
-//! even so, all the rest is restored, and the command then fails with a list of what is missing.
-//!
-//! Every statement and batch has a request id, as in `load`, so the same command resumes. Roles come last, so that no
-//! application can log in to a cluster that is half restored.
+//! If an object or a row is rejected, all the rest is restored, and the command then fails with a list of what is missing.
+//! Every statement and batch has a request id, as in `load`, so the same command resumes.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Instant;
 
 use anyhow::{Context, anyhow, bail, ensure};
-use tidemark_harness::{Endpoints, Failure, Row, Target, Topology, Writer};
-use tidemark_sql::TableParts;
+use tidemark_harness::{Endpoints, Failure, Row, Topology, Writer};
+use tidemark_sql::{ConstraintParts, TableParts};
 use tokio::runtime::Runtime;
 
-use super::manifest::{Definition, Manifest, Table};
-use super::{SCHEMA_QUERY, ask};
-use crate::commands::load::{Format, Job, Progress, send_file};
+use super::manifest::{Definition, Manifest, State, Table};
+use super::schema::{Destination, Rebuild};
+use super::{SCHEMA_QUERY, STATE_QUERY};
+use crate::commands::load::{CannotResume, Format, Job, Loaded, Progress, send_file};
 use crate::local::FolderArgument;
 use crate::output::{note, say};
 
-/// The classes of SQLSTATE that mean that a statement itself is at fault, so that sending it again is of no use.
-const REJECTIONS: [&str; 4] = ["0A", "22", "42", "54"];
+/// The SQLSTATEs and classes that mean that a statement itself is at fault, so that sending it again is of no use.
+const REJECTIONS: [&str; 12] = ["0A", "0L", "22", "23", "2B", "3F", "42", "54", "55000", "55T03", "P0", "XX000"];
+/// The kinds of object that can be told by their names alone.
+const NAMED_KINDS: [&str; 6] = ["schema", "table", "sequence", "function", "view", "role"];
 const PLAIN_INDEX: &str = "CREATE INDEX ";
 
 #[derive(clap::Args)]
@@ -44,23 +44,28 @@ pub struct Arguments {
     without_index: Vec<String>,
 }
 
-struct Restore {
-    arguments: Arguments,
-    endpoints: Endpoints,
-    topology: Topology,
-    progress: Arc<Progress>,
+/// The cluster that is restored into.
+pub struct Cluster {
+    pub endpoints: Endpoints,
+    pub topology: Topology,
+    pub progress: Arc<Progress>,
     runtime: Runtime,
+    /// To a site that may change the schema.
     writer: Writer,
-    /// Each object that could not be made, with the reason.
-    missing: Vec<String>,
 }
+
+type Restore<'backup> = Rebuild<'backup, Cluster>;
 
 pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     let (shown, began) = (arguments.backup.display(), Instant::now());
     let verified = Manifest::verify(&arguments.backup);
     let manifest = verified.with_context(|| format!("{shown} is damaged or unfinished, so nothing was restored"))?;
-    let tables = manifest.table_parts().with_context(|| format!("{shown} has a table that cannot be restored"))?;
     if arguments.check {
+        let unreadable = |table: &Table| Some(format!("table {}: {:#}", table.name, manifest.parts_of(table).err()?));
+        let flaws =
+            BTreeSet::from_iter(manifest.flaws.iter().cloned().chain(manifest.tables.iter().filter_map(unreadable)));
+        let flaws = Vec::from_iter(flaws).join("\n");
+        ensure!(flaws.is_empty(), "{shown} is undamaged, but a restore would not bring back:\n{flaws}");
         say!("{shown} is whole: {}.", manifest.summary());
         return Ok(());
     }
@@ -71,169 +76,193 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
         let exists = topology.owners().any(|known| known == owner);
         ensure!(exists, "the backup has rows of {owner}, which is no site or group here; add it to the cluster file");
     }
-    let (runtime, progress_file) = (Runtime::new()?, folder.endpoints_file().with_file_name("restore.progress"));
-    if runtime.block_on(read_schema(&endpoints.direct(&topology.admin_sites[0])?))?.is_empty() {
+    let progress_file = folder.endpoints_file().with_file_name("restore.progress");
+    let mut first = Writer::new(endpoints.direct(&topology.admin_sites[0])?, 0);
+    let present = read(&Runtime::new()?, &mut first, SCHEMA_QUERY)?;
+    if present.is_empty() {
         // An operator's folder can outlive its cluster, and what an earlier restore did is then gone.
         if progress_file.exists() {
             std::fs::remove_file(&progress_file)?;
         }
-    } else if !progress_file.exists() {
+    } else if !progress_file.exists() || !manifest.is_older() && !names(&State(present)).is_subset(&names_in(&manifest))
+    {
         bail!("the cluster already has tables, functions or roles; restore into a new one, started without --schema");
     }
-    let progress = Arc::new(Progress::open(&progress_file, &format!("restore of {}", manifest.position))?);
-
-    let writer = Writer::new(endpoints.direct(&topology.admin_sites[0])?, 0);
-    let mut restore = Restore { arguments, endpoints, topology, progress, runtime, writer, missing: Vec::new() };
-    restore
-        .all(&manifest, &tables)
-        .map_err(|error| anyhow!("{error:#}\nRun the same command again to restore the rest."))?;
-    restore.progress.finish()?;
+    let progress = Progress::open(&progress_file, &format!("restore of {}", manifest.position))?;
+    let mut restore =
+        Restore { manifest: &manifest, destination: Cluster::new(endpoints, topology, progress)?, missing: vec![] };
+    restore.all(&arguments).map_err(|error| match error.is::<CannotResume>() {
+        true => anyhow!("{error:#}\nRestore into a new cluster, started without --schema."),
+        false => anyhow!("{error:#}\nRun the same command again to restore the rest."),
+    })?;
+    // Another run would take it on trust that the rows are still those of the backup.
+    restore.destination.progress.finish()?;
+    let missing = if restore.missing.is_empty() { &manifest.flaws } else { &restore.missing };
     ensure!(
-        restore.missing.is_empty(),
-        "all rows are restored, but these objects are not, and must be made by hand:\n{}",
-        restore.missing.join("\n")
+        missing.is_empty(),
+        "all the rest is restored, but these are not, and must be made by hand:\n{}",
+        missing.join("\n")
     );
     say!("Restored {}, in {:.1} s.", manifest.summary(), began.elapsed().as_secs_f64());
     Ok(())
 }
 
-impl Restore {
-    fn all(&mut self, manifest: &Manifest, tables: &[(&Table, TableParts)]) -> anyhow::Result<()> {
-        for schema in manifest.definitions("schema") {
-            self.define(&schema.statement)?.with_context(|| format!("cannot make schema {}", schema.name))?;
-        }
-        for (table, parts) in tables {
-            self.define(&parts.create)?.with_context(|| format!("cannot make table {}", table.name))?;
-        }
-        for (sequence, state) in manifest.definitions("sequence").zip(manifest.sequence_states()) {
-            let statements = format!("{}; {state}", sequence.statement);
-            self.define(&statements)?.with_context(|| format!("cannot make sequence {}", sequence.name))?;
-        }
-        self.functions(manifest)?;
-        // An index that is there before the rows is filled with them, which is far quicker than building it afterwards.
-        let is_wanted = |index: &&Definition| !self.arguments.without_index.contains(&index.name);
-        let indexes: Vec<_> = manifest.definitions("index").filter(is_wanted).collect();
-        for index in &indexes {
-            self.define(&index.statement)?.with_context(|| format!("cannot make index {}", index.name))?;
-        }
-        for (table, parts) in tables {
-            self.load(table, parts, &indexes)
-                .with_context(|| format!("cannot load {} from {}", table.name, table.file))?;
-        }
-        self.postponed_indexes(&indexes)?;
-        for (table, parts) in tables {
-            self.defaults_and_checks(table, &parts.alterations)?;
-        }
-        for Definition { name, statement, .. } in manifest.definitions("foreign key") {
-            let statements = format!("SET LOCAL tidemark.trust_existing_rows = on; {statement}");
-            self.define_or_list(&format!("foreign key {name}"), &statements)?;
-        }
-        for kind in ["view", "comment", "role", "setting", "grant"] {
-            for object in manifest.definitions(kind) {
-                self.define_or_list(&format!("{kind} {}", object.name), &object.statement)?;
+impl Restore<'_> {
+    fn all(&mut self, arguments: &Arguments) -> anyhow::Result<()> {
+        self.destination.require_same_tables()?;
+        let made = self.before_rows(&arguments.without_index)?;
+        self.destination.require_same_tables()?;
+        let mut lacking_rows = Vec::new();
+        for (table, parts) in &made.tables {
+            let loaded = self.load(&arguments.backup, (table, parts), &made.indexes);
+            let loaded = loaded.with_context(|| format!("cannot load {} from {}", table.name, table.file))?;
+            if let Some(rejections) = loaded.rejections() {
+                self.missing.push(format!("rows of {} in {}: {rejections}", table.name, table.file));
+                lacking_rows.push(table.qualified_name());
             }
+        }
+        self.postponed_indexes(&made.indexes)?;
+        self.after_rows(&made, &Vec::from_iter(lacking_rows.iter().map(String::as_str)))?;
+        self.destination.require_same_tables()?;
+        if self.missing.is_empty() && !self.manifest.is_older() {
+            let present = names(&State(self.destination.read(SCHEMA_QUERY)?));
+            let dropped = names_in(self.manifest).into_iter().filter(|object| !present.contains(object));
+            self.missing.extend(dropped.map(|object| format!("{object}: it was dropped during the restore")));
         }
         Ok(())
     }
 
-    /// The default of an argument may call another function. So those without defaults come first, and those that are
-    /// rejected are tried again for as long as any succeeds.
-    fn functions(&mut self, manifest: &Manifest) -> anyhow::Result<()> {
-        let mut waiting: Vec<_> = manifest.definitions("function").collect();
-        waiting.sort_by_key(|function| function.statement.contains(" DEFAULT "));
+    /// A row that is older than an index may have a value that is too long for it. Rows matter more than indexes, so an index
+    /// that rejects one is dropped for now.
+    fn load(
+        &mut self,
+        backup: &Path,
+        (table, parts): (&Table, &TableParts),
+        indexes: &[&Definition],
+    ) -> anyhow::Result<Loaded> {
+        let mut dropped = BTreeSet::new();
         loop {
-            let mut rejected = Vec::new();
-            for &function in &waiting {
-                let outcome = self.define(&format!("{} SET check_function_bodies = off", function.statement))?;
-                rejected.extend(outcome.err().map(|failure| (function, failure)));
-            }
-            if rejected.len() == waiting.len() {
-                self.missing.extend(
-                    rejected.iter().map(|(function, failure)| format!("function {}: {failure}", function.name)),
-                );
-                return Ok(());
-            }
-            waiting = rejected.into_iter().map(|(function, _)| function).collect();
-        }
-    }
-
-    /// A row that is older than an index may have a value that is too long for it. Such an index is dropped for now.
-    fn load(&mut self, table: &Table, parts: &TableParts, indexes: &[&Definition]) -> anyhow::Result<()> {
-        let mut droppable: Vec<_> = indexes.iter().filter(|index| index.statement.starts_with(PLAIN_INDEX)).collect();
-        loop {
-            let job = Job {
-                statement: format!("COPY {} ({}) FROM STDIN", table.name, table.columns.join(", ")),
-                file: File::open(self.arguments.backup.join(&table.file))?,
-                format: Format::Text,
-                header: false,
-                owner_field: *table.key.first().context("it has no key")?,
-                connections: 2,
-                column_types: Some(parts.column_types.clone()),
+            let file = File::open(backup.join(&table.file))?;
+            let loaded = self.destination.load(table, parts, table.copy_statement(), file, false)?;
+            let is_blamed = |index: &ConstraintParts| {
+                let texts = [
+                    format!("bytes for index \"{}\"", index.full_name),
+                    format!("unique constraint \"{}\"", index.name),
+                ];
+                index.table == table.qualified_name()
+                    && loaded
+                        .rejected
+                        .iter()
+                        .any(|(_, failure)| texts.iter().any(|it| failure.to_string().contains(it)))
             };
-            let Err(error) = send_file(job, &self.endpoints, &self.topology, &self.progress) else { return Ok(()) };
-            let message = format!("{error:#}");
-            let is_blamed = |index: &&&Definition| message.contains(&format!("bytes for index \"{}\"", index.name));
-            let Some(index) = droppable.iter().position(is_blamed).map(|at| droppable.remove(at)) else {
-                return Err(error);
+            let all = indexes.iter().filter(|_| !loaded.rejected.is_empty());
+            let Some(index) = all.filter_map(|it| ConstraintParts::of(&it.statement)).find(is_blamed) else {
+                return Ok(loaded);
             };
-            self.define(&format!("DROP INDEX \"{}\"", index.name.replace('"', "\"\"")))??;
+            ensure!(dropped.insert(index.full_name), "a site has yet to hear that index {} was dropped", index.name);
+            if self.define(&index.drop)?.is_err() {
+                return Ok(loaded);
+            }
         }
     }
 
     /// Makes again the indexes that [`Self::load`] has dropped, in this run or an earlier one.
     fn postponed_indexes(&mut self, indexes: &[&Definition]) -> anyhow::Result<()> {
-        let schema = self.runtime.block_on(read_schema(&self.endpoints.direct(&self.topology.admin_sites[0])?))?;
-        let made =
-            || schema.iter().filter(|row| row[0].as_deref() == Some("index")).filter_map(|row| row[1].as_deref());
-        // A backup from before there were schemas lacks the `public.` that a name with a dot has now.
-        let exists = |name: &str| made().any(|made| made == name || made.strip_prefix("public.") == Some(name));
-        for Definition { name, statement, .. } in indexes.iter().filter(|index| !exists(&index.name)) {
-            note!(
-                "warning: a row is too long for index {name}, which will show as failed, as it did before the backup"
-            );
-            self.define_or_list(
-                &format!("index {name}"),
-                &statement.replacen(PLAIN_INDEX, "CREATE INDEX CONCURRENTLY ", 1),
-            )?;
+        let schema = State(self.destination.read(SCHEMA_QUERY)?);
+        let present = BTreeSet::from_iter(schema.records("index").map(|(name, _)| name));
+        for Definition { name, statement, .. } in indexes {
+            if ConstraintParts::of(statement).is_none_or(|index| present.contains(&*index.full_name)) {
+                continue;
+            }
+            let again = match statement.strip_prefix(PLAIN_INDEX) {
+                Some(rest) => {
+                    note!(
+                        "warning: a row is too long for index {name}, which will show as failed, as it did before the backup"
+                    );
+                    format!("CREATE INDEX CONCURRENTLY {rest}")
+                }
+                // The comment gives it another request id than it had the first time.
+                None => format!("{statement} -- again"),
+            };
+            self.define_or_list(&format!("index {name}"), &again)?;
         }
         Ok(())
     }
+}
 
-    /// All in one statement, since each is a round among the sites. If that is rejected, one by one.
-    fn defaults_and_checks(&mut self, table: &Table, alterations: &[String]) -> anyhow::Result<()> {
-        let alter = |clauses: &str| format!("ALTER TABLE {} {clauses}", table.name);
-        if alterations.is_empty() || self.define(&alter(&alterations.join(", ")))?.is_ok() {
-            return Ok(());
+impl Cluster {
+    pub fn new(endpoints: Endpoints, topology: Topology, progress: Progress) -> anyhow::Result<Self> {
+        let writer = Writer::new(endpoints.direct(&topology.admin_sites[0])?, 0);
+        Ok(Self { endpoints, topology, progress: Arc::new(progress), runtime: Runtime::new()?, writer })
+    }
+
+    /// Loads `file`, which has rows of a backup's `table`, with `statement`.
+    pub fn load(
+        &self,
+        table: &Table,
+        parts: &TableParts,
+        statement: String,
+        file: File,
+        allows_deletions: bool,
+    ) -> anyhow::Result<Loaded> {
+        let job = Job {
+            statement,
+            table: table.qualified_name(),
+            file,
+            format: Format::Text,
+            header: false,
+            owner_field: *table.key.first().context("it has no key")?,
+            connections: 2,
+            column_types: Some(parts.column_types.clone()),
+            allows_deletions,
+        };
+        send_file(job, &self.endpoints, &self.topology, &self.progress)
+    }
+
+    pub fn read(&mut self, query: &str) -> anyhow::Result<Vec<Row>> {
+        read(&self.runtime, &mut self.writer, query)
+    }
+
+    /// Fails unless the tables that this restore has made, in any run, are still the same ones. Notes any new ones.
+    fn require_same_tables(&mut self) -> anyhow::Result<()> {
+        let state = State(self.read(STATE_QUERY)?);
+        let present = BTreeMap::from_iter(state.records("identity").map(|(name, it)| (name.to_owned(), it.to_owned())));
+        let noted = self.progress.tables();
+        if let Some((name, _)) = noted.iter().find(|(name, identity)| present.get(*name) != Some(identity)) {
+            bail!(CannotResume(format!("table {name} is not the one that this restore has made")));
         }
-        alterations
-            .iter()
-            .map(|clause| alter(clause))
-            .try_for_each(|statement| self.define_or_list(&statement, &statement))
+        if noted.len() < present.len() { self.progress.note_tables(present) } else { Ok(()) }
     }
+}
 
-    fn define_or_list(&mut self, object: &str, statement: &str) -> anyhow::Result<()> {
-        let rejection = self.define(statement)?.err();
-        self.missing.extend(rejection.map(|failure| format!("{object}: {failure}")));
-        Ok(())
-    }
-
-    /// Runs a statement unless an earlier run has. The inner error is its rejection, and the outer one any other failure.
-    fn define(&mut self, statement: &str) -> anyhow::Result<Result<(), Failure>> {
-        let id = self.progress.request_id("schema", 0, statement.as_bytes());
+impl Destination for Cluster {
+    /// Unless an earlier run has.
+    fn define(&mut self, statements: &str) -> anyhow::Result<Result<(), Failure>> {
+        let id = self.progress.request_id(statements);
         if self.progress.is_done(&id) {
             return Ok(Ok(()));
         }
-        match self.runtime.block_on(self.writer.write(&id, statement, &[])) {
+        match self.runtime.block_on(self.writer.write(&id, statements, &[])) {
             Ok(()) => self.progress.note_done(&id).map(Ok),
             Err(failure) if REJECTIONS.iter().any(|class| failure.code().starts_with(class)) => Ok(Err(failure)),
             Err(failure) => Err(failure).context("cannot change the schema"),
         }
     }
+
+    fn has_site(&self, name: &str) -> bool {
+        self.topology.sites.iter().any(|site| site == name)
+    }
 }
 
-async fn read_schema(target: &Target) -> anyhow::Result<Vec<Row>> {
-    let sql = format!("SET tidemark.max_lag = 0; {SCHEMA_QUERY}");
-    let answer = async { ask(&mut target.connect(0).await?, &sql).await }.await;
-    let mut answer = answer.context("cannot read the cluster's schema; see `tidemark status`")?;
-    Ok(answer.outcomes.pop().unwrap_or_default().rows)
+fn names(dump: &State) -> BTreeSet<String> {
+    NAMED_KINDS.iter().flat_map(|kind| dump.records(kind).map(move |(name, _)| format!("{kind} {name}"))).collect()
+}
+
+fn names_in(manifest: &Manifest) -> BTreeSet<String> {
+    let named = manifest.schema.iter().filter(|object| NAMED_KINDS.contains(&object.kind.as_str()));
+    named.map(|object| format!("{} {}", object.kind, object.name)).collect()
+}
+
+fn read(runtime: &Runtime, writer: &mut Writer, query: &str) -> anyhow::Result<Vec<Row>> {
+    Ok(runtime.block_on(writer.read(query)).context("cannot read the cluster's schema; see `tidemark status`")?.rows)
 }

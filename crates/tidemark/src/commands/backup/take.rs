@@ -2,22 +2,24 @@
 //!
 //! A block keeps its position's versions at its own node only. So if a node is lost, the backup starts again.
 
-use std::collections::BTreeSet;
-use std::fs::{self, File};
-use std::io::Write;
+use std::fs::File;
+use std::io::{BufRead, BufReader, Write};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
-use tidemark_harness::{Connection, Failure, Target};
+use tidemark_harness::{Failure, Target};
 use tokio::task::JoinSet;
 
-use super::manifest::Manifest;
+use super::manifest::{Manifest, State, Table};
+use super::owners::Owners;
 use super::pages::Pages;
-use super::{SCHEMA_QUERY, ask};
-use crate::local::{Folder, FolderArgument};
-use crate::out_folder;
+use super::reader::{Reader, too_early};
+use super::workspace::Workspace;
+use super::{SCHEMA_QUERY, STATE_QUERY, ask, rehearsal};
+use crate::commands::load::binary;
+use crate::local::FolderArgument;
 use crate::output::{note, say};
 
 const ATTEMPTS: usize = 6;
@@ -26,7 +28,8 @@ const PAGE_ROWS_MAX: usize = 4096;
 /// What a page that is too large is refused with.
 const PROGRAM_LIMIT_EXCEEDED: &str = "54000";
 const OUT_OF_MEMORY: &str = "53200";
-const COPY_TOO_STALE: &str = "55T02";
+/// What one transaction may write. A row can be read as more than that, if columns with defaults have been added to it.
+const ROW_BYTES_MAX: usize = 64 << 20;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -45,121 +48,152 @@ pub struct Arguments {
 struct Site {
     name: String,
     target: Target,
-    /// Those of whose rows it is the first writer.
-    owners: Vec<String>,
+}
+
+/// What the sites' readers fill.
+struct Copied {
+    manifest: Manifest,
+    /// The numbers of the tables that may have a row too long to be restored.
+    tables_to_measure: Vec<usize>,
 }
 
 pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let (folder, out, began) = (arguments.folder.open()?, &arguments.backup, Instant::now());
-    let (sites, lacking) = sites(&folder, &arguments.without)?;
-    ensure!(out_folder::is_missing_or_empty(out), "{} is not empty; give a new folder", out.display());
-    out_folder::make_private(out)?;
+    let (endpoints, in_folder, without) = (folder.endpoints()?, folder.topology()?.sites, &arguments.without);
+    let site = |name: &String| Ok(Site { name: name.clone(), target: endpoints.direct(name)? });
+    let sites =
+        in_folder.iter().filter(|name| !without.contains(name)).map(site).collect::<anyhow::Result<Vec<_>>>()?;
+    let workspace = Workspace::claim(out)?;
 
     let (mut attempt, mut page_rows_max) = (1, PAGE_ROWS_MAX);
-    let mut manifest = loop {
-        let error = match copy_all(&sites, out, attempt, page_rows_max).await {
-            Ok(manifest) => break manifest,
+    let (Copied { mut manifest, tables_to_measure }, owners) = loop {
+        let error = match copy_all(&sites, (without, &in_folder), workspace.path(), attempt, page_rows_max).await {
+            Ok(copied) => break copied,
             Err(error) => error,
         };
-        fs::read_dir(out)?.try_for_each(|entry| fs::remove_file(entry?.path()))?;
         match error.downcast_ref().map(Failure::code).filter(|_| attempt < ATTEMPTS) {
             None => return Err(error.context("no backup was made; see `tidemark status`, and --without")),
             Some(PROGRAM_LIMIT_EXCEEDED | OUT_OF_MEMORY) => page_rows_max = page_rows_max.div_ceil(16),
             Some(_) => {}
         }
+        workspace.clear().with_context(|| format!("cannot start again in {}", out.display()))?;
         note!("{error:#}\nStarting again.");
         attempt += 1;
         tokio::time::sleep(RETRY_PAUSE).await;
     };
-    manifest.lacking = lacking;
-    manifest.table_parts().context("the backup could not be restored")?;
-    manifest.seal(out).with_context(|| format!("cannot finish {}", out.display()))?;
+    manifest.flaws = rehearsal::flaws(&manifest, &owners.all, &sites[0].target.login.user)?;
+    for number in tables_to_measure {
+        manifest.flaws.extend(overlong_rows(&manifest, &manifest.tables[number], workspace.path())?);
+    }
+    let finished = manifest.seal(workspace.path()).and_then(|()| workspace.publish());
+    finished.with_context(|| format!("cannot finish {}", out.display()))?;
+    // It is kept all the same, since it may be the only copy of all the rest.
+    ensure!(
+        manifest.flaws.is_empty(),
+        "{} has been written, but a restore would not bring back:\n{}\nChange these in the cluster, and back up again.",
+        out.display(),
+        manifest.flaws.join("\n")
+    );
     say!("Saved {}, in {:.1} s.", manifest.summary(), began.elapsed().as_secs_f64());
     Ok(())
 }
 
-/// The sites to ask, and the owners that are left out. No copy of those is complete while one of their writers is away.
-fn sites(folder: &Folder, without: &[String]) -> anyhow::Result<(Vec<Site>, BTreeSet<String>)> {
-    let endpoints = folder.endpoints()?;
-    let topology = folder.topology()?;
-    for name in without {
-        ensure!(topology.sites.contains(name), "there is no site {name}");
-    }
-    let is_lacking = |owner: &String| topology.writers(owner).iter().any(|writer| without.contains(writer));
-    let (lacking, copied): (BTreeSet<_>, _) = topology.owners().cloned().partition(is_lacking);
-    let site = |name: &String| {
-        let owners = copied.iter().filter(|owner| topology.writers(owner)[0] == *name).cloned().collect();
-        Ok(Site { name: name.clone(), target: endpoints.direct(name)?, owners })
-    };
-    let sites = topology.sites.iter().filter(|name| !without.contains(name)).map(site);
-    Ok((sites.collect::<anyhow::Result<_>>()?, lacking))
-}
-
-/// Each attempt begins with another node of each site.
-async fn copy_all(sites: &[Site], out: &Path, attempt: usize, page_rows_max: usize) -> anyhow::Result<Manifest> {
+/// Each attempt begins with another node of each site. `in_folder` has the sites that the operator's folder knows.
+async fn copy_all(
+    sites: &[Site],
+    (without, in_folder): (&[String], &[String]),
+    out: &Path,
+    attempt: usize,
+    page_rows_max: usize,
+) -> anyhow::Result<(Copied, Owners)> {
     // Logins are slow and the present is kept for a few seconds only, so they come first.
-    let connect = |site: Site| async move { Ok(site.target.connect(attempt).await?) };
+    let connect = |site: Site| async move { Ok((site.target.connect(attempt).await?, site.target)) };
     let connections = at_each(sites, sites.to_vec(), connect).await?;
-    let presents = at_each(sites, connections, async |mut connection| {
+    let presents = at_each(sites, connections, async |(mut connection, target)| {
         let answer = ask(&mut connection, "SET tidemark.max_lag = 0; SELECT 1; SHOW tidemark.position").await?;
         let position = answer.outcomes.last().and_then(|outcome| outcome.value()).context("it gave no position")?;
-        Ok((connection, position.to_owned()))
+        Ok(((connection, target), position.to_owned()))
     });
     let (connections, presents): (Vec<_>, Vec<_>) = presents.await?.into_iter().unzip();
     // The latest, so that the backup has all that any site had acknowledged when it began.
     let position = presents.into_iter().max().context("the cluster has no site")?;
-    let open = |mut connection| {
-        let sql = format!("SET tidemark.at = '{position}'; BEGIN READ ONLY; SELECT 1");
-        async move { Ok(ask(&mut connection, &sql).await.map(|_| connection)?) }
-    };
-    let connections = at_each(sites, connections, open).await?;
-
-    // A change to the schema reaches each site after its position has passed. A block that it reaches later still is refused.
-    let dumps = at_each(sites, connections, async |mut connection| {
-        let dump = ask(&mut connection, SCHEMA_QUERY).await?.outcomes.pop().unwrap_or_default().rows;
-        Ok((connection, dump))
-    });
-    let (connections, mut dumps): (Vec<_>, Vec<_>) = dumps.await?.into_iter().unzip();
-    if let Some(other) = dumps.iter().position(|dump| *dump != dumps[0]) {
+    let open = |(connection, target)| Reader::open(connection, target, attempt, position.clone());
+    let readers = at_each(sites, connections, open).await?;
+    // The same text would not do: a table that has been dropped and made anew has that too.
+    if let Some(other) = readers.iter().position(|reader| reader.digest != readers[0].digest) {
         let message = format!("{} and {} do not have the same schema yet", sites[0].name, sites[other].name);
-        return Err(Failure::Error { code: COPY_TOO_STALE.into(), message }.into());
+        return Err(too_early(message).into());
     }
-    let manifest = Manifest::new(position, dumps.swap_remove(0))?;
+    let answers = at_each(sites, readers, async |mut reader| {
+        let (dump, state) = (reader.rows(SCHEMA_QUERY).await?, State(reader.rows(STATE_QUERY).await?));
+        let blocks = reader.rows("SELECT * FROM tidemark.sequence_blocks").await?;
+        Ok((reader, (dump, state, blocks)))
+    });
+    let (readers, answers): (Vec<_>, Vec<_>) = answers.await?.into_iter().unzip();
+    let (first_dump, first_state, _) = &answers[0];
+    if let Some(other) = answers.iter().position(|(dump, ..)| dump != first_dump) {
+        return Err(too_early(format!("{} and {} dump other schemas", sites[0].name, sites[other].name)).into());
+    }
+    let (mut manifest, mut states) = (Manifest::new(position, first_dump.clone())?, Vec::new());
+    manifest.add_shared_state(first_state)?;
+    for (site, (_, state, blocks)) in sites.iter().zip(answers) {
+        manifest.add_site(&site.name, &state, blocks)?;
+        states.push((site.name.as_str(), state));
+    }
+    let owners = Owners::of(&states, without, in_folder)?;
+    manifest.lacking.clone_from(&owners.lacking);
+
     manifest.tables.iter().try_for_each(|table| File::create_new(out.join(&table.file)).map(drop))?;
-    let manifest = Arc::new(Mutex::new(manifest));
-    let copy = |(connection, site)| copy_site(connection, site, out.to_owned(), manifest.clone(), page_rows_max);
-    at_each(sites, connections.into_iter().zip(sites.to_vec()).collect(), copy).await?;
-    Ok(Arc::into_inner(manifest).expect("every copy has ended").into_inner().expect("nothing panics under this lock"))
+    let copied = Arc::new(Mutex::new(Copied { manifest, tables_to_measure: Vec::new() }));
+    let shares = sites.iter().map(|site| owners.read_at.get(&site.name).cloned().unwrap_or_default());
+    let copy = |(reader, owners)| copy_site(reader, owners, out.to_owned(), copied.clone(), page_rows_max);
+    at_each(sites, readers.into_iter().zip(shares).collect(), copy).await?;
+    let copied = Arc::into_inner(copied).expect("every copy has ended");
+    Ok((copied.into_inner().expect("nothing panics under this lock"), owners))
 }
 
 /// The sites' pages are mixed in each table's file, which lets a restore keep all sites busy.
 async fn copy_site(
-    mut connection: Connection,
-    site: Site,
+    mut reader: Reader,
+    owners: Vec<String>,
     out: PathBuf,
-    manifest: Arc<Mutex<Manifest>>,
+    copied: Arc<Mutex<Copied>>,
     page_rows_max: usize,
 ) -> anyhow::Result<()> {
-    let lock = || manifest.lock().expect("nothing panics under this lock");
-    let tables = lock().tables.clone();
-    if lock().definitions("sequence").next().is_some() {
-        let mut answer = ask(&mut connection, "SELECT * FROM tidemark.sequence_blocks").await?;
-        lock().add_blocks(answer.outcomes.pop().unwrap_or_default().rows)?;
-    }
+    let lock = || copied.lock().expect("nothing panics under this lock");
+    let tables = lock().manifest.tables.clone();
     for (number, table) in tables.iter().enumerate() {
         let path = out.join(&table.file);
         let mut file = File::options().append(true).open(&path)?;
-        for owner in site.owners.iter().filter(|&owner| table.home.as_ref().is_none_or(|home| home == owner)) {
+        for owner in owners.iter().filter(|&owner| table.home.as_ref().is_none_or(|home| home == owner)) {
             let mut pages = Pages::new(table, owner, page_rows_max);
-            while let Some(page) = pages.next(&mut connection).await? {
-                let mut manifest = lock();
+            while let Some(page) = pages.next(&mut reader).await? {
+                let Copied { manifest, tables_to_measure } = &mut *lock();
                 file.write_all(&page.data).with_context(|| format!("cannot write {}", path.display()))?;
                 manifest.tables[number].rows += page.rows;
                 manifest.owners.extend((page.rows > 0).then(|| owner.clone()));
+                if page.data.len() > ROW_BYTES_MAX && !tables_to_measure.contains(&number) {
+                    tables_to_measure.push(number);
+                }
             }
         }
     }
     Ok(())
+}
+
+/// Names the rows that are too long for a transaction even in binary.
+fn overlong_rows(manifest: &Manifest, table: &Table, out: &Path) -> anyhow::Result<Vec<String>> {
+    let (Ok(parts), mut found) = (manifest.parts_of(table), Vec::new()) else { return Ok(Vec::new()) };
+    for (line, number) in BufReader::new(File::open(out.join(&table.file))?).split(b'\n').zip(1..) {
+        let line = line?;
+        if line.len() > ROW_BYTES_MAX && binary::convert(&line, &parts.column_types)?.len() > ROW_BYTES_MAX {
+            found.push(format!(
+                "line {number} of {}: this row of {} is more than a transaction may write",
+                table.file, table.name
+            ));
+        }
+    }
+    Ok(found)
 }
 
 /// Runs `work` for all sites at once, each with its own input. The first failure ends the rest.

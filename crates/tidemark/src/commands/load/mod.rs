@@ -1,42 +1,50 @@
 //! `tidemark load`: one thread cuts the file into batches by site, and a few connections at each site COPY them.
 //!
-//! The same file always gives the same batches, and each has a request id made from its contents. So a load that is
-//! run again repeats none, not even one whose answer was lost. A batch that is more than one transaction may write,
-//! because its table has many indexes, is halved until it fits.
+//! The progress file says which rows may be in which table, and each batch has a request id made from its place. So a load
+//! that is run again repeats none, not even one whose answer was lost. It first makes sure that the file and the table are
+//! still those that the progress file speaks of. A batch that is more than one transaction may write, because its table
+//! has many indexes, is halved until it fits.
 
-mod binary;
+mod batches;
+pub(super) mod binary;
+mod destination;
 mod progress;
 mod records;
 
 use std::borrow::Cow;
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
-use std::io::BufReader;
-use std::ops::Range;
+use std::io::{BufReader, Seek};
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Instant;
 
-use anyhow::{Context, anyhow, bail};
+use anyhow::{Context, anyhow, bail, ensure};
 use indicatif::{ProgressBar, ProgressStyle};
-use tidemark_harness::{Endpoints, Topology, Writer};
+use tidemark_harness::{Endpoints, Failure, Topology, Writer};
 use tidemark_value::Type;
-use tokio::sync::{Mutex, mpsc};
+use tokio::runtime::Runtime;
+use tokio::sync::{Mutex, OnceCell, mpsc};
 use tokio::task::JoinSet;
 
+use self::batches::{BATCH_BYTES, Batch};
+use self::destination::Destination;
 pub use self::progress::Progress;
+use self::progress::{Outcome, Part, digest_of};
 pub use self::records::Format;
 use self::records::Records;
 use crate::local::FolderArgument;
 use crate::output::say;
 
-/// Well inside a transaction's limit, and short enough not to hold up a site's other work for long.
-const BATCH_ROWS: usize = 10_000;
-const BATCH_BYTES: usize = 1 << 20;
 /// A quote that is never closed must not take all memory.
 const RECORD_BYTES_MAX: usize = 32 << 20;
 const PROGRAM_LIMIT_EXCEEDED: &str = "54000";
+const REQUEST_ID_TAKEN: &str = "55T06";
+/// The classes of SQLSTATE for which one row can be to blame.
+const ROW_FAULTS: [&str; 4] = ["22", "23", "54", "P0"];
+/// A backup's table is given up once so many of its rows have been rejected.
+const REJECTED_ROWS_MAX: usize = 1000;
 /// For each site. It lets a file that is sorted by owner keep more than one site busy.
 const BATCHES_QUEUED: usize = 32;
 
@@ -76,45 +84,44 @@ pub struct Arguments {
 pub struct Job {
     /// The `COPY ... FROM STDIN`.
     pub statement: String,
+    /// With its schema.
+    pub table: String,
     pub file: File,
     pub format: Format,
     pub header: bool,
     /// Counting from 0.
     pub owner_field: usize,
     pub connections: u8,
-    /// Given for a backup's file. Its rows may have any length, and the long ones are sent in binary.
+    /// Given for a backup's file. Its rows may have any length, and the long ones are sent in binary. A row that is
+    /// rejected is left out, and the others are loaded.
     pub column_types: Option<Vec<Type>>,
+    /// Whether the rows that an earlier run has loaded may have been deleted on purpose.
+    pub allows_deletions: bool,
 }
 
-/// Rows for one site, in the order of the file.
-#[derive(Default)]
-struct Batch {
-    /// Among the site's batches.
-    number: u64,
-    first_line: u64,
-    data: Vec<u8>,
-    /// Where each row ends in `data`.
-    ends: Vec<usize>,
+pub struct Loaded {
+    /// Those that were not known to be loaded already.
+    pub rows: u64,
+    /// The rows of a backup that were left out, each by its line. After [`REJECTED_ROWS_MAX`], no more were tried.
+    pub rejected: Vec<(u64, Failure)>,
 }
 
-impl Batch {
-    fn data_of(&self, rows: &Range<usize>) -> &[u8] {
-        &self.data[rows.start.checked_sub(1).map_or(0, |before| self.ends[before])..self.ends[rows.end - 1]]
-    }
-
-    /// Leaves the next one, still empty, in its place.
-    fn take(&mut self) -> Self {
-        std::mem::replace(self, Self { number: self.number + 1, ..Self::default() })
-    }
-}
+/// Why a load cannot go on from its progress file, however often it is run.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub struct CannotResume(pub String);
 
 /// What the connections share.
 struct Load {
-    statement: String,
-    column_types: Option<Vec<Type>>,
+    job: Job,
+    /// What the progress file knows the job by.
+    name: String,
     progress: Arc<Progress>,
+    /// By site, once it has been asked.
+    destinations: BTreeMap<String, OnceCell<Destination>>,
+    rejected: Mutex<Vec<(u64, Failure)>>,
     bar: ProgressBar,
-    has_failed: AtomicBool,
+    must_stop: AtomicBool,
 }
 
 pub fn run(arguments: Arguments) -> anyhow::Result<()> {
@@ -126,70 +133,180 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     let is_csv = path.extension().is_some_and(|extension| extension.eq_ignore_ascii_case("csv"));
     let format = arguments.format.unwrap_or(if is_csv { Format::Csv } else { Format::Text });
     let statement = format!("COPY {} FROM STDIN WITH (FORMAT {})", arguments.table, format.name());
+    let table = tidemark_sql::qualified_name(&arguments.table)?;
     let progress_file = arguments.progress.clone().unwrap_or_else(|| path.with_added_extension("progress"));
     let progress = Arc::new(Progress::open(&progress_file, &statement)?);
     let Arguments { header, connections, .. } = arguments;
     let job = Job {
         statement,
+        table,
         file,
         format,
         header,
         owner_field: arguments.owner_field.get() - 1,
         connections,
         column_types: None,
+        allows_deletions: false,
     };
-    let rows = send_file(job, &endpoints, &topology, &progress)
-        .map_err(|error| anyhow!("{}: {error:#}\nRun the same command again to load the rest.", path.display()))?;
+    let Loaded { rows, .. } = send_file(job, &endpoints, &topology, &progress).map_err(|error| {
+        let advice = match error.is::<CannotResume>() {
+            true => format!(
+                "To begin again, take this file's rows out of the table, and remove {}.",
+                progress_file.display()
+            ),
+            false => "Run the same command again to load the rest.".to_owned(),
+        };
+        anyhow!("{}: {error:#}\n{advice}", path.display())
+    })?;
     progress.finish()?;
     let seconds = began.elapsed().as_secs_f64();
     say!("Loaded {rows} rows in {seconds:.1} s, {:.0} a second.", rows as f64 / seconds);
     Ok(())
 }
 
-/// Returns the number of rows that were not known to be loaded already. Several jobs may share one `progress`.
+/// Several jobs may share one `progress`.
 pub fn send_file(
     job: Job,
     endpoints: &Endpoints,
     topology: &Topology,
     progress: &Arc<Progress>,
-) -> anyhow::Result<u64> {
+) -> anyhow::Result<Loaded> {
     let style = ProgressStyle::with_template("loading {wide_bar} {bytes} of {total_bytes}, {eta} left")?;
-    let bar = ProgressBar::new(job.file.metadata()?.len()).with_style(style);
     let load = Arc::new(Load {
+        name: digest_of(job.statement.as_bytes()),
         progress: progress.clone(),
-        statement: job.statement.clone(),
-        column_types: job.column_types.clone(),
-        bar,
-        has_failed: false.into(),
+        destinations: topology.sites.iter().map(|site| (site.clone(), OnceCell::new())).collect(),
+        rejected: Mutex::default(),
+        bar: ProgressBar::new(job.file.metadata()?.len()).with_style(style),
+        must_stop: false.into(),
+        job,
     });
+    let (runtime, earlier) = (Runtime::new()?, progress.parts(&load.name));
+    if earlier.iter().any(Part::may_be_loaded) {
+        load.require_same_file(topology, &earlier)?;
+        runtime.block_on(load.require_same_table(endpoints, topology, &earlier))?;
+    }
 
-    let runtime = tokio::runtime::Runtime::new()?;
     let (mut queues, mut tasks) = (BTreeMap::new(), JoinSet::new());
     for site in &topology.sites {
         let (queue, batches) = mpsc::channel(BATCHES_QUEUED);
         let batches = Arc::new(Mutex::new(batches));
-        for node in 0..job.connections.into() {
+        for node in 0..load.job.connections.into() {
             let writer = Writer::new(endpoints.direct(site)?, node);
             tasks.spawn_on(load.clone().send(site.clone(), writer, batches.clone()), runtime.handle());
         }
         queues.insert(site.clone(), queue);
     }
-    let topology = topology.clone();
-    tasks.spawn_blocking_on(move || cut(&job, &topology, &queues).map(|()| 0), runtime.handle());
+    let (reader, topology) = (load.clone(), topology.clone());
+    // It stops quietly if a site's connections have failed: they will say why.
+    let cut = move || reader.cut(&topology, &earlier, |site, batch| queues[site].blocking_send(batch).is_ok());
+    tasks.spawn_blocking_on(move || cut().map(|()| 0), runtime.handle());
     // After a failure the batches under way are seen through, so that the progress file knows their outcomes.
     let loaded = runtime.block_on(async {
         let mut loaded = anyhow::Ok(0);
         while let Some(sent) = tasks.join_next().await {
             loaded = loaded.and_then(|rows| Ok(rows + sent??));
-            load.has_failed.store(loaded.is_err(), Ordering::Relaxed);
+            load.must_stop.fetch_or(loaded.is_err(), Ordering::Relaxed);
         }
-        loaded
+        let rows = loaded?;
+        for (site, before) in load.destinations.iter().filter_map(|(site, it)| Some((site, it.get()?))) {
+            let after = Destination::ask(&mut Writer::new(endpoints.direct(site)?, 0), &load.job.table).await?;
+            let message = || format!("{} was made anew or truncated during the load", load.job.table);
+            ensure!(after.identity == before.identity, CannotResume(message()));
+        }
+        Ok(Loaded { rows, rejected: std::mem::take(&mut *load.rejected.lock().await) })
     });
     load.bar.finish_and_clear();
     loaded
 }
 
+impl Loaded {
+    /// In words, if any row was left out.
+    pub fn rejections(&self) -> Option<String> {
+        let (line, failure) = self.rejected.iter().min_by_key(|(line, _)| line)?;
+        let count = self.rejected.len();
+        let rest = if count >= REJECTED_ROWS_MAX { ", and the rest were not tried" } else { "" };
+        Some(format!("{count} were rejected{rest}; the first, at line {line}, with {failure}"))
+    }
+}
+
 impl Load {
+    fn cut(&self, topology: &Topology, earlier: &[Part], take: impl FnMut(&str, Batch) -> bool) -> anyhow::Result<()> {
+        let Job { file, format, header, owner_field, column_types, .. } = &self.job;
+        let bytes_max = if column_types.is_some() { usize::MAX } else { RECORD_BYTES_MAX };
+        let mut records = Records::new(BufReader::with_capacity(1 << 20, file), *format, bytes_max);
+        if *header {
+            records.advance()?;
+        }
+        batches::cut(records, *owner_field, topology, earlier, take)
+    }
+
+    /// Fails unless all the rows that may have been loaded are in the file as they were, and at the same places.
+    fn require_same_file(&self, topology: &Topology, earlier: &[Part]) -> anyhow::Result<()> {
+        let sent = earlier.iter().filter(|part| part.may_be_loaded());
+        let mut unseen: BTreeMap<_, _> = sent.map(|part| ((part.site.clone(), part.rows.start), part)).collect();
+        if let Some(part) = unseen.values().find(|part| part.is_forgotten()) {
+            bail!(CannotResume(format!(
+                "{part} were under way about a day ago or more, and the site no longer knows if they were loaded. Look in \
+                 the table. If they are there, add the first of these lines to {}, and otherwise the second:\n{}\n{}",
+                self.progress.path().display(),
+                part.line_for(Outcome::Loaded),
+                part.line_for(Outcome::Refused),
+            )));
+        }
+        let rewind = || (&self.job.file).rewind().context("a load can only resume from a file, and not from a pipe");
+        rewind()?;
+        self.cut(topology, earlier, |site, batch| {
+            let (rows, key) = (batch.rows(), (site.to_owned(), batch.rows().start));
+            if unseen.get(&key).is_some_and(|it| it.rows == rows && it.digest == digest_of(batch.data_of(&rows))) {
+                unseen.remove(&key);
+            }
+            !unseen.is_empty()
+        })?;
+        if let Some(part) = unseen.values().min_by_key(|part| part.first_line) {
+            let have = if part.outcome == Outcome::Loaded { "have" } else { "may have" };
+            bail!(CannotResume(format!(
+                "{part} {have} been loaded, and have changed or moved since, so nothing was sent. Put the file back as it \
+                 was, and correct a row that is refused in its place, without adding or removing any."
+            )));
+        }
+        rewind()
+    }
+
+    /// Fails unless the table is the one that the earlier rows went to, and still seems to have them.
+    async fn require_same_table(
+        &self,
+        endpoints: &Endpoints,
+        topology: &Topology,
+        earlier: &[Part],
+    ) -> anyhow::Result<()> {
+        let (table, sent) = (&self.job.table, Vec::from_iter(earlier.iter().filter(|part| part.may_be_loaded())));
+        for site in BTreeSet::from_iter(sent.iter().map(|part| &part.site)) {
+            let (mut writer, parts) =
+                (Writer::new(endpoints.direct(site)?, 0), sent.iter().filter(|it| it.site == *site));
+            let destination = self.destination(site, &mut writer).await?;
+            ensure!(
+                parts.clone().all(|part| part.table == destination.identity),
+                CannotResume(format!(
+                    "an earlier run loaded another cluster, or {table} has been made anew or truncated since; nothing was sent."
+                ))
+            );
+            let rows = parts.filter(|it| it.outcome == Outcome::Loaded).map(|it| it.rows.end - it.rows.start).sum();
+            ensure!(
+                self.job.allows_deletions || destination.may_have(&mut writer, (site, topology), table, rows).await?,
+                CannotResume(format!(
+                    "an earlier run loaded {rows} rows at {site}, and {table} now has fewer; nothing was sent."
+                ))
+            );
+        }
+        Ok(())
+    }
+
+    async fn destination(&self, site: &str, writer: &mut Writer) -> anyhow::Result<&Destination> {
+        let asked = self.destinations[site].get_or_try_init(|| Destination::ask(writer, &self.job.table));
+        asked.await.with_context(|| format!("at {site}"))
+    }
+
     /// Returns the number of rows that were not known to be loaded already.
     async fn send(
         self: Arc<Self>,
@@ -200,94 +317,74 @@ impl Load {
         let mut rows = 0;
         loop {
             let batch = batches.lock().await.recv().await;
-            let Some(batch) = batch.filter(|_| !self.has_failed.load(Ordering::Relaxed)) else { return Ok(rows) };
-            let written = self.write_batch(&site, &mut writer, &batch).await;
-            rows += written.with_context(|| {
-                format!("in the {} rows for {site} from line {}", batch.ends.len(), batch.first_line)
-            })?;
-            self.bar.inc(batch.data.len() as u64);
+            let Some(batch) = batch.filter(|_| !self.must_stop.load(Ordering::Relaxed)) else { return Ok(rows) };
+            rows += self.write_batch(&site, &mut writer, &batch).await?;
+            self.bar.inc(batch.data_of(&batch.rows()).len() as u64);
         }
     }
 
     /// Returns the number of rows that were not known to be loaded already.
     async fn write_batch(&self, site: &str, writer: &mut Writer, batch: &Batch) -> anyhow::Result<u64> {
-        let (mut waiting, mut loaded) = (Vec::from_iter(std::iter::once(0..batch.ends.len())), 0);
-        while let Some(rows) = waiting.pop() {
-            let data = batch.data_of(&rows);
-            let id = self.progress.request_id(&format!("{site} {}", self.statement), batch.number, data);
-            // The halving is noted too. A later run must not try the whole again once a half of it is loaded.
-            let halved = format!("{id} halved");
-            if self.progress.is_done(&id) {
+        let table = &self.destination(site, writer).await?.identity;
+        let (mut waiting, mut loaded) = (Vec::from_iter([batch.rows()]), 0);
+        while let Some(rows) = waiting.pop().filter(|_| !self.must_stop.load(Ordering::Relaxed)) {
+            let earlier = self.progress.part(&self.name, site, &rows).filter(Part::may_be_loaded);
+            if earlier.as_ref().is_some_and(|part| part.outcome == Outcome::Loaded) {
                 continue;
             }
-            if !self.progress.is_done(&halved) {
-                let (statement, data) = self.smaller_form(data, rows.len())?;
-                match writer.write(&id, &statement, &data).await {
-                    Err(failure) if failure.code() == PROGRAM_LIMIT_EXCEEDED && rows.len() > 1 => {
-                        self.progress.note_done(&halved)?
-                    }
-                    written => {
-                        written?;
-                        self.progress.note_done(&id)?;
-                        loaded += rows.len() as u64;
-                        continue;
-                    }
-                }
+            let (data, count) = (batch.data_of(&rows), rows.end - rows.start);
+            let part = earlier.unwrap_or_else(|| Part {
+                job: self.name.clone(),
+                site: site.to_owned(),
+                table: table.clone(),
+                rows: rows.clone(),
+                first_line: batch.line_of(rows.start),
+                digest: digest_of(data),
+                sent_at: progress::now(),
+                outcome: Outcome::Unknown,
+            });
+            let Err(failure) = self.write_part(writer, &part, data).await? else {
+                loaded += count;
+                continue;
+            };
+            let is_left_out =
+                self.job.column_types.is_some() && ROW_FAULTS.iter().any(|it| failure.code().starts_with(it));
+            if count > 1 && (is_left_out || failure.code() == PROGRAM_LIMIT_EXCEEDED) {
+                let middle = rows.start.midpoint(rows.end);
+                waiting.extend([middle..rows.end, rows.start..middle]);
+            } else if is_left_out {
+                let mut rejected = self.rejected.lock().await;
+                rejected.push((part.first_line, failure));
+                self.must_stop.fetch_or(rejected.len() >= REJECTED_ROWS_MAX, Ordering::Relaxed);
+            } else {
+                return Err(failure).with_context(|| format!("in {part}"));
             }
-            let middle = rows.start.midpoint(rows.end);
-            waiting.extend([middle..rows.end, rows.start..middle]);
         }
         Ok(loaded)
     }
 
+    /// The inner error is the site's, and the outer one any other.
+    async fn write_part(&self, writer: &mut Writer, part: &Part, data: &[u8]) -> anyhow::Result<Result<(), Failure>> {
+        let (statement, data) = self.smaller_form(data, part.rows.end - part.rows.start)?;
+        self.progress.note_part(part)?;
+        let written = writer.write(&self.progress.request_id_of(part), &statement, &data).await;
+        let outcome = match &written {
+            Ok(()) => Outcome::Loaded,
+            // An earlier attempt may have committed all the same.
+            Err(failure) if Writer::may_pass(failure) || failure.code() == REQUEST_ID_TAKEN => return Ok(written),
+            Err(_) => Outcome::Refused,
+        };
+        self.progress.note_part(&Part { outcome, ..part.clone() }).map(|()| written)
+    }
+
     /// The statement and the data to send.
-    fn smaller_form<'data>(&self, data: &'data [u8], rows: usize) -> anyhow::Result<(String, Cow<'data, [u8]>)> {
-        if let Some(types) = self.column_types.as_ref().filter(|_| rows == 1 && data.len() >= BATCH_BYTES) {
+    fn smaller_form<'data>(&self, data: &'data [u8], rows: u64) -> anyhow::Result<(String, Cow<'data, [u8]>)> {
+        if let Some(types) = self.job.column_types.as_ref().filter(|_| rows == 1 && data.len() >= BATCH_BYTES) {
             let binary = binary::convert(data, types)?;
             if binary.len() < data.len() {
-                return Ok((format!("{} (FORMAT binary)", self.statement), binary.into()));
+                return Ok((format!("{} (FORMAT binary)", self.job.statement), binary.into()));
             }
         }
-        Ok((self.statement.clone(), data.into()))
+        Ok((self.job.statement.clone(), data.into()))
     }
-}
-
-/// A group's rows go to its first member. It stops quietly if a site's connections have failed: they will say why.
-fn cut(job: &Job, topology: &Topology, queues: &BTreeMap<String, mpsc::Sender<Batch>>) -> anyhow::Result<()> {
-    let bytes_max = if job.column_types.is_some() { usize::MAX } else { RECORD_BYTES_MAX };
-    let mut records = Records::new(BufReader::with_capacity(1 << 20, &job.file), job.format, bytes_max);
-    let mut open: Vec<_> = queues.values().map(|queue| (queue, Batch::default())).collect();
-    let place = |site: &String| queues.keys().position(|known| known == site);
-    let owners = topology.owners();
-    let places: HashMap<_, _> =
-        owners.filter_map(|owner| Some((owner.as_bytes(), place(&topology.writers(owner)[0])?))).collect();
-    if job.header {
-        records.advance()?;
-    }
-    while records.advance()? {
-        let (owner, line) = (records.field(job.owner_field), records.line());
-        let Some(&place) = places.get(owner) else {
-            let owner = String::from_utf8_lossy(&owner[..owner.len().min(80)]);
-            bail!("line {line}: {owner:?} is not a site or a group; see --owner-field and --header");
-        };
-        let (queue, batch) = &mut open[place];
-        // A long row is a batch of its own.
-        if records.record().len() >= BATCH_BYTES && !batch.ends.is_empty() && queue.blocking_send(batch.take()).is_err()
-        {
-            return Ok(());
-        }
-        if batch.ends.is_empty() {
-            batch.first_line = line;
-        }
-        batch.data.extend_from_slice(records.record());
-        batch.ends.push(batch.data.len());
-        let is_full = batch.ends.len() == BATCH_ROWS || batch.data.len() >= BATCH_BYTES;
-        if is_full && queue.blocking_send(batch.take()).is_err() {
-            return Ok(());
-        }
-    }
-    for (queue, batch) in open.into_iter().filter(|(_, batch)| !batch.ends.is_empty()) {
-        let _ = queue.blocking_send(batch);
-    }
-    Ok(())
 }

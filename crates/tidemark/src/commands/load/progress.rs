@@ -1,83 +1,209 @@
-//! The file that lets a load resume: a line that names the load, one that says what it is for, and then the request id
-//! of each finished batch.
+//! The file that lets a load resume: a line that names the load, one that says what it is for, and then notes in JSON.
 //!
-//! Only the first two must be durable. A batch whose line is lost is sent again, and the site knows it by its id
-//! for 24 hours. The name is random, so that a new load of the same file is not taken for a repeat.
+//! Each [`Part`] of the input is noted durably before it is sent, so a later run knows of all rows that may be in the table.
+//! Its outcome need not be durable: the part is then sent again, and the site knows it by its request id for 24 hours.
+//! The name is random, so that a new load of the same file is not taken for a repeat.
 
-use std::collections::HashSet;
+use std::collections::{BTreeMap, HashSet};
 use std::fs::{self, File};
 use std::io::{Read, Write};
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::{Mutex, MutexGuard};
+use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, anyhow, ensure};
 use ring::digest;
 use ring::rand::{SystemRandom, generate};
+use serde::{Deserialize, Serialize};
 
-const START: &str = "tidemark load, format 2, ";
+const START: &str = "tidemark load, format 3, ";
 const PURPOSE_START: &str = "for ";
-const ID_START: &str = "load ";
+/// An hour less than a site keeps a request id.
+const REQUEST_IDS_KEPT: Duration = Duration::from_secs(23 * 3600);
 
 pub struct Progress {
     path: PathBuf,
     /// Locked, against a second load.
     file: File,
     first_line: String,
-    done: Mutex<HashSet<String>>,
+    known: Mutex<Known>,
+}
+
+/// Rows that are one transaction. The parts of one job and site never overlap, and keep their bounds from run to run.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Part {
+    /// A digest of the job's statement.
+    pub job: String,
+    pub site: String,
+    /// The identity of the table that it was sent to, which no table of any other cluster has.
+    pub table: String,
+    /// Counted among the file's rows for that site.
+    pub rows: Range<u64>,
+    pub first_line: u64,
+    pub digest: String,
+    /// In seconds since 1970.
+    pub sent_at: u64,
+    pub outcome: Outcome,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Outcome {
+    Unknown,
+    Loaded,
+    Refused,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+enum Note {
+    /// It replaces an earlier note of a part that starts at the same row.
+    Part(Part),
+    /// The request id of a statement that has been run.
+    Done(String),
+    /// The identities of the tables that a restore has made, by name.
+    Tables(BTreeMap<String, String>),
+}
+
+#[derive(Default)]
+struct Known {
+    parts: BTreeMap<(String, String, u64), Part>,
+    done: HashSet<String>,
+    tables: BTreeMap<String, String>,
 }
 
 impl Progress {
-    /// Until a batch has been noted, the file may be taken over for another `statement`, as after a mistyped table.
-    pub fn open(path: &Path, statement: &str) -> anyhow::Result<Self> {
+    /// Until something may have taken effect, the file may be taken over for another `purpose`, as after a mistyped table.
+    pub fn open(path: &Path, purpose: &str) -> anyhow::Result<Self> {
         let open = || {
             let mut file = File::options().read(true).append(true).create(true).open(path)?;
             file.try_lock().context("another load is using it")?;
-            let mut text = String::new();
-            if file.read_to_string(&mut text)? == 0 {
-                text = begin(&mut file, path)?;
+            let mut bytes = Vec::new();
+            if file.read_to_end(&mut bytes)? == 0 {
+                bytes = begin(&mut file, path)?.into();
             }
+            let text = String::from_utf8_lossy(&bytes);
             let first_line = text.lines().next().unwrap_or_default().to_owned();
-            ensure!(first_line.starts_with(START), "it is some other file");
+            ensure!(first_line.starts_with(START), "it is some other file, or from another release");
 
-            let done: HashSet<_> = text.lines().filter(|line| line.starts_with(ID_START)).map(String::from).collect();
-            let purpose = format!("{PURPOSE_START}{statement:?}");
+            let mut known = Known::default();
+            text.lines().filter_map(|line| serde_json::from_str(line).ok()).for_each(|note| known.take(note));
+            let purpose = format!("{PURPOSE_START}{purpose:?}");
             if text.lines().rfind(|line| line.starts_with(PURPOSE_START)) != Some(&purpose) {
-                ensure!(done.is_empty(), "it is from a load with another table or format");
+                let is_unused = known.done.is_empty() && known.parts.values().all(|part| !part.may_be_loaded());
+                ensure!(is_unused, "it is from a load with another table or format");
                 write!(file, "\n{purpose}")?;
                 file.sync_all()?;
             }
-            anyhow::Ok(Self { path: path.into(), file, first_line, done: done.into() })
+            anyhow::Ok(Self { path: path.into(), file, first_line, known: known.into() })
         };
         open().with_context(|| format!("cannot note the progress in {}; see --progress", path.display()))
     }
 
-    pub fn request_id(&self, destination: &str, number: u64, data: &[u8]) -> String {
-        let mut hash = digest::Context::new(&digest::SHA256);
-        hash.update(format!("{}\n{destination} {number}\n", self.first_line).as_bytes());
-        hash.update(data);
-        let start = *hash.finish().as_ref().first_chunk().expect("a digest has 32 bytes");
-        format!("{ID_START}{:032x}", u128::from_le_bytes(start))
+    pub fn path(&self) -> &Path {
+        &self.path
+    }
+
+    pub fn request_id(&self, subject: &str) -> String {
+        format!("load {}", digest_of(format!("{}\n{subject}", self.first_line).as_bytes()))
+    }
+
+    /// It does not depend on the rows' contents, so the site takes one version of those rows at most.
+    pub fn request_id_of(&self, Part { job, site, table, rows, .. }: &Part) -> String {
+        self.request_id(&format!("{job} {site} {table} {rows:?}"))
     }
 
     /// By this run or an earlier one.
     pub fn is_done(&self, request_id: &str) -> bool {
-        self.done().contains(request_id)
+        self.known().done.contains(request_id)
     }
 
-    /// The line break comes first, so that a line that was cut short spoils no other.
     pub fn note_done(&self, request_id: &str) -> anyhow::Result<()> {
-        self.done().insert(request_id.to_owned());
-        let written = (&self.file).write_all(format!("\n{request_id}").as_bytes());
-        written.with_context(|| format!("cannot write {}", self.path.display()))
+        self.note(Note::Done(request_id.to_owned()), false)
     }
 
-    fn done(&self) -> MutexGuard<'_, HashSet<String>> {
-        self.done.lock().expect("nothing panics under this lock")
+    pub fn parts(&self, job: &str) -> Vec<Part> {
+        self.known().parts.values().filter(|part| part.job == job).cloned().collect()
+    }
+
+    pub fn part(&self, job: &str, site: &str, rows: &Range<u64>) -> Option<Part> {
+        self.known().parts.get(&(job.into(), site.into(), rows.start)).filter(|part| part.rows == *rows).cloned()
+    }
+
+    pub fn note_part(&self, part: &Part) -> anyhow::Result<()> {
+        self.note(Note::Part(part.clone()), part.outcome == Outcome::Unknown)
+    }
+
+    pub fn tables(&self) -> BTreeMap<String, String> {
+        self.known().tables.clone()
+    }
+
+    pub fn note_tables(&self, tables: BTreeMap<String, String>) -> anyhow::Result<()> {
+        self.note(Note::Tables(tables), true)
     }
 
     pub fn finish(&self) -> anyhow::Result<()> {
         fs::remove_file(&self.path).with_context(|| format!("all is loaded, but {} remains", self.path.display()))
     }
+
+    fn note(&self, note: Note, is_durable: bool) -> anyhow::Result<()> {
+        let write = || {
+            let mut known = self.known();
+            // The line break comes first, so that a line that was cut short spoils no other.
+            (&self.file).write_all(format!("\n{}", serde_json::to_string(&note)?).as_bytes())?;
+            known.take(note);
+            drop(known);
+            if is_durable { self.file.sync_data() } else { Ok(()) }
+        };
+        write().with_context(|| format!("cannot write {}", self.path.display()))
+    }
+
+    fn known(&self) -> MutexGuard<'_, Known> {
+        self.known.lock().expect("nothing panics under this lock")
+    }
+}
+
+impl Part {
+    pub fn may_be_loaded(&self) -> bool {
+        self.outcome != Outcome::Refused
+    }
+
+    /// Whether its site can no longer tell if it was loaded.
+    pub fn is_forgotten(&self) -> bool {
+        self.outcome == Outcome::Unknown && now().saturating_sub(self.sent_at) > REQUEST_IDS_KEPT.as_secs()
+    }
+
+    /// The line of the progress file that gives it this outcome.
+    pub fn line_for(&self, outcome: Outcome) -> String {
+        serde_json::to_string(&Note::Part(Self { outcome, ..self.clone() })).expect("it has only text and numbers")
+    }
+}
+
+impl std::fmt::Display for Part {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        let Self { rows, site, first_line, .. } = self;
+        write!(formatter, "the {} rows for {site} from line {first_line}", rows.end - rows.start)
+    }
+}
+
+impl Known {
+    fn take(&mut self, note: Note) {
+        match note {
+            Note::Part(part) => drop(self.parts.insert((part.job.clone(), part.site.clone(), part.rows.start), part)),
+            Note::Done(request_id) => drop(self.done.insert(request_id)),
+            Note::Tables(tables) => self.tables.extend(tables),
+        }
+    }
+}
+
+pub fn digest_of(data: &[u8]) -> String {
+    hex::encode(&digest::digest(&digest::SHA256, data).as_ref()[..16])
+}
+
+/// In seconds since 1970.
+pub fn now() -> u64 {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs()
 }
 
 /// Gives an empty file its first line, durably, and returns that.
@@ -98,12 +224,12 @@ mod tests {
     fn a_load_whose_first_try_named_the_wrong_table_can_be_resumed() {
         let folder = tempfile::tempdir().unwrap();
         let path = folder.path().join("progress");
-        let id = Progress::open(&path, "COPY mistake").unwrap().request_id("A", 0, b"rows");
+        let id = Progress::open(&path, "COPY mistake").unwrap().request_id("rows");
         Progress::open(&path, "COPY notes").unwrap().note_done(&id).unwrap();
 
         assert!(Progress::open(&path, "COPY mistake").is_err());
         let resumed = Progress::open(&path, "COPY notes").unwrap();
         assert!(resumed.is_done(&id));
-        assert_eq!(resumed.request_id("A", 0, b"rows"), id);
+        assert_eq!(resumed.request_id("rows"), id);
     }
 }

@@ -1,15 +1,18 @@
 //! Loads from a backup the rows of a lost site that no other site had a copy of. Writers are still kept from them meanwhile.
 
+use std::collections::BTreeSet;
 use std::fs::File;
 use std::io::{BufRead, BufReader, BufWriter, Write};
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 
 use anyhow::{Context, ensure};
+use tidemark_sql::ConstraintParts;
 use tidemark_sql::setting::USE_UNACCEPTED_ROWS;
 
-use crate::commands::backup::manifest::Manifest;
-use crate::commands::load::{Format, Job, Progress, send_file};
+use crate::commands::backup::manifest::{Manifest, Table};
+use crate::commands::backup::restore::Cluster;
+use crate::commands::backup::schema::Destination;
+use crate::commands::load::{Loaded, Progress};
 use crate::local::Folder;
 use crate::output::say;
 
@@ -33,43 +36,88 @@ impl Backup {
     }
 
     /// Loads each of `wanted`, a table with an owner, unless an earlier run has. The progress file is kept for that reason.
+    ///
+    /// The constraints stay in force, as the other sites are using them. So parents come first, and rows that are rejected are
+    /// tried again for as long as any is taken: a row's parent may be further down its own table.
     pub fn load(&self, folder: &Folder, site: &str, wanted: &[(String, String)]) -> anyhow::Result<()> {
-        let (endpoints, topology) = (folder.endpoints()?, folder.topology()?);
         let beside = |extension: &str| folder.endpoints_file().with_file_name(format!("retire-{site}.{extension}"));
-        let progress = Arc::new(Progress::open(&beside("progress"), &self.manifest.position)?);
-        for (table, parts) in self.manifest.table_parts()? {
-            let owners = wanted.iter().filter(|(name, _)| is_named(&table.name, name));
-            let owners: Vec<_> = owners.map(|(_, owner)| owner.as_bytes()).collect();
-            if owners.is_empty() {
-                continue;
-            }
-            let owner_field = *table.key.first().context("a table has no key")?;
-            // COPY's text format escapes every tab and line break within a field, and no owner's name needs an escape.
-            let mut rows = BufWriter::new(File::create(beside("rows"))?);
-            for line in BufReader::new(File::open(self.path.join(&table.file))?).split(b'\n') {
-                let line = line?;
-                if line.split(|&byte| byte == b'\t').nth(owner_field).is_some_and(|owner| owners.contains(&owner)) {
-                    rows.write_all(&line)?;
-                    rows.write_all(b"\n")?;
+        let progress = Progress::open(&beside("progress"), &self.manifest.position)?;
+        let mut cluster = Cluster::new(folder.endpoints()?, folder.topology()?, progress)?;
+        let owners_in = |table: &Table| {
+            Vec::from_iter(wanted.iter().filter(|(name, _)| is_named(&table.name, name)).map(|(_, it)| it.as_bytes()))
+        };
+        let mut waiting = self.parents_first();
+        waiting.retain(|table| !owners_in(table).is_empty());
+        loop {
+            let (mut unfinished, mut rejections, mut has_loaded) = (Vec::new(), Vec::new(), false);
+            for table in waiting {
+                let (name, rows) = (&table.name, self.rows_of(table, &owners_in(table), &beside("rows"))?);
+                let loaded =
+                    self.load_table(table, rows, &mut cluster).with_context(|| format!("cannot load {name}"))?;
+                say!("Loaded {} rows of {name} from the backup.", loaded.rows);
+                has_loaded |= loaded.rows > 0;
+                if let Some(rejected) = loaded.rejections() {
+                    unfinished.push(table);
+                    rejections.push(format!("rows of {name}: {rejected}"));
                 }
             }
-            rows.flush()?;
-            let (name, columns) = (&table.name, table.columns.join(", "));
-            let job = Job {
-                statement: format!("SET {USE_UNACCEPTED_ROWS} = on; COPY {name} ({columns}) FROM STDIN"),
-                file: File::open(beside("rows"))?,
-                format: Format::Text,
-                header: false,
-                owner_field,
-                connections: 2,
-                column_types: Some(parts.column_types),
-            };
-            std::fs::remove_file(beside("rows"))?;
-            let count =
-                send_file(job, &endpoints, &topology, &progress).with_context(|| format!("cannot load {name}"))?;
-            say!("Loaded {count} rows of {name} from the backup.");
+            if unfinished.is_empty() {
+                return Ok(());
+            }
+            let advice = "Mend what they need, or leave out --backup to go on without them";
+            ensure!(has_loaded, "all the other rows are loaded, but not these. {advice}.\n{}", rejections.join("\n"));
+            waiting = unfinished;
         }
-        Ok(())
+    }
+
+    fn load_table(&self, table: &Table, rows: File, cluster: &mut Cluster) -> anyhow::Result<Loaded> {
+        let parts = self.manifest.parts_of(table)?;
+        // Each time needs request ids of its own.
+        let (name, time) = (table.qualified_name(), rand::random::<u64>());
+        let accept_ids = |cluster: &mut Cluster, value: &str| match parts.refuses_ids {
+            true => Ok(cluster.define(&format!("ALTER TABLE {name} SET (tidemark.accepts_ids = {value}) -- {time}"))??),
+            false => anyhow::Ok(()),
+        };
+        accept_ids(cluster, "on")?;
+        let statement = format!("SET {USE_UNACCEPTED_ROWS} = on; {}", table.copy_statement());
+        let loaded = cluster.load(table, &parts, statement, rows, true);
+        accept_ids(cluster, "off").and(loaded)
+    }
+
+    /// Tables that refer to each other in a circle come last.
+    fn parents_first(&self) -> Vec<&Table> {
+        let keys = self.manifest.definitions("foreign key").filter_map(|key| ConstraintParts::of(&key.statement));
+        let mut keys =
+            Vec::from_iter(keys.filter_map(|key| Some((key.table, key.parent?))).filter(|(one, other)| one != other));
+        let (mut ordered, mut waiting) = (Vec::new(), Vec::from_iter(&self.manifest.tables));
+        loop {
+            let children = BTreeSet::from_iter(keys.iter().map(|(child, _)| child.clone()));
+            let ready = Vec::from_iter(waiting.extract_if(.., |table| !children.contains(&table.qualified_name())));
+            if ready.is_empty() {
+                return [ordered, waiting].concat();
+            }
+            let names = BTreeSet::from_iter(ready.iter().map(|table| table.qualified_name()));
+            keys.retain(|(_, parent)| !names.contains(parent));
+            ordered.extend(ready);
+        }
+    }
+
+    /// A file with only these owners' rows. It has the name `scratch` while it is written.
+    fn rows_of(&self, table: &Table, owners: &[&[u8]], scratch: &Path) -> anyhow::Result<File> {
+        let owner_field = *table.key.first().context("a table has no key")?;
+        // COPY's text format escapes every tab and line break within a field, and no owner's name needs an escape.
+        let mut rows = BufWriter::new(File::create(scratch)?);
+        for line in BufReader::new(File::open(self.path.join(&table.file))?).split(b'\n') {
+            let line = line?;
+            if line.split(|&byte| byte == b'\t').nth(owner_field).is_some_and(|owner| owners.contains(&owner)) {
+                rows.write_all(&line)?;
+                rows.write_all(b"\n")?;
+            }
+        }
+        rows.flush()?;
+        let file = File::open(scratch)?;
+        std::fs::remove_file(scratch)?;
+        Ok(file)
     }
 }
 

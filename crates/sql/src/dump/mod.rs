@@ -8,6 +8,9 @@
 //! - `home`: a table's home site.
 //! - `divided`: the last value of a sequence that has been divided among the sites.
 
+pub mod older;
+pub mod state;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
@@ -15,13 +18,15 @@ use tidemark_base::Access;
 use tidemark_value::{Type, Value};
 
 use crate::catalog::{Catalog, Check, Commented, Function, Identity, Index, Language, Sequence, Table, TableColumn};
-use crate::catalog::{EVERY_ROLE, Grants, quoted};
+use crate::catalog::{EVERY_ROLE, ForeignKey, Grants, PUBLIC, View, full_name, identifiers, parse_name, quoted};
 use crate::catalog::{literal, name_beside, own_name, resolve_type, shown_name, written_name};
+use crate::compile::identity_sequence;
 use crate::error::{Checked, Result, fail, sqlstate, syntax_error};
 use crate::role::Role;
 use crate::syntax::parse_statement;
-use crate::syntax::schema_tree::{IndexKind, Schema, TableOptions};
-use crate::syntax::tree::Statement;
+use crate::syntax::scan::{Piece, pieces};
+use crate::syntax::schema_tree::{Alteration, IndexKind, Schema, TableOptions};
+use crate::syntax::tree::{Name, Statement};
 use crate::system::argument;
 
 /// A dump's `CREATE TABLE` in two parts, for a restore to load the rows in between. Rows that were accepted once need
@@ -32,10 +37,62 @@ pub struct TableParts {
     /// Clauses of `ALTER TABLE` that add those.
     pub alterations: Vec<String>,
     pub column_types: Vec<Type>,
+    /// Whether rows whose ids are given are refused, once the alterations have been made.
+    pub refuses_ids: bool,
+}
+
+/// What a restore needs to know of a dump's statement for an index or a foreign key.
+pub struct ConstraintParts {
+    /// Its own name.
+    pub name: String,
+    /// With its schema, as is `parent`.
+    pub table: String,
+    /// The table that a foreign key refers to.
+    pub parent: Option<String>,
+    /// The statement that drops it.
+    pub drop: String,
+    /// An index's name in the dump, and in errors about the length of its entries.
+    pub full_name: String,
+}
+
+impl ConstraintParts {
+    pub fn of(statement: &str) -> Option<Self> {
+        let Statement::Schema(parsed) = parse_statement(statement).ok()? else { return None };
+        let (table, name, parent) = match &parsed {
+            Schema::CreateIndex { table, index, .. } => (table, index.name.clone()?, None),
+            Schema::AlterTable { name: table, alterations, .. } => {
+                let Alteration::AddConstraints { constraints, .. } = alterations.first()? else { return None };
+                let key = constraints.foreign_keys.first();
+                let names = constraints.uniques.iter().map(|it| &it.name).chain(key.map(|it| &it.name));
+                let name = names.chain(constraints.primary_keys.iter().map(|(name, _)| name)).next()?;
+                (table, name.clone()?, key.map(|key| written_name(&catalog_name(&key.parent))))
+            }
+            _ => return None,
+        };
+        let full_name = name_beside(&catalog_name(table), &name);
+        let table = written_name(&catalog_name(table));
+        let drop = match parsed {
+            Schema::CreateIndex { .. } => format!("DROP INDEX {}", written_name(&full_name)),
+            _ => format!("ALTER TABLE {table} DROP CONSTRAINT {}", quoted(&name)),
+        };
+        Some(Self { name, table, parent, drop, full_name })
+    }
+}
+
+/// The table that `text` begins with, under the default search path, as SQL that has its schema. A list of columns may follow.
+pub fn qualified_name(text: &str) -> Checked<String> {
+    let name = pieces(text).take_while(|(piece, _)| *piece != Piece::Symbol(b'('));
+    let name: String = name.filter(|(piece, _)| *piece != Piece::Blank).map(|(_, range)| &text[range]).collect();
+    Ok(written_name(&catalog_name(&parse_name(&name)?)))
+}
+
+fn catalog_name(name: &Name) -> String {
+    full_name(name.qualifier.as_deref().unwrap_or(PUBLIC), &name.name)
 }
 
 impl TableParts {
-    pub fn of(statement: &str) -> Checked<Self> {
+    /// Its rows' versions will be above `version_base`.
+    pub fn of(statement: &str, version_base: u64) -> Checked<Self> {
         let Statement::Schema(Schema::CreateTable(table)) = parse_statement(statement)? else {
             return Err(syntax_error("expected CREATE TABLE"));
         };
@@ -62,27 +119,37 @@ impl TableParts {
             let label = if names.insert(name) { label(name) } else { String::new() };
             alterations.push(format!("ADD {label}CHECK ({source}) NOT VALID"));
         }
-        let mut options = table.options.clone();
+        let (mut options, mut refuses_ids) = (TableOptions { version_base, ..table.options.clone() }, false);
         let key = table.constraints.primary_keys.first().map_or(&[][..], |(_, columns)| columns);
         if options.home.is_some() {
             column_types.extend([Type::Text].into_iter().chain(key.is_empty().then_some(Type::Uuid)));
-        } else if !key.contains(options.owner_column.get_or_insert_with(|| key.first().cloned().unwrap_or_default()))
-            && options.accepts_ids.replace(true) != Some(true)
+        } else if let owner = options.owner_column.get_or_insert_with(|| key.first().cloned().unwrap_or_default())
+            && !key.contains(owner)
         {
-            alterations.push("SET (tidemark.accepts_ids = off)".to_owned());
+            // Such an owner column is given a default when its table is made.
+            if table.columns.iter().any(|column| column.name == *owner && column.default.is_none()) {
+                alterations.push(format!("ALTER COLUMN {} DROP DEFAULT", quoted(owner)));
+            }
+            refuses_ids = options.accepts_ids.replace(true) != Some(true);
+            alterations.extend(refuses_ids.then(|| "SET (tidemark.accepts_ids = off)".to_owned()));
         }
         let name =
             Vec::from_iter(table.name.qualifier.iter().chain([&table.name.name]).map(|part| quoted(part))).join(".");
         let create = format!("CREATE TABLE {name} ({}){}", parts.join(", "), with_clause(&options));
-        Ok(Self { create, alterations, column_types })
+        Ok(Self { create, alterations, column_types, refuses_ids })
     }
 }
 
-pub fn records(access: &mut dyn Access) -> Result<Vec<[Value; 3]>> {
+fn require_administrator(access: &dyn Access) -> Result {
     if !access.may_see_verifiers() {
         let error = fail(sqlstate::INSUFFICIENT_PRIVILEGE, "permission denied to dump the schema");
         return Err(error.with_hint("That takes a role in tidemark_admin.").into());
     }
+    Ok(())
+}
+
+pub fn records(access: &mut dyn Access) -> Result<Vec<[Value; 3]>> {
+    require_administrator(access)?;
     let mut records = Vec::new();
     let mut add = |kind: &str, name: &str, text: String| records.push([kind.into(), name.into(), text.into()]);
     let mut catalog = Catalog::new(access);
@@ -93,6 +160,9 @@ pub fn records(access: &mut dyn Access) -> Result<Vec<[Value; 3]>> {
     }
     for table in &tables {
         let name = shown_name(&table.name);
+        for source in table.columns.iter().filter_map(|column| column.default.as_ref()) {
+            crate::compile::spend_on_statement(source, catalog.access)?;
+        }
         add("table", &name, create_table(table));
         let internal = table.key.iter().copied().filter(|&at| table.columns[at].is_hidden);
         let columns: Vec<_> = table.visible_columns().map(|(at, _)| at).chain(internal).collect();
@@ -103,17 +173,14 @@ pub fn records(access: &mut dyn Access) -> Result<Vec<[Value; 3]>> {
             add("index", &index.name, create_index(table, index));
         }
         for key in &table.foreign_keys {
-            let parent = catalog.named_table(&key.parent)?;
-            let statement =
-                format!("ALTER TABLE {name} ADD CONSTRAINT {} {}", quoted(&key.name), key.definition(table, &parent));
-            add("foreign key", &key.name, statement);
+            add("foreign key", &key.name, add_foreign_key(table, key, &mut catalog)?);
         }
         grants.push((format!("TABLE {name}"), table.grants.clone()));
         comments.extend(table.comments.iter().map(|(on, text)| (commented(table, on), Some(text.clone()))));
     }
     for sequence in catalog.sequences()? {
         let name = written_name(&sequence.name);
-        add("sequence", &name, create_sequence(&sequence, &tables));
+        add("sequence", &name, create_sequence(&sequence, &tables, catalog.access)?);
         add("divided", &name, sequence.divided_through.to_string());
         comments.push((format!("SEQUENCE {name}"), sequence.comment));
     }
@@ -135,8 +202,16 @@ pub fn records(access: &mut dyn Access) -> Result<Vec<[Value; 3]>> {
     for view in views {
         let (name, columns) =
             (written_name(&view.name), Vec::from_iter(view.columns.iter().map(|it| quoted(&it.name))));
-        let setting = view.search_path.map_or(String::new(), |path| format!("SET LOCAL search_path = {path}; "));
-        add("view", &view.name, format!("{setting}CREATE VIEW {name} ({}) AS {}", columns.join(", "), view.source));
+        let (with, setting) = (
+            view_widths(&view, &mut catalog)?,
+            view.search_path
+                .map_or(String::new(), |path| format!("SET LOCAL search_path = {}; ", search_path_list(&path))),
+        );
+        add(
+            "view",
+            &view.name,
+            format!("{setting}CREATE VIEW {name} ({}){with} AS {}", columns.join(", "), view.source),
+        );
         grants.push((format!("TABLE {name}"), view.grants));
         comments.push((format!("VIEW {name}"), view.comment));
     }
@@ -172,7 +247,7 @@ fn create_table(table: &Table) -> String {
     let column = |column: &TableColumn| {
         let not_null = if column.not_null { " NOT NULL" } else { "" };
         let default = column.default.as_ref().filter(|_| column.identity.is_none());
-        let default = default.map_or(String::new(), |source| format!(" DEFAULT {source}"));
+        let default = default.map_or(String::new(), |source| format!(" DEFAULT {}", column_default(source)));
         format!("{} {}{not_null}{default}", quoted(&column.name), column.modifier.describe(column.of))
     };
     let mut parts: Vec<_> = table.visible_columns().map(|(_, one)| column(one)).collect();
@@ -189,8 +264,47 @@ fn create_table(table: &Table) -> String {
         home: table.home.clone(),
         accepts_ids: Some(table.accepts_ids),
         search_path: table.search_path.clone(),
+        version_base: 0,
     };
     format!("CREATE TABLE {} ({}){}", shown_name(&table.name), parts.join(", "), with_clause(&options))
+}
+
+/// `ALTER TABLE` takes any expression as a default, but `CREATE TABLE` needs brackets around some.
+fn column_default(source: &str) -> String {
+    let is_whole = match parse_statement(&format!("CREATE TABLE t (c text DEFAULT {source})")) {
+        Ok(Statement::Schema(Schema::CreateTable(table))) => {
+            table.columns.first().is_some_and(|column| column.default.as_deref() == Some(source))
+        }
+        _ => false,
+    };
+    if is_whole { source.to_owned() } else { format!("({source})") }
+}
+
+/// A stored search path, as `SET` takes it. A name of no length can only be written as a string.
+fn search_path_list(path: &str) -> String {
+    let schemas = identifiers(path, ',').filter(|schemas| !schemas.is_empty()).unwrap_or_else(|| vec![String::new()]);
+    Vec::from_iter(schemas.iter().map(|name| if name.is_empty() { literal(name) } else { quoted(name) })).join(", ")
+}
+
+/// The clause that hides from a view the columns that were added after it was made. They could change what its text means.
+fn view_widths(view: &View, catalog: &mut Catalog) -> Result<String> {
+    let mut options = Vec::new();
+    for (name, width) in BTreeSet::from_iter(&view.widths) {
+        let places = match catalog.table(name)? {
+            Some(table) => Vec::from_iter(table.visible_columns().map(|(at, _)| at)),
+            None => Vec::from_iter(0..catalog.view(name)?.map_or(0, |view| view.columns.len())),
+        };
+        let seen = places.partition_point(|at| at < width);
+        options.extend(
+            (seen < places.len()).then(|| format!("tidemark.sees_columns = {}", literal(&format!("{seen} of {name}")))),
+        );
+    }
+    Ok(if options.is_empty() { String::new() } else { format!(" WITH ({})", options.join(", ")) })
+}
+
+fn add_foreign_key(table: &Table, key: &ForeignKey, catalog: &mut Catalog) -> Result<String> {
+    let definition = key.definition(table, &*catalog.named_table(&key.parent)?);
+    Ok(format!("ALTER TABLE {} ADD CONSTRAINT {} {definition}", shown_name(&table.name), quoted(&key.name)))
 }
 
 fn create_index(table: &Table, index: &Index) -> String {
@@ -208,7 +322,8 @@ fn create_index(table: &Table, index: &Index) -> String {
 fn function_head(function: &Function) -> String {
     let arguments: Vec<_> = function.arguments.iter().map(argument).collect();
     let result = match (&function.returned_table, &function.results[..]) {
-        (Some(table), _) => shown_name(table),
+        // Without its schema, it could be taken for a type of that name.
+        (Some(table), _) => written_name(table),
         (None, [(_, only)]) => only.to_string(),
         (None, _) => "record".to_owned(),
     };
@@ -216,7 +331,7 @@ fn function_head(function: &Function) -> String {
     let volatility = if function.volatile { "VOLATILE" } else { "STABLE" };
     let strict = if function.strict { " STRICT" } else { "" };
     let security = if function.is_definer { " SECURITY DEFINER" } else { "" };
-    let path = |path: &String| format!(" SET search_path = {}", if path.is_empty() { "''" } else { path });
+    let path = |path: &String| format!(" SET search_path = {}", search_path_list(path));
     let search_path = function.search_path.as_ref().map(path).unwrap_or_default();
     format!(
         "FUNCTION {}({}) RETURNS {set_of}{result} {volatility}{strict}{security}{search_path}",
@@ -246,30 +361,51 @@ fn list(table: &Table, columns: &[usize]) -> String {
     table.column_names(columns).into_iter().map(quoted).collect::<Vec<_>>().join(", ")
 }
 
-fn with_clause(TableOptions { owner_column, home, accepts_ids, search_path }: &TableOptions) -> String {
+fn with_clause(TableOptions { owner_column, home, accepts_ids, search_path, version_base }: &TableOptions) -> String {
+    let version_base = (*version_base > 0).then(|| version_base.to_string());
     let accepts_ids = accepts_ids.filter(|&accepts| accepts).map(|_| "on".to_owned());
-    let options =
-        [("owner_column", owner_column), ("home", home), ("accepts_ids", &accepts_ids), ("search_path", search_path)];
+    let options = [
+        ("owner_column", owner_column),
+        ("home", home),
+        ("accepts_ids", &accepts_ids),
+        ("search_path", search_path),
+        ("version_base", &version_base),
+    ];
     let option =
         |(name, value): (&str, &Option<String>)| Some(format!("tidemark.{name} = {}", literal(value.as_ref()?)));
     let options: Vec<_> = options.into_iter().filter_map(option).collect();
     if options.is_empty() { String::new() } else { format!(" WITH ({})", options.join(", ")) }
 }
 
-fn create_sequence(sequence: &Sequence, tables: &[Arc<Table>]) -> String {
+fn create_sequence(sequence: &Sequence, tables: &[Arc<Table>], access: &mut dyn Access) -> Result<String> {
     let Sequence { of, start, increment, min, max, cache, .. } = sequence;
     let options = format!("START {start} INCREMENT {increment} MINVALUE {min} MAXVALUE {max} CACHE {cache}");
     let name = written_name(&sequence.name);
     let owner =
         sequence.owned_by.as_ref().and_then(|(name, at)| Some((tables.iter().find(|it| it.name == *name)?, *at)));
-    let Some((table, at)) = owner else { return format!("CREATE SEQUENCE {name} AS {of} {options}") };
+    let Some((table, at)) = owner.filter(|(table, at)| !table.columns[*at].is_hidden) else {
+        return Ok(format!("CREATE SEQUENCE {name} AS {of} {options}"));
+    };
     let (table_name, column) = (written_name(&table.name), quoted(&table.columns[at].name));
-    let when = match table.columns[at].identity {
-        None => return format!("CREATE SEQUENCE {name} AS {of} {options} OWNED BY {table_name}.{column}"),
+    let is_own = identity_sequence(table, at, access)?.is_some_and(|own| own.name == sequence.name);
+    let when = match table.columns[at].identity.filter(|_| is_own) {
+        None => return Ok(format!("CREATE SEQUENCE {name} AS {of} {options} OWNED BY {table_name}.{column}")),
         Some(Identity::Always) => "ALWAYS",
         Some(Identity::ByDefault) => "BY DEFAULT",
     };
-    format!("ALTER TABLE {table_name} ALTER {column} ADD GENERATED {when} AS IDENTITY (SEQUENCE NAME {name} {options})")
+    let head = format!("ALTER TABLE {table_name} ALTER {column} ADD GENERATED {when}");
+    let other_type = (*of != table.columns[at].of).then(|| of.to_string());
+    Ok(identity_statement(&head, &name, other_type.as_deref(), *increment, &options))
+}
+
+/// An identity's sequence is made with its column's type, and can only then be given another.
+fn identity_statement(head: &str, name: &str, other_type: Option<&str>, increment: i64, options: &str) -> String {
+    match other_type {
+        None => format!("{head} AS IDENTITY (SEQUENCE NAME {name} {options})"),
+        Some(of) => format!(
+            "{head} AS IDENTITY (SEQUENCE NAME {name} INCREMENT {increment}); ALTER SEQUENCE {name} AS {of} {options}"
+        ),
+    }
 }
 
 /// What a comment of `table` is on, in the words of `COMMENT ON`.

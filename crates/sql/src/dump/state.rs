@@ -1,0 +1,91 @@
+//! What `backup`, `restore` and `load` must know of a cluster besides its schema. They read it as `tidemark.schema_state`.
+//!
+//! Unlike the dump, it differs between two clusters that have the same schema. Each record is a kind, a name and a text:
+//!
+//! - `catalog`: a digest of the whole catalog. Sites that have the same one keep their rows in the same tables.
+//! - `site`: nothing but the name. `writer`: an owner, and one site that writes its rows.
+//! - `incomplete`: an owner of rows that a lost site has left, and that have yet to be accepted.
+//! - `identity`, `owner column`, `version base`: of the table with that name, which has its schema.
+//! - `crossing`: a foreign key's statement in the dump, and a pair of owners as in [`crate::catalog::ForeignKey::crossings`].
+//! - `counter`: a sequence, and in JSON its floor and this site's counter and whole blocks.
+
+use ring::digest;
+use tidemark_base::{Access, Direction, Fragment};
+use tidemark_value::Value;
+
+use super::{add_foreign_key, require_administrator};
+use crate::catalog::{Catalog, Counter, Sequence, quoted, written_name};
+use crate::drawing;
+use crate::error::Result;
+
+const PAGE_ROWS: usize = 256;
+
+pub fn records(access: &mut dyn Access) -> Result<Vec<[Value; 3]>> {
+    require_administrator(access)?;
+    let mut records = Vec::new();
+    let mut add = |kind: &str, name: &str, text: String| records.push([kind.into(), name.into(), text.into()]);
+    add("catalog", "", catalog_digest(access)?);
+    let mut catalog = Catalog::new(access);
+    let tables = catalog.tables()?;
+    let placement = catalog.access.placement();
+    placement.sites().for_each(|site| add("site", placement.site_name(site), String::new()));
+    for owner in placement.owners() {
+        let name = placement.owner_name(owner);
+        placement.writers(owner).iter().for_each(|&site| add("writer", name, placement.site_name(site).to_owned()));
+        let may_have_rows = tables.iter().filter(|table| table.home.as_ref().is_none_or(|home| home == name));
+        if may_have_rows.map(|table| Fragment { table: table.id, owner }).any(|it| placement.withheld(it).is_some()) {
+            add("incomplete", name, String::new());
+        }
+    }
+    for table in &tables {
+        let name = written_name(&table.name);
+        add("identity", &name, format!("{} {}", table.oid_serial(), table.rows_since.unwrap_or_default()));
+        add("version base", &name, table.version_base.to_string());
+        if table.home.is_none() {
+            add("owner column", &name, quoted(&table.columns[table.key[0]].name));
+        }
+        for key in &table.foreign_keys {
+            let statement = add_foreign_key(table, key, &mut catalog)?;
+            let placement = catalog.access.placement();
+            for &(parent, child) in &key.crossings {
+                add(
+                    "crossing",
+                    &statement,
+                    format!("{} {}", placement.owner_name(parent), placement.owner_name(child)),
+                );
+            }
+        }
+    }
+    for sequence in catalog.sequences()? {
+        add("counter", &written_name(&sequence.name), counter(&sequence, access)?);
+    }
+    Ok(records)
+}
+
+fn counter(sequence: &Sequence, access: &mut dyn Access) -> Result<String> {
+    let shown = |Counter { value, is_called }| format!("[{value}, {is_called}]");
+    let counter = drawing::counter(sequence, access)?.or(sequence.restored_counter(access.site()));
+    let blocks =
+        sequence.blocks_of(access.site()).into_iter().map(|block| format!("[{}, {}]", block.first, block.last));
+    Ok(format!(
+        r#"{{"floor": {}, "counter": {}, "blocks": [{}]}}"#,
+        shown(sequence.floor),
+        counter.map_or("null".to_owned(), shown),
+        Vec::from_iter(blocks).join(", ")
+    ))
+}
+
+fn catalog_digest(access: &mut dyn Access) -> Result<String> {
+    let (mut hash, mut span) = (digest::Context::new(&digest::SHA256), Fragment::SCHEMA.span());
+    loop {
+        let page = access.scan(&span, Direction::Forward, PAGE_ROWS)?;
+        for part in page.rows.iter().flat_map(|(key, row)| [key, &row.value]) {
+            access.spend(1 + (part.len() / 32) as u32)?;
+            hash.update(&part.len().to_be_bytes());
+            hash.update(part);
+        }
+        if !page.advance(&mut span, Direction::Forward) {
+            return Ok(hash.finish().as_ref().iter().map(|byte| format!("{byte:02x}")).collect());
+        }
+    }
+}

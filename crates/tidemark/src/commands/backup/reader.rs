@@ -1,0 +1,60 @@
+//! Reads one site at the backup's position, for as long as that takes.
+//!
+//! A session keeps every statement of an open block, and refuses more than it has room for. So the reading moves on to a new
+//! block from time to time. The old one keeps the position's versions until the new one is open.
+
+use anyhow::{Context, ensure};
+use tidemark_harness::{Connection, Failure, Row, Target};
+
+use super::ask;
+
+/// A small part of what a session keeps of one block.
+const BLOCK_BYTES_MAX: usize = 4 << 20;
+/// At least what a session counts for a statement besides its text.
+const STATEMENT_OVERHEAD_BYTES: usize = 1024;
+const DIGEST_QUERY: &str = "SELECT text FROM tidemark.schema_state WHERE kind = 'catalog'";
+const COPY_TOO_STALE: &str = "55T02";
+
+pub struct Reader {
+    target: Target,
+    /// Counted round, as for [`Target::connect`].
+    node: usize,
+    position: String,
+    connection: Connection,
+    block_bytes: usize,
+    /// Of the site's catalog. A change to the schema reaches a site after its position has passed, and an open block is
+    /// refused if one reaches it. Between two blocks, only this tells.
+    pub digest: String,
+}
+
+impl Reader {
+    /// `connection` is to that `node` of `target`.
+    pub async fn open(
+        mut connection: Connection,
+        target: Target,
+        node: usize,
+        position: String,
+    ) -> anyhow::Result<Self> {
+        let sql = format!("SET tidemark.at = '{position}'; BEGIN READ ONLY; {DIGEST_QUERY}");
+        let answer = ask(&mut connection, &sql).await?;
+        let digest =
+            answer.outcomes.last().and_then(|outcome| outcome.value()).context("it has no catalog")?.to_owned();
+        Ok(Self { target, node, position, connection, block_bytes: 0, digest })
+    }
+
+    pub async fn rows(&mut self, query: &str) -> anyhow::Result<Vec<Row>> {
+        if self.block_bytes > BLOCK_BYTES_MAX {
+            let connection = self.target.connect(self.node).await?;
+            let next = Self::open(connection, self.target.clone(), self.node, self.position.clone()).await?;
+            ensure!(next.digest == self.digest, too_early("the schema has changed".to_owned()));
+            *self = next;
+        }
+        self.block_bytes += query.len() + STATEMENT_OVERHEAD_BYTES;
+        Ok(ask(&mut self.connection, query).await?.outcomes.pop().unwrap_or_default().rows)
+    }
+}
+
+/// A failure after which the backup starts again.
+pub fn too_early(message: String) -> Failure {
+    Failure::Error { code: COPY_TOO_STALE.into(), message }
+}

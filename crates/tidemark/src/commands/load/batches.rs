@@ -1,0 +1,92 @@
+//! Cuts a file into batches by site. Rows that an earlier run has sent are cut as they were then, whatever has become of
+//! the lengths of other rows.
+
+use std::collections::{BTreeMap, HashMap};
+use std::io::BufRead;
+use std::ops::Range;
+
+use anyhow::bail;
+use tidemark_harness::Topology;
+
+use super::progress::Part;
+use super::records::Records;
+
+/// Well inside a transaction's limit, and short enough not to hold up a site's other work for long.
+const BATCH_ROWS: usize = 10_000;
+pub const BATCH_BYTES: usize = 1 << 20;
+
+/// Rows for one site, in the order of the file.
+#[derive(Default)]
+pub struct Batch {
+    /// How many of the site's rows come before it.
+    start: u64,
+    data: Vec<u8>,
+    /// Where each row ends in `data`, and the line at which it starts.
+    rows: Vec<(usize, u64)>,
+}
+
+impl Batch {
+    /// Counted among the file's rows for its site, as are those that the other methods take.
+    pub fn rows(&self) -> Range<u64> {
+        self.start..self.start + self.rows.len() as u64
+    }
+
+    pub fn data_of(&self, rows: &Range<u64>) -> &[u8] {
+        let offset = |row: u64| ((row - self.start) as usize).checked_sub(1).map_or(0, |before| self.rows[before].0);
+        &self.data[offset(rows.start)..offset(rows.end)]
+    }
+
+    pub fn line_of(&self, row: u64) -> u64 {
+        self.rows[(row - self.start) as usize].1
+    }
+
+    /// Leaves the next one, still empty, in its place.
+    fn take(&mut self) -> Self {
+        std::mem::replace(self, Self { start: self.rows().end, ..Self::default() })
+    }
+}
+
+/// Gives each batch with its site to `take`, until that says false. A group's rows go to its first member.
+pub fn cut(
+    mut records: Records<impl BufRead>,
+    owner_field: usize,
+    topology: &Topology,
+    earlier: &[Part],
+    mut take: impl FnMut(&str, Batch) -> bool,
+) -> anyhow::Result<()> {
+    let ends_at = |site: &String| {
+        BTreeMap::from_iter(earlier.iter().filter(|part| part.site == *site).map(|it| (it.rows.start, it.rows.end)))
+    };
+    let mut open: Vec<_> = topology.sites.iter().map(|site| (site, ends_at(site), Batch::default())).collect();
+    let place = |site: &String| topology.sites.iter().position(|known| known == site);
+    let owners = topology.owners();
+    let places: HashMap<_, _> =
+        owners.filter_map(|owner| Some((owner.as_bytes(), place(&topology.writers(owner)[0])?))).collect();
+    while records.advance()? {
+        let (owner, line) = (records.field(owner_field), records.line());
+        let Some(&place) = places.get(owner) else {
+            let owner = String::from_utf8_lossy(&owner[..owner.len().min(80)]);
+            bail!("line {line}: {owner:?} is not a site or a group; see --owner-field and --header");
+        };
+        let (site, ends, batch) = &mut open[place];
+        // A long row is a batch of its own.
+        let is_long = records.record().len() >= BATCH_BYTES;
+        if is_long && !batch.rows.is_empty() && !ends.contains_key(&batch.start) && !take(site, batch.take()) {
+            return Ok(());
+        }
+        batch.data.extend_from_slice(records.record());
+        batch.rows.push((batch.data.len(), line));
+        let next = batch.rows().end;
+        let is_full = match ends.get(&batch.start) {
+            Some(&end) => next == end,
+            None => batch.rows.len() == BATCH_ROWS || batch.data.len() >= BATCH_BYTES || ends.contains_key(&next),
+        };
+        if is_full && !take(site, batch.take()) {
+            return Ok(());
+        }
+    }
+    for (site, _, batch) in open.into_iter().filter(|(_, _, batch)| !batch.rows.is_empty()) {
+        take(site, batch);
+    }
+    Ok(())
+}
