@@ -3,6 +3,8 @@
 use tidemark_sql::Group;
 use tidemark_value::{SqlError, sqlstate};
 
+const ANSWERS: &str = "the answers of this transaction";
+
 pub fn read_only(what: &str) -> SqlError {
     SqlError::new(sqlstate::READ_ONLY_SQL_TRANSACTION, format!("cannot execute {what} in a read-only transaction"))
 }
@@ -20,6 +22,28 @@ pub fn internal(what: &str) -> SqlError {
 /// For a role that lacks the rights that are `needed`.
 pub fn denied(needed: Group) -> SqlError {
     needed.denied()
+}
+
+/// For a prepared statement whose parameters were read as types that the schema no longer gives them.
+pub fn parameter_types_changed() -> SqlError {
+    SqlError::new(sqlstate::FEATURE_NOT_SUPPORTED, "cached plan must not change parameter types")
+        .with_hint("The schema has changed. Prepare the statement again.")
+}
+
+/// Whether preparing the statement again is the cure.
+pub fn is_stale_statement(error: &SqlError) -> bool {
+    error.code == sqlstate::FEATURE_NOT_SUPPORTED && [result_type_changed(), parameter_types_changed()].contains(error)
+}
+
+pub fn answers_too_large(bytes_max: usize) -> SqlError {
+    too_large(ANSWERS, bytes_max)
+}
+
+/// Whether it comes from the circumstances of one run, and not from the statement and the rows, so that a replay need not repeat it.
+/// The code does not tell, since a function can raise any.
+pub fn is_accidental(error: &SqlError) -> bool {
+    let is_for_answers = error.code == sqlstate::PROGRAM_LIMIT_EXCEEDED && error.message.starts_with(ANSWERS);
+    error.context.is_none() && (is_for_answers || error.code == sqlstate::INTERNAL_ERROR)
 }
 
 /// For a prepared statement whose columns are no longer those that its client was told of.

@@ -1,7 +1,7 @@
 //! Runs programs for the leader.
 
 use bytes::Bytes;
-use tidemark_base::{Access, Executor, Stop, Summary, TableId, Verdict, encoding};
+use tidemark_base::{Access, Executor, Stop, Summary, TableId, Verdict};
 use tidemark_sql::{Engine, Error, Group, Rights, RowVersion, advisory};
 use tidemark_value::Context;
 
@@ -78,7 +78,7 @@ impl Executor for SqlExecutor {
     fn run(&self, program: &[u8], access: &mut dyn Access) -> Result<Verdict, Stop> {
         // Paid for first, so that a large program is not decoded on the leader's own thread.
         access.spend(u32::try_from(program.len() / DECODED_BYTES_PER_UNIT).unwrap_or(u32::MAX))?;
-        let Ok(program) = encoding::decode::<Program>(program) else {
+        let Some(program) = Program::from_bytes(program) else {
             let report = Report::failed(errors::internal("the leader cannot read this node's program"));
             return Ok(Verdict { commit: false, answer: encode(&report) });
         };
@@ -117,7 +117,9 @@ fn replay(run: Run, program: &Program, access: &mut dyn Access) -> Result<Report
     let mut report = run.program(program, 0, access)?;
     if program.commit && matches!(report.end, End::Done) {
         let check = || {
-            program.lock_holder.map_or(Ok(()), |holder| advisory::require_holder(holder, access))?;
+            program
+                .lock_holder
+                .map_or(Ok(()), |holder| advisory::require_holder(holder, &program.held_locks, access))?;
             let grantee = |access: &mut dyn Access| grantee_of(program.identity.as_deref(), run.rights, access);
             run.engine.check_deferred(grantee, &mut Context::new(program.now, program.seed), access)
         };

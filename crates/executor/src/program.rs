@@ -4,21 +4,25 @@
 //! a statement on a snapshot, a replay, and the run that commits. Answers hold values rather than protocol messages,
 //! so a repeated request may ask for other formats than the first did.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use minicbor::{Decode, Encode};
 use tidemark_base::encoding::{self, Encodable};
 use tidemark_base::{Position, adapter};
-use tidemark_sql::advisory::{Claim, ClaimResult};
+use tidemark_sql::advisory::{Claim, ClaimResult, Lock};
 use tidemark_sql::{
-    Column, CopyOptions, Demand, LastValues, Notice, Reserved, RowVersion, Shortfall, Supply, Tag, Validation,
-    ValidationStep,
+    Column, CopyOptions, CountersSeen, Demand, LastValues, Notice, Reserved, RowVersion, Shortfall, Supply, Tag,
+    Validation, ValidationStep,
 };
 use tidemark_value::{ChangedSettings, SqlError, Timestamp, Type, Value};
 
 use crate::guard::{Notes, Read};
 use crate::{Identity, RequestId};
+
+/// A program with more calls than this is sent with each statement only once.
+const UNSHARED_CALLS_MAX: usize = 256;
 
 #[derive(Clone, Debug, Encode, Decode)]
 pub struct Program {
@@ -42,6 +46,8 @@ pub struct Program {
     /// Set if its session holds advisory locks. It commits only if the site agrees.
     #[n(11)]
     pub lock_holder: Option<u64>,
+    #[cbor(n(12), default)]
+    pub held_locks: Vec<Lock>,
 }
 
 /// One execution of a statement.
@@ -80,6 +86,12 @@ pub struct Call {
     /// The values of sequences that it has been given.
     #[n(9)]
     pub supply: Option<Box<Supply>>,
+    /// Only in an encoded program: the earlier call whose statement it has, in place of its own empty one.
+    #[n(14)]
+    pub statement_of: Option<usize>,
+    /// See [`tidemark_sql::Description::is_lookup`]. Only the session has any use for it.
+    #[cbor(skip)]
+    pub is_lookup: bool,
 }
 
 /// How a call stands to the savepoints before it.
@@ -92,7 +104,7 @@ pub struct Nesting {
     pub calls_undone: usize,
 }
 
-#[derive(Debug, Encode, Decode)]
+#[derive(Debug, PartialEq, Eq, Encode, Decode)]
 pub struct Statement {
     #[n(0)]
     pub text: String,
@@ -101,6 +113,9 @@ pub struct Statement {
     /// The columns of its result, if the client has been promised them.
     #[n(2)]
     pub results: Option<Vec<Column>>,
+    /// The types that the client gave, if it left any of the `parameters` to be inferred from the schema.
+    #[n(3)]
+    pub declared: Option<Vec<Type>>,
 }
 
 #[derive(Clone, Debug, Encode, Decode)]
@@ -160,9 +175,10 @@ pub enum End {
         #[n(1)]
         reads: Vec<Read>,
     },
-    /// The request id was used by the transaction at this position. The answers, if any, are its own.
+    /// The request id was used by the transaction at this position. The answers, if any, are its own. If it only read,
+    /// there is also its lag, in microseconds.
     #[n(3)]
-    Repeat(#[n(0)] Position),
+    Repeat(#[n(0)] Position, #[n(1)] Option<u64>),
     /// The request id was used by the transaction at this position, which had other statements or parameters.
     #[n(4)]
     RequestIdTaken(#[n(0)] Position),
@@ -201,6 +217,11 @@ pub struct Answer {
     // The rest is not sent: only the session, which runs on snapshots itself, has any use for it.
     #[cbor(skip)]
     pub locks_rows: bool,
+    /// Whether its statement can write or draw from a sequence, whatever it did.
+    #[cbor(skip)]
+    pub can_write: bool,
+    #[cbor(skip)]
+    pub counters_seen: Option<Box<CountersSeen>>,
     /// Only kept on a snapshot.
     #[cbor(skip)]
     pub notes: Notes,
@@ -221,12 +242,14 @@ impl Program {
             commit: false,
             process_id: 0,
             lock_holder: None,
+            held_locks: Vec::new(),
         }
     }
 
     /// Other calls, under the same role, time and random seed. It has no request id, and does not commit.
     pub fn with_calls(&self, calls: Vec<Call>) -> Self {
-        Self { identity: self.identity.clone(), calls, request_id: None, commit: false, ..*self }
+        let (identity, held_locks) = (self.identity.clone(), self.held_locks.clone());
+        Self { identity, held_locks, calls, request_id: None, commit: false, ..*self }
     }
 
     /// One call that the node itself makes, with the founder's rights.
@@ -235,14 +258,50 @@ impl Program {
     }
 
     pub fn encode(&self) -> Bytes {
-        encode(self)
+        if self.calls.len() <= UNSHARED_CALLS_MAX {
+            return encode(self);
+        }
+        let (mut firsts, empty) = (BTreeMap::new(), Statement::plain(""));
+        let calls = self.calls.iter().enumerate().map(|(index, call)| {
+            let first = *firsts.entry(&call.statement.text).or_insert(index);
+            match first < index && self.calls[first].statement == call.statement {
+                true => Call { statement: empty.clone(), statement_of: Some(first), ..call.clone() },
+                false => call.clone(),
+            }
+        });
+        encode(&Self { request_id: self.request_id.clone(), commit: self.commit, ..self.with_calls(calls.collect()) })
+    }
+
+    /// The inverse of [`Self::encode`].
+    pub fn from_bytes(bytes: &[u8]) -> Option<Self> {
+        let mut program: Self = encoding::decode(bytes).ok()?;
+        for index in 0..program.calls.len() {
+            if let Some(first) = program.calls[index].statement_of.take() {
+                program.calls[index].statement = program.calls[..index].get(first)?.statement.clone();
+            }
+        }
+        Some(program)
     }
 }
 
 impl Statement {
     /// A statement with no parameters, of which the client has been told nothing.
     pub fn plain(text: &str) -> Arc<Self> {
-        Arc::new(Self { text: text.to_owned(), parameters: Vec::new(), results: None })
+        Arc::new(Self { text: text.to_owned(), parameters: Vec::new(), results: None, declared: None })
+    }
+
+    /// Whether values that were read as its `parameters` mean what they would as the types that are now `inferred`.
+    pub fn fits_parameters(&self, inferred: &[Type]) -> bool {
+        let is_widened =
+            |read, of| matches!((read, of), (Type::Int2, Type::Int4) | (Type::Int2 | Type::Int4, Type::Int8));
+        self.parameters.iter().zip(inferred).all(|(&read, &of)| read == of || is_widened(read, of))
+    }
+
+    /// For one that does not compile, so that only its words can tell whether it would write.
+    pub fn looks_like_write(&self) -> bool {
+        let is_verb = |word: &str| ["INSERT", "UPDATE", "DELETE"].iter().any(|verb| verb.eq_ignore_ascii_case(word));
+        let mut words = self.text.split(|character: char| !character.is_ascii_alphanumeric() && character != '_');
+        self.is_write() || self.starts_with(&["WITH", "DO"]).is_some() && words.any(is_verb)
     }
 
     pub fn changes_schema(&self) -> bool {
@@ -275,6 +334,8 @@ impl Call {
             has_cursors: false,
             nesting: None,
             supply: None,
+            statement_of: None,
+            is_lookup: false,
         }
     }
 

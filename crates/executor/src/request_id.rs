@@ -5,12 +5,14 @@
 //! order like any two writers of one row. The row holds the answers, for a repeat, and a [`Fingerprint`] of the
 //! statements, so that another request under the same id is told so and does not get those answers.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use minicbor::{Decode, Encode};
 use tidemark_base::{Access, Fragment, Position, Row, Stop, adapter, encoding};
 
 use crate::program::{Digest, digest, encode};
-use crate::{Answer, Call, End, Identity, Input, Report, errors};
+use crate::{Answer, Call, End, Identity, Report, errors};
 
 /// This many calls have a digest each. Any later ones share one more, so that a used id stays small.
 const SEPARATE_DIGESTS_MAX: usize = 15;
@@ -27,9 +29,11 @@ pub struct RequestId {
     /// Set if the transaction only read, and so has already run on the client's node.
     #[n(3)]
     read: Option<Box<FinishedRead>>,
+    #[n(4)]
+    rollbacks: Option<Digest>,
 }
 
-/// Identifies the statements and parameters of a transaction.
+/// Identifies the statements and parameters of a transaction, and the settings that decide what they mean.
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
 #[cbor(transparent)]
 struct Fingerprint(Vec<Digest>);
@@ -40,6 +44,8 @@ struct FinishedRead {
     position: Position,
     #[cbor(n(1), with = "adapter")]
     encoded_answers: Bytes,
+    #[n(2)]
+    lag_micros: Option<u64>,
 }
 
 /// The start of the row for a used id. The encoded answers follow it.
@@ -50,18 +56,42 @@ struct Header {
     /// The position of a transaction that only read. One that wrote has the row's own position.
     #[n(1)]
     read_at: Option<Position>,
+    /// Identifies the calls that a ROLLBACK TO has undone, if there are any. The first few calls of a repeat cannot show that yet.
+    #[n(2)]
+    rollbacks: Option<Digest>,
+    /// Of a transaction that only read.
+    #[n(3)]
+    lag_micros: Option<u64>,
 }
 
 impl RequestId {
-    /// `calls` are all that the transaction has made so far.
-    pub fn new(name: String, calls: &[Call], repeats_answers: bool) -> Self {
-        Self { name, fingerprint: Fingerprint::of(calls), repeats_answers, read: None }
+    /// `calls` are all that the transaction has made so far, and `in_force` says of each that it has not been rolled back.
+    ///
+    /// A driver looks a type up once on each connection, so a repeat may differ from the first attempt in that. It waits for
+    /// the answer, so a look-up in a transaction that comes in one piece is the client's own.
+    pub fn new(name: String, calls: &[Call], in_force: &[bool], repeats_answers: bool) -> Self {
+        let counted = || calls.iter().zip(in_force).filter(|(call, _)| repeats_answers || !call.is_lookup);
+        let undone =
+            Vec::from_iter(counted().enumerate().filter(|(_, (_, is_in_force))| !**is_in_force).map(|it| it.0));
+        let fingerprint = Fingerprint::of(&Vec::from_iter(counted().map(|(call, _)| call)));
+        Self {
+            name,
+            fingerprint,
+            repeats_answers,
+            read: None,
+            rollbacks: (!undone.is_empty()).then(|| digest(&undone)),
+        }
+    }
+
+    /// A repeat will get `55T05`.
+    pub fn without_answers(self) -> Self {
+        Self { repeats_answers: false, ..self }
     }
 
     /// For a program without calls, which records that a read-only transaction gave `answers` at `position`.
-    pub fn for_read(self, position: Position, answers: &[Answer]) -> Self {
-        let encoded_answers = self.encode_kept(answers);
-        Self { read: Some(Box::new(FinishedRead { position, encoded_answers })), ..self }
+    pub fn for_read(self, position: Position, lag: Duration, answers: &[Answer]) -> Self {
+        let (encoded_answers, lag_micros) = (self.encode_kept(answers), Some(lag.as_micros() as u64));
+        Self { read: Some(Box::new(FinishedRead { position, encoded_answers, lag_micros })), ..self }
     }
 
     /// Each role has ids of its own. An id has no zero byte, so with one at its end no key is a prefix of another.
@@ -95,17 +125,22 @@ impl RequestId {
             return Ok(Some(Report::failed(errors::internal("the record of this request id cannot be read"))));
         };
         let position = first.read_at.unwrap_or(row.position);
-        let is_identical = self.fingerprint == first.fingerprint;
+        let is_identical = self.fingerprint == first.fingerprint && self.rollbacks == first.rollbacks;
         let is_repeat = is_identical || (!commits && self.fingerprint.is_prefix_of(&first.fingerprint));
         let answers = (is_identical && self.repeats_answers).then(|| encoding::decode(answers).ok()).flatten();
-        let end = if is_repeat { End::Repeat(position) } else { End::RequestIdTaken(position) };
+        let end = if is_repeat { End::Repeat(position, first.lag_micros) } else { End::RequestIdTaken(position) };
         Ok(Some(Report { answers: answers.unwrap_or_default(), end }))
     }
 
     /// Uses the id up, provided that the run commits.
     pub(crate) fn record(&self, key: Bytes, answers: &[Answer], access: &mut dyn Access) -> Result<(), Stop> {
         let read = self.read.as_deref();
-        let header = Header { fingerprint: self.fingerprint.clone(), read_at: read.map(|read| read.position) };
+        let header = Header {
+            fingerprint: self.fingerprint.clone(),
+            read_at: read.map(|read| read.position),
+            rollbacks: self.rollbacks,
+            lag_micros: read.and_then(|read| read.lag_micros),
+        };
         let answers = read.map_or_else(|| self.encode_kept(answers), |read| read.encoded_answers.clone());
         access.put(key, [encode(&header), answers].concat().into()).map(drop)
     }
@@ -117,13 +152,14 @@ impl RequestId {
 
 impl Fingerprint {
     /// It covers what the client asked for, but not the protocol or formats that it used, which a retry may change.
-    fn of(calls: &[Call]) -> Self {
-        fn asked(call: &Call) -> (&str, &Input) {
-            (&call.statement.text, &call.input)
-        }
+    fn of(calls: &[&Call]) -> Self {
+        let of_one = |call: &&Call| match meaningful_settings(call) {
+            settings if settings.is_empty() => digest(&(&call.statement.text, &call.input)),
+            settings => digest(&(&call.statement.text, &call.input, settings)),
+        };
         let (first, rest) = calls.split_at(calls.len().min(SEPARATE_DIGESTS_MAX));
-        let of_rest = (!rest.is_empty()).then(|| digest(&rest.iter().map(asked).collect::<Vec<_>>()));
-        Self(first.iter().map(|call| digest(&asked(call))).chain(of_rest).collect())
+        let of_rest = (!rest.is_empty()).then(|| digest(&Vec::from_iter(rest.iter().map(of_one))));
+        Self(first.iter().map(of_one).chain(of_rest).collect())
     }
 
     /// As far as the separate digests can tell.
@@ -132,16 +168,27 @@ impl Fingerprint {
     }
 }
 
+/// `search_path`, and the settings with a dot in their names. Timeouts and the like may differ between attempts. RESET leaves a
+/// custom setting empty, where a new connection has none.
+fn meaningful_settings(call: &Call) -> Vec<&(String, String)> {
+    let is_meaningful =
+        |(name, value): &&(String, String)| name == "search_path" || name.contains('.') && !value.is_empty();
+    let mut settings = Vec::from_iter(call.settings.iter().flat_map(|settings| settings.iter()).filter(is_meaningful));
+    settings.sort_unstable();
+    settings
+}
+
 #[cfg(test)]
 mod tests {
     use tidemark_value::Value;
 
     use super::*;
-    use crate::Statement;
+    use crate::{Input, Statement};
 
     fn fingerprint(parameters: impl IntoIterator<Item = i64>) -> Fingerprint {
         let call = |number| Call::new(Statement::plain("SELECT $1"), Input::Parameters(vec![Value::Int(number)]));
-        Fingerprint::of(&parameters.into_iter().map(call).collect::<Vec<_>>())
+        let calls = Vec::from_iter(parameters.into_iter().map(call));
+        Fingerprint::of(&Vec::from_iter(&calls))
     }
 
     #[test]

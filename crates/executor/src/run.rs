@@ -79,7 +79,7 @@ impl Run<'_> {
                 (Err(error), Some(seen)) if error_digest(&error) == seen => continue,
                 (_, Some(_)) => End::Changed { call: index, reads: guard.into_notes().reads },
                 _ if answer_bytes > self.answer_bytes_max => {
-                    End::Failed(errors::too_large("the answers of this transaction", self.answer_bytes_max))
+                    End::Failed(errors::answers_too_large(self.answer_bytes_max))
                 }
                 (Err(error), None) => End::Failed(error),
                 (Ok(answer), None) => {
@@ -116,6 +116,13 @@ impl Run<'_> {
         tidemark_sql::set_search_path(call.search_path(), access);
         access.spend(u32::try_from(call.bytes() / BYTES_PER_UNIT).unwrap_or(u32::MAX))?;
         let caller = Caller { rows_max: call.rows_max, draws: Some(draws), grantee, level: Some(self.rights.level) };
+        // The node that read the values may have had an older schema. A statement that does not compile fails below.
+        if let Some(declared) = &call.statement.declared
+            && let Ok(description) = Error::apart(self.engine.describe(&call.statement.text, declared, access))?
+            && !call.statement.fits_parameters(&description.parameters)
+        {
+            return Err(errors::parameter_types_changed().into());
+        }
         let tidemark_sql::Answer { description, rows, tag, notices, won, unvalidated } =
             self.execute(call, caller, context, access)?;
         let last_values = draws.end_statement(access).map(Box::new);
@@ -129,7 +136,21 @@ impl Run<'_> {
         if !call.fits(columns.as_deref()) {
             return Err(errors::result_type_changed().into());
         }
-        Ok(Answer { columns, rows, tag, notices, last_values, locks_rows, notes: Notes::default(), won, unvalidated })
+        let (can_write, counters_seen) =
+            (!call.read_only && (description.can_write || description.draws), draws.take_counters_seen());
+        Ok(Answer {
+            columns,
+            rows,
+            tag,
+            notices,
+            last_values,
+            locks_rows,
+            can_write,
+            counters_seen,
+            notes: Notes::default(),
+            won,
+            unvalidated,
+        })
     }
 
     fn execute(

@@ -99,6 +99,7 @@ async fn step(
         text: STEP.to_owned(),
         parameters: vec![Type::Text, Type::Text, Type::Int8, Type::Int8],
         results: None,
+        declared: None,
     };
     let input = Input::Parameters(vec![Value::text(index), Value::text(owner), rows_built.into(), pages.into()]);
     // A rule on trial may ask for the time.

@@ -22,7 +22,12 @@ pub struct Block {
     /// For the messages, parameters and replies that are kept until the transaction ends.
     memory: Reservation,
     bytes_max: usize,
+    /// Why there was no room for the message under way. It is still read, since it may be what ends the block.
+    lack_of_room: Option<SqlError>,
 }
+
+/// A longer message is not read if there is no room for it.
+const ENDING_BYTES_MAX: usize = 1024;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum BlockStatus {
@@ -44,6 +49,7 @@ impl Block {
             read_only: None,
             memory,
             bytes_max,
+            lack_of_room: None,
         }
     }
 
@@ -53,9 +59,11 @@ impl Block {
     }
 
     pub fn check_accepts(&self, command: &Command) -> Result<()> {
-        let accepts = self.status != BlockStatus::Failed
-            || matches!(command, Command::Commit | Command::Rollback | Command::RollbackTo(_));
-        accepts.then_some(()).ok_or_else(errors::in_failed_transaction)
+        match command {
+            Command::Commit | Command::Rollback | Command::RollbackTo(_) => Ok(()),
+            _ if self.status == BlockStatus::Failed => Err(errors::in_failed_transaction()),
+            _ => self.lack_of_room.clone().map_or(Ok(()), Err),
+        }
     }
 
     /// `by_default` is the setting `default_transaction_read_only`, here and below.
@@ -80,18 +88,24 @@ impl Block {
         Ok(())
     }
 
+    /// Counts a message. If a short one does not fit, [`Self::check_accepts`] refuses it, unless it ends or rolls back the block.
+    pub fn reserve_message(&mut self, bytes: usize) -> Result<()> {
+        self.lack_of_room = self.reserve(bytes).err();
+        self.lack_of_room.take_if(|_| bytes > ENDING_BYTES_MAX).map_or(Ok(()), Err)
+    }
+
     /// Counts memory that is kept until the transaction ends, or else refuses it.
     pub fn reserve(&mut self, bytes: usize) -> Result<()> {
         if self.memory.bytes() + bytes > self.bytes_max {
             return Err(errors::too_large("the statements and data of this transaction", self.bytes_max));
         }
-        self.memory.grow(bytes)
+        if bytes == 0 { Ok(()) } else { self.memory.grow(bytes) }
     }
 
     /// Forgets the transaction.
     pub fn reset(&mut self, status: BlockStatus) {
         (self.status, self.transaction, self.read_only) = (status, None, None);
-        (self.savepoints, self.spare) = (Savepoints::default(), None);
+        (self.savepoints, self.spare, self.lack_of_room) = (Savepoints::default(), None, None);
         self.memory.force(0);
     }
 

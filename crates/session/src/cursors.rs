@@ -2,7 +2,9 @@
 //! only step through memory. The answer must hold at COMMIT like any other.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
+use parking_lot::Mutex;
 use tidemark_sql::{Column, Declaration, Motion, Way};
 use tidemark_value::{Result, SqlError, Value, sqlstate};
 
@@ -15,12 +17,16 @@ pub struct Cursors {
     declared: u64,
     settled: u64,
     count_max: usize,
+    /// Those that were closed behind calls that have yet to run. If one of those fails, the CLOSE never happened.
+    closed: Vec<(String, Declared)>,
 }
 
-struct Declared {
+/// A clone is the same cursor.
+#[derive(Clone)]
+pub struct Declared {
     answer: Cursor,
     /// The number of the current row. It is 0 before the first, and one more than there are rows after the last.
-    position: i128,
+    position: Arc<Mutex<i128>>,
     holds: bool,
     scrolls: bool,
     /// How many were declared before it.
@@ -29,7 +35,7 @@ struct Declared {
 
 impl Cursors {
     pub fn new(count_max: usize) -> Self {
-        Self { by_name: BTreeMap::new(), declared: 0, settled: 0, count_max }
+        Self { by_name: BTreeMap::new(), declared: 0, settled: 0, count_max, closed: Vec::new() }
     }
 
     /// Returns where the query's answer is to be kept.
@@ -41,51 +47,41 @@ impl Cursors {
             return Err(errors::too_many("cursors", self.count_max));
         }
         let answer = Cursor::default();
-        let declared =
-            Declared { answer: answer.clone(), position: 0, holds: *holds, scrolls: *scrolls, number: self.declared };
+        let declared = Declared {
+            answer: answer.clone(),
+            position: Arc::default(),
+            holds: *holds,
+            scrolls: *scrolls,
+            number: self.declared,
+        };
         self.by_name.insert(name.clone(), declared);
         self.declared += 1;
         Ok(answer)
     }
 
-    /// None if there is no such cursor, or its query has not run.
-    pub fn columns(&self, name: &str) -> Option<Vec<Column>> {
-        self.by_name.get(name)?.answer.lock().as_ref()?.columns().map(<[Column]>::to_vec)
+    pub fn get(&self, name: &str) -> Result<&Declared> {
+        self.by_name.get(name).ok_or_else(|| missing(name))
     }
 
-    /// Moves a cursor whose query has run. Returns the rows that it has come to, if they are wanted, and their number.
-    pub fn advance(&mut self, motion: &Motion) -> Result<(Vec<Vec<Value>>, usize)> {
-        let cursor = self.by_name.get_mut(&motion.cursor).ok_or_else(|| missing(&motion.cursor))?;
-        let answer = cursor.answer.lock();
-        let rows = answer.as_ref().ok_or_else(|| missing(&motion.cursor))?.rows();
-        let (from, count) = (cursor.position, rows.len() as i128);
-        // The numbers of the first and the last row that it passes, which may lie beyond the ends.
-        let (first, last) = match motion.way {
-            Way::Over(distance) => (from + i128::from(distance.signum()), from + i128::from(distance)),
-            Way::Relative(distance) => (from + i128::from(distance), from + i128::from(distance)),
-            Way::Absolute(number) => [i128::from(number) + if number < 0 { count + 1 } else { 0 }; 2].into(),
-        };
-        let rereads = motion.returns_rows && last == from && (1..=count).contains(&from);
-        if !cursor.scrolls && (last < from || rereads) {
-            return Err(SqlError::new(sqlstate::OBJECT_NOT_IN_PREREQUISITE_STATE, "cursor can only scan forward")
-                .with_hint("Declare it with SCROLL option to enable backward scan."));
-        }
-        cursor.position = last.clamp(0, count + 1);
-        let (low, high) = (first.min(last).max(1), first.max(last).min(count));
-        let passed = if low <= high { &rows[low as usize - 1..high as usize] } else { &[] };
-        let mut returned = if motion.returns_rows { passed.to_vec() } else { Vec::new() };
-        if last < first {
-            returned.reverse();
-        }
-        Ok((returned, passed.len()))
+    /// It `is_provisional` if earlier calls have yet to run, here and below.
+    pub fn close(&mut self, name: &str, is_provisional: bool) -> Result<()> {
+        let closed = self.by_name.remove_entry(name).ok_or_else(|| missing(name))?;
+        self.closed.extend(is_provisional.then_some(closed));
+        Ok(())
     }
 
-    pub fn close(&mut self, name: &str) -> Result<()> {
-        self.by_name.remove(name).map(drop).ok_or_else(|| missing(name))
+    pub fn close_all(&mut self, is_provisional: bool) {
+        self.closed.extend(std::mem::take(&mut self.by_name).into_iter().filter(|_| is_provisional));
     }
 
-    pub fn close_all(&mut self) {
-        self.by_name.clear();
+    pub fn provisional_closes(&self) -> usize {
+        self.closed.len()
+    }
+
+    /// Makes the provisional closes final, or only the first `kept` of them.
+    pub fn settle_closes(&mut self, kept: Option<usize>) {
+        let undone = std::mem::take(&mut self.closed).into_iter().skip(kept.unwrap_or(usize::MAX));
+        self.by_name.extend(undone.rev());
     }
 
     pub fn is_empty(&self) -> bool {
@@ -107,6 +103,44 @@ impl Cursors {
             self.by_name.retain(|_, cursor| cursor.number < self.settled || cursor.holds && has_committed);
             self.settled = self.declared;
         }
+    }
+}
+
+impl Declared {
+    /// None if its query has not run.
+    pub fn columns(&self) -> Option<Vec<Column>> {
+        self.answer.lock().as_ref()?.columns().map(<[Column]>::to_vec)
+    }
+
+    /// Whether it can move that way, whatever rows its query gives.
+    pub fn always_allows(&self, way: Way) -> bool {
+        self.scrolls || matches!(way, Way::Over(1..) | Way::Relative(1..))
+    }
+
+    /// Moves a cursor whose query has run. Returns the rows that it has come to, if they are wanted, and their number.
+    pub fn advance(&self, motion: &Motion) -> Result<(Vec<Vec<Value>>, usize)> {
+        let answer = self.answer.lock();
+        let rows = answer.as_ref().ok_or_else(|| missing(&motion.cursor))?.rows();
+        let (from, count) = (*self.position.lock(), rows.len() as i128);
+        // The numbers of the first and the last row that it passes, which may lie beyond the ends.
+        let (first, last) = match motion.way {
+            Way::Over(distance) => (from + i128::from(distance.signum()), from + i128::from(distance)),
+            Way::Relative(distance) => (from + i128::from(distance), from + i128::from(distance)),
+            Way::Absolute(number) => [i128::from(number) + if number < 0 { count + 1 } else { 0 }; 2].into(),
+        };
+        let rereads = motion.returns_rows && last == from && (1..=count).contains(&from);
+        if !self.scrolls && (last < from || rereads) {
+            return Err(SqlError::new(sqlstate::OBJECT_NOT_IN_PREREQUISITE_STATE, "cursor can only scan forward")
+                .with_hint("Declare it with SCROLL option to enable backward scan."));
+        }
+        *self.position.lock() = last.clamp(0, count + 1);
+        let (low, high) = (first.min(last).max(1), first.max(last).min(count));
+        let passed = if low <= high { &rows[low as usize - 1..high as usize] } else { &[] };
+        let mut returned = if motion.returns_rows { passed.to_vec() } else { Vec::new() };
+        if last < first {
+            returned.reverse();
+        }
+        Ok((returned, passed.len()))
     }
 }
 

@@ -26,6 +26,8 @@ pub struct Describe {
     pub search_path: Option<String>,
     /// The open transaction's own DDL, which the statement must see.
     pub schema_changes: Option<Program>,
+    /// Set by the job. The DDL may need the rows that the transaction has written.
+    pub has_schema_change_failed: bool,
     /// Where the statement will run, if that is known to be before the present. Should it not compile there, or the
     /// position be no longer kept, it is described at the present after all.
     pub runs_at: Option<Position>,
@@ -80,10 +82,11 @@ impl Job for Describe {
             }
         }
         let Attempt { view, now, budget, .. } = *attempt;
+        let (has_schema_changes, runs_at, request) = (self.schema_changes.is_some(), self.runs_at, self.request);
         let mut describe = |access: &mut dyn Access| self.describe(attempt, access);
-        if self.schema_changes.is_some() {
+        if has_schema_changes {
             // A snapshot of its own, so that a transaction that is still in one piece stays so.
-            let mut scratch = Snapshot::new(attempt.with_workload(self.request), true);
+            let mut scratch = Snapshot::new(attempt.with_workload(request), true);
             loop {
                 return match scratch.run(view, now, budget, &mut describe) {
                     Step::Done(found) => Progress::Done((found, Receipt::of_read(&scratch.answer(view)))),
@@ -93,27 +96,30 @@ impl Job for Describe {
                 };
             }
         }
-        if let Some(mut past) = self.runs_at.map(|position| Snapshot::exactly_at(position, now))
+        if let Some(mut past) = runs_at.map(|position| Snapshot::exactly_at(position, now))
             && let Step::Done(Ok(description)) = past.run(view, now, budget, &mut describe)
         {
             return Progress::Done((Ok(description), Receipt::of_read(&past.answer(view))));
         }
-        let answer = done!(attempt.read(Workload::Write, self.request, describe));
+        let answer = done!(attempt.read(Workload::Write, request, describe));
         let receipt = Receipt::of_read(&answer);
         Progress::Done((answer.value, receipt))
     }
 }
 
 impl Describe {
-    fn describe(&self, attempt: &Attempt, access: &mut dyn Access) -> Result<Result<Arc<Description>>, Stop> {
+    fn describe(&mut self, attempt: &Attempt, access: &mut dyn Access) -> Result<Result<Arc<Description>>, Stop> {
         if let Some(program) = &self.schema_changes
             && let Ok(rights) = Error::apart(rights_of(program.identity.as_deref(), access))?
         {
             // Nothing commits here, so a new unique index needs no validation.
             let mut from = 0;
-            while let End::NeedsValidation { call, .. } = attempt.run(rights).program(program, from, access)?.end {
-                from = call + 1;
-            }
+            self.has_schema_change_failed = loop {
+                match attempt.run(rights).program(program, from, access)?.end {
+                    End::NeedsValidation { call, .. } => from = call + 1,
+                    end => break !matches!(end, End::Done),
+                }
+            };
         }
         tidemark_sql::set_search_path(self.search_path.as_deref(), access);
         let (engine, Statement { text, parameters, .. }) = (&attempt.shared.executor.engine, &*self.statement);

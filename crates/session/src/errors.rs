@@ -4,7 +4,9 @@ use std::time::Duration;
 
 use tidemark_base::{Fragment, Placement, Position, SiteId, Stop};
 use tidemark_core::Refusal;
-pub use tidemark_executor::errors::{internal, read_only, result_type_changed, too_large};
+pub use tidemark_executor::errors::{
+    internal, is_stale_statement, parameter_types_changed, read_only, result_type_changed, too_large,
+};
 use tidemark_value::{SqlError, sqlstate};
 
 /// `here` is this node's site.
@@ -102,7 +104,7 @@ pub fn already_committed(position: Position) -> SqlError {
 }
 
 pub fn request_id_taken(position: Position) -> SqlError {
-    let message = "this request id belongs to a transaction with other statements or parameters";
+    let message = "this request id belongs to a transaction with other statements, parameters or settings";
     SqlError::new(sqlstate::REQUEST_ID_TAKEN, message)
         .with_detail(format!("That transaction committed at position {position}."))
         .with_hint("Nothing was written. Give each request an id of its own, and repeat a request exactly.")

@@ -46,7 +46,7 @@ impl History {
     pub fn note_failure(&mut self, cause: Cause, receipt: Option<&Receipt>) {
         match (cause, receipt) {
             (Cause::AlreadyCommitted(_), Some(receipt)) => self.note_commit(receipt.clone()),
-            (Cause::ResultTypeChanged(statement), Some(receipt)) => {
+            (Cause::StaleStatement(statement, _), Some(receipt)) => {
                 self.stalled_statements.retain(|(other, _)| other.text != statement.text);
                 if receipt.lag >= STALLED_LAG_MIN {
                     self.stalled_statements.insert(0, (statement, receipt.position));

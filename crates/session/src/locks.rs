@@ -1,4 +1,7 @@
 //! A session's advisory locks. [`tidemark_sql::advisory`] tells how the site keeps them.
+//!
+//! A run may come to nothing, and what a client is told must be what happened. So a lock is taken at once, and given back if the
+//! client is told that its statement never ran. It is released only once the run has concluded, and so after any commit.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -11,6 +14,7 @@ use tidemark_value::{Result, SqlError, sqlstate};
 
 use crate::job::TimeLimit;
 use crate::runner::Runner;
+use crate::transaction::Conclusion;
 use crate::{Cancelled, Host, errors, request_for};
 
 const RENEW_INTERVAL: Duration = Duration::from_secs(2);
@@ -33,8 +37,9 @@ pub struct Locks<Repetition> {
 struct Hold {
     lock: Lock,
     is_for_transaction: bool,
-    /// Whether the client has yet to be told.
-    is_fresh: bool,
+    /// The calls of the run under way that have taken it and released it, by index.
+    taken_by: Option<usize>,
+    released_by: Option<usize>,
 }
 
 /// What came of a [`LockCall`].
@@ -51,15 +56,19 @@ impl<Repetition> Default for Locks<Repetition> {
 }
 
 impl<Repetition> Locks<Repetition> {
-    pub fn holder(&self) -> Option<u64> {
-        self.holder.filter(|_| !self.holds.is_empty())
+    /// Its name at the site and its locks, if it has any.
+    pub fn held(&self) -> (Option<u64>, Vec<Lock>) {
+        let locks = Vec::from_iter(BTreeSet::from_iter(self.holds.iter().map(|hold| hold.lock)));
+        (self.holder.filter(|_| !locks.is_empty()), locks)
     }
 
-    /// After a run of some calls. If that `is_void`, their client will not learn of the locks that they took.
-    pub fn end_run(&mut self, is_void: bool) {
-        for hold in &mut self.holds {
-            hold.is_for_transaction |= std::mem::take(&mut hold.is_fresh) && is_void;
-        }
+    pub fn has_unsettled_calls(&self) -> bool {
+        self.holds.iter().any(|hold| hold.taken_by.or(hold.released_by).is_some())
+    }
+
+    /// Those that an unlock can release.
+    fn for_session(&mut self) -> impl Iterator<Item = &mut Hold> {
+        self.holds.iter_mut().rev().filter(|hold| !hold.is_for_transaction && hold.released_by.is_none())
     }
 
     pub fn end_transaction(&mut self) {
@@ -82,19 +91,20 @@ impl<Repetition> Locks<Repetition> {
 
     fn claim(&mut self, holder: u64, wanted: Option<Lock>, awaited: Option<Lock>, now: Tick) -> Program {
         self.claims += 1;
-        let held = Vec::from_iter(BTreeSet::from_iter(self.holds.iter().map(|hold| hold.lock)));
+        let (_, held) = self.held();
         let claim = Claim { holder, holding: Holding { number: self.claims, held, awaited }, wanted, now };
         Program::of(Call::new(Statement::plain(""), Input::Claim(Box::new(claim))))
     }
 }
 
 impl<H: Host> Runner<H> {
-    pub async fn call_lock(&mut self, call: LockCall, limit: &mut TimeLimit) -> Result<LockResult> {
+    /// `index` is that of the transaction's call that asks.
+    pub async fn call_lock(&mut self, index: usize, call: LockCall, limit: &mut TimeLimit) -> Result<LockResult> {
         let has_succeeded = match call {
             LockCall::Take { lock, is_for_transaction, waits } => {
                 let taken_at = self.take_lock(lock, waits, *limit).await;
                 if let Ok(Some(_)) = taken_at {
-                    self.locks.holds.push(Hold { lock, is_for_transaction, is_fresh: true });
+                    self.locks.holds.push(Hold { lock, is_for_transaction, taken_by: Some(index), released_by: None });
                 }
                 self.locks.is_row_stale = taken_at.is_err();
                 self.settle_locks().await;
@@ -103,18 +113,41 @@ impl<H: Host> Runner<H> {
                 return taken_at.map(|taken_at| LockResult { has_succeeded: taken_at.is_some(), taken_at });
             }
             LockCall::Release(lock) => {
-                let mut is_found = false;
-                let is_it = |hold: &Hold| hold.lock == lock && !hold.is_for_transaction;
-                self.locks.release_if(|hold| is_it(hold) && !std::mem::replace(&mut is_found, true));
-                is_found
+                let hold = self.locks.for_session().find(|hold| hold.lock == lock);
+                hold.map(|hold| hold.released_by = Some(index)).is_some()
             }
             LockCall::ReleaseAll => {
-                self.locks.release_for_session();
+                self.locks.for_session().for_each(|hold| hold.released_by = Some(index));
                 true
             }
         };
-        self.settle_locks().await;
         Ok(LockResult { has_succeeded, taken_at: None })
+    }
+
+    /// Makes the locks agree with what the client is about to be told. Its transaction had `answered` calls before this run.
+    pub async fn conclude_lock_calls(&mut self, conclusion: &Conclusion, answered: usize) {
+        let first_unrun = answered + conclusion.calls_run();
+        self.locks.release_if(|hold| hold.taken_by >= Some(first_unrun));
+        for hold in &mut self.locks.holds {
+            (hold.taken_by, hold.released_by) = (None, hold.released_by.filter(|&index| index < first_unrun));
+        }
+        let has_uncommitted_writes =
+            matches!(conclusion, Conclusion::Open(it, _) | Conclusion::CallFailed(it, ..) if it.has_written());
+        // Those writes may have been made under a lock that was lost. If the site cannot say no, COMMIT must ask again.
+        if has_uncommitted_writes && self.locks.has_unsettled_calls() && !self.has_kept_locks().await {
+            self.locks.holds.iter_mut().for_each(|hold| hold.is_for_transaction |= hold.released_by.take().is_some());
+        }
+        self.locks.release_if(|hold| hold.released_by.is_some());
+        self.settle_locks().await;
+    }
+
+    async fn has_kept_locks(&mut self) -> bool {
+        let Some(holder) = self.locks.holder else { return false };
+        let program = self.locks.claim(holder, None, None, Tick(0));
+        let outcome = self.host.submit(request_for(&program)).await.outcome;
+        // The old renewal has too low a number now.
+        self.renew_locks();
+        matches!(outcome, Outcome::Finished(finished) if result_of(&finished.answer) == Ok(ClaimResult::Granted))
     }
 
     /// Tells the site of the locks that have been given up. If it cannot be told, the next renewal does, or they run out.
@@ -139,7 +172,7 @@ impl<H: Host> Runner<H> {
     }
 
     fn renew_locks(&mut self) {
-        self.locks.holder = self.locks.holder();
+        (self.locks.holder, _) = self.locks.held();
         let program = self.locks.holder.map(|holder| self.locks.claim(holder, None, None, Tick(0)));
         self.locks.renewal = program.map(|program| self.host.repeat(program, RENEW_INTERVAL));
     }

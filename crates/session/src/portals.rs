@@ -27,6 +27,8 @@ pub struct Portal {
     pub progress: PortalProgress,
     /// How many were bound before it.
     pub number: u64,
+    /// The one at its Bind, under which PostgreSQL would find its tables.
+    pub search_path: Option<String>,
 }
 
 pub enum PortalProgress {
@@ -57,7 +59,14 @@ impl Portals {
     }
 
     /// The unnamed portal replaces itself. Any other name must be free.
-    pub fn bind(&mut self, name: String, prepared: Arc<Prepared>, formats: Formats, values: Vec<Value>) -> Result<()> {
+    pub fn bind(
+        &mut self,
+        name: String,
+        prepared: Arc<Prepared>,
+        formats: Formats,
+        values: Vec<Value>,
+        search_path: Option<&str>,
+    ) -> Result<()> {
         if !name.is_empty() && self.by_name.contains_key(&name) {
             return Err(SqlError::new(sqlstate::DUPLICATE_CURSOR, format!("cursor \"{name}\" already exists")));
         }
@@ -67,8 +76,8 @@ impl Portals {
         if matches!(&prepared.kind, Kind::Query(statement, it) if it.columns.is_some() && !statement.is_write()) {
             self.bound_queries.push(name.clone());
         }
-        self.by_name
-            .insert(name, Portal { prepared, formats, progress: PortalProgress::Bound(values), number: self.bound });
+        let (progress, search_path) = (PortalProgress::Bound(values), search_path.map(str::to_owned));
+        self.by_name.insert(name, Portal { prepared, formats, progress, number: self.bound, search_path });
         self.bound += 1;
         Ok(())
     }
@@ -76,9 +85,15 @@ impl Portals {
     /// For an Execute. It leaves the portal [`PortalProgress::Done`], and returns what it was.
     pub fn start(&mut self, name: &str) -> Result<Portal> {
         self.bound_queries.pop_if(|bound| bound == name);
-        let Portal { prepared, formats, progress, number } = self.get_mut(name)?;
+        let Portal { prepared, formats, progress, number, search_path } = self.get_mut(name)?;
         let progress = std::mem::replace(progress, PortalProgress::Done);
-        Ok(Portal { prepared: prepared.clone(), formats: formats.clone(), progress, number: *number })
+        Ok(Portal {
+            prepared: prepared.clone(),
+            formats: formats.clone(),
+            progress,
+            number: *number,
+            search_path: search_path.take(),
+        })
     }
 
     /// Whether [`Self::start_before_write`] may have anything to do.
@@ -89,18 +104,21 @@ impl Portals {
     /// In PostgreSQL a query takes its snapshot at Bind, and so does not see what its transaction writes between Bind
     /// and Execute. Here calls run in order, so before a write each such query is called, and its answer is kept.
     ///
-    /// One that can write itself must have no effect unless it is executed, so executing it will be refused.
-    pub fn start_before_write(&mut self) -> Vec<EarlyCall> {
+    /// One that can write itself must have no effect unless it is executed, so executing it will be refused. So will
+    /// one that was bound under another `search_path`.
+    pub fn start_before_write(&mut self, search_path: Option<&str>) -> Vec<EarlyCall> {
         let mut calls = Vec::new();
         for name in self.bound_queries.drain(..) {
-            let Some(Portal { prepared, progress, .. }) = self.by_name.get_mut(&name) else { continue };
+            let Some(Portal { prepared, progress, search_path: bound_under, .. }) = self.by_name.get_mut(&name) else {
+                continue;
+            };
             let (Kind::Query(statement, description), PortalProgress::Bound(values)) = (&prepared.kind, &mut *progress)
             else {
                 continue;
             };
             if statement.is_write() || description.columns.is_none() {
                 continue;
-            } else if description.can_write {
+            } else if description.can_write || bound_under.as_deref() != search_path {
                 *progress = PortalProgress::Overtaken;
             } else {
                 let cursor = Cursor::default();

@@ -14,15 +14,17 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use tidemark_executor::{Answer, footprint};
-use tidemark_sql::{Column, CopyFormat, CopyOptions, Description, Tag};
-use tidemark_value::{SqlError, Value};
+use tidemark_sql::{Column, CopyFormat, CopyOptions, Description, Motion, Tag};
+use tidemark_value::{SqlError, Type, Value};
 
 use crate::Host;
 use crate::block::BlockStatus;
+use crate::cursors::Declared;
+use crate::memory::Reserve;
 use crate::protocol::reply::{self, Formats, Severity};
 use crate::protocol::{CopyWriter, Hangup};
 use crate::savepoints::Innermost;
-use crate::settings::{self, NoticeLevel};
+use crate::settings::NoticeLevel;
 use crate::statements::Savepoint;
 use tidemark_base::{MemoryPool, Reservation};
 
@@ -41,8 +43,15 @@ enum Gap {
     Answer(AnswerGap),
     /// More rows of an answer that an earlier gap is waiting for.
     Fetch(Fetch),
-    /// The value of a setting that describes the transaction, once that has committed.
-    Show(&'static str),
+    /// A row of settings, some of which describe the transaction and are known once that has committed.
+    Show(Vec<Shown>),
+    /// A FETCH or MOVE in a query string, which cannot fail. The flag is `has_iso_intervals`.
+    Motion(Declared, Motion, bool),
+}
+
+pub enum Shown {
+    Value(Value),
+    Later(&'static str),
 }
 
 /// What must be remembered of a call until its answer comes.
@@ -61,6 +70,7 @@ pub struct Checkpoint {
     pub block: BlockStatus,
     pub savepoints: Innermost,
     pub statements: Savepoint,
+    pub cursors_closed: usize,
 }
 
 /// How the client wants an answer.
@@ -90,14 +100,16 @@ pub struct Fetch {
 pub type Cursor = Arc<Mutex<Option<Unfetched>>>;
 
 pub struct Unfetched {
-    answer: Answer,
+    columns: Option<Vec<Column>>,
+    /// None is a FETCH.
+    tag: Option<Tag>,
     rows: std::vec::IntoIter<Vec<Value>>,
     _memory: Reservation,
 }
 
 impl Unfetched {
     pub fn columns(&self) -> Option<&[Column]> {
-        self.answer.columns.as_deref()
+        self.columns.as_deref()
     }
 
     pub fn rows(&self) -> &[Vec<Value>] {
@@ -139,9 +151,56 @@ impl Replies {
     }
 
     /// Leaves a gap for the row of a SHOW.
-    pub fn leave_gap_for_setting(&mut self, name: &'static str) {
+    pub fn leave_gap_for_settings(&mut self, row: Vec<Shown>) {
         assert!(self.has_gaps(), "only a call that has yet to run can change it");
-        self.gaps.push((self.output.len(), Gap::Show(name)));
+        self.gaps.push((self.output.len(), Gap::Show(row)));
+    }
+
+    pub fn leave_gap_for_motion(&mut self, cursor: Declared, motion: Motion, has_iso_intervals: bool) {
+        assert!(self.has_gaps(), "it waits for a call");
+        self.gaps.push((self.output.len(), Gap::Motion(cursor, motion, has_iso_intervals)));
+    }
+
+    /// Moves a cursor whose query has run, and answers. The extended protocol has `formats`, and has described the columns.
+    pub async fn write_motion(
+        &mut self,
+        cursor: &Declared,
+        motion: &Motion,
+        formats: Option<&Formats>,
+        has_iso_intervals: bool,
+        host: &mut impl Host,
+    ) -> Result<(), SqlError> {
+        let (mut rows, count) = cursor.advance(motion)?;
+        if let Some(columns) = cursor.columns().filter(|_| motion.returns_rows) {
+            if formats.is_none() {
+                reply::row_description(&mut self.output, &columns, &Formats::Text);
+            }
+            let formats = formats.unwrap_or(&Formats::Text);
+            if has_iso_intervals {
+                show_rows_in_iso_8601(&mut rows, |column| !formats.is_binary(column));
+            }
+            self.write_rows(&rows, |out, row| reply::data_row(out, row, &columns, formats), host).await;
+        }
+        let verb = if motion.returns_rows { "FETCH" } else { "MOVE" };
+        reply::command_complete(&mut self.output, format_args!("{verb} {count}"));
+        Ok(())
+    }
+
+    /// Does a FETCH, and keeps its rows for a portal that is read in parts.
+    pub fn keep_motion(
+        &self,
+        cursor: &Declared,
+        motion: &Motion,
+        formats: &Formats,
+        has_iso_intervals: bool,
+    ) -> Result<Cursor, SqlError> {
+        let (mut rows, mut memory) = (cursor.advance(motion)?.0, self.memory.reserve());
+        if has_iso_intervals {
+            show_rows_in_iso_8601(&mut rows, |column| !formats.is_binary(column));
+        }
+        memory.grow(footprint(&rows))?;
+        let unfetched = Unfetched { columns: cursor.columns(), tag: None, rows: rows.into_iter(), _memory: memory };
+        Ok(Arc::new(Mutex::new(Some(unfetched))))
     }
 
     /// Writes more rows of a portal, or leaves a gap for them.
@@ -166,6 +225,10 @@ impl Replies {
             self.gaps.iter().enumerate().filter(|(_, (_, gap))| matches!(gap, Gap::Answer(_))).nth(answered)?;
         let Some((offset, Gap::Answer(failed))) = self.gaps.drain(index..).next() else { unreachable!("it was found") };
         self.output.truncate(offset);
+        error
+            .notices
+            .iter_mut()
+            .for_each(|notices| notices.retain(|(severity, _)| failed.notice_level.shows(severity)));
         match failed.style {
             Style::Simple { start } => error.position = error.position.map(|position| position + start),
             Style::CopyIn | Style::CopyOut(_) | Style::Keep(_) => error.position = None,
@@ -209,14 +272,24 @@ impl Replies {
                     self.write_answer(answer, gap, has_tag, host).await;
                 }
                 Gap::Fetch(fetch) => self.write_fetch(&fetch, host).await,
-                Gap::Show(name) => {
-                    let row = [Value::text(show(name).unwrap_or_default())];
-                    reply::data_row(&mut self.output, &row, &settings::columns(Some(name)), &Formats::Text);
+                Gap::Show(row) => self.write_settings(row, &show),
+                Gap::Motion(cursor, motion, has_iso_intervals) => {
+                    let moved = Box::pin(self.write_motion(&cursor, &motion, None, has_iso_intervals, host)).await;
+                    moved.expect("its query has run, and it can move that way");
                 }
             }
         }
         self.output.extend_from_slice(&between[written..]);
         replaced
+    }
+
+    /// Text is the same in both formats.
+    pub fn write_settings(&mut self, row: Vec<Shown>, show: impl Fn(&str) -> Option<String>) {
+        let row = Vec::from_iter(row.into_iter().map(|shown| match shown {
+            Shown::Value(value) => value,
+            Shown::Later(name) => Value::text(show(name).unwrap_or_default()),
+        }));
+        reply::data_row(&mut self.output, &row, &vec![Column::new("", Type::Text); row.len()], &Formats::Text);
     }
 
     /// Puts a warning ahead of the answers that are about to fill the gaps. A lone COMMIT has none, and goes by `level`.
@@ -249,8 +322,7 @@ impl Replies {
 
     async fn write_answer(&mut self, mut answer: Answer, gap: AnswerGap, has_tag: bool, host: &mut impl Host) {
         if gap.has_iso_intervals {
-            let cells = answer.rows.iter_mut().flat_map(|row| row.iter_mut().enumerate());
-            cells.filter(|(column, _)| gap.style.is_text(*column)).for_each(|(_, value)| show_in_iso_8601(value));
+            show_rows_in_iso_8601(&mut answer.rows, |column| gap.style.is_text(column));
         }
         let columns = answer.columns.as_deref().unwrap_or_default();
         if let Style::DescribedPortal(formats, _) = &gap.style {
@@ -275,7 +347,12 @@ impl Replies {
             Style::Keep(ref cursor) | Style::Fetch(Fetch { ref cursor, .. }) => {
                 let (mut memory, rows) = (self.memory.reserve(), std::mem::take(&mut answer.rows));
                 memory.force(footprint(&rows));
-                *cursor.lock() = Some(Unfetched { answer, rows: rows.into_iter(), _memory: memory });
+                *cursor.lock() = Some(Unfetched {
+                    columns: answer.columns,
+                    tag: Some(answer.tag),
+                    rows: rows.into_iter(),
+                    _memory: memory,
+                });
                 if let Style::Fetch(fetch) = &gap.style {
                     Box::pin(self.write_fetch(fetch, host)).await;
                 }
@@ -291,12 +368,13 @@ impl Replies {
     async fn write_fetch(&mut self, fetch: &Fetch, host: &mut impl Host) {
         let mut unfetched = fetch.cursor.lock().take().expect("a portal's call is answered before its later fetches");
         let rows: Vec<_> = unfetched.rows.by_ref().take(fetch.rows_max).collect();
-        let columns = unfetched.answer.columns.as_deref().unwrap_or_default();
+        let columns = unfetched.columns.as_deref().unwrap_or_default();
         self.write_rows(&rows, |out, row| reply::data_row(out, row, columns, &fetch.formats), host).await;
-        match unfetched.answer.tag {
+        match unfetched.tag {
             _ if rows.len() == fetch.rows_max => reply::bare(&mut self.output, reply::PORTAL_SUSPENDED),
-            Tag::Select(_) => reply::command_complete(&mut self.output, Tag::Select(rows.len() as u64)),
-            tag => reply::command_complete(&mut self.output, tag),
+            Some(Tag::Select(_)) => reply::command_complete(&mut self.output, Tag::Select(rows.len() as u64)),
+            Some(tag) => reply::command_complete(&mut self.output, tag),
+            None => reply::command_complete(&mut self.output, format_args!("FETCH {}", rows.len())),
         }
         *fetch.cursor.lock() = Some(unfetched);
     }
@@ -319,6 +397,11 @@ impl Replies {
             }
         }
     }
+}
+
+fn show_rows_in_iso_8601(rows: &mut [Vec<Value>], is_text: impl Fn(usize) -> bool) {
+    let cells = rows.iter_mut().flat_map(|row| row.iter_mut().enumerate());
+    cells.filter(|(column, _)| is_text(*column)).for_each(|(_, value)| show_in_iso_8601(value));
 }
 
 /// Replaces each interval by its text under `SET IntervalStyle = iso_8601`.

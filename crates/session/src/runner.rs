@@ -91,7 +91,8 @@ impl<H: Host> Runner<H> {
             self.keeps_place = false;
             self.retries.begin(&mut transaction, ending, &self.shared.forecast, limit.began);
         }
-        transaction.set_lock_holder(self.locks.holder());
+        transaction.set_locks(self.locks.held());
+        let answered = transaction.answered();
         let state = transaction.execute(ending, is_block, newest_seen, limit.began);
         let (mut conclusion, was_sent) = self.drive(state, limit).await;
         if let Conclusion::Committed(results) = &conclusion
@@ -99,8 +100,9 @@ impl<H: Host> Runner<H> {
         {
             claim.end(results.receipt.position);
         }
-        self.locks
-            .end_run(matches!(&conclusion, Conclusion::Failed(_, Cause::AnswerChanged { .. } | Cause::Refused(_))));
+        if self.locks.has_unsettled_calls() {
+            Box::pin(self.conclude_lock_calls(&conclusion, answered)).await;
+        }
         self.retries.conclude(&mut conclusion, was_sent, &self.shared.forecast, self.host.now());
         (conclusion, was_sent)
     }
@@ -119,6 +121,11 @@ impl<H: Host> Runner<H> {
                         Err(Cancelled) => State::failed(errors::cancelled()),
                     }
                 }
+                State::Confirming(confirming) => {
+                    let submission = Box::pin(self.submit(confirming.request(), limit)).await;
+                    limit.restart_defaults(self.host.now());
+                    confirming.resume(submission)
+                }
                 State::CheckingRequestId(checking, request) => {
                     checking.resume(Box::pin(self.submit(*request, limit)).await)
                 }
@@ -127,6 +134,13 @@ impl<H: Host> Runner<H> {
                     Ok(turn) => queueing.resume(turn),
                     Err(error) => State::failed(error),
                 },
+                // No COMMIT may come to check its answer, so it waits as any write does, and is refused if that is in vain.
+                State::Refreshing(refreshing) if refreshing.is_for_write() => {
+                    match Box::pin(self.run_job(refreshing.job(), limit)).await {
+                        Ok((_, refreshed)) => refreshing.resume(Some(refreshed)),
+                        Err(error) => State::failed(error),
+                    }
+                }
                 State::Refreshing(refreshing) => {
                     let is_wanted = self.retries.should_refresh(refreshing.statement(), &self.shared.forecast);
                     let job = (is_wanted && refreshing.lag() < REFRESH_TIME_MAX).then(|| refreshing.job());
@@ -135,9 +149,9 @@ impl<H: Host> Runner<H> {
                         Err(Cancelled) => State::failed(errors::cancelled()),
                     }
                 }
-                State::Drawing(drawing) if let Some(call) = drawing.lock_call() => {
-                    match Box::pin(self.call_lock(call, &mut limit)).await {
-                        Ok(result) => drawing.resume_after_lock(call, result, self.locks.holder()),
+                State::Drawing(drawing) if let Some((index, call)) = drawing.lock_call() => {
+                    match Box::pin(self.call_lock(index, call, &mut limit)).await {
+                        Ok(result) => drawing.resume_after_lock(call, result, self.locks.held()),
                         Err(error) => State::failed(error),
                     }
                 }
@@ -194,21 +208,38 @@ impl<H: Host> Runner<H> {
     }
 
     /// Also gives the position that the node had to catch up to, if it had to: the statement will not run before that.
-    pub async fn describe(&mut self, job: Describe, limit: TimeLimit) -> Result<(Arc<Description>, Option<Position>)> {
-        let (job, (found, _)) = self.run_job(job, limit).await?;
+    pub async fn describe(
+        &mut self,
+        job: Describe,
+        transaction: Option<&Transaction>,
+        limit: TimeLimit,
+    ) -> Result<(Arc<Description>, Option<Position>)> {
+        let (mut job, (mut found, _)) = self.run_job(job, limit).await?;
+        if job.has_schema_change_failed {
+            job.schema_changes = transaction.and_then(Transaction::calls_through_schema_changes);
+            (job, (found, _)) = Box::pin(self.run_job(job, limit)).await?;
+        }
         let error = match found {
             Ok(description) => return Ok((description, None)),
             Err(error) => error,
         };
-        if is_missing_name(&error) {
-            let again = Describe { request: at_the_present(limit.began), ..job };
-            match self.catch_up(again, limit).await {
-                Ok(Some((Ok(description), receipt))) => return Ok((description, Some(receipt.position))),
-                Ok(_) => {}
-                Err(Cancelled) => return Err(errors::cancelled()),
-            }
+        if (is_missing_name(&error) || job.statement.looks_like_write())
+            && let Some((found, position)) = self.describe_at_present(job, limit).await?
+        {
+            return Ok((found?, Some(position)));
         }
         Err(error)
+    }
+
+    /// Gives nothing if the node cannot catch up in time.
+    pub async fn describe_at_present(
+        &mut self,
+        job: Describe,
+        limit: TimeLimit,
+    ) -> Result<Option<(Result<Arc<Description>>, Position)>> {
+        let job = Describe { request: at_the_present(limit.began), runs_at: None, ..job };
+        let found = self.catch_up(job, limit).await.map_err(|Cancelled| errors::cancelled())?;
+        Ok(found.map(|(found, receipt)| (found, receipt.position)))
     }
 
     /// Attempts `job` until it is done or refused, or has waited for as long as it may.
@@ -251,13 +282,12 @@ impl<H: Host> Runner<H> {
     /// Puts into words why a transaction has failed.
     pub fn explain(&self, cause: &Cause) -> SqlError {
         match cause {
-            Cause::Error(error) => error.clone(),
+            Cause::Error(error) | Cause::StaleStatement(_, error) => error.clone(),
             Cause::Refused(refusal) => self.explain_refusal(refusal),
             Cause::AnswerChanged { call, row, .. } => {
                 let row = row.as_ref().and_then(|key| self.peek(|access| self.describe_row(key, access))?.ok());
                 errors::answer_changed(call + 1, row)
             }
-            Cause::ResultTypeChanged(_) => errors::result_type_changed(),
             Cause::AlreadyCommitted(position) => errors::already_committed(*position),
         }
     }

@@ -50,10 +50,11 @@ impl Savepoints {
         Ok(())
     }
 
-    /// Releases the innermost of this name, and those above it.
-    pub fn release(&mut self, name: &str) -> Result<()> {
-        self.innermost = self.all[self.find(name)?].1;
-        Ok(())
+    /// Releases the innermost of this name, and those above it. Returns that one.
+    pub fn release(&mut self, name: &str) -> Result<&Savepoint> {
+        let (savepoint, below) = &self.all[self.find(name)?];
+        self.innermost = *below;
+        Ok(savepoint)
     }
 
     pub fn state(&self) -> Innermost {

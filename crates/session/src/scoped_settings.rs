@@ -81,13 +81,16 @@ impl ScopedSettings {
         SavedSettings { current: self.current.clone(), on_commit: self.on_commit.clone() }
     }
 
-    /// The request id stays as it is, so that one which has been taken does not come back.
+    /// The request id stays as it is, so that one which has been taken does not come back, and one that waits is not lost.
     pub fn restore(&mut self, saved: &SavedSettings) {
         let replaced = std::mem::replace(&mut self.current, saved.current.clone());
+        let lasting_id = self.on_commit.as_ref().unwrap_or(&replaced).request_id.clone();
         self.on_commit.clone_from(&saved.on_commit);
-        for settings in self.on_commit.iter_mut().chain([&mut self.current]) {
-            if settings.request_id.is_some() && settings.request_id != replaced.request_id {
-                Arc::make_mut(settings).request_id = None;
+        let on_commit = self.on_commit.iter_mut().map(|settings| (settings, &lasting_id));
+        let current_id = if saved.on_commit.is_some() { &replaced.request_id } else { &lasting_id };
+        for (settings, request_id) in on_commit.chain([(&mut self.current, current_id)]) {
+            if settings.request_id != *request_id {
+                Arc::make_mut(settings).request_id.clone_from(request_id);
             }
         }
         self.unreported.get_or_insert(replaced);

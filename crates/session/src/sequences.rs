@@ -33,6 +33,13 @@ const TRIES_MAX: usize = 3;
 #[derive(Default)]
 pub struct Stocks(Mutex<BTreeMap<u32, Stock>>);
 
+/// The values for one demand.
+pub struct Drawn {
+    pub values: Vec<Series>,
+    /// Set if any may be from a stock. The run that uses them checks that the counter has not been set since.
+    pub stock_epoch: Option<u32>,
+}
+
 struct Stock {
     /// One that it was filled for, and the epoch of the counter then.
     demand: Demand,
@@ -48,16 +55,20 @@ struct Stock {
 
 impl<H: Host> Runner<H> {
     /// The values for each of `demands`, in the order of their statements.
-    pub async fn draw(&mut self, demands: &[Demand], limit: TimeLimit) -> Result<Vec<Vec<Series>>> {
+    pub async fn draw(&mut self, demands: &[Demand], limit: TimeLimit) -> Result<Vec<Drawn>> {
         let mut totals = BTreeMap::<u32, (Demand, u64)>::new();
         for demand in demands {
             let (total, statements) = totals.entry(demand.key()).or_insert_with(|| (demand.with_count(0), 0));
             (total.count, *statements) = (total.count.saturating_add(demand.count), *statements + 1);
+            total.replaces |= demand.replaces;
         }
         let (now, mut drawn, mut orders) = (self.host.now(), BTreeMap::new(), Vec::new());
+        let mut epochs = BTreeMap::new();
         for (key, (total, statements)) in totals {
             let counter = self.peek(|access| total.peek(access).ok()).flatten();
-            let (values, lacking, extra) = self.shared.stocks.take(&total, statements, counter, now);
+            let (Drawn { values, stock_epoch }, lacking, extra) =
+                self.shared.stocks.take(&total, statements, counter, now);
+            epochs.insert(key, stock_epoch);
             drawn.insert(key, VecDeque::from(values));
             orders.extend((lacking > 0).then(|| (total.with_count(lacking.saturating_add(extra)), lacking)));
         }
@@ -69,7 +80,11 @@ impl<H: Host> Runner<H> {
                 self.shared.stocks.fill(order, epoch, values);
             }
         }
-        Ok(demands.iter().map(|demand| take_front(drawn.entry(demand.key()).or_default(), demand.count)).collect())
+        let share = |demand: &Demand| Drawn {
+            values: take_front(drawn.entry(demand.key()).or_default(), demand.count),
+            stock_epoch: epochs[&demand.key()],
+        };
+        Ok(demands.iter().map(share).collect())
     }
 
     async fn reserve(&mut self, demands: Vec<Demand>, limit: TimeLimit) -> Result<Vec<Reserved>> {
@@ -100,7 +115,7 @@ impl Stocks {
         statements: u64,
         counter: Option<(u32, Option<i64>)>,
         now: Moment,
-    ) -> (Vec<Series>, u64, u64) {
+    ) -> (Drawn, u64, u64) {
         let mut stocks = self.0.lock();
         if stocks.len() >= STOCKS_MAX {
             stocks.clear();
@@ -110,12 +125,13 @@ impl Stocks {
             let is_overtaken = last_reserved != stock.values.back().map(|series| series.last());
             epoch <= stock.epoch && !(is_overtaken && now.since(stock.used_at) >= PERIOD)
         });
-        if !is_good || !stock.demand.has_same_sequence(demand) {
+        if !is_good || demand.replaces || !stock.demand.has_same_sequence(demand) {
             (stock.demand, stock.values) = (demand.clone(), VecDeque::new());
         }
         let recent = stock.count_statements(statements, now);
         let values = take_front(&mut stock.values, demand.count);
         let lacking = demand.count - values.iter().map(|series| series.count).sum::<u64>();
+        let values = Drawn { stock_epoch: (!values.is_empty()).then_some(stock.epoch), values };
         let is_filling = stock.filling_since.is_some_and(|since| now.since(since) < PERIOD);
         if lacking == 0 || is_filling || recent < BUSY_STATEMENTS_MIN {
             return (values, lacking, 0);

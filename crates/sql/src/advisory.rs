@@ -2,8 +2,11 @@
 //!
 //! A lock outlasts runs and transactions, so no run takes one. It asks its session to, as it asks for [values](crate::Draws), and
 //! the next run is told the result. Each session that holds any has one row, which lists them all and is changed only by a
-//! [`Claim`]. Its node writes that row again every few seconds. One that has not been written for a [`TERM`] is deleted by
+//! [`Claim`]. Its node repeats the claim every few seconds. A row that has not been claimed for a [`TERM`] is deleted by
 //! whoever wants one of its locks. Clocks decide only when that happens: a write [requires](require_holder) its session's row.
+//!
+//! A long write runs again if a row that it read has changed. So the time and number of the latest claim are in a second row,
+//! the session's **lease**, which holds no locks and which no write reads.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -119,10 +122,12 @@ impl LockCall {
 impl Claim {
     pub fn make(&self, access: &mut dyn Access) -> Result<ClaimResult> {
         let (key, mut holding) = (holder_key(self.holder, access), self.holding.clone());
+        let lease_key = lease_key(&key);
         let stored = access.get(&key)?.map(|row| decode(&row.value)).transpose()?;
-        match &stored {
+        let lease = access.get(&lease_key)?.map(|row| decode(&row.value)).transpose()?;
+        match lease.as_ref().or(stored.as_ref()).filter(|_| stored.is_some()) {
             None if !holding.held.is_empty() => return Ok(ClaimResult::Lost),
-            Some(stored) if stored.number > holding.number => return Ok(ClaimResult::Busy),
+            Some(latest) if latest.number > holding.number => return Ok(ClaimResult::Busy),
             _ => {}
         }
         let mut result = ClaimResult::Granted;
@@ -137,31 +142,46 @@ impl Claim {
                 result = ClaimResult::Busy;
             }
         }
-        match stored {
-            _ if !holding.held.is_empty() => drop(access.put(key, encoding::encode(&holding).into())?),
-            Some(_) => access.delete(key)?,
-            None => {}
+        if !holding.held.is_empty() {
+            holding.held.sort_unstable();
+            holding.held.dedup();
+            access
+                .put(lease_key, encoding::encode(&Holding { number: holding.number, ..Holding::default() }).into())?;
+            if stored.is_none_or(|stored| stored.held != holding.held || stored.awaited != holding.awaited) {
+                access.put(key, encoding::encode(&holding).into())?;
+            }
+        } else if stored.is_some() {
+            access.delete(key)?;
+            access.delete(lease_key)?;
         }
         Ok(result)
     }
 
     /// Deletes the rows that have run out and are in the way, and those that ran out long ago.
     fn living_others(&self, own: &Bytes, wanted: Lock, access: &mut dyn Access) -> Result<Holdings> {
-        let (mut others, mut span) = (Holdings::new(), Fragment::of(own).span());
+        let (mut rows, mut span) = (BTreeMap::new(), Fragment::of(own).span());
         loop {
             let page = access.scan(&span, Direction::Forward, PAGE_ROWS)?;
-            for (key, row) in page.rows.iter().filter(|(key, _)| key != own) {
-                let (other, age) = (decode(&row.value)?, self.now.since(row.position.tick));
-                if age > TERM && other.blocks(wanted) || age > 100 * TERM {
-                    access.delete(key.clone())?;
-                } else {
-                    others.insert(key.clone(), other);
-                }
-            }
+            rows.extend(page.rows.iter().cloned());
             if !page.advance(&mut span, Direction::Forward) {
-                return Ok(others);
+                break;
             }
         }
+        let mut others = Holdings::new();
+        for (key, row) in rows.iter().filter(|(key, _)| *key != own) {
+            let (other, lease_key) = (decode(&row.value)?, lease_key(key));
+            if other.held.is_empty() {
+                continue;
+            }
+            let age = self.now.since(rows.get(&lease_key).unwrap_or(row).position.tick);
+            if age > TERM && other.blocks(wanted) || age > 100 * TERM {
+                access.delete(key.clone())?;
+                access.delete(lease_key)?;
+            } else {
+                others.insert(key.clone(), other);
+            }
+        }
+        Ok(others)
     }
 }
 
@@ -185,9 +205,11 @@ impl Holding {
     }
 }
 
-/// Fails unless the session still has its locks.
-pub fn require_holder(holder: u64, access: &mut dyn Access) -> Result {
-    access.get(&holder_key(holder, access))?.map(drop).ok_or_else(|| locks_lost().into())
+/// Fails unless the session still has these `locks`. It may have released one since it gave the write up as in doubt.
+pub fn require_holder(holder: u64, locks: &[Lock], access: &mut dyn Access) -> Result {
+    let holding = access.get(&holder_key(holder, access))?.map(|row| decode(&row.value)).transpose()?;
+    let has_all = holding.is_some_and(|holding| locks.iter().all(|lock| holding.held.contains(lock)));
+    if has_all { Ok(()) } else { Err(locks_lost().into()) }
 }
 
 pub fn locks_lost() -> SqlError {
@@ -198,6 +220,13 @@ pub fn locks_lost() -> SqlError {
 
 fn holder_key(holder: u64, access: &dyn Access) -> Bytes {
     Fragment { table: HOLDERS, owner: access.placement().owner_of(access.site()) }.key(&holder.to_be_bytes())
+}
+
+/// The holder's key with its last bit flipped. Holders are random numbers of 64 bits, so that is no other's.
+fn lease_key(holder_key: &[u8]) -> Bytes {
+    let mut key = holder_key.to_vec();
+    *key.last_mut().expect("a key is not empty") ^= 1;
+    key.into()
 }
 
 fn decode(value: &[u8]) -> Result<Holding> {

@@ -23,6 +23,8 @@ pub struct Description {
     pub locks_rows: bool,
     /// Whether it, or any function that it may call, draws from a sequence.
     pub draws: bool,
+    /// Whether it only reads the system catalogs, as the queries do that drivers send unasked.
+    pub is_lookup: bool,
 }
 
 #[derive(Clone, Debug, Encode, Decode)]

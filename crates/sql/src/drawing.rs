@@ -8,7 +8,8 @@
 //! before any of them is shown. So no value is given twice, whatever becomes of the transaction or of the node.
 //!
 //! The exception is a transaction that has made the sequence or set its counter. Nobody else can see that counter yet, so
-//! the transaction draws from it directly.
+//! the transaction draws from it directly. Others meanwhile draw from the counter that they see, so it must not commit if they
+//! have reached the value that it set.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -38,6 +39,34 @@ pub struct Supply {
     /// The calls of advisory locks that its session has made for it, and whether each succeeded.
     #[cbor(n(3), default)]
     pub locks: Vec<(LockCall, bool)>,
+    #[cbor(n(4), default)]
+    origins: Vec<Origin>,
+    /// Set once the statement has been answered from a snapshot.
+    #[n(5)]
+    pub counters_seen: Option<Box<CountersSeen>>,
+}
+
+/// What supplied values of a sequence depend on. The node that got them may not have heard of a `setval` that ended that.
+#[derive(Clone, Debug, Encode, Decode)]
+struct Origin {
+    #[n(0)]
+    key: u32,
+    #[n(1)]
+    floor: Counter,
+    /// The counter's, if they came from a stock.
+    #[n(2)]
+    epoch: Option<u32>,
+}
+
+/// The counters that one statement has found. They move outside transactions, so a replay would find others.
+#[derive(Clone, Debug, Default, Encode, Decode)]
+pub struct CountersSeen {
+    /// Those that it showed, by sequence and by the last value that the transaction had drawn. A replay shows the same.
+    #[n(0)]
+    shown: BTreeMap<(u32, Option<i64>), Option<Counter>>,
+    /// Those that its `setval` replaced.
+    #[n(1)]
+    replaced: BTreeMap<u32, Option<Counter>>,
 }
 
 /// What `currval` and `lastval` answer: each sequence's serial with its last value, and the serial that was last drawn from.
@@ -67,6 +96,9 @@ pub struct Demand {
     sequence: Arc<Sequence>,
     #[n(1)]
     pub count: u64,
+    /// The values that the statement has are from before a `setval`. These replace them, and must not come from a stock.
+    #[cbor(n(2), default)]
+    pub replaces: bool,
 }
 
 /// A site's counter. This is a disk format.
@@ -99,11 +131,20 @@ pub struct Draws {
     earlier: LastValues,
     current: LastValues,
     last_supplied: BTreeMap<u32, i64>,
+    /// The last value that was reserved for any statement so far, whether or not it was used.
+    last_reserved: BTreeMap<u32, i64>,
+    /// By the current statement.
+    counters_seen: Option<Box<CountersSeen>>,
 }
 
 impl Supply {
     /// Adds the `values` that were reserved for `demand`. If they are too few, the site has no more.
-    pub fn add(&mut self, demand: &Demand, values: Vec<Series>) {
+    /// `stock_epoch` is that of the stock that any of them came from.
+    pub fn add(&mut self, demand: &Demand, values: Vec<Series>, stock_epoch: Option<u32>) {
+        if demand.replaces {
+            self.discard(demand.key());
+        }
+        self.origins.push(Origin { key: demand.key(), floor: demand.sequence.floor, epoch: stock_epoch });
         if values.iter().map(|series| series.count).sum::<u64>() < demand.count {
             self.exhausted.push(demand.key());
         }
@@ -114,6 +155,17 @@ impl Supply {
     pub fn given(&self, demand: &Demand) -> (usize, u64) {
         let given = self.values.iter().filter(|(key, _)| *key == demand.key());
         (given.clone().count(), given.map(|(_, series)| series.count).sum())
+    }
+
+    /// For a statement that has been rolled back, and so sets no counter after all.
+    pub fn forget_setval(&mut self) {
+        self.counters_seen.iter_mut().for_each(|seen| seen.replaced.clear());
+    }
+
+    fn discard(&mut self, key: u32) {
+        self.values.retain(|(of, _)| *of != key);
+        self.exhausted.retain(|of| *of != key);
+        self.origins.retain(|origin| origin.key != key);
     }
 }
 
@@ -142,7 +194,7 @@ impl Demand {
     }
 
     pub fn with_count(&self, count: u64) -> Self {
-        Self { sequence: self.sequence.clone(), count }
+        Self { count, ..self.clone() }
     }
 
     /// Whether values that were reserved for one will do for the other.
@@ -173,10 +225,10 @@ impl Demand {
 impl Draws {
     #[inline]
     pub fn begin_statement(&mut self, supply: Option<&Supply>) {
-        let Supply { values, last_values, locks, .. } = &self.supply;
-        if supply.is_some() || !values.is_empty() || last_values.is_some() || !locks.is_empty() {
-            self.supply = supply.cloned().unwrap_or_default();
-        }
+        self.supply = supply.cloned().unwrap_or_default();
+        let values = self.supply.values.iter().filter(|(_, series)| series.count > 0);
+        self.last_reserved.extend(values.map(|(key, series)| (*key, series.last())));
+        self.counters_seen = None;
         // Left by a statement that failed under a savepoint. A run that begins after it would not have them.
         if !self.current.is_empty() {
             (self.current, self.last_supplied) = Default::default();
@@ -203,6 +255,47 @@ impl Draws {
         Some(std::mem::take(&mut self.current))
     }
 
+    /// What the statement's replays must be given, in their supply.
+    pub fn take_counters_seen(&mut self) -> Option<Box<CountersSeen>> {
+        self.counters_seen.take()
+    }
+
+    /// This site's counter as `last_value` shows it: past the transaction's own values, even on a snapshot from before those.
+    pub(crate) fn shown_counter(&mut self, sequence: &Sequence, access: &mut dyn Access) -> Result<Option<Counter>> {
+        if is_own(sequence, access) {
+            return counter(sequence, access);
+        }
+        let key = (sequence.counters.serial, self.last_drawn(sequence, access));
+        if let Some(&shown) = self.supply.counters_seen.as_ref().and_then(|seen| seen.shown.get(&key)) {
+            return Ok(shown);
+        }
+        let shown = moved_to(sequence, counter(sequence, access)?, key.1);
+        self.counters_seen.get_or_insert_default().shown.insert(key, shown);
+        Ok(shown)
+    }
+
+    /// Fails the replay of a `setval` if others have drawn as far as `wanted` since it was answered.
+    pub(crate) fn check_not_overtaken(
+        &mut self,
+        sequence: &Sequence,
+        wanted: Counter,
+        access: &mut dyn Access,
+    ) -> Result {
+        if is_own(sequence, access) {
+            return Ok(());
+        }
+        let (key, found) = (sequence.counters.serial, counter(sequence, access)?);
+        self.counters_seen.get_or_insert_default().replaced.entry(key).or_insert(found);
+        let replaced = self.supply.counters_seen.as_ref().and_then(|seen| seen.replaced.get(&key));
+        let has_moved = replaced.is_some_and(|replaced| *replaced != found);
+        let is_by_others = |found: &Counter| has_moved && self.last_reserved.get(&key) != Some(&found.value);
+        if found.filter(is_by_others).is_some_and(|found| !sequence.is_past(wanted.value, found.value)) {
+            let message = format!("others have drawn from sequence \"{}\" since setval", sequence.name);
+            return Err(fail(sqlstate::SERIALIZATION_FAILURE, message).into());
+        }
+        Ok(())
+    }
+
     /// Notes a value for `currval`, and for `lastval` too if it `was_drawn`.
     pub(crate) fn note(&mut self, sequence: &Sequence, value: i64, was_drawn: bool) {
         self.current.by_serial.insert(sequence.serial, value);
@@ -227,6 +320,10 @@ impl Draws {
 
     fn take(&mut self, sequence: &Arc<Sequence>, access: &mut dyn Access) -> Result<i64> {
         let key = sequence.counters.serial;
+        if self.is_outdated(sequence, access)? {
+            self.supply.discard(key);
+            self.shortfall.demands.push(Demand { sequence: sequence.clone(), count: 0, replaces: true });
+        }
         if let Some((_, series)) = self.supply.values.iter_mut().find(|(of, series)| *of == key && series.count > 0) {
             let value = series.split_off_front(1).first;
             self.last_supplied.insert(key, value);
@@ -237,7 +334,7 @@ impl Draws {
         }
         match self.shortfall.demands.iter_mut().find(|demand| demand.key() == key) {
             Some(demand) => demand.count += 1,
-            None => self.shortfall.demands.push(Demand { sequence: sequence.clone(), count: 1 }),
+            None => self.shortfall.demands.push(Demand { sequence: sequence.clone(), count: 1, replaces: false }),
         }
         let mut counter = match self.guesses.get(&key) {
             Some(&counter) => counter,
@@ -248,30 +345,59 @@ impl Draws {
         Ok(guess.ok_or_else(|| exhausted(sequence, access))?.first)
     }
 
+    /// Whether the statement's values are from before a `setval` that this run can see. Only its first draw looks.
+    fn is_outdated(&mut self, sequence: &Sequence, access: &mut dyn Access) -> Result<bool> {
+        for origin in self.supply.origins.extract_if(.., |origin| origin.key == sequence.counters.serial) {
+            if origin.floor != sequence.floor {
+                return Ok(true);
+            }
+            if let Some(epoch) = origin.epoch
+                && epoch < decode(access.peek(&counter_key(sequence, access))?)?.epoch
+            {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
     /// A counter past every value that this run can see in a row, so that no guess makes a false duplicate.
     fn first_guess(&self, sequence: &Sequence, access: &mut dyn Access) -> Result<Option<Counter>> {
-        let key = sequence.counters.serial;
         let stored = decode(access.peek(&counter_key(sequence, access))?)?.counter;
+        Ok(moved_to(sequence, stored, self.last_drawn(sequence, access)))
+    }
+
+    fn last_drawn(&self, sequence: &Sequence, access: &mut dyn Access) -> Option<i64> {
+        let key = sequence.counters.serial;
         let earlier = access.scratch().get(&scratch_key(LAST_SUPPLIED, key));
         let earlier = earlier.and_then(|bytes| Some(i64::from_be_bytes(*bytes.first_chunk()?)));
-        Ok(match self.last_supplied.get(&key).copied().or(earlier) {
-            Some(value) if stored.is_none_or(|stored| !sequence.is_past(stored.value, value)) => {
-                Some(Counter { value, is_called: true })
-            }
-            _ => stored,
-        })
+        self.last_supplied.get(&key).copied().or(earlier)
     }
+}
+
+/// The `stored` counter, unless the value that was `drawn` is further on.
+fn moved_to(sequence: &Sequence, stored: Option<Counter>, drawn: Option<i64>) -> Option<Counter> {
+    match drawn {
+        Some(value) if stored.is_none_or(|stored| !sequence.is_past(stored.value, value)) => {
+            Some(Counter { value, is_called: true })
+        }
+        _ => stored,
+    }
+}
+
+/// Whether the transaction has written the counter.
+fn is_own(sequence: &Sequence, access: &mut dyn Access) -> bool {
+    access.has_scratch() && access.scratch().get(&scratch_key(OWN_COUNTER, sequence.counters.serial)).is_some()
 }
 
 /// `nextval`. Without `draws`, it moves the counter as part of the transaction.
 pub(crate) fn next_value(sequence: &Arc<Sequence>, draws: Option<&mut Draws>, access: &mut dyn Access) -> Result<i64> {
     access.check_may_write()?;
-    let is_own = access.scratch().get(&scratch_key(OWN_COUNTER, sequence.counters.serial)).is_some();
+    let is_own = is_own(sequence, access);
     let mut draws = draws;
     let value = match draws.as_deref_mut().filter(|_| !is_own) {
         Some(draws) => draws.take(sequence, access)?,
         None => {
-            let reserved = Demand { sequence: sequence.clone(), count: 1 }.reserve(access)?;
+            let reserved = Demand { sequence: sequence.clone(), count: 1, replaces: false }.reserve(access)?;
             reserved.values.first().ok_or_else(|| exhausted(sequence, access))?.first
         }
     };

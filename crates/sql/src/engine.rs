@@ -192,6 +192,9 @@ impl Engine {
         if !matches!(action, Action::Explain(_)) {
             (description.can_write, description.locks_rows) = (unit.writes || unit.locks_rows, unit.locks_rows);
             description.draws = unit.draws;
+            let has_effects = description.can_write || unit.draws || unit.calls_advisory_locks;
+            description.is_lookup =
+                unit.reads_system_tables && unit.requirements.is_empty() && routines.is_empty() && !has_effects;
         }
         let (description, frame_slots, bytes) =
             (Arc::new(description), unit.frame_slots, unit.bytes + bytes_of(&dependencies));

@@ -41,6 +41,9 @@ pub struct ErrorFields {
     pub column: Option<String>,
     #[n(8)]
     pub constraint: Option<String>,
+    /// The notices that its statement raised before it failed, each after its severity. They are sent first.
+    #[n(9)]
+    pub notices: Option<Vec<(String, SqlError)>>,
 }
 
 impl SqlError {
@@ -56,6 +59,7 @@ impl SqlError {
             table: None,
             column: None,
             constraint: None,
+            notices: None,
         }))
     }
 
@@ -100,7 +104,8 @@ impl SqlError {
     /// Roughly the memory that it takes.
     pub fn footprint(&self) -> usize {
         let longer = [&self.detail, &self.hint, &self.context].into_iter().flatten();
-        size_of::<ErrorFields>() + self.message.len() + longer.map(String::len).sum::<usize>()
+        let notices = self.notices.iter().flatten().map(|(_, notice)| notice.footprint()).sum::<usize>();
+        size_of::<ErrorFields>() + self.message.len() + longer.map(String::len).sum::<usize>() + notices
     }
 
     #[cold]

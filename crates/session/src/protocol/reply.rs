@@ -156,6 +156,8 @@ pub fn report(out: &mut Vec<u8>, severity: Severity, error: &SqlError) {
         (b't', error.table.as_deref()),
         (b'c', error.column.as_deref()),
         (b'n', error.constraint.as_deref()),
+        // The name of PostgreSQL's routine is how JDBC and asyncpg know to prepare a statement again.
+        (b'R', crate::errors::is_stale_statement(error).then_some("RevalidateCachedQuery")),
     ];
     message(out, tag, |out| {
         for (code, text) in fields.into_iter().filter_map(|(code, text)| Some((code, text?))) {

@@ -9,7 +9,7 @@ use crate::Host;
 use crate::block::BlockStatus;
 use crate::history::RECEIPT_SETTINGS;
 use crate::protocol::reply::{self, Formats};
-use crate::replies::Style;
+use crate::replies::{Shown, Style};
 use crate::savepoints::Savepoint;
 use crate::settings::{self, KNOWN, Settings};
 use crate::transaction::Ending;
@@ -31,6 +31,8 @@ impl<H: Host> Session<H> {
         parameters: &[Value],
         protocol: Protocol,
     ) -> Result<(), Failure> {
+        // As in PostgreSQL, a transaction's mode is the default from when it began.
+        self.block.fix_read_only(self.settings.default_read_only);
         let tag = match command {
             Command::Engine => unreachable!("the engine's statements become calls"),
             Command::CopyIn { table, insert, options } => return self.copy_in(table, insert, options).await,
@@ -51,7 +53,8 @@ impl<H: Host> Session<H> {
             Command::Savepoint(name) => self.savepoint(name).map(|()| "SAVEPOINT")?,
             Command::Release(name) => {
                 self.require_block("RELEASE SAVEPOINT")?;
-                self.block.savepoints.release(name).map(|()| "RELEASE")?
+                self.block.read_only = self.block.savepoints.release(name)?.read_only;
+                "RELEASE"
             }
             Command::RollbackTo(name) => {
                 self.require_block("ROLLBACK TO SAVEPOINT")?;
@@ -82,10 +85,13 @@ impl<H: Host> Session<H> {
             Command::Declare(declaration) => {
                 return Ok(self.declare(declaration, Statement::plain(&declaration.query), Vec::new())?);
             }
-            Command::Fetch(motion) => return Ok(self.fetch(motion, None).await?),
-            Command::Close(name) => self.cursors.close(name).map(|()| "CLOSE CURSOR")?,
+            Command::Fetch(motion) => return Ok(self.fetch_in_string(motion).await?),
+            Command::Close(name) => {
+                self.cursor(name)?;
+                self.cursors.close(name, self.replies.has_gaps()).map(|()| "CLOSE CURSOR")?
+            }
             Command::CloseAll => {
-                self.cursors.close_all();
+                self.cursors.close_all(self.replies.has_gaps());
                 self.portals.clear();
                 "CLOSE CURSOR ALL"
             }
@@ -120,7 +126,6 @@ impl<H: Host> Session<H> {
             self.warn(&SqlError::new(sqlstate::ACTIVE_SQL_TRANSACTION, "there is already a transaction in progress"));
         }
         self.block.status = BlockStatus::Explicit;
-        self.block.fix_read_only(self.settings.default_read_only);
         self.block.set_modes(modes)
     }
 
@@ -172,8 +177,11 @@ impl<H: Host> Session<H> {
             }
             Discard::All => {
                 self.settings.reset_all()?;
+                // It commits at once, so that no later error in its pipeline brings the settings back.
+                self.settings.end_transaction(true);
+                (self.block.read_only, self.id_for_rerun) = (None, None);
                 self.statements.remove_named();
-                self.cursors.close_all();
+                self.cursors.close_all(false);
                 self.runner.locks.release_for_session();
                 self.runner.last_values = Default::default();
                 "DISCARD ALL"
@@ -206,50 +214,54 @@ impl<H: Host> Session<H> {
     /// No name means `ALL`.
     fn show(&mut self, name: Option<&str>, protocol: Protocol) -> Result<()> {
         let rows = match name {
-            Some(name) => vec![vec![Value::text(self.setting(name).ok_or_else(|| settings::unrecognized(name))?)]],
+            Some(name) => vec![vec![self.shown(name).ok_or_else(|| settings::unrecognized(name))?]],
             None => {
-                let row =
-                    |name: &str| [name, &self.setting(&name.to_lowercase()).unwrap_or_default(), ""].map(Value::text);
-                KNOWN.iter().map(|known| row(known.name).into()).collect()
+                let text = |text: &str| Shown::Value(Value::text(text));
+                let row = |name: &str| vec![text(name), self.shown(&name.to_lowercase()).unwrap_or(text("")), text("")];
+                KNOWN.iter().map(|known| row(known.name)).collect()
             }
         };
-        self.write_setting(name, &rows, &settings::columns(name), protocol);
+        self.write_settings(rows, &settings::columns(name), protocol);
         Ok(())
     }
 
     /// `set_config()` and `current_setting()`: SET and SHOW with parameters. Like those, they are not transactions.
     fn call_settings(&mut self, calls: &[SettingCall], parameters: &[Value], protocol: Protocol) -> Result<()> {
         let row = calls.iter().map(|call| self.call_setting(call, parameters)).collect::<Result<_>>()?;
-        let only_name = if let [only] = calls { text(&only.name, parameters)? } else { None };
-        let only_name = only_name.map(|name| name.to_ascii_lowercase());
-        self.write_setting(only_name.as_deref(), &[row], &settings::call_columns(calls), protocol);
+        self.write_settings(vec![row], &settings::call_columns(calls), protocol);
         Ok(())
     }
 
-    fn call_setting(&mut self, call: &SettingCall, parameters: &[Value]) -> Result<Value> {
+    fn call_setting(&mut self, call: &SettingCall, parameters: &[Value]) -> Result<Shown> {
         let name = text(&call.name, parameters)?.map(|name| name.to_ascii_lowercase());
         if let Some((value, local)) = &call.change {
             let no_name = || SqlError::new(sqlstate::NULL_VALUE_NOT_ALLOWED, "SET requires parameter name");
             self.set(name.as_deref().ok_or_else(no_name)?, text(value, parameters)?.as_deref(), *local)?;
         }
-        let value = name.as_deref().and_then(|name| self.setting(name));
+        let value = name.as_deref().and_then(|name| self.shown(name));
         if let Some(name) = name.as_deref().filter(|_| value.is_none() && !call.missing_ok) {
             return Err(settings::unrecognized(name));
         }
-        Ok(value.into())
+        Ok(value.unwrap_or(Shown::Value(Value::Null)))
     }
 
-    fn write_setting(&mut self, name: Option<&str>, rows: &[Vec<Value>], columns: &[Column], protocol: Protocol) {
+    fn write_settings(&mut self, rows: Vec<Vec<Shown>>, columns: &[Column], protocol: Protocol) {
         if protocol == Protocol::Simple {
             reply::row_description(&mut self.replies.output, columns, &Formats::Text);
         }
-        match RECEIPT_SETTINGS.into_iter().find(|&setting| name == Some(setting)) {
-            // Sent along with a transaction that has no BEGIN, it is about that transaction, which has yet to run.
-            Some(name) if self.replies.has_gaps() && !self.block.has_begun() => {
-                self.replies.leave_gap_for_setting(name)
+        for row in rows {
+            match row.iter().any(|shown| matches!(shown, Shown::Later(_))) {
+                true => self.replies.leave_gap_for_settings(row),
+                false => self.replies.write_settings(row, |_| None),
             }
-            // Text is the same in both formats.
-            _ => rows.iter().for_each(|row| reply::data_row(&mut self.replies.output, row, columns, &Formats::Text)),
+        }
+    }
+
+    fn shown(&self, name: &str) -> Option<Shown> {
+        match RECEIPT_SETTINGS.into_iter().find(|&setting| name == setting) {
+            // Sent along with a transaction that has no BEGIN, it is about that transaction, which has yet to run.
+            Some(name) if self.replies.has_gaps() && !self.block.has_begun() => Some(Shown::Later(name)),
+            _ => self.setting(name).map(|value| Shown::Value(Value::text(value))),
         }
     }
 

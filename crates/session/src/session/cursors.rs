@@ -8,8 +8,9 @@ use tidemark_value::{Result, SqlError, Value, sqlstate};
 
 use super::Session;
 use crate::block::BlockStatus;
+use crate::cursors::Declared;
 use crate::protocol::reply::{self, Formats};
-use crate::replies::Style;
+use crate::replies::{Cursor, Style};
 use crate::transaction::Ending;
 use crate::{Host, errors};
 
@@ -35,30 +36,49 @@ impl<H: Host> Session<H> {
     /// The columns of a cursor, if there is one. Its query, and any calls before it, are answered first.
     pub(super) async fn cursor_columns(&mut self, name: &str) -> Result<Option<Vec<Column>>> {
         Box::pin(self.execute_calls(Ending::StayOpen)).await?;
-        Ok(self.cursors.columns(name))
+        Ok(self.cursors.get(name).ok().and_then(Declared::columns))
     }
 
-    /// In the extended protocol, `described` has the columns that the client has been told of, and the formats that it wants.
-    pub(super) async fn fetch(
+    /// FETCH or MOVE in a query string. Its client is not waiting yet, so if it can, this leaves the transaction in one piece.
+    pub(super) async fn fetch_in_string(&mut self, motion: &Motion) -> Result<()> {
+        let has_iso_intervals = self.settings.has_iso_intervals;
+        if self.replies.has_gaps() && self.cursor(&motion.cursor)?.always_allows(motion.way) {
+            let cursor = self.cursor(&motion.cursor)?;
+            self.replies.leave_gap_for_motion(cursor, motion.clone(), has_iso_intervals);
+            return Ok(());
+        }
+        Box::pin(self.execute_calls(Ending::StayOpen)).await?;
+        let cursor = self.cursor(&motion.cursor)?;
+        self.replies.write_motion(&cursor, motion, None, has_iso_intervals, &mut self.runner.host).await
+    }
+
+    /// FETCH or MOVE as a portal, whose client has been `told` of these columns. If it is read `in_parts`, this returns its rows.
+    pub(super) async fn fetch_in_portal(
         &mut self,
         motion: &Motion,
-        described: Option<(Option<&[Column]>, Formats)>,
-    ) -> Result<()> {
+        told: Option<&[Column]>,
+        formats: &Formats,
+        in_parts: bool,
+    ) -> Result<Option<Cursor>> {
         let columns = self.cursor_columns(&motion.cursor).await?.filter(|_| motion.returns_rows);
-        if columns.is_some() && described.as_ref().is_some_and(|(told, _)| *told != columns.as_deref()) {
+        if columns.is_some() && told != columns.as_deref() {
             return Err(errors::result_type_changed());
         }
-        let (rows, count) = self.cursors.advance(motion)?;
-        if let Some(columns) = &columns {
-            if described.is_none() {
-                reply::row_description(&mut self.replies.output, columns, &Formats::Text);
-            }
-            let formats = described.map_or(Formats::Text, |(_, formats)| formats);
-            let write = |out: &mut Vec<u8>, row: &[Value]| reply::data_row(out, row, columns, &formats);
-            self.replies.write_rows(&rows, write, &mut self.runner.host).await;
+        let (cursor, has_iso_intervals) = (self.cursor(&motion.cursor)?, self.settings.has_iso_intervals);
+        if in_parts && columns.is_some() {
+            return self.replies.keep_motion(&cursor, motion, formats, has_iso_intervals).map(Some);
         }
-        let verb = if motion.returns_rows { "FETCH" } else { "MOVE" };
-        reply::command_complete(&mut self.replies.output, format_args!("{verb} {count}"));
-        Ok(())
+        self.replies.write_motion(&cursor, motion, Some(formats), has_iso_intervals, &mut self.runner.host).await?;
+        Ok(None)
+    }
+
+    /// In PostgreSQL a portal is a cursor too.
+    pub(super) fn cursor(&mut self, name: &str) -> Result<Declared> {
+        let (what, hint) = ("FETCH, MOVE or CLOSE on a portal", "Execute the portal with a row limit, or use DECLARE.");
+        let is_portal = self.portals.get_mut(name).is_ok();
+        self.cursors
+            .get(name)
+            .cloned()
+            .map_err(|error| if is_portal { SqlError::unsupported(what, hint) } else { error })
     }
 }

@@ -85,9 +85,13 @@ impl<H: Host> Session<H> {
         }
         let sent_as = formats(&bind.parameter_format_codes, supplied, "parameter")?;
         let sent = SentParameters { prepared: prepared.clone(), formats: sent_as, data: bind.parameters };
-        let values = match sent.read_briefly()? {
+        let values = match sent.read_briefly().transpose() {
             Some(values) => values,
-            None => Box::pin(self.read_in_background(sent)).await?,
+            None => Box::pin(self.read_in_background(sent)).await,
+        };
+        let values = match values {
+            Ok(values) => values,
+            Err(error) => return Err(Box::pin(self.explain_bad_parameter(&prepared, error)).await),
         };
         self.block.reserve(values.iter().map(Value::footprint).sum())?;
         let formats = match prepared.columns() {
@@ -102,9 +106,26 @@ impl<H: Host> Session<H> {
         {
             self.exchange.unsent = Unsent::Bound;
         }
-        self.portals.bind(name, prepared, formats, values)?;
+        self.portals.bind(name, prepared, formats, values, self.settings.search_path())?;
         reply::bare(&mut self.replies.output, reply::BIND_COMPLETE);
         Ok(())
+    }
+
+    /// A write's parameter may be bad only for the type that it has in this node's older schema.
+    async fn explain_bad_parameter(&mut self, prepared: &Prepared, error: SqlError) -> SqlError {
+        let Kind::Query(statement, description) = &prepared.kind else { return error };
+        let is_due = description.can_write && error.code.as_str().starts_with("22");
+        let Some(parameters) = statement.declared.clone().filter(|_| is_due) else { return error };
+        let asked = Statement { text: statement.text.clone(), parameters, results: None, declared: None };
+        let (job, limit) = self.describe_job(Arc::new(asked));
+        match self.runner.describe_at_present(job, limit).await {
+            Ok(Some((Ok(now), position))) if now.parameters != statement.parameters => {
+                self.history.note_seen(position);
+                self.id_for_rerun = self.settings.take_request_id().map(|request_id| (request_id, statement.clone()));
+                errors::parameter_types_changed()
+            }
+            _ => error,
+        }
     }
 
     async fn read_in_background(&mut self, sent: SentParameters) -> Result<Vec<Value>> {
@@ -161,8 +182,9 @@ impl<H: Host> Session<H> {
         if has_failed && let Ok(portal) = self.portals.get_mut(&name) {
             self.block.check_accepts(portal.prepared.command())?;
         }
-        let Portal { prepared, formats, progress, .. } =
+        let Portal { prepared, formats, progress, search_path, .. } =
             self.portals.start(&name).map_err(|error| missing_portal(error, has_failed))?;
+        self.block.check_accepts(prepared.command())?;
         let fetch =
             |cursor, formats| Fetch { cursor, formats, rows_max: rows_max.map_or(usize::MAX, |it| it as usize) };
         match (&prepared.kind, progress) {
@@ -170,16 +192,30 @@ impl<H: Host> Session<H> {
             (Kind::Command(command), PortalProgress::Bound(values)) => {
                 Box::pin(self.command(command, &values, Protocol::Extended)).await?
             }
+            (Kind::Declare(..) | Kind::Query(..), PortalProgress::Bound(_) | PortalProgress::Overtaken)
+                if search_path.as_deref() != self.settings.search_path() =>
+            {
+                let what = "a change of search_path between the Bind and the Execute of a statement";
+                return Err(SqlError::unsupported(what, "Execute the statement directly after binding it.").into());
+            }
             (Kind::Declare(declaration, query), PortalProgress::Bound(values)) => {
                 self.declare(declaration, query.clone(), values)?
             }
             (Kind::Fetch(motion, columns), PortalProgress::Bound(_)) => {
-                Box::pin(self.fetch(motion, Some((columns.as_deref(), formats)))).await?
+                let fetched = Box::pin(self.fetch_in_portal(motion, columns.as_deref(), &formats, rows_max.is_some()));
+                if let Some(cursor) = fetched.await? {
+                    self.portals.get_mut(&name)?.progress = PortalProgress::Fetching(cursor.clone());
+                    Box::pin(self.replies.fetch(fetch(cursor, formats), &mut self.runner.host)).await;
+                }
             }
             (Kind::Query(statement, description), PortalProgress::Bound(values)) => {
-                let mut call = Call { rows_max, ..Call::new(statement.clone(), Input::Parameters(values)) };
+                let mut call = Call {
+                    rows_max,
+                    is_lookup: description.is_lookup,
+                    ..Call::new(statement.clone(), Input::Parameters(values))
+                };
                 let style = match unsent {
-                    _ if rows_max.is_some() => {
+                    _ if rows_max.is_some() && description.columns.is_some() => {
                         let cursor = Cursor::default();
                         self.portals.get_mut(&name)?.progress = PortalProgress::Fetching(cursor.clone());
                         Style::Fetch(fetch(cursor, formats))
@@ -228,10 +264,18 @@ impl<H: Host> Session<H> {
 
     /// Describes a statement under the schema that it would run on now.
     pub(super) async fn describe(&mut self, statement: Arc<Statement>) -> Result<Arc<Description>> {
+        let (job, limit) = self.describe_job(statement);
+        let (description, caught_up_to) = self.runner.describe(job, self.block.transaction.as_deref(), limit).await?;
+        caught_up_to.into_iter().for_each(|position| self.history.note_seen(position));
+        Ok(description)
+    }
+
+    fn describe_job(&mut self, statement: Arc<Statement>) -> (describe::Describe, TimeLimit) {
         let (began, transaction) = (self.host().now(), self.block.transaction.as_deref());
         let runs_at = transaction.and_then(|transaction| transaction.position()).or(self.settings.at);
         let job = describe::Describe {
             schema_changes: transaction.and_then(|transaction| transaction.schema_changes()),
+            has_schema_change_failed: false,
             runs_at: self.history.stalled_position(&statement.text).or(runs_at),
             statement,
             identity: self.runner.identity.clone(),
@@ -243,11 +287,7 @@ impl<H: Host> Session<H> {
                 workload: Workload::Read,
             },
         };
-
-        let limit = TimeLimit { began, timeout: self.settings.statement_timeout };
-        let (description, caught_up_to) = self.runner.describe(job, limit).await?;
-        caught_up_to.into_iter().for_each(|position| self.history.note_seen(position));
-        Ok(description)
+        (job, TimeLimit { began, timeout: self.settings.statement_timeout })
     }
 
     async fn prepare(&mut self, text: &str, declared: Vec<u32>) -> Result<(Vec<u32>, Kind)> {
@@ -256,7 +296,7 @@ impl<H: Host> Session<H> {
             Type::from_oid(oid).ok_or_else(|| SqlError::unsupported(format_args!("the type with OID {oid}"), hint))
         };
         let types = declared.iter().map(type_of).collect::<Result<Vec<_>>>()?;
-        let asked = Arc::new(Statement { text: text.to_owned(), parameters: types, results: None });
+        let asked = Arc::new(Statement { text: text.to_owned(), parameters: types, results: None, declared: None });
         let description = self.describe(asked.clone()).await?;
         let oid = |(index, inferred): (usize, &Type)| match asked.parameters.get(index) {
             None | Some(Type::Unknown) => inferred.oid(),
@@ -264,7 +304,9 @@ impl<H: Host> Session<H> {
         };
         let oids = description.parameters.iter().enumerate().map(oid).collect();
         let results = Some(description.columns.clone().unwrap_or_default());
-        let statement = Statement { text: text.to_owned(), parameters: description.parameters.clone(), results };
+        let declared = (asked.parameters != description.parameters).then(|| asked.parameters.clone());
+        let statement =
+            Statement { text: text.to_owned(), parameters: description.parameters.clone(), results, declared };
         Ok((oids, Kind::Query(Arc::new(statement), description)))
     }
 }

@@ -9,11 +9,12 @@ mod extended;
 mod simple;
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use tidemark_base::{Access, MemoryPool, Moment, Position, Workload};
 use tidemark_core::Refusal;
 use tidemark_core::Sender;
-use tidemark_executor::{Call, Identity, Input, Nesting, Program, catch_panic};
+use tidemark_executor::{Call, Identity, Input, Nesting, Program, Statement, catch_panic};
 use tidemark_value::{Result, SqlError, SqlState, sqlstate};
 
 use self::extended::Unsent;
@@ -79,6 +80,9 @@ pub struct Session<H: Host> {
     replies: Replies,
     history: History,
     exchange: Exchange,
+    /// The request id of a transaction that failed because a statement must be prepared again, and its first statement. Drivers
+    /// do that and send it again unasked, so the id goes to the next query if that is the same.
+    id_for_rerun: Option<(String, Arc<Statement>)>,
 }
 
 /// The state of the messages between one ReadyForQuery and the next.
@@ -114,6 +118,7 @@ impl<H: Host> Session<H> {
             replies: Replies::new(memory.clone()),
             history: History::new(login.position),
             exchange: Exchange::default(),
+            id_for_rerun: None,
             runner: Runner::new(host, shared, login.location, login.identity, sender),
             memory,
         }
@@ -154,6 +159,7 @@ impl<H: Host> Session<H> {
             Err(Failure::Hangup(hangup)) => return Err(hangup),
             Err(Failure::Error(error)) => Box::pin(self.fail(error)).await,
         }
+        self.settle_locks().await;
         if ends_exchange { self.end_exchange().await } else { self.flush_between_messages().await }
     }
 
@@ -167,13 +173,13 @@ impl<H: Host> Session<H> {
             tag::COPY_DATA | tag::COPY_DONE | tag::COPY_FAIL => {}
             tag::FUNCTION_CALL => return Err(SqlError::unsupported("the function call message", "Use SELECT.").into()),
             tag::QUERY | tag::PARSE | tag::BIND | tag::DESCRIBE | tag::EXECUTE | tag::CLOSE => {
-                self.block.reserve(frame.body.len() + MESSAGE_OVERHEAD_BYTES)?;
+                self.block.reserve_message(frame.body.len() + MESSAGE_OVERHEAD_BYTES)?;
                 self.exchange.arrived = self.host().now();
                 let written = self.replies.output.len();
                 match frame.tag {
                     tag::QUERY => self.query(frame).await?,
-                    tag::PARSE => Box::pin(self.parse(frame)).await?,
-                    tag::BIND => self.bind(frame, unsent).await?,
+                    tag::PARSE => Box::pin(self.parse(frame)).await.inspect_err(|it| self.drop_request_id(it))?,
+                    tag::BIND => self.bind(frame, unsent).await.inspect_err(|it| self.drop_request_id(it))?,
                     tag::DESCRIBE => {
                         if let Some(cursor) = self.describe_message(frame, unsent)? {
                             Box::pin(self.describe_cursor(&cursor)).await?;
@@ -187,6 +193,20 @@ impl<H: Host> Session<H> {
             other => return Err(Hangup::violation(format!("invalid frontend message type {other}")).into()),
         }
         Ok(())
+    }
+
+    /// For a query that fails before it is a call. The id was meant for it, and must not go to the next. But a driver that finds its
+    /// prepared statement gone sends the query again unasked.
+    fn drop_request_id(&mut self, error: &SqlError) {
+        if error.code != sqlstate::INVALID_SQL_STATEMENT_NAME {
+            self.settings.take_request_id();
+        }
+    }
+
+    /// Whether the next query may come under a request id.
+    fn has_request_id(&self) -> bool {
+        let is_named = self.block.transaction.as_ref().is_some_and(|transaction| transaction.has_request_id());
+        is_named || self.settings.request_id.is_some() || self.id_for_rerun.is_some()
     }
 
     /// Counts the replies beyond the first `written` bytes, if they are stuck behind a gap.
@@ -214,21 +234,22 @@ impl<H: Host> Session<H> {
         if std::mem::take(&mut self.exchange.wants_flush) {
             if let Err(error) = Box::pin(self.execute_calls(Ending::StayOpen)).await {
                 Box::pin(self.fail(error)).await;
+                self.settle_locks().await;
             }
             self.exchange.unsent = Unsent::Nothing;
             // The host has read ahead while the calls ran, so whole messages may be waiting.
             return self.replies.flush(&mut self.runner.host).await;
         }
-        self.receive().await?;
+        self.receive(self.settings.idle_in_transaction_timeout).await?;
         // A cancel request that came while nothing ran means nothing.
         self.host().take_cancel_request();
         Ok(())
     }
 
-    async fn receive(&mut self) -> Result<(), Hangup> {
+    async fn receive(&mut self, idle_timeout: Option<Duration>) -> Result<(), Hangup> {
         // An open transaction keeps old versions on the disk, so it may not sit for ever.
         let is_open = self.block.transaction.is_some() || self.block.has_begun();
-        let idle_max = self.settings.idle_in_transaction_timeout.unwrap_or(self.runner.shared.limits.stall_max);
+        let idle_max = idle_timeout.unwrap_or(self.runner.shared.limits.stall_max);
         let is_at_rest = !is_open && !self.exchange.has_begun;
         if self.host().receive(is_open.then_some(idle_max), is_at_rest).await? {
             return Ok(());
@@ -237,12 +258,16 @@ impl<H: Host> Session<H> {
         Err(SqlError::new(sqlstate::IDLE_IN_TRANSACTION_SESSION_TIMEOUT, message).into())
     }
 
-    /// Sends ReadyForQuery.
-    async fn end_exchange(&mut self) -> Result<(), Hangup> {
-        self.exchange = Exchange::default();
+    /// Others must find a lock free by the time that its client hears of the release.
+    async fn settle_locks(&mut self) {
         if self.runner.locks.is_row_stale() {
             Box::pin(self.runner.settle_locks()).await;
         }
+    }
+
+    /// Sends ReadyForQuery.
+    async fn end_exchange(&mut self) -> Result<(), Hangup> {
+        self.exchange = Exchange::default();
         if let Some(before) = self.settings.take_unreported() {
             self.report_settings(Some(&before));
         }
@@ -253,7 +278,9 @@ impl<H: Host> Session<H> {
     /// Adds a call to the transaction, and leaves a gap for its answer.
     fn add_call(&mut self, call: Call, style: Style) -> Result<()> {
         if self.portals.has_bound_queries() && self.may_write(&call) {
-            for EarlyCall { statement, parameters, cursor } in self.portals.start_before_write() {
+            for EarlyCall { statement, parameters, cursor } in
+                self.portals.start_before_write(self.settings.search_path())
+            {
                 self.add_call(Call::new(statement, Input::Parameters(parameters)), Style::Keep(cursor))?;
             }
         }
@@ -265,10 +292,20 @@ impl<H: Host> Session<H> {
         let call = Call { settings: self.settings.changed.clone(), has_cursors: !self.cursors.is_empty(), ..call };
         let transaction = self.block.transaction.take().unwrap_or_else(|| self.begin_transaction());
         let transaction = self.block.transaction.insert(transaction);
-        self.settings.take_request_id().map_or(Ok(()), |request_id| transaction.name(request_id))?;
+        // A driver may send a look-up of its own between the SET and the query that the id is for.
+        if !call.is_lookup {
+            let rerun = self.id_for_rerun.take().filter(|(_, statement)| statement.text == call.statement.text);
+            let request_id = self.settings.take_request_id().or(rerun.map(|(request_id, _)| request_id));
+            request_id.map_or(Ok(()), |request_id| transaction.name(request_id))?;
+        }
         transaction.add(call, self.exchange.arrived, &self.settings)?;
         let savepoints = self.block.savepoints.state();
-        let checkpoint = Checkpoint { block: self.block.status, savepoints, statements: self.statements.savepoint() };
+        let checkpoint = Checkpoint {
+            block: self.block.status,
+            savepoints,
+            statements: self.statements.savepoint(),
+            cursors_closed: self.cursors.provisional_closes(),
+        };
         let Settings { notice_level, has_iso_intervals, .. } = *self.settings;
         self.replies.leave_gap(AnswerGap {
             style,
@@ -324,6 +361,7 @@ impl<H: Host> Session<H> {
             self.runner.discard_validations().await;
         }
         self.forget_transaction(ending == Ending::Commit, BlockStatus::None);
+        self.settle_locks().await;
         Ok(())
     }
 
@@ -342,6 +380,9 @@ impl<H: Host> Session<H> {
                 false,
                 if self.block.has_begun() { BlockStatus::Failed } else { BlockStatus::None },
             );
+        }
+        for (severity, notice) in error.notices.iter().flatten() {
+            reply::report(&mut self.replies.output, Severity::Notice(severity), notice);
         }
         reply::report(&mut self.replies.output, Severity::Error, &error);
         // Some drivers wait for an error without having sent a Flush.
@@ -365,6 +406,7 @@ impl<H: Host> Session<H> {
             self.block.spare = Some(transaction.update_spare(self.block.spare.take(), memory));
         }
         let limit = TimeLimit { began: self.host().now(), timeout: transaction.timeout(&self.settings) };
+        let request = (!self.block.has_begun()).then(|| transaction.request()).flatten();
         // A transaction that has had an answer is seen through, however busy the node is.
         let (conclusion, is_write) = if transaction.has_answered() || self.host().admits(limit.began) {
             self.runner.execute(transaction, ending, self.block.has_begun(), self.history.newest_seen(), limit).await
@@ -391,6 +433,9 @@ impl<H: Host> Session<H> {
             Conclusion::InDoubt => (None, Some(errors::outcome_unknown())),
             Conclusion::Failed(results, cause) => {
                 let error = self.runner.explain(&cause);
+                if matches!(cause, Cause::StaleStatement(..)) {
+                    self.id_for_rerun = request;
+                }
                 self.history.note_failure(cause, results.as_ref().map(|it| &it.receipt));
                 (results, Some(error))
             }
@@ -410,11 +455,11 @@ impl<H: Host> Session<H> {
             warning.inspect(|warning| self.replies.warn_before_answers(warning, self.settings.notice_level));
             answers
         });
-        let (mut savepoint, has_failed) = (None, error.is_some());
+        let (mut undone_to, has_failed) = (None, error.is_some());
         if let Some(error) = error {
             let checkpoint = self.replies.discard_from(answers.len(), error);
             let is_commit_error = error.context.is_none() && COMMIT_ERRORS.contains(&error.code);
-            savepoint = checkpoint.map(|checkpoint| checkpoint.statements);
+            undone_to = checkpoint;
             checkpoint.inspect(|checkpoint| self.block.savepoints.go_back_to(checkpoint.savepoints));
             self.block.status = match checkpoint {
                 Some(checkpoint) if ending != Ending::Commit || !is_commit_error => checkpoint.block,
@@ -422,7 +467,8 @@ impl<H: Host> Session<H> {
                 _ => self.block.status,
             };
         }
-        self.statements.release_savepoints(savepoint);
+        self.statements.release_savepoints(undone_to.map(|checkpoint| checkpoint.statements));
+        self.cursors.settle_closes(undone_to.map(|checkpoint| checkpoint.cursors_closed));
         let (history, Runner { host, location, .. }) = (&self.history, &mut self.runner);
         let show = |name: &str| history.show(name, &location.plan.placement);
         // The client now believes in other columns than the unnamed statement has, and must not execute it again.

@@ -18,7 +18,8 @@ use crate::{Host, errors};
 impl<H: Host> Session<H> {
     pub(super) async fn query(&mut self, frame: Frame) -> Result<(), Failure> {
         frame.check_strings(1)?;
-        let (query, parts) = self.runner.split(frame.decode::<Query>()?.query, self.settings.statement_timeout).await?;
+        let split = self.runner.split(frame.decode::<Query>()?.query, self.settings.statement_timeout).await;
+        let (query, parts) = split.inspect_err(|error| self.drop_request_id(error))?;
         self.statements.remove("");
         if parts.is_empty() {
             reply::bare(&mut self.replies.output, reply::EMPTY_QUERY);
@@ -35,7 +36,8 @@ impl<H: Host> Session<H> {
                 start += query[counted..range.start].chars().count() as u32;
                 counted = range.start;
                 let call = Call::new(Statement::plain(&query[range.clone()]), Input::Parameters(Vec::new()));
-                self.add_call(call, Style::Simple { start })?;
+                let is_lookup = self.has_request_id() && Box::pin(self.is_lookup(&call.statement)).await;
+                self.add_call(Call { is_lookup, ..call }, Style::Simple { start })?;
             } else {
                 let written = self.replies.output.len();
                 Box::pin(self.command(command, &[], Protocol::Simple)).await?;
@@ -50,6 +52,13 @@ impl<H: Host> Session<H> {
         Ok(self.answer_or_commit().await?)
     }
 
+    /// See [`tidemark_sql::Description::is_lookup`]. Most statements need not be compiled to tell.
+    async fn is_lookup(&mut self, statement: &Arc<Statement>) -> bool {
+        let text = statement.text.to_ascii_lowercase();
+        let may_be = !statement.is_write() && (text.contains("pg_") || text.contains("information_schema"));
+        may_be && self.describe(statement.clone()).await.is_ok_and(|description| description.is_lookup)
+    }
+
     /// Gathers all the data first. It is then one call like any other.
     pub(super) async fn copy_in(&mut self, table: &str, insert: &str, options: &CopyOptions) -> Result<(), Failure> {
         if self.block.is_read_only(self.settings.default_read_only) {
@@ -59,6 +68,7 @@ impl<H: Host> Session<H> {
         self.execute_calls(Ending::StayOpen).await?;
         let description = self.describe(Statement::plain(insert)).await.map_err(|mut error| {
             error.position = None;
+            self.drop_request_id(&error);
             error
         })?;
         let parameters = description.parameters.clone();
@@ -68,7 +78,8 @@ impl<H: Host> Session<H> {
 
         let data = self.receive_copy_data().await?.into();
         let input = Input::Copy(Box::new(CopyData { table: table.to_owned(), options: options.clone(), data }));
-        let statement = Arc::new(Statement { text: insert.to_owned(), parameters, results: None });
+        let statement =
+            Arc::new(Statement { text: insert.to_owned(), parameters, results: None, declared: Some(Vec::new()) });
         Ok(self.add_call(Call::new(statement, input), Style::CopyIn)?)
     }
 
@@ -76,7 +87,8 @@ impl<H: Host> Session<H> {
         let mut data = Vec::new();
         loop {
             let Some(frame) = self.host().next_message()? else {
-                self.receive().await?;
+                // A COPY is under way, and its transaction is not idle.
+                self.receive(None).await?;
                 if self.host().take_cancel_request() {
                     return Err(errors::cancelled().into());
                 }

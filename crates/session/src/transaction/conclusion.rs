@@ -60,9 +60,24 @@ pub enum Cause {
         retry_hint: Option<Box<RetryHint>>,
     },
     /// The statement was prepared under another schema than the one at the position where it ran.
-    ResultTypeChanged(Arc<Statement>),
+    StaleStatement(Arc<Statement>, SqlError),
     /// An earlier attempt has committed, at the position in the results, and its answers cannot be repeated.
     AlreadyCommitted(Position),
+}
+
+impl Conclusion {
+    /// How many of the unanswered calls have run, as far as their client is told. One that failed on its own counts, as it may
+    /// have got some way, but not one that was refused.
+    pub fn calls_run(&self) -> usize {
+        match self {
+            Self::Open(_, results) | Self::Committed(results) | Self::RolledBack(results) => results.answers.len(),
+            Self::Failed(Some(results), cause) | Self::CallFailed(_, results, cause) => {
+                let refusals = [sqlstate::FEATURE_NOT_SUPPORTED, sqlstate::REQUEST_ID_TAKEN];
+                results.answers.len() + usize::from(matches!(cause, Cause::Error(it) if !refusals.contains(&it.code)))
+            }
+            Self::Failed(None, _) | Self::InDoubt => 0,
+        }
+    }
 }
 
 impl Receipt {

@@ -3,10 +3,11 @@
 use tidemark_base::{Access, Workload};
 use tidemark_core::{Snapshot, Step};
 use tidemark_executor::{End, Report};
-use tidemark_sql::{Demand, LastValues, Rights, Series, Shortfall};
+use tidemark_sql::{Demand, LastValues, Rights, Shortfall};
 
 use super::Transaction;
 use crate::job::Attempt;
+use crate::sequences::Drawn;
 
 /// A call that comes back this often for one sequence keeps stopping at a guess, and is given twice as much each time.
 const EXACT_ROUNDS_MAX: usize = 3;
@@ -44,14 +45,17 @@ impl Transaction {
         &mut self,
         shortfalls: &Shortfalls,
         demands: &[Demand],
-        values: Vec<Vec<Series>>,
+        values: Vec<Drawn>,
         last_values: &LastValues,
     ) {
         let mut drawn = demands.iter().zip(values);
         for (index, shortfall) in shortfalls {
             let Some(call) = self.program.calls.get_mut(*index) else { continue };
             let supply = call.supply.get_or_insert_default();
-            drawn.by_ref().take(shortfall.demands.len()).for_each(|(demand, values)| supply.add(demand, values));
+            drawn
+                .by_ref()
+                .take(shortfall.demands.len())
+                .for_each(|(demand, it)| supply.add(demand, it.values, it.stock_epoch));
             if shortfall.lacks_last_values {
                 supply.last_values = Some(last_values.clone());
             }

@@ -75,6 +75,7 @@ impl Interactive {
     /// Goes on with the snapshot of `other`, on which the same calls have run.
     pub fn take_snapshot_of(&mut self, other: Self) {
         (self.snapshot, self.has_written) = (other.snapshot, self.has_written || other.has_written);
+        self.has_just_replayed = other.has_just_replayed;
     }
 
     /// See [`Snapshot::may_miss_commit`].

@@ -9,8 +9,10 @@ use std::sync::Arc;
 
 use tidemark_base::{Position, Stop, Workload};
 use tidemark_core::{Freshness, ReadRequest, Refusal, SchemaVersion};
-use tidemark_executor::{Answer, Guard, Identity, Report, Statement, catch_panic, errors, grantee_of, rights_of};
-use tidemark_sql::{Error, Group, Rights};
+use tidemark_executor::{
+    Answer, Call, End, Guard, Identity, Report, Statement, catch_panic, errors, grantee_of, rights_of,
+};
+use tidemark_sql::{Error, Group, Rights, Tag};
 use tidemark_value::{SqlError, sqlstate};
 
 use super::interactive::{Calls, Interactive};
@@ -29,6 +31,8 @@ pub enum LocalResult {
         report: Report,
         receipt: Receipt,
         rights: Rights,
+        /// See [`Transaction::is_fruitless_write`].
+        is_fruitless_write: bool,
     },
     NeedsLeader,
     /// The same, once it has these values of sequences.
@@ -147,12 +151,39 @@ impl Transaction {
         // Nothing has taken effect, so unlike a commit this can still be refused for the memory that it takes.
         let written_bytes = self.interactive.as_ref().map_or(0, |interactive| interactive.footprint());
         let answer_bytes = report.answers.iter().map(Answer::footprint).sum();
+        let is_fruitless_write = rights.may_write() && self.is_fruitless_write(&report, attempt);
         Progress::Done(
             match self.memory.resize(written_bytes).and_then(|()| self.memory.check_available(answer_bytes)) {
-                Ok(()) => LocalResult::Ran { report, receipt, rights },
+                Ok(()) => LocalResult::Ran { report, receipt, rights, is_fruitless_write },
                 Err(error) => LocalResult::Failed(Cause::Error(error)),
             },
         )
+    }
+
+    /// Whether a statement that can write has failed, or has changed nothing. Its client may act on that without a COMMIT
+    /// that reaches the leader, so nothing later would show that the answer came from too old a view.
+    fn is_fruitless_write(&self, Report { answers, end }: &Report, attempt: &Attempt) -> bool {
+        let mut writes = answers.iter().filter(|answer| answer.can_write);
+        match end {
+            End::Done => writes
+                .any(|it| !self.has_written() || matches!(it.tag, Tag::Insert(0) | Tag::Update(0) | Tag::Delete(0))),
+            End::Failed(error) if !errors::is_accidental(error) => {
+                let failed = self.unanswered().get(answers.len()).filter(|call| !call.read_only);
+                let can_write = |call: &Call| {
+                    let newest =
+                        ReadRequest { freshness: Freshness::default(), previous: Position::MIN, ..self.demands.read };
+                    let (identity, statements) = (self.program.identity.as_deref(), || [&call.statement].into_iter());
+                    match classify(identity, call.search_path(), statements, newest, attempt) {
+                        Progress::Done((found, _)) => found.can_write == Ok(true),
+                        _ => true,
+                    }
+                };
+                writes.next().is_some()
+                    || self.possible_writes().any(|statement| statement.looks_like_write())
+                    || failed.is_some_and(can_write)
+            }
+            _ => false,
+        }
     }
 
     fn run_on_view(&self, rights: Rights, attempt: &Attempt) -> Progress<(Report, Receipt)> {

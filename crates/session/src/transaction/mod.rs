@@ -9,11 +9,12 @@
 //!   Transaction ──> Running ─────────────────────────────────────> AtLeader ──> Committed, InDoubt,
 //!       ^            │ ^ │                                            │          RolledBack or Failed
 //!       │            │ │ ├─> CatchingUp   a name or right is missing  │
+//!       │            │ │ ├─> Confirming   a write did nothing        │
 //!       │            │ │ ├─> Queueing     FOR UPDATE, or a retry      │
 //!       │            │ │ ├─> Refreshing   it has read a group's rows  │
 //!       │            │ │ ├─> Drawing      sequence values, locks <────┤
 //!       │            │ │ ├─> Validating   a new unique index  <───────┘
-//!       │            │ └─┘   (these five run it again)
+//!       │            │ └─┘   (these six run it again)
 //!       │            v
 //!       │          CheckingRequestId, if it has one
 //!       │            │
@@ -41,6 +42,7 @@ use std::time::Duration;
 use tidemark_base::{Moment, Position, Workload};
 use tidemark_core::{Freshness, ReadRequest};
 use tidemark_executor::{Answer, Call, Program, Read, Statement, errors};
+use tidemark_sql::advisory::Lock;
 use tidemark_value::{Result, SqlError, sqlstate};
 
 pub use self::conclusion::{Cause, Conclusion, Receipt, Results};
@@ -69,6 +71,10 @@ pub struct Transaction {
     request_id: Option<String>,
     /// Whether the leader has been asked if the id is used.
     has_checked_request_id: bool,
+    /// Whether its `demands` keep it at or after all that its site had acknowledged when it began.
+    has_seen_present: bool,
+    /// Whether it has gone on after an error that came from other sites' rows, which no replay here can check.
+    has_unchecked_error: bool,
     /// When its first call arrived.
     began: Moment,
     /// When its client was last given answers, and how long the client has taken in all to send more after such answers.
@@ -141,6 +147,8 @@ impl Transaction {
             program,
             request_id: None,
             has_checked_request_id: false,
+            has_seen_present: false,
+            has_unchecked_error: false,
             began: now,
             answered_at: None,
             client_time: Duration::ZERO,
@@ -207,8 +215,24 @@ impl Transaction {
         self.answered_at = Some(now);
     }
 
-    pub fn set_lock_holder(&mut self, holder: Option<u64>) {
-        self.program.lock_holder = holder;
+    /// It will commit only if `holder` still has the `locks`.
+    pub fn set_locks(&mut self, (holder, locks): (Option<u64>, Vec<Lock>)) {
+        (self.program.lock_holder, self.program.held_locks) = (holder, locks);
+    }
+
+    /// Its request id, with the first statement that the id stands for.
+    pub fn request(&self) -> Option<(String, Arc<Statement>)> {
+        let request_id = self.request_id.clone()?;
+        Some((request_id, self.program.calls.iter().find(|call| !call.is_lookup)?.statement.clone()))
+    }
+
+    pub fn has_request_id(&self) -> bool {
+        self.request_id.is_some()
+    }
+
+    /// How many of its calls have been answered.
+    pub fn answered(&self) -> usize {
+        self.answered
     }
 
     pub fn first_call(&self) -> Option<&Call> {
@@ -237,10 +261,20 @@ impl Transaction {
 
     /// Its DDL so far, if it has any.
     pub fn schema_changes(&self) -> Option<Program> {
-        let in_force = (!self.schema_changes.is_empty()).then(|| self.calls_in_force())?;
-        let calls = self.schema_changes.iter().filter(|&&index| in_force[index]);
-        let calls = calls.map(|&index| Call { seen: None, nesting: None, ..self.program.calls[index].clone() });
-        Some(self.program.with_calls(calls.collect()))
+        (!self.schema_changes.is_empty()).then(|| self.program_of(self.schema_changes.iter().copied()))
+    }
+
+    /// The same with all the calls in between, for DDL that succeeds only on the rows that those have left.
+    pub fn calls_through_schema_changes(&self) -> Option<Program> {
+        Some(self.program_of(0..=*self.schema_changes.last()?))
+    }
+
+    /// Those of the calls with these `indexes` that have not been rolled back.
+    fn program_of(&self, indexes: impl Iterator<Item = usize>) -> Program {
+        let in_force = self.calls_in_force();
+        let calls = indexes.filter(|&index| in_force[index]);
+        let calls = calls.map(|index| Call { seen: None, nesting: None, ..self.program.calls[index].clone() });
+        self.program.with_calls(calls.collect())
     }
 
     /// The position of its snapshot, if it has one.
@@ -271,8 +305,11 @@ impl Transaction {
         self.program.calls.iter().all(|call| call.read_only)
     }
 
-    /// Has its next run begin with the first call again, at `position` or later.
+    /// Has its next run begin with the first call again, at `position` or later. Under `tidemark.at` it stays where it is.
     fn restart_from(&mut self, position: Position) {
+        if self.demands.exactly_at.is_some() {
+            return;
+        }
         self.demands.read.previous = self.demands.read.previous.max(position);
         if let Some(interactive) = &mut self.interactive {
             interactive.restart(self.demands.read);
@@ -285,6 +322,9 @@ impl Transaction {
         let interactive = self.interactive.as_mut().expect("answers before the end come from a snapshot");
         for (call, answer) in self.program.calls[self.answered..].iter_mut().zip(answers) {
             (call.seen, call.won) = (Some(answer.digest()), answer.won.take().map(Box::new));
+            if let Some(seen) = answer.counters_seen.take() {
+                call.supply.get_or_insert_default().counters_seen = Some(seen);
+            }
             interactive.note_answered(answer);
         }
         interactive.answered_rows = interactive.queued_rows.len();
@@ -300,7 +340,7 @@ impl Transaction {
     /// For the `error` that came after `succeeded` of the unanswered calls.
     fn cause_of(&self, error: SqlError, succeeded: usize) -> Cause {
         match self.unanswered().get(succeeded) {
-            Some(call) if error == errors::result_type_changed() => Cause::ResultTypeChanged(call.statement.clone()),
+            Some(call) if errors::is_stale_statement(&error) => Cause::StaleStatement(call.statement.clone(), error),
             _ => Cause::Error(error),
         }
     }

@@ -11,9 +11,6 @@ use tidemark_value::SqlError;
 use super::interactive::Interactive;
 use super::{Start, Transaction};
 
-/// The classes of error that come from a lack of time, memory or luck, and that a replay need not repeat.
-const TRANSIENT_CLASSES: [&str; 5] = ["53", "54", "57", "58", "XX"];
-
 impl Transaction {
     pub fn call_count(&self) -> usize {
         self.program.calls.len()
@@ -26,6 +23,8 @@ impl Transaction {
             let nesting = last.nesting.as_mut().expect("a call after a savepoint is nested");
             *nesting = Nesting { calls_undone: nesting.calls_undone.max(calls_undone) };
         }
+        let undone = self.program.calls.iter_mut().skip(kept);
+        undone.filter_map(|call| call.supply.as_mut()).for_each(|supply| supply.forget_setval());
     }
 
     /// Whether each call is still in force, as opposed to rolled back.
@@ -58,18 +57,22 @@ impl Transaction {
         spare.schema_changes = self.schema_changes.iter().copied().filter(|&index| index < self.answered).collect();
         spare.request_id.clone_from(&self.request_id);
         (spare.answered, spare.demands.read) = (self.answered, self.demands.read);
+        (spare.has_seen_present, spare.has_unchecked_error) = (self.has_seen_present, self.has_unchecked_error);
         spare.interactive = Some(Box::new(Interactive::new(&spare.demands, true)));
         spare
     }
 
     /// Goes on after the first of the unanswered calls gave `answers`, and the next gave `error`. Those after it never ran.
-    pub(super) fn survive(&mut self, answers: &mut [Answer], error: &SqlError, ran_on_snapshot: bool) {
+    /// The error `is_repeatable` if a replay on the same rows would give it again.
+    pub(super) fn survive(
+        &mut self,
+        answers: &mut [Answer],
+        error: &SqlError,
+        is_repeatable: bool,
+        ran_on_snapshot: bool,
+    ) {
         let failed = self.answered + answers.len();
-        let is_repeatable = |call: &Call| {
-            !call.statement.changes_schema()
-                && !TRANSIENT_CLASSES.iter().any(|class| error.code.as_str().starts_with(class))
-        };
-        let failed_call = self.program.calls.drain(failed..).next().filter(is_repeatable);
+        let failed_call = self.program.calls.drain(failed..).next().filter(|_| is_repeatable);
         self.schema_changes.retain(|&index| index < failed);
         let interactive = self.interactive.get_or_insert_with(|| Box::new(Interactive::new(&self.demands, true)));
         if failed_call.is_none() || !ran_on_snapshot {

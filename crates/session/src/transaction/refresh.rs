@@ -3,7 +3,7 @@
 //! Say that site A commits a change to a group's row, and a block then begins at site B. B hears of the change a link later. A block
 //! that read the row at once and wrote it back would always fail, although it began after A's transaction had ended. So it
 //! waits for that link, and runs again before it is given the answer. If that takes too long, or would change an answer
-//! that it already has, it goes on with the old snapshot.
+//! that it already has, it goes on with the old snapshot, unless the statement is a write that has failed or changed nothing.
 
 use tidemark_base::Workload;
 use tidemark_executor::{Program, Report};

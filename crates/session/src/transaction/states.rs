@@ -5,10 +5,10 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tidemark_base::{Fragment, Moment, Position, encoding};
-use tidemark_core::{Outcome, ReadRequest, Refusal, Request};
-use tidemark_executor::{Answer, End, Program, Report, RequestId, Statement};
-use tidemark_sql::advisory::LockCall;
-use tidemark_sql::{Demand, LastValues, Rights, Series, Tag, Validation};
+use tidemark_core::{Freshness, Outcome, ReadRequest, Refusal, Request};
+use tidemark_executor::{Answer, End, Program, Report, RequestId, Statement, errors::is_accidental};
+use tidemark_sql::advisory::{Lock, LockCall};
+use tidemark_sql::{Demand, LastValues, Rights, Tag, Validation};
 use tidemark_value::{Result, SqlError};
 
 use super::drawing::Shortfalls;
@@ -19,6 +19,7 @@ use super::retry_hint::Remedy;
 use super::{Cause, Conclusion, Ending, QUEUED_ROWS_MAX, Receipt, Results, Transaction};
 use crate::job::{Attempt, Job, Progress};
 use crate::locks::LockResult;
+use crate::sequences::Drawn;
 use crate::{Submission, errors, request_for};
 
 /// A follower must be able to pass a program on in one message.
@@ -31,6 +32,7 @@ const QUEUEINGS_MAX: u8 = 4;
 pub enum State {
     Running(Running),
     CatchingUp(CatchingUp),
+    Confirming(Confirming),
     CheckingRequestId(Box<CheckingRequestId>, Box<Request>),
     Queueing(Box<Queueing>),
     Refreshing(Box<Refreshing>),
@@ -45,6 +47,10 @@ pub struct Running(Execution);
 
 /// It names something that this node does not know. The node gets a moment to reach the present before that is believed.
 pub struct CatchingUp(Execution);
+
+/// A statement that can write has failed on this node, or has changed nothing. Such a statement must see all that its site has
+/// acknowledged. So the leader is asked for its present, and the transaction runs again, and stays, at or after that.
+pub struct Confirming(Execution);
 
 /// It has run on this node. Only the leader knows whether its request id has been used, and only it can use the id up.
 pub struct CheckingRequestId {
@@ -96,6 +102,9 @@ struct Execution {
     /// Whether its latest run was at the leader.
     was_sent: bool,
     has_refreshed: bool,
+    /// Of its latest run on this node. See [`Confirming`].
+    is_fruitless_write: bool,
+    has_failed_validation: bool,
     /// Those of its role, once it has run on this node.
     rights: Rights,
     queueings: u8,
@@ -119,6 +128,8 @@ impl State {
             has_refreshed,
             rights,
             was_sent: false,
+            is_fruitless_write: false,
+            has_failed_validation: false,
             queueings: 0,
         };
         let transaction = &mut *execution.transaction;
@@ -153,9 +164,17 @@ impl Job for Running {
 }
 
 impl Running {
-    pub fn resume(self, result: LocalResult) -> State {
+    pub fn resume(mut self, result: LocalResult) -> State {
         match result {
-            LocalResult::Ran { report, receipt, rights } => {
+            LocalResult::Ran { report, receipt, rights, is_fruitless_write } => {
+                let Transaction { has_seen_present, interactive, .. } = &*self.0.transaction;
+                // A turn comes from the leader too, and its clock may be standing still for this block.
+                let is_at_turn =
+                    interactive.as_ref().is_some_and(|it| it.has_had_turn) && receipt.went_back_for.is_none();
+                if is_fruitless_write && !has_seen_present && !is_at_turn {
+                    return State::Confirming(Confirming(self.0));
+                }
+                self.0.is_fruitless_write = is_fruitless_write;
                 self.0.check_request_id(FinishedRun { report, receipt }, rights)
             }
             LocalResult::NeedsLeader => self.0.send_to_leader(),
@@ -186,13 +205,35 @@ impl CatchingUp {
     }
 }
 
+impl Confirming {
+    pub fn request(&self) -> Request {
+        request_for(&Program::empty())
+    }
+
+    pub fn resume(mut self, submission: Submission) -> State {
+        let transaction = &mut *self.0.transaction;
+        let present = match submission.outcome {
+            _ if submission.was_cancelled => return State::failed(errors::cancelled()),
+            Outcome::Finished(finished) => finished.position,
+            Outcome::Refused(refusal) => return State::refused(refusal),
+            Outcome::Unknown => return State::refused(Refusal::Unreachable(transaction.location.site)),
+        };
+        // Unlike the connection's last position, this holds when a copy has stalled.
+        let freshness = &mut transaction.demands.read.freshness;
+        *freshness = freshness.and(Freshness { max_lag: None, after: Some(present) });
+        transaction.has_seen_present = true;
+        transaction.restart_from(present);
+        State::Running(Running(self.0))
+    }
+}
+
 impl CheckingRequestId {
     /// The request had no calls, so whatever became of it, the transaction has written nothing.
     pub fn resume(self, submission: Submission) -> State {
         let Self { execution, run } = self;
         let refusal = match submission.outcome {
             Outcome::Finished(finished) => match encoding::decode(&finished.answer) {
-                Ok(report @ Report { end: End::Repeat(_) | End::RequestIdTaken(_), .. }) => {
+                Ok(report @ Report { end: End::Repeat(..) | End::RequestIdTaken(_), .. }) => {
                     return execution.conclude(FinishedRun { report, receipt: Receipt::of_leader(finished) });
                 }
                 _ => return execution.proceed(run),
@@ -268,6 +309,11 @@ impl Refreshing {
         &self.execution.transaction.program.calls.last().expect("it has run a call").statement
     }
 
+    /// Whether a statement that can write has failed or changed nothing.
+    pub fn is_for_write(&self) -> bool {
+        self.execution.is_fruitless_write
+    }
+
     /// How far its snapshot is behind.
     pub fn lag(&self) -> Duration {
         self.run.receipt.lag
@@ -284,7 +330,7 @@ impl Refreshing {
     pub fn resume(self, refreshed: Option<Refreshed>) -> State {
         let Self { mut execution, run } = self;
         execution.has_refreshed = true;
-        match refreshed.filter(|it| !matches!(it.report.end, End::Changed { .. })) {
+        match refreshed.filter(|it| execution.is_fruitless_write || !matches!(it.report.end, End::Changed { .. })) {
             Some(Refreshed { interactive, report, receipt }) => {
                 let own = execution.transaction.interactive.as_mut().expect("it has run on a snapshot");
                 own.take_snapshot_of(interactive);
@@ -296,24 +342,25 @@ impl Refreshing {
 }
 
 impl Drawing {
-    /// The call of an advisory lock that it needs, unless it came to that by way of a guess.
-    pub fn lock_call(&self) -> Option<LockCall> {
-        self.shortfalls.first().filter(|(_, shortfall)| !shortfall.lacks_values())?.1.lock
+    /// The call of an advisory lock that it needs, unless it came to that by way of a guess, after the index of the call that asks.
+    pub fn lock_call(&self) -> Option<(usize, LockCall)> {
+        let (index, shortfall) = self.shortfalls.first().filter(|(_, shortfall)| !shortfall.lacks_values())?;
+        Some((*index, shortfall.lock?))
     }
 
-    pub fn resume_after_lock(mut self, call: LockCall, result: LockResult, holder: Option<u64>) -> State {
+    pub fn resume_after_lock(mut self, call: LockCall, result: LockResult, held: (Option<u64>, Vec<Lock>)) -> State {
         let transaction = &mut self.execution.transaction;
         self.shortfalls.truncate(1);
         if let Some(asking) = transaction.program.calls.get_mut(self.shortfalls[0].0) {
             asking.supply.get_or_insert_default().locks.push((call, result.has_succeeded));
         }
-        transaction.set_lock_holder(holder);
+        transaction.set_locks(held);
         result.taken_at.inspect(|&position| transaction.restart_from(position));
         self.resume(Vec::new(), &LastValues::default())
     }
 
     /// `values` are for each of the demands.
-    pub fn resume(mut self, values: Vec<Vec<Series>>, last_values: &LastValues) -> State {
+    pub fn resume(mut self, values: Vec<Drawn>, last_values: &LastValues) -> State {
         self.execution.transaction.supply(&self.shortfalls, &self.demands, values, last_values);
         if self.execution.was_sent { self.execution.send_to_leader() } else { State::Running(Running(self.execution)) }
     }
@@ -332,7 +379,7 @@ impl Validating {
                 State::Running(Running(self.execution))
             }
             Err(error) => {
-                self.run.report.end = End::Failed(error);
+                (self.run.report.end, self.execution.has_failed_validation) = (End::Failed(error), true);
                 self.execution.conclude(self.run)
             }
         }
@@ -363,6 +410,10 @@ impl AtLeader {
 
 impl Execution {
     fn send_to_leader(mut self) -> State {
+        if self.ending == Ending::Commit && self.transaction.has_unchecked_error {
+            let what = "committing writes after a change of the schema has failed on the rows of some site";
+            return State::failed(SqlError::unsupported(what, "Try that change in a transaction of its own."));
+        }
         let request_id = self.request_id();
         let Transaction { program, interactive, location, demands, .. } = &mut *self.transaction;
         (program.commit, program.request_id) = (self.ending == Ending::Commit, request_id);
@@ -390,7 +441,7 @@ impl Execution {
         let mut program = self.transaction.program.with_calls(Vec::new());
         program.commit = commits && answers.iter().map(Answer::footprint).sum::<usize>() <= RECORDED_READ_BYTES_MAX;
         program.request_id = Some(match program.commit {
-            true => request_id.for_read(run.receipt.position, answers),
+            true => request_id.for_read(run.receipt.position, run.receipt.lag, answers),
             false => request_id,
         });
         State::CheckingRequestId(Box::new(CheckingRequestId { execution: self, run }), Box::new(request_for(&program)))
@@ -403,7 +454,12 @@ impl Execution {
 
     fn request_id(&self) -> Option<RequestId> {
         let Transaction { request_id, program, .. } = &*self.transaction;
-        Some(RequestId::new(request_id.clone()?, &program.calls, self.repeats_answers))
+        let request_id = request_id.clone()?;
+        // A repeat takes and releases no lock, so it must not be told that it has.
+        let mut locks = program.calls.iter().flat_map(|call| &call.supply).flat_map(|supply| &supply.locks);
+        let has_session_locks = locks.any(|(call, _)| !matches!(call, LockCall::Take { is_for_transaction: true, .. }));
+        let id = RequestId::new(request_id, &program.calls, &self.transaction.calls_in_force(), self.repeats_answers);
+        Some(if has_session_locks { id.without_answers() } else { id })
     }
 
     /// Queues for the rows that a run on this node wants, unless it has done so already.
@@ -443,17 +499,22 @@ impl Execution {
     /// After a run on this node.
     fn refresh_or_conclude(self, run: FinishedRun) -> State {
         let transaction = &*self.transaction;
-        // Such an answer stays the same whatever the rows held.
+        // Such an answer seldom depends on what the rows held, and COMMIT checks it behind fences.
         let is_blind = |answer: &Answer| {
-            answer.columns.is_none() && answer.won.is_none() && !matches!(answer.tag, Tag::Update(0) | Tag::Delete(0))
+            let has_written =
+                matches!(answer.tag, Tag::Insert(1..) | Tag::Update(1..) | Tag::Delete(1..) | Tag::Copy(_));
+            answer.columns.is_none() && answer.won.is_none() && has_written
         };
         let is_due = self.ending == Ending::StayOpen
             && !self.has_refreshed
             && transaction.interactive.as_ref().is_some_and(|it| it.may_miss_commit() && !it.has_had_turn)
             && self.rights.may_write()
             && !transaction.is_read_only()
-            && matches!(run.report.end, End::Done)
-            && !run.report.answers.iter().all(is_blind)
+            && match run.report.end {
+                End::Done => !run.report.answers.iter().all(is_blind),
+                End::Failed(_) => true,
+                _ => false,
+            }
             && transaction.is_short();
         if is_due { State::Refreshing(Box::new(Refreshing { execution: self, run })) } else { self.conclude(run) }
     }
@@ -461,9 +522,13 @@ impl Execution {
     /// Acts on the report of a run, from this node or from the leader.
     fn conclude(mut self, FinishedRun { report: Report { mut answers, end }, mut receipt }: FinishedRun) -> State {
         let transaction = &mut *self.transaction;
-        let has_lag_limit = transaction.demands.read.freshness.max_lag.is_some();
+        let mut max_lag = transaction.demands.read.freshness.max_lag;
+        if let End::Repeat(_, Some(lag_micros)) = end {
+            receipt.lag = Duration::from_micros(lag_micros);
+            max_lag = max_lag.filter(|&max_lag| receipt.lag <= max_lag);
+        }
         let warning = receipt
-            .warning(has_lag_limit, &transaction.location)
+            .warning(max_lag.is_some(), &transaction.location)
             .filter(|_| transaction.has_unanswered() || !receipt.absent.is_empty());
         let cause = match end {
             End::Done => None,
@@ -479,7 +544,11 @@ impl Execution {
                 if transaction.unanswered().get(answers.len()).is_some_and(|it| it.nesting.is_some()) =>
             {
                 let cause = transaction.cause_of(error.clone(), answers.len());
-                transaction.survive(&mut answers, &error, transaction.interactive.is_some() && !self.was_sent);
+                let is_about_rows = ["22", "23"].iter().any(|class| error.code.as_str().starts_with(class));
+                transaction.has_unchecked_error |= self.has_failed_validation && is_about_rows;
+                let is_repeatable = !self.has_failed_validation && !is_accidental(&error);
+                let ran_on_snapshot = transaction.interactive.is_some() && !self.was_sent;
+                transaction.survive(&mut answers, &error, is_repeatable, ran_on_snapshot);
                 let results = Results { answers, receipt, warning };
                 return State::Concluded(Conclusion::CallFailed(self.transaction, results, cause));
             }
@@ -488,7 +557,7 @@ impl Execution {
                 answers.clear();
                 Some(transaction.answer_changed(call, &reads))
             }
-            End::Repeat(position) => {
+            End::Repeat(position, _) => {
                 receipt.position = position;
                 if self.ending != Ending::Commit || !transaction.is_answered_by(&answers) {
                     answers.clear();

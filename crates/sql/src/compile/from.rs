@@ -60,6 +60,7 @@ impl Compiler<'_> {
                 (source, self.relation(&name.name, columns))
             }
             tree::Source::Table(name) if let Some(table) = system::find_table(name) => {
+                self.unit.reads_system_tables = true;
                 let source =
                     Source::Function { generator: Generator::System(table), arguments: vec![], ordinality: false };
                 (source, self.relation(&name.name, table.columns()))

@@ -56,6 +56,7 @@ impl Compiler<'_> {
             arguments.first().and_then(|name| name.as_constant()?.as_str()).filter(|_| operation.names_sequence());
         let sequence = name.map(|name| self.catalog.sequence_written_as(name)).transpose()?.map(Arc::new);
         self.volatile_calls += usize::from(operation.is_volatile());
+        self.unit.calls_advisory_locks |= matches!(operation, Operation::Lock(_));
         self.unit.draws |= operation == Operation::NextValue;
         self.unit.writes |=
             matches!(operation, Operation::SetValue | Operation::RestoreSequence | Operation::RestoreCrossings);

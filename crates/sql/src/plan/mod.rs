@@ -108,6 +108,8 @@ pub struct Unit {
     pub requirements: Vec<Requirement>,
     pub writes: bool,
     pub locks_rows: bool,
+    pub calls_advisory_locks: bool,
+    pub reads_system_tables: bool,
     /// Whether it calls `nextval`, and the sequences that it names.
     pub draws: bool,
     pub sequences: Vec<String>,

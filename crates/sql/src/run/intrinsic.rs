@@ -62,9 +62,11 @@ impl<'run> Machine<'run> {
     pub fn sequence_state(&mut self, sequence: &Sequence, offer: Offer<'_, 'run>) -> Result {
         let next = sequence.undrawn(self.access.site(), None).first().map(|block| block.first);
         let unmoved = next.map_or(sequence.floor, |value| Counter { value, is_called: false });
-        let counter = drawing::counter(sequence, self.access)?
-            .or(sequence.restored_counter(self.access.site()))
-            .unwrap_or(unmoved);
+        let counter = match self.draws.as_mut() {
+            Some(draws) => draws.shown_counter(sequence, self.access)?,
+            None => drawing::counter(sequence, self.access)?,
+        };
+        let counter = counter.or(sequence.restored_counter(self.access.site())).unwrap_or(unmoved);
         offer(self, &mut [counter.value.into(), Value::Int(0), counter.is_called.into()]).map(drop)
     }
 
@@ -89,6 +91,10 @@ impl<'run> Machine<'run> {
         // Taking a lock, and each try at it, is a commit at the leader, where a reader has no business.
         if matches!(call, LockCall::Take { .. }) && self.level == Group::Reader {
             return Err(Group::Writer.denied().into());
+        }
+        if self.rows_left == Some(0) {
+            let hint = "Fetch all the rows at once, or put a LIMIT in the query.";
+            return Err(unsupported("an advisory lock in a row that may never be fetched", hint).into());
         }
         // If it has yet to be made, the error only ends this run.
         let has_succeeded = self.draws.as_mut().and_then(|draws| draws.lock_result(call));
@@ -117,6 +123,9 @@ impl<'run> Machine<'run> {
         if !(*min..=*max).contains(&value) {
             let message = format!("setval: value {value} is out of bounds for sequence \"{name}\" ({min}..{max})");
             return Err(fail(sqlstate::NUMERIC_VALUE_OUT_OF_RANGE, message).into());
+        }
+        if let Some(draws) = self.draws.as_mut() {
+            draws.check_not_overtaken(sequence, counter, self.access)?;
         }
         drawing::set_value(sequence, counter, self.access)?;
         if let Some(draws) = self.draws.as_mut().filter(|_| counter.is_called) {

@@ -164,13 +164,20 @@ pub fn run(
         Result::Ok(())
     };
     // All the rows of a COPY are one statement.
-    match &plan.action {
-        Action::Copy(data) if data.keeps_snapshot() => machine.with_snapshot(run_all)?,
-        _ => run_all(&mut machine)?,
+    let mut ran = match &plan.action {
+        Action::Copy(data) if data.keeps_snapshot() => machine.with_snapshot(run_all),
+        _ => run_all(&mut machine),
+    };
+    if ran.is_ok() && !machine.key_changes.notes.is_empty() {
+        ran = stack::with_stack(|| machine.enforce_references(0));
     }
-    if !machine.key_changes.notes.is_empty() {
-        stack::with_stack(|| machine.enforce_references(0))?;
+    if let Err(Error::Sql(error)) = &mut ran
+        && !machine.notices.is_empty()
+    {
+        let earlier = machine.notices.drain(..).map(|notice| (notice.severity.as_str().to_owned(), notice.fields));
+        error.notices.get_or_insert_default().splice(..0, earlier);
     }
+    ran?;
     machine.settle()?;
     let won = machine.compared.filter(|_| matches!(tag, Tag::Update(1) | Tag::Delete(1)));
     let Machine { notices, unvalidated, .. } = machine;

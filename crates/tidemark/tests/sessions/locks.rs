@@ -70,3 +70,85 @@ fn a_paused_holder_loses_its_lock_and_can_write_no_more_while_an_idle_one_keeps_
     paused.check("DISCARD ALL", "DISCARD ALL; idle");
     assert_eq!(paused.value("INSERT INTO t VALUES (2); SELECT sum(n) FROM t"), "2");
 }
+
+const IS_FREE: &str = "SELECT pg_try_advisory_xact_lock(1)";
+
+#[test]
+fn an_unlock_that_its_client_is_not_told_of_does_not_happen() {
+    let cluster = Cluster::start(TWO_SITES, NOTES);
+    let (mut wire, mut other) = (Wire::connect(&cluster.dsn("A")), Wire::connect(&cluster.dsn("A")));
+    wire.value("SELECT pg_advisory_lock(1)");
+    wire.check("SELECT pg_advisory_unlock(1); INSERT INTO notes VALUES ('B', 1)", "!42501; idle");
+    assert_eq!(other.value(IS_FREE), "f");
+    // This one it is told of.
+    wire.check("SELECT pg_advisory_unlock(1) AS u; SELECT 1 / count(*) FROM notes", "<u>; [t]; SELECT 1; !22012; idle");
+    assert_eq!(other.value(IS_FREE), "t");
+}
+
+#[test]
+fn a_lock_that_its_client_is_not_told_of_is_given_back() {
+    let (_cluster, mut wire, mut other) = start();
+    other.value("SELECT pg_advisory_lock(1)");
+    wire.query("INSERT INTO stock VALUES ('A', 3, 0); SELECT pg_advisory_lock(2), pg_advisory_lock(1)").send();
+    eventually(|| other.value("SELECT pg_try_advisory_xact_lock(2)"), |is_free| is_free == "f");
+    other.value("INSERT INTO stock VALUES ('A', 3, 0); SELECT pg_advisory_unlock(1)");
+    assert_eq!(wire.replies(), "!23505; idle");
+    assert_eq!(other.value(IS_FREE), "t");
+
+    let locking = "SELECT id FROM stock WHERE pg_try_advisory_lock(id)";
+    wire.check(&format!("DECLARE c CURSOR WITH HOLD FOR {locking}"), "!0A000; idle");
+    wire.parse("", locking).bind("", "", &[], false).execute("", 1).check_sync("parsed; bound; !0A000; idle");
+    assert_eq!(other.value(IS_FREE), "t");
+
+    wire.statement("BEGIN", &[]).statement(IS_FREE, &[]).statement("COMMIT", &[]).parse("", "").message(b'H', &[]);
+    (0..3).for_each(|_| drop(wire.replies_until(b"C")));
+    assert_eq!(other.value(IS_FREE), "t");
+}
+
+#[test]
+fn a_write_under_a_lost_lock_does_not_commit_although_the_lock_is_then_released() {
+    let cluster = Cluster::start("sites = { A = 3 }", "CREATE TABLE t (n int)");
+    let [mut in_string, mut in_block, mut other] = ["A-1", "A-1", "A-2"].map(|node| Wire::connect(&cluster.dsn(node)));
+    in_string.value("SELECT pg_advisory_lock(1)");
+    in_block.value("SELECT pg_advisory_lock(2)");
+    cluster.run("fault pause A-1");
+    let take_both = "SELECT pg_try_advisory_xact_lock(1) AND pg_try_advisory_xact_lock(2)";
+    eventually(|| other.query(take_both).replies(), |replies| replies.contains("[t]"));
+    cluster.run("fault resume A-1");
+    cluster.await_rows("A-1", "DELETE FROM t", "");
+    let is_final = |replies: &String| !["!55T", "!57", "!40003"].iter().any(|class| replies.contains(class));
+    let replies =
+        eventually(|| in_string.query("INSERT INTO t VALUES (1); SELECT pg_advisory_unlock(1)").replies(), is_final);
+    assert!(replies.ends_with("!55P03; idle"), "{replies}");
+    in_block.value("BEGIN; INSERT INTO t VALUES (2); SELECT pg_advisory_unlock(2)");
+    assert!(in_block.query("COMMIT").replies().contains('!'));
+    cluster.await_rows("A-1", "SELECT count(*) FROM t", "0");
+    cluster.await_rows("A-2", "DELETE FROM t RETURNING n", "");
+}
+
+#[test]
+fn a_block_that_has_written_can_release_a_lock_before_it_commits() {
+    let (_cluster, mut wire, mut other) = start();
+    wire.value(&format!("BEGIN; SELECT pg_advisory_lock(1); {TAKE}; SELECT pg_advisory_unlock(1)"));
+    assert_eq!(other.value(IS_FREE), "t");
+    wire.check("COMMIT", "COMMIT; idle");
+}
+
+#[test]
+fn a_repeat_is_not_told_that_it_has_taken_a_lock() {
+    let (_cluster, mut wire, mut other) = start();
+    for (id, rest) in [("read", ""), ("write", TAKE)] {
+        let request = format!("SET tidemark.request_id = '{id}'; SELECT pg_try_advisory_lock(1); {rest}");
+        assert_eq!(wire.value(&request), "t");
+        other.check(&request, "SET; !55T05; idle");
+    }
+}
+
+#[test]
+fn a_lock_does_not_move_a_read_from_the_position_that_it_has_named() {
+    let (_cluster, mut wire, mut other) = start();
+    let position = wire.value(&format!("{FREE}; {POSITION}"));
+    wire.value(&format!("SET tidemark.at = '{position}'; BEGIN; {FREE}"));
+    other.check(TAKE, "UPDATE 1; idle");
+    assert_eq!(wire.value(&format!("SELECT pg_advisory_xact_lock(1); {FREE}")), "10");
+}

@@ -20,6 +20,7 @@ mod schema_changes;
 mod sequences;
 #[path = "../support/mod.rs"]
 mod support;
+mod trailing;
 
 use support::wire::Wire;
 use support::{Cluster, NOTES, THREE_SITES, eventually};

@@ -20,3 +20,128 @@ fn a_sync_that_comes_while_a_flush_is_being_answered_is_read() {
     other.value("SELECT pg_advisory_unlock(1)");
     assert!(wire.replies().ends_with("SELECT 1; idle"));
 }
+
+const FAIL: &str = "SELECT 1 / count(*) FROM stock WHERE false";
+
+#[test]
+fn discard_all_outlasts_a_later_error_in_its_pipeline() {
+    let (_cluster, mut wire, _) = start();
+    wire.check("SET search_path = tenant, public", "SET; idle");
+    wire.statement("DISCARD ALL", &[]).statement(FAIL, &[]);
+    wire.check_sync("parsed; bound; DISCARD ALL; parsed; bound; !22012; idle");
+    assert!(wire.value("SHOW search_path").contains("$user"));
+}
+
+#[test]
+fn a_transaction_keeps_its_mode_and_a_savepoint_its_own() {
+    let (_cluster, mut wire, _) = start();
+    assert_eq!(
+        wire.value("BEGIN; SAVEPOINT s; SET TRANSACTION READ ONLY; RELEASE s; SHOW transaction_read_only"),
+        "off"
+    );
+    wire.query("ROLLBACK; SET default_transaction_read_only = on").replies();
+    wire.check(&format!("SET default_transaction_read_only = off; {TAKE}"), "SET; !25006; idle");
+}
+
+#[test]
+fn a_cursor_survives_a_close_that_never_ran_and_heeds_row_limits_and_styles() {
+    let (_cluster, mut wire, _) = start();
+    wire.check(
+        "DECLARE c CURSOR WITH HOLD FOR SELECT id * interval '1 day' AS i FROM generate_series(1, 4) id",
+        "DECLARE CURSOR; idle",
+    );
+    for close in ["CLOSE c", "CLOSE ALL"] {
+        wire.check(&format!("{FAIL}; {close}"), "!22012; idle");
+    }
+    assert_eq!(wire.value("SET IntervalStyle = iso_8601; FETCH c"), "P1D");
+    wire.parse("", "FETCH ALL FROM c").bind("", "", &[], false).execute("", 2).execute("", 2);
+    wire.check_sync("parsed; bound; [P2D]; [P3D]; suspended; [P4D]; FETCH 1; idle");
+}
+
+#[test]
+fn a_query_string_with_a_cursor_is_one_piece() {
+    let (cluster, mut wire, _) = start();
+    wire.check("UPDATE stock SET free = 200", "UPDATE 2; idle");
+    let (dsn, block) =
+        (cluster.dsn("A"), format!("BEGIN; DECLARE c CURSOR FOR {FREE}; FETCH ALL FROM c; {TAKE}; COMMIT"));
+    let client = || {
+        let mut wire = Wire::connect(&dsn);
+        (0..50).for_each(|_| assert!(wire.query(&block).replies().ends_with("FETCH 1; UPDATE 1; COMMIT; idle")));
+    };
+    std::thread::scope(|scope| (0..4).for_each(|_| _ = scope.spawn(client)));
+    assert_eq!(wire.value(FREE), "0");
+}
+
+#[test]
+fn a_portal_does_what_it_was_bound_to_once_or_is_refused() {
+    let (_cluster, mut wire, _) = start();
+    wire.parse("", TAKE).bind("", "", &[], false).execute("", 1).execute("", 1);
+    wire.check_sync("parsed; bound; UPDATE 1; !55000; idle");
+    for between in ["SET search_path = other", "FETCH 1 FROM p", "CLOSE p"] {
+        wire.query("ROLLBACK; BEGIN").replies();
+        wire.parse("", FREE).bind("p", "", &[], false).check_sync("parsed; bound; open");
+        let replies = wire.query(between).replies() + &wire.execute("p", 0).message(b'S', &[]).replies();
+        assert!(replies.contains("!0A000"), "{between}: {replies}");
+    }
+}
+
+#[test]
+fn a_statement_that_fails_keeps_its_notices() {
+    let (_cluster, mut wire, _) = start();
+    let complain = "DO $$ BEGIN RAISE NOTICE 'why'; RAISE EXCEPTION 'no'; END $$";
+    wire.check(complain, "?00000; !P0001; idle");
+    wire.check(&format!("{TAKE}; {complain}"), "UPDATE 1; ?00000; !P0001; idle");
+    wire.check(&format!("SET client_min_messages = warning; {complain}"), "SET; !P0001; idle");
+}
+
+#[test]
+fn a_copy_whose_data_pauses_is_not_idle() {
+    let (_cluster, mut wire, mut other) = start();
+    let limit = "SET idle_in_transaction_session_timeout = 100; BEGIN";
+    wire.check(&format!("{limit}; COPY stock FROM STDIN"), "SET; BEGIN; copy in");
+    // This one became idle later, and so has waited less.
+    other.check(limit, "SET; BEGIN; open");
+    assert_eq!(other.replies(), "!25P03; gone");
+    assert_eq!(wire.message(b'd', &[b"A\t3\t1\n"]).message(b'c', &[]).replies(), "COPY 1; open");
+}
+
+#[test]
+fn the_position_of_a_write_can_be_asked_for_beside_other_settings() {
+    let (_cluster, mut wire, _) = start();
+    let both =
+        wire.value(&format!("{TAKE}; SELECT current_setting('tidemark.site'), current_setting('tidemark.position')"));
+    assert_eq!(both, format!("A,{}", wire.value(POSITION)));
+    let all = wire.query(&format!("{TAKE}; SHOW ALL")).replies();
+    assert!(all.contains(&format!("[tidemark.position,{},]", wire.value(POSITION))), "{all}");
+}
+
+#[test]
+fn a_block_that_is_full_can_be_rolled_back() {
+    let (_cluster, mut wire, _) = start();
+    wire.check(&format!("BEGIN; {TAKE}; SAVEPOINT s"), "BEGIN; UPDATE 1; SAVEPOINT; open");
+    for length in [1 << 20, 1 << 14, 1 << 8, 1] {
+        // The name of a statement that does not exist costs room, and no time.
+        let name = "x".repeat(length);
+        while !wire.message(b'D', &[b"S", name.as_bytes(), b"\0"]).message(b'S', &[]).replies().contains("!54000") {
+            wire.check("ROLLBACK TO s", "ROLLBACK; open");
+            if wire.query("SHOW tidemark.site").replies().contains("!54000") {
+                break;
+            }
+        }
+        wire.check("ROLLBACK TO s", "ROLLBACK; open");
+    }
+    wire.statement("ROLLBACK", &[]).check_sync("parsed; bound; ROLLBACK; idle");
+    assert_eq!(wire.value(FREE), "10");
+}
+
+#[test]
+fn a_prepared_statement_counts_once_however_often_it_is_executed() {
+    let (_cluster, mut wire, _) = start();
+    wire.check("SET statement_timeout = '100s'", "SET; idle");
+    wire.parse("s", &format!("INSERT INTO stock VALUES ('A', /* {} */ $1, 0)", "x".repeat(10_000)));
+    for id in 3..9003 {
+        wire.bind("", "s", &[&id.to_string()], false).execute("", 0);
+    }
+    assert_eq!(wire.message(b'S', &[]).skim(), "");
+    assert_eq!(wire.value("SELECT count(*) FROM stock"), "9002");
+}

@@ -103,3 +103,81 @@ fn an_id_that_is_set_after_the_first_query_names_that_transaction() {
     wire.check(&two_ids, "SET; UPDATE 1; SET; !25001; idle");
     assert_eq!(wire.value(FREE), "8");
 }
+
+#[test]
+fn an_id_covers_the_settings_and_rollbacks_that_decide_what_is_written() {
+    let (_cluster, mut wire, _) = start();
+    let under = |settings: &str| format!("{NAME}; {settings}; {TAKE}");
+    let first = "SET LOCAL app.a = 1; SET LOCAL app.b = 2";
+    wire.check(&under(first), "SET; SET; SET; UPDATE 1; idle");
+    wire.check(
+        &under("SET LOCAL app.b = 2; SET LOCAL statement_timeout = '99s'; SET LOCAL app.a = 1"),
+        "SET; SET; SET; SET; UPDATE 1; idle",
+    );
+    wire.check(&under("SET LOCAL app.a = 1; SET LOCAL app.b = 3"), "SET; SET; SET; !55T06; idle");
+    wire.check(&under(&format!("{first}; SET LOCAL search_path = north, public")), "SET; SET; SET; SET; !55T06; idle");
+
+    let block = |end: &str| format!("SET tidemark.request_id = 's'; BEGIN; SAVEPOINT s; {TAKE}; {end}");
+    wire.check(&block("ROLLBACK TO s; COMMIT"), "SET; BEGIN; SAVEPOINT; UPDATE 1; ROLLBACK; COMMIT; idle");
+    wire.check(&block("RELEASE s; COMMIT"), "SET; BEGIN; SAVEPOINT; !55T06; idle");
+    wire.check(&block(""), "SET; BEGIN; SAVEPOINT; !55T05; failed");
+    assert_eq!(wire.value(&format!("ROLLBACK; {FREE}")), "9");
+}
+
+#[test]
+fn a_drivers_look_up_of_a_type_has_no_part_in_an_id() {
+    let (_cluster, mut wire, _) = start();
+    let look_up = "SELECT oid FROM pg_catalog.pg_type WHERE typname = 'jsonb'";
+    for _ in 0..2 {
+        wire.check(NAME, "SET; idle");
+        wire.statement(look_up, &[]).check_sync("parsed; bound; [3802]; SELECT 1; idle");
+        wire.value(look_up);
+        wire.check(TAKE, "UPDATE 1; idle");
+    }
+    wire.check("SET tidemark.request_id = 'block'; BEGIN", "SET; BEGIN; open");
+    wire.statement(look_up, &[]).check_sync("parsed; bound; [3802]; SELECT 1; open");
+    wire.check(&format!("{TAKE}; COMMIT"), "UPDATE 1; COMMIT; idle");
+    wire.check(&format!("SET tidemark.request_id = 'block'; BEGIN; {TAKE}"), "SET; BEGIN; !55T05; failed");
+    assert_eq!(wire.value(&format!("ROLLBACK; {FREE}")), "8");
+}
+
+#[test]
+fn an_id_goes_with_a_query_that_fails_early_and_outlasts_a_rollback_to_a_savepoint() {
+    let (_cluster, mut wire, _) = start();
+    wire.check(NAME, "SET; idle");
+    wire.statement("DELETE FROM stock WHERE id = $1", &["x"]).check_sync("parsed; !22P02; idle");
+    assert_eq!(wire.value("SHOW tidemark.request_id"), "");
+    assert_eq!(wire.value(&format!("BEGIN; SAVEPOINT s; {NAME}; ROLLBACK TO s; SHOW tidemark.request_id")), "r");
+}
+
+#[test]
+fn a_driver_that_prepares_a_statement_again_sends_it_under_the_same_id() {
+    let (_cluster, mut wire, mut other) = start();
+    let take = format!("{TAKE} RETURNING *");
+    wire.parse("s", &take).check_sync("parsed; idle");
+    other.check("ALTER TABLE stock ADD note text", "ALTER TABLE; idle");
+    let mut rerun = |id: &str, next: &str| {
+        wire.check(&format!("SET tidemark.request_id = '{id}'"), "SET; idle");
+        wire.bind("", "s", &[], false).execute("", 0).check_sync("bound; !0A000; idle");
+        assert_eq!(wire.error[&'R'], "RevalidateCachedQuery");
+        wire.statement(next, &[]).message(b'S', &[]).replies()
+    };
+    assert!(rerun("r", &take).contains("[A,1,9,NULL]"));
+    assert_eq!(other.value(&format!("{NAME}; {take}")), "A,1,9,NULL");
+    // Another statement does not inherit the id.
+    assert!(rerun("s", FREE).contains("[9]"));
+    assert_eq!(other.value(&format!("SET tidemark.request_id = 's'; {take}")), "A,1,8,NULL");
+}
+
+#[test]
+fn a_repeated_read_has_its_first_lag_and_warning() {
+    let cluster = Cluster::start(TWO_SITES, NOTES);
+    cluster.await_notes("B", "A", &[]);
+    stall_copy_of_a(&cluster);
+    let read = format!("{NAME}; SELECT id FROM notes WHERE owner = 'A'; SHOW tidemark.lag_ms");
+    for _ in 0..2 {
+        let mut wire = Wire::connect(&cluster.dsn("B"));
+        let lag_ms: u64 = wire.value(&read).parse().unwrap();
+        assert!(lag_ms > 2000 && wire.error[&'C'] == "01000", "{lag_ms} {:?}", wire.error);
+    }
+}

@@ -61,3 +61,23 @@ fn a_rollback_closes_the_portals_that_came_after_its_savepoint() {
     wire.check("ROLLBACK TO a", "ROLLBACK; open");
     wire.execute("before", 0).check_sync("[2]; SELECT 1; open");
 }
+
+#[test]
+fn an_error_must_hold_at_commit_whatever_its_code_or_statement() {
+    let (_cluster, mut wire, mut other) = start();
+    let raise = |code| {
+        format!(
+            "DO $$ BEGIN IF EXISTS (SELECT 1 FROM stock WHERE id = 9) THEN RAISE 'full' USING ERRCODE = '{code}'; END IF; END $$"
+        )
+    };
+    let add_check = "ALTER TABLE stock ADD CHECK (id < 9)".to_owned();
+    for probe in ["53400", "54000", "57014", "XX000"].map(raise).into_iter().chain([add_check]) {
+        other.check("INSERT INTO stock VALUES ('A', 9, 0)", "INSERT 0 1; idle");
+        for (between, end) in [("SELECT 1", "COMMIT; idle"), ("DELETE FROM stock WHERE id = 9", "!40001; idle")] {
+            assert!(wire.query(&format!("BEGIN; SAVEPOINT a; {probe}")).replies().ends_with("failed"));
+            wire.check(&format!("ROLLBACK TO a; {TAKE}"), "ROLLBACK; UPDATE 1; open");
+            other.query(between).replies();
+            wire.check("COMMIT", end);
+        }
+    }
+}

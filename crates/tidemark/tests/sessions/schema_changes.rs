@@ -110,3 +110,30 @@ fn a_function_that_no_longer_writes_runs_as_a_read_although_the_change_arrived_a
     // The leader would refuse this, as it reads a report copy.
     eventually(call, |replies| replies == "bound; [0]; SELECT 1; idle");
 }
+
+#[test]
+fn parameters_that_were_read_as_an_older_type_are_not_stored() {
+    let (_cluster, mut wire, mut other) = start();
+    wire.check("CREATE TABLE t (id int PRIMARY KEY, code int)", "CREATE TABLE; idle");
+    wire.parse("s", "INSERT INTO t VALUES ($1, $2)").check_sync("parsed; idle");
+    // A wider integer means the same.
+    other.check("ALTER TABLE t ALTER code TYPE bigint", "ALTER TABLE; idle");
+    wire.bind("", "s", &["1", "007"], false).execute("", 0).check_sync("bound; INSERT 0 1; idle");
+    other.check("ALTER TABLE t ALTER code TYPE text", "ALTER TABLE; idle");
+    wire.bind("", "s", &["2", "007"], false).execute("", 0).check_sync("bound; !0A000; idle");
+    wire.statement("INSERT INTO t VALUES ($1, $2)", &["2", "007"]).check_sync("parsed; bound; INSERT 0 1; idle");
+    assert_eq!(wire.value("SELECT code FROM t WHERE id = 2"), "007");
+}
+
+#[test]
+fn a_migration_is_described_with_the_rows_that_its_changes_need() {
+    let (_cluster, mut wire, _) = start();
+    let migration = "BEGIN; DELETE FROM stock WHERE id = 2; ALTER TABLE stock ADD UNIQUE (owner, free);
+                     ALTER TABLE stock DROP CONSTRAINT stock_free_check; ALTER TABLE stock ALTER free TYPE text;
+                     CREATE TABLE archive (id int PRIMARY KEY)";
+    assert!(wire.query(migration).replies().ends_with("CREATE TABLE; open"));
+    wire.statement("INSERT INTO stock VALUES ('A', 3, $1)", &["007"])
+        .statement("INSERT INTO archive VALUES ($1)", &["2"]);
+    wire.check_sync("parsed; bound; INSERT 0 1; parsed; bound; INSERT 0 1; open");
+    assert_eq!(wire.value("COMMIT; SELECT free FROM stock WHERE id = 3"), "007");
+}

@@ -68,3 +68,30 @@ fn no_change_of_the_schema_lets_two_sites_give_one_id() {
         "",
     );
 }
+
+#[test]
+fn a_block_does_not_set_a_sequence_below_what_others_have_drawn_since() {
+    let (_cluster, mut wire, mut other) = start();
+    wire.check(TICKETS, "CREATE TABLE; idle");
+    for (value, drawn, end) in [(10, 3, "COMMIT; idle"), (20, 15, "!40001; idle")] {
+        wire.value(&format!("BEGIN; SELECT setval('tickets_id_seq', {value})"));
+        other.value(&format!("SELECT max(nextval('tickets_id_seq')) FROM generate_series(1, {drawn})"));
+        wire.check("COMMIT", end);
+    }
+    assert_eq!(other.value(ISSUE), "26");
+    // Its own draws are no conflict.
+    wire.value(&format!("BEGIN; {ISSUE}"));
+    wire.value("SELECT setval('tickets_id_seq', max(id)) FROM tickets");
+    wire.check("COMMIT", "COMMIT; idle");
+}
+
+#[test]
+fn a_block_sees_its_own_draws_in_last_value_and_commits() {
+    let (_cluster, mut wire, _) = start();
+    wire.check(TICKETS, "CREATE TABLE; idle");
+    wire.value("BEGIN; SELECT last_value FROM tickets_id_seq");
+    for _ in 0..3 {
+        assert_eq!(wire.value(ISSUE), wire.value("SELECT last_value FROM tickets_id_seq"));
+    }
+    wire.check("COMMIT", "COMMIT; idle");
+}
