@@ -3,57 +3,83 @@ import com.zaxxer.hikari.HikariDataSource;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import javax.sql.DataSource;
 
 /** Books slots with JDBC and HikariCP, each exactly once. Usage: java Book.java DSN FIRST_SLOT COUNT */
 public class Book {
     /** The outcome is unknown, or the refusal is one that passes. See docs/sql.md. */
-    static final Set<String> WORTH_REPEATING = Set.of("40003", "53T01", "55T01", "55T02", "57014", "57P01", "57P03");
+    static final Set<String> WORTH_ANOTHER_NODE = Set.of("40003", "55T01", "57P01", "57P03");
+    static final Set<String> WORTH_REPEATING_HERE = Set.of("53T01", "55T02", "57014");
     static final Duration PATIENCE = Duration.ofSeconds(60);
+    static final Duration ANSWER_TIME = Duration.ofSeconds(5);
+
+    /** The node in use, as an index into the pools. */
+    static final AtomicInteger current = new AtomicInteger();
 
     public static void main(String[] arguments) throws Exception {
-        int first = Integer.parseInt(arguments[1]), count = Integer.parseInt(arguments[2]);
+        int first = Integer.parseInt(arguments[1]), count = Integer.parseInt(arguments[2]), status = 0;
         var threads = Executors.newFixedThreadPool(4);
-        try (var pool = poolFor(arguments[0])) {
-            var slots = IntStream.range(first, first + count);
-            var answers = slots.mapToObj(slot -> threads.submit(() -> book(pool, slot))).toList();
-            for (int index = 0; index < count; index++) {
+        var pools = poolsFor(arguments[0]);
+        var slots = IntStream.range(first, first + count);
+        var answers = slots.mapToObj(slot -> threads.submit(() -> book(pools, slot))).toList();
+        for (int index = 0; index < count; index++) {
+            try {
                 System.out.println("slot " + (first + index) + ": " + answers.get(index).get());
+            } catch (ExecutionException failure) {
+                System.out.println("slot " + (first + index) + ": " + failure.getCause().getMessage());
+                status = 1;
             }
-        } finally {
-            threads.shutdown();
         }
+        // Closing the pools would wait for a node that is silent.
+        System.exit(status);
     }
 
-    /** A JDBC URL lists hosts as the DSN does, but has no place for the user and password before them. */
-    static HikariDataSource poolFor(String dsn) {
-        String[] loginAndHosts = dsn.substring("postgresql://".length()).split("@", 2);
-        String[] login = loginAndHosts[0].split(":", 2);
-        var config = new HikariConfig();
-        config.setJdbcUrl("jdbc:postgresql://" + loginAndHosts[1]);
-        config.setUsername(login[0]);
-        config.setPassword(login[1]);
-        config.setMaximumPoolSize(4);
-        config.addDataSourceProperty("connectTimeout", "2");
-        return new HikariDataSource(config);
+    /** A pool for each node, so that a node that fails can be left with all its connections. */
+    static List<HikariDataSource> poolsFor(String dsn) {
+        String[] loginAndRest = dsn.substring("postgresql://".length()).split("@", 2);
+        String[] login = loginAndRest[0].split(":", 2), hostsAndDatabase = loginAndRest[1].split("/", 2);
+        return Stream.of(hostsAndDatabase[0].split(",")).map(host -> {
+            var config = new HikariConfig();
+            config.setJdbcUrl("jdbc:postgresql://" + host + "/" + hostsAndDatabase[1]);
+            config.setUsername(login[0]);
+            config.setPassword(login[1]);
+            config.setMaximumPoolSize(4);
+            config.setInitializationFailTimeout(-1);
+            config.setConnectionTimeout(ANSWER_TIME.toMillis());
+            config.addDataSourceProperty("socketTimeout", String.valueOf(ANSWER_TIME.toSeconds()));
+            return new HikariDataSource(config);
+        }).toList();
     }
 
-    static String book(DataSource pool, int slot) throws SQLException, InterruptedException {
+    static String book(List<HikariDataSource> pools, int slot) throws SQLException, InterruptedException {
         // One id for the booking, however many attempts it takes.
         var requestId = UUID.randomUUID();
         var deadline = Instant.now().plus(PATIENCE);
+        boolean mayBeBooked = false;
         while (true) {
+            int node = current.get();
             try {
-                return attempt(pool, requestId, slot);
+                return attempt(pools.get(node), requestId, slot);
             } catch (SQLException error) {
                 String state = error.getSQLState();
                 boolean connectionLost = state == null || state.startsWith("08");
-                if (!(connectionLost || WORTH_REPEATING.contains(state)) || Instant.now().isAfter(deadline)) {
-                    throw error;
+                boolean needsAnotherNode = connectionLost || WORTH_ANOTHER_NODE.contains(state);
+                mayBeBooked |= connectionLost || state.equals("40003");
+                if (!(needsAnotherNode || WORTH_REPEATING_HERE.contains(state)) || Instant.now().isAfter(deadline)) {
+                    // An error speaks only for its own attempt.
+                    String unknown = "slot " + slot + " may be booked: repeat request " + requestId + " to find out";
+                    throw mayBeBooked ? new SQLException(unknown, "40003") : error;
+                }
+                if (needsAnotherNode) {
+                    current.compareAndSet(node, (node + 1) % pools.size());
                 }
                 Thread.sleep(100);
             }

@@ -5,14 +5,20 @@ import { setTimeout as sleep } from 'node:timers/promises'
 import pg from 'pg'
 
 // The outcome is unknown, or the refusal is one that passes. See docs/sql.md.
-const WORTH_REPEATING = new Set(['40003', '53T01', '55T01', '55T02', '57014', '57P01', '57P03'])
+const WORTH_ANOTHER_NODE = new Set(['40003', '55T01', '57P01', '57P03'])
+const WORTH_REPEATING = new Set([...WORTH_ANOTHER_NODE, '53T01', '55T02', '57014'])
 const PATIENCE_MS = 60_000
+const ANSWER_MS = 5000
 
-// node-postgres takes one host, so there is a pool for each node, and each attempt goes to the next.
+// The node in use, as an index into the pools.
+let current = 0
+
+// A pool for each node, so that a node that fails can be left with all its connections.
 function poolsFor(dsn) {
   const [, before, hosts, after] = dsn.match(/^(.*@)([^/]+)(.*)$/)
   return hosts.split(',').map((host) => {
-    const pool = new pg.Pool({ connectionString: before + host + after, max: 4, connectionTimeoutMillis: 2000 })
+    const limits = { max: 4, connectionTimeoutMillis: ANSWER_MS, query_timeout: ANSWER_MS }
+    const pool = new pg.Pool({ connectionString: before + host + after, ...limits })
     // Unheard, a lost connection would end the process. A query that was using it fails as well.
     return pool.on('error', () => {}).on('connect', (client) => client.on('error', () => {}))
   })
@@ -25,9 +31,12 @@ async function attempt(pool, requestId, slot) {
     await client.query(`SET tidemark.request_id = ${client.escapeLiteral(requestId)}`)
     const values = ['SGSIN', 7, slot, 4711, ['NLRTM', 'DEHAM', 'BEANR']]
     const { rows } = await client.query('SELECT book($1, $2, $3, $4, $5)', values)
-    return rows[0].book
-  } finally {
     client.release()
+    return rows[0].book
+  } catch (error) {
+    // Its answer may still be on the way, so the connection is closed.
+    client.release(true)
+    throw error
   }
 }
 
@@ -35,12 +44,19 @@ async function book(pools, slot) {
   // One id for the booking, however many attempts it takes.
   const requestId = randomUUID()
   const deadline = Date.now() + PATIENCE_MS
-  for (let number = 0; ; number++) {
+  let mayBeBooked = false
+  for (;;) {
+    const node = current
     try {
-      return await attempt(pools[number % pools.length], requestId, slot)
+      return await attempt(pools[node], requestId, slot)
     } catch (error) {
       const connectionLost = !(error instanceof pg.DatabaseError)
-      if (!(connectionLost || WORTH_REPEATING.has(error.code)) || Date.now() > deadline) throw error
+      mayBeBooked ||= connectionLost || error.code === '40003'
+      if (!(connectionLost || WORTH_REPEATING.has(error.code)) || Date.now() > deadline) {
+        // An error speaks only for its own attempt.
+        throw mayBeBooked ? new Error(`slot ${slot} may be booked: repeat request ${requestId} to find out`) : error
+      }
+      if (node === current && (connectionLost || WORTH_ANOTHER_NODE.has(error.code))) current = (node + 1) % pools.length
       await sleep(100)
     }
   }
@@ -49,6 +65,11 @@ async function book(pools, slot) {
 const [dsn, first, count] = process.argv.slice(2)
 const pools = poolsFor(dsn)
 const slots = Array.from({ length: Number(count) }, (_, index) => Number(first) + index)
-const answers = await Promise.all(slots.map((slot) => book(pools, slot)))
-slots.forEach((slot, index) => console.log(`slot ${slot}: ${answers[index]}`))
-await Promise.all(pools.map((pool) => pool.end()))
+const [waiting, answers] = [slots.values(), new Map()]
+let hasFailed = false
+async function work() {
+  for (const slot of waiting) answers.set(slot, await book(pools, slot).catch((error) => ((hasFailed = true), error.message)))
+}
+await Promise.all([work(), work(), work(), work()])
+// Closing the pools would wait for a node that is silent.
+process.stdout.write(slots.map((slot) => `slot ${slot}: ${answers.get(slot)}\n`).join(''), () => process.exit(Number(hasFailed)))

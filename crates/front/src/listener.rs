@@ -9,7 +9,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use socket2::{SockRef, TcpKeepalive};
-use tidemark_base::Workload;
+use tidemark_base::{Position, Workload};
+use tidemark_core::{Attempt, Freshness, Outcome, ReadRequest, Refusal};
+use tidemark_executor::Program;
 use tidemark_session::{Location, Login};
 use tidemark_sql::DATABASE_NAME;
 use tidemark_value::{SqlError, sqlstate};
@@ -38,6 +40,7 @@ const SPARE_CONNECTIONS: usize = 64;
 const LEAVING_MAX: usize = 16;
 /// How long a login waits for the node to catch up, before the client is sent on to its next host.
 const CATCH_UP_WAIT: Duration = Duration::from_millis(250);
+const CUT_OFF_LAG_MIN: Duration = Duration::from_secs(1);
 const LOGGED_NAME_LETTERS_MAX: usize = 63;
 const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
 const SHUTDOWN_GRACE: Duration = Duration::from_secs(3);
@@ -203,7 +206,10 @@ async fn log_in(front: &Front, socket: &mut Socket, origin: Origin) -> Result<(L
         let error = SqlError::new(sqlstate::INVALID_CATALOG_NAME, format!("database \"{name}\" does not exist"));
         return Err(error.with_hint(format!("There is one database, {DATABASE_NAME}.")).into());
     }
-    let settings = Settings::at_startup(&parameters, statement_time_max)?;
+    let mut settings = Settings::at_startup(&parameters, statement_time_max)?;
+    if Box::pin(is_cut_off(&*front.backend)).await {
+        settings.report_as_standby();
+    }
     let identity = identity.map(Arc::new);
     // Readers cannot take the last eighth of the connections, so a writer can always log in.
     let kept_for_writers = if workload == Workload::Read { front.limits.connections_max / 8 } else { 0 };
@@ -219,6 +225,23 @@ async fn log_in(front: &Front, socket: &mut Socket, origin: Origin) -> Result<(L
         Login { user, identity, position, workload, is_confined, settings, location: Location { plan, site } },
         registration,
     ))
+}
+
+/// Whether the node refuses writes for want of its site's majority. Only one whose view is old is asked.
+async fn is_cut_off(backend: &dyn Backend) -> bool {
+    let request = ReadRequest {
+        began: backend.now(),
+        freshness: Freshness::default(),
+        previous: Position::MIN,
+        workload: Workload::Read,
+    };
+    let is_fresh =
+        matches!(backend.read(request, |_| Ok(())), Some(Attempt::Answered(answer)) if answer.lag < CUT_OFF_LAG_MIN);
+    !is_fresh
+        && matches!(
+            timeout(CATCH_UP_WAIT, backend.run(&Program::empty())).await,
+            Ok(Outcome::Refused(Refusal::Unreachable(_)))
+        )
 }
 
 fn refuse_as_full(front: &Front) -> Hangup {

@@ -87,6 +87,12 @@ impl Settings {
         Ok(settings)
     }
 
+    /// For a login at a node that cannot write just now. A client with `target_session_attrs=read-write` then tries its next host.
+    pub fn report_as_standby(&mut self) {
+        self.others.insert("in_hot_standby".into(), show_bool(true));
+        self.note_change("in_hot_standby");
+    }
+
     /// `name` is in lower case, here and below.
     pub fn set(&mut self, name: &str, value: &str) -> Result<()> {
         if name.len() > NAME_BYTES_MAX {

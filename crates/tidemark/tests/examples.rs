@@ -11,8 +11,8 @@ mod support;
 use std::io::{Read, Write};
 use std::net::{Shutdown, TcpListener, TcpStream};
 use std::process::Command;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::{Arc, Once};
 use std::thread;
 
 use support::{Cluster, eventually};
@@ -25,7 +25,7 @@ const ANSWERS_PASSED: usize = 8;
 
 #[test]
 fn four_drivers_book_exactly_once_through_the_death_of_the_leader() {
-    output_of(&mut Command::new(format!("{EXAMPLES}/install")));
+    install();
     let cluster = open_voyage();
     let site = eventually(|| cluster.status()["sites"]["SGSIN"].clone(), |site| site["leader"].is_string());
     let leader = site["leader"].as_str().unwrap();
@@ -54,6 +54,32 @@ fn four_drivers_book_exactly_once_through_the_death_of_the_leader() {
     }
     let totals = "SELECT count(*) FROM bookings; SELECT free, _version FROM sailings WHERE port = 'SGSIN'";
     cluster.await_rows("SGSIN", totals, "100\n0|101");
+}
+
+#[test]
+fn four_drivers_leave_a_node_that_is_cut_off_or_silent() {
+    install();
+    let cluster = open_voyage();
+    let dsn = &cluster.dsn("SGSIN");
+    // It is the first in the connection string.
+    for fault in ["partition SGSIN-1 rest", "pause SGSIN-1"] {
+        cluster.run(&format!("fault {fault}"));
+        thread::scope(|scope| {
+            for (driver, number) in DRIVERS.into_iter().zip(0..) {
+                scope.spawn(move || {
+                    let printed = run(driver, dsn, number * SLOTS_EACH);
+                    assert_eq!(printed.lines().count(), SLOTS_EACH as usize, "{driver}: {printed}");
+                });
+            }
+        });
+        cluster.await_rows("SGSIN-2", "SELECT count(*) FROM bookings", "100");
+    }
+    cluster.run("fault resume SGSIN-1");
+}
+
+fn install() {
+    static INSTALL: Once = Once::new();
+    INSTALL.call_once(|| drop(output_of(&mut Command::new(format!("{EXAMPLES}/install")))));
 }
 
 fn open_voyage() -> Cluster {

@@ -160,3 +160,15 @@ fn large_statements_take_turns_with_the_memory_and_all_finish() {
     cluster.await_notes("A", "A", &[0, 1, 2]);
     assert!(peak_kib() < 600 << 10, "{} KiB", peak_kib());
 }
+
+#[test]
+fn the_promised_rows_fit_with_their_index_entries() {
+    let indexes =
+        ["body", "id, body", "body, id"].map(|columns| format!("CREATE INDEX ON notes ({columns});\n")).concat();
+    let file = "sites = { A = 1, B = 1 }\nlinks.A.B = 1\ncopies.notes.A = ['B']\nsettings.order = ['A', 'B']";
+    let cluster = Cluster::start(file, &format!("{NOTES}{indexes}"));
+    cluster.await_notes("B", "A", &[]);
+    let insert = "INSERT INTO notes SELECT 'A', i, lpad(i::text, 170, 'x') FROM generate_series(1, 100000) i";
+    assert_eq!(cluster.try_sql("A", &format!("SET statement_timeout = '100s'; {insert}")), Ok("".into()));
+    cluster.await_rows("B", "SELECT count(*) FROM notes", "100000");
+}

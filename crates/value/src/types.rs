@@ -433,7 +433,8 @@ fn missing_type(name: &str) -> SqlError {
         }
         "bit" | "varbit" | "bit varying" => "Use bytea.",
         "record" | "point" | "line" | "lseg" | "box" | "path" | "polygon" | "circle" | "int4range" | "int8range"
-        | "numrange" | "tsrange" | "tstzrange" | "daterange" => "Use one column for each part.",
+        | "numrange" | "tsrange" | "tstzrange" | "daterange" | "int4multirange" | "int8multirange"
+        | "nummultirange" | "tsmultirange" | "tstzmultirange" | "datemultirange" => "Use one column for each part.",
         "xid" | "xid8" | "cid" | "tid" | "regoper" | "regoperator" | "regconfig" | "regdictionary" | "regcollation"
         | "refcursor" | "anyelement" | "anyarray" | "trigger" => "docs/sql.md lists the types.",
         _ => return SqlError::new(sqlstate::UNDEFINED_OBJECT, format!("type \"{name}\" does not exist")),

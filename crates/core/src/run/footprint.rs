@@ -251,6 +251,7 @@ pub(crate) struct WriteSet {
     rows: BTreeMap<Bytes, Pending>,
     bytes: usize,
     index_entries: usize,
+    index_bytes: usize,
     /// The run's memory, which lasts as long as its writes do.
     pub reservation: Option<Box<Reservation>>,
     /// The last key read and its `_version`. Most writes follow a read of their key, and need not repeat it.
@@ -295,6 +296,10 @@ impl WriteSet {
     /// Those that are no index's entries.
     pub fn table_rows(&self) -> usize {
         self.len() - self.index_entries
+    }
+
+    pub fn table_bytes(&self) -> usize {
+        self.bytes - self.index_bytes
     }
 
     pub fn memory(&self) -> usize {
@@ -407,6 +412,7 @@ impl WriteSet {
     fn replace(&mut self, key: Bytes, pending: Option<Pending>) -> Option<Pending> {
         let (key_bytes, is_entry, rows_before) = (key.len(), Fragment::of(&key).table.is_index(), self.len());
         let size = |pending: &Pending| key_bytes + pending.value.as_ref().map_or(0, Bytes::len);
+        let bytes_before = self.bytes;
         let replaced = match pending {
             None => self.rows.remove(&key),
             Some(pending) => {
@@ -416,6 +422,7 @@ impl WriteSet {
         };
         self.bytes -= replaced.as_ref().map_or(0, size);
         if is_entry {
+            self.index_bytes = self.index_bytes + self.bytes - bytes_before;
             self.index_entries = self.index_entries + self.len() - rows_before;
         }
         replaced

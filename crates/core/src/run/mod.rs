@@ -427,7 +427,12 @@ impl<'a> Run<'a> {
         let number = before.map_or_else(|| self.frontier.first_version_number(fragment), |number| number + 1);
         self.writes.insert(key, before, number, value);
         let tuning = &self.view.context.tuning;
-        if self.writes.len() > tuning.transaction_rows_max || self.writes.bytes() > tuning.transaction_bytes_max {
+        // The promised rows must fit with their index entries, as far as memory allows: a large update is held in several forms.
+        let is_promised = self.writes.table_rows() <= tuning.promised_rows
+            && self.writes.table_bytes() <= tuning.transaction_bytes_max
+            && self.writes.bytes() <= tuning.transaction_memory_max / 4;
+        let has_too_many_bytes = self.writes.bytes() > tuning.transaction_bytes_max && !is_promised;
+        if self.writes.len() > tuning.transaction_rows_max || has_too_many_bytes {
             return Err(Stop::TooLarge);
         }
         Ok(number)

@@ -9,7 +9,7 @@
 //!   Transaction ──> Running ─────────────────────────────────────> AtLeader ──> Committed, InDoubt,
 //!       ^            │ ^ │                                            │          RolledBack or Failed
 //!       │            │ │ ├─> CatchingUp   a name or right is missing  │
-//!       │            │ │ ├─> Confirming   a write did nothing        │
+//!       │            │ │ ├─> Confirming   a write did nothing         │
 //!       │            │ │ ├─> Queueing     FOR UPDATE, or a retry      │
 //!       │            │ │ ├─> Refreshing   it has read a group's rows  │
 //!       │            │ │ ├─> Drawing      sequence values, locks <────┤

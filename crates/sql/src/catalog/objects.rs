@@ -120,6 +120,13 @@ impl Catalog<'_> {
         if matches!(name, "tidemark" | "pg_catalog" | "information_schema") {
             return Err(fail(sqlstate::INSUFFICIENT_PRIVILEGE, format!("permission denied for schema {name}")).into());
         }
+        if name == "pg_temp" {
+            return Err(crate::error::unsupported(
+                "a temporary object",
+                "Make an ordinary one, and drop it afterwards.",
+            )
+            .into());
+        }
         let missing = || fail(sqlstate::INVALID_SCHEMA_NAME, format!("schema \"{name}\" does not exist"));
         Ok(self.schema(name)?.ok_or_else(missing)?)
     }

@@ -145,3 +145,16 @@ fn a_prepared_statement_counts_once_however_often_it_is_executed() {
     assert_eq!(wire.message(b'S', &[]).skim(), "");
     assert_eq!(wire.value("SELECT count(*) FROM stock"), "9002");
 }
+
+#[test]
+fn what_postgresql_has_built_in_is_refused_as_unsupported() {
+    let (_cluster, mut wire, _) = start();
+    for statement in [
+        "CREATE FUNCTION pg_temp.f() RETURNS int LANGUAGE sql AS 'SELECT 1'",
+        "SELECT tstzrange(now(), now(), '[)')",
+        "CREATE TABLE m (r int4multirange)",
+        "SELECT lo_create(0)",
+    ] {
+        wire.check(statement, "!0A000; idle");
+    }
+}

@@ -81,3 +81,15 @@ fn an_error_must_hold_at_commit_whatever_its_code_or_statement() {
         }
     }
 }
+
+#[test]
+fn a_block_cannot_commit_after_an_error_from_the_rows_of_another_site() {
+    let cluster = Cluster::start(TWO_SITES, SCHEMA);
+    cluster.await_rows("B", "INSERT INTO stock VALUES ('B', 1, 5), ('B', 2, 5) ON CONFLICT DO NOTHING", "");
+    cluster.await_rows("A", "DELETE FROM stock WHERE owner = 'A' AND id = 2", "");
+    let mut wire = Wire::connect(&cluster.dsn("A"));
+    let probe = "ROLLBACK; BEGIN; SAVEPOINT a; CREATE UNIQUE INDEX ON stock (owner, free)";
+    eventually(|| wire.query(probe).replies(), |replies| replies.ends_with("!23505; failed"));
+    wire.check(&format!("ROLLBACK TO a; {TAKE}"), "ROLLBACK; UPDATE 1; open");
+    wire.check("COMMIT", "!0A000; idle");
+}

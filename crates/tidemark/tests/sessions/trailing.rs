@@ -109,3 +109,14 @@ fn a_write_in_a_block_sees_what_another_member_of_its_group_has_acknowledged() {
         at_b.query("ROLLBACK").replies();
     }
 }
+
+#[test]
+fn a_node_that_is_cut_off_tells_a_login_that_it_cannot_write() {
+    let (cluster, name, _) = follower();
+    let dsn = cluster.dsn(&name);
+    let await_report = |report: &str| eventually(|| Wire::log_in(&dsn, &[]).1, |replies| replies.contains(report));
+    cluster.run(&format!("fault partition {name} rest"));
+    assert!(await_report("in_hot_standby=on").ends_with("idle"));
+    cluster.run("fault heal");
+    await_report("in_hot_standby=off");
+}

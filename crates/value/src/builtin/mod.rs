@@ -190,7 +190,9 @@ pub(crate) fn is_known_to_be_missing(name: &str) -> bool {
         get_bit lag lastval lead current_time make_timestamptz mode nextval normalize ntile overlaps overlay parse_ident rank \
         dense_rank row_number row_to_json set_bit setseed setval substring timeofday timezone to_char to_number to_tsquery \
         to_tsvector plainto_tsquery unnest width_bucket convert unistr date_trunc current_timestamp localtimestamp network \
-        broadcast netmask hostmask set_masklen abbrev sind cosd tand cotd asind acosd atand atan2d";
-    const PREFIXES: [&str; 6] = ["pg_", "json_", "jsonb_", "regr_", "percentile_", "txid_"];
+        broadcast netmask hostmask set_masklen abbrev sind cosd tand cotd asind acosd atand atan2d int4range int8range numrange tsrange \
+        tstzrange daterange int4multirange int8multirange nummultirange tsmultirange tstzmultirange datemultirange multirange \
+        loread lowrite";
+    const PREFIXES: [&str; 7] = ["pg_", "lo_", "json_", "jsonb_", "regr_", "percentile_", "txid_"];
     NAMES.split(' ').any(|known| known == name) || PREFIXES.iter().any(|prefix| name.starts_with(prefix))
 }
