@@ -1,5 +1,7 @@
 # A majority decides the schema
 
+*The choice below, to go on under the older schema, lost acknowledged rows. It has been [reversed](fencing-the-schema.md) for all but roles and privileges.*
+
 The catalog used to be a group's rows that every site held eagerly. That gave DDL a place in the serial order for nothing, but
 it was two-phase commit among all sites. No DDL worked while one port was away, and a cut during DDL at the smallest port
 refused every booking at all 14 until the heal.

@@ -102,8 +102,12 @@ pub trait Access {
     /// The keys in `fragment` that this transaction has put or deleted, rising.
     fn keys_written(&self, fragment: Fragment) -> Vec<Bytes>;
 
-    /// Each site adopts a change of the schema when it hears of it, and until then runs transactions under the older schema,
-    /// even at positions after the change. This lets the run commit only above all those that `barrier` names.
+    /// Sets whether the writes to the catalog that follow are fenced, as they are at first. A transaction with any such write
+    /// needs every site, and every later transaction at any site sees all that it wrote. One with none needs only a majority.
+    fn fence_catalog_writes(&mut self, _are_fenced: bool) {}
+
+    /// Each site adopts a change of the schema when it hears of it. If the change was not fenced, the site runs transactions
+    /// without it until then, even at later positions. This lets the run commit only above all those that `barrier` names.
     fn follow_older_schemas(&mut self, barrier: SchemaBarrier);
 
     /// For a transaction that changes the schema: keeps all others from `fragment`, which this site must be able to write,

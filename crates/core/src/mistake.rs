@@ -118,6 +118,10 @@ pub enum Mistake {
     KeepLostFences,
     /// Transactions that can write read what is left of a lost site's rows before the operator has accepted it.
     UseUnacceptedRows,
+    /// A transaction reads the catalog behind a fence.
+    IgnoreCatalogFence,
+    /// A change of the schema takes a position without regard to where its fences start.
+    ChangeBeforeFenceStarts,
     /// A change of the schema still needs a majority of the sites from before a removal.
     CountRemovedVoter,
     /// The rows of an undecided change to the schema are read as if it had never run.

@@ -201,6 +201,10 @@ impl Access for Guard<'_> {
         in_storage(|| self.inner.keys_written(fragment))
     }
 
+    fn fence_catalog_writes(&mut self, are_fenced: bool) {
+        self.inner.fence_catalog_writes(are_fenced);
+    }
+
     fn follow_older_schemas(&mut self, barrier: SchemaBarrier) {
         in_storage(|| self.inner.follow_older_schemas(barrier));
     }

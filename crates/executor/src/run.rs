@@ -52,6 +52,8 @@ impl Run<'_> {
             };
             let is_mending = || changed(call.settings.as_deref(), USE_UNACCEPTED_ROWS) == Some("on");
             access.use_unaccepted_rows(self.rights.level == Group::Administrator && is_mending());
+            // The call before may have ended in a panic.
+            access.fence_catalog_writes(true);
             let mut guard = Guard::new(access, call, self.rights, self.has_stopwatch);
             if self.is_on_snapshot || call.seen.is_some() {
                 guard.keep_notes();

@@ -27,7 +27,7 @@ pub fn refused(refusal: &Refusal, placement: &Placement, here: SiteId, table: im
             let message =
                 format!("this change to the schema or roles needs more sites: {} unreachable", are(sites, placement));
             SqlError::new(sqlstate::SITE_UNREACHABLE, message).with_hint(
-                "Nothing was written. A change needs a majority of the sites, and one that must check their rows needs them all.",
+                "Nothing was written. A change to the schema needs every site that is not retired, and one to roles or privileges a majority.",
             )
         }
         Refusal::Behind { owner, site, lag } => {

@@ -160,6 +160,11 @@ pub enum Op {
     /// Lets the rows of a few dropped tables go. It must come before an [`Op::CreateOrDrop`], in the same program.
     #[n(22)]
     ReclaimTables,
+    /// Makes the role if there is none of this name, and otherwise drops it. Unlike a table, it is not fenced.
+    #[n(30)]
+    CreateOrDropRole(#[n(0)] u8),
+    #[n(31)]
+    ListRoles,
 }
 
 /// One call on [`Access`], with its result.
@@ -308,7 +313,7 @@ impl Program {
     }
 
     pub fn changes_schema(&self) -> bool {
-        self.ops.iter().any(|op| matches!(op, Op::CreateOrDrop { .. }))
+        self.ops.iter().any(|op| matches!(op, Op::CreateOrDrop { .. } | Op::CreateOrDropRole(_)))
     }
 
     pub fn fails(&self) -> bool {
@@ -324,7 +329,11 @@ impl Op {
     pub(crate) fn is_part_of_schema_change(&self) -> bool {
         matches!(
             self,
-            Self::CreateOrDrop { .. } | Self::FollowOlderSchemas { .. } | Self::Hold(_) | Self::ReclaimTables
+            Self::CreateOrDrop { .. }
+                | Self::CreateOrDropRole(_)
+                | Self::FollowOlderSchemas { .. }
+                | Self::Hold(_)
+                | Self::ReclaimTables
         )
     }
 
@@ -337,6 +346,7 @@ impl Op {
                 | Self::Add { .. }
                 | Self::CompareAndSet { .. }
                 | Self::CreateOrDrop { .. }
+                | Self::CreateOrDropRole(_)
         )
     }
 
@@ -368,6 +378,16 @@ impl Observation {
             Self::Fed { fragment, .. } | Self::FeedGone { fragment, .. } | Self::Held(fragment) => *fragment,
             Self::Followed { .. } => Fragment::SCHEMA,
         }
+    }
+
+    /// Whether it is about the part of the catalog that is changed without a fence.
+    pub fn is_of_roles(&self) -> bool {
+        let key = match self {
+            Self::Got { key, .. } | Self::Put { key, .. } | Self::Deleted { key } => key,
+            Self::Scanned { span, .. } => &span.start,
+            _ => return false,
+        };
+        key.starts_with(&Fragment::SCHEMA.key(&[ROLES]))
     }
 
     pub fn is_write(&self) -> bool {
@@ -420,6 +440,7 @@ pub fn decode<T: Decodable>(bytes: &[u8]) -> T {
 
 /// The keys of the catalog that start with this list the dropped tables whose rows are still there.
 const GARBAGE: u8 = u8::MAX;
+const ROLES: u8 = GARBAGE - 1;
 /// Serials from here on are those of named tables.
 const FIRST_NAMED_SERIAL: u32 = 16;
 
@@ -455,8 +476,10 @@ impl Run<'_> {
             }
             Op::CreateOrDrop { name, layout } => self.create_or_drop(name, layout),
             Op::ListTables => {
-                self.scan(Span { end: Fragment::SCHEMA.key(&[GARBAGE]), ..Fragment::SCHEMA.span() }, false, 256)
+                self.scan(Span { end: Fragment::SCHEMA.key(&[ROLES]), ..Fragment::SCHEMA.span() }, false, 256)
             }
+            Op::CreateOrDropRole(name) => self.create_or_drop_role(name),
+            Op::ListRoles => self.scan(Span::prefix(&Fragment::SCHEMA.key(&[ROLES])), false, 256),
             Op::Compute(units) => self.access.spend(units),
             Op::Stall(span) => {
                 STALLED.set(STALLED.get() + span);
@@ -502,6 +525,14 @@ impl Run<'_> {
                 self.put(Fragment::SCHEMA.key(&[&[GARBAGE], &table[..]].concat()), table)
             }
         }
+    }
+
+    fn create_or_drop_role(&mut self, name: u8) -> Result<(), Stop> {
+        let key = Fragment::SCHEMA.key(&[ROLES, name]);
+        self.access.fence_catalog_writes(false);
+        if self.get(key.clone())?.is_some() { self.delete(key) } else { self.put(key, encode(&self.id)) }?;
+        self.access.fence_catalog_writes(true);
+        Ok(())
     }
 
     fn reclaim_tables(&mut self) -> Result<(), Stop> {

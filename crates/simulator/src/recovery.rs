@@ -155,7 +155,8 @@ impl Simulation {
             probes.extend(writable.map(|&(fragment, _)| (site, vec![Op::put(Place::Fixed(fragment), 0)])));
             probes.push((site, reads));
         }
-        let site = self.dice.pick(&probes).0;
+        let listed: Vec<_> = probes.iter().map(|it| it.0).filter(|&site| self.mix.plan.may_administer(site)).collect();
+        let site = self.dice.pick(&listed);
         probes.push((site, vec![create_or_drop(self.dice.pick(&self.workload.layouts))]));
         let mut is_alone = false;
         self.eventually(|simulation| {

@@ -222,25 +222,36 @@ impl Simulation {
     }
 
     pub(crate) fn draw_ops(&mut self, site: SiteId, can_write: bool) -> Vec<Op> {
+        let mut ops = self.draw_ops_on_tables(site, can_write);
+        // As in SQL, whoever looks a table up also looks at the roles.
+        if ops.iter().any(|op| matches!(op.place(), Some(Place::Named { .. }))) {
+            ops.insert(0, Op::ListRoles);
+        }
+        ops
+    }
+
+    fn draw_ops_on_tables(&mut self, site: SiteId, can_write: bool) -> Vec<Op> {
         let habits = self.mix.habits.clone();
         let reads_max = if can_write { 2 } else { habits.reads_max };
         let mut ops: Vec<_> = (0..self.dice.below(reads_max + 1) + usize::from(!can_write))
             .map(|_| self.draw_read(site, can_write))
             .collect();
         if self.dice.chance(habits.ddl) {
-            ops.push(Op::ListTables);
+            ops.extend([Op::ListTables, Op::ListRoles]);
         }
         if !can_write {
             return ops;
         }
         if self.dice.chance(habits.ddl) {
             ops.extend(self.dice.chance(0.3).then_some(Op::ReclaimTables));
-            ops.push(create_or_drop(self.dice.pick(&self.workload.layouts)));
+            let layout = self.dice.pick(&self.workload.layouts);
+            let is_of_role = !matches!(ops.last(), Some(Op::ReclaimTables)) && self.dice.chance(0.5);
+            ops.push(if is_of_role { Op::CreateOrDropRole(layout.0 as u8) } else { create_or_drop(layout) });
             if self.dice.chance(0.2) {
                 ops.push(Op::Hold(self.draw_place(site, Mode::is_writable)));
             }
         } else if habits.ddl > 0.0 && self.dice.chance(habits.ddl) {
-            ops.extend([Op::ListTables, Op::FollowOlderSchemas { all_sites: false }]);
+            ops.extend([Op::ListTables, Op::ListRoles, Op::FollowOlderSchemas { all_sites: false }]);
         }
         let only = self.dice.chance(habits.single_minded).then(|| self.draw_place(site, Mode::is_writable));
         for _ in 0..self.dice.pick(&[0, 1, 1, 1, 1, 1, 1, 2, 2, 3, 7]) {

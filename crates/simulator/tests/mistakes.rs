@@ -60,6 +60,16 @@ fn reading_the_rows_of_an_undecided_schema_change_is_caught() {
 }
 
 #[test]
+fn reading_the_catalog_behind_a_fence_is_caught() {
+    check_among_schema_seeds(Mistake::IgnoreCatalogFence, &[Serializability]);
+}
+
+#[test]
+fn changing_the_schema_before_its_fence_has_started_is_caught() {
+    check_among_schema_seeds(Mistake::ChangeBeforeFenceStarts, &[Serializability]);
+}
+
+#[test]
 fn proposing_over_an_accepted_schema_change_is_caught() {
     check_among_schema_seeds(Mistake::IgnoreAcceptedChange, DIVERGENT_SCHEMAS);
 }
@@ -306,7 +316,7 @@ mod disks {
 
 #[test]
 fn sql_clients_alone_catch_wrong_answers() {
-    for mistake in [Mistake::IgnoreFence, Mistake::OverlookChanges] {
+    for mistake in [Mistake::IgnoreFence, Mistake::OverlookChanges, Mistake::IgnoreCatalogFence] {
         let mut failures = (0..SEEDS_MAX as u64).filter_map(|seed| mistake.plant(|| run_sql_seed(seed)).err());
         let caught = failures.find(|failure| failure.violation.concern == Serializability).expect("nothing caught it");
         run_sql_seed(caught.seed).unwrap();

@@ -1,6 +1,6 @@
 //! Finishes dropping tables and indexes, once every site has adopted the change that dropped them.
 //!
-//! A site that has not heard of a drop goes on writing the table, and reading other sites' entries of the index. So a dropped
+//! A site may still read at positions before a drop, and the end of a validation is not even fenced. So a dropped
 //! index is only *retired*: no statement sees it, but writes keep its entries right. And the rows of anything dropped are only
 //! listed as garbage. A later transaction, which follows every site's use of the older schema, removes both.
 
@@ -15,7 +15,12 @@ pub fn garbage(access: &mut dyn Access) -> Result<Vec<TableId>> {
     Ok(ids.collect::<Result<_, _>>().map_err(|_| catalog::unreadable())?)
 }
 
+/// It changes no answer, so no transaction need wait for it.
 pub fn clean_up(access: &mut dyn Access) -> Result {
+    catalog::unfenced(access, remove_garbage)
+}
+
+fn remove_garbage(access: &mut dyn Access) -> Result {
     access.follow_older_schemas(SchemaBarrier::AllSites);
     for id in garbage(access)? {
         access.delete(catalog::garbage_key(id))?;

@@ -150,7 +150,10 @@ impl Validation {
             ValidationStep::Renew => Ok(access.put(self.lease_key(), Bytes::new()).map(drop)?),
             ValidationStep::Report => self.report_obstacle(access),
             ValidationStep::Expire if self.last_renewal(access)? != self.renewed_at => Ok(()),
-            ValidationStep::End | ValidationStep::Expire => self.end(&mut Catalog::new(access)),
+            // A site that lacks this only goes on refusing the writes that would break the constraint.
+            ValidationStep::End | ValidationStep::Expire => {
+                catalog::unfenced(access, |it| self.end(&mut Catalog::new(it)))
+            }
         }
     }
 

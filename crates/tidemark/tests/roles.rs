@@ -103,8 +103,10 @@ fn a_site_that_has_not_heard_of_an_object_does_not_claim_to_have_dropped_it() {
     let cluster = start(THREE_SITES);
     let mut chief = log_in(&cluster, "C", "chief");
     cluster.run("fault partition C rest");
-    let make = "CREATE ROLE late; CREATE TABLE late (n integer); ALTER TABLE notes ADD late text";
-    eventually(|| cluster.try_sql("A", make).map(drop), Result::is_ok).unwrap();
+    eventually(|| cluster.try_sql("A", "CREATE ROLE late").map(drop), Result::is_ok).unwrap();
+    // Only a role can be made without it.
+    let refusal = cluster.try_sql("A", "CREATE TABLE late (n integer); ALTER TABLE notes ADD late text").unwrap_err();
+    assert!(refusal.starts_with("55T01"), "{refusal}");
     for sql in ["DROP ROLE IF EXISTS late", "DROP TABLE IF EXISTS late", "ALTER TABLE notes DROP IF EXISTS late"] {
         assert_eq!(ask(&mut chief, sql), "55T01", "{sql}");
     }

@@ -220,9 +220,6 @@ pub struct Commit {
     /// For each step.
     pub results: Vec<Vec<Row>>,
     pub warned: bool,
-    /// For an added column, the sites that its WARNING names as not known to have it yet.
-    #[serde(default)]
-    pub named_sites: Vec<SiteIndex>,
     /// Absent if the connection was lost before it could be asked for.
     pub view: Option<View>,
 }

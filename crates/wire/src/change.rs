@@ -79,6 +79,10 @@ pub struct PlacementReport {
     /// The last chunk of that fill which it has stored.
     #[n(5)]
     pub filled: Option<ReseedProgress>,
+    /// From a site that is joining: the last change of the schema that it has adopted. From any other: the last that a joining
+    /// site must have, since it may not have been fenced for it.
+    #[cbor(n(6), default)]
+    pub schema: ChangeNumber,
     /// At [`Stage::Switch`], once it is ready or waits for just one site.
     #[n(10)]
     pub switched: Option<Switched>,

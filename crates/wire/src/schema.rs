@@ -6,14 +6,18 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use minicbor::{Decode, Encode};
-use tidemark_base::{Fragment, NodeId, Position, SiteId, Tick, adapter};
+use tidemark_base::{Fragment, Keys, NodeId, Position, SiteId, Span, Tick, adapter};
 use tidemark_consensus::Term;
 
 use crate::piece::COUNT_MAX;
+use crate::promises::FenceId;
 pub use crate::stream::ChangeNumber;
 use crate::stream::{StreamId, Update};
 
 /// What one transaction wrote to the catalog. Its position identifies it.
+///
+/// One that writes nothing is *void*. It is no transaction, and only uses up its number, so that the fences for that number are
+/// lifted. It repeats the position and the voters of the change before.
 #[derive(Clone, Debug, Encode, Decode)]
 pub struct SchemaChange {
     /// The transaction ran under all the changes before this number, so it is valid under no other.
@@ -72,6 +76,17 @@ pub struct Vote {
     pub accepted: Option<(Ballot, Attested)>,
 }
 
+/// The keys of the catalog that a site means to write in the next change. It replaces any fence of that site's with a lower id, so
+/// one with no keys is a withdrawal.
+#[derive(Clone, Debug, Encode, Decode)]
+pub struct CatalogFence {
+    #[n(0)]
+    pub id: FenceId,
+    /// Rising, and disjoint.
+    #[cbor(n(1), with = "adapter")]
+    pub keys: Arc<[Span]>,
+}
+
 /// What a site's log says about the schema.
 #[derive(Clone, Debug, Encode, Decode)]
 pub enum SchemaEvent {
@@ -90,6 +105,12 @@ pub enum SchemaEvent {
     /// The next change has been decided. Transactions that run here from now on see it, if they are above its position.
     #[n(3)]
     Adopt(#[n(0)] Attested),
+    /// The site grants a fence to the site that is named, which may be itself. It starts above every position used so far.
+    #[n(4)]
+    Fence(#[n(0)] SiteId, #[n(1)] CatalogFence),
+    /// This site may change the schema no longer, but what it has proposed or decided until now still counts.
+    #[n(5)]
+    Demote(#[n(0)] SiteId),
 }
 
 /// Between the leaders of any two sites.
@@ -117,6 +138,15 @@ pub enum Content {
     /// Consecutive changes that have been decided.
     #[n(3)]
     Decided(#[n(0)] Vec<Attested>),
+    /// Asks for a fence, and for a report.
+    #[n(4)]
+    Fence(#[n(0)] CatalogFence),
+    /// The sender is still at work on the change for which it has asked for a fence.
+    #[n(5)]
+    Renew,
+    /// The sender has a fence that is no longer renewed, and asks for the next number to be decided somehow.
+    #[n(6)]
+    Plead,
 }
 
 #[derive(Clone, Debug, Encode, Decode)]
@@ -131,11 +161,18 @@ pub struct Report {
     /// What it accepted. Only the site whose ballot it has promised is told, and only if that ballot is a later one.
     #[n(3)]
     pub proposal: Option<Attested>,
+    /// The receiver's fence at the sender, with the last tick before its start.
+    #[n(4)]
+    pub fence: Option<(FenceId, Tick)>,
 }
 
 impl SchemaChange {
     pub fn position(&self) -> Position {
         self.catalog.position
+    }
+
+    pub fn is_void(&self) -> bool {
+        self.catalog.writes.is_empty()
     }
 
     pub fn bytes(&self) -> usize {
@@ -154,9 +191,21 @@ impl SchemaChange {
         };
         self.catalog.writes.iter().all(|write| is_catalog(&write.key) && write.number <= COUNT_MAX)
             && self.catalog.manifest.is_none()
-            && self.position().is_prepared()
+            && (self.position().is_prepared() || self.is_void())
             && !self.voters.is_empty()
             && self.rows.iter().all(are_rows)
+    }
+}
+
+impl CatalogFence {
+    pub fn overlaps(&self, keys: Keys) -> bool {
+        let (Keys::One(start) | Keys::Span(start, _)) = keys;
+        self.keys.get(self.keys.partition_point(|span| &span.end[..] <= start)).is_some_and(|it| keys.overlaps(it))
+    }
+
+    /// Whether it has each of `keys`, which are single keys like its own.
+    pub fn covers(&self, keys: &[Span]) -> bool {
+        keys.iter().all(|key| self.keys.binary_search(key).is_ok())
     }
 }
 
@@ -165,7 +214,8 @@ impl SchemaEvent {
     pub fn bytes(&self) -> usize {
         match self {
             Self::Prepare { proposal, rows } => proposal.change.bytes() + rows.bytes(),
-            Self::Promise(_) => 0,
+            Self::Promise(_) | Self::Demote(_) => 0,
+            Self::Fence(_, fence) => fence.keys.iter().map(|span| span.start.len() + span.end.len()).sum(),
             Self::Accept(_, it) | Self::Adopt(it) => it.change.bytes(),
         }
     }

@@ -15,6 +15,7 @@ use bytes::Bytes;
 use tidemark_base::{Fragment, Moment, OwnerId, Plan, SiteId, Span, Stage, TableId, Tick};
 use tidemark_wire::change::{Adoption, Change, FillChunk, PlacementReport, Step};
 use tidemark_wire::event::Event;
+use tidemark_wire::schema::SchemaEvent;
 use tidemark_wire::stream::ReseedProgress;
 
 use super::change::coordinator::{Coordinator, Verdict};
@@ -123,6 +124,10 @@ impl Leader {
             tables.extend(self.pending.overlay.keys().map(|key| Fragment::of(key).table));
             let large = self.pending.overlay.large_updates.iter().chain(host.replica.view.large_updates.iter());
             tables.extend(large.flat_map(|update| update.blocks()).map(|block| block.fragment().table));
+        }
+        let is_demoted = |&site: &SiteId| self.context.plan.may_administer(site) && !next.plan.may_administer(site);
+        for site in self.context.placement().sites().filter(is_demoted) {
+            self.pending.record(Event::Schema(SchemaEvent::Demote(site)));
         }
         self.scheduler.replan(next.clone(), self.term, host.now, &mut self.pending);
         self.pending.adopt(next.clone(), Adoption { step, change, tables: tables.into_iter().collect() });

@@ -132,7 +132,8 @@ impl Leader {
         // The client of a recent change may still be waiting to hear that it has spread, so the scheduler takes it as news.
         let adopted = state.frontier.changes.adopted;
         let is_recent = time.since(state.frontier.changes.last_position().tick) < context.tuning.window;
-        let noted = ChangeNumber(adopted.0.saturating_sub(is_recent.into()));
+        let last = state.frontier.changes.in_force_at(Position::MAX);
+        let noted = if is_recent { ChangeNumber(last.0.saturating_sub(1)) } else { adopted };
         Self {
             term,
             schema: SchemaAgreement::new(context.clone(), term, now, adopted),

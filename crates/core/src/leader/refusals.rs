@@ -64,6 +64,9 @@ impl Outlook<'_> {
             // It has queued behind this site's own late transactions, so no copy is behind.
             State::Waiting(Blocker::LateLift(writer)) if *writer == self.site => None,
             State::Waiting(Blocker::Adoption) => Some(self.behind(self.site)),
+            &State::Waiting(Blocker::CatalogFence(site, start)) => {
+                Some(Refusal::Behind { owner: None, site, lag: self.time_of(transaction).since(start) })
+            }
             State::Waiting(Blocker::Ballot) => {
                 let unheard = self.sites_unheard_since(transaction.arrived);
                 (!unheard.is_empty()).then_some(Refusal::SitesAway(unheard))
@@ -106,6 +109,7 @@ impl Outlook<'_> {
     pub fn is_dormant(&self, transaction: &Transaction) -> bool {
         match *transaction.state() {
             State::InBackground | State::Waiting(Blocker::Row(_) | Blocker::RowQueue(_)) => true,
+            State::Waiting(Blocker::CatalogFence(..)) => true,
             State::Waiting(Blocker::Capacity | Blocker::Staging(_) | Blocker::Ballot | Blocker::Adoption) => true,
             State::Waiting(Blocker::Mark(site) | Blocker::Lift(site, _)) => self.contacts.is_too_slow(site),
             State::Waiting(Blocker::Grants(_)) => transaction.peers.iter().any(|&peer| self.contacts.is_too_slow(peer)),

@@ -33,7 +33,7 @@ use super::pending::Pending;
 use super::prefetch::Prefetch;
 use super::refusals::Outlook;
 use super::row_queues::RowQueues;
-use super::schema::proposer::Demand;
+use super::schema::demand::Demand;
 use super::schema::queue::SchemaQueue;
 use super::spreading::Spreading;
 use super::tally::Tally;
@@ -383,10 +383,13 @@ impl Scheduler {
         if news.may_go_on {
             self.transactions.waiting.wake(Blocker::Ballot);
         }
+        if news.has_lifts {
+            self.transactions.waiting.wake_catalog_readers();
+        }
         for change in &news.adopted {
             self.transactions.waiting.wake(Blocker::Adoption);
             self.transactions.waiting.wake(Blocker::Mark(self.context.site));
-            if change.origin == self.context.site {
+            if change.origin == self.context.site && !change.is_void() {
                 self.spreading.note_change(env.now, change);
             }
             // Changes take their turns, and time spent in a queue that moves is no wait for a lost site. Other sites can
@@ -399,11 +402,12 @@ impl Scheduler {
         }
     }
 
-    /// A wait for a majority of the sites may be long, so the transaction gives up its fences and holds up no clock.
+    /// A wait for a change of the schema may be long, so the transaction gives up its fences and holds up no clock.
     fn stand_aside(&mut self, env: &mut Environment, it: &mut Transaction, decision: Decision) -> Decision {
         self.early.fences.release(&mut it.claim, env.pending, &mut self.transactions.waiting);
         self.late.fences.release(&mut it.late_claim, env.pending, &mut self.transactions.waiting);
         self.late.turns.leave(&mut it.turn);
+        self.early.turns.leave(&mut it.early_turn);
         decision
     }
 
@@ -510,8 +514,7 @@ impl Scheduler {
         if ran.result == Err(Stop::OutOfTime) {
             return Decision::End(Outcome::Refused(Refusal::TimedOut));
         }
-        // It is valid only as the very next change, and a run on another thread may have missed one.
-        if ran.schema_change.is_some_and(|it| it.ran_under != env.pending.frontier.changes.adopted) {
+        if SchemaQueue::is_outdated(env, it, &ran) {
             self.execution.long.forget(id);
             self.stager.discard(id, env.pending);
             it.last_run = LastRun::default();
@@ -530,9 +533,7 @@ impl Scheduler {
         }
         let for_schema = match ran.limit.filter(|limit| limit.is_prepared()) {
             Some(limit) => Some(self.wait_for_prepared_rows(env, it, limit)),
-            None => {
-                self.schema_queue.judge(env, (id, it), ran.schema_change).map(|wait| self.stand_aside(env, it, wait))
-            }
+            None => self.schema_queue.judge(env, (id, it), &ran).map(|wait| self.stand_aside(env, it, wait)),
         };
         let waiting = &mut self.transactions.waiting;
         let verdict = match it.lane {

@@ -46,10 +46,12 @@ pub(super) enum Blocker {
     Capacity,
     /// The last of this transaction's pieces entering the log.
     Staging(TransactionId),
-    /// A majority of the sites letting this one propose the next change of the schema.
+    /// A majority of the sites letting this one propose the next change of the schema, and all of them granting its fence.
     Ballot,
     /// The site's adopting a change of the schema.
     Adoption,
+    /// The lift of this site's fence on the catalog, which starts after this tick.
+    CatalogFence(SiteId, Tick),
 }
 
 impl Blocker {
@@ -104,6 +106,10 @@ impl Waiting {
     pub fn wake_late_clock(&mut self, tick: Tick) {
         let first = (Blocker::LateClock(Tick(0)), TransactionId(0));
         self.wake_range(first..=(Blocker::LateClock(tick), TransactionId::MAX), usize::MAX);
+    }
+
+    pub fn wake_catalog_readers(&mut self) {
+        self.wake_range((Blocker::CatalogFence(SiteId(0), Tick(0)), TransactionId(0)).., usize::MAX);
     }
 
     pub fn wake_all(&mut self) {

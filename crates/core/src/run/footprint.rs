@@ -94,6 +94,13 @@ impl Reads {
         self.to_check(context, frontier, at).find_map(limit)
     }
 
+    /// A fence on the catalog that forbids one of these reads at `at`.
+    pub fn catalog_limit(&self, frontier: &Frontier, at: Position) -> Option<Limit> {
+        frontier.changes.fences().next()?;
+        let of_catalog = self.iter().filter(|read| read.keys.fragment().is_catalog());
+        of_catalog.filter_map(|read| frontier.catalog_limit(read.keys, at)).next()
+    }
+
     pub fn has_outdated_feed(&self, frontier: &Frontier) -> bool {
         self.outdated_feed(frontier).is_some()
     }

@@ -103,6 +103,9 @@ pub(crate) struct Run<'a> {
     pub spent: u64,
     /// Whether it must follow every site's transactions under older schemas.
     needs_all_sites: bool,
+    /// Whether its writes to the catalog need a fence at present, and whether it has made any that do.
+    fences_catalog_writes: bool,
+    has_fenced_write: bool,
     may_use_unaccepted: bool,
     repeats: Option<Position>,
     /// The fragments that it keeps others from, whether or not it writes them.
@@ -167,6 +170,8 @@ impl<'a> Run<'a> {
             pin: None,
             spent: 0,
             needs_all_sites: false,
+            fences_catalog_writes: true,
+            has_fenced_write: false,
             may_use_unaccepted: false,
             repeats: None,
             held_fragments: BTreeSet::new(),
@@ -200,10 +205,12 @@ impl<'a> Run<'a> {
             self.writes = WriteSet::default();
         }
         let (needs_all_sites, ran_under) = (self.needs_all_sites, self.frontier.changes.adopted);
-        let schema_change = self.writes.changes_schema().then_some(ChangesSchema { ran_under, needs_all_sites });
+        let schema_change = ChangesSchema { ran_under, needs_all_sites, is_fenced: self.has_fenced_write };
+        let schema_change = self.writes.changes_schema().then_some(schema_change);
         let ranges = self.held_fragments.iter().filter(|_| schema_change.is_some()).map(|held| held.span()).collect();
         let is_serial = self.discipline == Discipline::Serial;
         let limit = is_serial.then(|| self.reads.limit(context, self.frontier, self.at)).flatten();
+        let has_met_catalog_fence = is_serial && self.reads.catalog_limit(self.frontier, self.at).is_some();
         let Self { writes, reads, memo, newest_seen, spent, .. } = self;
         Ok(Ran {
             result,
@@ -218,6 +225,7 @@ impl<'a> Run<'a> {
             memo,
             newest_seen,
             limit,
+            has_met_catalog_fence,
             spent,
         })
     }
@@ -273,6 +281,11 @@ impl<'a> Run<'a> {
         match self.discipline {
             Discipline::Snapshot if holding.mode == Mode::Own && self.frontier.own.prepared.is_none() => {}
             Discipline::Serial | Discipline::Optimistic => self.reads.push(read),
+            Discipline::Snapshot if read.keys.fragment().is_catalog() => {
+                if let Some(limit) = self.frontier.catalog_limit(read.keys, self.at) {
+                    return self.move_back(limit);
+                }
+            }
             Discipline::Snapshot => {
                 let (fragment, limit) =
                     (read.keys.fragment(), self.frontier.limit(self.rows.placement, holding, read, self.at));
@@ -419,6 +432,7 @@ impl<'a> Run<'a> {
             return Err(self.refusal_to_read(report_copy));
         }
         self.usage = Usage::Writes;
+        self.has_fenced_write |= self.fences_catalog_writes && fragment.is_catalog();
         let before = match self.writes.version_before(&key) {
             Some(known) => known,
             None => self.committed(holding, &key, None)?.map(|row| row.version),
@@ -569,6 +583,10 @@ impl Access for Run<'_> {
         if self.discipline != Discipline::Snapshot {
             self.newest_seen = self.newest_seen.max(Position::end_of(self.frontier.changes.adopted_by));
         }
+    }
+
+    fn fence_catalog_writes(&mut self, are_fenced: bool) {
+        self.fences_catalog_writes = are_fenced;
     }
 
     fn hold_fragment(&mut self, fragment: Fragment) -> Result<(), Stop> {

@@ -34,6 +34,8 @@ pub(crate) struct Ran {
     pub newest_seen: Position,
     /// A copy that was read but was not complete. If there is one, the rest is only a guess.
     pub limit: Option<Limit>,
+    /// Whether it ran at a position, and read the catalog behind a fence there.
+    pub has_met_catalog_fence: bool,
     pub spent: u64,
 }
 
@@ -44,6 +46,8 @@ pub(crate) struct ChangesSchema {
     pub ran_under: ChangeNumber,
     /// See [`tidemark_base::SchemaBarrier::AllSites`].
     pub needs_all_sites: bool,
+    /// Whether every site must fence what it writes to the catalog. See [`tidemark_base::Access::fence_catalog_writes`].
+    pub is_fenced: bool,
 }
 
 pub(crate) struct Packed {
@@ -62,6 +66,11 @@ impl Ran {
 
     pub fn ranges(&self) -> &[Span] {
         &self.ranges
+    }
+
+    /// Each key of the catalog that it writes, rising.
+    pub fn catalog_keys(&self) -> impl Iterator<Item = Span> {
+        self.writes.keys().take_while(|key| Fragment::of(key).is_catalog()).map(|key| Span::prefix(key))
     }
 
     /// Disjoint spans, rising, that have all the rows that it writes or holds.

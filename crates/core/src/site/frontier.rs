@@ -160,7 +160,7 @@ impl Frontier {
         at: Position,
     ) -> impl Iterator<Item = Limit> {
         let fragment = read.keys.fragment();
-        // The schema is read as this site has it, and so never keeps a transaction waiting.
+        // No mark binds the schema. For the fences on the catalog, see `Self::catalog_limit`.
         let writers = if fragment.is_schema() { &[] } else { placement.authors(fragment.owner) };
         // To the early lane, the site's late lane is another writer. Up to the present, the site has all of its own.
         let is_ahead = self.late.is_some_and(|late| at.tick > late.tick);
@@ -192,6 +192,13 @@ impl Frontier {
                 gap.into_iter().chain(obstacle).map(limit)
             });
         of_writers.chain(own).chain(before_fill)
+    }
+
+    /// The read rule for the catalog. It is apart from the rest, because no clock or turn ever waits for these fences.
+    pub fn catalog_limit(&self, keys: Keys, at: Position) -> Option<Limit> {
+        let (writer, start) = self.changes.obstacle(keys, at)?;
+        let (through, fence) = (Position::end_of(start), Some(FenceId::PREPARED));
+        Some(Limit { through, writer, fence, lane: Lane::Early, fragment: keys.fragment() })
     }
 
     /// Whether each row that `writer` has updated is here in that version, or in the one that the update replaced. A read of
@@ -518,7 +525,8 @@ impl Limit {
 
     /// What to tell a client that cannot wait for this any longer.
     pub fn refusal(self, time: Tick) -> Refusal {
-        Refusal::Behind { owner: Some(self.fragment.owner), site: self.writer, lag: time.since(self.through.tick) }
+        let owner = (!self.fragment.is_catalog()).then_some(self.fragment.owner);
+        Refusal::Behind { owner, site: self.writer, lag: time.since(self.through.tick) }
     }
 }
 

@@ -92,5 +92,6 @@ pub(crate) fn limits(placement: &Placement, frontier: &Frontier) -> Vec<Position
     let writers: BTreeSet<_> = frontier.inboxes.by_writer().map(|(writer, _)| writer).chain(marked.clone()).collect();
     let of_others =
         writers.into_iter().flat_map(|writer| frontier.inbox(writer).promises.stops(marked.contains(&writer)));
-    of_others.chain(frontier.own.prepared.as_ref().map(PreparedRows::readable_through)).collect()
+    let of_catalog = frontier.changes.fences().map(|(.., start)| Position::end_of(start));
+    of_others.chain(frontier.own.prepared.as_ref().map(PreparedRows::readable_through)).chain(of_catalog).collect()
 }

@@ -1,16 +1,18 @@
-//! What a site's log has settled about the schema: the changes that it has adopted, its vote on the next, and its own
-//! transaction that is waiting to become the next. `leader/schema/mod.rs` explains the protocol.
+//! What a site's log has settled about the schema: the changes that it has adopted, its vote on the next, the fences that it
+//! has granted for the next, and its own transaction that is waiting to become the next. `leader/schema/mod.rs` explains the protocol.
 //!
 //! The catalog's rows are stored like any others. Each change is also kept whole, as a record, for sites that lack it. Memory
 //! has only the last few whole, and of the others what tells them apart.
 
+use std::collections::BTreeMap;
 use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use minicbor::{Decode, Encode};
-use tidemark_base::{Direction, Placement, Position, SiteId, Tick};
-use tidemark_wire::schema::{Attested, ChangeNumber, SchemaChange, SchemaEvent, Vote};
+use tidemark_base::{Direction, Keys, Placement, Position, SiteId, Tick};
+use tidemark_wire::promises::FenceId;
+use tidemark_wire::schema::{Attested, CatalogFence, ChangeNumber, SchemaChange, SchemaEvent, Vote};
 use tidemark_wire::stream::{Update, Write};
 
 use crate::codec::{decode, encode};
@@ -32,7 +34,14 @@ pub(crate) struct SchemaState {
     /// This site's proposal for the next change, and the rows that commit with it.
     #[n(3)]
     pub prepared: Option<(Attested, Update)>,
-    /// Every adopted change. Their positions rise.
+    /// Each site's latest fence for the next change, with the last tick before its start. A withdrawal is kept too, so that a
+    /// request which comes late cannot bring the fence back.
+    #[cbor(n(4), default)]
+    fences: BTreeMap<SiteId, (CatalogFence, Tick)>,
+    /// The sites that have lost the right to change the schema, and when. Each is forgotten with the first later change.
+    #[cbor(n(5), default)]
+    demoted: BTreeMap<SiteId, Tick>,
+    /// Every adopted change. Their positions rise, but for those that are void.
     #[cbor(skip)]
     log: Arc<Vec<Attested>>,
     /// How many of them, from the first, have lost their writes and their signature. And the size of the rest.
@@ -76,9 +85,52 @@ impl SchemaState {
                 assert!(self.may_be_next(&decided.change), "changes are adopted in order, and none is skipped");
                 self.append(decided.clone());
                 (self.adopted, self.adopted_by) = (decided.change.number, reached);
-                (self.vote, self.prepared) = (Vote::default(), None);
+                (self.vote, self.prepared, self.fences) = (Vote::default(), None, BTreeMap::new());
+                self.demoted.retain(|_, at| *at >= decided.change.position().tick);
             }
+            SchemaEvent::Fence(origin, fence) => {
+                let earlier = self.fences.insert(*origin, (fence.clone(), reached));
+                assert!(earlier.is_none_or(|(it, _)| it.id < fence.id), "a fence is replaced only by a later one");
+            }
+            SchemaEvent::Demote(site) => drop(self.demoted.insert(*site, reached)),
         }
+    }
+
+    /// The fences that stand, each with the site that asked for it and the last tick before its start.
+    pub fn fences(&self) -> impl Iterator<Item = (SiteId, &CatalogFence, Tick)> {
+        let standing = self.fences.iter().filter(|(_, (fence, _))| !fence.keys.is_empty());
+        standing.map(|(&origin, (fence, start))| (origin, fence, *start))
+    }
+
+    pub fn fence_of(&self, origin: SiteId) -> Option<(&CatalogFence, Tick)> {
+        self.fences.get(&origin).filter(|(fence, _)| !fence.keys.is_empty()).map(|(fence, start)| (fence, *start))
+    }
+
+    /// The id of each site's latest request for the next change, withdrawals included.
+    pub fn fence_ids(&self) -> impl Iterator<Item = (SiteId, FenceId)> {
+        self.fences.iter().map(|(&origin, (fence, _))| (origin, fence.id))
+    }
+
+    /// **The read rule for the catalog.** `None` if the site has every fenced change to `keys` that is below `at`. Otherwise the
+    /// site whose fence is in the way, and the last tick at which they may be read.
+    pub fn obstacle(&self, keys: Keys, at: Position) -> Option<(SiteId, Tick)> {
+        #[cfg(debug_assertions)]
+        if crate::Mistake::IgnoreCatalogFence.is_planted() {
+            return None;
+        }
+        let in_the_way = self.fences().filter(|&(_, fence, start)| start < at.tick && fence.overlaps(keys));
+        in_the_way.map(|(origin, _, start)| (origin, start)).min_by_key(|&(_, start)| start)
+    }
+
+    /// Whether `site` may have proposed or decided a change that this site has yet to adopt, before it lost the right to.
+    pub fn was_demoted(&self, site: SiteId) -> bool {
+        self.demoted.contains_key(&site)
+    }
+
+    /// What uses up the next number and changes nothing.
+    pub fn void(&self, origin: SiteId, placement: &Placement) -> SchemaChange {
+        let catalog = Update::whole(self.last_position(), Vec::new());
+        SchemaChange { number: self.adopted.next(), origin, catalog, voters: self.named_voters(placement), rows: None }
     }
 
     pub fn last(&self) -> Option<&SchemaChange> {
@@ -95,7 +147,8 @@ impl SchemaState {
     }
 
     pub fn may_be_next(&self, change: &SchemaChange) -> bool {
-        change.number == self.adopted.next() && change.position() > self.last_position()
+        let (position, last) = (change.position(), self.last_position());
+        change.number == self.adopted.next() && if change.is_void() { position == last } else { position > last }
     }
 
     /// The sites of which a majority decides the next change. The last change names them, so all sites agree on them.
@@ -116,9 +169,12 @@ impl SchemaState {
         self.last().map_or_else(|| placement.founders(), |last| last.voters.clone())
     }
 
-    /// The last change that a transaction at `position` sees here.
+    /// The last change that a transaction at `position` sees here. It is never a void one.
     pub fn in_force_at(&self, position: Position) -> ChangeNumber {
-        ChangeNumber(self.log.partition_point(|it| it.change.position() <= position) as u64)
+        let seen = &self.log[..self.log.partition_point(|it| it.change.position() <= position)];
+        // A void change has the position of the one before it.
+        let last = seen.last().map(|it| it.change.position()).filter(|&last| last > Position::MIN);
+        ChangeNumber(last.map_or(0, |last| seen.partition_point(|it| it.change.position() < last) as u64 + 1))
     }
 
     /// The older ones are abridged. See [`Self::make_whole`].

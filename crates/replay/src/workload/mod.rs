@@ -88,7 +88,6 @@ impl Workload<'_> {
         let count = if self.dice.chance(0.5) { 0 } else { self.dice.between(1, 3) };
         let mut statements = Vec::from_iter((0..count).map(|_| self.statement(false)));
         statements.insert(self.dice.between(0, count) as usize, statements::schema_change(&mut self.dice));
-        statements.extend(statements::show_schema(&mut self.dice));
         self.frame(statements, Bound::None)
     }
 

@@ -44,6 +44,8 @@ pub const KINDS: &[Kind] = &[
     kind("bulk", [12, 0], bulk),
     kind("slow", [2, 0], slow),
     kind("feed", [15, 5], feed),
+    kind("replaced-function", [10, 2], replaced_function),
+    kind("scratch", [5, 0], scratch),
     kind("forbidden", [2, 1], forbidden),
 ];
 
@@ -187,8 +189,8 @@ fn cargo_write(dice: &mut Dice) -> Option<Statement> {
     Some(match dice.between(0, 8) {
         0 => Statement::new(Stamps, INSERT, cargo_row(dice)).may_fail(UNIQUE_VIOLATION),
         1 => {
-            let text = format!("{INSERT} ON CONFLICT DO NOTHING RETURNING id, customer, tag, weight, label");
-            Statement::new(Stamps, text, cargo_row(dice))
+            let text = format!("{INSERT} ON CONFLICT DO NOTHING RETURNING *");
+            Statement::new(Stamps, text, cargo_row(dice)).may_fail(STALE_RESULT_TYPE)
         }
         2 | 3 => {
             let text = format!(
@@ -228,7 +230,7 @@ fn cargo_read(dice: &mut Dice) -> Option<Statement> {
     let owner = Value::from(dice.readable("cargo"));
     let read = |text, other| Statement::new(Reads, text, [owner.clone(), other]);
     Some(match dice.between(0, 7) {
-        0 => read("SELECT id, customer, tag, weight, label FROM cargo WHERE port = $1 AND id = $2", dice.cargo_id()),
+        0 => read("SELECT * FROM cargo WHERE port = $1 AND id = $2", dice.cargo_id()).may_fail(STALE_RESULT_TYPE),
         1 => read("SELECT id, label FROM cargo WHERE port = $1 AND id < $2 ORDER BY id DESC LIMIT 9", dice.cargo_id()),
         2 => read("SELECT id, weight FROM cargo WHERE port = $1 AND customer = $2 ORDER BY id", dice.customer()),
         3 => read("SELECT id, tag FROM cargo WHERE port = $1 AND tag >= $2 ORDER BY tag LIMIT 5", dice.tag()),
@@ -409,42 +411,17 @@ fn feed(dice: &mut Dice) -> Option<Statement> {
     Some(Statement { remember_as: Some(name), ..statement.may_fail(&["55T04"]) })
 }
 
-/// Statements whose answers show which schema they ran under. Only a transaction that changes the schema is sure to see every
-/// change before its position, so these come with a change of their own.
-pub fn show_schema(dice: &mut Dice) -> Vec<Statement> {
-    let ddl = |text: String| Statement { kind: "ddl", ..Statement::new(Writes, text, []) };
-    let number = dice.request;
-    let mut statements = vec![ddl(format!(
-        "CREATE OR REPLACE FUNCTION changed() RETURNS bigint AS 'SELECT {number}::bigint' LANGUAGE sql"
-    ))];
-    if dice.chance(0.6) {
-        statements.push(Statement { kind: "replaced-function", ..replaced_function(dice) });
-    }
-    if dice.chance(0.4) {
-        statements
-            .push(ddl("CREATE TABLE IF NOT EXISTS scratch (port text, id integer, PRIMARY KEY (port, id))".into()));
-        statements.push(Statement { kind: "scratch", ..scratch(dice) });
-    }
-    if dice.chance(0.4) {
-        let (text, row) =
-            ("SELECT * FROM cargo WHERE port = $1 AND id = $2", [dice.readable("cargo").into(), dice.cargo_id()]);
-        statements
-            .push(Statement { kind: "cargo-read", ..Statement::new(Reads, text, row).may_fail(STALE_RESULT_TYPE) });
-    }
-    statements
-}
-
-fn replaced_function(dice: &mut Dice) -> Statement {
+fn replaced_function(dice: &mut Dice) -> Option<Statement> {
     let parameters = [dice.here(), dice.ticket(), dice.tx()];
-    match dice.between(0, 2) {
+    Some(match dice.between(0, 2) {
         0 => Statement::plain("SELECT fee()"),
         1 => Statement::new(Stamps, "INSERT INTO ledger VALUES ($1, $2, fee(), $3) RETURNING seen", parameters),
         _ => Statement::new(ReadsOrStamps, "SELECT charge($1, $2, $3)", parameters),
-    }
+    })
 }
 
 /// Uses a table that is dropped and made anew, with another type for its last column.
-fn scratch(dice: &mut Dice) -> Statement {
+fn scratch(dice: &mut Dice) -> Option<Statement> {
     let statement = match dice.chance(0.5) {
         true => Statement::new(
             Reads,
@@ -456,7 +433,7 @@ fn scratch(dice: &mut Dice) -> Statement {
             Statement::new(Writes, text, [dice.here(), dice.number(1, 20)])
         }
     };
-    statement.may_fail(STALE_RESULT_TYPE)
+    Some(statement.may_fail(&["42P01", "0A000"]))
 }
 
 /// Must be refused, and with it the whole transaction.

@@ -1,5 +1,5 @@
-//! Replays every transaction, read-only ones too, in position order on the [`Model`]. What they saw of the
-//! catalog is judged apart, by [`Schemas`].
+//! Replays every transaction, read-only ones too, in position order on the [`Model`], with the catalog. Only what they
+//! saw of roles may be out of date, and [`Schemas`] judges by how much.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -69,7 +69,7 @@ pub fn check(
         schemas
             .run(&Use { site: turn.node.site, position, id, current_at, commits, after, transcript }, history, coverage)
             .map_err(blame)?;
-        let writes = model.run(transcript.iter().filter(|seen| !seen.fragment().is_schema())).map_err(blame)?;
+        let writes = model.run(transcript.iter().filter(|seen| !seen.is_of_roles())).map_err(blame)?;
         if turn.commits {
             ensure!(last_commit.replace(position) != Some(position), Serializability, "two writers share {position}");
             coverage.reach(Path::Committed);

@@ -1,4 +1,5 @@
-//! What is promised of the schema, which each site adopts in its own time.
+//! What is promised of the changes that are not fenced, which each site adopts in its own time. The serial replay holds all
+//! other changes to their positions.
 //!
 //! The changes form one sequence, in position order, and each sees all before it. Any other transaction sees the catalog as
 //! it stood after exactly one change before its position. That may be an old one, but no older than:

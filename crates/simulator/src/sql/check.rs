@@ -109,8 +109,6 @@ impl Check<'_> {
         }
         order.sort_unstable();
         let (mut model, mut last_write) = (Model::default(), None);
-        // Each older form of the function, with the position at which it was replaced.
-        let mut replaced = Vec::new();
         for (position, is_read, number) in order {
             let request = &self.requests[number];
             ensure!(
@@ -120,21 +118,11 @@ impl Check<'_> {
             );
             let is_held =
                 |table: &str, owner: &str| held(self.placement, request.site, table).any(|held| held.0 == owner);
-            replaced.extend(request.changes_function().then_some((model.bonus, position)));
             let due: Vec<_> = request.statements.iter().map(|statement| model.run(statement, is_held)).collect();
-            // A site may still have a form whose replacement had not been acknowledged when the request was first sent.
-            let is_possible =
-                |&&(_, at): &&_| !request.changes_function() && at > request.attempts[0].function_acknowledged;
             for attempt in &request.attempts {
                 let is_here = matches!(attempt.told, Told::Committed(told) if !is_read || told == Some(position));
                 ensure!(
-                    !is_here
-                        || attempt.answers == due
-                        || replaced.iter().filter(is_possible).any(|&(older, _)| model.fits_older_function(
-                            older,
-                            &attempt.answers,
-                            &due
-                        )),
+                    !is_here || attempt.answers == due,
                     Serializability,
                     "Q{number} at {position} should have been told {due:?}: {request:#?}"
                 );

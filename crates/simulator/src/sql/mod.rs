@@ -53,8 +53,6 @@ pub struct SqlClients {
     receipts: BTreeMap<usize, Position>,
     /// The highest position of a write that each site has acknowledged.
     acknowledged: BTreeMap<SiteId, Position>,
-    /// See [`Attempt::function_acknowledged`].
-    function_acknowledged: BTreeMap<SiteId, Position>,
     /// Where the schema was made. No client reads from before that.
     schema: Position,
     /// The connection that is waiting for each open request, if any is.
@@ -205,7 +203,7 @@ impl Simulation {
             }
             return false;
         }
-        let (began, SqlClients { clients, requests, acknowledged, function_acknowledged, .. }) = (self.now, self.sql());
+        let (began, SqlClients { clients, requests, acknowledged, .. }) = (self.now, self.sql());
         let (client, request) = (&mut clients[index], &mut requests[number]);
         let connection = client.connection.as_mut().expect("it has connected");
         let (unsent, rolls_back) = (request.exchanges(&mut connection.prepared), request.rolls_back);
@@ -215,7 +213,6 @@ impl Simulation {
             began,
             previous: connection.last_position,
             site_had_acknowledged: acknowledged.get(&request.site).copied().unwrap_or(Position::MIN),
-            function_acknowledged: function_acknowledged.get(&request.site).copied().unwrap_or(Position::MIN),
             answers: Vec::new(),
             warnings: Vec::new(),
             was_cancelled: false,
@@ -251,8 +248,7 @@ impl Simulation {
         let (repeats_commit, hangs_up) = (self.dice.chance(0.1), self.dice.chance(0.05));
         // After the heal, the contest decides what is retried, and needs the same connection for that.
         let (is_healed, hangs_up) = (self.is_healed, hangs_up && !self.is_healed);
-        let plan = self.mix.plan.clone();
-        let SqlClients { clients, requests, acknowledged, function_acknowledged, habits, .. } = self.sql();
+        let SqlClients { clients, requests, acknowledged, habits, .. } = self.sql();
         let client = &mut clients[index];
         let Some(Sending { request: number, .. }) = client.sending.take() else { return };
         let request = &requests[number];
@@ -268,15 +264,6 @@ impl Simulation {
         match (&attempt.told, &mut client.connection) {
             (&Told::Committed(Some(position)), Some(connection)) => {
                 connection.last_position = position;
-                // A repeat gets the first answer at once, and without its warning.
-                if request.changes_function() && request.attempts.len() == 1 {
-                    for site in
-                        plan.placement.sites().filter(|&site| !attempt.was_warned_of(plan.placement.site_name(site)))
-                    {
-                        let newest = function_acknowledged.entry(site).or_default();
-                        *newest = position.max(*newest);
-                    }
-                }
                 let highest = acknowledged.entry(request.site).or_default();
                 *highest = if request.writes { position.max(*highest) } else { *highest };
             }

@@ -45,9 +45,6 @@ pub struct Attempt {
     pub previous: Position,
     /// The highest position of a write that its site had acknowledged when it began.
     pub site_had_acknowledged: Position,
-    /// The position of the newest change of the function that had been acknowledged, with no WARNING that names its
-    /// site, when it began.
-    pub function_acknowledged: Position,
     /// Each statement's rows and command tag.
     pub answers: Vec<String>,
     pub warnings: Vec<String>,
@@ -57,15 +54,6 @@ pub struct Attempt {
     /// Whether its session had to sleep, as it does to wait for memory, or its site's leader found none for a run meanwhile.
     pub was_short_of_memory: bool,
     pub told: Told,
-}
-
-impl Attempt {
-    /// Whether a WARNING said that `site` may not have its change to the schema yet.
-    pub fn was_warned_of(&self, site: &str) -> bool {
-        let lists =
-            self.warnings.iter().filter_map(|warning| warning.strip_prefix("the change is committed, but site"));
-        lists.flat_map(|list| list.split([' ', ','])).any(|word| word == site)
-    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -187,10 +175,6 @@ pub fn held<'a>(placement: &'a Placement, site: SiteId, table: &str) -> impl Ite
 }
 
 impl Request {
-    pub fn changes_function(&self) -> bool {
-        self.statements.iter().any(|statement| matches!(statement, Statement::SetBonus(_)))
-    }
-
     /// One query string, with no settings.
     pub fn new(site: SiteId, statements: Vec<Statement>, writes: bool) -> Self {
         let style = Style { is_block: false, is_interactive: false, is_prepared: false };

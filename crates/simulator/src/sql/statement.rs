@@ -53,7 +53,7 @@ pub enum Statement {
 #[derive(Clone, Default)]
 pub struct Model {
     rows: BTreeMap<Key, i64>,
-    pub bonus: i64,
+    bonus: i64,
 }
 
 fn schema() -> String {
@@ -163,12 +163,6 @@ impl Model {
             Statement::MakeSchema | Statement::DivideByZero => "no commit".into(),
             Statement::Receipt { .. } => "INSERT 0 1".into(),
         }
-    }
-
-    /// Whether `answers` are those that are `due`, but with an `older` form of the function.
-    pub fn fits_older_function(&self, older: i64, answers: &[String], due: &[String]) -> bool {
-        let replaced = |due: &String| due.replace(&format!("+{}]", self.bonus), &format!("+{older}]"));
-        due.iter().map(replaced).eq(answers.iter().cloned())
     }
 
     fn add(&mut self, key: &Key, amount: i64) -> i64 {

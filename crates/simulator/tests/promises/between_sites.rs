@@ -242,13 +242,13 @@ fn a_change_of_schema_allows_for_connecting_to_strangers_but_not_for_ever() -> S
             settings: Default::default(),
         });
         let mut cluster = start_with(mix)?;
-        cluster.inject(Fault::Cut(members(TOP), everyone_but(TOP)))?;
+        cluster.inject(Fault::Cut(members(TOP), members(LOW)))?;
         let create = Op::CreateOrDrop { name: 1, layout: LayoutId::PRIVATE };
         let id = cluster.submit(members(TOP)[0], vec![create])?;
         cluster.run_for(silence)?;
-        let refusal = Outcome::Refused(Refusal::SitesAway(vec![MIDDLE, LOW]));
+        let refusal = Outcome::Refused(Refusal::SitesAway(vec![LOW]));
         assert_eq!(cluster.outcome(id).cloned(), (!commits).then_some(refusal));
-        cluster.inject(Fault::Mend(members(TOP), everyone_but(TOP)))?;
+        cluster.inject(Fault::Mend(members(TOP), members(LOW)))?;
         assert_eq!(matches!(cluster.await_outcome(id)?, Outcome::Finished(_)), commits);
         cluster.finish()?;
     }

@@ -10,44 +10,179 @@ use crate::cluster::*;
 
 const SITES: [SiteId; 3] = [TOP, MIDDLE, LOW];
 const CHANGED: u8 = 9;
+const OTHER: u8 = 8;
 
 #[test]
-fn a_cut_at_any_moment_of_a_change_keeps_no_site_from_its_rows_and_the_majority_goes_on_changing() -> Script {
+fn a_cut_at_any_moment_of_a_change_holds_only_its_table_and_only_at_the_site_that_is_cut_off() -> Script {
     for (author, lost) in SITES.into_iter().flat_map(|author| SITES.map(|lost| (author, lost))) {
-        let mut unknown_count = 0;
-        for delay in (0..500).step_by(25) {
+        let (mut refused_count, mut unknown_count, mut held_count, mut free_count) = (0, 0, 0, 0);
+        for delay in (0..800).step_by(25) {
             let mut cluster = start()?;
+            assert_eq!(absent(cluster.write(members(author)[0], vec![toggle(&cluster, OTHER)])?), []);
             let notes = cluster.place("notes", cluster.placement().site_name(author).to_owned().as_str());
             let id = cluster.submit(members(author)[0], vec![toggle(&cluster, CHANGED), Op::put(notes, 1)])?;
             cluster.run_for(millis(delay))?;
             cluster.separate(members(lost), everyone_but(lost))?;
-            let outcome = cluster.await_outcome(id)?;
-            let case = format!("{author:?} ran it, {lost:?} was cut off {delay} ms later, and it gave {outcome:?}");
-            assert!(author == lost || matches!(outcome, Outcome::Finished(_)), "{case}");
-            unknown_count += usize::from(outcome == Outcome::Unknown);
+            let case = format!("{author:?} ran it, and {lost:?} was cut off {delay} ms later");
 
-            // Every site has its rows both at once, and when the cut has long been noticed.
+            // Every site has its other tables at once, and when the cut has long been noticed. The majority waits for the
+            // table that was to change, but is not refused.
+            let mut is_held = false;
             for pause in [0, 1500] {
                 cluster.run_for(millis(pause))?;
+                let ids =
+                    SITES.map(|site| cluster.submit(members(site)[0], vec![Op::put(own(&cluster, site, CHANGED), 0)]));
                 for site in SITES {
-                    let place = Place::Named { name: CHANGED, owner: cluster.placement().owner_of(site) };
-                    cluster.commit(members(site)[0], place, 0)?;
+                    cluster.commit(members(site)[0], own(&cluster, site, OTHER), 0)?;
+                }
+                for (site, id) in SITES.into_iter().zip(ids) {
+                    match cluster.await_outcome(id?)? {
+                        Outcome::Finished(_) => {}
+                        Outcome::Refused(Refusal::Behind { site: blamed, .. }) if (site, blamed) == (lost, author) => {
+                            is_held = true;
+                        }
+                        other => panic!("{case}: a write at {site:?} gave {other:?}"),
+                    }
                 }
             }
-            // Only the row that an undecided change has written is out of use.
+            let outcome = cluster.await_outcome(id)?;
+            let case = format!("{case}, and it gave {outcome:?}");
+            match &outcome {
+                Outcome::Finished(_) => {}
+                Outcome::Refused(Refusal::SitesAway(_)) => refused_count += 1,
+                Outcome::Unknown if author == lost => unknown_count += 1,
+                _ => panic!("{case}"),
+            }
+            *(if is_held { &mut held_count } else { &mut free_count }) += 1;
+            // The author lets go of all that it has not prepared.
+            assert!(author != lost || is_held == (outcome == Outcome::Unknown), "{case}");
+            // Of its rows, only the one that an undecided change has written is out of use.
             cluster.commit(members(author)[0], notes, 2)?;
-            let is_held = matches!(cluster.write(members(author)[0], vec![Op::put(notes, 1)])?, Outcome::Refused(_));
-            assert_eq!(is_held, outcome == Outcome::Unknown, "{case}");
+            let has_row = matches!(cluster.write(members(author)[0], vec![Op::put(notes, 1)])?, Outcome::Finished(_));
+            assert_eq!(has_row, outcome != Outcome::Unknown, "{case}");
+            // Readers are answered, from before the fence if there is one.
+            let count = table_count(&mut cluster, lost);
+            assert!(!is_held || count == 1, "{case}");
 
-            let other = SITES.into_iter().find(|&site| site != lost).expect("there are three");
-            assert_eq!(absent(cluster.write(members(other)[0], vec![toggle(&cluster, CHANGED)])?), [lost], "{case}");
+            // Roles go on changing, and tables do not.
+            let other = members(SITES.into_iter().find(|&site| site != lost).expect("there are three"))[0];
+            assert_eq!(absent(cluster.write(other, vec![Op::CreateOrDropRole(1)])?), [lost], "{case}");
+            let refusal = Outcome::Refused(Refusal::SitesAway(vec![lost]));
+            assert_eq!(cluster.write(other, vec![toggle(&cluster, CHANGED)])?, refusal, "{case}");
             cluster.heal()?;
             cluster.settle()?;
             cluster.commit(members(author)[0], notes, 1)?;
-            // This checks that the change and its row took effect together or not at all, and that all sites agree.
+            for site in SITES {
+                cluster.commit(members(site)[0], own(&cluster, site, CHANGED), 0)?;
+            }
+            assert_eq!(absent(cluster.write(members(lost)[0], vec![toggle(&cluster, CHANGED)])?), [], "{case}");
+            // This checks that every transaction saw the changes before its position, that a change and its row took effect
+            // together or not at all, and that all sites agree.
             cluster.finish()?;
         }
-        assert_eq!(unknown_count > 0, author == lost, "cuts of {lost:?} that landed inside {author:?}'s change");
+        let case = format!("cuts of {lost:?} that landed inside {author:?}'s change");
+        assert!(refused_count > 0 && held_count > 0 && free_count > 0, "{case}");
+        assert_eq!(unknown_count > 0, author == lost, "{case}");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_table_is_used_at_every_site_exactly_from_the_position_that_makes_it_to_the_one_that_drops_it() -> Script {
+    for author in SITES {
+        let mut cluster = start()?;
+        for _ in 0..2 {
+            let change = cluster.submit(members(author)[0], vec![toggle(&cluster, CHANGED)])?;
+            let mut writes = Vec::new();
+            for key in 0..100 {
+                for site in SITES {
+                    writes.push(cluster.submit(members(site)[0], vec![Op::put(own(&cluster, site, CHANGED), key)])?);
+                    // It may have to wait for its connection's last position.
+                    let _ = cluster.read(members(site)[1], vec![Op::ListTables], Freshness::default());
+                }
+                cluster.run_for(millis(10))?;
+            }
+            assert_eq!(absent(cluster.await_outcome(change)?), []);
+            for id in writes {
+                assert!(matches!(cluster.await_outcome(id)?, Outcome::Finished(_)), "no write is refused");
+            }
+        }
+        cluster.finish()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_change_that_is_refused_for_want_of_a_site_holds_up_nobody() -> Script {
+    let mut cluster = start()?;
+    cluster.separate(members(LOW), everyone_but(LOW))?;
+    cluster.run_for(millis(2000))?;
+    for _ in 0..10 {
+        let change = cluster.submit(members(TOP)[0], vec![toggle(&cluster, CHANGED)])?;
+        for site in SITES {
+            let began = cluster.now();
+            cluster.commit(members(site)[0], own(&cluster, site, CHANGED), 0)?;
+            assert!(cluster.now() - began < millis(50), "{site:?} waited");
+        }
+        assert_eq!(cluster.await_outcome(change)?, Outcome::Refused(Refusal::SitesAway(vec![LOW])));
+    }
+    cluster.heal()?;
+    cluster.settle()?;
+    assert_eq!(SITES.map(|site| table_count(&mut cluster, site)), [0; 3]);
+    cluster.finish().map(drop)
+}
+
+#[test]
+fn a_site_behind_a_fence_reads_from_before_it_however_long_that_lasts_and_says_so() -> Script {
+    let mut cluster = start()?;
+    let notes = cluster.place("notes", "LOW");
+    cluster.commit(members(LOW)[0], notes, 1)?;
+    let id = cluster.submit(members(TOP)[0], vec![toggle(&cluster, CHANGED)])?;
+    // The grant is on its way, and the decision is not.
+    cluster.run_for(millis(140))?;
+    cluster.inject(Fault::Cut(everyone_but(LOW), members(LOW)))?;
+    let Outcome::Finished(change) = cluster.await_outcome(id)? else { panic!("refused") };
+    let later = cluster.commit(members(TOP)[0], cluster.place("notes", "TOP"), 1)?;
+    for _ in 0..4 {
+        cluster.commit(members(LOW)[0], notes, 1)?;
+        cluster.run_for(millis(5000))?;
+    }
+    let (node, ops) = (members(LOW)[0], vec![Op::scan_all(notes), Op::ListTables]);
+    let read = cluster.read(node, ops.clone(), Freshness::default()).expect("reads go on");
+    assert!(read.position < change.position && read.lag > millis(20_000), "{read:?}");
+    for demand in
+        [Freshness { max_lag: Some(millis(10_000)), after: None }, Freshness { max_lag: None, after: Some(later) }]
+    {
+        assert!(matches!(cluster.read(node, ops.clone(), demand), Err(Refusal::Behind { site: TOP, .. })));
+        cluster.read(node, vec![Op::scan_all(notes)], demand).expect("what does not use the table is not held");
+    }
+    cluster.heal()?;
+    cluster.finish().map(drop)
+}
+
+#[test]
+fn the_majority_lifts_the_fences_of_an_author_that_has_died_or_can_only_speak() -> Script {
+    // MIDDLE hears of no fence in the last case, and LOW cannot decide.
+    for fault in ["dead", "deaf", "dead, and never heard at MIDDLE"] {
+        for delay in (0..400).step_by(20) {
+            let mut cluster =
+                start_with_plan(|plan| plan.settings.admin_sites = ["TOP".into(), "MIDDLE".into()].into())?;
+            if fault.ends_with("MIDDLE") {
+                cluster.inject(Fault::Cut(members(TOP), members(MIDDLE)))?;
+            }
+            cluster.submit(members(TOP)[0], vec![toggle(&cluster, CHANGED)])?;
+            cluster.run_for(millis(delay))?;
+            match fault {
+                "deaf" => cluster.inject(Fault::Cut(everyone_but(TOP), members(TOP)))?,
+                _ => members(TOP).into_iter().try_for_each(|node| cluster.inject(Fault::Crash(node)))?,
+            }
+            cluster.run_for(millis(1000))?;
+            for site in [MIDDLE, LOW] {
+                cluster.commit(members(site)[0], own(&cluster, site, CHANGED), 0)?;
+            }
+            cluster.heal()?;
+            cluster.finish()?;
+        }
     }
     Ok(())
 }
@@ -62,18 +197,21 @@ fn a_site_that_was_away_is_named_refuses_changes_and_catches_up_without_the_auth
     })?;
     cluster.separate(members(LOW), everyone_but(LOW))?;
     for name in 1..=3 {
-        assert_eq!(absent(cluster.write(members(TOP)[0], vec![toggle(&cluster, name)])?), [LOW]);
+        assert_eq!(absent(cluster.write(members(TOP)[0], vec![Op::CreateOrDropRole(name)])?), [LOW]);
     }
     let refusal = Outcome::Refused(Refusal::SitesAway(vec![TOP, MIDDLE]));
-    assert_eq!(cluster.write(members(LOW)[0], vec![toggle(&cluster, 4)])?, refusal);
-    assert_eq!([MIDDLE, LOW].map(|site| table_count(&mut cluster, site)), [3, 0]);
+    assert_eq!(cluster.write(members(LOW)[0], vec![Op::CreateOrDropRole(4)])?, refusal);
+    // A transaction that also changes a table needs every site.
+    let both = vec![toggle(&cluster, 1), Op::CreateOrDropRole(4)];
+    assert_eq!(cluster.write(members(TOP)[0], both)?, Outcome::Refused(Refusal::SitesAway(vec![LOW])));
+    assert_eq!([MIDDLE, LOW].map(|site| role_count(&mut cluster, site)), [3, 0]);
 
     members(TOP).into_iter().try_for_each(|node| cluster.inject(Fault::Crash(node)))?;
     cluster.inject(Fault::Mend(members(LOW), members(MIDDLE)))?;
     cluster.inject(Fault::Mend(members(MIDDLE), members(LOW)))?;
     cluster.run_for(millis(2000))?;
-    assert_eq!(table_count(&mut cluster, LOW), 3);
-    assert_eq!(absent(cluster.write(members(LOW)[0], vec![toggle(&cluster, 4)])?), [TOP]);
+    assert_eq!(role_count(&mut cluster, LOW), 3);
+    assert_eq!(absent(cluster.write(members(LOW)[0], vec![Op::CreateOrDropRole(4)])?), [TOP]);
     cluster.heal()?;
     cluster.finish().map(drop)
 }
@@ -110,9 +248,9 @@ fn a_prepared_change_outlasts_its_leader() -> Script {
 fn a_change_that_must_follow_every_site_is_refused_while_one_is_away_and_delays_no_other() -> Script {
     let mut cluster = start()?;
     cluster.separate(members(LOW), everyone_but(LOW))?;
-    let of_all = vec![Op::FollowOlderSchemas { all_sites: true }, toggle(&cluster, 1)];
+    let of_all = vec![Op::FollowOlderSchemas { all_sites: true }, Op::CreateOrDropRole(1)];
     let id = cluster.submit(members(TOP)[0], of_all.clone())?;
-    assert_eq!(absent(cluster.write(members(MIDDLE)[0], vec![toggle(&cluster, 2)])?), [LOW]);
+    assert_eq!(absent(cluster.write(members(MIDDLE)[0], vec![Op::CreateOrDropRole(2)])?), [LOW]);
     assert_eq!(cluster.await_outcome(id)?, Outcome::Refused(Refusal::SitesAway(vec![LOW])));
     cluster.heal()?;
     cluster.settle()?;
@@ -126,8 +264,8 @@ fn only_a_listed_site_changes_the_schema_but_any_passes_a_change_on() -> Script 
     let refusal = Outcome::Refused(Refusal::Stopped(Stop::NotOwned(Fragment::SCHEMA)));
     assert_eq!(cluster.write(members(MIDDLE)[0], vec![toggle(&cluster, 1)])?, refusal);
     cluster.separate(members(TOP), members(LOW))?;
-    assert_eq!(absent(cluster.write(members(TOP)[0], vec![toggle(&cluster, 1)])?), [LOW]);
-    assert_eq!(table_count(&mut cluster, LOW), 1);
+    assert_eq!(absent(cluster.write(members(TOP)[0], vec![Op::CreateOrDropRole(1)])?), [LOW]);
+    assert_eq!(role_count(&mut cluster, LOW), 1);
     // MIDDLE's rows would not get to LOW without the change.
     let berths = cluster.place("berths", "MIDDLE");
     cluster.commit(members(MIDDLE)[0], berths, 7)?;
@@ -140,16 +278,16 @@ fn only_a_listed_site_changes_the_schema_but_any_passes_a_change_on() -> Script 
 fn a_client_that_names_the_position_of_a_change_is_refused_until_its_site_has_it() -> Script {
     let mut cluster = start()?;
     cluster.separate(members(LOW), everyone_but(LOW))?;
-    let Outcome::Finished(change) = cluster.write(members(TOP)[0], vec![toggle(&cluster, 1)])? else {
+    let Outcome::Finished(change) = cluster.write(members(TOP)[0], vec![Op::CreateOrDropRole(1)])? else {
         panic!("refused")
     };
     cluster.run_for(millis(2000))?;
     let (node, after) = (members(LOW)[0], Freshness { max_lag: None, after: Some(change.position) });
     assert!(
-        cluster.read(node, vec![Op::ListTables], Freshness::default()).expect("reads go on").position > change.position
+        cluster.read(node, vec![Op::ListRoles], Freshness::default()).expect("reads go on").position > change.position
     );
-    assert!(matches!(cluster.read(node, vec![Op::ListTables], after), Err(Refusal::Behind { .. })));
-    let id = cluster.submit_with(node, vec![Op::ListTables], Terms { freshness: after, ..Terms::default() })?;
+    assert!(matches!(cluster.read(node, vec![Op::ListRoles], after), Err(Refusal::Behind { .. })));
+    let id = cluster.submit_with(node, vec![Op::ListRoles], Terms { freshness: after, ..Terms::default() })?;
     assert!(matches!(cluster.await_outcome(id)?, Outcome::Refused(Refusal::Behind { .. })));
     cluster.heal()?;
     cluster.finish().map(drop)
@@ -166,6 +304,11 @@ fn toggle(cluster: &Simulation, name: u8) -> Op {
     Op::CreateOrDrop { name, layout: cluster.placement().layout("notes") }
 }
 
+/// The rows of `site` in the table of this name.
+fn own(cluster: &Simulation, site: SiteId, name: u8) -> Place {
+    Place::Named { name, owner: cluster.placement().owner_of(site) }
+}
+
 /// The sites without which a change has committed.
 #[track_caller]
 fn absent(outcome: Outcome) -> Vec<SiteId> {
@@ -174,7 +317,15 @@ fn absent(outcome: Outcome) -> Vec<SiteId> {
 }
 
 fn table_count(cluster: &mut Simulation, site: SiteId) -> usize {
-    let read = cluster.read(cluster.roles(site)[0], vec![Op::ListTables], Freshness::default()).expect("reads go on");
+    count(cluster, site, Op::ListTables)
+}
+
+fn role_count(cluster: &mut Simulation, site: SiteId) -> usize {
+    count(cluster, site, Op::ListRoles)
+}
+
+fn count(cluster: &mut Simulation, site: SiteId, list: Op) -> usize {
+    let read = cluster.read(cluster.roles(site)[0], vec![list], Freshness::default()).expect("reads go on");
     let [Observation::Scanned { rows, .. }] = &read.transcript[..] else { panic!("not a scan: {read:?}") };
     rows.len()
 }

@@ -320,6 +320,15 @@ impl Entry {
     }
 }
 
+/// Runs `change`, whose writes to the catalog then need only a majority of the sites. A site that is away goes on without them,
+/// so they must bear on no answer, or only on who may ask: refusing a revocation would be the greater harm.
+pub fn unfenced<T>(access: &mut dyn Access, change: impl FnOnce(&mut dyn Access) -> T) -> T {
+    access.fence_catalog_writes(false);
+    let result = change(access);
+    access.fence_catalog_writes(true);
+    result
+}
+
 pub fn resolve_type(written: &TypeName) -> Checked<(Type, Modifier)> {
     let (of, modifier) = Type::from_name(&written.name, &written.modifiers)?;
     Ok((if written.array { of.array()? } else { of }, modifier))

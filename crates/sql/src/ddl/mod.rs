@@ -1,7 +1,7 @@
 //! Runs DDL, as ordinary reads and writes of the catalog.
 //!
-//! Other transactions go on under the older schema until their sites have adopted the change, so a statement proves nothing by
-//! reading the rows of a table that exists already. It must ask for a [`Validation`], or hold the rows' whole fragment.
+//! The keys that a change writes are fenced at every site, so each later transaction that looks them up has the change. But a
+//! statement sees only the rows that its site holds. For what must hold of other sites' rows, it asks for a [`Validation`].
 
 mod alter;
 mod column;
@@ -44,11 +44,17 @@ pub struct Statement<'run> {
 }
 
 pub fn run(written: &Schema, statement: &mut Statement, access: &mut dyn Access) -> Result<Tag> {
-    let catalog = &mut Catalog::new(access);
-    if written.may_skip_what_is_missing() {
-        catalog.require_newest()?;
+    let mut run = |access: &mut dyn Access| {
+        let catalog = &mut Catalog::new(access);
+        if written.may_skip_what_is_missing() {
+            catalog.require_newest()?;
+        }
+        carry_out(written, statement, catalog)
+    };
+    match written {
+        Schema::Grant(_) | Schema::SetTextKeyRule { .. } => crate::unfenced(access, run),
+        _ => run(access),
     }
-    carry_out(written, statement, catalog)
 }
 
 fn carry_out(written: &Schema, statement: &mut Statement, catalog: &mut Catalog) -> Result<Tag> {

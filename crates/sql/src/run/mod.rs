@@ -284,7 +284,9 @@ impl<'run> Machine<'run> {
             Action::SetConstraints(names, is_deferred) => {
                 self.set_constraints(names, *is_deferred).map(|()| Tag::SetConstraints)
             }
-            Action::Role(statement) => role::run(statement, self.founder, self.context, self.access, &mut self.notices),
+            Action::Role(statement) => crate::unfenced(self.access, |access| {
+                role::run(statement, self.founder, self.context, access, &mut self.notices)
+            }),
             Action::Nothing(tag) => Ok(*tag),
             Action::Do(steps) => match self.steps(steps, &mut Buffer::new(self.memory)) {
                 // The context is also how a session tells a code that was raised from one of its own.

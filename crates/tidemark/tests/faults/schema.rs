@@ -8,7 +8,7 @@ const SITES: &str = "sites = { A = 1, B = 1, C = 1 }\nlinks = { A = { B = 10, C 
 const INDEXES: &str = "SET tidemark.max_lag = 0; SELECT DISTINCT index_name FROM tidemark.indexes";
 
 #[test]
-fn a_migration_and_a_revoked_login_take_effect_without_a_site_and_reach_it_when_it_returns() {
+fn a_migration_is_refused_without_a_site_but_a_revoked_login_takes_effect_and_reaches_it_when_it_returns() {
     let cluster =
         Cluster::start(SITES, &format!("{NOTES}CREATE ROLE clerk LOGIN PASSWORD 'secret' IN ROLE tidemark_writer;"));
     let logs_in = |site: &str| {
@@ -18,39 +18,44 @@ fn a_migration_and_a_revoked_login_take_effect_without_a_site_and_reach_it_when_
     eventually(|| logs_in("C"), |&has_logged_in| has_logged_in);
     cluster.run("fault partition C rest");
 
+    // One statement on a table makes the whole transaction need every site.
+    let migration = "ALTER TABLE notes ADD COLUMN IF NOT EXISTS extra integer DEFAULT 5; \
+                     CREATE INDEX IF NOT EXISTS by_extra ON notes (extra); \
+                     INSERT INTO notes VALUES ('A', 1, '', 6) ON CONFLICT DO NOTHING; ALTER ROLE clerk NOLOGIN";
+    // On a busy machine B may be named as well, or be missed altogether.
+    let names_c = |refusal: &String| refusal.starts_with("55T01") && refusal.contains("site C is unreachable");
+    eventually(|| cluster.try_sql("A", migration).unwrap_err(), names_c);
+    assert!(logs_in("A") && logs_in("B"));
+    for site in ["A", "B", "C"] {
+        cluster.save_note(site, 2);
+        cluster.await_rows(site, "SELECT count(*) FROM pg_attribute WHERE attname = 'extra'", "0");
+    }
+
     let mut wire = Wire::connect(&cluster.dsn("A"));
-    let migration = [
-        "BEGIN",
-        "ALTER TABLE notes ADD COLUMN IF NOT EXISTS extra integer DEFAULT 5",
-        "CREATE INDEX IF NOT EXISTS by_extra ON notes (extra)",
-        "INSERT INTO notes VALUES ('A', 1, '', 6) ON CONFLICT DO NOTHING",
-        "ALTER ROLE clerk NOLOGIN",
-        "COMMIT",
-    ];
+    let revocation = ["BEGIN", "REVOKE ALL ON notes FROM clerk", "ALTER ROLE clerk NOLOGIN", "COMMIT"];
     let commit = || {
         (
-            migration.map(|statement| wire.query(statement).replies())[5].clone(),
+            revocation.map(|statement| wire.query(statement).replies())[3].clone(),
             wire.error.get(&'M').cloned().unwrap_or_default(),
         )
     };
-    // On a busy machine B may be named as well, or be missed altogether.
     eventually(commit, |(replies, warning)| replies == "?01000; COMMIT; idle" && warning.contains("site C is not"));
-    cluster.await_rows(
-        "B",
-        "INSERT INTO notes VALUES ('B', 1) ON CONFLICT (owner, id) DO UPDATE SET id = 1 RETURNING extra",
-        "5",
-    );
     assert!(!logs_in("B"));
 
     cluster.save_note("C", 1);
-    let refusal = cluster.try_sql("C", "DROP TABLE notes").unwrap_err();
-    assert!(refusal.starts_with("55T01") && refusal.contains("sites A, B are unreachable"), "{refusal}");
+    for change in ["DROP TABLE notes", "DROP ROLE clerk"] {
+        let names_both = |refusal: &String| refusal.starts_with("55T01") && refusal.contains("A, B are unreachable");
+        eventually(|| cluster.try_sql("C", change).unwrap_err(), names_both);
+    }
     cluster.run("fault kill A");
     cluster.run("fault heal");
-    // The row that it wrote under the older schema has the column, and gets its entry.
+    eventually(|| logs_in("C"), |&has_logged_in| !has_logged_in);
+
+    cluster.run("fault start A");
+    eventually(|| cluster.try_sql("A", migration), Result::is_ok).unwrap();
+    // The rows that it wrote before have the column, and get their entries.
     cluster.await_rows("C", "SELECT state FROM tidemark.indexes", "ready");
-    cluster.await_rows("C", "SELECT id FROM notes WHERE extra = 5", "1");
-    assert!(!logs_in("C"));
+    cluster.await_rows("C", "SELECT count(*) FROM notes WHERE extra = 5", "2");
 }
 
 #[test]
@@ -92,10 +97,13 @@ fn a_site_that_is_not_listed_changes_nothing_even_with_a_cluster_file_that_says_
     let await_output = |site, text, expected: &str| eventually(|| sql(site, text), |output| output.contains(expected));
     await_output("C", "CREATE ROLE intruder", "42501");
 
+    let honest = "CREATE OR REPLACE FUNCTION f() RETURNS text AS $$ SELECT 'honest' $$ LANGUAGE sql; SELECT f()";
+    eventually(|| sql("B", honest), |output| output.starts_with("honest"));
+
     // C passes on what it may not make itself.
     cluster.run("fault partition A B");
-    await_output("B", "CREATE OR REPLACE FUNCTION f() RETURNS text AS $$ SELECT 'honest' $$ LANGUAGE sql", "site A is");
-    await_output("A", "SELECT f()", "honest");
+    await_output("B", "DROP ROLE IF EXISTS passed_on; CREATE ROLE passed_on", "site A is not known");
+    await_output("A", "SELECT rolname FROM pg_roles", "passed_on");
     cluster.run("fault heal");
 
     let file = std::fs::read_to_string(cluster.path("data/resolved-cluster.toml")).unwrap();
@@ -105,9 +113,11 @@ fn a_site_that_is_not_listed_changes_nothing_even_with_a_cluster_file_that_says_
     cluster.write("data/resolved-cluster.toml", &forged);
     cluster.run("fault start C");
     await_output("C", "SELECT f()", "honest");
-    // It asks for votes, and gets none.
+    // It asks for votes and fences, and gets none.
+    await_output("C", "CREATE ROLE intruder", "57014");
     await_output("C", "CREATE OR REPLACE FUNCTION f() RETURNS text AS $$ SELECT 'forged' $$ LANGUAGE sql", "57014");
     for site in ["A", "B", "C"] {
         await_output(site, "SET tidemark.max_lag = 0; SELECT f()", "honest");
+        await_output(site, "SELECT 'found ' || count(*) FROM pg_roles WHERE rolname = 'intruder'", "found 0");
     }
 }

@@ -40,25 +40,21 @@ pub fn check(history: &History, verdict: &mut Verdict) {
     });
 }
 
-/// A change to the schema needs only a majority of the sites. There are few, so all the phases with a site away count as one.
+/// A change to the schema needs every site, but not every node. There are few, so all such phases count as one.
 fn check_schema_changes(history: &History, verdict: &mut Verdict) {
     let (layout, count) = (history.layout, history.layout.sites.len());
-    let has_only_a_majority = |change: &&SchemaChange| {
+    let has_every_site = |change: &&SchemaChange| {
         let Some(phase) = history.record.phases.iter().find(|it| it.covers(change.start, change.end, ADJUST)) else {
             return false;
         };
         let reaches = |site: &_| reach::surely_reaches(layout, &phase.faults, change.node, *site);
-        reach::is_serving(&phase.faults, change.node)
-            && reaches(&history.site_of(change.node))
-            && (count / 2 + 1..count).contains(&(0..count).filter(reaches).count())
+        reach::is_serving(&phase.faults, change.node) && (0..count).all(|site| reaches(&site))
     };
-    let changes: Vec<_> = history.record.schema_changes.iter().filter(has_only_a_majority).collect();
+    let changes: Vec<_> = history.record.schema_changes.iter().filter(has_every_site).collect();
     let (tried, committed) = (changes.len(), changes.iter().filter(|change| change.outcome.code().is_none()).count());
     if let Some(last) = changes.last().filter(|_| tried >= ATTEMPTS_MIN) {
         verdict.require(Promise::Progress, committed * SUCCEED_ONE_IN >= tried, last.end, || {
-            format!(
-                "Only {committed} of {tried} changes to the schema committed while a minority of the sites was away."
-            )
+            format!("Only {committed} of {tried} changes to the schema committed while every site was within reach.")
         });
     }
 }

@@ -54,24 +54,17 @@ pub fn check(history: &History, verdict: &mut Verdict) {
         let write = Write { node: attempt.node, start: attempt.start, end: attempt.end, outcome: &attempt.outcome };
         check_cut(history, &write, &needed, || counters::describe(history, attempt), verdict);
     }
+    let every_site: Vec<_> = (0..history.layout.sites.len()).collect();
     for change in &history.record.schema_changes {
         let describe = || format!("The change to table {} at {}", change.table, history.node(change.node));
         let write = Write { node: change.node, start: change.start, end: change.end, outcome: &change.outcome };
-        check_cut(history, &write, &needed_for_schema(history, &write), describe, verdict);
+        check_cut(history, &write, &every_site, describe, verdict);
         if let Outcome::Refused { code, message } = &change.outcome {
             verdict.require(Promise::DocumentedErrors, is_excusable(code), change.end, || {
                 format!("{} failed with {code}: {message}.", describe())
             });
         }
     }
-}
-
-/// Its own site, and if no majority of the sites is within reach, one that is not.
-fn needed_for_schema(history: &History, write: &Write) -> Vec<SiteIndex> {
-    let (count, phase) = (history.layout.sites.len(), phase_around(history, write.start, write.end, CUT_NOTICE));
-    let is_lost = |&site: &_| phase.is_some_and(|it| reach::cannot_reach(history.layout, &it.faults, write.node, site));
-    let lost = (0..count).filter(is_lost).nth((count - 1) / 2);
-    [history.site_of(write.node)].into_iter().chain(lost).collect()
 }
 
 /// That a cancelled write has no effect is checked as for any other refusal.

@@ -165,7 +165,7 @@ impl Session {
         ensure!(answer.outcomes.len() == request.steps.len(), "expected {} results", request.steps.len());
         let rows = |outcome: &tidemark_harness::Outcome| outcome.rows.iter().map(|row| sql::parse_row(row)).collect();
         let results = answer.outcomes.iter().map(rows).collect::<Result<_>>()?;
-        Ok(Commit { results, warned: !answer.warnings.is_empty(), view: self.view().await?, ..Commit::default() })
+        Ok(Commit { results, warned: !answer.warnings.is_empty(), view: self.view().await? })
     }
 
     async fn exchange(

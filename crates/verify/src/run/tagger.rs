@@ -10,7 +10,7 @@ use rand_chacha::ChaCha8Rng;
 
 use super::Run;
 use super::session::{Failed, Session};
-use crate::record::{Commit, Event, Fragment, FragmentIndex, Id, NodeIndex, Outcome, SECOND, SiteIndex};
+use crate::record::{Commit, Event, Fragment, FragmentIndex, Id, NodeIndex, Outcome, SECOND};
 use crate::tags::{BUCKETS, TABLE, TagAction, TagAttempt, TagChange, TagFeed};
 
 /// New keys, and new tags, each second. Within a minute an owner has more rows than one step of building an index takes.
@@ -135,8 +135,8 @@ async fn attempt(run: &Run, session: &mut Session, fragment: FragmentIndex, acti
                 row.iter().skip(1).map(|text| text.as_deref().map(str::parse).transpose()).collect()
             };
             let rows = answer.outcomes.iter().flat_map(|outcome| &outcome.rows).map(numbers).collect::<Result<_, _>>();
-            let (warned, named_sites) = (!answer.warnings.is_empty(), named_sites(&run.layout.sites, &answer.warnings));
-            let commit = Commit { view: session.view().await?, warned, named_sites, ..Commit::default() };
+            let commit =
+                Commit { view: session.view().await?, warned: !answer.warnings.is_empty(), ..Commit::default() };
             (Outcome::Committed(commit), rows.context(statement)?)
         }
         Err(failed) => (failed, vec![]),
@@ -152,13 +152,6 @@ async fn attempt(run: &Run, session: &mut Session, fragment: FragmentIndex, acti
         rows,
     }))?;
     Ok(outcome)
-}
-
-/// The sites in "the change is committed, but sites A, B are not known to have it yet". Other warnings name none.
-fn named_sites(sites: &[String], warnings: &[String]) -> Vec<SiteIndex> {
-    let lists = warnings.iter().filter_map(|text| text.split_once("committed, but site")?.1.split_once(" not known"));
-    let words: Vec<_> = lists.flat_map(|(list, _)| list.split([' ', ','])).collect();
-    (0..sites.len()).filter(|&site| words.contains(&sites[site].as_str())).collect()
 }
 
 fn statement(fragments: &[Fragment], fragment: FragmentIndex, action: TagAction, id: Id) -> String {

@@ -76,7 +76,7 @@ impl Coordinator {
         let issue = |stage, after| Some(Verdict::Issue(Step { serial: step.serial + 1, stage, after, ..step }));
         match (clocks.and_then(|clocks| clocks.into_iter().max()), step.stage.next()) {
             (Some(_), None) => Some(Verdict::End),
-            (Some(_), Some(Stage::Fence)) if is_hindered => None,
+            (Some(_), Some(Stage::Fence)) if is_hindered || self.lacking_schema(context).next().is_some() => None,
             // Neither needs a later tick. Across the switch no site may wait for one, since clocks then wait for each other.
             (Some(_), Some(next @ (Stage::Fill | Stage::Switch))) => issue(next, step.after),
             (Some(latest), Some(next)) => issue(next, step.after.max(latest)),
@@ -100,6 +100,13 @@ impl Coordinator {
             (clock <= clock_limit(host)).then_some(clock)
         };
         survivors().try_fold(step.after, |latest, site| Some(latest.max(clock(site)?)))
+    }
+
+    /// The joining sites that lack a change of the schema. Every site knows of them by now, and fences them for any further change.
+    fn lacking_schema<'a>(&'a self, context: &'a Context) -> impl Iterator<Item = SiteId> {
+        let (placement, schema_of) = (context.placement(), |site| self.reports.get(&site).map(|report| report.schema));
+        let needed = placement.sites().filter_map(schema_of).max();
+        placement.sites().filter(move |&site| placement.is_joining(site) && schema_of(site) < needed)
     }
 
     fn ready_at(&self, site: SiteId, step: Step) -> Option<Tick> {

@@ -68,6 +68,8 @@ impl Readiness {
         // The heir must write above every version of a lost site's, and that site's clock may have been ahead of all others.
         let loss = context.placement().spec().loss.as_ref();
         let last_of_lost = loss.map_or(Tick(0), |loss| stored.inbox(loss.site).newest_version().tick);
+        // A change that has a fence here may yet be decided, and its site may have prepared it before it knew of the new site.
+        let is_fenced = stored.changes.fences().next().is_some() && !context.placement().is_joining(context.site);
         let waits = self.waits(replica, sender);
         let switched = |awaited| {
             let newest = stored.inboxes.iter().map(|inbox| inbox.newest_version().tick);
@@ -83,6 +85,7 @@ impl Readiness {
                 _ => None,
             },
             ready_at: waits.is_empty().then(|| stored.clock(Lane::Early).max(last_of_lost)),
+            schema: if is_fenced { stored.changes.adopted.next() } else { stored.changes.adopted },
             is_hindered: self.holders.iter().chain(&self.sources).any(is_silent),
             wants_fill,
             filled: stored.new_copies.fill_from(site).last_chunk.filter(|_| wants_fill),

@@ -1,11 +1,11 @@
-//! A site's part as an acceptor in Paxos. It votes only on the change after its last, and tells of a vote only once its log
-//! has committed it.
+//! A site's part as an acceptor in Paxos. It votes, and grants fences, only for the change after its last, and tells of
+//! either only once its log has committed it.
 
 use std::collections::BTreeMap;
 
 use tidemark_base::SiteId;
 use tidemark_wire::event::Event;
-use tidemark_wire::schema::{Attested, Ballot, ChangeNumber, Report, SchemaEvent};
+use tidemark_wire::schema::{Attested, Ballot, CatalogFence, ChangeNumber, Report, SchemaEvent};
 
 use crate::LogIndex;
 use crate::leader::pending::Pending;
@@ -43,7 +43,22 @@ impl Acceptor {
             pending.record(Event::Schema(event));
             self.note_recorded(pending);
         }
-        self.owed.insert(from, self.recorded_at);
+        self.owe_report(from);
+    }
+
+    /// `from`, which has `adopted` so much, asks for a fence or withdraws one.
+    pub fn grant(&mut self, from: SiteId, adopted: ChangeNumber, fence: CatalogFence, pending: &mut Pending) {
+        let state = &pending.frontier.changes;
+        let is_new = state.fence_ids().all(|(origin, id)| origin != from || id < fence.id);
+        if is_new && adopted == state.adopted {
+            pending.record(Event::Schema(SchemaEvent::Fence(from, fence)));
+            self.note_recorded(pending);
+        }
+        self.owe_report(from);
+    }
+
+    pub fn owe_report(&mut self, site: SiteId) {
+        self.owed.insert(site, self.recorded_at);
     }
 
     pub fn note_recorded(&mut self, pending: &Pending) {
@@ -56,7 +71,8 @@ impl Acceptor {
         let report_to = |site| {
             let is_needed = |ballot: &Ballot| promised.is_some_and(|it| it.site == site && it != *ballot);
             let proposal = accepted.filter(|(ballot, _)| is_needed(ballot)).map(|(_, proposal)| proposal.clone());
-            Report { adopted_by: committed.adopted_by, promised, accepted: accepted.map(|it| it.0), proposal }
+            let fence = committed.fence_of(site).map(|(fence, start)| (fence.id, start));
+            Report { adopted_by: committed.adopted_by, promised, accepted: accepted.map(|it| it.0), proposal, fence }
         };
         self.owed.extract_if(.., |_, index| *index <= applied).map(|(site, _)| (site, report_to(site))).collect()
     }

@@ -1,20 +1,25 @@
-//! Changes the schema without letting any fault keep a site from its rows.
+//! Gives a change of the schema its place in the serial order, at every site.
 //!
 //! The catalog is a log of numbered changes, which a majority of the sites decides one at a time, by Paxos. Every site is an
-//! acceptor, and its votes are events in its own log.
+//! acceptor, and its votes are events in its own log. Every site is also an eager peer of the catalog's keys.
 //!
 //! 1. A run that writes the catalog waits until its site has a **ballot** that a majority has promised ([`proposer`],
-//!    [`queue`]). So a site that is cut off refuses it, with no effect.
-//! 2. It runs again, and passes the two rules at some position. It is then **prepared**: it keeps that position, and nobody may
-//!    read the rows that it wrote. Its writes to the catalog are proposed as the next change.
-//! 3. A majority accepts the proposal ([`acceptor`]), and the change is **decided**. If its site is lost meanwhile, the next
-//!    site that wants a change finds the proposal among the votes and finishes it, or else takes the number for itself.
-//! 4. Each site **adopts** the change when it hears of it, from anyone ([`catch_up`]). In the same log entry, the site that
-//!    ran it publishes the rows, at the position that it kept. If another change took the number, it drops them instead, and
-//!    the transaction runs again.
+//!    [`queue`]), and until every site has granted a **fence** on the keys that it writes ([`fencer`]). If a site is out of
+//!    reach it is refused, with no effect.
+//! 2. It runs again, and passes the two rules at some position above the fence's start at every site. It is then **prepared**: it
+//!    keeps that position, and nobody may read the rows that it wrote. Its writes to the catalog are proposed as the next change.
+//! 3. A majority accepts the proposal ([`acceptor`]), and the change is **decided**. If its site is lost meanwhile, another finds
+//!    the proposal among the votes and finishes it, or else takes the number for itself or makes it void ([`watch`]).
+//! 4. Each site **adopts** the change when it hears of it, from anyone ([`catch_up`]), which lifts every fence for that number.
+//!    In the same log entry, the site that ran it publishes the rows, at the position that it kept. If another change took the
+//!    number, it drops them instead, and the transaction runs again.
 //!
-//! The catalog is read as the site has it, without the read rule. So until it adopts a change, a site goes on under the older
-//! schema, even at positions after the change. Two things make that safe:
+//! A site grants a fence for change *n* only while it has exactly the changes before *n*, and keeps it until it adopts *n* or the
+//! asker withdraws it. So a read of the catalog that meets no fence has every fenced change below its position. A run that
+//! itself changes the catalog ignores the fences: it commits only as the very next change, which orders it.
+//!
+//! **Some changes are not fenced**, so that they need no absent site: above all, those to roles and privileges. A site goes on
+//! without such a change until it adopts it, even at later positions. Two things bound that:
 //!
 //! - **Rows are never ahead of the schema.** A packet names the last change that its writer had adopted, and a holder takes it
 //!   only once it has that change too. A transaction that reads a row therefore runs under the schema that the row was written
@@ -24,9 +29,12 @@
 
 mod acceptor;
 mod catch_up;
+pub(super) mod demand;
+mod fencer;
 pub(super) mod proposer;
 pub(super) mod queue;
 mod trust;
+mod watch;
 
 use std::sync::Arc;
 
@@ -39,8 +47,10 @@ use tidemark_wire::stream::StreamNumber;
 
 use self::acceptor::Acceptor;
 use self::catch_up::CatchUp;
-use self::proposer::{Demand, Proposer};
+use self::demand::Demand;
+use self::proposer::Proposer;
 use self::trust::{Claim, Trust};
+use self::watch::Watch;
 use super::Host;
 use super::contacts::Contacts;
 use super::pending::Pending;
@@ -53,6 +63,7 @@ pub(super) struct SchemaAgreement {
     acceptor: Acceptor,
     pub proposer: Proposer,
     catch_up: CatchUp,
+    watch: Watch,
 }
 
 impl SchemaAgreement {
@@ -62,6 +73,7 @@ impl SchemaAgreement {
             acceptor: Acceptor::default(),
             proposer: Proposer::new(context.clone(), term, adopted),
             catch_up: CatchUp::new(context.clone(), now, adopted),
+            watch: Watch::default(),
             context,
         }
     }
@@ -100,7 +112,15 @@ impl SchemaAgreement {
             self.catch_up.note_decided_here(proposal.change.number);
             self.adopt(self.trust.attest(proposal.change, Claim::Decided), pending);
         }
-        for (site, content) in self.proposer.poll(host.now, demand, committed, &pending.frontier.changes, contacts) {
+        let state = &pending.frontier.changes;
+        let findings = self.watch.poll(&self.context, host.now, state);
+        findings.to_remind.into_iter().for_each(|site| self.acceptor.owe_report(site));
+        let void =
+            || self.trust.attest(Arc::new(state.void(self.context.site, self.context.placement())), Claim::Proposed);
+        let void = findings.must_settle.then_some(&void as &dyn Fn() -> Attested);
+        let mut messages = self.proposer.poll(host.now, (&demand, void), committed, state, contacts);
+        messages.extend(findings.to_plead_with.into_iter().map(|site| (site, Content::Plead)));
+        for (site, content) in messages {
             match site == self.context.site {
                 true => self.take_in(host.now, site, committed.adopted, content, pending),
                 false => send(host, contacts, site, content),
@@ -138,6 +158,9 @@ impl SchemaAgreement {
             Content::Propose(ballot, it) => self.acceptor.handle(from, adopted, Some((ballot, Some(it))), pending),
             Content::Report(report) => self.proposer.hear(now, from, adopted, report),
             Content::Decided(changes) => changes.into_iter().for_each(|decided| self.adopt(decided, pending)),
+            Content::Fence(fence) => self.acceptor.grant(from, adopted, fence, pending),
+            Content::Renew => self.watch.note_renewal(now, from),
+            Content::Plead => self.watch.note_plea(now, adopted),
         }
     }
 

@@ -11,6 +11,8 @@ use std::time::Duration;
 use tidemark_base::{Moment, SiteId, Tick};
 use tidemark_wire::schema::{Attested, Ballot, ChangeNumber, Content, Report};
 
+use super::demand::Demand;
+use super::fencer::Fencer;
 use crate::Term;
 use crate::context::Context;
 use crate::leader::contacts::Contacts;
@@ -19,21 +21,13 @@ use crate::site::SchemaState;
 /// A large proposal is repeated only when it has had time to arrive, at this many bytes a microsecond.
 const BYTES_PER_MICROSECOND: usize = 4;
 
-/// What the site's waiting transactions need.
-#[derive(Clone, Copy, Default)]
-pub(in crate::leader) struct Demand {
-    /// Some need a majority.
-    pub majority: bool,
-    /// Some need every site.
-    pub all_sites: bool,
-}
-
 pub(in crate::leader) struct Proposer {
     pub(super) context: Arc<Context>,
     term: Term,
     /// How many changes of other sites have gone ahead of those that wait here.
     losses: u64,
     slot: Slot,
+    pub fencer: Fencer,
 }
 
 /// All that is known about deciding the change after `adopted`.
@@ -61,7 +55,7 @@ struct Attempt {
 
 impl Proposer {
     pub(super) fn new(context: Arc<Context>, term: Term, adopted: ChangeNumber) -> Self {
-        Self { context, term, losses: 0, slot: Slot { adopted, ..Slot::default() } }
+        Self { context, term, losses: 0, slot: Slot { adopted, ..Slot::default() }, fencer: Fencer::new(term, adopted) }
     }
 
     /// Whether a transaction may be prepared now, because the site would propose it at once.
@@ -94,6 +88,7 @@ impl Proposer {
     }
 
     pub(super) fn hear(&mut self, now: Moment, site: SiteId, adopted: ChangeNumber, report: Report) {
+        self.fencer.hear(site, adopted, &report);
         if adopted != self.slot.adopted {
             return;
         }
@@ -116,16 +111,17 @@ impl Proposer {
         attempt.promised.insert(site);
     }
 
-    /// Returns what is to be sent, perhaps to this site itself.
+    /// Returns what is to be sent, perhaps to this site itself. With a `void`, the next number must be decided in any case.
     pub(super) fn poll(
         &mut self,
         now: Moment,
-        demand: Demand,
+        (demand, void): (&Demand, Option<&dyn Fn() -> Attested>),
         committed: &SchemaState,
         pending: &SchemaState,
         contacts: &mut Contacts,
     ) -> Vec<(SiteId, Content)> {
-        let is_wanted = demand.majority || demand.all_sites || pending.prepared.is_some();
+        let needs_majority = demand.majority || pending.prepared.is_some() || void.is_some();
+        let is_wanted = needs_majority || demand.all_sites || demand.fence;
         if self.slot.adopted < committed.adopted {
             let has_lost = is_wanted && committed.last().is_some_and(|last| last.origin != self.context.site);
             self.losses = if has_lost { self.losses + 1 } else { 0 };
@@ -140,12 +136,14 @@ impl Proposer {
         self.slot.attempt.take_if(|attempt| attempt.voters != committed.voters(placement));
         if !is_wanted {
             self.slot.attempt = None;
-            return Vec::new();
+            return self.fencer.poll(&self.context, now, (demand, false), pending, contacts);
         }
         let others = self.context.placement().sites().filter(|&site| site != self.context.site);
         others.for_each(|site| contacts.need(now, site));
         // A transaction that needs every site takes no ballot while one is missing, so that it delays nobody.
-        let needs_ballot = demand.majority || pending.prepared.is_some() || self.adopted_everywhere_by().is_some();
+        let needs_ballot = needs_majority
+            || demand.all_sites && self.adopted_everywhere_by().is_some()
+            || demand.fence && self.fencer.is_everyone_here(&self.context, now, contacts);
         if self.slot.attempt.is_none() && needs_ballot && !self.must_stand_back(now, pending, contacts) {
             self.begin_attempt(now, committed);
         }
@@ -155,11 +153,18 @@ impl Proposer {
             // Only a proposal that this site's log has committed may leave it, since the rows must not be lost.
             let own = committed.prepared.as_ref().map(|(proposal, _)| proposal);
             attempt.proposal = attempt.found.as_ref().map(|(_, found)| found).or(own).cloned();
+            if attempt.proposal.is_none() && pending.prepared.is_none() {
+                attempt.proposal = void.map(|void| void());
+            }
             if attempt.proposal.is_some() {
                 self.slot.repeat_at.clear();
             }
         }
-        self.requests(now, demand)
+        // The fence goes first, so that one report answers both.
+        let mut messages =
+            self.fencer.poll(&self.context, now, (demand, self.slot.attempt.is_some()), pending, contacts);
+        messages.extend(self.requests(now, demand));
+        messages
     }
 
     /// Whether another site has a higher ballot, and has not had its time to use it.
@@ -196,7 +201,7 @@ impl Proposer {
     }
 
     /// Asks each site for what it has yet to give, unless it was asked a moment ago.
-    fn requests(&mut self, now: Moment, demand: Demand) -> Vec<(SiteId, Content)> {
+    fn requests(&mut self, now: Moment, demand: &Demand) -> Vec<(SiteId, Content)> {
         let Context { plan, site: own, tuning, .. } = &*self.context;
         let Slot { attempt, census, repeat_at, .. } = &mut self.slot;
         let request_for = |site| {

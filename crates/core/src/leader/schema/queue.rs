@@ -3,29 +3,35 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use tidemark_base::{Fragment, Position, SiteId, Span};
+use tidemark_base::{Fragment, Position, SiteId, Span, Stage, Tick};
+use tidemark_wire::promises::FenceId;
 use tidemark_wire::schema::{ChangeNumber, SchemaChange};
 use tidemark_wire::stream::Update;
 
-use super::proposer::Demand;
+use super::demand::Demand;
+use super::fencer::holders;
 use super::trust::{Claim, Trust};
-use crate::Refusal;
 use crate::context::Context;
 use crate::leader::environment::{Decision, Environment};
 use crate::leader::transaction::Transaction;
 use crate::leader::waiting::{Blocker, TransactionId};
 use crate::rules::Covered;
-use crate::run::ChangesSchema;
+use crate::run::{ChangesSchema, Ran};
+use crate::{Outcome, Refusal};
+
+type CatalogKeys = Arc<[Span]>;
 
 pub(in crate::leader) struct SchemaQueue {
     context: Arc<Context>,
     trust: Trust,
-    /// With what the last run of each needed.
-    waiting: BTreeMap<TransactionId, ChangesSchema>,
+    /// With what the last run of each needed, and the keys that must be fenced for it, if any.
+    waiting: BTreeMap<TransactionId, (ChangesSchema, Option<CatalogKeys>)>,
     /// As they were at the last [`Self::review`].
     adopted: ChangeNumber,
     had_free_ballot: bool,
     had_all_sites: bool,
+    had_granted: Option<FenceId>,
+    fence_ids: Vec<(SiteId, FenceId)>,
 }
 
 /// What has happened since the last review.
@@ -33,12 +39,15 @@ pub(in crate::leader) struct News {
     pub adopted: Vec<Arc<SchemaChange>>,
     /// Whether a transaction that waits for [`Blocker::Ballot`] might now go on.
     pub may_go_on: bool,
+    /// Whether a fence on the catalog may have been lifted here.
+    pub has_lifts: bool,
 }
 
 impl SchemaQueue {
     pub fn new(context: Arc<Context>, adopted: ChangeNumber) -> Self {
         let (trust, waiting) = (Trust::new(context.clone()), BTreeMap::new());
-        Self { context, trust, waiting, adopted, had_free_ballot: false, had_all_sites: false }
+        let (had_free_ballot, had_all_sites, had_granted, fence_ids) = Default::default();
+        Self { context, trust, waiting, adopted, had_free_ballot, had_all_sites, had_granted, fence_ids }
     }
 
     pub fn adopted(&self) -> ChangeNumber {
@@ -46,8 +55,14 @@ impl SchemaQueue {
     }
 
     pub fn demand(&self) -> Demand {
-        let needs = |all_sites| self.waiting.values().any(|it| it.needs_all_sites == all_sites);
-        Demand { majority: needs(false), all_sites: needs(true) }
+        let mut demand = Demand::default();
+        for (it, keys) in self.waiting.values() {
+            demand.majority |= !it.needs_all_sites && keys.is_none();
+            demand.all_sites |= it.needs_all_sites;
+            demand.fence |= keys.is_some();
+            demand.keys.extend(keys.clone().filter(|_| it.ran_under == self.adopted));
+        }
+        demand
     }
 
     pub fn ids(&self) -> impl Iterator<Item = TransactionId> {
@@ -64,15 +79,21 @@ impl SchemaQueue {
         let adopted: Vec<_> = state.after(since).iter().map(|it| it.change.clone()).collect();
         let has_free_ballot = env.proposer.has_free_ballot(state);
         let has_all_sites = has_free_ballot && env.proposer.adopted_everywhere_by().is_some();
-        let may_go_on =
-            !adopted.is_empty() || (has_free_ballot, has_all_sites) > (self.had_free_ballot, self.had_all_sites);
-        (self.had_free_ballot, self.had_all_sites) = (has_free_ballot, has_all_sites);
-        News { adopted, may_go_on }
+        let granted = env.proposer.fencer.granted(&self.context, state).map(|(fence, _)| fence.id);
+        let may_go_on = !adopted.is_empty()
+            || (has_free_ballot, has_all_sites) > (self.had_free_ballot, self.had_all_sites)
+            || granted > self.had_granted;
+        (self.had_free_ballot, self.had_all_sites, self.had_granted) = (has_free_ballot, has_all_sites, granted);
+        let has_lifts = !adopted.is_empty() || !state.fence_ids().eq(self.fence_ids.iter().copied());
+        if has_lifts {
+            self.fence_ids = state.fence_ids().collect();
+        }
+        News { adopted, may_go_on, has_lifts }
     }
 
     /// What the transaction must wait for, if that is known without another run.
     pub fn known_wait(&mut self, env: &Environment, id: TransactionId) -> Option<Decision> {
-        let ran = self.waiting.get(&id)?;
+        let (ran, _) = self.waiting.get(&id)?;
         let state = &env.pending.frontier.changes;
         // Under another schema it may do something else, or fail.
         let must_wait = ran.ran_under == state.adopted && !env.proposer.has_free_ballot(state);
@@ -80,29 +101,63 @@ impl SchemaQueue {
         must_wait.then_some(Decision::Wait(Blocker::Ballot))
     }
 
-    /// What keeps a run from being prepared at the next position of its lane, as far as the schema goes.
+    /// Whether a run, on another thread, may have missed a change of the schema that it needed.
+    pub fn is_outdated(env: &Environment, it: &Transaction, ran: &Ran) -> bool {
+        let frontier = &env.pending.frontier;
+        match ran.schema_change {
+            // It is valid only as the very next change.
+            Some(change) => change.ran_under != frontier.changes.adopted,
+            // The fence has been lifted meanwhile.
+            None => {
+                ran.has_met_catalog_fence
+                    && ran.reads.catalog_limit(frontier, frontier.next_position(it.lane)).is_none()
+            }
+        }
+    }
+
+    /// What keeps a run from committing or being prepared at the next position of its lane, as far as the schema goes.
     pub fn judge(
         &mut self,
         env: &Environment,
-        (id, it): (TransactionId, &Transaction),
-        ran: Option<ChangesSchema>,
+        (id, it): (TransactionId, &mut Transaction),
+        ran: &Ran,
     ) -> Option<Decision> {
-        let Some(ran) = ran else {
+        let frontier = &env.pending.frontier;
+        let (state, at) = (&frontier.changes, frontier.next_position(it.lane));
+        let Some(change) = ran.schema_change else {
             self.waiting.remove(&id);
-            return None;
+            let limit = ran.reads.catalog_limit(frontier, at)?;
+            it.limit = None;
+            return Some(Decision::Wait(Blocker::CatalogFence(limit.writer, limit.through.tick)));
         };
-        self.waiting.insert(id, ran);
-        let (state, at) = (&env.pending.frontier.changes, env.pending.frontier.next_position(it.lane));
-        let floor = if ran.needs_all_sites { env.proposer.adopted_everywhere_by() } else { Some(Default::default()) };
-        let Some(floor) = floor.filter(|_| env.proposer.has_free_ballot(state)) else {
+        if let Some(lost) = self.ungathered().filter(|_| change.is_fenced) {
+            return Some(Decision::End(Outcome::Refused(Refusal::SitesAway(vec![lost]))));
+        }
+        // A lone site with one lane has read nothing above this position, and adopts the change in the same entry.
+        let (placement, site) = (self.context.placement(), self.context.site);
+        let is_alone = placement.site_count() == 1 && state.voters(placement) == [site] && !frontier.has_late_lane();
+        let keys: Option<Arc<[_]>> = (change.is_fenced && !is_alone).then(|| ran.catalog_keys().collect());
+        if self.waiting.insert(id, (change, keys.clone())).is_none() && keys.is_some() {
+            // It must reach the farthest site twice, and its clock must then catch up with that site's.
+            let farthest = placement.sites().map(|other| self.context.plan.round_trip(site, other)).max();
+            it.extend_deadline((3 * farthest.unwrap_or_default()).min(self.context.tuning.wait_max / 2));
+        }
+        let start = keys.map_or(Some(Tick(0)), |keys| {
+            let (fence, start) = env.proposer.fencer.granted(&self.context, state)?;
+            fence.covers(&keys).then_some(start)
+        });
+        let floor = if change.needs_all_sites { env.proposer.adopted_everywhere_by() } else { Some(Tick(0)) };
+        let Some((floor, start)) = floor.zip(start).filter(|_| env.proposer.has_free_ballot(state)) else {
             // One that lacks only some site's report must not be woken for a ballot that was free already.
             self.had_free_ballot &= env.proposer.has_free_ballot(state);
-            self.had_all_sites = false;
+            self.had_all_sites &= floor.is_some();
             return Some(Decision::Wait(Blocker::Ballot));
         };
         #[cfg(debug_assertions)]
         let floor = if crate::Mistake::SkipSchemaBarrier.is_planted() { Default::default() } else { floor };
-        let floor = Position::end_of(floor).max(state.last_position());
+        #[cfg(debug_assertions)]
+        let start = if crate::Mistake::ChangeBeforeFenceStarts.is_planted() { Tick(0) } else { start };
+        let floor = Position::end_of(floor.max(start)).max(state.last_position());
         let is_too_soon = at <= floor || at.next_prepared().is_none();
         is_too_soon.then(|| Decision::Wait(Blocker::clock(it.lane, floor.tick.max(at.tick).next())))
     }
@@ -141,7 +196,18 @@ impl SchemaQueue {
         let voters = env.pending.frontier.changes.voters(placement);
         let present = voters.iter().filter(|&&site| placement.has_site(site) && !away.contains(&site));
         let has_majority = present.count() > voters.len() / 2;
-        let refused = self.waiting.iter().filter(|(_, it)| !has_majority || it.needs_all_sites && !away.is_empty());
+        let lacks_holder = holders(&self.context).any(|site| away.contains(&site));
+        let refused = self.waiting.iter().filter(|(_, (it, keys))| {
+            !has_majority || it.needs_all_sites && !away.is_empty() || keys.is_some() && lacks_holder
+        });
         refused.map(|(&id, _)| (id, Refusal::SitesAway(away.clone()))).collect()
+    }
+
+    /// A site that has been removed, while its rows have yet to be gathered. It was not fenced, and some of them may be from later
+    /// positions than this site has reached.
+    fn ungathered(&self) -> Option<SiteId> {
+        let unsettled = self.context.change.as_ref().filter(|_| self.context.stage() != Stage::Settled);
+        let spec = unsettled.map_or(self.context.placement().spec(), |(change, _)| &change.old.placement);
+        spec.loss.as_ref().filter(|loss| loss.ends.is_none()).map(|loss| loss.site)
     }
 }

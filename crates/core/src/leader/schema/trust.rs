@@ -50,21 +50,32 @@ impl Trust {
         match content {
             Content::Solicit(ballot) => ballot.is_none_or(|ballot| ballot.site == from && is_listed(from)),
             Content::Propose(ballot, it) => {
-                ballot.site == from && is_listed(from) && self.believes(from, it, Claim::Proposed)
+                ballot.site == from && is_listed(from) && self.believes(from, it, Claim::Proposed, own)
             }
             Content::Report(report) => {
-                report.proposal.iter().all(|it| self.believes(from, it, Claim::Proposed) || is_known(it))
+                report.proposal.iter().all(|it| self.believes(from, it, Claim::Proposed, own) || is_known(it))
             }
-            Content::Decided(changes) => changes.iter().all(|it| self.believes(from, it, Claim::Decided)),
+            Content::Decided(changes) => changes.iter().all(|it| self.believes(from, it, Claim::Decided, own)),
+            Content::Fence(fence) => is_listed(from) || fence.keys.is_empty(),
+            Content::Renew => is_listed(from),
+            Content::Plead => true,
         }
     }
 
-    fn believes(&self, from: SiteId, Attested { change, signature }: &Attested, claim: Claim) -> bool {
+    fn believes(
+        &self,
+        from: SiteId,
+        Attested { change, signature }: &Attested,
+        claim: Claim,
+        own: &SchemaState,
+    ) -> bool {
         let plan = &self.context.plan;
+        // What a site proposed before it was taken off the list is still among the votes, and must be finished.
+        let was_listed = |site| plan.may_administer(site) || own.was_demoted(site);
         let is_vouched_for = || match (&self.context.notary, signature) {
-            (None, _) => plan.may_administer(change.origin),
+            (None, _) => was_listed(change.origin),
             (Some((_, notary)), Some(Signature { signer, bytes })) => {
-                plan.may_administer(signer.site)
+                was_listed(signer.site)
                     && notary.verify(
                         &plan.placement.node_name(*signer),
                         &claim.about(change),

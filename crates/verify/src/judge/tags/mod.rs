@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, HashSet};
 
 use super::history::{History, seconds};
 use super::{Promise, Verdict, is_excusable};
-use crate::record::{FragmentIndex, MILLISECOND, Outcome, SiteIndex, Time};
+use crate::record::{FragmentIndex, Outcome};
 use crate::tags::{BUCKETS, FIRST_COLUMNS, TagAction, TagAttempt, TagChange, Tagged};
 
 const UNIQUE_VIOLATION: &str = "23505";
@@ -31,8 +31,6 @@ struct Replay<'a> {
     fragments: Vec<Rows>,
     /// The defaults of the columns added so far.
     added: Vec<Option<i64>>,
-    /// For each of those, when it was acknowledged, and the sites that were not known to have it then.
-    acknowledged: Vec<(Time, Vec<SiteIndex>)>,
     /// Those of columns that may have been added, at no known position. They are left out of every answer.
     unplaced: HashSet<Option<i64>>,
 }
@@ -55,7 +53,6 @@ pub fn check(history: &History, verdict: &mut Verdict) {
         history,
         fragments: vec![Rows::new(); record.layout.tags.len()],
         added: vec![],
-        acknowledged: vec![],
         unplaced: HashSet::new(),
     };
     for attempt in &record.tag_attempts {
@@ -103,10 +100,7 @@ impl Replay<'_> {
                     turn.effects
                 )
             });
-            if let (TagAction::AddColumn, Outcome::Committed(commit)) = (writer.action, &writer.outcome) {
-                self.added.push(Some(writer.id as i64));
-                self.acknowledged.push((writer.end, commit.named_sites.clone()));
-            }
+            self.added.extend(matches!(writer.action, TagAction::AddColumn).then_some(Some(writer.id as i64)));
         }
         for &(fragment, key, row) in &turn.effects {
             let rows = &mut self.fragments[fragment];
@@ -127,21 +121,12 @@ impl Replay<'_> {
 
     /// Compares an attempt's answer, and returns what it should have changed.
     fn judge(&self, attempt: &TagAttempt, position: &str, verdict: &mut Verdict) -> Option<Effect> {
-        let (mut expected, change) = self.expected(attempt);
+        let (expected, change) = self.expected(attempt);
         let placed = |row: &Vec<Option<i64>>| {
             let is_placed = |&(at, value): &(usize, &Option<i64>)| at < FIRST_COLUMNS || !self.unplaced.contains(value);
             row.iter().enumerate().filter(is_placed).map(|(_, value)| *value).collect()
         };
         let got: Answer = attempt.rows.iter().map(placed).collect();
-        // Its site may not have adopted the latest columns yet. But it has those that it was known to have when the attempt
-        // began, or for a read, when its view was made.
-        let view = if let Outcome::Committed(commit) = &attempt.outcome { commit.view.as_ref() } else { None };
-        let lag = view.filter(|_| change.is_none()).map_or(0, |view| view.lag_ms.ceil() as Time * MILLISECOND);
-        let site = self.history.site_of(attempt.node);
-        let known =
-            self.acknowledged.iter().rposition(|(at, named)| at + lag < attempt.start && !named.contains(&site));
-        let width = got.first().map_or(0, Vec::len).max(FIRST_COLUMNS + known.map_or(0, |last| last + 1));
-        expected.iter_mut().for_each(|row| row.truncate(width));
         verdict.require(Promise::Indexes, got == expected, attempt.end, || {
             let at = got.iter().zip(&expected).take_while(|(got, expected)| got == expected).count();
             let (asker, got, expected) = (describe(self.history, attempt), got.get(at), expected.get(at));

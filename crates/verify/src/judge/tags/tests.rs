@@ -78,16 +78,12 @@ fn a_column_that_is_early_missing_null_or_was_refused() {
 }
 
 #[test]
-fn a_warning_excuses_a_missing_column_only_at_the_sites_that_it_names() {
-    let miss = |record: &mut Record, named| {
+fn a_warning_excuses_no_missing_column() {
+    catches(Promise::Indexes, "T8", |record| {
         let Outcome::Committed(commit) = &mut record.tag_attempts[1].outcome else { panic!("it did not commit") };
-        (commit.warned, commit.named_sites) = (true, vec![named]);
+        commit.warned = true;
         record.tag_attempts[7].rows[0].truncate(4);
-    };
-    catches(Promise::Indexes, "T8", |record| miss(record, 1));
-    let mut record = sound();
-    miss(&mut record, 0);
-    assert!(judge(&record).anomalies.is_empty());
+    });
 }
 
 #[track_caller]
