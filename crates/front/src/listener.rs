@@ -36,6 +36,7 @@ use crate::{AUDIT, Backend, FrontConfig, SqlExecutor, errors};
 
 /// Connections beyond the limit that are still accepted, to take a cancel request or to explain the refusal.
 const SPARE_CONNECTIONS: usize = 64;
+const FOUNDER_CONNECTIONS: usize = 8;
 /// Evicted connections that have yet to close. Beyond this, newcomers wait for them.
 const LEAVING_MAX: usize = 16;
 /// How long a login waits for the node to catch up, before the client is sent on to its next host.
@@ -213,7 +214,9 @@ async fn log_in(front: &Front, socket: &mut Socket, origin: Origin) -> Result<(L
     let identity = identity.map(Arc::new);
     // Readers cannot take the last eighth of the connections, so a writer can always log in.
     let kept_for_writers = if workload == Workload::Read { front.limits.connections_max / 8 } else { 0 };
-    let for_node = front.limits.connections_max - kept_for_writers;
+    // And no role can take the last few, so the founder can log in to drop it.
+    let kept_for_founder = if identity.is_some() { front.limits.connections_max / 64 } else { 0 };
+    let for_node = front.limits.connections_max - kept_for_writers.max(kept_for_founder.min(FOUNDER_CONNECTIONS));
     let registration =
         front.registry.register(for_node, identity.clone(), connections_max).map_err(|full| match full {
             Full::Node => refuse_as_full(front),

@@ -21,7 +21,7 @@ GRANT tidemark_reader TO auditor;
 const ONE_NODE: &str = "[sites]\nA = 1\n";
 
 #[test]
-fn readers_cannot_take_all_the_connections() {
+fn neither_readers_nor_writers_can_take_all_the_connections() {
     // A low limit on open files leaves the node room for only a few hundred.
     let cluster = Cluster::new(ONE_NODE, &format!("{NOTES}{SCHEMA}"));
     let mut up = std::process::Command::new("sh");
@@ -29,14 +29,20 @@ fn readers_cannot_take_all_the_connections() {
     assert!(up.current_dir(cluster.path("")).env("TIDEMARK_DIR", "data").output().unwrap().status.success());
     let address = cluster.dsn("A-1").rsplit_once('@').unwrap().1.to_owned();
     let log_in = |user: &str| support::wire::Wire::log_in(&format!("postgresql://{user}:{user}-secret@{address}"), &[]);
-    let mut readers = Vec::new();
-    while readers.iter().all(|(_, replies): &(_, String)| replies.ends_with("idle")) {
-        readers.extend(std::thread::scope(|scope| {
-            [(); 8].map(|()| scope.spawn(|| log_in("auditor"))).map(|login| login.join().unwrap())
-        }));
-    }
-    assert!(readers.iter().any(|(_, replies)| replies.contains("!53300")));
+    let take_all = |user| {
+        let mut taken = Vec::new();
+        while taken.iter().all(|(_, replies): &(_, String)| replies.ends_with("idle")) {
+            taken.extend(std::thread::scope(|scope| {
+                [(); 8].map(|()| scope.spawn(|| log_in(user))).map(|login| login.join().unwrap())
+            }));
+        }
+        assert!(taken.iter().any(|(_, replies)| replies.contains("!53300")));
+        taken
+    };
+    let _readers = take_all("auditor");
     log_in("desk").0.check("SELECT save(1)", "<save>; [1]; SELECT 1; idle");
+    let _writers = take_all("desk");
+    assert_eq!(cluster.try_sql("A", "SELECT save(2)").unwrap(), "2");
 }
 
 #[test]

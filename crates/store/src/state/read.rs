@@ -2,9 +2,12 @@
 //!
 //! A write-back moves things from memory to RocksDB while reads go on, so a read looks at memory first. A scan cannot,
 //! since it comes to most of its rows long after it has made its iterator. If a write-back has ended in between, it
-//! reads each row that was dirty afresh.
+//! reads each row that was dirty afresh. A deletion may have been swept by then, with all that it hid, so what the iterator
+//! still has of such a row is left out.
 
+use std::cell::RefCell;
 use std::cmp::{Ordering, Reverse};
+use std::collections::BTreeMap;
 use std::iter::Peekable;
 use std::ops::ControlFlow;
 
@@ -45,11 +48,17 @@ impl Store for DiskStore {
             return Ok(());
         }
         let (cache, (written_back, generations)) = (&self.database.cache, self.dirty_rows(span));
+        let swept = Swept::default();
+        let visit = &mut swept.leave_out(visit);
         let dirty = generations.keys(|it| &it.rows, (&span.start, &span.end), direction).filter_map(|key| {
-            let version = match cache.get(&key, at) {
-                Lookup::Partial(..) if cache.written_back() != written_back => self.get(&key, at),
+            let (cached, is_afresh) = (cache.get(&key, at), cache.written_back() != written_back);
+            let version = match cached {
+                Lookup::Partial(..) if is_afresh => self.get(&key, at),
                 Lookup::Exact(version) | Lookup::Partial(version, _) => Ok(version),
             };
+            if is_afresh && let Ok(version) = &version {
+                swept.note(&key, version.as_ref());
+            }
             Some(version.transpose()?.map(|version| (key, version)))
         });
         Merge::new(dirty, direction, |_, _| Ordering::Equal, newer).run(visit, |visit| match direction {
@@ -63,8 +72,10 @@ impl Store for DiskStore {
             return Ok(());
         }
         let (written_back, generations) = self.dirty_rows(span);
+        let swept = Swept::default();
+        let visit = &mut swept.leave_out(visit);
         let dirty = generations.keys(|it| &it.rows, (&span.start, &span.end), Direction::Forward).flat_map(|key| {
-            match self.dirty_versions(&key, written_back) {
+            match self.dirty_versions(&key, written_back, &swept) {
                 Ok(versions) => versions.into_iter().map(|version| Ok((key.clone(), version))).collect(),
                 Err(error) => vec![Err(error)],
             }
@@ -112,7 +123,7 @@ impl DiskStore {
     }
 
     /// All of a row's versions that an iterator made after generation `written_back` may lack, newest first.
-    fn dirty_versions(&self, key: &[u8], written_back: u32) -> Result<Vec<Version>, DiskError> {
+    fn dirty_versions(&self, key: &[u8], written_back: u32, swept: &Swept) -> Result<Vec<Version>, DiskError> {
         let mut versions = self.database.cache.versions(key);
         versions.reverse();
         if self.database.cache.written_back() != written_back {
@@ -121,10 +132,29 @@ impl DiskStore {
                 versions.push(version);
                 ControlFlow::Continue(())
             })?;
+            swept.note(key, versions.iter().min_by_key(|version| version.position));
         }
         versions.sort_by_key(|version| Reverse(version.position));
         versions.dedup_by_key(|version| version.position);
         Ok(versions)
+    }
+}
+
+/// The rows that a scan has read afresh, each with the position of the oldest version that it found, if any.
+#[derive(Default)]
+struct Swept(RefCell<BTreeMap<Vec<u8>, Option<Position>>>);
+
+impl Swept {
+    fn note(&self, key: &[u8], oldest: Option<&Version>) {
+        self.0.borrow_mut().insert(key.to_vec(), oldest.map(|version| version.position));
+    }
+
+    /// A [`Merge`] looks at a row's dirty versions before it visits any of that row, so the note is there in time.
+    fn leave_out<'a>(&'a self, visit: Visit<'a, Version>) -> impl FnMut(&[u8], Version) -> ControlFlow<()> + 'a {
+        move |key, version| {
+            let is_gone = |oldest: &Option<Position>| oldest.is_none_or(|oldest| version.position < oldest);
+            if self.0.borrow().get(key).is_some_and(is_gone) { ControlFlow::Continue(()) } else { visit(key, version) }
+        }
     }
 }
 

@@ -21,7 +21,9 @@ fn damaged_entry(folder: &DataFolder) -> Option<u64> {
 /// The segment that holds a numbered entry, and a place in the entry's data.
 fn find_entry(path: &Path, index: u64) -> (PathBuf, u64) {
     let data = &numbered_entry(index).entries[0].data;
-    let mut segments = read_files(path).into_iter().filter(|(name, _)| name.starts_with("raft-log"));
+    // Not the store's files, which come and go while it is open.
+    let path = path.join("raft-log");
+    let mut segments = read_files(&path).into_iter();
     let start_in = |bytes: &[u8]| bytes.windows(data.len()).position(|window| window == data);
     segments.find_map(|(name, bytes)| Some((path.join(name), start_in(&bytes)? as u64 + 100))).unwrap()
 }

@@ -275,6 +275,34 @@ fn a_scan_misses_no_row_that_is_written_back_while_it_runs() {
     flush_at_first_row(&|visit| store.versions(&TABLE.span(), visit).unwrap());
 }
 
+#[test]
+fn a_scan_shows_no_row_whose_deletion_is_written_back_and_swept_while_it_runs() {
+    type Read = fn(&dyn Store, tidemark_core::Visit<Version>);
+    let reads: [Read; _] = [
+        |store, visit| store.scan(&TABLE.span(), at(9), Direction::Forward, visit).unwrap(),
+        |store, visit| store.scan(&TABLE.span(), at(9), Direction::Backward, visit).unwrap(),
+        |store, visit| store.versions(&TABLE.span(), visit).unwrap(),
+    ];
+    for (read, is_cached) in reads.into_iter().flat_map(|read| [(read, false), (read, true)]) {
+        let path = tempfile::tempdir().unwrap();
+        let store = open(path.path()).store();
+        store.write(&rows((0..100).map(|row| (key(row), version(1, Some("row")))))).unwrap();
+        store.flush().unwrap();
+        store.write(&rows((10..90).map(|row| (key(row), version(2, None))))).unwrap();
+        store.set_retention(Retention { horizon: at(5), settled: at(5), ..Default::default() });
+        let mut newest = std::collections::BTreeMap::new();
+        read(&*store, &mut |found, version| {
+            if newest.is_empty() {
+                store.collect().unwrap();
+                (10..90).filter(|_| is_cached).for_each(|row| assert_eq!(store.get(&key(row), at(9)).unwrap(), None));
+            }
+            newest.entry(Bytes::copy_from_slice(found)).or_insert(version);
+            std::ops::ControlFlow::Continue(())
+        });
+        assert_eq!(newest.values().filter(|version| version.value.is_some()).count(), 20);
+    }
+}
+
 /// The horizon follows the writes closely, so that versions are dropped while generations are being written back.
 #[test]
 fn readers_of_hot_rows_see_every_version_that_is_kept() {

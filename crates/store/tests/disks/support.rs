@@ -108,7 +108,11 @@ pub fn read_files(folder: &Path) -> Files {
         if entry.path().is_dir() {
             files.extend(read_files(&entry.path()).into_iter().map(|(path, bytes)| (name.join(path), bytes)));
         } else {
-            files.insert(name, fs::read(entry.path()).unwrap());
+            match fs::read(entry.path()) {
+                // An open log prepares its next segment on another thread, and then renames it.
+                Err(error) if error.kind() == std::io::ErrorKind::NotFound && name == Path::new("draft") => {}
+                bytes => drop(files.insert(name, bytes.unwrap())),
+            }
         }
     }
     files

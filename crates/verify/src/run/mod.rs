@@ -78,6 +78,9 @@ struct Run {
 /// Runs on a cluster that is up, and writes the record to `path`. It leaves no fault in force.
 pub async fn record(control: &Control, settings: &Settings, path: &Path) -> Result<()> {
     let run = Arc::new(Run::new(control, settings, path).await?);
+    if !settings.is_beside {
+        run.require_no_tables().await?;
+    }
     run.record(&Event::Layout(run.layout.clone()))?;
     let mut random = ChaCha8Rng::seed_from_u64(settings.seed);
     let mut nemesis = Nemesis::new(&run, control, ChaCha8Rng::from_rng(&mut random));
@@ -225,6 +228,17 @@ impl Run {
             tables: Mutex::default(),
             file: Mutex::new(BufWriter::new(file)),
         })
+    }
+
+    /// The faults wipe disks, which must not happen to a cluster that somebody uses.
+    async fn require_no_tables(&self) -> Result<()> {
+        let query = "SELECT count(*) FROM pg_tables WHERE schemaname NOT IN ('pg_catalog', 'information_schema')";
+        let answer = self.targets[self.schema_changers[0]].connect_to(0).await?.query(query).await?;
+        anyhow::ensure!(
+            answer.outcomes.first().and_then(|outcome| outcome.value()) == Some("0"),
+            "this cluster has tables, and verify would wipe its disks; use an empty one, or --beside"
+        );
+        Ok(())
     }
 
     async fn create_tables(&self) -> Result<()> {
