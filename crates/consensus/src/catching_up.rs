@@ -73,7 +73,8 @@ impl Consensus {
             return Some(self.store);
         }
         let condition = self.members.condition(member)?;
-        (condition.report.state.log_id == self.recovery.state().log_id).then_some(condition.store)
+        (condition.report.state.log_id == self.log_id() && !self.has_forked_from(&condition.report))
+            .then_some(condition.store)
     }
 
     /// Takes another member's word that `entry` is committed. Two logs that share an entry share all before it, so this

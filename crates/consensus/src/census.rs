@@ -9,17 +9,20 @@
 //!   record outlives being set aside. If the best log ends before such an entry, the group waits.
 //! - A log that was set aside may hold entries that were committed without its node's knowledge. If a majority of the
 //!   members may once have held more than the best log does, and one of them has such a log, the group waits.
+//! - If a majority of the disks is empty, or has yet to be filled again, the group waits too. Even a member that stayed
+//!   up cannot know that the others committed nothing without it.
+//! - Where an operator has let the group go on, a disk that comes back with more is never mixed with the others.
 //! - Every log carries the id of its group. Logs with different ids are never compared, or mixed.
 //!
 //! For example, A and B commit entries up to 500 while C, which has 100, is down. B's disk is replaced, and B has
 //! copied 300 entries when A finds its own log damaged and sets it aside. The best log is now B's. But B wrote down that
 //! entry 500 is committed before it began to copy, and so did A, so the group waits for an operator to mend A's log.
 //!
-//! If most disks are emptied or rolled back and leave no trace, the group goes on from the best log that is left.
+//! If most disks are rolled back and leave no trace, the group goes on from the best log that is left.
 
 use minicbor::{Decode, Encode};
 
-use crate::{EntryId, LogId, LostLog, RecoveryState, Term};
+use crate::{EntryId, LogId, Loss, LostLog, RecoveryState, Term};
 
 /// What a member says of its disk.
 #[derive(Clone, Copy, Debug, Default, Encode, Decode)]
@@ -59,6 +62,12 @@ pub(crate) enum Obstacle {
     MissingEntry { witnesses: Vec<u8>, entry: EntryId, best: EntryId, term: Term },
     /// These members have set aside logs that may hold committed entries which no other log holds.
     DamagedLogs { members: Vec<u8>, term: Term },
+    /// These members, a majority, may once have had committed entries that no other log holds.
+    EmptyDisks { members: Vec<u8>, term: Term },
+    /// These members, a majority, have set another cluster's data aside, and nobody has any of this one's.
+    OnlyForeignData { members: Vec<u8> },
+    /// These members' logs have entries that the group has gone on without.
+    Forked { members: Vec<u8> },
     /// The disks come from different groups. These members have the one that was founded last.
     MixedGroups { latest: Vec<u8> },
 }
@@ -69,9 +78,15 @@ impl Report {
         self.state.log_id.or(self.lost_log.and_then(|lost| lost.log_id))
     }
 
+    /// Whether its log goes past the point from which the group went on at `loss`, of which it knows nothing.
+    pub fn is_forked_by(&self, loss: Option<Loss>) -> bool {
+        loss > self.state.loss && loss.is_some_and(|loss| self.last > loss.kept)
+    }
+
     /// Forgets a set-aside log that came from another group than `log_id`.
     fn within(mut self, log_id: Option<LogId>) -> Self {
-        self.lost_log = self.lost_log.filter(|lost| lost.log_id.is_none() || lost.log_id == log_id);
+        self.lost_log =
+            self.lost_log.filter(|lost| !lost.is_foreign && (lost.log_id.is_none() || lost.log_id == log_id));
         self
     }
 
@@ -98,6 +113,14 @@ pub(crate) fn decide(reports: &[(u8, Report)], size: usize) -> Result<Resumption
         let latest = reports.iter().filter_map(|(_, report)| report.log_id()).max();
         return Err(Obstacle::MixedGroups { latest: members_where(reports, |it| it.log_id() == latest) });
     }
+    let members = members_where(reports, |it| it.lost_log.is_some_and(|lost| lost.is_foreign));
+    if log_id.is_none() && members.len() > size / 2 {
+        return Err(Obstacle::OnlyForeignData { members });
+    }
+    let members = forked(reports);
+    if !members.is_empty() {
+        return Err(Obstacle::Forked { members });
+    }
     let reports: Vec<_> = reports.iter().map(|&(member, report)| (member, report.within(log_id))).collect();
     let all = || reports.iter().map(|(_, report)| report);
     let best = all().map(|it| it.last).max().unwrap_or_default();
@@ -123,17 +146,36 @@ pub(crate) fn decide(reports: &[(u8, Report)], size: usize) -> Result<Resumption
     let obstacle = if committed > best {
         let witnesses = members_where(&reports, |it| it.committed() > best);
         Some(Obstacle::MissingEntry { witnesses, entry: committed, best, term })
+    } else if !is_majority_in_doubt {
+        None
+    } else if all().any(may_hold_more) {
+        Some(Obstacle::DamagedLogs { members: members_where(&reports, may_hold_more), term })
     } else {
-        let members = members_where(&reports, may_hold_more);
-        (is_majority_in_doubt && !members.is_empty()).then_some(Obstacle::DamagedLogs { members, term })
+        let is_sound = |member| reports.iter().any(|(other, it)| *other == member && !it.may_have_held_more(best));
+        let members = (0..size as u8).filter(|&member| !is_sound(member)).collect();
+        log_id.map(|_| Obstacle::EmptyDisks { members, term })
     };
-    let may_have_lost_entries = obstacle.is_some() || is_majority_in_doubt && log_id.is_some();
+    let may_have_lost_entries = obstacle.is_some();
     let is_longer = |lost: LostLog| lost.last.is_none_or(|last| last.max(lost.committed) > best);
     let abandons_logs = may_have_lost_entries && all().any(|it| it.lost_log.is_some_and(is_longer));
     match obstacle {
         Some(obstacle) if all().all(|it| it.accepted_loss < Some(term)) => Err(obstacle),
         _ => Ok(Resumption { log_id, term, best, may_have_lost_entries, abandons_logs }),
     }
+}
+
+/// The members whose logs have entries that their group has gone on without: because an operator said so, or because
+/// most disks were rolled back, and a later leader's log is shorter than what these had committed.
+pub(crate) fn forked(reports: &[(u8, Report)]) -> Vec<u8> {
+    let is_forked = |it: &Report, other: &Report| {
+        let committed = it.state.committed.index.min(it.last.index);
+        it.is_forked_by(other.state.loss)
+            || other.last.term > it.last.term && other.last.index < committed && it.state.committed <= it.last
+    };
+    members_where(reports, |it| {
+        let mut kin = reports.iter().filter(|(_, other)| other.state.log_id == it.state.log_id);
+        !it.is_voter && kin.any(|(_, other)| is_forked(it, other))
+    })
 }
 
 /// The group that these members belong to, if the reports settle that. They need not be complete.
@@ -167,7 +209,7 @@ mod tests {
     /// A restarted node whose log ends at `last`, and which knew that `committed` was committed.
     fn sound(last: u64, committed: u64) -> Report {
         let state =
-            RecoveryState { log_id: Some(OURS), committed: entry(committed), is_complete: true, abandoned: None };
+            RecoveryState { log_id: Some(OURS), committed: entry(committed), is_complete: true, ..Default::default() };
         Report { term: Term(1), last: entry(last), state, ..Report::default() }
     }
 
@@ -184,12 +226,17 @@ mod tests {
     /// The node of `report`, after it has set its log aside.
     fn damaged(report: Report) -> Report {
         let RecoveryState { log_id, committed, is_complete, .. } = report.state;
-        let lost_log = LostLog { log_id, term: report.term, last: Some(report.last), committed, is_complete };
+        let (term, last) = (report.term, Some(report.last));
+        let lost_log = LostLog { log_id, term, last, committed, is_complete, is_foreign: false };
         Report { lost_log: Some(lost_log), ..empty() }
     }
 
     fn unreadable() -> Report {
         Report { lost_log: Some(LostLog::default()), ..empty() }
+    }
+
+    fn of_another_cluster() -> Report {
+        Report { lost_log: Some(LostLog { is_foreign: true, ..LostLog::default() }), ..empty() }
     }
 
     fn voter(report: Report) -> Report {
@@ -219,10 +266,37 @@ mod tests {
     }
 
     #[test]
-    fn one_member_that_stayed_up_with_every_entry_is_enough() {
-        for bad in [empty(), half_filled(3, 9), damaged(sound(9, 9)), unreadable(), damaged(foreign(99))] {
-            assert_eq!(outcome(3, &[bad, bad, voter(sound(9, 9))]), Some(9), "{bad:?}");
-            assert_eq!(outcome(5, &[bad, bad, bad, bad, voter(sound(9, 9))]), Some(9), "{bad:?}");
+    fn one_sound_member_is_enough_only_if_the_others_show_that_they_had_no_more_or_an_operator_agrees() {
+        for sound in [sound(9, 9), voter(sound(9, 9))] {
+            let (covered, accepting) = (damaged(sound), Report { accepted_loss: Some(Term(1)), ..sound });
+            assert_eq!(outcome(3, &[covered, covered, sound]), Some(9));
+            // Only a voter settles which group's disks these are.
+            let earlier = if sound.is_voter { damaged(foreign(99)) } else { empty() };
+            for bad in [empty(), half_filled(3, 9), unreadable(), earlier, of_another_cluster()] {
+                for (report, expected) in [(sound, None), (accepting, Some(9))] {
+                    assert_eq!(outcome(3, &[bad, bad, report]), expected, "{bad:?}");
+                    assert_eq!(outcome(5, &[bad, bad, bad, bad, report]), expected, "{bad:?}");
+                }
+            }
+        }
+    }
+
+    #[test]
+    fn a_folder_that_names_another_cluster_counts_as_empty_unless_most_do() {
+        let stray = of_another_cluster();
+        assert_eq!(outcome(3, &[stray, sound(9, 8), sound(5, 5)]), Some(9));
+        assert_eq!(outcome(3, &[stray, empty(), empty()]), Some(0));
+        assert_eq!(outcome(3, &[stray, stray, empty()]), None);
+    }
+
+    #[test]
+    fn a_disk_that_comes_back_after_its_group_went_on_without_it_stops_the_group() {
+        let later = |last| Report { last: EntryId { term: Term(2), index: LogIndex(last) }, ..sound(5, 5) };
+        let mut told = later(20);
+        told.state.loss = Some(Loss { term: Term(1), kept: entry(5) });
+        for went_on in [told, later(7)] {
+            assert_eq!(outcome(3, &[sound(9, 9), sound(9, 9), went_on]), None, "{went_on:?}");
+            assert_eq!(outcome(3, &[sound(5, 5), sound(4, 4), went_on]), Some(went_on.last.index.0));
         }
     }
 
@@ -260,7 +334,7 @@ mod tests {
         let abandons = |reports: [Report; 3]| decide(&(0..).zip(reports).collect::<Vec<_>>(), 3).unwrap().abandons_logs;
         let (current, accepting) = (voter(sound(9, 9)), Report { accepted_loss: Some(Term(1)), ..sound(5, 5) });
         assert!(abandons([damaged(current), empty(), accepting]));
-        assert!(abandons([unreadable(), empty(), current]));
+        assert!(abandons([unreadable(), empty(), Report { accepted_loss: Some(Term(1)), ..current }]));
         assert!(!abandons([damaged(current), empty(), current]));
         assert!(!abandons([unreadable(), sound(5, 5), current]));
     }

@@ -20,6 +20,7 @@
 //! | --- | --- |
 //! | `recovery`, `census`, `restart` | The rule's state; its decision after a majority has restarted; its effect on Raft. |
 //! | `members`, `reachability` | Which incarnation of each member is running, and what those within reach could do. |
+//! | `seats` | Which process holds each member's place, when two claim it. |
 //! | `wire`, `receive`, `early_appends` | The messages, which of them may reach Raft, and those that came out of order. |
 //! | `elections` | When to stand for election, and when to hand over. |
 //! | `log`, `log_window`, `ready` | The log on disk; the part that is in memory; what must wait for a sync. |
@@ -39,6 +40,7 @@ mod ready;
 mod receive;
 mod recovery;
 mod restart;
+mod seats;
 mod trail;
 mod wire;
 
@@ -56,7 +58,8 @@ use tidemark_base::Moment;
 pub use self::catching_up::StoreCondition;
 use self::early_appends::{APPENDS_IN_FLIGHT, EarlyAppends};
 pub use self::log::{
-    DiskError, EntryId, HardState, Log, LogEntry, LogId, LogIndex, LogState, LogWrite, LostLog, RecoveryState, Term,
+    DiskError, EntryId, HardState, Log, LogEntry, LogId, LogIndex, LogState, LogWrite, Loss, LostLog, RecoveryState,
+    Term,
 };
 use self::log_window::LogWindow;
 use self::members::Members;
@@ -66,6 +69,7 @@ pub use self::mistake::Mistake;
 use self::ready::Syncs;
 use self::recovery::Recovery;
 use self::restart::Stop;
+pub use self::seats::Seats;
 use self::trail::Trail;
 use self::wire::Message;
 
@@ -124,6 +128,8 @@ pub struct Consensus {
     /// Since when a census has been showing that committed entries may be lost.
     loss_suspected_at: Option<Moment>,
     stop: Option<Stop>,
+    /// Once another process has taken this one's seat: whether that is known to be running.
+    superseded: Option<bool>,
     syncs: Syncs,
     tick_at: Moment,
     /// When to stand for election without waiting for the timeout, because the leader is known to be gone.
@@ -177,6 +183,7 @@ impl Consensus {
             foreign_since: None,
             loss_suspected_at: None,
             stop: None,
+            superseded: None,
             random,
             syncs,
             tick_at: now,
@@ -271,8 +278,12 @@ impl Consensus {
         LogIndex(self.raft.raft.raft_log.last_index())
     }
 
+    fn address(&self, member: u8, message: Message) -> Option<Output> {
+        self.members.address(member, message, self.recovery.seats().given())
+    }
+
     fn send(&mut self, member: u8, message: Message) {
-        self.outbox.extend(self.members.address(member, message));
+        self.outbox.extend(self.address(member, message));
     }
 }
 

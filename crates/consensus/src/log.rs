@@ -4,6 +4,8 @@ use bytes::Bytes;
 use minicbor::{Decode, Encode};
 use tidemark_base::adapter;
 
+use crate::Seats;
+
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum DiskError {
     /// What is on the disk is not what was written.
@@ -19,6 +21,9 @@ pub enum DiskError {
     NeedsReopen(String),
     #[error("the disk failed: {0}")]
     Failed(String),
+    /// This process may lack what the other has acknowledged in the same name, so it must not go on.
+    #[error("another process has been admitted to the site as this node")]
+    Superseded { is_rival_running: bool },
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Encode, Decode)]
@@ -77,6 +82,21 @@ pub struct RecoveryState {
     /// before may be the last copies of acknowledged writes.
     #[n(3)]
     pub abandoned: Option<Term>,
+    #[cbor(n(4), default)]
+    pub seats: Seats,
+    /// The last time that an operator let the group go on without entries that may have been committed.
+    #[n(5)]
+    pub loss: Option<Loss>,
+}
+
+/// Where a group's history forks from what its lost disks hold.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Encode, Decode)]
+pub struct Loss {
+    #[n(0)]
+    pub term: Term,
+    /// The last entry that the group kept.
+    #[n(1)]
+    pub kept: EntryId,
 }
 
 /// What can still be told of a log that has been set aside. The default is for one of which nothing can be read.
@@ -93,11 +113,17 @@ pub struct LostLog {
     /// Whether its node is known to have acknowledged nothing after `last`.
     #[n(4)]
     pub is_complete: bool,
+    /// Its folder names another cluster. It is kept, but shows nothing of this group's entries.
+    #[cbor(n(5), default)]
+    pub is_foreign: bool,
 }
 
 impl LostLog {
     /// One record for two logs that the same node has set aside. Of two groups' logs, the later group's counts.
     pub fn merge(self, other: Self) -> Self {
+        if self.is_foreign != other.is_foreign {
+            return Self { is_complete: false, ..if self.is_foreign { other } else { self } };
+        }
         if self.log_id.is_some() && other.log_id.is_some() && self.log_id != other.log_id {
             return Self { is_complete: false, ..if self.log_id > other.log_id { self } else { other } };
         }
@@ -107,6 +133,7 @@ impl LostLog {
             last: self.last.max(other.last),
             committed: self.committed.max(other.committed),
             is_complete: self.is_complete && other.is_complete,
+            is_foreign: self.is_foreign,
         }
     }
 }
@@ -114,7 +141,7 @@ impl LostLog {
 impl From<LogState> for LostLog {
     fn from(state: LogState) -> Self {
         let RecoveryState { log_id, committed, is_complete, .. } = state.recovery;
-        Self { log_id, term: state.hard_state.term, last: Some(state.last), committed, is_complete }
+        Self { log_id, term: state.hard_state.term, last: Some(state.last), committed, is_complete, is_foreign: false }
     }
 }
 

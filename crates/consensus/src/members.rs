@@ -20,6 +20,7 @@ use tidemark_base::Moment;
 
 use crate::census::Report;
 use crate::recovery::FinalState;
+use crate::seats::Seat;
 use crate::wire::Message;
 use crate::{Output, StoreCondition};
 
@@ -36,9 +37,12 @@ pub struct Envelope {
     #[n(0)]
     pub(crate) from: Incarnation,
     #[n(1)]
-    to: Option<Incarnation>,
+    pub(crate) to: Option<Incarnation>,
     #[n(2)]
     pub(crate) message: Message,
+    /// The sender's table of [seats](crate::seats). A hello has it in its report instead.
+    #[cbor(n(3), default)]
+    pub(crate) seats: Vec<Seat>,
 }
 
 impl Envelope {
@@ -75,6 +79,9 @@ pub(crate) struct Hello {
     /// Where the receiver's previous incarnation stopped.
     #[n(7)]
     pub voucher: Option<FinalState>,
+    /// The holder of the receiver's seat is within the sender's reach.
+    #[cbor(n(8), default)]
+    pub reaches_seat_holder: bool,
 }
 
 /// What a member says of itself.
@@ -237,16 +244,16 @@ impl Members {
             voucher: self.get(member).filter(|_| newcomer.is_none()).and_then(|known| known.voucher),
             ..hello
         }));
-        self.envelope(member, to.map(|(incarnation, _)| incarnation), message)
+        self.envelope(member, to.map(|(incarnation, _)| incarnation), message, &[])
     }
 
     /// `None` while no incarnation of that member is known.
-    pub fn address(&self, member: u8, message: Message) -> Option<Output> {
-        Some(self.envelope(member, Some(self.incarnation_of(member)?), message))
+    pub fn address(&self, member: u8, message: Message, seats: &[Seat]) -> Option<Output> {
+        Some(self.envelope(member, Some(self.incarnation_of(member)?), message, seats))
     }
 
-    pub fn accept(&self, member: u8, envelope: Envelope) -> Option<Message> {
-        self.is_current(member, envelope.from, envelope.to).then_some(envelope.message)
+    pub fn accepts(&self, member: u8, envelope: &Envelope) -> bool {
+        self.is_current(member, envelope.from, envelope.to)
     }
 
     pub fn is_current(&self, member: u8, from: Incarnation, to: Option<Incarnation>) -> bool {
@@ -265,8 +272,8 @@ impl Members {
         }
     }
 
-    fn envelope(&self, member: u8, to: Option<Incarnation>, message: Message) -> Output {
-        Output::Send { to: member, envelope: Envelope { from: self.incarnation, to, message } }
+    fn envelope(&self, member: u8, to: Option<Incarnation>, message: Message, seats: &[Seat]) -> Output {
+        Output::Send { to: member, envelope: Envelope { from: self.incarnation, to, message, seats: seats.to_vec() } }
     }
 
     fn get(&self, member: u8) -> Option<&Member> {

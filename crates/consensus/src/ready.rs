@@ -93,6 +93,8 @@ impl Consensus {
         if !self.raft.has_ready() && self.syncs.next.trim.is_none() {
             return;
         }
+        // Before its first entry leaves, so that whoever has that entry knows which process leads.
+        self.give_seat(self.config.member, self.incarnation());
         // The node has had its chance to take these from memory since the last call.
         let given = LogIndex(self.raft.raft.raft_log.applied);
         self.raft.mut_store().evict_through(given);
@@ -276,9 +278,7 @@ impl Consensus {
         if std::mem::replace(&mut self.syncs.announced, committed) < committed && self.is_leader() {
             let term = Term(self.raft.raft.raft_log.term(committed).unwrap_or(0));
             let entry = EntryId { term, index: LogIndex(committed) };
-            outputs.extend(
-                self.members.others().filter_map(|member| self.members.address(member, Message::Committed(entry))),
-            );
+            outputs.extend(self.members.others().filter_map(|member| self.address(member, Message::Committed(entry))));
         }
     }
 
@@ -286,7 +286,7 @@ impl Consensus {
     fn address_all(&self, messages: Vec<eraftpb::Message>) -> Vec<Output> {
         let address = |message: eraftpb::Message| {
             let member = message.to.checked_sub(1)? as u8;
-            self.members.address(member, Message::Raft(RaftMessage::from_raft(message)?))
+            self.address(member, Message::Raft(RaftMessage::from_raft(message)?))
         };
         messages.into_iter().filter_map(address).collect()
     }

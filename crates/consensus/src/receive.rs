@@ -6,6 +6,7 @@ use tidemark_base::Moment;
 
 use crate::early_appends::APPENDS_IN_FLIGHT;
 use crate::members::{Condition, Hello};
+use crate::seats::Seat;
 use crate::wire::{Message, RaftMessage};
 use crate::{Consensus, EntryId, Envelope, Incarnation, LogId, LogIndex, Term, raft_id};
 
@@ -24,11 +25,23 @@ impl Consensus {
         if let Message::Hello(hello) = &envelope.message {
             return self.handle_hello(now, member, &envelope, hello);
         }
-        match self.members.accept(member, envelope)? {
+        let known = envelope.seats.get(usize::from(member)).copied().unwrap_or_default();
+        if !self.members.accepts(member, &envelope) || self.recovery.seats().of(member).supersedes(known, envelope.from)
+        {
+            return None;
+        }
+        if self.recovery.has_joined() {
+            self.learn_seats(&envelope.seats, false);
+        }
+        if self.superseded.is_some() {
+            return None;
+        }
+        match envelope.message {
             Message::Hello(_) => {}
             // A new log keeps the first id that it is given, so it takes none that the sender's own hellos contradict.
             Message::Admitted { log_id: Some(log_id), .. } if self.reports_other_log(member, log_id) => {}
-            Message::Admitted { log_id, entry } => self.handle_admitted(log_id, entry),
+            Message::Admitted { loss, .. } if !self.recovery.has_joined() && self.report().is_forked_by(loss) => {}
+            Message::Admitted { log_id, entry, loss } => self.handle_admitted(log_id, entry, loss, &envelope.seats),
             Message::Raft(message) if is_congested && !message.entries.is_empty() => {}
             Message::Raft(message) => self.handle_raft_in_order(member, message),
             Message::Committed(entry) if self.recovery.has_joined() => {
@@ -41,12 +54,32 @@ impl Consensus {
         None
     }
 
+    /// Takes in the table of a member of the same group.
+    pub(crate) fn learn_seats(&mut self, seats: &[Seat], is_rival_running: bool) {
+        let known = self.recovery.seats().of(self.config.member);
+        self.recovery.seats_mut().merge(seats);
+        let is_taken = self.recovery.seats().of(self.config.member).supersedes(known, self.incarnation());
+        if is_taken && self.recovery.has_joined() {
+            self.superseded = Some(is_rival_running);
+            self.recovery.stop();
+        }
+    }
+
+    /// Does nothing unless this node leads.
+    pub(crate) fn give_seat(&mut self, member: u8, incarnation: Incarnation) {
+        if self.is_leader() && self.superseded.is_none() {
+            let term = self.term();
+            self.recovery.seats_mut().give(member, incarnation, term);
+        }
+    }
+
     fn reports_other_log(&self, member: u8, log_id: LogId) -> bool {
         self.members.condition(member).and_then(|it| it.report.state.log_id).is_some_and(|reported| reported != log_id)
     }
 
     pub(crate) fn send_hello(&mut self, now: Moment, member: u8, newcomer: Option<(Incarnation, Moment)>) {
         let keeper = self.stop.as_ref().and_then(|stop| stop.keeper);
+        let holds_seat = |known| self.recovery.seats().of(member).is_held_by(known);
         let hello = Hello {
             sent: now,
             echo: Moment(0),
@@ -56,6 +89,8 @@ impl Consensus {
             incarnations: Vec::new(),
             final_state: keeper.filter(|&(keeper, _)| keeper == member).map(|(_, state)| state),
             voucher: None,
+            reaches_seat_holder: self.members.is_reachable(now, member)
+                && self.members.incarnation_of(member).is_some_and(holds_seat),
         };
         self.outbox.push(self.members.address_hello(member, newcomer, hello));
     }
@@ -72,11 +107,22 @@ impl Consensus {
 
     fn handle_hello(&mut self, now: Moment, member: u8, envelope: &Envelope, hello: &Hello) -> Option<Incarnation> {
         let was_known = self.members.incarnation_of(member) == Some(envelope.from);
-        if !self.members.hear(now, member, envelope, hello) {
+        let report = &hello.condition.report;
+        let is_kin = self.is_kin(report);
+        // A hello from before this process started may name a holder that has died, and that every member has forgotten.
+        if is_kin && envelope.to == Some(self.incarnation()) {
+            self.learn_seats(report.state.seats.given(), hello.reaches_seat_holder);
+        }
+        let is_superseded = is_kin
+            && hello.has_joined
+            && self.recovery.seats().of(member).supersedes(report.state.seats.of(member), envelope.from);
+        if is_superseded || !self.members.hear(now, member, envelope, hello) {
             self.send_hello(now, member, Some((envelope.from, hello.sent)));
             return None;
         }
-        self.recovery.learn_from(hello.condition.report.state);
+        if is_kin {
+            self.recovery.learn_from(report.state);
+        }
         if !was_known {
             self.forget_progress(member);
             // Nothing from a member's earlier run may reach Raft from now on.
@@ -85,7 +131,12 @@ impl Consensus {
             self.send_hello(now, member, None);
         }
         let may_admit = hello.has_joined || self.members.has_announced(member);
-        (hello.wants_admission && may_admit).then_some(envelope.from)
+        // Neither one stray hello nor a late one of an incarnation that has died may take the seat from its holder.
+        if !(hello.wants_admission && may_admit && was_known && self.members.is_reachable(now, member)) {
+            return None;
+        }
+        self.give_seat(member, envelope.from);
+        Some(envelope.from)
     }
 
     fn handle_raft_in_order(&mut self, member: u8, message: RaftMessage) {

@@ -22,7 +22,7 @@
 use minicbor::{Decode, Encode};
 
 use crate::census::Resumption;
-use crate::{EntryId, HardState, LogId, LogIndex, LostLog, RecoveryState};
+use crate::{EntryId, HardState, LogId, LogIndex, Loss, LostLog, RecoveryState, Seats};
 
 /// All that a voter had promised when it stopped gracefully.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
@@ -68,6 +68,18 @@ impl Recovery {
         self.state
     }
 
+    pub fn seats(&self) -> &Seats {
+        &self.state.seats
+    }
+
+    pub fn seats_mut(&mut self) -> &mut Seats {
+        &mut self.state.seats
+    }
+
+    pub fn note_loss(&mut self, loss: Option<Loss>) {
+        self.state.loss = self.state.loss.max(loss);
+    }
+
     /// What this node's disk held before it was set aside, until the new log has made up for it.
     pub fn lost_log(&self) -> Option<LostLog> {
         self.lost_logs.iter().copied().reduce(LostLog::merge).filter(|_| !self.state.is_complete)
@@ -76,7 +88,7 @@ impl Recovery {
     /// Whether the group has gone on from every log that was set aside here. It has not if one is another group's, or
     /// if it has gone on from a shorter log instead.
     pub fn continues_lost_logs(&self) -> bool {
-        let is_ours = |lost: &LostLog| lost.log_id.is_none() || lost.log_id == self.state.log_id;
+        let is_ours = |lost: &LostLog| !lost.is_foreign && (lost.log_id.is_none() || lost.log_id == self.state.log_id);
         self.lost_logs.iter().all(|lost| is_ours(lost) && Some(lost.term) > self.state.abandoned)
     }
 
@@ -135,6 +147,7 @@ impl Recovery {
         if other.log_id.is_some() && other.log_id == self.state.log_id {
             self.note_committed(other.committed);
             self.state.abandoned = self.state.abandoned.max(other.abandoned);
+            self.note_loss(other.loss);
         }
     }
 
@@ -149,6 +162,8 @@ impl Recovery {
         self.best = Some(resumption.best);
         self.state.log_id = self.state.log_id.or(resumption.log_id);
         self.state.abandoned = self.state.abandoned.max(resumption.abandons_logs.then_some(resumption.term));
+        let loss = Loss { term: resumption.term, kept: resumption.best };
+        self.note_loss(resumption.may_have_lost_entries.then_some(loss));
     }
 
     /// Another member has confirmed that this disk is exactly as the previous incarnation left it.

@@ -7,8 +7,11 @@ use tidemark_base::Moment;
 
 use crate::census::{self, Obstacle, Report};
 use crate::recovery::FinalState;
+use crate::seats::Seat;
 use crate::wire::Message;
-use crate::{Consensus, DiskError, EntryId, HardState, Incarnation, LogId, LogIndex, LostLog, Term};
+use crate::{
+    Consensus, DiskError, EntryId, HardState, Incarnation, LogId, LogIndex, Loss, LostLog, RecoveryState, Term,
+};
 
 /// Reports are a heartbeat apart, so an obstacle is logged only once it has lasted for this long.
 const OBSTACLE_PATIENCE: Duration = Duration::from_secs(1);
@@ -23,11 +26,11 @@ pub(crate) struct Stop {
 impl Consensus {
     /// Tells `member`, which may be this node, that `entry` was proposed after it started and is committed.
     pub fn admit(&mut self, member: u8, incarnation: Incarnation, entry: EntryId) {
-        let log_id = self.recovery.state().log_id;
+        let RecoveryState { log_id, loss, seats, .. } = self.recovery.state();
         if incarnation == self.incarnation() {
-            self.handle_admitted(log_id, entry);
-        } else if self.members.incarnation_of(member) == Some(incarnation) {
-            self.send(member, Message::Admitted { log_id, entry });
+            self.handle_admitted(log_id, entry, loss, seats.given());
+        } else if self.members.incarnation_of(member) == Some(incarnation) && seats.of(member).is_held_by(incarnation) {
+            self.send(member, Message::Admitted { log_id, entry, loss });
         }
     }
 
@@ -75,6 +78,10 @@ impl Consensus {
 
     /// Why the group has no leader and what an operator can do about it, unless it will elect one by itself.
     pub fn advice(&self, now: Moment) -> Option<String> {
+        let reports = self.reports();
+        if !self.recovery.has_joined() && census::forked(&reports).contains(&self.config.member) {
+            return Some(self.describe(&Obstacle::Forked { members: vec![self.config.member] }));
+        }
         let is_present = |&member: &u8| self.members.is_reachable(now, member);
         let voters = self.members.others().filter(is_present).filter(|&member| self.members.is_voter(member)).count();
         if self.reachable_leader(now).is_some()
@@ -86,7 +93,7 @@ impl Consensus {
         let awaited = self.members.others().filter(|member| !self.config.lost_members.contains(member));
         let absent: Vec<_> = awaited.filter(|member| !is_present(member)).collect();
         if absent.is_empty() {
-            return census::decide(&self.reports(), self.members.size()).err().map(|it| self.describe(&it));
+            return census::decide(&reports, self.members.size()).err().map(|it| self.describe(&it));
         }
         Some(format!(
             "too few of the site's nodes can vote, so it waits to hear from {}. Start them or mend the network. A node \
@@ -97,6 +104,9 @@ impl Consensus {
 
     /// Takes the next step towards voting, if there is one.
     pub(crate) fn recover(&mut self, now: Moment) -> Result<(), DiskError> {
+        if let Some(is_rival_running) = self.superseded {
+            return Err(DiskError::Superseded { is_rival_running });
+        }
         if self.is_voter() {
             return Ok(());
         }
@@ -126,21 +136,46 @@ impl Consensus {
         }
     }
 
-    pub(crate) fn handle_admitted(&mut self, log_id: Option<LogId>, entry: EntryId) {
+    pub(crate) fn handle_admitted(
+        &mut self,
+        log_id: Option<LogId>,
+        entry: EntryId,
+        loss: Option<Loss>,
+        seats: &[Seat],
+    ) {
         let is_ours = log_id.is_none_or(|log_id| self.recovery.identify(log_id));
         #[cfg(debug_assertions)]
         let is_ours = is_ours || crate::Mistake::JoinWithForeignDisk.is_planted();
         if !is_ours || self.recovery.has_stopped() {
             return;
         }
+        self.learn_seats(seats, false);
         if !self.recovery.has_joined() {
+            // It may have heard of a later holder than the sender had. It asks again, and is then given the seat anew.
+            if !self.recovery.seats().of(self.config.member).is_held_by(self.incarnation()) {
+                return;
+            }
             self.join(entry.term);
         }
+        self.recovery.note_loss(loss);
         self.recovery.admit(entry);
         // An empty node has only now learnt which group it belongs to, and so whose reports to believe.
         for (_, report) in self.reports() {
-            self.recovery.learn_from(report.state);
+            if self.is_kin(&report) {
+                self.recovery.learn_from(report.state);
+            }
         }
+    }
+
+    /// Whether `other` is known to be of this node's group, and of the same history.
+    pub(crate) fn is_kin(&self, other: &Report) -> bool {
+        other.state.log_id.is_some() && other.state.log_id == self.log_id() && !self.has_forked_from(other)
+    }
+
+    /// Whether one of the two logs has entries that the other's group has gone on without.
+    pub(crate) fn has_forked_from(&self, other: &Report) -> bool {
+        !other.is_voter && other.is_forked_by(self.recovery.state().loss)
+            || !self.recovery.has_joined() && self.report().is_forked_by(other.state.loss)
     }
 
     /// Records the commit index for the next write. Only an entry of the current term will do: any log that ends at or
@@ -233,6 +268,10 @@ impl Consensus {
         } else {
             tracing::info!("a majority has restarted, and every member has been heard: the most advanced may lead");
         }
+        for (_, report) in &reports {
+            self.learn_seats(report.state.seats.given(), false);
+            self.recovery.note_loss(report.state.loss);
+        }
         self.recovery.resume(resumption);
         self.join(resumption.term);
         self.campaign_soon(now, self.config.member);
@@ -268,6 +307,23 @@ impl Consensus {
                  no sound disk has. {}",
                 self.names(members),
                 choices(term)
+            ),
+            Obstacle::EmptyDisks { members, term } => format!(
+                "most of its disks ({}) are new, emptied or lost, and may have had acknowledged writes that no other \
+                 has. {}",
+                self.names(members),
+                choices(term)
+            ),
+            Obstacle::OnlyForeignData { members } => format!(
+                "{} had the data of another cluster than the cluster file names, and no node has any of this one's. If \
+                 the file is wrong, use the right one and put each damaged-* folder back. To begin a new cluster, take \
+                 those folders away and restart the nodes",
+                self.names(members)
+            ),
+            Obstacle::Forked { members } => format!(
+                "the disks of {} have log entries that the site has since gone on without. Copy those data folders \
+                 somewhere safe, and start their nodes empty. To go back to them instead, do that with the other nodes",
+                self.names(members)
             ),
             Obstacle::MixedGroups { latest } => format!(
                 "its nodes have data from different clusters, of which the one at {} was made last. Stop the nodes that \

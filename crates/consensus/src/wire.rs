@@ -7,7 +7,7 @@ use raft::eraftpb::{self, MessageType};
 use tidemark_base::adapter;
 
 use crate::members::Hello;
-use crate::{EntryId, LogEntry, LogId, LogIndex, Term};
+use crate::{EntryId, LogEntry, LogId, LogIndex, Loss, Term};
 
 #[derive(Clone, Debug, Encode, Decode)]
 pub(crate) enum Message {
@@ -24,6 +24,8 @@ pub(crate) enum Message {
         log_id: Option<LogId>,
         #[n(1)]
         entry: EntryId,
+        #[n(2)]
+        loss: Option<Loss>,
     },
     /// The leader has nothing before `base`, and believes that the receiver needs it.
     #[n(4)]

@@ -70,6 +70,7 @@ mod tests {
                 items: Vec::new(),
                 through: StreamNumber(3),
                 marks: tidemark_wire::promises::Marks::all(Tick(200)),
+                tenure: None,
             },
             Event::CollectGarbage(GarbageCollection {
                 elapsed: seconds(1),
@@ -102,8 +103,8 @@ mod tests {
         let mut state = SiteState::load(&MemoryStore::default(), &placement, SiteId(0)).unwrap();
         state.apply(&placement, EntryId { term: Term(2), index: LogIndex(4) }, entry(), &mut Batch::default());
         let pinned = "028a8202048b8319012c0001f6838319012b19012b19012ba0808383000000a08007a1018b0803838318c818\
-                      c818c8a080828300000083000000f683000000f6f683000000f480f6a00083a0a00086000080f6a0a0840100a1018401\
-                      0000f4818401182883000000f485a0a0a080008484830019ffff1affffffff80830000008300000082010081\
+                      c818c8a080828300000083000000f683000000f6f683000000f480f6a00083a0a00086000080f6a0a0850100a1018401\
+                      0000f4818401182883000000f48085a0a0a080008484830019ffff1affffffff80830000008300000082010081\
                       828201008319012c0001a084a0a000a082800080f683f600f4";
         assert_eq!(hex(&state), pinned, "{ADVICE}");
     }

@@ -54,6 +54,9 @@ impl Remedy {
     pub fn of(error: &DiskError, part: Part, site_size: usize) -> Self {
         match error {
             DiskError::Full(_) | DiskError::NeedsReopen(_) => Self::Restart,
+            // Two that both started again would go on taking the seat from each other.
+            DiskError::Superseded { is_rival_running: true } => Self::Stop,
+            DiskError::Superseded { is_rival_running: false } => Self::Restart,
             DiskError::Corrupt(_) | DiskError::Foreign(_) if site_size > 1 => Self::SetAside(part),
             DiskError::Corrupt(_) | DiskError::Foreign(_) | DiskError::Failed(_) => Self::Stop,
         }

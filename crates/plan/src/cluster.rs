@@ -33,6 +33,9 @@ pub struct Cluster {
     pub ids: Ids,
     /// Counts the placements that the cluster has had before this one.
     pub placement_number: u32,
+    /// Tells this cluster from any other that was made from the same file. `up` and `deploy` draw it, and each data
+    /// folder records it.
+    pub id: Option<String>,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -78,6 +81,7 @@ impl Cluster {
     pub fn keep_ids_of(&mut self, earlier: &Self) {
         (self.ids, self.placement_number) = (earlier.ids_for_all(), earlier.placement_number);
         self.ids = self.ids_for_all();
+        self.id.clone_from(&earlier.id);
     }
 
     /// The tables that the file names.

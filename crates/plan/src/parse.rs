@@ -61,6 +61,7 @@ struct File {
 #[derive(Default, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 struct IdSection {
+    cluster: Option<Name>,
     placement: u32,
     owners: Section<u16>,
     tables: Section<u16>,
@@ -98,6 +99,8 @@ fn read(text: &str) -> Result<Cluster, Mistake> {
     cluster.ids.owners = read_ids(&file.ids.owners, Ids::FIRST_OWNER, ID_MAX)?;
     cluster.ids.tables = read_ids(&file.ids.tables, Ids::FIRST_TABLE, u16::MAX - 1)?;
     cluster.placement_number = file.ids.placement;
+    file.ids.cluster.iter().try_for_each(check_name)?;
+    cluster.id = file.ids.cluster.as_ref().map(|id| id.get_ref().clone());
     for (key, value) in in_file_order(&file.settings) {
         read_setting(key.get_ref(), value, &mut cluster).or_else(|message| mistake(key.span(), message))?;
     }

@@ -90,11 +90,12 @@ fn write_copies(out: &mut Formatter<'_>, section: &str, copies: &Copies) -> fmt:
 }
 
 fn write_ids(out: &mut Formatter<'_>, cluster: &Cluster) -> fmt::Result {
-    if cluster.ids == Ids::default() && cluster.placement_number == 0 {
+    if cluster.ids == Ids::default() && cluster.placement_number == 0 && cluster.id.is_none() {
         return Ok(());
     }
     writeln!(out, "\n# The stored data depends on these numbers. Do not change them.")?;
     writeln!(out, "[ids]\nplacement = {}", cluster.placement_number)?;
+    cluster.id.iter().try_for_each(|id| writeln!(out, "cluster = \"{id}\""))?;
     for (section, ids) in [("owners", &cluster.ids.owners), ("tables", &cluster.ids.tables)] {
         let ids: Vec<_> = ids.iter().map(|(name, id)| format!("{} = {id}", key(name))).collect();
         writeln!(out, "{section} = {{ {} }}", ids.join(", "))?;

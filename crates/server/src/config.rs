@@ -14,6 +14,7 @@ use crate::{Credentials, NodeArguments, NodeSecrets};
 pub struct Config {
     /// From the cluster file, with every node's addresses. The cluster may have gone on to another since.
     pub plan: Arc<Plan>,
+    pub cluster_id: Option<String>,
     pub node: NodeId,
     pub directory: Arc<Directory>,
     pub secrets: NodeSecrets,
@@ -51,7 +52,7 @@ impl Config {
         let secrets = NodeSecrets::load(&arguments.secrets)?;
         let tls = arguments.tls.as_ref().map(|folder| Credentials::load(folder, &arguments.name).map(Arc::new));
         let memory = MemoryBudget::from_mib(arguments.memory_mib);
-        Ok(Self { node, directory, secrets, memory, tls: tls.transpose()?, lost_members, plan })
+        Ok(Self { cluster_id: cluster.id, node, directory, secrets, memory, tls: tls.transpose()?, lost_members, plan })
     }
 
     pub fn name_of(&self, node: NodeId) -> String {
@@ -110,6 +111,7 @@ impl Config {
         Self {
             directory: Arc::new(Directory::new(plan.clone(), node)),
             plan,
+            cluster_id: None,
             node,
             secrets,
             memory: MemoryBudget::from_mib(1024),

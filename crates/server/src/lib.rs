@@ -48,6 +48,7 @@ pub use faults::{Cut, Faults};
 pub use listeners::is_loopback;
 pub use secrets::{NodeSecrets, Secrets};
 pub use start::run;
+pub use tidemark_store::{DataFolder, Identity};
 pub use tls::{AUTHORITY_FILE, Authority, Credentials, Trust};
 
 /// The exit status of a node that has been told that its site is retired.

@@ -214,6 +214,9 @@ impl Simulation {
             DiskError::Corrupt(_) => disk.rot.is_in_log(),
             DiskError::Foreign(_) => disk.is_foreign,
             DiskError::NeedsReopen(_) => true,
+            // A node never has two processes here. But a late message can show it a seat that was given to its predecessor
+            // and forgotten since, and it must then restart, though never stop.
+            DiskError::Superseded { is_rival_running } => !is_rival_running,
             DiskError::Full(_) | DiskError::Failed(_) => false,
         };
         ensure!(is_at_fault && remedy != Remedy::Stop, Stopped, "{} stopped on a sound disk: {error}", self.name(node));

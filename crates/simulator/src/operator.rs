@@ -1,9 +1,10 @@
 //! What becomes of a site in which a majority of the disks has been at fault, once every node is up and every disk
 //! answers.
 //!
-//! It must heal unaided if a member that stayed up has a sound, current copy. Otherwise it may wait instead, but must say
-//! what an operator can do. The operator here then does as the runbook says, and the usual checks of a run's end show
-//! that nothing was lost or deleted while the site waited.
+//! It must heal unaided if a member that stayed up has a sound, current copy, unless most disks cannot show what they had,
+//! so that nobody can know the copy to be current. Otherwise it may wait instead, but must say what an operator can do.
+//! The operator here then does as the runbook says, and the usual checks of a run's end show that nothing was lost or
+//! deleted while the site waited.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -37,7 +38,7 @@ impl Simulation {
 
     fn mend_disks(&mut self, site: SiteId, advice: &str) -> Result<(), Violation> {
         ensure!(
-            !self.has_sound_survivor(site),
+            !self.has_sound_survivor(site) || self.waits_for_empty_disks(site, advice),
             Progress,
             "a member that stayed up has a sound, current copy, and yet {advice}"
         );
@@ -50,11 +51,25 @@ impl Simulation {
         })
     }
 
-    /// All that can be mended has been, so only a log of which nothing can be read may still keep the site waiting.
+    /// Whether that is the advice, and most of the site's logs really have yet to be filled again.
+    fn waits_for_empty_disks(&self, site: SiteId, advice: &str) -> bool {
+        advice.contains("are new, emptied or lost") && self.has_mostly_unfilled_logs(site)
+    }
+
+    /// Whether the site has been founded, and no voter has written most of its logs.
+    pub(crate) fn has_mostly_unfilled_logs(&self, site: SiteId) -> bool {
+        let disks = || self.machines[self.rank_of(site)].iter().map(|machine| &machine.disk);
+        let unfilled = disks().filter(|disk| disk.is_foreign || !disk.log_state().recovery.is_complete).count();
+        unfilled > disks().count() / 2 && disks().any(|disk| disk.log_state().recovery.log_id.is_some())
+    }
+
+    /// All that can be mended has been, so only disks that show nothing of what they had may still keep the site waiting.
     fn accept_loss(&mut self, site: SiteId, advice: &str) -> Result<(), Violation> {
         let mut kept = self.machines[self.rank_of(site)].iter().flat_map(|machine| &machine.disk.set_aside);
         let term = advice.split_once("--accept-loss ").and_then(|(_, term)| term.parse().ok());
-        let Some(term) = term.filter(|_| kept.any(|kept| !kept.is_readable)) else {
+        let Some(term) =
+            term.filter(|_| kept.any(|kept| !kept.is_readable) || self.waits_for_empty_disks(site, advice))
+        else {
             return Err(Violation::new(Concern::Progress, format!("every disk has been mended, and yet {advice}")));
         };
         self.restart_site(site, |simulation, node| simulation.inject(Fault::AcceptLoss(node, Term(term))))

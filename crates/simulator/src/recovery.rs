@@ -81,7 +81,9 @@ impl Simulation {
     pub(crate) fn recover(&mut self) -> Result<(), Violation> {
         self.heal()?;
         self.await_outcomes()?;
-        let sites = std::mem::take(&mut self.majority_at_fault);
+        let mut sites = std::mem::take(&mut self.majority_at_fault);
+        // A member that has been down since its site was founded has an empty disk too, though nothing was done to it.
+        sites.extend(self.placement().sites().filter(|&site| self.has_mostly_unfilled_logs(site)));
         self.attend(sites)?;
         self.finish_reshaping()?;
         self.finish_retiring()?;

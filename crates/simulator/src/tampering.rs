@@ -64,6 +64,21 @@ impl Simulation {
         machine.damage = Some(Return::Old);
     }
 
+    /// Gives a stopped node an empty disk, whatever is lost by that. [`Self::roll_back`] can put a backup in its place.
+    pub fn remove_disk(&mut self, node: NodeId) {
+        let machine = self.machine_mut(node);
+        machine.disk.wipe();
+        machine.damage = Some(Return::Empty);
+        self.majority_at_fault.insert(node.site);
+        self.majority_was_at_fault.insert(node.site);
+        self.forget_lost_terms(node.site);
+    }
+
+    /// Lets a site go on without entries that it has applied. A run cannot be finished after this.
+    pub fn excuse_lost_entries(&mut self, site: SiteId) {
+        self.members.excuse(site);
+    }
+
     /// Gives a stopped node an empty store, and leaves its log as it is.
     pub fn empty_store(&mut self, node: NodeId) {
         let disk = &mut self.machine_mut(node).disk;

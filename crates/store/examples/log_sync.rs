@@ -27,7 +27,7 @@ fn main() {
 
 fn run(barrier: &Barrier, rate: u64, bytes: u64, seconds: u64) -> (Histogram<u64>, Duration) {
     let path = tempfile::tempdir().unwrap();
-    let identity = Identity { node: "bench".into(), placement: Default::default() };
+    let identity = Identity { cluster: None, node: "bench".into(), placement: Default::default() };
     let log = DataFolder::open(path.path(), &identity, MEMORY_BYTES_DEFAULT).unwrap().log();
     barrier.wait();
     std::thread::sleep(Duration::from_secs(1));

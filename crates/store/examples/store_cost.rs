@@ -25,7 +25,7 @@ fn main() {
     let numbers: Vec<u64> = std::env::args().skip(1).map(|text| text.parse().expect("a number")).collect();
     let [cold_rows, bookings, memory_mib] = numbers[..] else { panic!("give three numbers") };
     let path = tempfile::tempdir().unwrap();
-    let identity = Identity { node: "bench".into(), placement: Default::default() };
+    let identity = Identity { cluster: None, node: "bench".into(), placement: Default::default() };
     let began = Instant::now();
     let store = DataFolder::open(path.path(), &identity, (memory_mib << 20) as usize).unwrap().store();
     println!("opened in {:.0?}", began.elapsed());

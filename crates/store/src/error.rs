@@ -27,6 +27,11 @@ impl OpenError {
         matches!(self, Self::Store(DiskError::Corrupt(_)) | Self::Disk(DiskError::Corrupt(_)))
     }
 
+    /// Whether the folder is sound, but another cluster's.
+    pub fn is_foreign(&self) -> bool {
+        matches!(self, Self::Disk(DiskError::Foreign(_)))
+    }
+
     /// The disk's error, if that is what this is, and the part of the data that it concerns.
     pub fn disk_error(&self) -> Option<(&DiskError, Part)> {
         match self {
@@ -62,6 +67,8 @@ pub(crate) fn corrupt(path: &Path, what: impl std::fmt::Display) -> DiskError {
 pub(crate) fn from_rocks(error: rocksdb::Error) -> DiskError {
     const FULL: [&str; 2] = ["No space left on device", QUOTA_EXCEEDED];
     const MISSING: [&str; 3] = ["No such file or directory", "does not exist", "Column family not found"];
+    const READING: [&str; 2] = ["While pread", "While reading"];
+    const BAD_SECTOR: [&str; 2] = ["Input/output error", "Bad message"];
     let is_corruption = error.kind() == rocksdb::ErrorKind::Corruption;
     let message = error.into_string();
     let says = |phrases: &[&str]| phrases.iter().any(|phrase| message.contains(phrase));
@@ -70,7 +77,7 @@ pub(crate) fn from_rocks(error: rocksdb::Error) -> DiskError {
         DiskError::Failed(message)
     } else if says(&FULL) {
         DiskError::Full(message)
-    } else if is_corruption || says(&MISSING) {
+    } else if is_corruption || says(&MISSING) || says(&READING) && says(&BAD_SECTOR) {
         DiskError::Corrupt(message)
     } else {
         DiskError::Failed(message)

@@ -20,12 +20,13 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use parking_lot::Mutex;
-use tidemark_core::{DiskError, LostLog, Part, SnapshotPoint};
+use tidemark_core::{DiskError, Log, LogIndex, LogState, LostLog, Part, SnapshotPoint};
 
 use crate::budget::{Budget, MEMORY_BYTES_DEFAULT};
 use crate::error::{At, corrupt};
 use crate::files::{self, FolderLock, Scratch};
 use crate::injected::Fault;
+use crate::uncached::unreadable;
 use crate::{Checkpoint, DiskLog, DiskStore, Identity, IncomingSnapshot, OpenError, StagedSnapshot};
 
 const IDENTITY: &str = "tidemark-identity";
@@ -43,6 +44,7 @@ const SETTING_ASIDE: &str = "damaged.tmp";
 /// The folder stays locked until this, and every store and log that came from it, has been dropped.
 pub struct DataFolder {
     path: PathBuf,
+    cluster: Option<String>,
     budget: Budget,
     current: Mutex<Generation>,
     log: Arc<DiskLog>,
@@ -63,6 +65,9 @@ pub struct Discarded {
 
 impl DataFolder {
     /// Opens the folder, or makes it if it is missing or empty. All that it holds is then durable.
+    ///
+    /// If there is no room to open the store for writing, it can still be read, and its writes are refused as on any
+    /// full disk. The rest of the site may be waiting to hear what this node's log holds.
     pub fn open(path: &Path, identity: &Identity, memory_bytes: usize) -> Result<Self, OpenError> {
         files::create_durably(path)?;
         let lock = Arc::new(FolderLock::take(path)?);
@@ -74,25 +79,46 @@ impl DataFolder {
         let generation = highest(STORE, &names);
         // The last run may have died just after it renamed a snapshot into place.
         files::sync(path)?;
-        let is_stale = |name: &&String| {
-            number_after(SCRATCH, name).is_some() || number_after(STORE, name).is_some_and(|old| old < generation)
+        let remove_all = |is_stale: &dyn Fn(&str) -> bool| {
+            names.iter().filter(|name| is_stale(name)).try_for_each(|name| files::remove(&path.join(name)))
         };
-        names.iter().filter(is_stale).try_for_each(|name| files::remove(&path.join(name)))?;
+        remove_all(&|name| number_after(SCRATCH, name).is_some())?;
 
         let log = DiskLog::open(&path.join(LOG), budget.segment_bytes, lock.clone())?;
         if generation == 0 {
             return Err(OpenError::Store(corrupt(path, "has lost its store")));
         }
-        let store = DiskStore::open(&store_path(path, generation), &budget, lock.clone()).map_err(OpenError::Store)?;
+        let (store_path, log_state) = (store_path(path, generation), log.state()?);
+        let read_only = || DiskStore::open_read_only(&store_path, &budget, lock.clone());
+        let checked = read_only().and_then(|store| check_against_log(&store, &log_state, identity.site_size() == 1));
+        checked.map_err(OpenError::Store)?;
+        remove_all(&|name| number_after(STORE, name).is_some_and(|old| old < generation))?;
+        let store = match DiskStore::open(&store_path, &budget, lock.clone()) {
+            Err(DiskError::Full(reason)) => {
+                tracing::warn!(reason, "there is no room to open the store for writing; waiting for room on the disk");
+                read_only().map(|store| store.awaiting_room(reason))
+            }
+            opened => opened,
+        };
+        let store = store.map_err(OpenError::Store)?;
         let current = Mutex::new(Generation { number: generation, store: Arc::new(store) });
-        Ok(Self { path: path.into(), budget, current, log: Arc::new(log), scratch_count: AtomicU64::new(0), lock })
+        let (cluster, log) = (identity.cluster.clone(), Arc::new(log));
+        Ok(Self { path: path.into(), cluster, budget, current, log, scratch_count: AtomicU64::new(0), lock })
+    }
+
+    /// Says whether `open` would object to the folder for whose it is, or for its format. It changes nothing.
+    pub fn check_identity(path: &Path, identity: &Identity) -> Result<(), OpenError> {
+        match fs::read(path.join(IDENTITY)).map(|stored| identity.check(path, &stored)) {
+            Ok(Err(error)) if !error.is_corrupt() => Err(error),
+            _ => Ok(()),
+        }
     }
 
     /// Moves `part` out of the way in a folder that is not open, unless it is someone else's. That part then opens empty.
     pub fn set_aside(path: &Path, identity: &Identity, part: Part) -> Result<(), OpenError> {
         let _lock = FolderLock::take(path)?;
         match (inspect(path, identity), part) {
-            (Err(error), _) if !error.is_corrupt() => Err(error),
+            (Err(error), _) if !error.is_corrupt() && !error.is_foreign() => Err(error),
             (_, Part::Everything) => Ok(set_aside(path)?),
             (_, Part::Store) => {
                 let draft = Scratch(path.join(format!("{SCRATCH}0")));
@@ -130,8 +156,13 @@ impl DataFolder {
             let path = store_path(folder, highest(STORE, &files::names_in(folder)?));
             SnapshotPoint::trace_of_log(&DiskStore::open_read_only(&path, &self.budget, self.lock.clone())?)
         };
-        let salvage =
-            |folder: &PathBuf| DiskLog::salvage(&folder.join(LOG)).merge(trace_in_store(folder).unwrap_or_default());
+        let salvage = |folder: &PathBuf| {
+            let identity = fs::read(folder.join(IDENTITY)).ok().and_then(|text| Identity::read(folder, &text).ok());
+            match identity.is_some_and(|identity| identity.cluster != self.cluster) {
+                true => LostLog { is_foreign: true, ..LostLog::default() },
+                false => DiskLog::salvage(&folder.join(LOG)).merge(trace_in_store(folder).unwrap_or_default()),
+            }
+        };
         Ok(folders.iter().map(salvage).collect())
     }
 
@@ -217,7 +248,7 @@ enum Contents {
 fn inspect(path: &Path, identity: &Identity) -> Result<Contents, OpenError> {
     let names = files::names_in(path)?;
     let has = |wanted: &str| names.iter().any(|name| name == wanted);
-    let read = |name: &str| fs::read(path.join(name)).at(&path.join(name));
+    let read = |name: &str| fs::read(path.join(name)).map_err(|error| unreadable(&path.join(name), error));
     if has(UNFINISHED) {
         return Ok(Contents::Nothing);
     }
@@ -245,6 +276,26 @@ fn inspect(path: &Path, identity: &Identity) -> Result<Contents, OpenError> {
         true => Err(corrupt(path, "has lost its identity file").into()),
         false => Ok(Contents::Nothing),
     }
+}
+
+/// Opening a store for writing deletes the table files that its manifest does not name. A manifest that is damaged near
+/// its end passes for an older one, and those files are then sound, and needed unless the log can make them again.
+fn check_against_log(store: &DiskStore, log: &LogState, is_alone: bool) -> Result<(), DiskError> {
+    let (saved, applied) = (SnapshotPoint::of(store)?.index(), store.applied());
+    let replay_from = if saved == LogIndex(0) { applied } else { saved };
+    if replay_from < log.trimmed.index {
+        let (named, names) = (store.tables()?, files::names_in(store.path())?);
+        if is_alone || names.iter().any(|name| name.ends_with(".sst") && !named.contains(name)) {
+            return Err(corrupt(store.path(), "has rows that are older than the start of the log; see its manifest"));
+        }
+    }
+    // A member of a larger site may apply what only the others have synced, and gets those entries from them.
+    if is_alone && applied > log.last.index {
+        let (applied, last) = (applied.0, log.last.index.0);
+        let what = format!("shows that entries up to {applied} were committed, but the log beside it ends at {last}");
+        return Err(corrupt(store.path(), what));
+    }
+    Ok(())
 }
 
 fn create(path: &Path, identity: &Identity, budget: &Budget) -> Result<(), DiskError> {

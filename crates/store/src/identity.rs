@@ -7,16 +7,19 @@ use std::path::Path;
 
 use serde::{Deserialize, Serialize};
 use tidemark_base::PlacementSpec;
+use tidemark_core::DiskError;
 
 use crate::OpenError;
 use crate::error::corrupt;
 
 /// Rises whenever an older program could misread the folder.
-const FORMAT: u32 = 6;
+const FORMAT: u32 = 7;
 const DIFFERENCES_SHOWN_MAX: usize = 5;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Identity {
+    /// The id in the cluster file. A file that was written by hand may have none.
+    pub cluster: Option<String>,
     pub node: String,
     pub placement: PlacementSpec,
 }
@@ -34,8 +37,8 @@ impl Identity {
         format!("{json}\n{}", checksum_line(&json))
     }
 
-    /// Checks that `stored`, found in `folder`, is this identity.
-    pub(crate) fn check(&self, folder: &Path, stored: &[u8]) -> Result<(), OpenError> {
+    /// Reads `stored`, which was found in `folder`.
+    pub(crate) fn read(folder: &Path, stored: &[u8]) -> Result<Self, OpenError> {
         let damaged = || corrupt(folder, "has a damaged identity file");
         let refuse = |reason| Err(OpenError::Refused { path: folder.into(), reason });
         let lines = str::from_utf8(stored).ok().and_then(|text| text.trim_end().rsplit_once('\n'));
@@ -55,7 +58,13 @@ impl Identity {
                  run the release that made it"
             ));
         }
-        let found: Self = serde_json::from_value(identity).map_err(|_| damaged())?;
+        Ok(serde_json::from_value(identity).map_err(|_| damaged())?)
+    }
+
+    /// Checks that `stored`, found in `folder`, is this identity.
+    pub(crate) fn check(&self, folder: &Path, stored: &[u8]) -> Result<(), OpenError> {
+        let refuse = |reason| Err(OpenError::Refused { path: folder.into(), reason });
+        let found = Self::read(folder, stored)?;
         if found.node != self.node {
             return refuse(format!(
                 "belongs to node {}, not {}; give each node a folder of its own",
@@ -68,7 +77,33 @@ impl Identity {
                 differences(&found.placement, &self.placement)
             ));
         }
-        Ok(())
+        // No change of placement alters this, and a node with another count would take a minority for a majority.
+        if found.site_size() != self.site_size() {
+            return refuse(format!(
+                "was made for a site of {} nodes, and the cluster file lists {}. Use the cluster file that made it",
+                found.site_size(),
+                self.site_size()
+            ));
+        }
+        match (&found.cluster, &self.cluster) {
+            (found, wanted) if found == wanted => Ok(()),
+            (Some(found), None) => refuse(format!(
+                "belongs to the cluster {found}, and the cluster file names none. Use the file that `tidemark deploy` \
+                 or `tidemark up` wrote for this node"
+            )),
+            (found, wanted) => {
+                let [found, wanted] = [found, wanted].map(|id| id.as_deref().unwrap_or("without an id"));
+                let folder = folder.display();
+                let reason = format!("{folder} belongs to the cluster {found}, and the cluster file names {wanted}");
+                Err(DiskError::Foreign(reason).into())
+            }
+        }
+    }
+
+    /// The number of nodes at this node's site.
+    pub(crate) fn site_size(&self) -> u8 {
+        let site = self.node.rsplit_once('-').map(|(site, _)| site);
+        self.placement.sites.iter().find(|(name, _)| Some(name.as_str()) == site).map_or(0, |&(_, nodes)| nodes)
     }
 }
 

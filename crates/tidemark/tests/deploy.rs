@@ -200,6 +200,23 @@ fn a_node_refuses_the_certificate_of_another_and_deploy_a_file_without_addresses
 }
 
 #[test]
+fn a_new_folder_for_a_cluster_that_exists_keeps_its_id_and_must_be_told_where_the_data_is() {
+    let cluster = Cluster::new("[sites]\nA = ['one.example:5601']\n", "");
+    let id = |out: &str| {
+        let text = std::fs::read_to_string(cluster.path(&format!("{out}/nodes/A-1/cluster.toml"))).unwrap();
+        tidemark_plan::Cluster::parse(&text).unwrap().id.unwrap()
+    };
+    cluster.run("deploy cluster.toml --out old --data-dir disk");
+    let renewal = "deploy old/operator/resolved-cluster.toml --out new";
+    cluster.check_fails(renewal, "give --data-dir");
+    cluster.run(&format!("{renewal} --data-dir disk"));
+    cluster.run("deploy cluster.toml --out new");
+    cluster.run("deploy cluster.toml --out other");
+    assert!(id("new") == id("old") && id("other") != id("old"));
+    cluster.check_fails("deploy other/operator/resolved-cluster.toml --out new", "is of another cluster");
+}
+
+#[test]
 fn nothing_leaves_the_machine_unencrypted_unless_that_is_asked_for() {
     let host = Ipv4Addr::from(0x7f40_0000 | std::process::id());
     let cluster = Cluster::new(&format!("[sites]\nA = ['{host}:21021', '192.0.2.1:5601', '192.0.2.2:5601']\n"), "");

@@ -13,7 +13,7 @@ use crate::message::Origin;
 use crate::promises::Fence;
 use crate::promises::Marks;
 use crate::schema::SchemaEvent;
-use crate::stream::{Item, ReseedChunk, StreamId, StreamNumber, Update};
+use crate::stream::{Item, ReseedChunk, StreamId, StreamNumber, Tenure, Update};
 use crate::traffic::LaneChoice;
 
 #[derive(Clone, Debug, Encode, Decode)]
@@ -81,6 +81,9 @@ pub enum Event {
         through: StreamNumber,
         #[n(4)]
         marks: Marks,
+        /// In which the record `through` was made.
+        #[n(5)]
+        tenure: Option<Tenure>,
     },
     #[n(11)]
     Reseed {
@@ -119,6 +122,9 @@ pub enum Event {
     },
     #[n(17)]
     Schema(#[n(0)] SchemaEvent),
+    /// A leader takes office. It is in that leader's first entry.
+    #[n(30)]
+    Lead(#[n(0)] Tenure),
     /// The placement with which the site begins. It comes just before [`Self::Found`], so that the log means the same
     /// whichever cluster file a node replays it with.
     #[n(40)]

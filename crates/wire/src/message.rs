@@ -12,7 +12,7 @@ use crate::change::{Change, FillChunk, PlacementReport, Step};
 use crate::client::{Request, RowRequest};
 use crate::compare::CompareMessage;
 use crate::schema::{ChangeNumber, SchemaMessage};
-use crate::stream::{Packet, ReseedChunk, ReseedProgress, StreamId, StreamNumber};
+use crate::stream::{Packet, ReseedChunk, ReseedProgress, StreamId, StreamNumber, Tenure};
 use crate::survey::SurveyMessage;
 use crate::traffic::{LaneChoice, Traffic};
 
@@ -162,6 +162,9 @@ pub struct Progress {
     /// When the latest packet that came through relays was sent.
     #[n(6)]
     pub relayed: Moment,
+    /// In which the record `accepted` was made, if the holder was told.
+    #[n(7)]
+    pub tenure: Option<Tenure>,
 }
 
 /// One try at a request, as the log and the leader know it.

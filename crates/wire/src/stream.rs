@@ -45,6 +45,12 @@ impl StreamId {
     }
 }
 
+/// Names one leader's time in office. It is random: a site that has gone back to old disks uses its terms and its
+/// stream's numbers again, but not these.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
+#[cbor(transparent)]
+pub struct Tenure(pub u64);
+
 #[derive(Clone, Debug, Encode, Decode)]
 pub struct Record {
     #[n(0)]
@@ -208,6 +214,9 @@ pub struct Packet {
     /// The last change of the schema that the writer had adopted. A holder takes the packet only once it has too.
     #[cbor(n(8), default)]
     pub schema: ChangeNumber,
+    /// In which the record `through` was made.
+    #[n(9)]
+    pub tenure: Option<Tenure>,
 }
 
 #[derive(Clone, Copy, Debug, Encode, Decode)]
@@ -557,6 +566,7 @@ mod tests {
         };
         let is_taken = |sender, holders: &[SiteId]| {
             let packet = Packet {
+                tenure: None,
                 writer: a,
                 stream_id: StreamId(0),
                 sent: Default::default(),

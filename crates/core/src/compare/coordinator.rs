@@ -120,10 +120,11 @@ impl Coordinator {
 
 impl Pass {
     fn new(node: NodeState, request: Option<CheckRequest>) -> Self {
+        let is_home = |owner: OwnerId| node.view.frontier.schema.contains_key(&Fragment::home_marker(SiteId(owner.0)));
         Self {
             step: node.context().step(),
             request,
-            walks: Walk::all(node.context().placement(), node.id.site),
+            walks: Walk::all(node.context().placement(), node.id.site, is_home),
             rest_until: node.now,
             report: CheckReport { id: request.map_or(0, |request| request.id), ..CheckReport::default() },
             differing: BTreeMap::new(),

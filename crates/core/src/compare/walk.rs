@@ -66,13 +66,18 @@ pub(super) enum Finding {
 impl Walk {
     /// A walk for each owner of which `site` holds anything. The site's own also has the request ids, and the schema has
     /// its own. Those two are compared only among the members.
-    pub fn all(placement: &Placement, site: SiteId) -> Vec<Self> {
+    pub fn all(placement: &Placement, site: SiteId, is_home: impl Fn(OwnerId) -> bool) -> Vec<Self> {
         let mut layouts = BTreeMap::from([(placement.owner_of(site), VecDeque::from([LayoutId::REQUESTS]))]);
         for (layout, owner, _) in placement.holdings(site) {
             layouts.entry(owner).or_default().push_back(layout);
         }
-        if !placement.is_retired(site) {
-            layouts.entry(placement.owner_of(site)).or_default().push_back(LayoutId::HOME);
+        for owner in placement.owners() {
+            let homed = Fragment { table: TableId { layout: LayoutId::HOME, serial: 0 }, owner };
+            // Every site would hold a copy, but only one that has been a home sends any rows or marks for it.
+            let is_compared = owner == placement.owner_of(site) || is_home(owner);
+            if is_compared && !placement.is_retired(site) && placement.holding(site, homed).is_some() {
+                layouts.entry(owner).or_default().push_back(LayoutId::HOME);
+            }
         }
         let of_owner = |(owner, layouts)| Self::new(owner, writer_to_compare_with(placement, site, owner), layouts);
         let schema = Self::new(Fragment::SCHEMA.owner, None, [LayoutId::SCHEMA].into());

@@ -54,14 +54,14 @@ impl Leader {
                 self.scheduler.note_notice(&mut self.pending, writer, notice);
             }
         }
-        let Packet { stream_id, through, marks, tide, .. } = packet;
+        let Packet { stream_id, through, marks, tide, tenure, .. } = packet;
         self.clocks.tides.note_announcement(writer, marks.early, tide);
         if let Some(late) =
             self.clocks.late.as_mut().filter(|_| items.iter().any(|item| matches!(item, Item::Update(_))))
         {
             late.note_activity(host.now);
         }
-        self.pending.record(Event::Receive { writer, stream_id, items, through, marks });
+        self.pending.record(Event::Receive { writer, stream_id, items, through, marks, tenure });
         self.scheduler.note_mark(writer);
     }
 

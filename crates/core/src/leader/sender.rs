@@ -30,7 +30,7 @@ pub(super) struct Sender {
     /// For each holder that has told this leader where it stands.
     cursors: BTreeMap<SiteId, Cursor>,
     recent: Recent,
-    /// A holder that has more of the stream than this site has, and the first entry proposed since it said so.
+    /// A holder that has records that this site lacks, and the first entry proposed since it said so.
     doubt: Option<(SiteId, Option<LogIndex>)>,
     /// The next tide, to announce.
     tide: Tick,
@@ -73,10 +73,13 @@ impl Sender {
     }
 
     pub fn note_progress(&mut self, now: Moment, holder: SiteId, progress: &Progress, outbox: &Outbox) {
-        if progress.confirmed > outbox.last {
+        // The site may have made as many records again before it hears from the holder.
+        let is_forked = progress.accepted <= outbox.last
+            && progress.tenure.zip(outbox.tenure_of(progress.accepted)).is_some_and(|(theirs, ours)| theirs != ours);
+        if progress.confirmed > outbox.last || is_forked {
             self.doubt.get_or_insert((holder, None));
         }
-        if progress.accepted > outbox.last || progress.confirmed > progress.accepted {
+        if is_forked || progress.accepted > outbox.last || progress.confirmed > progress.accepted {
             return;
         }
         let is_new = !self.cursors.contains_key(&holder);
@@ -224,6 +227,7 @@ impl Sender {
         if packet.through == state.outbox.last {
             packet.marks = state.frontier.own.marks;
         }
+        packet.tenure = state.outbox.tenure_of(packet.through);
         let bytes = packet.records.iter().map(Record::bytes).sum();
         for site in holders {
             let cursor = self.cursors.get_mut(site).expect("it was grouped by its cursor");
@@ -244,6 +248,7 @@ impl Sender {
             marks: Marks::default(),
             tide: self.tide,
             schema: host.replica.state.frontier.changes.adopted,
+            tenure: None,
         })
     }
 }

@@ -6,7 +6,7 @@ use tidemark_wire::message::Body;
 
 use super::Node;
 use crate::compare::{Comparison, Effect, NodeState};
-use crate::{CheckRequest, ComparisonStatus, Damage, DigestResult, DiskError, Output};
+use crate::{CheckRequest, ComparisonStatus, DigestResult, DiskError, Output};
 
 impl Node {
     pub(super) fn poll_comparison(&mut self, now: Moment) -> Result<(), DiskError> {
@@ -54,7 +54,7 @@ impl Node {
                 Effect::Send(to, message) => self.outbox.push(Output::send(to, Body::Compare(message))),
                 Effect::Digest(job) => self.outbox.push(Output::Digest(job)),
                 Effect::Propose(event) => self.leader.as_mut().expect("only a leader coordinates").propose(event),
-                Effect::Outvoted(reason) => self.note_damage(Damage::Store, reason)?,
+                Effect::Outvoted(reason) => self.note_outvoted(reason)?,
             }
         }
         Ok(result)

@@ -54,6 +54,16 @@ impl Node {
         Ok(())
     }
 
+    pub(super) fn note_outvoted(&mut self, reason: String) -> Result<(), DiskError> {
+        self.storage.outvoted_at = self.storage.outvoted_at.max(self.replica.state.applied);
+        self.note_damage(Damage::Store, reason)
+    }
+
+    /// A store can catch up from this node's own log if it has applied this entry.
+    fn log_usable_after(&self) -> EntryId {
+        self.consensus.log_readable_after().max(self.storage.outvoted_at)
+    }
+
     /// Takes the result of work that read the store.
     pub(super) fn check_store(&mut self, result: Result<(), DiskError>) -> Result<(), DiskError> {
         match result {
@@ -99,7 +109,7 @@ impl Node {
         // It need not reach what the leader asks for by now. It must move the store forward, to where the log can go on.
         let is_of_use = self.snapshot_needed().is_some()
             && point.index() > self.replica.state.applied.index
-            && point.index() >= self.consensus.log_readable_after().index;
+            && point.index() >= self.log_usable_after().index;
         #[cfg(debug_assertions)]
         let is_of_use = is_of_use || Mistake::InstallLateSnapshot.is_planted() && self.leader.is_none();
         let is_ours = point.log_id == self.consensus.log_id();
@@ -134,6 +144,10 @@ impl Node {
             Replacement::Empty => drop(self.storage.set_aside.insert(Part::Store)),
         }
         self.consensus.store_replaced(applied);
+        if applied.index >= self.storage.outvoted_at.index {
+            // So that no other member is sent those entries either.
+            self.consensus.note_log_damage(self.storage.outvoted_at.index);
+        }
         self.storage.flushes.store_replaced(self.replica.saved);
         self.storage.space.note_written(WriteKind::Store);
         self.storage.space.note_written(WriteKind::Flush);
@@ -178,7 +192,7 @@ impl Node {
         let applied = self.replica.state.applied.index;
         self.storage.store == StoreState::InUse
             && applied < self.consensus.applicable()
-            && applied >= self.consensus.log_readable_after().index
+            && applied >= self.log_usable_after().index
             // A replay from disk would otherwise put the whole log in the driver's queue.
             && !(self.consensus.is_replaying(applied) && self.is_congested())
     }
@@ -232,7 +246,9 @@ impl Node {
 
     fn snapshot_needed(&self) -> Option<EntryId> {
         let is_in_use = self.storage.store == StoreState::InUse;
-        self.consensus.snapshot_needed(self.replica.state.applied.index).filter(|_| is_in_use)
+        let applied = self.replica.state.applied.index;
+        let distrusted = Some(self.storage.outvoted_at).filter(|entry| entry.index > applied);
+        self.consensus.snapshot_needed(applied).max(distrusted).filter(|_| is_in_use)
     }
 
     /// The members whose snapshots would reach `needed`.

@@ -4,7 +4,9 @@
 //! leaders committed.
 
 use tidemark_base::{Moment, Tick};
+use tidemark_wire::event::Event;
 use tidemark_wire::message::GatewayMessage;
+use tidemark_wire::stream::Tenure;
 
 use super::Node;
 use crate::codec::encode;
@@ -29,8 +31,9 @@ impl Node {
         tracing::info!(term = applied.term.0, "leading");
         self.led_term = applied.term;
         self.time.lead(now, clock);
-        self.leader =
-            Some(Leader::new(self.context.clone(), now, self.time.at(now), &self.replica.state, self.stream_id));
+        let mut leader = Leader::new(self.context.clone(), now, self.time.at(now), &self.replica.state, self.stream_id);
+        leader.propose(Event::Lead(Tenure(self.consensus.incarnation().0.wrapping_add(applied.term.0))));
+        self.leader = Some(leader);
         if self.consensus.wants_admission() {
             self.admit(self.id.member, self.consensus.incarnation());
         }

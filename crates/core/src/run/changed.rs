@@ -209,6 +209,7 @@ mod tests {
             self.take(Event::Receive {
                 writer,
                 stream_id: StreamId(1),
+                tenure: None,
                 items,
                 through: StreamNumber(1),
                 marks: Marks::default(),

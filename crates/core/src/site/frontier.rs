@@ -268,13 +268,13 @@ impl Frontier {
                 let reached = self.own.late.values().map(|late| late.from).fold(self.early.tick, Tick::max);
                 Arc::make_mut(&mut self.changes).apply(event, reached);
             }
-            Event::Receive { writer, stream_id, items, through, marks } => {
+            Event::Receive { writer, stream_id, items, through, marks, tenure } => {
                 for item in items {
                     self.receive(placement, *writer, item, grants);
                 }
                 let inbox = self.inboxes.get_mut(*writer);
                 inbox.stream_id = Some(*stream_id);
-                inbox.received = inbox.received.max(*through);
+                inbox.receive_through(*through, *tenure);
                 inbox.promises.marks = inbox.promises.marks.raised_to(*marks);
                 let updates =
                     items.iter().filter_map(|it| if let Item::Update(it) = it { Some(it.position) } else { None });
@@ -476,7 +476,7 @@ impl Frontier {
         let mut current = end.promises.clone();
         Arc::make_mut(&mut current.fences).extend(inbox.reseed_fences.take().into_iter().flatten());
         inbox.reseed = None;
-        inbox.received = inbox.received.max(end.through);
+        inbox.receive_through(end.through, None);
         inbox.last_update = [end.early_position, end.position];
         // The gap starts where this writer has been stopping reads, since only that snapshot has been kept for them.
         let stop = inbox.promises.stops(is_marked).min();

@@ -8,7 +8,7 @@ use minicbor::{Decode, Encode};
 use tidemark_base::{Fragment, Placement, Position, SiteId, StreamEnd, adapter};
 use tidemark_wire::promises::{Fence, Promises};
 use tidemark_wire::schema::SchemaChange;
-use tidemark_wire::stream::{ReseedProgress, StreamId, StreamNumber, Update};
+use tidemark_wire::stream::{ReseedProgress, StreamId, StreamNumber, Tenure, Update};
 
 #[derive(Clone, Debug, Default, Encode, Decode)]
 #[cbor(transparent)]
@@ -50,6 +50,9 @@ pub(crate) struct Inbox {
     /// If the writer is lost first, they are taken from here. Otherwise a table that a change has copied would be empty.
     #[cbor(n(10), with = "adapter", default)]
     pub rows_due: Arc<Vec<Update>>,
+    /// In which the record `received` was made, unless a reseed stood in for that.
+    #[n(11)]
+    pub tenure: Option<Tenure>,
     /// What this site had of the writer's rows as its heir, if the writer was lost during its handover.
     #[n(20)]
     pub(super) inheritance: Option<Inheritance>,
@@ -69,6 +72,12 @@ pub(crate) struct Inheritance {
 static UNUSED: LazyLock<Inbox> = LazyLock::new(Inbox::default);
 
 impl Inbox {
+    pub(super) fn receive_through(&mut self, through: StreamNumber, tenure: Option<Tenure>) {
+        if through > self.received || through == self.received && self.tenure.is_none() {
+            (self.received, self.tenure) = (through, tenure);
+        }
+    }
+
     /// Whether the writer's update at `position` has come, as far as its stream shows.
     pub fn has_had(&self, position: Position) -> bool {
         let lane = position.lane();

@@ -11,10 +11,13 @@ use minicbor::{Decode, Encode};
 use tidemark_base::{Direction, Fragment, Placement, Position, SiteId};
 use tidemark_wire::event::GarbageCollection;
 use tidemark_wire::promises::Marks;
-use tidemark_wire::stream::{Item, Notice, Record, StreamNumber};
+use tidemark_wire::stream::{Item, Notice, Record, StreamNumber, Tenure};
 
 use crate::codec::{decode, encode};
 use crate::{DiskError, RecordWrite, Store};
+
+/// A holder that has been away for more elections than this is not checked for a fork.
+const TENURES_MAX: usize = 256;
 
 #[derive(Clone, Debug, Default, Encode, Decode)]
 pub(crate) struct Outbox {
@@ -28,6 +31,9 @@ pub(crate) struct Outbox {
     /// The kept records, in runs that are trimmed whole.
     #[n(3)]
     segments: VecDeque<Segment>,
+    /// The latest tenures that made any records, each with the number of its first. The last may have made none yet.
+    #[cbor(n(4), default)]
+    tenures: VecDeque<(StreamNumber, Tenure)>,
 }
 
 #[derive(Clone, Debug, Default, Encode, Decode)]
@@ -74,6 +80,19 @@ struct Segment {
 impl Outbox {
     pub fn bytes(&self) -> u64 {
         self.segments.iter().map(|segment| segment.bytes).sum()
+    }
+
+    pub fn begin_tenure(&mut self, tenure: Tenure) {
+        self.tenures.pop_back_if(|(first, _)| *first > self.last);
+        if self.tenures.len() == TENURES_MAX {
+            self.tenures.pop_front();
+        }
+        self.tenures.push_back((StreamNumber(self.last.0 + 1), tenure));
+    }
+
+    /// In which the record `number` was made, if that is still known. Two streams that agree on this agree up to there.
+    pub fn tenure_of(&self, number: StreamNumber) -> Option<Tenure> {
+        self.tenures.iter().rfind(|(first, _)| *first <= number).map(|&(_, tenure)| tenure)
     }
 
     /// A deletion from this position on may yet have to be told to a holder by a reseed.

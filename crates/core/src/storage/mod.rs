@@ -5,6 +5,7 @@
 //! | fault | what the node does |
 //! | --- | --- |
 //! | The store is damaged. | It stops serving, sets the store aside and starts an empty one. It keeps its log, so it goes on voting and acknowledging entries. It rebuilds the store from any member's snapshot, and from its own log after that. |
+//! | Its site outvotes its rows. | The same, but it replays none of the entries that it had applied, and trims them away. |
 //! | An old entry of the log is damaged. | It flushes the store and trims the log past that entry. A member that needed the entry takes a snapshot. |
 //! | The log cannot be read at a start. | It has forgotten what it promised, so everything is set aside, and the restart rule decides when it may vote. |
 //! | The disk is nearly full. | It keeps less log for members that are behind. Within the reserve, it hands over and refuses writes. |
@@ -27,7 +28,7 @@ use self::flushes::Flushes;
 use self::snapshots::Snapshots;
 pub use self::snapshots::{SnapshotEvent, SnapshotId, SnapshotPoint};
 use self::space::Space;
-use crate::{LogIndex, Part, Replacement, Tuning};
+use crate::{EntryId, LogIndex, Part, Replacement, Tuning};
 
 pub(crate) struct Storage {
     pub space: Space,
@@ -39,6 +40,9 @@ pub(crate) struct Storage {
     pub set_aside: BTreeSet<Part>,
     /// When a store was last found damaged, and once it is known, an entry past all whose rows were in that store.
     pub damaged: Option<(Moment, Option<LogIndex>)>,
+    /// The last entry that it had applied when its site outvoted its rows. The fault may be in its own copy of any entry
+    /// up to there, so the next store must get past that from another member's snapshot.
+    pub outvoted_at: EntryId,
     /// Whether an open batch may carry outcomes that have not been given out.
     pub has_unreleased: bool,
     pub damage_found: u64,
@@ -73,6 +77,7 @@ impl Storage {
             store: StoreState::InUse,
             set_aside: BTreeSet::new(),
             damaged: None,
+            outvoted_at: EntryId::default(),
             has_unreleased: false,
             damage_found: 0,
             whole_from: LogIndex(0),

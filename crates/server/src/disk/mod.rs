@@ -42,7 +42,8 @@ pub struct Disk {
 
 impl Disk {
     pub fn open(path: &Path, config: &Config, mailbox: Arc<Mailbox>) -> anyhow::Result<Arc<Self>> {
-        let identity = Identity { node: config.name_of(config.node), placement: config.plan.placement.spec().clone() };
+        let (cluster, placement) = (config.cluster_id.clone(), config.plan.placement.spec().clone());
+        let identity = Identity { cluster, node: config.name_of(config.node), placement };
         let site_size = config.plan.placement.nodes(config.node.site).len();
         let (mut wanted, mut set_aside) = (None, Vec::new());
         let folder = loop {
@@ -68,6 +69,9 @@ impl Disk {
                     wanted = Some(part);
                 }
                 _ if error.is_corrupt() && site_size == 1 => bail!("{}: {error}. {ONLY_COPY}", path.display()),
+                _ if error.is_foreign() => {
+                    bail!("{error}. Nothing was changed. Give this node its own folder and file")
+                }
                 _ => return Err(error).context("cannot open the data folder"),
             }
         };
@@ -122,6 +126,13 @@ impl Disk {
                     Ok(()) => process::restart(),
                     Err(error) => error!(%path, %error, "cannot mark the data as corrupt; empty the folder by hand"),
                 }
+            }
+            Remedy::Restart if matches!(error, DiskError::Superseded { .. }) => {
+                warn!(%error, "restarting, to catch up with what that process has promised");
+                process::restart()
+            }
+            Remedy::Stop if matches!(error, DiskError::Superseded { .. }) => {
+                error!(%error, "stopping. Two machines run this node; stop the one that was replaced for good")
             }
             Remedy::Restart => {
                 warn!(%path, %error, "there is room on the disk again; restarting");

@@ -26,7 +26,7 @@ use crate::tls::{self, Credentials};
 const MAGIC: &[u8; 8] = b"tidemark";
 /// The versions of the peer protocol that this release speaks. A new message or variant needs a new version, and may be
 /// sent only to a peer that has agreed to it. A new field that the peer may skip needs none.
-const VERSIONS: RangeInclusive<u16> = 5..=5;
+const VERSIONS: RangeInclusive<u16> = 6..=6;
 /// Every version's greeting starts with the magic and the newest version that its sender speaks. Since version 4, one
 /// byte of length and a [`Greeting`] follow.
 const OPENING_BYTES: usize = MAGIC.len() + size_of::<u16>();
@@ -74,6 +74,7 @@ pub struct Handshake {
     placement_digest: digest::Digest,
     versions: RangeInclusive<u16>,
     placement_number: u32,
+    site_size: u8,
     directory: Arc<Directory>,
     tls: Option<Arc<Credentials>>,
 }
@@ -95,6 +96,9 @@ struct Greeting {
     /// Sites that have been removed from the cluster, so that their nodes find out.
     #[cbor(n(6), default)]
     removed: Vec<SiteId>,
+    /// How many nodes the sender's site has, according to its cluster file.
+    #[cbor(n(7), default)]
+    site_size: u8,
 }
 
 /// The greetings of one connection.
@@ -116,6 +120,7 @@ impl Handshake {
             placement_digest: digest::digest(&digest::SHA256, &encoded),
             versions: VERSIONS,
             placement_number: spec.number,
+            site_size: config.plan.placement.nodes(config.node.site).len() as u8,
             directory: config.directory.clone(),
             tls: config.tls.clone(),
         }
@@ -193,6 +198,7 @@ impl Handshake {
             placement_digest: self.placement_digest.as_ref().to_vec(),
             placement_number: self.placement_number,
             removed: self.directory.removed_sites().into_iter().take(REMOVED_MAX).collect(),
+            site_size: self.site_size,
         });
         let length = u8::try_from(body.len()).expect("a greeting is short");
         let ours = [&MAGIC[..], &newest.to_be_bytes(), &[length], &body].concat();
@@ -232,6 +238,10 @@ impl Handshake {
             greeting.placement_number != self.placement_number
                 || greeting.placement_digest == self.placement_digest.as_ref(),
             "it was started with a different cluster file: the sites, their order, the groups, the copies or the ids differ"
+        );
+        ensure!(
+            peer.site != self.node.site || greeting.site_size == self.site_size,
+            "it was started with a different cluster file: this site has another number of nodes there"
         );
         ensure!(peer != self.node, "it has this node's name");
         self.name_of(peer).map(drop)
@@ -296,6 +306,8 @@ mod tests {
         assert!(meet(&misplaced, "A-1", Purpose::Messages).await.unwrap_err().contains("different cluster file"));
         let later = Handshake { placement_number: 1, ..misplaced };
         assert_eq!(meet(&later, "A-1", Purpose::Messages).await, Ok(later.node));
+        let miscounting = Handshake { site_size: 3, ..later };
+        assert!(meet(&miscounting, "A-1", Purpose::Messages).await.unwrap_err().contains("another number of nodes"));
         let invented = Handshake { node: NodeId { site: SiteId(7), member: 0 }, ..node("A-2") };
         assert!(meet(&invented, "A-1", Purpose::Messages).await.unwrap_err().contains("does not name"));
     }
@@ -315,6 +327,12 @@ mod tests {
         assert_eq!(agreed(4..=5, 4..=4).await, [Ok(4), Ok(4)]);
         let [older, newer] = agreed(4..=5, 6..=7).await.map(Result::unwrap_err);
         assert!(older.ends_with("upgrade this node") && newer.ends_with("upgrade it"), "{older}; {newer}");
+    }
+
+    #[tokio::test]
+    async fn a_node_that_speaks_only_version_5_is_no_peer() {
+        let earlier = Handshake { versions: 5..=5, ..node("A-2") };
+        assert!(meet(&earlier, "A-1", Purpose::Messages).await.unwrap_err().contains("only up to version 5"));
     }
 
     #[tokio::test]

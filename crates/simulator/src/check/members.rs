@@ -62,6 +62,12 @@ impl Members {
         self.candidacies.retain(|(node, _), _| node.site != site);
     }
 
+    /// The site goes on without entries that it had applied, so no restarted node owes them.
+    pub fn excuse(&mut self, site: SiteId) {
+        self.forget(site);
+        self.owed.iter_mut().filter(|(node, _)| node.site == site).for_each(|(_, owed)| *owed = LogIndex(0));
+    }
+
     pub fn check_status(&mut self, node: NodeId, status: &Status) -> Result<(), Violation> {
         let Status { node: name, term, .. } = status;
         if status.role == Role::Leader {

@@ -67,6 +67,27 @@ fn a_member_that_its_site_outvotes_stops_serving_and_is_rebuilt_with_no_operator
 }
 
 #[test]
+fn a_member_that_is_outvoted_takes_a_snapshot_although_its_own_log_is_whole() -> Script {
+    let mut mix = mix();
+    mix.tuning.flush_bytes = 1 << 30;
+    let (mut simulation, berths, fragment) = start_with_berths(mix)?;
+    let wrong = simulation.roles(TOP)[1];
+    assert_eq!(simulation.status(wrong).unwrap().log_first, 1);
+    simulation.inject(Fault::ChangeRow(wrong, fragment, RowChange::Altered))?;
+    for node in members(TOP) {
+        simulation.inject(Fault::HangSnapshots(node, true))?;
+    }
+    simulation.check_copies(TOP, false)?;
+    simulation.run_for(millis(2000))?;
+    assert_eq!(times_outvoted(&simulation, wrong), 1);
+    assert!(simulation.is_silent(wrong, berths), "it has replayed the entries that may have made the wrong row");
+    simulation.heal()?;
+    simulation.settle()?;
+    assert_eq!(keys(&simulation.scan(wrong, berths)), [0, 1, 2, 3, 4]);
+    simulation.finish().map(drop)
+}
+
+#[test]
 fn without_a_majority_against_it_no_member_is_taken_to_be_wrong() -> Script {
     let (mut simulation, _, fragment) = start_with_berths(mix())?;
     let [leader, wrong, absent] = simulation.roles(TOP);

@@ -94,7 +94,7 @@ fn that_script_catches_a_site_that_goes_on_from_a_half_filled_log() {
 }
 
 #[test]
-fn a_member_that_stayed_up_with_every_write_heals_its_site() -> Script {
+fn a_member_that_stayed_up_with_every_write_heals_its_site_but_beside_empty_disks_only_when_told() -> Script {
     for size in [3, 5] {
         for disk in [Return::Empty, Return::Old, Return::Unreadable, Return::Foreign] {
             let (mut cluster, nodes) = start_with_size(size)?;
@@ -102,12 +102,106 @@ fn a_member_that_stayed_up_with_every_write_heals_its_site() -> Script {
             nodes.iter().try_for_each(|&node| cluster.inject(Fault::BackUp(node)))?;
             cluster.commit(nodes[0], notes, 7)?;
             restart(&mut cluster, &nodes[1..], disk)?;
+            // Old disks look sound, and the simulator gives foreign ones only to a minority.
+            if matches!(disk, Return::Empty | Return::Unreadable) {
+                assert!(!can_write(&mut cluster, nodes[1])?, "{size} nodes, {disk:?}");
+                accept_loss(&mut cluster, nodes[1])?;
+            }
             assert!(can_write(&mut cluster, nodes[1])?, "{size} nodes, {disk:?}");
             assert_eq!(keys(&cluster.scan(nodes[1], notes)), [7, 200]);
             cluster.finish()?;
         }
     }
     Ok(())
+}
+
+#[test]
+fn a_stale_member_beside_emptied_disks_waits_until_they_are_put_back() -> Script {
+    for (size, stays_up) in [(3, false), (3, true), (5, false), (5, true)] {
+        let (mut cluster, nodes) = start_with_size(size)?;
+        let (notes, (wrote, stale)) = (cluster.place("notes", "TOP"), nodes.split_at(nodes.len() / 2 + 1));
+        write_and_remove_disks(&mut cluster, wrote, stale)?;
+        restart(&mut cluster, if stays_up { &[] } else { stale }, Return::Intact)?;
+        assert!(!can_write(&mut cluster, stale[0])?, "{size} nodes");
+        nodes.iter().for_each(|&node| expect_advice(&cluster, node, "are new, emptied or lost"));
+        put_disks_back(&mut cluster, wrote)?;
+        assert!(can_write(&mut cluster, stale[0])?);
+        assert_eq!(keys(&cluster.scan(stale[0], notes)), [7, 200]);
+        cluster.finish()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn disks_that_come_back_after_their_loss_was_accepted_never_join_and_say_why() -> Script {
+    for returning in [1, 2] {
+        let (mut cluster, nodes) = start_with_size(3)?;
+        let (notes, (wrote, stale)) = (cluster.place("notes", "TOP"), nodes.split_at(2));
+        // Or the other sites, which have had more of its stream, would stop it.
+        cluster.separate(members(TOP), everyone_but(TOP))?;
+        write_and_remove_disks(&mut cluster, wrote, stale)?;
+        cluster.excuse_lost_entries(TOP);
+        cluster.run_for(millis(1000))?;
+        accept_loss(&mut cluster, stale[0])?;
+        assert!(can_write(&mut cluster, stale[0])?);
+
+        put_disks_back(&mut cluster, &wrote[..returning])?;
+        assert_eq!(can_write(&mut cluster, stale[0])?, returning == 1);
+        for &node in &wrote[..returning] {
+            expect_advice(&cluster, node, "has since gone on without");
+            assert!(cluster.is_silent(node, notes) && !cluster.status(node).unwrap().voter);
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn a_site_that_has_gone_back_and_used_its_streams_numbers_again_stops_before_a_holder_takes_them() -> Script {
+    let (mut cluster, nodes) = start_with_size(1)?;
+    let (berths, node) = (cluster.place("berths", "TOP"), nodes[0]);
+    cluster.inject(Fault::BackUp(node))?;
+    cluster.commit(node, berths, 1)?;
+    cluster.run_for(millis(1000))?;
+    cluster.separate(nodes.clone(), everyone_but(TOP))?;
+    cluster.excuse_lost_entries(TOP);
+    put_disks_back(&mut cluster, &nodes)?;
+    cluster.run_for(millis(3000))?;
+    (10..20).try_for_each(|key| cluster.commit(node, berths, key).map(drop))?;
+    cluster.heal()?;
+    let stop = cluster.run_for(millis(3000)).expect_err("the site stops");
+    assert!(format!("{stop:?}").contains("has later data from this site"), "{stop:?}");
+    for holder in [MIDDLE, LOW] {
+        assert_eq!(keys(&cluster.scan(members(holder)[0], berths)), [1]);
+    }
+    Ok(())
+}
+
+/// Only `wrote` get row 7. They then start on empty disks.
+fn write_and_remove_disks(cluster: &mut Simulation, wrote: &[NodeId], stale: &[NodeId]) -> Script {
+    cluster.separate(stale.to_vec(), wrote.to_vec())?;
+    cluster.commit(wrote[0], cluster.place("notes", "TOP"), 7)?;
+    for &node in wrote {
+        cluster.inject(Fault::Kill(node))?;
+        cluster.inject(Fault::BackUp(node))?;
+        cluster.remove_disk(node);
+    }
+    cluster.inject(Fault::Mend(stale.to_vec(), wrote.to_vec()))?;
+    cluster.inject(Fault::Mend(wrote.to_vec(), stale.to_vec()))?;
+    wrote.iter().try_for_each(|&node| cluster.inject(Fault::Start(node, Return::Intact)))
+}
+
+fn put_disks_back(cluster: &mut Simulation, nodes: &[NodeId]) -> Script {
+    nodes.iter().try_for_each(|&node| cluster.inject(Fault::Kill(node)))?;
+    nodes.iter().for_each(|&node| cluster.roll_back(node));
+    nodes.iter().try_for_each(|&node| cluster.inject(Fault::Start(node, Return::Intact)))
+}
+
+#[track_caller]
+fn accept_loss(cluster: &mut Simulation, node: NodeId) -> Script {
+    let advice = cluster.status(node).unwrap().advice.expect("the site says why it waits");
+    let term = advice.split_once("--accept-loss ").expect(&advice).1.parse().unwrap();
+    cluster.inject(Fault::AcceptLoss(node, tidemark_core::Term(term)))?;
+    restart(cluster, &[node], Return::Intact)
 }
 
 #[test]

@@ -78,6 +78,9 @@ impl Replay {
 
     /// Takes in a segment's frames. Gives the segment back if it has none.
     fn read(&mut self, segment: Segment) -> Result<Option<Segment>, DiskError> {
+        if segment.is_cut_short {
+            return Err(corrupt(&segment.path, "has been cut short"));
+        }
         let contents = segment.read(0..segment.capacity)?;
         let (mut offset, mut has_frames) = (BLOCK_BYTES as u64, false);
         loop {

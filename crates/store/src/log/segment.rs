@@ -29,6 +29,8 @@ pub struct Segment {
     pub salt: u32,
     /// The file's length when it was opened. Writing below this changes none of the file system's own records.
     pub capacity: u64,
+    /// Whether the file is shorter than it was made. No crash does that, and frames may have gone with its end.
+    pub is_cut_short: bool,
     /// Where its last durable frame ends.
     pub frames_end: AtomicU64,
     pub path: PathBuf,
@@ -56,6 +58,7 @@ impl Segment {
             file.write_all_at(blocks.take(STEP_BYTES.min(bytes - offset) as usize), offset)?;
         }
         let header = header(number, RandomState::new().hash_one(number) as u32);
+        let header = [&header[..], &bytes.to_le_bytes(), &(!bytes).to_le_bytes()].concat();
         let block = blocks.take(BLOCK_BYTES);
         block[..header.len()].copy_from_slice(&header);
         file.write_all_at(block, 0)?;
@@ -66,9 +69,14 @@ impl Segment {
         let path = Self::path(folder, number);
         let file = open_direct(&path).at(&path)?;
         let capacity = file.metadata().at(&path)?.len();
-        let mut segment = Self { number, salt: 0, capacity, frames_end: AtomicU64::new(0), path, file };
+        let mut segment =
+            Self { number, salt: 0, capacity, is_cut_short: false, frames_end: AtomicU64::new(0), path, file };
         let block = segment.read(0..BLOCK_BYTES as u64)?;
         segment.salt = u32::from_le_bytes(*block.first_chunk().expect("a whole block was read"));
+        // After the header comes the length that the file was made with, and then its complement.
+        let (words, _) = block[header(number, 0).len()..].as_chunks();
+        let [made, complement] = [words[0], words[1]].map(u64::from_le_bytes);
+        segment.is_cut_short = made == !complement && capacity < made;
         match Self::has_header(&block, number, segment.salt) {
             true => Ok(segment),
             false => Err(corrupt(&segment.path, "has a damaged header")),

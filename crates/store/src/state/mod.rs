@@ -43,6 +43,8 @@ pub struct DiskStore {
     upkeep: Option<Upkeep>,
     database: Arc<Database>,
     quota: Quota,
+    /// Why it could be opened only for reading, if that was for lack of room.
+    no_room: Option<String>,
     /// Set once a snapshot has replaced this store.
     retired: OnceLock<Scratch>,
     _lock: Arc<FolderLock>,
@@ -53,12 +55,13 @@ impl DiskStore {
     ///
     /// After `Full`, make the same call again. Some seconds after there is room, it succeeds or gives `NeedsReopen`.
     pub fn write(&self, batch: &Batch) -> Result<(), DiskError> {
+        self.check_room()?;
         self.database.write(batch).map_err(|error| self.quota.reconsider(error))
     }
 
     /// Does the same if it can be done in memory, without waiting for anything. Says whether it was.
     pub fn try_write(&self, batch: &Batch) -> bool {
-        self.database.try_write(batch)
+        self.no_room.is_none() && self.database.try_write(batch)
     }
 
     /// Call this after writing the batch that carried the retention, with the open snapshots pinned.
@@ -70,6 +73,7 @@ impl DiskStore {
 
     /// Makes every batch so far durable, and returns the last one's index. May run beside `write`.
     pub fn flush(&self) -> Result<LogIndex, DiskError> {
+        self.check_room()?;
         self.database.flush().map_err(|error| self.quota.reconsider(error))
     }
 
@@ -102,6 +106,7 @@ impl DiskStore {
             upkeep: Some(upkeep),
             database,
             quota: Quota::new(path, budget),
+            no_room: None,
             retired: OnceLock::new(),
             _lock: lock,
         })
@@ -109,7 +114,28 @@ impl DiskStore {
 
     pub(crate) fn open_read_only(path: &Path, budget: &Budget, lock: Arc<FolderLock>) -> Result<Self, DiskError> {
         let database = Arc::new(Database::open(path, budget, Mode::Read)?);
-        Ok(Self { upkeep: None, database, quota: Quota::new(path, budget), retired: OnceLock::new(), _lock: lock })
+        Ok(Self {
+            upkeep: None,
+            database,
+            quota: Quota::new(path, budget),
+            no_room: None,
+            retired: OnceLock::new(),
+            _lock: lock,
+        })
+    }
+
+    /// Makes a store that is open for reading answer writes with `Full`, and once there is room with `NeedsReopen`.
+    pub(crate) fn awaiting_room(mut self, reason: String) -> Self {
+        self.no_room = Some(reason);
+        self
+    }
+
+    fn check_room(&self) -> Result<(), DiskError> {
+        match self.no_room.clone() {
+            Some(reason) if self.quota.finds_space() => Err(DiskError::NeedsReopen(reason)),
+            Some(reason) => Err(DiskError::Full(reason)),
+            None => Ok(()),
+        }
     }
 
     /// Flushes, and makes a new folder at `path` that shares this store's files.

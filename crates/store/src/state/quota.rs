@@ -41,7 +41,7 @@ impl Quota {
         }
     }
 
-    fn finds_space(&self) -> bool {
+    pub fn finds_space(&self) -> bool {
         let mut probed_at = self.probed_at.lock();
         if probed_at.is_some_and(|moment| moment.elapsed() < PROBE_INTERVAL) {
             return false;

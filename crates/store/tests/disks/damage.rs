@@ -6,7 +6,7 @@ use std::sync::LazyLock;
 use proptest::prelude::*;
 use proptest::sample::Index;
 use tidemark_core::{LogWrite, Part};
-use tidemark_store::DataFolder;
+use tidemark_store::{DataFolder, Identity};
 
 use crate::support::*;
 
@@ -137,5 +137,82 @@ fn a_manifest_record_of_the_wrong_type_is_corrupt_and_does_not_hang() {
     let (_, manifest) = files.iter_mut().find(|(path, _)| path.to_str().unwrap().contains("MANIFEST")).unwrap();
     let second_record = HEADER_BYTES + usize::from(u16::from_le_bytes([manifest[4], manifest[5]]));
     manifest[second_record + HEADER_BYTES - 1] ^= 4;
+    assert_eq!(survey(&files), None);
+}
+
+/// A folder whose store has been flushed after every 15 of 30 entries, and whose log starts after `trimmed`.
+fn folder_of(identity: &Identity, trimmed: u64) -> Files {
+    let path = tempfile::tempdir().unwrap();
+    let folder = DataFolder::open(path.path(), identity, MEMORY_BYTES).unwrap();
+    for index in 1..=30 {
+        folder.log().write(&[numbered_entry(index)]).unwrap();
+        folder.store().write(&numbered_batch(index)).unwrap();
+        if index % 15 == 0 {
+            folder.store().flush().unwrap();
+        }
+    }
+    folder.log().write(&[LogWrite { trim: Some(id(1, trimmed)), ..numbered_entry(31) }]).unwrap();
+    drop(folder);
+    read_files(path.path())
+}
+
+fn lone_identity() -> Identity {
+    let mut identity = identity();
+    identity.placement.sites[0].1 = 1;
+    identity
+}
+
+#[test]
+fn a_manifest_that_passes_for_an_older_one_costs_no_file_that_the_log_cannot_make_again() {
+    for identity in [lone_identity(), identity()] {
+        let sound = folder_of(&identity, 30);
+        let manifest = sound.keys().rfind(|path| path.to_str().unwrap().contains("MANIFEST")).unwrap();
+        let (mut start, mut refusals) = (0, 0);
+        while let Some(&[low, high]) = sound[manifest].get(start + 4..start + 6) {
+            let mut files = sound.clone();
+            files.get_mut(manifest).unwrap()[start + 5] ^= 0x40;
+            let path = write_files(&files);
+            match DataFolder::open(path.path(), &identity, MEMORY_BYTES) {
+                Ok(folder) => assert_eq!(folder.store().applied().0, 30, "at byte {start}"),
+                Err(error) => {
+                    assert!(error.is_corrupt(), "{error}");
+                    let after = read_files(path.path());
+                    let mut store = files.iter().filter(|(path, _)| path.starts_with("store-1"));
+                    assert!(store.all(|(path, bytes)| after.get(path) == Some(bytes)), "at byte {start}");
+                    refusals += 1;
+                }
+            }
+            start += 7 + usize::from(u16::from_le_bytes([low, high]));
+        }
+        assert!(refusals > 0);
+    }
+}
+
+#[test]
+fn a_sites_only_node_does_not_open_a_log_that_is_behind_its_store() {
+    for (identity, is_alone) in [(lone_identity(), true), (identity(), false)] {
+        let path = write_files(&folder_of(&identity, 10));
+        let open = || DataFolder::open(path.path(), &identity, MEMORY_BYTES);
+        open().unwrap().store().write(&numbered_batch(31)).unwrap();
+        open().unwrap().store().write(&numbered_batch(32)).unwrap();
+        assert_eq!(open().is_err_and(|error| error.to_string().contains("ends at 31")), is_alone);
+    }
+}
+
+#[test]
+fn a_segment_that_is_shorter_than_it_was_made_is_no_torn_write() {
+    let path = tempfile::tempdir().unwrap();
+    let folder = open(path.path());
+    // The first segment grows as it is written. The second is made whole, in the background.
+    let second = path.path().join("raft-log/000000000002.segment");
+    let has = |index| {
+        let data = &numbered_entry(index).entries[0].data;
+        std::fs::read(&second).ok()?.windows(data.len()).position(|window| window == data)
+    };
+    let offset = (1..).find_map(|index| folder.log().write(&[numbered_entry(index)]).map(|()| has(index)).unwrap());
+    drop(folder);
+    let mut files = read_files(path.path());
+    files.get_mut(second.strip_prefix(path.path()).unwrap()).unwrap().truncate(offset.unwrap());
+    files.retain(|path, _| !path.ends_with("000000000003.segment"));
     assert_eq!(survey(&files), None);
 }

@@ -136,3 +136,37 @@ fn a_store_is_set_aside_without_the_log_whether_or_not_it_is_open() {
     std::fs::rename(path.join("damaged-store-1"), path.join("store-4")).unwrap();
     assert_eq!(check_numbered(&open(path)), Ok((1, 1)));
 }
+
+#[test]
+fn a_site_keeps_its_number_of_nodes_whatever_the_placements_number() {
+    let path = tempfile::tempdir().unwrap();
+    open(path.path());
+    let mut later = identity();
+    later.placement.number = 1;
+    DataFolder::open(path.path(), &later, MEMORY_BYTES).unwrap();
+    later.placement.sites[0].1 = 1;
+    assert!(refusal(path.path(), &later).starts_with("was made for a site of 3 nodes, and the cluster file lists 1"));
+}
+
+#[test]
+fn another_clusters_folder_is_foreign_and_shows_nothing_once_it_is_set_aside() {
+    let path = tempfile::tempdir().unwrap();
+    let path = path.path();
+    open(path).log().write(&[numbered_entry(1)]).unwrap();
+    assert!(refusal(path, &Identity { cluster: None, ..identity() }).contains("names none"));
+    let (other, before) = (Identity { cluster: Some("other".into()), ..identity() }, read_files(path));
+    assert!(DataFolder::open(path, &other, MEMORY_BYTES).is_err_and(|error| error.is_foreign()));
+    assert!(read_files(path) == before);
+    DataFolder::set_aside(path, &other, Part::Everything).unwrap();
+    let lost = DataFolder::open(path, &other, MEMORY_BYTES).unwrap().lost_logs().unwrap();
+    assert_eq!(lost, [tidemark_core::LostLog { is_foreign: true, ..Default::default() }]);
+}
+
+#[test]
+fn a_folder_in_format_6_is_refused_and_left_as_it_is() {
+    let json = r#"{"format": 6, "identity": {"node": "SGSIN-1"}}"#;
+    let text = format!("{json}\ncrc32 {:08x}\n", crc32fast::hash(json.as_bytes()));
+    let path = write_files(&[("tidemark-identity".into(), text.into_bytes())].into());
+    assert!(refusal(path.path(), &identity()).starts_with("has data in format 6, from an earlier release"));
+    assert!(DataFolder::check_identity(path.path(), &identity()).is_err());
+}

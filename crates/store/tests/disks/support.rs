@@ -16,7 +16,11 @@ pub const TABLE: Fragment = Fragment { table: TableId { layout: LayoutId::PRIVAT
 
 pub fn identity() -> Identity {
     let sites = vec![("SGSIN".into(), 3), ("NLRTM".into(), 3)];
-    Identity { node: "SGSIN-1".into(), placement: PlacementSpec { sites, ..Default::default() } }
+    Identity {
+        cluster: Some("ours".into()),
+        node: "SGSIN-1".into(),
+        placement: PlacementSpec { sites, ..Default::default() },
+    }
 }
 
 pub fn try_open(path: &Path) -> Result<DataFolder, OpenError> {

@@ -4,17 +4,21 @@ use std::fs::{self, Permissions};
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 use tidemark_plan::Cluster;
 use tidemark_server::{AUTHORITY_FILE, Authority, Secrets, private_files};
 
-use crate::local::{Folder, Lock, Wanted, refuse_earlier_release};
+use crate::local::{Folder, Lock, Wanted, new_cluster_id, refuse_earlier_release};
 use crate::out_folder;
 use crate::output::say;
 use crate::source::Source;
 use crate::survey::{Member, Roster};
+
+const DATA_DIR_DEFAULT: &str = "/var/lib/tidemark";
+/// All that `authority` holds. None of it can be made again for a cluster that is running.
+const HOME_FILES: [&str; 5] = [AUTHORITY_FILE, "authority.key", "secrets.toml", "cluster.toml", "flags.json"];
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -67,8 +71,22 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     let home = out.join("authority");
     let is_empty = out_folder::is_missing_or_empty(out);
     ensure!(is_empty || home.exists(), "{shown} holds other files, or has lost `authority`; give a new folder");
-    let cluster = resolve(&Source::read(&arguments.cluster)?, &home.join("cluster.toml"))?;
+    let mut cluster = resolve(&Source::read(&arguments.cluster)?, &home.join("cluster.toml"))?;
+    if let Some(file) = missing_file(&home).filter(|_| !is_empty) {
+        bail!(
+            "{} is missing, and a new one would not be the running cluster's. Nothing has been changed. Put it back, \
+             or deploy the operator's resolved-cluster.toml into a new folder and restart all nodes together",
+            file.display()
+        );
+    }
     let flags = arguments.flags.or_remembered(&home.join("flags.json"))?;
+    ensure!(
+        !is_empty || cluster.id.is_none() || flags.data_dir.is_some(),
+        "{} is of a cluster that exists, and a new folder does not know where its nodes keep their data; give --data-dir \
+         (it was {DATA_DIR_DEFAULT}, unless you chose another). For a new cluster, remove [ids] from the file",
+        arguments.cluster.display()
+    );
+    cluster.id.get_or_insert_with(new_cluster_id);
     // Nothing is written for a file that lacks addresses.
     Roster::new(cluster.clone(), Secrets::generate(), None)?;
 
@@ -94,9 +112,15 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     Ok(())
 }
 
-/// Whether `out` is the folder that `deploy` wrote for the cluster of `roster`.
+/// Whether `out` is the folder that `deploy` wrote for the cluster of `roster`, and has lost nothing.
 pub fn is_home_of(out: &Path, roster: &Roster) -> bool {
-    Secrets::load(&out.join("authority/secrets.toml")).is_ok_and(|it| it.admin_token == roster.secrets.admin_token)
+    let home = out.join("authority");
+    missing_file(&home).is_none()
+        && Secrets::load(&home.join("secrets.toml")).is_ok_and(|it| it.admin_token == roster.secrets.admin_token)
+}
+
+fn missing_file(home: &Path) -> Option<PathBuf> {
+    HOME_FILES.iter().map(|name| home.join(name)).find(|file| !file.exists())
 }
 
 /// Records in `out` that the cluster is changing to `cluster`. The `renewed` nodes get whole folders, and the others the file.
@@ -132,6 +156,7 @@ fn resolve(source: &Source, earlier_file: &Path) -> anyhow::Result<Cluster> {
     }
     let (earlier, mut cluster) = (Source::read(earlier_file)?.cluster()?, source.cluster()?);
     refuse_earlier_release(&earlier, earlier_file.display())?;
+    ensure!(cluster.id.is_none() || cluster.id == earlier.id, "{} is of another cluster", source.name);
     let advice = "changes the sites, their order, the groups or the copies, so the nodes would refuse their data; \
                   change a running cluster with `tidemark apply`, or give a new folder for a new one. If it has been \
                   applied, give the resolved-cluster.toml from the operator's folder";
@@ -140,7 +165,7 @@ fn resolve(source: &Source, earlier_file: &Path) -> anyhow::Result<Cluster> {
         let cluster = Wanted::new(source)?.into_cluster();
         let [old, new] = [&earlier, &cluster].map(|it| tidemark_plan::plan(it).plan.placement.spec().clone());
         ensure!(old.may_be_of_one_cluster_with(&new), "{} is of another cluster", source.name);
-        return Ok(cluster);
+        return Ok(Cluster { id: earlier.id, ..cluster });
     }
     let is_known = |site: &tidemark_plan::Site| earlier.site(&site.name).is_some();
     ensure!(
@@ -168,7 +193,7 @@ fn write_node(
     authority.issue(&folder.join("tls"), &member.name, &member.hosts())?;
 
     let (name, memory) = (&member.name, flags.memory.unwrap_or(4096));
-    let data_dir = flags.data_dir.as_deref().unwrap_or(Path::new("/var/lib/tidemark"));
+    let data_dir = flags.data_dir.as_deref().unwrap_or(Path::new(DATA_DIR_DEFAULT));
     let data = format!("'{}'", data_dir.join(name).to_string_lossy().replace('\'', "'\\''"));
     let faults = if flags.injects_faults() { r#" --inject-faults "$data.faults.json""# } else { "" };
     let script = format!(

@@ -7,7 +7,8 @@ use std::net::IpAddr;
 
 use anyhow::{bail, ensure};
 use tidemark_base::PlacementSpec;
-use tidemark_plan::{Address, Cluster, NodeAddresses, Nodes, plan};
+use tidemark_plan::{Address, Cluster, NodeAddresses, Nodes, Site, plan};
+use tidemark_server::{DataFolder, Identity};
 
 use crate::local::Folder;
 use crate::local::ports::{Reservation, reserve};
@@ -62,7 +63,11 @@ impl Wanted {
             refuse_earlier_release(old, folder)?;
             self.keep_ids_of(old);
             self.check_placement(old, folder)?;
+        } else if !folder.nodes().exists() || self.cluster.id.is_none() {
+            // Even from a copy of another folder's file, this is a new cluster.
+            self.cluster.id = Some(new_cluster_id());
         }
+        self.check_data_folders(folder, old.is_some())?;
         for site in &mut self.cluster.sites {
             if is_on_loopback(&site.nodes) {
                 continue;
@@ -75,6 +80,22 @@ impl Wanted {
         }
         let reservation = fill_in_ports(&mut self.cluster, folder)?;
         Ok((self.cluster, reservation))
+    }
+
+    /// The nodes would refuse too, but only after the folder's cluster file had been rewritten.
+    fn check_data_folders(&self, folder: &Folder, is_id_recorded: bool) -> anyhow::Result<()> {
+        let names =
+            |site: &Site| Vec::from_iter((1..=site.nodes.count()).map(|number| format!("{}-{number}", site.name)));
+        for node in self.cluster.sites.iter().flat_map(names) {
+            let path = folder.nodes().join(&node);
+            let identity = Identity { cluster: self.cluster.id.clone(), node, placement: self.placement.clone() };
+            match DataFolder::check_identity(&path, &identity) {
+                // Its node sets the data aside.
+                Err(error) if error.is_foreign() && is_id_recorded => {}
+                checked => checked?,
+            }
+        }
+        Ok(())
     }
 
     fn check_placement(&self, old: &Cluster, folder: &Folder) -> anyhow::Result<()> {
@@ -99,11 +120,15 @@ impl Wanted {
     }
 }
 
-/// A recorded cluster file without ids is from before the formats changed. The nodes would refuse its data too, but by
+pub fn new_cluster_id() -> String {
+    hex::encode(rand::random::<[u8; 12]>())
+}
+
+/// A recorded cluster file without an id is from before the formats changed. The nodes would refuse its data too, but by
 /// then the file would have been rewritten, and the release that can still read that data could not read the file.
 pub fn refuse_earlier_release(recorded: &Cluster, folder: impl Display) -> anyhow::Result<()> {
     ensure!(
-        !recorded.ids.owners.is_empty(),
+        recorded.id.is_some(),
         "{folder} was made by an earlier release, whose data this one cannot read. Nothing has been changed.\n\
          To keep the data, start the cluster with the release that made it and run its `tidemark backup`; then start a \
          new cluster in another folder with this release, and run `tidemark restore`."

@@ -143,6 +143,7 @@ impl Contact {
             reseed: inbox.reseed,
             gap: for_leader(self.gap),
             relayed: for_leader(self.relayed),
+            tenure: pending.inbox(site).tenure,
         };
         let doubt = heard.at.since(host.majority_at);
         Some(Reply { term: heard.term, echo: (heard.sent, host.now.since(heard.at)), doubt, progress })

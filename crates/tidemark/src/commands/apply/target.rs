@@ -32,6 +32,7 @@ impl Target {
         let is_retiring = in_force.placement.spec().loss.is_some()
             || in_force.placement.sites().any(|site| in_force.placement.is_retired(site));
         ensure!(!is_retiring && aim.loss.is_none(), "a retirement is unfinished; run `tidemark retire` again first");
+        cluster.id.clone_from(&roster.cluster.id);
         cluster.ids = standing.aim.placement.spec().ids.clone();
         keep_ids_of_folder(&mut cluster.ids, &roster.cluster.ids);
         cluster.ids.assign_later_groups(cluster.groups.keys());
