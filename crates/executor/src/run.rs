@@ -115,7 +115,7 @@ impl Run<'_> {
             return Err(errors::read_only(verb).into());
         }
         rights::check(&call.statement, self.rights)?;
-        tidemark_sql::set_search_path(call.search_path(), access);
+        self.engine.set_search_path(call.search_path(), context.session.user.as_deref(), access)?;
         access.spend(u32::try_from(call.bytes() / BYTES_PER_UNIT).unwrap_or(u32::MAX))?;
         let caller = Caller { rows_max: call.rows_max, draws: Some(draws), grantee, level: Some(self.rights.level) };
         // The node that read the values may have had an older schema. A statement that does not compile fails below.

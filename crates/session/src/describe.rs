@@ -24,6 +24,8 @@ pub struct Describe {
     pub statement: Arc<Statement>,
     pub identity: Option<Arc<Identity>>,
     pub search_path: Option<String>,
+    /// None is the founder.
+    pub role: Option<String>,
     /// The open transaction's own DDL, which the statement must see.
     pub schema_changes: Option<Program>,
     /// Set by the job. The DDL may need the rows that the transaction has written.
@@ -121,7 +123,7 @@ impl Describe {
                 }
             };
         }
-        tidemark_sql::set_search_path(self.search_path.as_deref(), access);
+        attempt.shared.executor.engine.set_search_path(self.search_path.as_deref(), self.role.as_deref(), access)?;
         let (engine, Statement { text, parameters, .. }) = (&attempt.shared.executor.engine, &*self.statement);
         Error::apart(catch_panic(|| engine.describe(text, parameters, &mut Guard::reading(access))))
     }

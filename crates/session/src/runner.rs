@@ -332,6 +332,12 @@ impl<H: Host> Runner<H> {
         }
     }
 
+    pub fn is_administrator(&self) -> bool {
+        let rights = || self.peek(|access| Error::apart(rights_of(self.identity.as_deref(), access)));
+        self.identity.is_none()
+            || matches!(rights(), Some(Ok(Ok(rights))) if rights.level == tidemark_sql::Group::Administrator)
+    }
+
     fn may_write(&self) -> bool {
         let rights = self.peek(|access| Error::apart(rights_of(self.identity.as_deref(), access)));
         matches!(rights, Some(Ok(Ok(rights))) if rights.may_write())

@@ -9,8 +9,8 @@ use tidemark_base::Position;
 use tidemark_core::Freshness;
 pub use tidemark_sql::setting::{KNOWN, parse_bool, unrecognized};
 use tidemark_sql::setting::{
-    Kind, Known, TEXT_KEYS_NAME_OWNERS, TRUST_EXISTING_ROWS, USE_UNACCEPTED_ROWS, changed, known, parse_duration,
-    show_duration,
+    Kind, Known, RESTORING, TEXT_KEYS_NAME_OWNERS, TRUST_EXISTING_ROWS, USE_UNACCEPTED_ROWS, changed, known,
+    parse_duration, show_duration,
 };
 use tidemark_sql::{Column, SettingCall};
 use tidemark_value::{ChangedSettings, Result, SqlError, Type, sqlstate};
@@ -52,6 +52,11 @@ const SEVERITIES: [&str; 5] = ["log", "notice", "warning", "error", "info"];
 impl NoticeLevel {
     fn of(severity: &str) -> Self {
         Self(SEVERITIES.iter().position(|known| known.eq_ignore_ascii_case(severity)))
+    }
+
+    /// As a level, `info` lies between `log` and `notice`.
+    fn wanted(setting: &str) -> Self {
+        Self::of(if setting.eq_ignore_ascii_case("info") { "notice" } else { setting })
     }
 
     pub fn shows(self, severity: &str) -> bool {
@@ -120,17 +125,21 @@ impl Settings {
                 self.has_iso_intervals = style == 1;
             }
             "client_min_messages" => {
-                self.set_other(name, value).map(|()| self.notice_level = NoticeLevel::of(value))?
+                self.set_other(name, value).map(|()| self.notice_level = NoticeLevel::wanted(value))?
+            }
+            // Any positive number asks for the shortest text that reads back exactly.
+            "extra_float_digits" if value.trim().parse::<i32>().is_ok_and(|digits| digits < 1) => {
+                return Err(SqlError::unsupported("extra_float_digits below 1", "Use round()."));
             }
             "check_function_bodies" => self.set_other(name, &show_bool(parse_bool(name, value)?))?,
-            TEXT_KEYS_NAME_OWNERS | TRUST_EXISTING_ROWS | USE_UNACCEPTED_ROWS => {
+            RESTORING | TEXT_KEYS_NAME_OWNERS | TRUST_EXISTING_ROWS | USE_UNACCEPTED_ROWS => {
                 let value = given.map(|value| parse_bool(name, value)).transpose()?;
                 self.set_other(name, &value.map(show_bool).unwrap_or_default())?
             }
             _ => self.set_other(name, value)?,
         }
         if !name.starts_with("tidemark.")
-            || [TEXT_KEYS_NAME_OWNERS, TRUST_EXISTING_ROWS, USE_UNACCEPTED_ROWS].contains(&name)
+            || [RESTORING, TEXT_KEYS_NAME_OWNERS, TRUST_EXISTING_ROWS, USE_UNACCEPTED_ROWS].contains(&name)
         {
             self.note_change(name);
         }

@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use quick_cache::sync::Cache;
 use quick_cache::{Equivalent, OptionsBuilder, Weighter};
-use tidemark_base::Access;
+use tidemark_base::{Access, Stop};
 use tidemark_value::{Context, Type, Value};
 
 use crate::catalog::{Catalog, Dependency};
@@ -64,6 +64,17 @@ impl Engine {
     /// The founder is the administrator who is not in the catalog: no role may have that name.
     pub fn with_founder(founder: &str) -> Self {
         Self { plans: cache(), routines: cache(), founder: founder.to_owned() }
+    }
+
+    /// Sets the search path for the statements that follow on this `access`. No `role` is the founder.
+    #[inline]
+    pub fn set_search_path(
+        &self,
+        setting: Option<&str>,
+        role: Option<&str>,
+        access: &mut dyn Access,
+    ) -> Result<(), Stop> {
+        crate::catalog::set_session_search_path(setting, role.unwrap_or(&self.founder), access)
     }
 
     /// Compiles one statement, or finds its plan. A parameter that is `Unknown` in `declared`, or past its end, has
@@ -180,6 +191,7 @@ impl Engine {
         while let Some(callee) = reached.get(routines.len()) {
             let routine = self.routine(callee, access)?;
             unit.dependencies.extend_from_slice(&routine.unit.dependencies);
+            unit.shows_intervals |= routine.unit.shows_intervals;
             unit.writes |= routine.unit.writes;
             unit.draws |= routine.unit.draws;
             unit.locks_rows |= routine.unit.locks_rows;
@@ -202,6 +214,7 @@ impl Engine {
             description,
             action,
             frame_slots,
+            shows_intervals: unit.shows_intervals,
             links,
             routines,
             dependencies,

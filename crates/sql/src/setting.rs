@@ -38,6 +38,9 @@ pub const TEXT_KEYS_NAME_OWNERS: &str = "tidemark.text_keys_name_owners";
 /// While it is on, a new foreign key counts as valid without a look at the rows. A restore uses it.
 pub const TRUST_EXISTING_ROWS: &str = "tidemark.trust_existing_rows";
 
+/// While it is on, DDL accepts what earlier releases accepted and their backups may therefore hold, such as two primary keys of one name.
+pub const RESTORING: &str = "tidemark.restoring";
+
 /// While it is on, an administrator may write, and so mend, the rows of a lost site that have yet to be accepted.
 pub const USE_UNACCEPTED_ROWS: &str = "tidemark.use_unaccepted_rows";
 
@@ -89,7 +92,7 @@ pub const KNOWN: &[Known] = &[
     reported("in_hot_standby", Kind::Constant("off")),
     reported("integer_datetimes", Kind::Constant("on")),
     reported("IntervalStyle", Kind::Field("postgres")),
-    reported("is_superuser", Kind::Constant("off")),
+    reported("is_superuser", Kind::Session),
     quiet("jit", Kind::Free("off")),
     quiet("lc_collate", Kind::Constant("C")),
     quiet("lc_ctype", Kind::Constant("C")),
@@ -108,6 +111,9 @@ pub const KNOWN: &[Known] = &[
     quiet("max_prepared_transactions", Kind::Constant("0")),
     quiet("password_encryption", Kind::OneOf(&["scram-sha-256"])),
     quiet("plan_cache_mode", Kind::Free("auto")),
+    quiet("plpgsql.check_asserts", ON),
+    quiet("plpgsql.extra_errors", Kind::OneOf(&["none"])),
+    quiet("plpgsql.variable_conflict", Kind::OneOf(&["error"])),
     quiet("quote_all_identifiers", OFF),
     quiet("random_page_cost", Kind::Free("4")),
     quiet("role", Kind::Constant("none")),
@@ -131,6 +137,7 @@ pub const KNOWN: &[Known] = &[
     quiet("tidemark.max_lag", Kind::Field("")),
     quiet("tidemark.position", Kind::Session),
     quiet("tidemark.request_id", Kind::Field("")),
+    quiet(RESTORING, Kind::Free("")),
     quiet("tidemark.site", Kind::Session),
     quiet(TEXT_KEYS_NAME_OWNERS, Kind::Free("")),
     quiet(TRUST_EXISTING_ROWS, Kind::Free("")),

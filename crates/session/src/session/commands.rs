@@ -269,6 +269,7 @@ impl<H: Host> Session<H> {
         let location = &self.runner.location;
         match name {
             "tidemark.site" => Some(location.plan.placement.site_name(location.site).to_owned()),
+            "is_superuser" => Some(settings::show_bool(self.runner.is_administrator())),
             "session_authorization" => Some(self.user.clone()),
             "transaction_read_only" => {
                 Some(settings::show_bool(self.block.is_read_only(self.settings.default_read_only)))

@@ -280,6 +280,7 @@ impl<H: Host> Session<H> {
             statement,
             identity: self.runner.identity.clone(),
             search_path: self.settings.search_path().map(str::to_owned),
+            role: self.runner.identity.as_ref().map(|identity| identity.name.clone()),
             request: ReadRequest {
                 began,
                 freshness: Freshness::default(),

@@ -321,8 +321,11 @@ impl<H: Host> Session<H> {
     fn may_write(&self, call: &Call) -> bool {
         let (engine, statement) = (&self.runner.shared.executor.engine, &*call.statement);
         let is_read = |access: &mut dyn Access| {
-            tidemark_sql::set_search_path(self.settings.search_path(), access);
-            let describe = || engine.describe(&statement.text, &statement.parameters, access);
+            let describe = || {
+                let role = self.runner.identity.as_ref().map(|identity| identity.name.as_str());
+                engine.set_search_path(self.settings.search_path(), role, access)?;
+                engine.describe(&statement.text, &statement.parameters, access)
+            };
             catch_panic(describe).is_ok_and(|description| !description.can_write)
         };
         statement.text.len() > INLINE_BYTES_MAX || self.runner.peek(is_read) != Some(true)

@@ -252,7 +252,7 @@ fn classify<'a, Statements: Iterator<Item = &'a Arc<Statement>>>(
         let grantee = rights.clone().map_or(Ok(None), |rights| grantee_of(identity, rights, access));
         let grantee = Error::apart(grantee)?.ok().flatten();
         let (access, mut draws) = (&mut Guard::reading(access), false);
-        tidemark_sql::set_search_path(search_path, access);
+        engine.set_search_path(search_path, identity.map(|identity| identity.name.as_str()), access)?;
         for Statement { text, parameters, .. } in to_compile().map(|statement| &**statement) {
             let description = Error::apart(catch_panic(|| {
                 grantee.iter().try_for_each(|grantee| engine.check_privileges(text, parameters, grantee, access))?;

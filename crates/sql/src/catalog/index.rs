@@ -42,12 +42,47 @@ pub struct Index {
     /// Makes it the validation of a rule. It then has no entries, and only its owners' progress.
     #[n(7)]
     pub rule: Option<RowRule>,
+    /// For each of `columns`, unless none was declared with more than its name. This is only shown.
+    #[cbor(n(8), default)]
+    pub styles: Vec<ColumnStyle>,
     /// Set by the compiler while some part that this site holds is not built. The planner then does without the index.
     #[cbor(skip)]
     pub is_unbuilt: bool,
     /// Set by the compiler on a retired index, in the table that a write works with.
     #[cbor(skip)]
     pub is_retired: bool,
+}
+
+/// What may follow a column in `CREATE INDEX`. An index is read either way, and the order in which it is kept changes no answer.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Encode, Decode)]
+pub struct ColumnStyle {
+    #[n(0)]
+    pub class: Option<String>,
+    #[n(1)]
+    pub is_descending: bool,
+    #[n(2)]
+    pub has_nulls_first: bool,
+}
+
+impl ColumnStyle {
+    /// Under the collation "C", these order text as the usual classes do.
+    pub const CLASSES: [&str; 3] = ["text_pattern_ops", "varchar_pattern_ops", "bpchar_pattern_ops"];
+
+    /// The columns of an index, by their `names`, as `CREATE INDEX` has them.
+    pub fn list<'name>(names: impl IntoIterator<Item = &'name str>, styles: &[Self]) -> String {
+        let column = |(at, name)| super::quoted(name) + &styles.get(at).map(Self::clauses).unwrap_or_default();
+        Vec::from_iter(names.into_iter().enumerate().map(column)).join(", ")
+    }
+
+    fn clauses(&self) -> String {
+        let order = match (self.is_descending, self.has_nulls_first) {
+            (false, false) => "",
+            (false, true) => " NULLS FIRST",
+            (true, false) => " DESC NULLS LAST",
+            (true, true) => " DESC",
+        };
+        self.class.as_ref().map_or(String::new(), |class| format!(" {class}")) + order
+    }
 }
 
 /// A condition that every row must meet, or leave NULL.
@@ -95,6 +130,7 @@ impl Index {
             width,
             always_built: false,
             rule: None,
+            styles: vec![],
             is_unbuilt: false,
             is_retired: false,
         }

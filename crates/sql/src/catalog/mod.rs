@@ -23,12 +23,12 @@ pub use dependency::Dependency;
 pub use foreign_key::{Deferral, ForeignKey, ReferenceRules, ReferentialAction};
 pub use function::{Argument, Function, Language, Signature, signature};
 pub use grants::{EVERY_ROLE, Grants, Privilege};
-pub use index::{Index, IndexEntry, RowRule};
+pub use index::{ColumnStyle, Index, IndexEntry, RowRule};
 pub use layout::summarize;
 use minicbor::{Decode, Encode};
 pub use names::{
     NEWER_KEYWORDS, PUBLIC, full_name, identifiers, literal, name_beside, own_name, parse_name, quoted,
-    replace_search_path, search_path, set_search_path, shown_name, split_name, written_name,
+    replace_search_path, search_path, set_session_search_path, shown_name, split_name, written_name,
 };
 pub use objects::{Namespace, View};
 pub use sequence::{Block, Counter, Sequence, Series};
@@ -43,6 +43,9 @@ use crate::syntax::tree::{Name, TypeName};
 const TABLE: u8 = b't';
 const FUNCTIONS: u8 = b'f';
 const INDEX: u8 = b'i';
+/// The name of a primary key that rows are stored by, and that therefore has no index. The entry counts only while its table has
+/// such a key.
+const STORED_KEY: u8 = b'p';
 const SEQUENCE: u8 = b'q';
 const VIEW: u8 = b'w';
 const SCHEMA: u8 = b'n';
@@ -63,6 +66,8 @@ pub struct Catalog<'run> {
     pub fixed_search_path: Option<Option<String>>,
     /// Roughly the memory of the tables that have been looked up. A plan keeps one for each mention.
     pub decoded_bytes: usize,
+    /// See [`crate::setting::RESTORING`].
+    pub is_restoring: bool,
 }
 
 /// What a row of the catalog holds.
@@ -97,7 +102,7 @@ enum Entry {
 
 impl<'run> Catalog<'run> {
     pub fn new(access: &'run mut dyn Access) -> Self {
-        Self { access, dependencies: BTreeSet::new(), fixed_search_path: None, decoded_bytes: 0 }
+        Self { access, dependencies: BTreeSet::new(), fixed_search_path: None, decoded_bytes: 0, is_restoring: false }
     }
 
     pub fn table(&mut self, name: &str) -> Result<Option<Arc<Table>>> {
@@ -110,20 +115,35 @@ impl<'run> Catalog<'run> {
     /// The table that has this index.
     pub fn indexed_table(&mut self, index: &str) -> Result<Option<Arc<Table>>> {
         match self.read(key(INDEX, index))? {
-            None => Ok(None),
+            None => self.keyed_table(index),
             Some(Entry::Index(table)) => self.table(&table),
             Some(_) => Err(unreadable().into()),
         }
     }
 
-    /// Whether a table, an index, a view or a sequence has this name.
+    /// The table whose rows are stored by the primary key of this name.
+    fn keyed_table(&mut self, name: &str) -> Result<Option<Arc<Table>>> {
+        let Some(Entry::Index(table)) = self.read(key(STORED_KEY, name))? else { return Ok(None) };
+        Ok(self.table(&table)?.filter(|table| table.stored_key_name().as_deref() == Some(name)))
+    }
+
+    /// Whether a table, an index, a primary key, a view or a sequence has this name.
     pub fn is_taken(&mut self, name: &str) -> Result<bool> {
         for kind in [TABLE, INDEX, VIEW, SEQUENCE] {
             if self.read_row(key(kind, name))?.is_some() {
                 return Ok(true);
             }
         }
-        Ok(false)
+        Ok(!self.is_restoring && self.keyed_table(name)?.is_some())
+    }
+
+    /// The number that the table, view or sequence of this name keeps for life.
+    pub fn serial_of(&mut self, name: &str) -> Result<Option<u32>> {
+        Ok(match self.table(name)? {
+            Some(table) => Some(table.oid_serial()),
+            None if let Some(view) = self.view(name)? => Some(view.serial),
+            None => self.sequence(name)?.map(|sequence| sequence.serial),
+        })
     }
 
     /// The names of the tables, views, sequences and functions that have been looked up and found, in order.
@@ -190,9 +210,27 @@ impl<'run> Catalog<'run> {
     }
 
     pub fn put_table(&mut self, table: Table) -> Result<(), Stop> {
+        if let Some(name) = table.stored_key_name()
+            && !self.has_key_entry(&name, &table.name)?
+        {
+            self.write(key(STORED_KEY, &name), &Entry::Index(table.name.clone()))?;
+        }
         let mut absent = Vec::new();
         table.absent.iter().for_each(|value| row::encode(value, &mut absent));
         self.write(key(TABLE, &table.name), &Entry::Table { table: Box::new(table), absent })
+    }
+
+    /// Forgets the name of the primary key that the rows of `table` are stored by, if there is one.
+    pub fn free_key_name(&mut self, table: &Table) -> Result<(), Stop> {
+        match table.stored_key_name() {
+            Some(name) if self.has_key_entry(&name, &table.name)? => self.access.delete(key(STORED_KEY, &name)),
+            _ => Ok(()),
+        }
+    }
+
+    fn has_key_entry(&mut self, name: &str, table: &str) -> Result<bool, Stop> {
+        let entry = encoding::encode(&Entry::Index(table.to_owned()));
+        Ok(self.access.get(&key(STORED_KEY, name))?.is_some_and(|row| row.value == entry))
     }
 
     /// Takes the name. The index itself is part of its table's entry.
@@ -229,6 +267,7 @@ impl<'run> Catalog<'run> {
             self.free_name(index)?;
             self.discard_rows(index.id)?;
         }
+        self.free_key_name(table)?;
         self.access.delete(key(TABLE, &table.name))?;
         self.discard_rows(table.id)
     }
@@ -238,15 +277,15 @@ impl<'run> Catalog<'run> {
         self.access.delete(key(TABLE, name))
     }
 
-    /// The functions that `name` means, which are those of the first schema that has any.
+    /// The functions that `name` may mean. One hides those of later schemas that take the same types.
     pub fn functions_written_as(&mut self, name: &Name) -> Result<Vec<Function>> {
+        let mut all: Vec<Function> = Vec::new();
         for candidate in self.candidates(name) {
-            let functions = self.functions(&candidate)?;
-            if !functions.is_empty() {
-                return Ok(functions);
-            }
+            let mut functions = self.functions(&candidate)?;
+            functions.retain(|function| all.iter().all(|earlier| earlier.input_types() != function.input_types()));
+            all.extend(functions);
         }
-        Ok(vec![])
+        Ok(all)
     }
 
     pub fn put_functions(&mut self, name: &str, functions: Vec<Function>) -> Result<(), Stop> {
@@ -338,7 +377,7 @@ pub fn resolve_type(written: &TypeName) -> Checked<(Type, Modifier)> {
 pub fn describe_entry(rest: &[u8]) -> String {
     match rest {
         [TABLE, name @ .., 0] => format!("table {}", String::from_utf8_lossy(name)),
-        [INDEX, name @ .., 0] => format!("index {}", String::from_utf8_lossy(name)),
+        [INDEX | STORED_KEY, name @ .., 0] => format!("index {}", String::from_utf8_lossy(name)),
         [FUNCTIONS, name @ .., 0] => format!("function {}", String::from_utf8_lossy(name)),
         [SEQUENCE, name @ .., 0] => format!("sequence {}", String::from_utf8_lossy(name)),
         [VIEW, name @ .., 0] => format!("view {}", String::from_utf8_lossy(name)),

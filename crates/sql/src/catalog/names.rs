@@ -4,15 +4,18 @@
 //! name has a dot. A schema's name has none, so the first dot always divides the two.
 
 use bytes::Bytes;
-use tidemark_base::Access;
+use tidemark_base::{Access, Stop};
 use tidemark_value::quote_identifier;
 
 use super::{Catalog, Dependency};
-use crate::error::{Checked, Result, fail, sqlstate};
+use crate::error::{Checked, Result, fail, sqlstate, unsupported};
 use crate::syntax::NAME_BYTES_MAX;
 use crate::syntax::tree::Name;
 
 pub const PUBLIC: &str = "public";
+/// In a search path: the schema that has the role's name, and the one for temporary objects, which is always empty.
+const USER_SCHEMA: &str = "$user";
+const TEMPORARY_SCHEMA: &str = "pg_temp";
 /// The key of the search path in the transaction's scratch, where it is only if it is not the default.
 const SEARCH_PATH: &[u8] = b"p";
 
@@ -25,13 +28,6 @@ impl Catalog<'_> {
             setting
         });
         setting.map_or_else(|| vec![PUBLIC.to_owned()], |setting| identifiers(&setting, ',').unwrap_or_default())
-    }
-
-    /// The search path to store with a table or a view. It ends in `public`, for what is added to the table later.
-    pub fn search_path_to_store(&mut self) -> Option<String> {
-        let mut schemas = self.search_path();
-        schemas.extend((!schemas.iter().any(|schema| schema == PUBLIC)).then(|| PUBLIC.to_owned()));
-        (schemas != [PUBLIC]).then(|| Vec::from_iter(schemas.iter().map(|schema| quoted(schema))).join(", "))
     }
 
     /// The catalog's name for the table, index, view or sequence that `name` means, if there is one.
@@ -53,7 +49,7 @@ impl Catalog<'_> {
     /// The first schema of the search path that exists.
     pub fn current_schema(&mut self) -> Result<Option<String>> {
         for schema in self.search_path() {
-            if self.schema(&schema)?.is_some() {
+            if schema == TEMPORARY_SCHEMA || self.schema(&schema)?.is_some() {
                 return Ok(Some(schema));
             }
         }
@@ -67,13 +63,34 @@ impl Catalog<'_> {
             Some(schema) => self.existing_schema(schema)?.name,
             None => self.current_schema()?.ok_or_else(none)?,
         };
+        if schema == TEMPORARY_SCHEMA {
+            return Err(unsupported("an object in pg_temp", "Take pg_temp off the front of the search path.").into());
+        }
         Ok(full_name(&schema, &name.name))
     }
 }
 
+/// Sets a session's search path, in which `"$user"` stands for the schema that is called as its `role`. `None` is the
+/// default, which is that schema and then `public`.
+#[inline]
+pub fn set_session_search_path(setting: Option<&str>, role: &str, access: &mut dyn Access) -> Result<(), Stop> {
+    // No user's schema can be called `tidemark`, so the usual founder's statements need not look.
+    let may_be_named =
+        role != "tidemark" && role != PUBLIC && setting.is_none_or(|setting| setting.contains(USER_SCHEMA));
+    if may_be_named && access.get(&super::key(super::SCHEMA, role))?.is_some() {
+        let default = || vec![USER_SCHEMA.to_owned(), PUBLIC.to_owned()];
+        let schemas = setting.map_or_else(default, |setting| identifiers(setting, ',').unwrap_or_default());
+        let schemas = schemas.iter().map(|schema| quoted(if schema == USER_SCHEMA { role } else { schema }));
+        set_search_path(Some(&Vec::from_iter(schemas).join(", ")), access);
+    } else {
+        set_search_path(setting, access);
+    }
+    Ok(())
+}
+
 /// Sets the search path for the statements that follow on this `access`. `None` is the default, which is `public`.
 #[inline]
-pub fn set_search_path(setting: Option<&str>, access: &mut dyn Access) {
+fn set_search_path(setting: Option<&str>, access: &mut dyn Access) {
     if search_path(access).as_deref() != setting {
         access.scratch().set(Bytes::from_static(SEARCH_PATH), setting.map(|text| text.as_bytes().to_vec().into()));
     }

@@ -23,7 +23,7 @@ pub struct View {
     pub serial: u32,
     #[n(2)]
     pub columns: Vec<Column>,
-    /// The query as it was written, and the search path that it was written under.
+    /// The query, and the search path that its names are resolved by. Only an earlier release stored another than the default.
     #[n(3)]
     pub source: String,
     #[n(4)]
@@ -31,7 +31,7 @@ pub struct View {
     /// The objects that it uses, directly or through other views.
     #[n(5)]
     pub uses: Vec<String>,
-    /// Each table that it reads, with the number of columns that it had. `*` does not stand for later ones.
+    /// Each table and view that it reads, with the number of columns that it had. `*` does not stand for later ones.
     #[n(6)]
     pub widths: Vec<(String, usize)>,
     #[n(7)]

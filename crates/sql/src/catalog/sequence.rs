@@ -210,6 +210,17 @@ impl Sequence {
         next >= self.after(self.floor).max(first) && self.rising(counter.value) <= last
     }
 
+    /// Whether the value that would follow `counter` comes before the one that would follow `other`.
+    pub fn is_behind(&self, counter: Counter, other: Counter) -> bool {
+        self.after(counter) < self.after(other)
+    }
+
+    /// Whether the value that would follow `counter` has never been divided, since a bound has been moved to admit it.
+    pub fn is_before_all_blocks(&self, counter: Counter) -> bool {
+        let firsts = self.blocks.iter().map(|(_, block)| block.first).chain([self.start]);
+        firsts.map(|first| self.rising(first)).all(|first| self.after(counter) < first)
+    }
+
     /// Whether `value` comes after `other`.
     pub fn is_past(&self, value: i64, other: i64) -> bool {
         self.rising(value) > self.rising(other)

@@ -58,7 +58,7 @@ pub struct Table {
     /// The serial that it was made with, if TRUNCATE or a rewrite has since given it another `id`.
     #[n(14)]
     pub first_serial: Option<u32>,
-    /// What the names in its defaults and checks are resolved by, if not by the default.
+    /// What the names in its defaults and checks are resolved by, if not by the default. It comes from an earlier release.
     #[n(15)]
     pub search_path: Option<String>,
     #[cbor(n(16), default)]
@@ -68,9 +68,12 @@ pub struct Table {
     pub retired_indexes: Vec<Index>,
     #[cbor(n(18), default)]
     pub grants: Grants,
-    /// What is added to the stored version of a row, so that versions go on from where they were before a restore.
+    /// What is added to the stored version of a row, and to the numbers in each owner's feed, so that both go on from where they
+    /// were before TRUNCATE or a rewrite gave it new storage. A restore raises the first too.
     #[cbor(n(19), default)]
     pub version_base: u64,
+    #[cbor(n(20), default)]
+    pub feed_bases: Vec<(OwnerId, u64)>,
     /// When it was made or last truncated, in microseconds. It tells a `load` that resumes whether its rows are still there.
     #[n(30)]
     pub rows_since: Option<i64>,
@@ -129,6 +132,9 @@ pub struct Check {
     pub name: String,
     #[n(1)]
     pub source: String,
+    /// Set by `NOT VALID`, until it is validated.
+    #[cbor(n(2), default)]
+    pub is_not_valid: bool,
 }
 
 impl TableColumn {
@@ -184,6 +190,7 @@ impl Table {
             retired_indexes: vec![],
             grants: Grants::default(),
             version_base: 0,
+            feed_bases: vec![],
             rules_on_trial: vec![],
             rows_since: None,
         }
@@ -198,6 +205,11 @@ impl Table {
     #[inline]
     pub fn version(&self, stored: u64) -> i64 {
         (self.version_base + stored).cast_signed()
+    }
+
+    /// The last `seq` of an owner's feed that is from before its present storage.
+    pub fn feed_base(&self, owner: OwnerId) -> u64 {
+        self.feed_bases.iter().find(|(other, _)| *other == owner).map_or(0, |&(_, base)| base)
     }
 
     /// Whether all its rows are from the transaction that has read this definition.
@@ -229,6 +241,11 @@ impl Table {
         Some((&self.key_name, columns))
     }
 
+    /// The catalog's name for the primary key, if the rows are stored by it.
+    pub fn stored_key_name(&self) -> Option<String> {
+        (!self.key_name.is_empty() && !self.has_row_ids()).then(|| super::name_beside(&self.name, &self.key_name))
+    }
+
     /// Those of the primary key, if there is one.
     pub fn key_columns(&self) -> &[usize] {
         self.primary_key().map_or(&[], |(_, columns)| columns)
@@ -248,6 +265,12 @@ impl Table {
         let same = |key: &[usize]| key.len() == columns.len() && key.iter().all(|column| columns.contains(column));
         same(self.key_columns())
             || self.indexes.iter().any(|it| it.is_in_force() && it.is_unique() && same(&it.columns))
+    }
+
+    /// Whether its primary key or one of its UNIQUE constraints has this name.
+    pub fn is_name_of_key(&self, name: &str) -> bool {
+        !name.is_empty()
+            && (self.key_name == name || self.indexes.iter().any(|it| it.is_constraint() && own_name(&it.name) == name))
     }
 
     pub fn constraint_names(&self) -> impl Iterator<Item = &str> {

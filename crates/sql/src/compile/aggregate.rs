@@ -3,6 +3,7 @@
 use tidemark_value::{Type, resolve_aggregate};
 
 use super::output::{Item, Output};
+use super::scope::ColumnPath;
 use super::select::sort_key;
 use super::{Compiler, Typed, types_of};
 use crate::error::{Checked, Result, fail, sqlstate, unsupported};
@@ -35,7 +36,11 @@ impl Compiler<'_> {
             written => (written, &[][..]),
         };
         let (function, arguments) = self.arguments(call, written)?;
+        if !call.star {
+            self.require_no_rival(&call.name, &types_of(&arguments))?;
+        }
         let aggregate = resolve_aggregate(function, &types_of(&arguments))?;
+        self.note_shown(&aggregate.arguments, aggregate.result);
         let mut arguments = self.convert_all(arguments, &aggregate.arguments)?;
         let sort = self.aggregate_order(call, &aggregate.arguments, &mut arguments)?;
         for field in row {
@@ -66,7 +71,8 @@ impl Compiler<'_> {
         self.scope().clause = Some("GROUP BY");
         let mut keys = Vec::new();
         for key in written {
-            let is_column = matches!(key, Written::Name(name) if self.find_column(name)?.is_some());
+            let is_own = |path: ColumnPath| path.level + 1 == self.scopes.len();
+            let is_column = matches!(key, Written::Name(name) if self.find_column(name)?.is_some_and(is_own));
             let output = if is_column { None } else { self.find_output(key, outputs, "GROUP BY")? };
             let own_item = Item::Written(key.clone());
             let item = output.map_or(&own_item, |index| &outputs[index].item);

@@ -7,7 +7,7 @@ use tidemark_value::{
     resolve_function, resolve_operator,
 };
 
-use super::{Compiler, Typed, types_of};
+use super::{Binding, Compiler, Typed, types_of};
 use crate::catalog::{self, signature};
 use crate::error::{Checked, Result, fail, sqlstate, syntax_error, unsupported};
 use crate::plan::{Callee, Expr};
@@ -65,8 +65,12 @@ impl Compiler<'_> {
     pub fn resolve(&mut self, name: &Name, arguments: Vec<Typed>) -> Result<Resolved> {
         let mut functions = self.catalog.functions_written_as(name)?;
         let types = types_of(&arguments);
-        let Some(overload) = best_overload(name, &functions, &types)? else { return Ok(Resolved::Other(arguments)) };
-        let function = functions.swap_remove(overload);
+        let chosen = best_overload(name, &functions, &types)?.or_else(|| self.hiding_builtin(name, &functions, &types));
+        let Some(chosen) = chosen else { return Ok(Resolved::Other(arguments)) };
+        let function = functions.swap_remove(chosen);
+        self.bind(|| Binding::Function(function.signature()));
+        let is_it = |other: &catalog::Function| other.input_types() == function.input_types();
+        let overload = self.catalog.functions(&function.name)?.iter().position(is_it).expect("it was found there");
         let wanted = function.input_types();
         let mut arguments = self.convert_all(arguments, &wanted)?;
         for argument in function.inputs().skip(types.len()) {
@@ -83,14 +87,41 @@ impl Compiler<'_> {
         Ok(Resolved::User(Invocation { function: Box::new(function), callee: index, arguments }))
     }
 
+    /// The one among `functions` that takes the place of the built-in one for these `types`, because the search path names
+    /// `pg_catalog` after its schema.
+    fn hiding_builtin(&mut self, name: &Name, functions: &[catalog::Function], types: &[Type]) -> Option<usize> {
+        let path = (name.qualifier.is_none() && !functions.is_empty()).then(|| self.catalog.search_path())?;
+        let earlier = &path[..path.iter().position(|schema| schema == "pg_catalog")?];
+        let builtin = resolve_function(&name.name, types).ok()?;
+        functions.iter().position(|function| {
+            earlier.iter().any(|schema| schema == catalog::split_name(&function.name).0)
+                && function.input_types() == builtin.arguments[..]
+        })
+    }
+
+    /// Refuses a call that is taken for a built-in one, if a user's function could be meant too.
+    pub fn require_no_rival(&mut self, name: &Name, types: &[Type]) -> Result {
+        if name.qualifier.is_some() {
+            return Ok(());
+        }
+        match best_overload(name, &self.catalog.functions_written_as(name)?, types) {
+            Ok(None) => Ok(()),
+            _ => {
+                let what = format!("a call of {name} that fits both the built-in function and one of yours");
+                Err(unsupported(what, "Write its schema, which for the built-in one is pg_catalog.").into())
+            }
+        }
+    }
+
     /// One default may not rely on another, so that compiling it cannot lead back to itself.
     pub fn argument_default(&mut self, argument: &catalog::Argument) -> Result<Expr> {
         let written = parse_expression(argument.default.as_deref().unwrap_or("NULL"))?;
         if std::mem::replace(&mut self.in_argument_default, true) {
             return Err(unsupported("a default that relies on another default", "Pass every argument.").into());
         }
-        let default =
-            self.isolated(vec![], "DEFAULT expressions", |compiler| compiler.expr_as(&written, argument.of, "DEFAULT"));
+        let compile =
+            |compiler: &mut Self| compiler.under_search_path(None, |it| it.expr_as(&written, argument.of, "DEFAULT"));
+        let default = self.unbound(|compiler| compiler.isolated(vec![], "DEFAULT expressions", compile));
         self.in_argument_default = false;
         default
     }

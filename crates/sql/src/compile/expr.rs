@@ -6,7 +6,7 @@ use tidemark_value::{Cast, CastContext, Type, Value, common_type, wire};
 
 use super::operator::simplified;
 use super::summary::Compared;
-use super::{Compiler, NODE_BYTES, Typed, types_of};
+use super::{Binding, Compiler, NODE_BYTES, Typed, types_of};
 use crate::Column;
 use crate::catalog::resolve_type;
 use crate::error::{Result, SqlError, fail, sqlstate, syntax_error, unsupported};
@@ -24,9 +24,10 @@ impl Compiler<'_> {
         let candidates = self.variables.len() + self.scopes.last().map_or(0, |scope| scope.grouped_exprs.len());
         pay(self.catalog.access, candidates * CANDIDATE_NANOSECONDS)?;
         if let Some(scope) = self.scopes.last().filter(|scope| scope.clause.is_none())
-            && let Some(&(_, slot, of)) =
-                scope.grouped_exprs.iter().find(|(grouped, ..)| self.is_same(grouped, written))
+            && let Some((place, &(_, slot, of))) =
+                scope.grouped_exprs.iter().enumerate().find(|(_, (grouped, ..))| self.is_same(grouped, written))
         {
+            self.bind(|| Binding::Place(place));
             return Ok(Typed::new(Expr::Slot(slot), of));
         }
         self.deeper(1, |compiler| compiler.any_expr(written))
@@ -114,7 +115,10 @@ impl Compiler<'_> {
             Written::Number(digits) => {
                 wire::read_number_literal(digits).map(|(value, of)| Typed::constant(value, of))?
             }
-            Written::String(text) => Typed::constant(wire::read_utf8(text.as_bytes())?, Type::Unknown),
+            Written::String(text) => {
+                self.bind(|| Binding::Text(text.clone()));
+                Typed::constant(wire::read_utf8(text.as_bytes())?, Type::Unknown)
+            }
             Written::Parameter(index) => match self.parameters.get(*index) {
                 Some(&(slot, of)) => Typed::new(super::looked_up(Expr::Slot(slot), of), of),
                 None => {
@@ -122,7 +126,7 @@ impl Compiler<'_> {
                     return Err(fail(sqlstate::UNDEFINED_PARAMETER, message).into());
                 }
             },
-            Written::Name(name) => self.name(name)?,
+            Written::Name(name) | Written::Collated(name) => self.name(name)?,
             Written::Default => return Err(syntax_error("DEFAULT is not allowed in this context").into()),
             Written::Row(_) => return Err(unsupported("a row as a value", "Rows can only be compared.").into()),
             Written::Not(operand) => Typed::boolean(Expr::Not(Box::new(self.expr_as(operand, Type::Bool, "NOT")?))),

@@ -7,7 +7,7 @@ use tidemark_value::{Cast, CastContext, Type, common_type, is_set_function, reso
 use super::call::{Invocation, Resolved, is_builtin_schema};
 use super::narrowing::{Outside, Where};
 use super::scope::Relation;
-use super::{Compiler, Typed, types_of};
+use super::{Binding, Compiler, Typed, types_of};
 use crate::catalog::{Dependency, Index, Privilege, Table, signature};
 use crate::error::{Checked, Result, SqlError, fail, sqlstate};
 use crate::indexing::unbuilt_part;
@@ -53,9 +53,10 @@ impl Compiler<'_> {
         let (source, mut relation) = match source {
             tree::Source::Table(name) if let Some((generator, all)) = view(name) => {
                 let source = Source::Function { generator, arguments: vec![], ordinality: false };
-                (source, self.relation(&name.name, columns(all)))
+                (source, Relation { schema: name.qualifier.clone(), ..self.relation(&name.name, columns(all)) })
             }
             tree::Source::Table(name) if let Some(index) = self.find_named_query(name) => {
+                self.bind(|| Binding::Place(index));
                 let (source, columns) = self.named_query(index)?;
                 (source, self.relation(&name.name, columns))
             }
@@ -63,16 +64,14 @@ impl Compiler<'_> {
                 self.unit.reads_system_tables = true;
                 let source =
                     Source::Function { generator: Generator::System(table), arguments: vec![], ordinality: false };
-                (source, self.relation(&name.name, table.columns()))
+                let schema = name.qualifier.clone().or_else(|| Some("pg_catalog".to_owned()));
+                (source, Relation { schema, ..self.relation(&name.name, table.columns()) })
             }
-            tree::Source::Table(name)
-                if let Some((source, columns)) = self.view_or_sequence(name, written, around)? =>
-            {
-                (source, self.relation(&name.name, columns))
-            }
+            tree::Source::Table(name) if let Some(found) = self.view_or_sequence(name, written, around)? => found,
             tree::Source::Table(name) => {
                 let mut table = self.table_to_scan(name)?;
                 self.require(Privilege::Select, &table);
+                self.bind(|| Binding::Relation(table.oid_serial()));
                 self.narrow_for_view(&mut table);
                 self.uses.reads += 1;
                 let relation = self.table_relation(&table, None)?;
@@ -87,7 +86,7 @@ impl Compiler<'_> {
             }
             tree::Source::Join(_) => unreachable!("the caller takes joins apart"),
             tree::Source::Select(select) => {
-                let terms = &self.narrowings(around, alias.as_deref().unwrap_or_default())?;
+                let terms = &self.narrowings(around, None, alias.as_deref().unwrap_or_default())?;
                 let outside = Outside { column_names: column_aliases, terms, spreads_rows: column_aliases.is_empty() };
                 let (select, columns) = self.query(select, &[], &outside)?;
                 (Source::Select(Box::new(select)), self.relation("", columns))
@@ -99,7 +98,7 @@ impl Compiler<'_> {
             }
         };
         if let Some(alias) = alias {
-            relation.name.clone_from(alias);
+            (relation.name, relation.schema) = (alias.clone(), None);
         }
         let visible: Vec<_> = relation.visible().map(|slot| slot - relation.first).collect();
         if column_aliases.len() > visible.len() {
@@ -144,7 +143,7 @@ impl Compiler<'_> {
     }
 
     pub fn relation(&mut self, name: &str, columns: Vec<Column>) -> Relation {
-        Relation { name: name.to_owned(), first: self.allocate(columns.len()), columns, table: None }
+        Relation { name: name.to_owned(), schema: None, first: self.allocate(columns.len()), columns, table: None }
     }
 
     fn values(&mut self, written: &[Vec<tree::Expr>]) -> Result<(Source, Relation)> {

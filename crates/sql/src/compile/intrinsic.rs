@@ -55,6 +55,9 @@ impl Compiler<'_> {
         let name =
             arguments.first().and_then(|name| name.as_constant()?.as_str()).filter(|_| operation.names_sequence());
         let sequence = name.map(|name| self.catalog.sequence_written_as(name)).transpose()?.map(Arc::new);
+        if let Some((name, sequence)) = name.zip(sequence.as_ref()) {
+            self.bind_string(name, sequence.serial);
+        }
         self.volatile_calls += usize::from(operation.is_volatile());
         self.unit.calls_advisory_locks |= matches!(operation, Operation::Lock(_));
         self.unit.draws |= operation == Operation::NextValue;

@@ -5,12 +5,12 @@
 
 use std::ops::Range;
 
-use tidemark_value::{CastContext, common_type};
+use tidemark_value::{CastContext, Modifier, common_type};
 
 use super::join_order::{Joined, Part, Sources, plan_join};
 use super::narrowing::Where;
 use super::scope::{Relation, Scope, locate};
-use super::{Compiler, Typed};
+use super::{Binding, Compiler, Typed};
 use crate::Column;
 use crate::error::{Checked, Result, fail, sqlstate, too_complex, unsupported};
 use crate::plan::{Comparison, Expr, Input, Slot, Source};
@@ -103,7 +103,8 @@ impl Compiler<'_> {
         let (first_slot, first_reference) = (self.allocate(0), self.references.len());
         let calls = (self.volatile_calls, self.uses.calls);
         let (source, relation) = self.from(written, Where { filter: place.filter, is_alone: place.is_alone })?;
-        self.nullable_rows.extend(place.is_nullable.then_some(relation.first));
+        let presence = (place.is_nullable && relation.table.is_none()).then(|| self.allocate(1));
+        self.nullable_rows.extend(place.is_nullable.then_some((relation.first, presence)));
         let is_always_the_same = calls == (self.volatile_calls, self.uses.calls)
             && self.references[first_reference..].iter().all(|&slot| slot >= first_slot);
         let may_run_again = self.scopes.len() > 1 || self.in_named_query;
@@ -122,6 +123,7 @@ impl Compiler<'_> {
         let reads = if place.earlier.is_empty() { vec![] } else { self.references[first_reference..].to_vec() };
         let joined = Joined {
             memo,
+            presence,
             for_update: locking.is_some(),
             ..Joined::new(Part::Source(source), relation.slots(), reads)
         };
@@ -213,6 +215,11 @@ impl Compiler<'_> {
             let common = common_type("JOIN/USING", &[value(0).of, value(1).of])?;
             terms.push(Expr::Compare(Comparison::Equal, self.comparable(value(0), value(1))?.0));
             self.references.extend(pair);
+            for (relation, index, column) in pair.map(|slot| locate(&names.relations, slot)) {
+                self.bind(|| Binding::Place(relation));
+                self.bind(|| names.relations[relation].stored(index).unwrap_or(Binding::Place(index)));
+                self.bind(|| Binding::Result(column.of, Modifier::None));
+            }
             kept.extend(never_null.iter().find(|&&side| value(side).of == common).map(|&side| pair[side]));
             let sides = never_null.get(..1).unwrap_or(&[0, 1]).iter();
             let sides = sides.map(|&side| self.convert(value(side), common, CastContext::Implicit));
@@ -264,7 +271,11 @@ fn nullable(Side { mut sources, slots, .. }: Side, on: Option<Expr>) -> Sources 
 impl Names {
     fn beside(mut self, other: Self) -> Checked<Self> {
         for relation in other.relations {
-            if !relation.name.is_empty() && self.relations.iter().any(|earlier| earlier.name == relation.name) {
+            let is_apart = |earlier: &Relation| {
+                earlier.schema.as_ref().zip(relation.schema.as_ref()).is_some_and(|(one, other)| one != other)
+            };
+            let clashes = |earlier: &Relation| earlier.name == relation.name && !is_apart(earlier);
+            if !relation.name.is_empty() && self.relations.iter().any(clashes) {
                 let message = format!("table name \"{}\" specified more than once", relation.name);
                 return Err(fail(sqlstate::DUPLICATE_ALIAS, message));
             }

@@ -9,7 +9,7 @@ use std::ops::Range;
 
 use super::copies::Copies;
 use super::seek::{Precision, plan_input, precision, skip_unread_feed_rows};
-use super::terms::{conjunction, lookup_key, push_down, split_terms, with_lookup};
+use super::terms::{conjunction, drop_unused_outputs, lookup_key, push_down, split_terms, take_guard, with_lookup};
 use crate::plan::{Comparison, Expr, FullJoin, Hashing, Input, Slot, Source};
 
 /// Sources that are joined by inner and left joins, before their order is chosen.
@@ -32,6 +32,8 @@ pub struct Joined {
     pub reads: Vec<Slot>,
     /// Set if the source may become a [`crate::plan::Lookup`].
     pub memo: Option<Slot>,
+    /// See [`Input::presence`].
+    pub presence: Option<Slot>,
 }
 
 pub enum Part {
@@ -119,7 +121,7 @@ impl Joined {
             Part::Full(sides, _) => sides.iter().map(|(sources, _)| sources).collect(),
         };
         reads.extend(groups.into_iter().flat_map(|sources| &sources.list).flat_map(|joined| &joined.reads));
-        Self { part, row, for_update: false, optional: false, on: None, reads, memo: None }
+        Self { part, row, for_update: false, optional: false, on: None, reads, memo: None, presence: None }
     }
 }
 
@@ -180,7 +182,7 @@ impl Waiting {
 
     /// `due` are the terms of the pool that can be tested once this input's row is there.
     fn place(self, due: Vec<Term>, before: SourceSet, rows: &Rows, references: &[Slot], copies: &mut Copies) -> Input {
-        let Joined { part, row, memo, optional, for_update, .. } = self.joined;
+        let Joined { part, row, memo, optional, for_update, presence, .. } = self.joined;
         let (terms, after) = if optional { (self.on, due) } else { (due, vec![]) };
         let own = || terms.iter().filter(|term| term.needs & !self.bit == 0).map(|term| &term.expr);
         let seeks = |joined: &Part| {
@@ -201,7 +203,7 @@ impl Waiting {
                 (filter, Some(hashing))
             }
         };
-        let (mut source, columns) = match part {
+        let (mut source, mut columns): (_, Vec<_>) = match part {
             Part::Source(source) => (with_lookup(source, memo, filter.as_ref(), &row), row.clone().collect()),
             Part::Group(sources) => {
                 let inputs = plan_join(sources, filter.take(), references, copies);
@@ -219,8 +221,11 @@ impl Waiting {
             copies.note_probes(scan);
         }
         skip_unread_feed_rows(&mut source, &row, references);
+        let guard = take_guard(&mut filter, &source, |slot| rows.0.iter().any(|row| row.contains(&slot)));
         let filter = push_down(filter, &mut source, &row, copies);
-        Input { source, row, columns, filter, hashing, optional, for_update, after: all_of(after) }
+        drop_unused_outputs(&mut source, &row, references);
+        columns.extend(presence);
+        Input { source, row, columns, presence, guard, filter, hashing, optional, for_update, after: all_of(after) }
     }
 }
 

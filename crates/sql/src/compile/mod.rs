@@ -51,7 +51,7 @@ use tidemark_value::{Cast, CastContext, Context, Modifier, Timestamp, Type, Valu
 pub use routine::{compile_function, failing_routine};
 use scope::Scope;
 pub use stored::{
-    calls_in_argument_default, calls_in_check, calls_in_default, identity_sequence, sequences_in_default,
+    Binding, Meaning, Setting, calls_in_argument_default, identity_sequence, meaning, sequences_in_default,
 };
 use variable::Variable;
 pub use view::compile_view;
@@ -101,8 +101,8 @@ struct Compiler<'run> {
     columns_win: bool,
     /// Every reference to a column so far. What an expression reads is what was added while it was compiled.
     references: Vec<Slot>,
-    /// The first slot of each row that an outer join may fill with NULLs.
-    nullable_rows: Vec<Slot>,
+    /// The first slot of each row that an outer join may fill with NULLs, and the [presence](crate::plan::Input::presence) of that row.
+    nullable_rows: Vec<(Slot, Option<Slot>)>,
     /// Those of the references that were operands of a comparison.
     comparisons: Vec<summary::Compared>,
     /// Counted in the same way: all volatile calls, and what decides whether a statement keeps a snapshot.
@@ -126,6 +126,8 @@ struct Compiler<'run> {
     folding_cost: usize,
     /// Those of the view whose query is being compiled.
     view_widths: Vec<(String, usize)>,
+    /// Set while the meaning of a stored text is being written down.
+    bindings: Option<Vec<Binding>>,
 }
 
 /// How often the things that can read or write rows have come up so far.
@@ -224,6 +226,7 @@ impl<'run> Compiler<'run> {
             shares_statement: false,
             folding_cost: 0,
             view_widths: vec![],
+            bindings: None,
         }
     }
 
@@ -326,9 +329,17 @@ impl<'run> Compiler<'run> {
     /// None if there is no such cast in this context.
     fn cast(&mut self, typed: Typed, to: Type, context: CastContext) -> Result<Option<Expr>> {
         let Some(cast) = Cast::resolve(typed.of, to, context) else { return Ok(None) };
+        self.note_shown(&[typed.of], to);
         let needs_lookup = typed.of != to;
+        // An integer compares alike in every type. See `builtin` for where its type matters.
+        if typed.of != to && context != CastContext::Explicit && !typed.of.is_integer() {
+            self.bind(|| Binding::Conversion(typed.of, to));
+        }
         let expr = match (typed.of, typed.expr) {
-            (Type::Unknown, Expr::Constant(literal)) => {
+            (Type::Unknown, Expr::Constant(mut literal)) => {
+                if let Some(text) = literal.as_str().filter(|_| to == Type::Regclass) {
+                    literal = self.fixed_relation(text)?.map_or(literal, Value::text);
+                }
                 let access = &mut *self.catalog.access;
                 Expr::Constant(work::metered(|| cast.apply(literal.clone()), |nanoseconds| pay(access, nanoseconds))?)
             }
@@ -345,6 +356,13 @@ impl<'run> Compiler<'run> {
             (_, expr) => self.fold(Expr::Cast(cast, Box::new(expr)))?,
         };
         Ok(Some(if needs_lookup { looked_up(expr, to) } else { expr }))
+    }
+
+    /// Notes that a value of type `result` is made from values of these `types`.
+    fn note_shown(&mut self, types: &[Type], result: Type) {
+        let scalar = |of: Type| of.element().unwrap_or(of);
+        let is_text = matches!(scalar(result), Type::Text | Type::Varchar | Type::Bpchar | Type::Json | Type::Jsonb);
+        self.unit.shows_intervals |= is_text && types.iter().any(|&of| scalar(of) == Type::Interval);
     }
 
     /// A cast that resolution has already found to exist, or that exists between any two types.

@@ -3,8 +3,9 @@
 //! `SELECT * FROM (SELECT * FROM bookings) b WHERE port = $1` then reads one owner's rows, and waits for no other. The
 //! terms also stay where they were written. None holds for NULL, so this is right on either side of an outer join.
 
-use tidemark_value::Type;
+use tidemark_value::{CastContext, Type};
 
+use super::operator::list_operator;
 use super::output::{Item, Output};
 use super::terms::conjunction;
 use super::{Compiler, Typed};
@@ -42,8 +43,13 @@ pub struct Narrowing {
 }
 
 impl Compiler<'_> {
-    /// The terms that concern only the source called `name`.
-    pub fn narrowings(&mut self, Where { filter, is_alone }: Where, name: &str) -> Result<Vec<Narrowing>> {
+    /// The terms that concern only the source called `name`, which may be written with its `schema`.
+    pub fn narrowings(
+        &mut self,
+        Where { filter, is_alone }: Where,
+        schema: Option<&str>,
+        name: &str,
+    ) -> Result<Vec<Narrowing>> {
         let (mut written, mut narrowings) = (Vec::from_iter(filter), Vec::new());
         while let Some(term) = written.pop().filter(|_| narrowings.len() < TERMS_MAX) {
             self.count_nodes(1)?;
@@ -56,8 +62,9 @@ impl Compiler<'_> {
                 Written::Quantified { operator, all: false, left, set: Set::List(list) } => (operator, left, &list[..]),
                 _ => continue,
             };
+            let is_named = |table: &String| [(None, name), (schema, name)].contains(&tree::Name::parts_of(table));
             if let Written::Name(column) = &**column
-                && column.qualifier.as_ref().map_or(is_alone, |table| table == name)
+                && column.qualifier.as_ref().map_or(is_alone, is_named)
                 && Comparison::named(operator).is_some()
                 && values.len() <= VALUES_MAX
                 && values.iter().all(|value| self.is_fixed(value))
@@ -92,9 +99,17 @@ impl Compiler<'_> {
             else {
                 continue;
             };
+            // The list outside brings several values to one type, and the same rows must pass here.
+            let types: Vec<_> = values.iter().map(|(_, of)| *of).collect();
+            let left = self.column(*path).of;
+            let common = list_operator(operator, left, &types).filter(|_| types.len() > 1);
             let mut tests = Vec::new();
             for (value, of) in values {
-                let operands = vec![self.column(*path), Typed::new(value.clone(), *of)];
+                let mut value = Typed::new(value.clone(), *of);
+                if let Some(to) = common.as_ref().map(|function| function.arguments[1]) {
+                    value = Typed::new(self.convert(value, to, CastContext::Implicit)?, to);
+                }
+                let operands = vec![self.column(*path), value];
                 tests.push(self.operator(operator, operands)?.expr);
             }
             terms.push(if tests.len() == 1 { tests.remove(0) } else { Expr::Or(tests) });

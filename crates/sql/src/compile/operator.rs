@@ -5,7 +5,7 @@ use std::sync::Arc;
 use tidemark_value::{Cast, CastContext, Function, Type, Value, Volatility, common_type, resolve_operator};
 
 use super::summary::Compared;
-use super::{Compiler, Typed, types_of};
+use super::{Binding, Compiler, Typed, types_of};
 use crate::error::{Result, fail, sqlstate, syntax_error, unsupported};
 use crate::plan::{Builtin, Comparison, Expr, SubqueryKind};
 use crate::syntax::tree::{Expr as Written, Set};
@@ -23,6 +23,14 @@ impl Compiler<'_> {
 
     pub fn builtin(&mut self, name: &str, function: Function, arguments: Vec<Typed>) -> Result<Typed> {
         self.volatile_calls += usize::from(function.volatility == Volatility::Volatile);
+        if name != "to_char" {
+            self.note_shown(&function.arguments, function.result);
+        }
+        for (argument, &to) in arguments.iter().zip(function.arguments.iter()) {
+            if argument.of.is_integer() && !to.is_integer() {
+                self.bind(|| Binding::Conversion(argument.of, to));
+            }
+        }
         let (arguments, of) = (self.convert_all(arguments, &function.arguments)?, function.result);
         Ok(Typed::new(
             self.fold(simplified(Expr::Builtin(Box::new(Builtin { name: name.to_owned(), function, arguments }))))?,
@@ -64,7 +72,22 @@ impl Compiler<'_> {
             return Ok(Typed::boolean(if all { Expr::Not(Box::new(member)) } else { member }));
         }
         let left = self.expr(left)?;
-        let (function, mut array) = self.set(operator, left.of, set)?;
+        let (function, mut array) = match set {
+            Set::List(list) => {
+                let members = self.members(list)?;
+                let types: Vec<_> = members.iter().map(|(member, _)| member.of).collect();
+                let common = list_operator(operator, left.of, &types);
+                match common.filter(|common| is_one_test(operator, left.of, &members, common)) {
+                    Some(function) => {
+                        let members = members.into_iter().map(|(member, _)| member).collect();
+                        let members = self.convert_all(members, &vec![function.arguments[1]; list.len()])?;
+                        (function, self.fold(Expr::Array(members))?)
+                    }
+                    None => return self.separate_tests(operator, left, members),
+                }
+            }
+            set => self.set(operator, left.of, set)?,
+        };
         if function.result != Type::Bool {
             let message = "op ANY/ALL (array) requires operator to yield boolean";
             return Err(fail(sqlstate::WRONG_OBJECT_TYPE, message).into());
@@ -87,6 +110,40 @@ impl Compiler<'_> {
         Ok(Typed::boolean(if all { Expr::Not(Box::new(member)) } else { member }))
     }
 
+    /// The members of an `IN` list, each with whether it reads a column of the query that the list is in.
+    fn members(&mut self, list: &[Written]) -> Result<Vec<(Typed, bool)>> {
+        let mut members = Vec::new();
+        for written in list {
+            let first_reference = self.references.len();
+            let member = self.expr(written)?;
+            let rows = || self.scopes.last().into_iter().flat_map(|scope| &scope.relations);
+            let is_own = |slot| rows().any(|relation| relation.slots().contains(slot));
+            members.push((member, self.references[first_reference..].iter().any(is_own)));
+        }
+        Ok(members)
+    }
+
+    /// An `IN` list as PostgreSQL has it: the members that read no column have one type if they are several, and each other
+    /// one is compared by itself.
+    fn separate_tests(&mut self, operator: &str, left: Typed, members: Vec<(Typed, bool)>) -> Result<Typed> {
+        let fixed = fixed_types(&members);
+        let common = list_operator(operator, left.of, &fixed).filter(|_| fixed.len() > 1).map(|it| it.arguments[1]);
+        let tests = |compiler: &mut Self, left: &dyn Fn() -> Typed| {
+            let mut tests = Vec::new();
+            for (mut member, reads_row) in members {
+                if let Some(to) = common.filter(|_| !reads_row) {
+                    member = Typed::new(compiler.convert(member, to, CastContext::Implicit)?, to);
+                }
+                tests.push(compiler.operator(operator, vec![left(), member])?.expr);
+            }
+            Ok(Typed::boolean(Expr::Or(tests)))
+        };
+        match left.expr {
+            Expr::Slot(_) | Expr::Constant(_) => tests(self, &|| Typed::new(left.expr.clone(), left.of)),
+            _ => self.with_value(left, tests),
+        }
+    }
+
     /// The operator between a value of type `left` and the members of `set`, and an array of those that suits it.
     fn set(&mut self, operator: &str, left: Type, set: &Set) -> Result<(Function, Expr)> {
         match set {
@@ -100,17 +157,7 @@ impl Compiler<'_> {
                 let array = self.convert(array, function.arguments[1].array()?, CastContext::Implicit)?;
                 Ok((function, array))
             }
-            Set::List(list) => {
-                let members = self.exprs(list)?;
-                let mut types = types_of(&members);
-                types.insert(0, left);
-                let common = common_type("IN", &types).map_err(|mismatch| {
-                    types.iter().find_map(|&of| resolve_operator(operator, &[left, of]).err()).unwrap_or(mismatch)
-                })?;
-                let function = resolve_operator(operator, &[left, common])?;
-                let members = self.convert_all(members, &vec![function.arguments[1]; list.len()])?;
-                Ok((function, self.fold(Expr::Array(members))?))
-            }
+            Set::List(_) => unreachable!("the caller takes lists apart"),
             Set::Select(select) => {
                 let (mut subquery, column) = self.subquery(select, SubqueryKind::SortedArray)?;
                 let of = column.map_or(Type::Unknown, |column| column.of);
@@ -170,4 +217,26 @@ pub fn simplified(expr: Expr) -> Expr {
         }
         _ => expr,
     }
+}
+
+/// The operator between a value of type `left` and the type that it has in common with `members`, if there is one.
+pub fn list_operator(operator: &str, left: Type, members: &[Type]) -> Option<Function> {
+    let common = common_type("IN", &[&[left], members].concat()).ok()?;
+    resolve_operator(operator, &[left, common]).ok()
+}
+
+fn fixed_types(members: &[(Typed, bool)]) -> Vec<Type> {
+    members.iter().filter(|(_, reads_row)| !reads_row).map(|(member, _)| member.of).collect()
+}
+
+/// Whether comparing all the `members` by `common` gives what [`Compiler::separate_tests`] would.
+fn is_one_test(operator: &str, left: Type, members: &[(Typed, bool)], common: &Function) -> bool {
+    let is_alike = |own: Option<Function>| {
+        let same = |(one, other): (&Type, &Type)| one == other || one.is_integer() && other.is_integer();
+        own.is_some_and(|own| own.arguments.iter().zip(common.arguments.iter()).all(same))
+    };
+    let fixed = fixed_types(members);
+    let mut alone = members.iter().filter(|(_, reads_row)| *reads_row || fixed.len() == 1);
+    (fixed.len() < 2 || is_alike(list_operator(operator, left, &fixed)))
+        && alone.all(|(member, _)| is_alike(resolve_operator(operator, &[left, member.of]).ok()))
 }

@@ -140,7 +140,7 @@ impl Compiler<'_> {
     /// Makes all the ways of naming one column equal.
     pub fn as_item(&self, written: &Written) -> Item {
         match written {
-            Written::Name(name)
+            Written::Name(name) | Written::Collated(name)
                 if self.variable_value(name).is_none()
                     && let Ok(Some(path)) = self.find_column(name) =>
             {

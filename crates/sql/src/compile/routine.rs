@@ -6,7 +6,7 @@ use tidemark_value::{Cast, CastContext, Modifier, SqlError, Type, Value};
 use super::step::{Body, Returns, plain_target};
 use super::variable::{Kind, Place};
 use super::{Compiler, spend_on_parsing};
-use crate::catalog::{Dependency, Function, Language, Privilege, signature};
+use crate::catalog::{Dependency, Function, Language, Privilege, own_name, signature};
 use crate::error::{Error, Result, fail, sqlstate, unsupported};
 use crate::plan::{Data, Expr, Head, Routine, Rows, RowsAllowed, Step, Target, Unit};
 use crate::role::Requirement;
@@ -88,7 +88,7 @@ impl Compiler<'_> {
             }
             if argument.input || !sql {
                 self.parameters.push((place.slot, argument.of));
-                self.declare(&place.column.name, Some(&function.name), Kind::Scalar(place.clone()));
+                self.declare(&place.column.name, Some(own_name(&function.name)), Kind::Scalar(place.clone()));
             }
             outputs.extend(argument.output.then_some(place));
         }

@@ -5,7 +5,8 @@
 use tidemark_value::{Type, Value, resolve_function};
 
 use super::call::is_builtin_schema;
-use super::{Compiler, Typed, types_of};
+use super::scope::Relation;
+use super::{Binding, Compiler, Typed, types_of};
 use crate::catalog::VERSION;
 use crate::error::Result;
 use crate::plan::Expr;
@@ -45,23 +46,35 @@ impl Compiler<'_> {
             }
             Written::Name(name @ Name { qualifier: None, name: relation })
                 if self.find_column(name)?.is_none()
-                    && self.variable_value(name).is_none()
+                    && (self.columns_win || self.variable_value(name).is_none())
                     && let Some((level, place)) = self.find_relation(relation) =>
             {
-                let columns = self.all_columns(Some(relation))?;
+                let mut columns = self.all_columns(Some(relation))?;
+                columns.extend(self.later_columns(level, place)?);
                 self.count_nodes(2 * columns.len())?;
-                let fields: Vec<_> = columns.into_iter().map(|(name, path)| (name, self.column(path))).collect();
-                let found = &self.scopes[level].relations[place];
-                // A row that an outer join did not find is NULL. Only a table can tell that from a row of NULLs.
-                let signs = match (self.nullable_rows.contains(&found.first), found.table.is_some()) {
-                    (false, _) => return self.object(fields).map(Some),
-                    (true, false) => fields.iter().map(|(_, field)| field.expr.clone()).collect(),
-                    (true, true) => {
-                        vec![self.name(&Name { qualifier: Some(relation.clone()), name: VERSION.to_owned() })?.expr]
+                let Relation { first, table, .. } = &self.scopes[level].relations[place];
+                let (nullable, is_table) =
+                    (self.nullable_rows.iter().find(|row| row.0 == *first).copied(), table.is_some());
+                let row = |compiler: &mut Self| {
+                    let fields: Vec<_> =
+                        columns.into_iter().map(|(name, path)| (name, compiler.column(path))).collect();
+                    let values = Vec::from_iter(fields.iter().map(|(_, field)| field.expr.clone()));
+                    compiler.object(fields).map(|object| (object, values))
+                };
+                // A table's row is whatever its columns are now.
+                [level, place].into_iter().for_each(|at| self.bind(|| Binding::Place(at)));
+                let (object, values) = if is_table { self.unbound(row) } else { row(self) }?;
+                // A row that an outer join did not find is NULL, unlike a row of NULLs.
+                let signs = match nullable {
+                    None => return Ok(Some(object)),
+                    Some((_, Some(presence))) => values.into_iter().chain([Expr::Slot(presence)]).collect(),
+                    Some((_, None)) => {
+                        let version = Name { qualifier: Some(relation.clone()), name: VERSION.to_owned() };
+                        vec![self.name(&version)?.expr]
                     }
                 };
                 let is_missing = signs.into_iter().map(|sign| Expr::Same(Box::new([sign, Expr::NULL])));
-                let parts = vec![Expr::And(is_missing.collect()), Expr::NULL, self.object(fields)?.expr];
+                let parts = vec![Expr::And(is_missing.collect()), Expr::NULL, object.expr];
                 Ok(Some(Typed::new(Expr::Case(parts), Type::Json)))
             }
             _ => Ok(None),
@@ -69,6 +82,7 @@ impl Compiler<'_> {
     }
 
     fn object(&mut self, fields: Vec<(String, Typed)>) -> Result<Typed> {
+        fields.iter().for_each(|(name, _)| self.bind(|| Binding::Text(name.clone())));
         let named =
             fields.into_iter().flat_map(|(name, value)| [Typed::constant(Value::from(name), Type::Text), value]);
         let arguments: Vec<_> = named.collect();

@@ -6,9 +6,9 @@ use tidemark_value::{Modifier, Type};
 
 use super::sets::{Sets, is_field};
 use super::window::WindowScope;
-use super::{Compiler, Typed};
+use super::{Binding, Compiler, Typed};
 use crate::Column;
-use crate::catalog::{Table, VERSION, own_name};
+use crate::catalog::{Table, VERSION, own_name, split_name};
 use crate::error::{Checked, Result, SqlError, fail, sqlstate, syntax_error};
 use crate::plan::{AggregateCall, Expr, Slot};
 use crate::syntax::tree::{self, Name};
@@ -36,6 +36,8 @@ pub struct Scope {
 #[derive(Clone)]
 pub struct Relation {
     pub name: String,
+    /// The schema that may be written before its name: that of a table or a view which has no alias.
+    pub schema: Option<String>,
     pub first: Slot,
     pub columns: Vec<Column>,
     /// If it is a table's row, the last column is the hidden one.
@@ -47,7 +49,7 @@ pub struct Relation {
 pub struct ColumnPath {
     pub level: usize,
     relation: usize,
-    column: usize,
+    pub column: usize,
 }
 
 impl Scope {
@@ -69,6 +71,20 @@ impl Scope {
 }
 
 impl Relation {
+    /// Whether a column's `qualifier` means it.
+    pub fn is_called(&self, qualifier: &str) -> bool {
+        let (schema, name) = Name::parts_of(qualifier);
+        self.name == name && schema.is_none_or(|schema| self.schema.as_deref() == Some(schema))
+    }
+
+    /// What to note of a use of this column, if it is one that a table has.
+    pub fn stored(&self, column: usize) -> Option<Binding> {
+        self.table
+            .as_ref()
+            .filter(|table| column < table.columns.len())
+            .map(|table| Binding::Stored(table.oid_serial(), column))
+    }
+
     pub fn slots(&self) -> std::ops::Range<Slot> {
         self.first..self.first + self.columns.len()
     }
@@ -76,7 +92,10 @@ impl Relation {
     /// All but the hidden columns.
     pub fn visible(&self) -> impl Iterator<Item = Slot> {
         let is_hidden = |table: &Arc<Table>, at: usize| table.columns.get(at).is_none_or(|column| column.is_hidden);
-        self.slots().filter(move |slot| !self.table.as_ref().is_some_and(|table| is_hidden(table, slot - self.first)))
+        self.slots().filter(move |slot| match &self.table {
+            Some(table) => !is_hidden(table, slot - self.first),
+            None => !self.columns[slot - self.first].name.is_empty(),
+        })
     }
 }
 
@@ -86,8 +105,9 @@ impl Compiler<'_> {
         let column = |name: &str, of, modifier| Column { modifier, ..Column::new(name, of) };
         let mut columns: Vec<_> = table.columns.iter().map(|one| column(&one.name, one.of, one.modifier)).collect();
         columns.push(column(VERSION, Type::Int8, Modifier::None));
+        let schema = name.is_none().then(|| split_name(&table.name).0.to_owned());
         let name = name.unwrap_or(own_name(&table.name)).to_owned();
-        Ok(Relation { name, first: self.allocate(columns.len()), columns, table: Some(table.clone()) })
+        Ok(Relation { name, schema, first: self.allocate(columns.len()), columns, table: Some(table.clone()) })
     }
 
     /// The innermost scope, which the caller has pushed.
@@ -132,10 +152,13 @@ impl Compiler<'_> {
     pub fn find_column(&self, name: &Name) -> Checked<Option<ColumnPath>> {
         for (level, scope) in self.scopes.iter().enumerate().rev() {
             let named = |(_, relation): &(usize, &Relation)| {
-                name.qualifier.as_ref().is_none_or(|table| *table == relation.name)
+                name.qualifier.as_ref().is_none_or(|table| relation.is_called(table))
             };
             let mut relations = scope.relations.iter().enumerate().filter(named).peekable();
             let hides_outer = name.qualifier.is_some() && relations.peek().is_some();
+            if let Some(table) = name.qualifier.as_ref().filter(|_| relations.clone().nth(1).is_some()) {
+                return Err(ambiguous_table(table));
+            }
             let mut paths = relations.flat_map(|(at, relation)| {
                 let matching = relation.columns.iter().enumerate().filter(|&(index, column)| {
                     column.name == name.name
@@ -171,7 +194,26 @@ impl Compiler<'_> {
             scope.ungrouped.get_or_insert_with(|| format!("{}.{}", relation.name, column.name));
         }
         self.references.push(slot);
-        Typed { expr: Expr::Slot(slot), of: column.of, modifier: column.modifier }
+        let typed = Typed { expr: Expr::Slot(slot), of: column.of, modifier: column.modifier };
+        let stored = relation.stored(path.column);
+        // `_version` moves when its table gains a column.
+        let is_version = relation.table.as_ref().is_some_and(|table| path.column == table.columns.len());
+        self.bind(|| {
+            Binding::Column(if is_version { ColumnPath { column: usize::MAX, ..path } } else { path }, typed.of)
+        });
+        stored.into_iter().for_each(|binding| self.bind(|| binding));
+        typed
+    }
+
+    /// The columns that a table in a view's query has gained since the view was made. Its whole row has them too.
+    pub fn later_columns(&mut self, level: usize, relation: usize) -> Result<Vec<(String, ColumnPath)>> {
+        let name = self.scopes[level].relations[relation].table.as_ref().map(|table| &table.name);
+        let Some((name, width)) = self.view_widths.iter().find(|(other, _)| Some(other) == name) else {
+            return Ok(vec![]);
+        };
+        let table = self.catalog.named_table(name)?;
+        let later = table.visible_columns().filter(|(column, _)| column >= width);
+        Ok(later.map(|(column, it)| (it.name.clone(), ColumnPath { level, relation, column })).collect())
     }
 
     /// The columns that `*` or `table.*` stands for.
@@ -179,6 +221,9 @@ impl Compiler<'_> {
         let (level, slots) = match (table, self.scopes.last()) {
             (Some(table), _) => {
                 let (level, at) = self.find_relation(table).ok_or_else(|| missing_relation(table))?;
+                if self.scopes[level].relations[at + 1..].iter().any(|other| other.is_called(table)) {
+                    return Err(ambiguous_table(table));
+                }
                 (level, self.scopes[level].relations[at].visible().collect())
             }
             (None, Some(scope)) if !scope.relations.is_empty() => (self.scopes.len() - 1, scope.listed.clone()),
@@ -197,7 +242,7 @@ impl Compiler<'_> {
 
     pub fn find_relation(&self, name: &str) -> Option<(usize, usize)> {
         let mut scopes = self.scopes.iter().enumerate().rev();
-        scopes.find_map(|(level, scope)| Some((level, scope.relations.iter().position(|one| one.name == name)?)))
+        scopes.find_map(|(level, scope)| Some((level, scope.relations.iter().position(|one| one.is_called(name))?)))
     }
 }
 
@@ -212,6 +257,11 @@ fn ambiguous(name: &Name) -> SqlError {
     fail(sqlstate::AMBIGUOUS_COLUMN, format!("column reference \"{name}\" is ambiguous"))
 }
 
+fn ambiguous_table(name: &str) -> SqlError {
+    fail(sqlstate::AMBIGUOUS_ALIAS, format!("table reference \"{}\" is ambiguous", Name::of_table(name)))
+}
+
 fn missing_relation(name: &str) -> SqlError {
+    let name = Name::of_table(name);
     fail(sqlstate::UNDEFINED_TABLE, format!("missing FROM-clause entry for table \"{name}\""))
 }

@@ -6,18 +6,18 @@ use std::ops::Range;
 use tidemark_base::Direction;
 use tidemark_value::Type;
 
-use super::Compiler;
 use super::aggregate::require_order;
 use super::join_order::Sources;
 use super::narrowing::Outside;
 use super::output::{Item, Output};
 use super::scope::Scope;
 use super::summary::plan_summaries;
-use super::terms::{having_to_where, push_down};
+use super::terms::{conjunction, drop_unused_outputs, having_to_where, push_down, take_guard, terms_of};
+use super::{Binding, Compiler};
 use crate::Column;
 use crate::catalog::Privilege;
 use crate::error::{Checked, Result, fail, sqlstate, unsupported};
-use crate::plan::{Expansion, Expr, Grouping, LateOutputs, Select, SetCall, Slot, SortKey, Source};
+use crate::plan::{AggregateCall, Expansion, Expr, Grouping, LateOutputs, Select, SetCall, Slot, SortKey, Source};
 use crate::role::Requirement;
 use crate::syntax::tree::{self, Expr as Written, Order};
 
@@ -107,14 +107,9 @@ impl Compiler<'_> {
         if written.locking.is_some() && (groups || written.distinct) {
             return Err(unsupported("FOR UPDATE with aggregates or DISTINCT", "Select the rows themselves.").into());
         }
-        let needs_group = |slot| {
-            let is_computed_key = keys.iter().any(|(key, at)| *at == slot && key.as_slot() != Some(slot));
-            is_computed_key || aggregates.iter().any(|call| call.result == slot)
-        };
-        // Without keys there is a group even if no row passes.
-        let [filter, having] =
-            if keys.is_empty() { [filter, having] } else { having_to_where(filter, having, needs_group) };
-        let (source, row, filter) = self.one_source(sources, filter, first_reference, self.nodes - first_node)?;
+        let [filter, having] = move_having(filter, having, &keys, &aggregates);
+        let (source, row, [guard, filter]) =
+            self.one_source(sources, filter, first_reference, self.nodes - first_node)?;
         let mut select = Select {
             keeps_snapshot: false,
             grouping: groups.then_some(Grouping { keys, sets: key_sets, aggregates, having, ends: vec![] }),
@@ -129,6 +124,7 @@ impl Compiler<'_> {
             memos: vec![],
             source,
             row,
+            guard: guard.map(Box::new),
             filter,
             outputs: outputs.exprs,
             sort,
@@ -143,20 +139,22 @@ impl Compiler<'_> {
         Ok((select, columns))
     }
 
-    /// All of `FROM` as one source, with the slots of its row and what it leaves of the `filter`.
+    /// All of `FROM` as one source, with the slots of its row and what it leaves of the `filter`: the guard, and the rest.
     fn one_source(
         &mut self,
         mut sources: Sources,
-        filter: Option<Expr>,
+        mut filter: Option<Expr>,
         first_reference: usize,
         nodes: usize,
-    ) -> Result<(Source, Range<Slot>, Option<Expr>)> {
+    ) -> Result<(Source, Range<Slot>, [Option<Expr>; 2])> {
         let Some((mut source, row)) = sources.take_single(filter.as_ref()) else {
-            return Ok((Source::Join(self.join_order(sources, filter, first_reference, nodes)?), 0..0, None));
+            return Ok((Source::Join(self.join_order(sources, filter, first_reference, nodes)?), 0..0, [None, None]));
         };
+        let guard = take_guard(&mut filter, &source, |slot| row.contains(&slot));
         let filter = push_down(filter, &mut source, &row, &mut self.copies);
         self.count_copies()?;
-        Ok((source, row, filter))
+        drop_unused_outputs(&mut source, &row, &self.references[first_reference..]);
+        Ok((source, row, [guard, filter]))
     }
 
     /// Adds to `outputs` the keys that are not there yet.
@@ -211,9 +209,11 @@ impl Compiler<'_> {
         let item = self.as_item(key);
         let named = self.find_output(key, listed, clause)?;
         if let Some(index) = named.or_else(|| listed.iter().position(|output| self.is_same_item(&output.item, &item))) {
+            self.bind(|| Binding::Place(index));
             return Ok((index, columns[index].of));
         }
         if let Some(at) = outputs.unlisted.iter().position(|(known, _)| self.is_same_item(known, &item)) {
+            self.bind(|| Binding::Place(listed.len() + at));
             return Ok((listed.len() + at, outputs.unlisted[at].1));
         }
         let typed = self.item(&item)?;
@@ -230,6 +230,25 @@ impl Compiler<'_> {
         self.scope().windows.refused_in = None;
         Ok(having)
     }
+}
+
+/// `WHERE` and `HAVING`, with the terms that need no group tested before the rows are grouped.
+fn move_having(
+    filter: Option<Expr>,
+    having: Option<Expr>,
+    keys: &[(Expr, Slot)],
+    aggregates: &[AggregateCall],
+) -> [Option<Expr>; 2] {
+    let needs_group = |slot| {
+        let is_computed_key = keys.iter().any(|(key, at)| *at == slot && key.as_slot() != Some(slot));
+        is_computed_key || aggregates.iter().any(|call| call.result == slot)
+    };
+    if !keys.is_empty() || having.is_none() {
+        return having_to_where(filter, having, needs_group);
+    }
+    // Without keys there is a group even if no row passes, so they must stay in `HAVING` too.
+    let guards = having.iter().flat_map(terms_of).filter(|term| term.is_steady(&needs_group)).cloned();
+    [conjunction(filter.into_iter().chain(guards).collect()), having]
 }
 
 /// The keys of `DISTINCT ON` must come first in the sort, in any order.

@@ -77,7 +77,11 @@ impl Compiler<'_> {
                         let message = format!("column notation .{field} applied to a value that is not a row");
                         Err(fail(sqlstate::WRONG_OBJECT_TYPE, message).into())
                     }
-                    None => Ok(self.name(&Name { qualifier: Some(name.name.clone()), name: field.to_owned() })?),
+                    None => {
+                        let table =
+                            name.qualifier.as_ref().map_or(name.name.clone(), |it| Name::table_in(it, &name.name));
+                        Ok(self.name(&Name { qualifier: Some(table), name: field.to_owned() })?)
+                    }
                 }
             }
             _ => Err(unsupported("a field of this kind of value", "Name a column.").into()),
@@ -136,11 +140,14 @@ impl Compiler<'_> {
             return Ok(row.clone());
         }
         let used_beside = std::mem::take(&mut sets.levels_used);
+        let volatile_calls = self.volatile_calls;
         let arguments = self.exprs(&call.arguments)?;
         let (mut generator, arguments, columns) = self.generator(&call.name, &call.name.name, arguments)?;
         if let Generator::Routine { is_listed, .. } = &mut generator {
             *is_listed = true;
         }
+        // A volatile call runs wherever it is written. The fields that `spread_rows` has made are of one call.
+        let is_shared = self.volatile_calls == volatile_calls || columns.len() > 1 && is_set_function(&call.name.name);
         let row = self.relation("", columns);
         let sets = &mut self.scope().sets;
         let level = sets.levels_used;
@@ -149,7 +156,7 @@ impl Compiler<'_> {
             sets.levels.push(vec![]);
         }
         sets.levels[level].push(SetCall { generator, arguments, row: row.slots() });
-        sets.known.push((call.clone(), level, row.clone()));
+        sets.known.extend(is_shared.then(|| (call.clone(), level, row.clone())));
         Ok(row)
     }
 }

@@ -1,15 +1,62 @@
-//! Which users' functions the expressions in the catalog call, for the DDL that must not pull one from under them.
+//! What the texts in the catalog mean: those of views, defaults and checks.
+//!
+//! They are compiled anew at each use. So that DDL can tell whether one still means what it did, the compiler can write down
+//! each choice that it makes for a name or a literal. Two compilations with the same [`Binding`]s give the same plan, whatever
+//! the objects are called by then.
 
 use std::sync::Arc;
 
 use tidemark_base::Access;
+use tidemark_value::{Modifier, Type};
 
 use super::Compiler;
-use crate::catalog::{Argument, Catalog, Check, Sequence, Signature, Table, TableColumn};
-use crate::error::Result;
+use super::narrowing::Outside;
+use super::scope::ColumnPath;
+use crate::catalog::{Argument, Catalog, Sequence, Signature, Table, TableColumn, View, parse_name, written_name};
+use crate::error::{Error, Result, SqlError};
+use crate::syntax::parse_expression;
 
-pub fn calls_in_default(table: &Table, column: &TableColumn, access: &mut dyn Access) -> Result<Vec<Signature>> {
-    calls(access, |compiler| compiler.default(table, column).map(drop))
+#[derive(Clone, PartialEq)]
+pub enum Binding {
+    /// A table, a view or a sequence, by the serial that it keeps for life. What is inside a view is that view's own affair.
+    Relation(u32),
+    Function(Signature),
+    Column(ColumnPath, Type),
+    /// Beside a column that is a table's own: the table's serial, and the column's place.
+    Stored(u32, usize),
+    /// An output, a grouping key, a named query or one of the columns of `USING`, by its place.
+    Place(usize),
+    /// A string, or a name that becomes a key in JSON.
+    Text(String),
+    /// A cast that was not written. A quoted literal is cast from `Unknown`.
+    Conversion(Type, Type),
+    /// The type of a column of a view's result, or of `USING`.
+    Result(Type, Modifier),
+}
+
+/// Where a text stands, which decides the names that it can use.
+#[derive(Clone)]
+pub enum Setting {
+    /// As the query of this view.
+    Query(Box<View>),
+    /// As a default.
+    Value,
+    /// As a condition on a row of this table.
+    Row(Arc<Table>),
+}
+
+#[derive(Clone, PartialEq)]
+pub struct Meaning {
+    /// If it does not compile, those up to the error.
+    pub bindings: Vec<Binding>,
+    pub error: Option<SqlError>,
+}
+
+/// What `source` would mean in this `setting`, under this search path.
+pub fn meaning(source: &str, setting: &Setting, search_path: Option<&str>, access: &mut dyn Access) -> Result<Meaning> {
+    let mut compiler = Compiler { bindings: Some(vec![]), ..Compiler::new(access) };
+    let error = Error::apart(compiler.stored_text(source, setting, search_path.map(str::to_owned)))?.err();
+    Ok(Meaning { bindings: compiler.bindings.unwrap_or_default(), error })
 }
 
 pub fn sequences_in_default(table: &Table, column: &TableColumn, access: &mut dyn Access) -> Result<Vec<String>> {
@@ -30,20 +77,66 @@ pub fn identity_sequence(table: &Table, at: usize, access: &mut dyn Access) -> R
     name.map_or(Ok(None), |name| Catalog::new(access).sequence(&name))
 }
 
-pub fn calls_in_check(table: &Arc<Table>, check: &Check, access: &mut dyn Access) -> Result<Vec<Signature>> {
-    calls(access, |compiler| {
-        let relation = compiler.table_relation(table, None)?;
-        compiler.check(&relation, check).map(drop)
-    })
-}
-
+/// The users' functions that an argument's default calls.
 pub fn calls_in_argument_default(argument: &Argument, access: &mut dyn Access) -> Result<Vec<Signature>> {
-    calls(access, |compiler| compiler.argument_default(argument).map(drop))
-}
-
-fn calls(access: &mut dyn Access, compile: impl FnOnce(&mut Compiler) -> Result) -> Result<Vec<Signature>> {
     let mut compiler = Compiler::new(access);
-    compile(&mut compiler)?;
+    compiler.argument_default(argument)?;
     let Compiler { unit, mut catalog, .. } = compiler;
     unit.callees.iter().map(|callee| Ok(catalog.functions(&callee.name)?[callee.overload].signature())).collect()
+}
+
+impl Compiler<'_> {
+    #[inline]
+    pub fn bind(&mut self, binding: impl FnOnce() -> Binding) {
+        if let Some(bindings) = &mut self.bindings {
+            bindings.push(binding());
+        }
+    }
+
+    /// Compiles something that is not part of the text whose meaning is wanted.
+    pub fn unbound<T>(&mut self, compile: impl FnOnce(&mut Self) -> T) -> T {
+        let bindings = self.bindings.take();
+        let compiled = compile(self);
+        self.bindings = bindings;
+        compiled
+    }
+
+    /// The latest string with this `text` has turned out to name a relation.
+    pub fn bind_string(&mut self, text: &str, serial: u32) {
+        let is_it = |binding: &&mut Binding| matches!(binding, Binding::Text(other) if other == text);
+        if let Some(binding) = self.bindings.iter_mut().flatten().rev().find(is_it) {
+            *binding = Binding::Relation(serial);
+        }
+    }
+
+    /// A `regclass` is looked up when it is used. In a stored text, it must then name what it does under that text's search path.
+    pub fn fixed_relation(&mut self, text: &str) -> Result<Option<String>> {
+        let name = parse_name(text).ok().filter(|_| self.catalog.fixed_search_path.is_some());
+        let Some(name) = name.filter(|name| crate::system::find_table(name).is_none()) else { return Ok(None) };
+        let Some(found) = self.catalog.locate(&name)? else { return Ok(None) };
+        if let Some(serial) = self.catalog.serial_of(&found)? {
+            self.bind_string(text, serial);
+        }
+        Ok(Some(written_name(&found)))
+    }
+
+    fn stored_text(&mut self, source: &str, setting: &Setting, search_path: Option<String>) -> Result {
+        let relations = match setting {
+            Setting::Query(view) => {
+                let view = View { source: source.to_owned(), search_path, ..(**view).clone() };
+                for column in self.view_query(&view, &Outside::default())?.1 {
+                    self.bind(|| Binding::Result(column.of, column.modifier));
+                }
+                return Ok(());
+            }
+            Setting::Value => vec![],
+            Setting::Row(table) => vec![self.table_relation(table, None)?],
+        };
+        super::spend_on_parsing(source, self.catalog.access)?;
+        let written = parse_expression(source)?;
+        let clause = if relations.is_empty() { "DEFAULT expressions" } else { "check constraints" };
+        self.isolated(relations, clause, |compiler| {
+            compiler.under_search_path(search_path, |compiler| compiler.expr(&written).map(drop))
+        })
+    }
 }

@@ -65,6 +65,39 @@ pub fn push_down(filter: Option<Expr>, source: &mut Source, row: &Range<Slot>, c
     conjunction(terms)
 }
 
+/// Takes out of `filter` the terms that read no slot which `varies`, to be tested once before `source` runs. As in PostgreSQL,
+/// `SELECT * FROM book(7) WHERE false` then books nothing.
+pub fn take_guard(filter: &mut Option<Expr>, source: &Source, varies: impl Fn(Slot) -> bool) -> Option<Expr> {
+    if matches!(source, Source::Nothing | Source::Table(_)) {
+        return None;
+    }
+    let mut terms = Vec::new();
+    split_terms(filter.take()?, &mut terms);
+    let guard = conjunction(terms.extract_if(.., |term| term.is_steady(&varies)).collect());
+    *filter = conjunction(terms);
+    guard
+}
+
+/// Spares a subquery the outputs that are not among the `references` to its `row`, since computing one may fail.
+pub fn drop_unused_outputs(source: &mut Source, row: &Range<Slot>, references: &[Slot]) {
+    let query = match source {
+        Source::Lookup(lookup) => return drop_unused_outputs(&mut lookup.source, row, references),
+        Source::Select(query) if !query.distinct => query,
+        _ => return,
+    };
+    let is_plain = |output: &Expr| output.as_slot().is_some() || output.as_constant().is_some();
+    if query.outputs.iter().all(is_plain) {
+        return;
+    }
+    let used: BTreeSet<_> = references.iter().filter(|slot| row.contains(slot)).map(|slot| slot - row.start).collect();
+    for (index, output) in query.outputs.iter_mut().enumerate().take(query.width) {
+        let is_needed = used.contains(&index) || query.sort.iter().any(|key| key.index == index);
+        if !is_needed && output.reads_no_table() && !output.is_volatile() {
+            *output = Expr::NULL;
+        }
+    }
+}
+
 /// Makes `source` a [`Lookup`] if the `filter` has keys for it, and it has a `memo` because it is always the same.
 pub fn with_lookup(source: Source, memo: Option<Slot>, filter: Option<&Expr>, row: &Range<Slot>) -> Source {
     let Some((memo, filter)) = memo.zip(filter) else { return source };
@@ -96,7 +129,9 @@ pub fn having_to_where(
 ) -> [Option<Expr>; 2] {
     let mut terms = Vec::new();
     having.into_iter().for_each(|having| split_terms(having, &mut terms));
-    let moved = terms.extract_if(.., |term| term.is_steady(&needs_group) && term.reads_no_table());
+    let reads_no_slot = |term: &Expr| term.is_steady(&|_| true);
+    let moved =
+        terms.extract_if(.., |term| term.is_steady(&needs_group) && (term.reads_no_table() || reads_no_slot(term)));
     [conjunction(filter.into_iter().chain(moved).collect()), conjunction(terms)]
 }
 

@@ -47,6 +47,16 @@ pub struct Place {
 /// Where each column of a row goes. For a record, also its slot and the number of its new shape.
 pub type RowPlaces = (Vec<Place>, Option<(Slot, i64)>);
 
+impl Variable {
+    /// Whether it is what `qualifier` means in `record.field` or `label.record.field`.
+    fn is_record_called(&self, qualifier: &str) -> bool {
+        let (label, name) = Name::parts_of(qualifier);
+        self.name == name
+            && !matches!(self.kind, Kind::Scalar(_))
+            && label.is_none_or(|_| self.label.as_deref() == label)
+    }
+}
+
 impl Place {
     pub fn value(&self) -> Typed {
         Typed { expr: Expr::Slot(self.slot), of: self.column.of, modifier: self.column.modifier }
@@ -137,9 +147,7 @@ impl Compiler<'_> {
     fn find_variable<'name>(&self, name: &'name Name) -> Option<(usize, Option<&'name str>)> {
         self.variables.iter().enumerate().rev().find_map(|(index, variable)| match &name.qualifier {
             None => (variable.name == name.name).then_some((index, None)),
-            Some(record) if variable.name == *record && !matches!(variable.kind, Kind::Scalar(_)) => {
-                Some((index, Some(name.name.as_str())))
-            }
+            Some(record) if variable.is_record_called(record) => Some((index, Some(name.name.as_str()))),
             label => (variable.label == *label && variable.name == name.name).then_some((index, None)),
         })
     }

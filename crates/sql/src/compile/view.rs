@@ -5,10 +5,11 @@ use std::sync::Arc;
 use tidemark_base::Access;
 use tidemark_value::Type;
 
-use super::Compiler;
 use super::narrowing::{Outside, Where};
+use super::scope::Relation;
+use super::{Binding, Compiler};
 use crate::Column;
-use crate::catalog::{Privilege, Table, View};
+use crate::catalog::{Privilege, Table, View, split_name};
 use crate::error::{Result, syntax_error, unsupported};
 use crate::plan::{Generator, Reference, References, Select, Source, WriteKind};
 use crate::role::Requirement;
@@ -28,40 +29,45 @@ pub fn compile_view(view: &View, access: &mut dyn Access) -> Result<View> {
     let (uses, mut widths) = (compiler.catalog.objects_read(), Vec::new());
     for name in &uses {
         widths.extend(compiler.catalog.table(name)?.map(|table| (name.clone(), table.columns.len())));
+        widths.extend(compiler.catalog.view(name)?.map(|view| (name.clone(), view.columns.len())));
     }
     Ok(View { columns, uses, widths, ..view.clone() })
 }
 
 impl Compiler<'_> {
     /// The rows of a view or a sequence, if `name` means one.
-    pub fn view_or_sequence(
-        &mut self,
-        name: &Name,
-        from: &From,
-        around: Where,
-    ) -> Result<Option<(Source, Vec<Column>)>> {
+    pub fn view_or_sequence(&mut self, name: &Name, from: &From, around: Where) -> Result<Option<(Source, Relation)>> {
         for candidate in self.catalog.candidates(name) {
             if self.catalog.table(&candidate)?.is_some() {
                 break;
             }
-            if let Some(view) = self.catalog.view(&candidate)? {
-                let mut terms = self.narrowings(around, from.alias.as_ref().unwrap_or(&name.name))?;
+            let schema = from.alias.is_none().then(|| split_name(&candidate).0.to_owned());
+            if let Some(mut view) = self.catalog.view(&candidate)? {
+                self.bind(|| Binding::Relation(view.serial));
+                if let Some(&(_, width)) = self.view_widths.iter().find(|(name, _)| *name == view.name) {
+                    view.columns.truncate(width);
+                }
+                let mut terms =
+                    self.narrowings(around, schema.as_deref(), from.alias.as_ref().unwrap_or(&name.name))?;
                 let column_names: Vec<_> = {
                     let own_names = view.columns.iter().map(|column| &column.name).skip(from.column_aliases.len());
                     from.column_aliases.iter().chain(own_names).cloned().collect()
                 };
                 terms.retain(|term| column_names.contains(&term.column));
-                let (mut select, _) = self
-                    .view_query(&view, &Outside { column_names: &column_names, terms: &terms, spreads_rows: false })?;
-                // A view that it reads with `*` may have gained columns.
+                let outside = Outside { column_names: &column_names, terms: &terms, spreads_rows: false };
+                let (mut select, _) = self.unbound(|compiler| compiler.view_query(&view, &outside))?;
+                // It may have gained columns since the view that reads it was made.
                 select.width = view.columns.len();
-                return Ok(Some((Source::Select(Box::new(select)), view.columns)));
+                let relation = Relation { schema, ..self.relation(&name.name, view.columns) };
+                return Ok(Some((Source::Select(Box::new(select)), relation)));
             }
             if let Some(sequence) = self.catalog.sequence(&candidate)? {
+                self.bind(|| Binding::Relation(sequence.serial));
                 let generator = Generator::Sequence(Arc::new(sequence));
                 let columns = [("last_value", Type::Int8), ("log_cnt", Type::Int8), ("is_called", Type::Bool)];
                 let source = Source::Function { generator, arguments: vec![], ordinality: false };
-                return Ok(Some((source, columns.map(|(name, of)| Column::new(name, of)).into())));
+                let columns = columns.map(|(name, of)| Column::new(name, of)).into();
+                return Ok(Some((source, Relation { schema, ..self.relation(&name.name, columns) })));
             }
         }
         Ok(None)
@@ -103,7 +109,7 @@ impl Compiler<'_> {
     }
 
     /// A view's query sees none of the names of the statement that reads it.
-    fn view_query(&mut self, view: &View, outside: &Outside) -> Result<(Select, Vec<Column>)> {
+    pub fn view_query(&mut self, view: &View, outside: &Outside) -> Result<(Select, Vec<Column>)> {
         use std::mem::{replace, take};
         super::spend_on_parsing(&view.source, self.catalog.access)?;
         let Data::Select(query) = parse_data(&view.source)? else {

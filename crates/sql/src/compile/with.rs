@@ -23,6 +23,7 @@ pub struct Visible {
     /// How many named queries it may use: those before it, or with `RECURSIVE` all up to the end of its list.
     sees: usize,
     state: State,
+    is_compiled: bool,
 }
 
 enum State {
@@ -60,9 +61,17 @@ impl Compiler<'_> {
         let (first, scopes) = (self.named_queries.len(), self.scopes.len());
         self.named_queries.extend(queries.iter().zip(first..).map(|(query, index)| {
             let sees = if query.recursive { first + queries.len() } else { index };
-            Visible { query: query.clone(), scopes, sees, state: State::Idle }
+            Visible { query: query.clone(), scopes, sees, state: State::Idle, is_compiled: false }
         }));
-        let compiled = compile(self);
+        let compiled = compile(self).and_then(|compiled| {
+            // One that nothing uses never runs, but its mistakes count. It may use those before it.
+            for index in (first..first + queries.len()).rev() {
+                if !self.named_queries[index].is_compiled {
+                    self.compile_named(index)?;
+                }
+            }
+            Ok(compiled)
+        });
         let correlated = self.named_queries.drain(first..).filter_map(|visible| match visible.state {
             State::Stored(stored) if !stored.outer.is_empty() => Some(stored.plan.memo),
             _ => None,
@@ -146,7 +155,7 @@ impl Compiler<'_> {
         if matches!(visible.state, State::Stored(_)) {
             return Ok(None);
         }
-        visible.state = State::Compiling;
+        (visible.state, visible.is_compiled) = (State::Compiling, true);
         let (query, scopes, sees) = (visible.query.clone(), visible.scopes, visible.sees);
         let (first_slot, first_reference) = (self.allocate(0), self.references.len());
         let (volatile_calls, deepest) = (self.volatile_calls, replace(&mut self.deepest, self.depth));

@@ -11,7 +11,7 @@ use super::scope::{Relation, Scope};
 use super::seek::plan_write;
 use super::{Compiler, Typed};
 use crate::Column;
-use crate::catalog::{Check, Identity, Privilege, RowRule, Table, TableColumn, VERSION, own_name};
+use crate::catalog::{Check, Identity, Privilege, RowRule, Table, TableColumn, VERSION, split_name};
 use crate::error::{Checked, Result, fail, sqlstate, syntax_error, unsupported};
 use crate::plan::{Arbiters, Change, Conflict, Expr, Insert, Slot, Write, WriteKind};
 use crate::syntax::parse_expression;
@@ -98,7 +98,10 @@ impl Compiler<'_> {
         }
         let relation = self.table_relation(&Arc::new(table), None)?;
         let relation = Relation { first: row.unwrap_or(relation.first), ..relation };
-        Ok((self.check(&relation, &Check { name: String::new(), source: rule.predicate.clone() })?, relation.first))
+        Ok((
+            self.check(&relation, &Check { name: String::new(), source: rule.predicate.clone(), is_not_valid: false })?,
+            relation.first,
+        ))
     }
 
     pub fn insert(&mut self, written: &tree::Insert) -> Result<(Write, Vec<Column>)> {
@@ -245,6 +248,10 @@ impl Compiler<'_> {
         // A row that was never written has no version.
         excluded.columns.pop();
         excluded.table = None;
+        // No name is empty, so nothing can refer to these, and `*` leaves them out.
+        for (column, _) in excluded.columns.iter_mut().zip(&table.columns).filter(|(_, column)| column.is_hidden) {
+            column.name.clear();
+        }
         let first = excluded.first;
         Ok(Conflict::Update(first, self.change(table, vec![relation.clone(), excluded], change)?))
     }
@@ -295,7 +302,9 @@ impl Compiler<'_> {
         if !target.returning.is_empty() {
             self.require(Privilege::Select, &table);
         }
-        let as_named = Relation { name: own_name(&table.name).to_owned(), ..scope.relations[0].clone() };
+        let (schema, name) = split_name(&table.name);
+        let as_named =
+            Relation { name: name.to_owned(), schema: Some(schema.to_owned()), ..scope.relations[0].clone() };
         let (row, checks) = (as_named.first, table.checks.iter().filter(|_| !kind.deletes()));
         let mut checks = checks.map(|check| self.check(&as_named, check)).collect::<Result<Vec<_>>>()?;
         for rule in table.rules_on_trial.iter().flat_map(|trial| &trial.rule).filter(|_| !kind.deletes()) {

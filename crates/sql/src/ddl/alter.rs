@@ -5,12 +5,15 @@
 
 use std::sync::Arc;
 
-use super::ownership::{Ownership, arrange_key, id_sequence, require_generated_id, require_no_older_ids};
+use super::ownership::{
+    Ownership, arrange_key, id_sequence, require_drawn_ids, require_generated_id, require_no_older_ids,
+};
 use super::proof::{self, Rule};
 use super::table::{name_checks, primary_key, second_primary_key};
+use super::texts::{self, Watch};
 use super::{Statement, column, dependents, excuse, foreign_key, index, rewrite, unique};
-use crate::catalog::{Catalog, Check, Table, own_name};
-use crate::compile::check_table;
+use crate::catalog::{Catalog, Check, PUBLIC, Table, own_name, search_path};
+use crate::compile::{Binding, Setting, check_table, meaning};
 use crate::error::{Result, SqlError, fail, sqlstate, unsupported};
 use crate::run::require_no_deferred_checks;
 use crate::syntax::COLUMNS_MAX;
@@ -37,6 +40,7 @@ pub fn alter(name: &str, alterations: &[Alteration], statement: &mut Statement, 
         Alteration::AddConstraints { constraints, .. } if constraints.foreign_keys.is_empty() => 3,
         _ => 4,
     });
+    let mut retyped = Vec::new();
     for alteration in alterations {
         let table = catalog.table_to_change(name)?;
         match alteration {
@@ -45,7 +49,9 @@ pub fn alter(name: &str, alterations: &[Alteration], statement: &mut Statement, 
                 excuse(*if_not_exists, fail(sqlstate::DUPLICATE_COLUMN, message), statement.notices)?;
             }
             Alteration::AddColumn { column, constraints, .. } => {
+                let views = Watch::of_views(name, catalog)?;
                 column::add(table, column, statement, catalog)?;
+                views.require_unchanged("a new column", catalog)?;
                 add_constraints(name, constraints, true, first_new, statement, catalog)?;
             }
             Alteration::DropColumn { name, if_exists, cascade } => match column::find(&table, name) {
@@ -54,6 +60,10 @@ pub fn alter(name: &str, alterations: &[Alteration], statement: &mut Statement, 
             },
             Alteration::Column(name, change) => {
                 let at = column::find(&table, name)?;
+                if let ColumnChange::SetType { using, .. } = change {
+                    require_old_values(using.as_deref(), &table, &retyped, catalog)?;
+                    retyped.push(at);
+                }
                 column::change(table, at, change, statement, catalog)?;
             }
             Alteration::AddConstraints { constraints, is_valid } => {
@@ -63,8 +73,9 @@ pub fn alter(name: &str, alterations: &[Alteration], statement: &mut Statement, 
                 excuse(*if_exists, missing_constraint(&table, name), statement.notices)?;
             }
             Alteration::DropConstraint { name: constraint, cascade, .. } => {
+                let views = Watch::of_views(name, catalog)?;
                 drop_constraint(table, constraint, statement, catalog)?;
-                dependents::settle(name, *cascade, catalog, statement.notices)?;
+                dependents::settle(name, None, &views, *cascade, catalog, statement.notices)?;
             }
             Alteration::ValidateConstraint(constraint) => validate(&table, constraint, statement, catalog)?,
             Alteration::SetDeferral(constraint, deferral) => {
@@ -78,13 +89,31 @@ pub fn alter(name: &str, alterations: &[Alteration], statement: &mut Statement, 
         }
     }
     let table = catalog.named_table(name)?;
-    if !before.accepts_ids && source_of_ids(&table, catalog)?.is_some_and(|source| Some(source) != old_source) {
-        require_no_older_ids(&table, "another sequence for the ids")?;
+    if !before.has_owner_outside_key() {
+        require_drawn_ids(&table, statement, catalog)?;
+    } else if !before.accepts_ids && source_of_ids(&table, catalog)?.is_some_and(|source| Some(source) != old_source) {
+        require_no_older_ids(&table, "another sequence for the ids", catalog)?;
     }
     match table.has_owner_outside_key() {
         true => require_generated_id(&table, table.key_columns(), table.key[0], catalog),
         false => Ok(()),
     }
+}
+
+/// In PostgreSQL, every `USING` of a statement reads the row as it was. Here the columns that are `retyped` have changed already.
+fn require_old_values(using: Option<&str>, table: &Table, retyped: &[usize], catalog: &mut Catalog) -> Result {
+    let Some(using) = using.filter(|_| !retyped.is_empty()) else { return Ok(()) };
+    let (row, path) = (Setting::Row(Arc::new(table.clone())), search_path(catalog.access));
+    let reads_changed = |binding: &Binding| match binding {
+        Binding::Column(path, _) => retyped.contains(&path.column),
+        // A whole row.
+        other => matches!(other, Binding::Place(_)),
+    };
+    if meaning(using, &row, path.as_deref(), catalog.access)?.bindings.iter().any(reads_changed) {
+        let what = "USING on a column whose type the same statement changes";
+        return Err(unsupported(what, "Change this column first, or by a statement of its own.").into());
+    }
+    Ok(())
 }
 
 /// The serial of the table's [`id_sequence`]. Its name would not tell it from a new one that has taken its place.
@@ -133,11 +162,14 @@ fn add_constraints(
             return Err(column::too_many_parts().into());
         }
         let earlier = table.checks.clone();
-        table.checks.push(written.clone());
+        let source = texts::pin_to_table(&written.source, &Setting::Row(Arc::new(table.clone())), &table, catalog)?;
+        table.checks.push(Check { name: written.name.clone(), source, is_not_valid: !is_valid });
         let checked_columns = check_table(&Arc::new(table.clone()), catalog.access)?;
-        name_checks(&mut table, &checked_columns)?;
+        name_checks(&mut table, &checked_columns, earlier.len(), catalog)?;
         catalog.put_table(table.clone())?;
-        for check in table.checks.iter().filter(|check| is_valid && !earlier.contains(check)) {
+        // The rows of a backup have passed its checks once, and need not again.
+        let needs_proof = is_valid && !catalog.is_restoring;
+        for check in table.checks.iter().filter(|check| needs_proof && !earlier.contains(check)) {
             prove_check(&table, check, statement, catalog)?;
         }
     }
@@ -159,7 +191,7 @@ fn add_primary_key(
     if table.primary_key().is_some() {
         return Err(second_primary_key(&table).into());
     }
-    let (key_name, columns) = primary_key(&table, written)?;
+    let (key_name, columns) = primary_key(&table, written, catalog)?;
     for &at in &columns {
         column::change(catalog.table_to_change(name)?, at, &ColumnChange::SetNotNull, statement, catalog)?;
     }
@@ -200,10 +232,16 @@ fn validate(table: &Table, name: &str, statement: &mut Statement, catalog: &mut 
         return foreign_key::refresh(&table.name, name, !key.is_valid, statement, catalog);
     }
     let check = table.checks.iter().find(|check| check.name == name).ok_or_else(|| missing_constraint(table, name))?;
-    prove_check(table, check, statement, catalog)
+    prove_check(table, check, statement, catalog)?;
+    catalog.change_table(&table.name, |table| {
+        table.checks.iter_mut().filter(|check| check.name == name).for_each(|check| check.is_not_valid = false);
+    })
 }
 
 fn set_options(mut table: Table, options: &TableOptions, statement: &mut Statement, catalog: &mut Catalog) -> Result {
+    if let Some(path) = &options.search_path {
+        texts::pin_table(&mut table, Some(path.clone()).filter(|path| path != PUBLIC), catalog)?;
+    }
     let old = table.clone();
     table.accepts_ids = options.accepts_ids.unwrap_or(table.accepts_ids);
     let ownership = match Ownership::declared(&table, options, catalog)? {

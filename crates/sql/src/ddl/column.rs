@@ -8,13 +8,15 @@ use std::sync::Arc;
 use tidemark_value::{Modifier, Type, Value};
 
 use super::dependents::{self, Removal};
-use super::ownership::{Ownership, arrange_key, is_string};
+use super::ownership::{Ownership, arrange_key, is_string, require_no_older_ids};
 use super::proof::{self, Rule};
-use super::table::{add_column, check_column_type};
+use super::table::{add_column, check_column_type, is_null};
+use super::texts::{self, Holder, Watch};
 use super::{Statement, alter, excuse, foreign_key, index, rewrite, sequence};
 use crate::catalog::{Catalog, Check, Table, TableColumn, quoted, resolve_type};
 use crate::compile::{
-    check_table, compile_check_when_absent, compile_steady_default, identity_sequence, writable_column,
+    Setting, check_table, compile_check_when_absent, compile_steady_default, identity_sequence, meaning,
+    writable_column,
 };
 use crate::error::{Checked, Error, Result, SqlError, fail, sqlstate, syntax_error, unsupported};
 use crate::run::evaluate;
@@ -41,6 +43,9 @@ pub fn add(mut table: Table, written: &ColumnDefinition, statement: &mut Stateme
     }
     add_column(&mut table, written, catalog)?;
     table.stored.push(added);
+    if let Some(source) = table.columns[added].default.as_ref().filter(|_| written.generator.is_none()) {
+        table.columns[added].default = Some(texts::pin_to_table(source, &Setting::Value, &table, catalog)?);
+    }
     check_table(&Arc::new(table.clone()), catalog.access)?;
     let Some((default, frame_slots)) = compile_steady_default(&table, added, catalog.access)? else {
         // Each row gets a value of its own.
@@ -59,7 +64,7 @@ pub fn add(mut table: Table, written: &ColumnDefinition, statement: &mut Stateme
 
 /// Its indexes, constraints and sequence go with it.
 pub fn drop(mut table: Table, at: usize, cascade: bool, statement: &mut Statement, catalog: &mut Catalog) -> Result {
-    let name = table.name.clone();
+    let (name, views) = (table.name.clone(), Watch::of_views(&table.name, catalog)?);
     // A migration may have copied the values to another column. A row that was added under the older schema would lose its own.
     proof::hold_if_here(&table, catalog)?;
     if table.key.contains(&at) {
@@ -80,7 +85,7 @@ pub fn drop(mut table: Table, at: usize, cascade: bool, statement: &mut Statemen
     }
     let sequences = catalog.sequences_of_column(&name, at)?;
     Removal { sequences, ..Removal::default() }.carry_out(cascade, catalog, statement.notices)?;
-    dependents::settle(&name, cascade, catalog, statement.notices)
+    dependents::settle(&name, Some(at), &views, cascade, catalog, statement.notices)
 }
 
 pub fn change(
@@ -99,7 +104,11 @@ pub fn change(
         ColumnChange::SetDefault(_) | ColumnChange::DropNotNull if identity.is_some() => {
             return Err(syntax_error(about("is an identity column")).into());
         }
-        ColumnChange::SetDefault(default) => table.columns[at].default.clone_from(default),
+        ColumnChange::SetDefault(default) => {
+            let source = default.as_ref().filter(|source| !is_null(source));
+            table.columns[at].default =
+                source.map(|it| texts::pin_to_table(it, &Setting::Value, &table, catalog)).transpose()?;
+        }
         ColumnChange::SetNotNull if not_null => {}
         ColumnChange::SetNotNull => {
             prove_not_null(&mut table, at, statement, catalog)?;
@@ -192,8 +201,31 @@ fn set_type(
     if before.identity.is_some() {
         alter_sequence(&table, at, &SequenceOptions { column_type: Some(of), ..SequenceOptions::default() }, catalog)?;
     }
+    let is_alike =
+        of == before.of || is_string(of) && is_string(before.of) || of.is_integer() && before.of.is_integer();
+    if let Some(source) = table.columns[at].default.as_mut().filter(|_| !is_alike)
+        && matches!(parse_expression(source)?, Expr::String(_))
+    {
+        // A quoted literal was read as the old type, and it is that value which is cast.
+        *source += &format!(
+            "::{}",
+            if before.of == Type::Bpchar { "bpchar".to_owned() } else { Modifier::None.describe(before.of) }
+        );
+    }
     let checked_columns = check_table(&Arc::new(table.clone()), catalog.access)?;
+    let rows = [&old, &table].map(|table| Setting::Row(Arc::new(table.clone())));
+    for (check, _) in table.checks.iter().zip(&checked_columns).filter(|(_, columns)| columns.contains(&at)) {
+        let [before, after] =
+            rows.each_ref().map(|row| meaning(&check.source, row, old.search_path.as_deref(), catalog.access));
+        if !texts::keeps_conversions(&before?, &after?) {
+            return Err(Holder::Check { table: old.name.clone(), name: check.name.clone() }.refusal("a change of type"));
+        }
+    }
+    let views = Watch::of_views(&old.name, catalog)?;
     let is_plain = using.map_or(Ok(true), |using| is_plain_cast(using, &before.name, (of, modifier)))?;
+    if !is_plain && old.has_owner_outside_key() && old.key_columns().contains(&at) {
+        require_no_older_ids(&old, "computing new ids for the rows", catalog)?;
+    }
     let is_in_place = is_plain && keeps_values((before.of, before.modifier), (of, modifier));
     if is_in_place {
         catalog.put_table(table)?;
@@ -204,7 +236,9 @@ fn set_type(
         rewrite::rewrite(&old, table, old.id.layout, &computed, statement, catalog)?;
         let table = catalog.named_table(&old.name)?;
         for (check, _) in table.checks.iter().zip(checked_columns).filter(|(_, columns)| columns.contains(&at)) {
-            alter::prove_check(&table, check, statement, catalog)?;
+            if !check.is_not_valid {
+                alter::prove_check(&table, check, statement, catalog)?;
+            }
         }
     }
     let outbound = old.foreign_keys.iter().filter(|key| key.columns.contains(&at));
@@ -212,7 +246,7 @@ fn set_type(
     for (child, key) in outbound.map(|key| (old.name.clone(), key.clone())).chain(inbound) {
         foreign_key::refresh(&child, &key.name, key.is_valid && !is_in_place, statement, catalog)?;
     }
-    dependents::require_views_intact(&old.name, "changing the type of a column that a view uses", catalog)
+    views.require_unchanged("a change of type", catalog)
 }
 
 /// Whether `using` says no more than the change of type does. Most ORMs write `USING id::bigint`.

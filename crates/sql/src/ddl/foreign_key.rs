@@ -131,10 +131,10 @@ fn prove(reference: &Reference, statement: &mut Statement, catalog: &mut Catalog
     let Reference { key, child, parent, .. } = reference;
     let own = |column: &usize| format!("{}.{}", quoted(own_name(&child.name)), quoted(&child.columns[*column].name));
     let nulls: Vec<_> = key.columns.iter().map(|column| format!("{} IS NULL", own(column))).collect();
-    let equal = |(column, &other): (&usize, &usize)| {
-        format!("\"tidemark.parent\".{} = {}", quoted(&parent.columns[other].name), own(column))
+    let equal = |((column, &other), cast): ((&usize, &usize), &String)| {
+        format!("\"tidemark.parent\".{} = {}{cast}", quoted(&parent.columns[other].name), own(column))
     };
-    let terms: Vec<_> = key.columns.iter().zip(&key.parent_columns).map(equal).collect();
+    let terms: Vec<_> = key.columns.iter().zip(&key.parent_columns).zip(&reference.written_casts).map(equal).collect();
     let predicate = format!(
         "({}) OR EXISTS (SELECT 1 FROM {} AS \"tidemark.parent\" WHERE {})",
         nulls.join(if key.rules.matches_fully { " AND " } else { " OR " }),

@@ -2,11 +2,13 @@
 
 use std::sync::Arc;
 
-use tidemark_value::Type;
+use tidemark_value::{Type, is_aggregate, is_function};
 
-use super::dependents::Callers;
-use crate::catalog::{Argument, Catalog, Function, Grants, Language, Signature, Table, resolve_type};
-use crate::compile::{calls_in_argument_default, compile_function};
+use super::texts::{self, Holder, Watch};
+use crate::catalog::{
+    Argument, Catalog, Function, Grants, Language, Signature, Table, own_name, resolve_type, search_path,
+};
+use crate::compile::{Setting, calls_in_argument_default, compile_function};
 use crate::error::{Checked, Result, fail, sqlstate, unsupported};
 use crate::syntax::schema_tree::CreateFunction;
 use crate::syntax::tree::{Name, TypeName};
@@ -21,7 +23,10 @@ pub fn create(written: &CreateFunction, checks_body: bool, catalog: &mut Catalog
         "sql" => Language::Sql,
         other => return Err(unsupported(format!("language {other:.63}"), "Use plpgsql or sql.").into()),
     };
-    let arguments = arguments(written)?;
+    let (mut arguments, path) = (arguments(written)?, search_path(catalog.access));
+    for source in arguments.iter_mut().filter_map(|argument| argument.default.as_mut()) {
+        *source = texts::pin(source, &Setting::Value, path.as_deref(), None, catalog)?;
+    }
     let table = returned_table(written.returns.as_ref().filter(|_| arguments.iter().all(|one| !one.output)), catalog)?;
     let results = match &table {
         Some(table) => table.as_results(),
@@ -46,7 +51,10 @@ pub fn create(written: &CreateFunction, checks_body: bool, catalog: &mut Catalog
         is_revoked_from_public: false,
     };
 
-    let callers = Callers::of(name, catalog)?;
+    // Every stored text compiles, so none calls a name that is new. That spares a large schema most searches.
+    let is_new = !is_builtin(own_name(name)) && catalog.functions(name)?.is_empty();
+    let mut callers = if is_new { Watch(vec![]) } else { Watch::of_names(&[name], catalog)? };
+    callers.0.retain(|(holder, _)| !matches!(holder, Holder::Argument(other, _) if *other == function.signature()));
     let (mut functions, mut has_grants) = (catalog.functions(name)?, false);
     match functions.iter_mut().find(|other| other.input_types() == function.input_types()) {
         None => functions.push(function.clone()),
@@ -66,7 +74,7 @@ pub fn create(written: &CreateFunction, checks_body: bool, catalog: &mut Catalog
     if has_grants {
         super::grant::note_write_grants(catalog)?;
     }
-    callers.require_unchanged(&function.signature(), catalog)?;
+    callers.require_unchanged("a function", catalog)?;
     // Defaults are checked either way. One that calls its own function could never be made again from a backup.
     for argument in &function.arguments {
         if calls_in_argument_default(argument, catalog.access)?.contains(&function.signature()) {
@@ -77,6 +85,17 @@ pub fn create(written: &CreateFunction, checks_body: bool, catalog: &mut Catalog
         compile_function(&function, catalog.access, &mut vec![])?;
     }
     Ok(())
+}
+
+/// Whether a call by this name may compile although no user has made such a function.
+pub fn is_builtin(name: &str) -> bool {
+    const OTHERS: &str = "coalesce greatest least nullif generate_series unnest current_timestamp version";
+    let is_other = name.starts_with("pg_") || OTHERS.split(' ').any(|other| other == name);
+    is_other
+        || is_function(name)
+        || is_aggregate(name)
+        || crate::system::is_function(name)
+        || Type::from_name(name, &[]).is_ok()
 }
 
 /// The function that `DROP FUNCTION` means, if there is one.
@@ -131,9 +150,7 @@ fn arguments(function: &CreateFunction) -> Checked<Vec<Argument>> {
 fn returned_table(returns: Option<&TypeName>, catalog: &mut Catalog) -> Result<Option<Arc<Table>>> {
     match returns {
         Some(written) if !written.array && resolve_type(written).is_err() => {
-            let (qualifier, name) =
-                written.name.split_once('.').map_or((None, &*written.name), |(schema, name)| (Some(schema), name));
-            let found = catalog.locate(&Name { qualifier: qualifier.map(str::to_owned), name: name.to_owned() })?;
+            let found = catalog.locate(&written.as_table())?;
             found.map_or(Ok(None), |name| catalog.table(&name))
         }
         _ => Ok(None),

@@ -5,7 +5,7 @@ use tidemark_value::Value;
 
 use super::table::KEY_COLUMNS_MAX;
 use super::{Statement, already_exists, made_up_name, unique};
-use crate::catalog::{Catalog, Commented, Index, IndexEntry, Table, VERSION, name_beside, own_name};
+use crate::catalog::{Catalog, ColumnStyle, Commented, Index, IndexEntry, Table, VERSION, name_beside, own_name};
 use crate::error::{Checked, Error, Result, fail, sqlstate, unsupported};
 use crate::indexing::{self, PAGE_ROWS, Progress, Stage};
 use crate::syntax::schema_tree::{IndexDefinition, IndexKind};
@@ -16,10 +16,12 @@ const INDEXES_MAX: usize = 64;
 pub fn create(
     mut table: Table,
     written: &IndexDefinition,
+    styles: &[ColumnStyle],
     concurrently: bool,
     statement: &mut Statement,
     catalog: &mut Catalog,
 ) -> Result {
+    let name = name(&table, written, catalog)?;
     if written.kind == IndexKind::Plain {
         add_written(&mut table, written, catalog)?;
         if table.is_new() {
@@ -31,6 +33,7 @@ pub fn create(
         let first_new = table.columns.len();
         unique::add(&mut table, written, first_new, statement, catalog)?;
     }
+    table.indexes.iter_mut().filter(|index| index.name == name).for_each(|index| index.styles = styles.to_vec());
     Ok(catalog.put_table(table)?)
 }
 
@@ -97,16 +100,15 @@ pub fn add_written(table: &mut Table, written: &IndexDefinition, catalog: &mut C
 }
 
 pub fn drop(mut table: Table, name: &str, catalog: &mut Catalog) -> Result {
-    if let Some(at) = table.indexes.iter().position(|index| index.name == name) {
-        if table.indexes[at].kind == IndexKind::Constraint {
-            let message =
-                format!("cannot drop index {name} because constraint {name} on table {} requires it", table.name);
-            return Err(fail(sqlstate::DEPENDENT_OBJECTS_STILL_EXIST, message)
-                .with_hint("Use ALTER TABLE ... DROP CONSTRAINT.")
-                .into());
-        }
-        remove(&mut table, at, catalog)?;
-    }
+    // A primary key that rows are stored by is not among the indexes.
+    let Some(at) = table.indexes.iter().position(|index| index.name == name && index.kind != IndexKind::Constraint)
+    else {
+        let message = format!("cannot drop index {name} because constraint {name} on table {} requires it", table.name);
+        return Err(fail(sqlstate::DEPENDENT_OBJECTS_STILL_EXIST, message)
+            .with_hint("Use ALTER TABLE ... DROP CONSTRAINT.")
+            .into());
+    };
+    remove(&mut table, at, catalog)?;
     Ok(catalog.put_table(table)?)
 }
 
@@ -158,18 +160,38 @@ pub fn columns(table: &Table, written: &IndexDefinition) -> Checked<Vec<usize>> 
 
 /// The name that was given, or the one that PostgreSQL would choose.
 pub fn name(table: &Table, written: &IndexDefinition, catalog: &mut Catalog) -> Result<String> {
+    let label = if written.kind == IndexKind::Constraint { "key" } else { "idx" };
+    free_name(table, written.name.as_deref(), &written.columns.join("_"), label, catalog)
+}
+
+/// The catalog's name for a new index or key of `table`: the `given` one, or else one that is made of `columns` and `label`.
+pub fn free_name(
+    table: &Table,
+    given: Option<&str>,
+    columns: &str,
+    label: &str,
+    catalog: &mut Catalog,
+) -> Result<String> {
+    let is_checked = label != "idx" && !catalog.is_restoring;
+    let is_of_constraint = |name: &str| is_checked && table.constraint_names().any(|other| other == own_name(name));
     let mut is_taken =
         |name: &str| Ok::<_, Error>(name == table.name || own_name(name) == table.key_name || catalog.is_taken(name)?);
-    if let Some(name) = &written.name {
+    if let Some(name) = given {
         let full = name_beside(&table.name, name);
-        return if is_taken(&full)? { Err(already_exists(name).into()) } else { Ok(full) };
+        if is_taken(&full)? {
+            return Err(already_exists(name).into());
+        }
+        let message = || format!("constraint \"{name}\" for relation \"{}\" already exists", table.name);
+        return if is_of_constraint(&full) {
+            Err(fail(sqlstate::DUPLICATE_OBJECT, message()).into())
+        } else {
+            Ok(full)
+        };
     }
-    let label = if written.kind == IndexKind::Constraint { "key" } else { "idx" };
     let mut number = 0;
     loop {
-        let name =
-            name_beside(&table.name, &made_up_name(own_name(&table.name), &written.columns.join("_"), label, number));
-        if !is_taken(&name)? {
+        let name = name_beside(&table.name, &made_up_name(own_name(&table.name), columns, label, number));
+        if !is_taken(&name)? && !is_of_constraint(&name) {
             return Ok(name);
         }
         number += 1;

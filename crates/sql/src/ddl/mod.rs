@@ -19,6 +19,7 @@ mod rename;
 mod rewrite;
 mod sequence;
 mod table;
+mod texts;
 mod unique;
 mod view;
 
@@ -26,10 +27,12 @@ use tidemark_base::Access;
 use tidemark_value::{Context, SqlState, Value};
 
 use self::dependents::Removal;
+pub use self::function::is_builtin;
 pub use self::index::add as add_index;
-use crate::catalog::{Catalog, Table, full_name, name_beside, own_name, set_search_path};
+pub use self::ownership::require_forward;
+use crate::catalog::{Catalog, full_name, name_beside, own_name};
 use crate::error::{Checked, Result, SqlError, fail, sqlstate, unsupported};
-use crate::setting::{TEXT_KEYS_NAME_OWNERS, changed};
+use crate::setting::{RESTORING, TEXT_KEYS_NAME_OWNERS, changed};
 use crate::syntax::NAME_BYTES_MAX;
 use crate::syntax::schema_tree::{RelationKind, Renaming, Schema};
 use crate::syntax::tree::Name;
@@ -46,6 +49,7 @@ pub struct Statement<'run> {
 pub fn run(written: &Schema, statement: &mut Statement, access: &mut dyn Access) -> Result<Tag> {
     let mut run = |access: &mut dyn Access| {
         let catalog = &mut Catalog::new(access);
+        catalog.is_restoring = changed(statement.context.session.settings.as_deref(), RESTORING) == Some("on");
         if written.may_skip_what_is_missing() {
             catalog.require_newest()?;
         }
@@ -80,13 +84,13 @@ fn carry_out(written: &Schema, statement: &mut Statement, catalog: &mut Catalog)
         Schema::Truncate { names, restarts_sequences, cascade } => {
             rewrite::truncate(names, *restarts_sequences, *cascade, statement, catalog).map(|()| Tag::TruncateTable)
         }
-        Schema::CreateIndex { table, if_not_exists, concurrently, index } => {
+        Schema::CreateIndex { table, if_not_exists, concurrently, index, styles } => {
             let table = (*catalog.existing_table(table)?).clone();
             match &index.name {
                 Some(name) if *if_not_exists && catalog.is_taken(&name_beside(&table.name, name))? => {
                     excuse(true, already_exists(name), statement.notices)?
                 }
-                _ => index::create(table, index, *concurrently, statement, catalog)?,
+                _ => index::create(table, index, styles, *concurrently, statement, catalog)?,
             }
             Ok(Tag::CreateIndex)
         }
@@ -154,13 +158,9 @@ fn set_text_key_rule(
 }
 
 impl Statement<'_> {
-    /// Runs a statement on rows, in which names mean what they do in the checks of `table`.
-    fn query(&mut self, text: &str, table: &Table, catalog: &mut Catalog) -> Result<Vec<Vec<Value>>> {
-        let outer = crate::catalog::search_path(catalog.access);
-        set_search_path(table.search_path.as_deref(), catalog.access);
-        let answer = self.engine.execute(text, &[], &[], self.context, catalog.access);
-        set_search_path(outer.as_deref(), catalog.access);
-        Ok(answer?.rows)
+    /// Runs a statement on rows, under the session's search path.
+    fn query(&mut self, text: &str, catalog: &mut Catalog) -> Result<Vec<Vec<Value>>> {
+        Ok(self.engine.execute(text, &[], &[], self.context, catalog.access)?.rows)
     }
 
     /// A dump turns this off, since its functions come before their tables.
@@ -193,7 +193,8 @@ fn drop_relations(
         removal.views.extend(catalog.view(&name)?.map(|view| view.name));
         if let Some(table) = catalog.indexed_table(&name)? {
             index::drop((*table).clone(), &name, catalog)?;
-            dependents::settle(&table.name, cascade, catalog, statement.notices)?;
+            // A view can rest on a primary key, but on no index that can be dropped by itself.
+            dependents::settle(&table.name, None, &texts::Watch(vec![]), cascade, catalog, statement.notices)?;
         }
     }
     removal.carry_out(cascade, catalog, statement.notices)?;
@@ -222,7 +223,7 @@ fn rename(
     // As in PostgreSQL, ALTER TABLE and ALTER INDEX rename any kind of relation.
     let located = catalog.locate(name)?.filter(|_| matches!(kind, RelationKind::Table | RelationKind::Index));
     if let (None, RelationKind::Index, Renaming::To(new)) = (&located, kind, renaming) {
-        // A primary key that rows are stored by has no index of its own.
+        // A primary key that an earlier release made has no entry under its name.
         let candidates = catalog.candidates(name);
         if let Some(table) =
             catalog.tables()?.iter().find(|it| candidates.contains(&name_beside(&it.name, &it.key_name)))

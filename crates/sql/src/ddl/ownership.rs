@@ -7,8 +7,11 @@ use bytes::Bytes;
 use tidemark_base::{Fragment, LayoutId};
 use tidemark_value::{Modifier, Type, key};
 
+use super::{Statement, proof};
+use crate::catalog::{Block, Counter, Sequence, quoted, written_name};
 use crate::catalog::{Catalog, HOME_COLUMN, ROW_ID_COLUMN, Table, TableColumn, literal, resolve_type, shown_name};
 use crate::compile::sequences_in_default;
+use crate::drawing;
 use crate::error::{Checked, Result, SqlError, fail, sqlstate, unsupported};
 use crate::syntax::parse_expression;
 use crate::syntax::schema_tree::TableOptions;
@@ -149,7 +152,11 @@ pub fn require_generated_id(table: &Table, key: &[usize], owner: usize, catalog:
         let column = &table.columns[*id];
         let default = column.default.as_deref().map(parse_expression).transpose()?;
         let is_call = |name| default.as_ref().is_some_and(|default| is_call_of(name, default));
-        let is_drawn = is_call("nextval") && sequences_in_default(table, column, catalog.access)?.len() == 1;
+        let rounds = matches!(column.modifier, Modifier::Numeric { scale: ..0, .. });
+        let keeps_ids = column.of.is_integer() || is_string(column.of) || column.of == Type::Numeric && !rounds;
+        let is_drawn = (keeps_ids || catalog.is_restoring)
+            && is_call("nextval")
+            && sequences_in_default(table, column, catalog.access)?.len() == 1;
         if is_drawn || is_call("gen_random_uuid") || table.accepts_ids {
             return Ok(());
         }
@@ -187,16 +194,70 @@ pub fn id_sequence(table: &Table, catalog: &mut Catalog) -> Result<Option<String
 }
 
 /// Refuses a change, called `what`, after which the table's sequence may give ids that its rows have already.
-pub fn require_no_older_ids(table: &Table, what: &str) -> Checked<()> {
-    if table.is_new() || table.accepts_ids {
-        return Ok(());
+pub fn require_no_older_ids(table: &Table, what: &str, catalog: &mut Catalog) -> Checked<()> {
+    // A table that has been rewritten is new, and yet has rows.
+    let is_empty = |&owner: &_| catalog.access.keys_written(Fragment { table: table.id, owner }).is_empty();
+    let has_no_rows = table.is_new() && table.owners(catalog.access.placement()).iter().all(is_empty);
+    if has_no_rows || table.accepts_ids { Ok(()) } else { Err(may_repeat_ids(table, what)) }
+}
+
+/// Refuses to move a `sequence` back, by a change that is called `what`, if a table's ids rest on it.
+pub fn require_no_ids_from(sequence: &Sequence, what: &str, catalog: &mut Catalog) -> Result {
+    for table in catalog.tables()? {
+        if id_sequence(&table, catalog)?.is_some_and(|name| name == sequence.name) {
+            // Read by its name, it is known to be new if this transaction has made or emptied it.
+            require_no_older_ids(&*catalog.named_table(&table.name)?, what, catalog)?;
+        }
     }
+    Ok(())
+}
+
+/// Refuses `setval`, or a restart, at a value that is no site's, or that may be an id already.
+pub fn require_forward(sequence: &Sequence, counter: Counter, catalog: &mut Catalog) -> Result {
+    if sequence.is_before_all_blocks(counter) {
+        let hint = "Use ALTER SEQUENCE ... RESTART WITH, which divides the values among the sites anew.";
+        return Err(unsupported("setval before the values that the sequence was made with", hint).into());
+    }
+    let mut reached = drawing::counter(sequence, catalog.access)?.into_iter().chain([sequence.floor]);
+    match reached.any(|reached| sequence.is_behind(counter, reached)) {
+        true => require_no_ids_from(sequence, "moving back the sequence for the ids", catalog),
+        false => Ok(()),
+    }
+}
+
+/// For a table whose owner has just moved out of its key, and all of whose rows are here: fails if one has an id that some site
+/// may yet draw. Nothing is known here of the other sites' counters, so all their values count.
+pub fn require_drawn_ids(table: &Table, statement: &mut Statement, catalog: &mut Catalog) -> Result {
+    let sequence = id_sequence(table, catalog)?.map(|name| catalog.sequence(&name)).transpose()?.flatten();
+    let Some(sequence) = sequence.filter(|_| !table.accepts_ids) else { return Ok(()) };
+    let (here, counter) = (catalog.access.site(), drawing::counter(&sequence, catalog.access)?);
+    let (placement, id) = (catalog.access.placement(), &table.columns[table.key_columns()[0]]);
+    let undrawn = placement.sites().flat_map(|site| sequence.undrawn(site, counter.filter(|_| site == here)));
+    let number = if is_string(id.of) {
+        format!("CASE WHEN {0} ~ '^-?[0-9]+$' THEN {0}::numeric END", quoted(&id.name))
+    } else {
+        quoted(&id.name)
+    };
+    let within =
+        |block: Block| format!("{number} BETWEEN {} AND {}", block.first.min(block.last), block.first.max(block.last));
+    let mut tests: Vec<_> = undrawn.chain(sequence.unclaimed(placement)).map(within).collect();
+    // What has yet to be divided.
+    tests.push(format!("{number} {} {}", if sequence.increment > 0 { ">" } else { "<" }, sequence.divided_through));
+    let (name, owners) = (written_name(&table.name), proof::written_here_condition(table, catalog));
+    let query = format!("SELECT 1 FROM {name} WHERE {owners} AND ({}) LIMIT 1", tests.join(" OR "));
+    match statement.query(&query, catalog)?.is_empty() {
+        true => Ok(()),
+        false => Err(may_repeat_ids(table, "ids that the sequence has yet to give, in the rows").into()),
+    }
+}
+
+fn may_repeat_ids(table: &Table, what: &str) -> SqlError {
     let hint = format!(
         "No site can see whether another has an id. If you know that none will repeat, first run ALTER TABLE {} SET \
          (tidemark.accepts_ids = on).",
         shown_name(&table.name)
     );
-    Err(unsupported(format!("{what} of a table whose owner is outside its key"), &hint))
+    unsupported(format!("{what} of a table whose owner is outside its key"), &hint)
 }
 
 fn internal_column(table: &mut Table, name: &str, of: Type, default: String) -> usize {

@@ -8,9 +8,9 @@
 use tidemark_base::{Fragment, OwnerId};
 use tidemark_value::{SqlError, Value};
 
-use super::Statement;
-use crate::catalog::{Catalog, RowRule, Table, TableColumn, literal, quoted, written_name};
-use crate::compile::compile_rule;
+use super::{Statement, texts};
+use crate::catalog::{Catalog, RowRule, Table, TableColumn, literal, quoted, search_path, written_name};
+use crate::compile::{Setting, compile_rule};
 use crate::error::{Result, fail, sqlstate, unsupported};
 use crate::validation::{Finding, Validation};
 
@@ -106,8 +106,14 @@ fn conclude_or_await(
 fn scan(table: &Table, rule: &Rule, statement: &mut Statement, catalog: &mut Catalog) -> Result {
     let shown: Vec<_> = table.column_names(rule.shown).into_iter().map(quoted).chain(["1".to_owned()]).collect();
     let (name, owners) = (written_name(&table.name), written_here_condition(table, catalog));
-    let query = format!("SELECT {} FROM {name} WHERE {owners} AND NOT ({}) LIMIT 1", shown.join(", "), rule.predicate);
-    let rows = statement.query(&query, table, catalog)?;
+    // The functions that it calls go by the session's search path, but its own names by the table's.
+    let (row, path) = (Setting::Row(table.clone().into()), search_path(catalog.access));
+    let predicate = match rule.is_of_one_row {
+        true => texts::pin(&rule.predicate, &row, table.search_path.as_deref(), path.as_deref(), catalog)?,
+        false => rule.predicate.clone(),
+    };
+    let query = format!("SELECT {} FROM {name} WHERE {owners} AND NOT ({predicate}) LIMIT 1", shown.join(", "));
+    let rows = statement.query(&query, catalog)?;
     rows.first().map_or(Ok(()), |row| Err((rule.violation)(&row[..rule.shown.len()]).into()))
 }
 

@@ -3,7 +3,7 @@
 //! The table keeps its name and its columns' places, so all that refers to it stays right. Its rows get a new id, and every site
 //! reclaims the old ones by itself.
 
-use tidemark_base::{Fragment, LayoutId, TableId};
+use tidemark_base::{Access, Changes, Fragment, LayoutId, TableId};
 
 use super::{Statement, index, proof, sequence};
 use crate::catalog::{Catalog, Table, own_name, quoted, written_name};
@@ -12,8 +12,8 @@ use crate::run::require_no_deferred_checks;
 use crate::syntax::tree::Name;
 use crate::{Notice, Severity};
 
-/// The old rows go by this name while they are copied.
-const SOURCE: &str = "public.tidemark.source";
+/// The old rows go by this name while they are copied. Users can make nothing in its schema.
+const SOURCE: &str = "tidemark.source";
 
 /// Replaces the rows of `old` by rows of `new`, which is the same table under another definition. Each column keeps its
 /// values, unless `computed` has an expression for it. One that is new gets its default.
@@ -42,10 +42,10 @@ pub fn rewrite(
         proof::written_here_condition(old, catalog),
     );
     renew(old, &mut new, layout, catalog)?;
-    catalog.put_table(Table { name: SOURCE.to_owned(), indexes: vec![], ..old.clone() })?;
+    catalog.put_table(Table { name: SOURCE.to_owned(), key_name: String::new(), indexes: vec![], ..old.clone() })?;
     // The caller proves those constraints again that the change bears on.
     catalog.put_table(Table { checks: vec![], foreign_keys: vec![], accepts_ids: true, ..new.clone() })?;
-    statement.query(&insert, &new, catalog)?;
+    statement.query(&insert, catalog)?;
     catalog.remove_table(SOURCE)?;
     Ok(catalog.put_table(new)?)
 }
@@ -110,13 +110,45 @@ fn renew(old: &Table, new: &mut Table, layout: LayoutId, catalog: &mut Catalog) 
             catalog.access.hold_fragment(Fragment { table: index.id, owner })?;
         }
     }
+    carry_numbers_over(old, new, catalog)?;
     catalog.drop_table(old)?;
     new.first_serial = Some(old.oid_serial());
     new.id = TableId { layout, ..catalog.new_table_id(&new.name)? };
     (new.older_columns, new.absent, new.retired_indexes) = (0, vec![], vec![]);
     for kept in std::mem::take(&mut new.indexes).into_iter().filter(|index| index.is_in_force()) {
         index::add(new, kept.name, kept.columns, kept.kind, catalog)?;
+        new.indexes.last_mut().expect("it was just added").styles = kept.styles;
     }
     new.indexes.iter_mut().for_each(|index| index.always_built = true);
     Ok(())
+}
+
+/// New storage counts its changes and versions from 1, so `new` adds to them what the old one had reached.
+///
+/// Each step of a `_version` is a change in its owner's feed, so no key has had a higher one than that feed is long. The change
+/// of storage takes one number itself. A reader that has seen all the others then asks for one that is gone, and learns of it.
+fn carry_numbers_over(old: &Table, new: &mut Table, catalog: &mut Catalog) -> Result {
+    for owner in if old.is_new() { vec![] } else { proof::written_here(old, catalog) } {
+        let length = feed_length(Fragment { table: old.id, owner }, catalog.access)?;
+        if length > 0 {
+            new.feed_bases.retain(|(other, _)| *other != owner);
+            new.feed_bases.push((owner, old.feed_base(owner) + length + 1));
+            new.version_base = new.version_base.max(old.version_base + length + 1);
+        }
+    }
+    Ok(())
+}
+
+/// How many changes have been committed to `fragment`, by a binary search.
+fn feed_length(fragment: Fragment, access: &mut dyn Access) -> Result<u64> {
+    let (mut at_least, mut at_most) = (0, None);
+    while at_most.is_none_or(|at_most| at_least < at_most) {
+        let after = at_most.map_or(2 * at_least, |at_most| u64::midpoint(at_least, at_most));
+        match access.changes(fragment, after, 1)? {
+            Changes::Gone { through_seq } => at_least = through_seq,
+            Changes::Found(page) if page.rows.is_empty() => at_most = Some(after),
+            Changes::Found(_) => at_least = after + 1,
+        }
+    }
+    Ok(at_least)
 }

@@ -3,7 +3,7 @@
 use tidemark_base::{LayoutId, TableId};
 use tidemark_value::{SqlError, Type};
 
-use super::ownership::{id_sequence, require_no_older_ids};
+use super::ownership::{require_forward, require_no_ids_from};
 use super::{already_exists, made_up_name};
 use crate::catalog::{Catalog, Counter, Sequence, Table, literal, name_beside, own_name, resolve_type, shown_name};
 use crate::compile::{identity_sequence, writable_column};
@@ -57,6 +57,7 @@ pub fn alter(mut sequence: Sequence, options: &SequenceOptions, catalog: &mut Ca
     // A restart further on is how applications skip the ids that they have loaded. It must repeat no other site's values.
     if let Some(value) = restart {
         check_within(&sequence, "RESTART", value)?;
+        require_forward(&sequence, Counter { value, is_called: false }, catalog)?;
         drawing::set_value(&sequence, Counter { value, is_called: false }, catalog.access)?;
     }
     Ok(())
@@ -64,12 +65,7 @@ pub fn alter(mut sequence: Sequence, options: &SequenceOptions, catalog: &mut Ca
 
 /// Forgets all that any site has drawn.
 pub fn restart_at(mut sequence: Sequence, value: i64, catalog: &mut Catalog) -> Result {
-    for table in catalog.tables()? {
-        if id_sequence(&table, catalog)?.is_some_and(|name| name == sequence.name) {
-            // Read by its name, it is known to be new if this transaction has made or emptied it.
-            require_no_older_ids(&*catalog.named_table(&table.name)?, "restarting the sequence for the ids")?;
-        }
-    }
+    require_no_ids_from(&sequence, "restarting the sequence for the ids", catalog)?;
     catalog.discard_rows(sequence.counters)?;
     sequence.counters = new_counters(catalog)?;
     start_at(sequence, value, catalog).map(drop)

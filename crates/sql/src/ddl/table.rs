@@ -6,23 +6,27 @@ use tidemark_base::TableId;
 use tidemark_value::Type;
 
 use super::ownership::{Ownership, arrange_key};
-use super::{Statement, foreign_key, index, made_up_name, sequence};
-use crate::catalog::{Catalog, Table, TableColumn, VERSION, own_name, resolve_type};
-use crate::compile::check_table;
+use super::{Statement, foreign_key, index, made_up_name, sequence, texts};
+use crate::catalog::{Catalog, Check, Table, TableColumn, VERSION, own_name, resolve_type};
+use crate::compile::{Setting, check_table};
 use crate::error::{Checked, Result, fail, sqlstate, unsupported};
 use crate::syntax::schema_tree::{ColumnDefinition, CreateTable};
 
 pub const KEY_COLUMNS_MAX: usize = 32;
 
 pub fn create(name: String, written: &CreateTable, statement: &mut Statement, catalog: &mut Catalog) -> Result {
-    let search_path = written.options.search_path.clone().or_else(|| catalog.search_path_to_store());
+    let search_path = written.options.search_path.clone();
     let mut table = Table::new(name.clone(), catalog.new_table_id(&name)?, search_path);
     for written in &written.columns {
         add_column(&mut table, written, catalog)?;
     }
+    for at in (0..table.columns.len()).filter(|&at| written.columns[at].generator.is_none()) {
+        let Some(source) = &table.columns[at].default else { continue };
+        table.columns[at].default = Some(texts::pin_new(source, &Setting::Value, &table, catalog)?);
+    }
     let primary_key = match &written.constraints.primary_keys[..] {
         [] => None,
-        [only] => Some(primary_key(&table, only)?),
+        [only] => Some(primary_key(&table, only, catalog)?),
         _ => return Err(second_primary_key(&table).into()),
     };
     let key = primary_key.as_ref().map_or(&[][..], |(_, columns)| columns);
@@ -34,9 +38,13 @@ pub fn create(name: String, written: &CreateTable, statement: &mut Statement, ca
     table.accepts_ids = written.options.accepts_ids.unwrap_or_default();
     (table.version_base, table.rows_since) = (written.options.version_base, Some(statement.context.now.0));
     arrange_key(&mut table, primary_key, ownership, catalog)?;
-    table.checks.clone_from(&written.constraints.checks);
+    let row = Setting::Row(Arc::new(table.clone()));
+    for check in &written.constraints.checks {
+        let source = texts::pin_new(&check.source, &row, &table, catalog)?;
+        table.checks.push(Check { name: check.name.clone(), source, is_not_valid: false });
+    }
     let checked_columns = check_table(&Arc::new(table.clone()), catalog.access)?;
-    name_checks(&mut table, &checked_columns)?;
+    name_checks(&mut table, &checked_columns, 0, catalog)?;
     for unique in &written.constraints.uniques {
         let same = |columns: &[usize]| table.column_names(columns) == unique.columns;
         // As in PostgreSQL, saying the same thing twice makes one index.
@@ -62,12 +70,17 @@ pub fn add_column(table: &mut Table, written: &ColumnDefinition, catalog: &mut C
     }
     let (of, modifier) = resolve_type(&written.type_name)?;
     check_column_type(&written.name, of)?;
-    let (not_null, default) = (written.not_null, written.default.clone());
+    let (not_null, default) = (written.not_null, written.default.clone().filter(|source| !is_null(source)));
     table.columns.push(TableColumn { not_null, default, ..TableColumn::new(written.name.clone(), of, modifier) });
     match &written.generator {
         Some(generator) => sequence::attach(table, table.columns.len() - 1, generator, catalog),
         None => Ok(()),
     }
+}
+
+/// `DEFAULT NULL` is no default.
+pub fn is_null(source: &str) -> bool {
+    source.eq_ignore_ascii_case("null")
 }
 
 pub fn check_column_name(name: &str) -> Checked<()> {
@@ -92,10 +105,14 @@ pub fn check_column_type(name: &str, of: Type) -> Checked<()> {
 }
 
 /// The name and the columns of a primary key as it was written.
-pub fn primary_key(table: &Table, (name, names): &(Option<String>, Vec<String>)) -> Checked<(String, Vec<usize>)> {
+pub fn primary_key(
+    table: &Table,
+    (name, names): &(Option<String>, Vec<String>),
+    catalog: &mut Catalog,
+) -> Result<(String, Vec<usize>)> {
     if names.len() > KEY_COLUMNS_MAX {
         let message = format!("cannot use more than {KEY_COLUMNS_MAX} columns in a key");
-        return Err(fail(sqlstate::TOO_MANY_COLUMNS, message));
+        return Err(fail(sqlstate::TOO_MANY_COLUMNS, message).into());
     }
     let mut key = Vec::new();
     for name in names {
@@ -104,14 +121,19 @@ pub fn primary_key(table: &Table, (name, names): &(Option<String>, Vec<String>))
         })?;
         if key.contains(&column) {
             let message = format!("column \"{name}\" appears twice in primary key constraint");
-            return Err(fail(sqlstate::DUPLICATE_COLUMN, message));
+            return Err(fail(sqlstate::DUPLICATE_COLUMN, message).into());
         }
         if !table.columns[column].of.is_indexable() {
-            return Err(unsupported(format!("a key column of type {}", table.columns[column].of), "Use text."));
+            return Err(unsupported(format!("a key column of type {}", table.columns[column].of), "Use text.").into());
         }
         key.push(column);
     }
-    Ok((name.clone().unwrap_or_else(|| made_up_name(own_name(&table.name), "", "pkey", 0)), key))
+    // A backup's key keeps its name, though its table may have been renamed to that very name.
+    let name = match name {
+        Some(name) if catalog.is_restoring => name.clone(),
+        _ => own_name(&index::free_name(table, name.as_deref(), "", "pkey", catalog)?).to_owned(),
+    };
+    Ok((name, key))
 }
 
 pub fn second_primary_key(table: &Table) -> crate::error::SqlError {
@@ -119,12 +141,19 @@ pub fn second_primary_key(table: &Table) -> crate::error::SqlError {
     fail(sqlstate::INVALID_TABLE_DEFINITION, message)
 }
 
-/// Names the nameless constraints as PostgreSQL does, and puts them all in order.
-pub fn name_checks(table: &mut Table, checked_columns: &[Vec<usize>]) -> Checked<()> {
+/// Names the nameless constraints as PostgreSQL does, and puts them all in order. Those from `first_new` on are new.
+pub fn name_checks(
+    table: &mut Table,
+    checked_columns: &[Vec<usize>],
+    first_new: usize,
+    catalog: &Catalog,
+) -> Checked<()> {
     for (index, columns) in checked_columns.iter().enumerate() {
+        let may_share_with_key = index < first_new || catalog.is_restoring;
         let is_taken = |name: &String| {
             table.checks[..index].iter().any(|check| check.name == *name)
                 || table.foreign_keys.iter().any(|key| key.name == *name)
+                || !may_share_with_key && table.is_name_of_key(name)
         };
         let given = &table.checks[index].name;
         if is_taken(given) {

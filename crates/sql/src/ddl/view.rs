@@ -2,8 +2,9 @@
 
 use super::already_exists;
 use super::table::check_column_type;
+use super::texts::{self, Watch};
 use crate::catalog::{Catalog, View, quoted};
-use crate::compile::compile_view;
+use crate::compile::{Setting, compile_view};
 use crate::error::{Error, Result, fail, sqlstate, syntax_error};
 use crate::syntax::schema_tree::CreateView;
 use crate::syntax::{Word, words};
@@ -26,11 +27,13 @@ pub fn create(written: &CreateView, catalog: &mut Catalog) -> Result {
         Some(old) => old.serial,
         None => catalog.new_table_id(&name)?.serial,
     };
-    let (source, search_path) = (written.source.clone(), catalog.search_path_to_store());
+    let (source, search_path) = (written.source.clone(), None);
     let comment = old.as_ref().and_then(|old| old.comment.clone());
     let grants = old.as_ref().map(|old| old.grants.clone()).unwrap_or_default();
     let widths = written_widths(written, catalog)?;
-    let blank = View { name, serial, columns: vec![], source, search_path, uses: vec![], widths, comment, grants };
+    let mut blank = View { name, serial, columns: vec![], source, search_path, uses: vec![], widths, comment, grants };
+    let (setting, path) = (Setting::Query(blank.clone().into()), crate::catalog::search_path(catalog.access));
+    blank.source = texts::pin(&blank.source, &setting, path.as_deref(), None, catalog)?;
     let mut view = compile_view(&blank, catalog.access)?;
     for (relation, width) in &mut view.widths {
         *width = blank.widths.iter().find(|(other, _)| other == relation).map_or(*width, |&(_, written)| written);
@@ -51,12 +54,14 @@ pub fn create(written: &CreateView, catalog: &mut Catalog) -> Result {
             return Err(fail(sqlstate::DUPLICATE_COLUMN, message).into());
         }
     }
-    if old.is_some_and(|old| !view.columns.starts_with(&old.columns)) {
+    if old.as_ref().is_some_and(|old| !view.columns.starts_with(&old.columns)) {
         let message = "cannot drop, rename or change the type of a view's columns";
         return Err(fail(sqlstate::INVALID_TABLE_DEFINITION, message).into());
     }
     let name = view.name.clone();
+    let users = if old.is_some() { Watch::of_views(&name, catalog)? } else { Watch(vec![]) };
     catalog.put_view(view)?;
+    users.require_unchanged("replacing a view in a way", catalog)?;
     // The views that read it now use what it uses.
     for user in catalog.views()?.into_iter().filter(|user| user.uses.contains(&name)) {
         let uses = compile_view(&user, catalog.access)?.uses;

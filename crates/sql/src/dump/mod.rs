@@ -34,7 +34,7 @@ use crate::system::argument;
 pub struct TableParts {
     /// Without defaults and checks, so it depends on no function.
     pub create: String,
-    /// Clauses of `ALTER TABLE` that add those.
+    /// Clauses of `ALTER TABLE` that add those. They are to run with [`crate::setting::RESTORING`] on, which spares the proofs.
     pub alterations: Vec<String>,
     pub column_types: Vec<Type>,
     /// Whether rows whose ids are given are refused, once the alterations have been made.
@@ -115,10 +115,13 @@ impl TableParts {
         }
         // Older versions made up names that were too long, and two of those may be the same once they are cut short.
         let mut names = BTreeSet::new();
-        for Check { name, source } in &table.constraints.checks {
+        for Check { name, source, is_not_valid } in &table.constraints.checks {
             let label = if names.insert(name) { label(name) } else { String::new() };
-            alterations.push(format!("ADD {label}CHECK ({source}) NOT VALID"));
+            alterations.push(format!("ADD {label}CHECK ({source}){}", validity(*is_not_valid)));
         }
+        // An earlier release stored a search path with the table. This writes the schemas into its texts instead.
+        alterations
+            .extend(table.options.search_path.as_ref().map(|_| "SET (tidemark.search_path = 'public')".to_owned()));
         let (mut options, mut refuses_ids) = (TableOptions { version_base, ..table.options.clone() }, false);
         let key = table.constraints.primary_keys.first().map_or(&[][..], |(_, columns)| columns);
         if options.home.is_some() {
@@ -254,9 +257,9 @@ fn create_table(table: &Table) -> String {
     if let Some((name, columns)) = table.primary_key().filter(|_| !table.has_row_ids()) {
         parts.push(format!("CONSTRAINT {} PRIMARY KEY ({})", quoted(name), list(table, columns)));
     }
-    parts.extend(
-        table.checks.iter().map(|Check { name, source }| format!("CONSTRAINT {} CHECK ({source})", quoted(name))),
-    );
+    parts.extend(table.checks.iter().map(|Check { name, source, is_not_valid }| {
+        format!("CONSTRAINT {} CHECK ({source}){}", quoted(name), validity(*is_not_valid))
+    }));
     // The owner is the key's first column unless the statement says otherwise, as in the backups of older releases.
     let is_declared = table.home.is_none() && table.declared_key.is_some();
     let options = TableOptions {
@@ -308,7 +311,8 @@ fn add_foreign_key(table: &Table, key: &ForeignKey, catalog: &mut Catalog) -> Re
 }
 
 fn create_index(table: &Table, index: &Index) -> String {
-    let (name, on, columns) = (quoted(own_name(&index.name)), shown_name(&table.name), list(table, &index.columns));
+    let (name, on) = (quoted(own_name(&index.name)), shown_name(&table.name));
+    let columns = crate::catalog::ColumnStyle::list(table.column_names(&index.columns), &index.styles);
     match index.kind {
         _ if own_name(&index.name) == table.key_name => {
             format!("ALTER TABLE {on} ADD CONSTRAINT {name} PRIMARY KEY ({columns})")
@@ -355,6 +359,10 @@ fn create_role(role: &Role) -> String {
         words.push(format!("; ALTER ROLE {} SET {name} = {}", quoted(&role.name), literal(&value)));
     }
     words.join(" ")
+}
+
+fn validity(is_not_valid: bool) -> &'static str {
+    if is_not_valid { " NOT VALID" } else { "" }
 }
 
 fn list(table: &Table, columns: &[usize]) -> String {

@@ -35,6 +35,8 @@ pub struct Plan {
     pub description: Arc<Description>,
     pub action: Action,
     pub frame_slots: usize,
+    /// See [`Unit::shows_intervals`].
+    pub shows_intervals: bool,
     /// For each of the statement's callees, its index in `routines`.
     pub links: Vec<usize>,
     /// Each with its own links.
@@ -67,6 +69,7 @@ pub enum Action {
     Nothing(Tag),
 }
 
+#[expect(clippy::large_enum_variant, reason = "there is one for each statement, and a box would cost each run a step")]
 pub enum Data {
     Select(Select),
     Write(Write),
@@ -110,6 +113,8 @@ pub struct Unit {
     pub locks_rows: bool,
     pub calls_advisory_locks: bool,
     pub reads_system_tables: bool,
+    /// Whether it turns an interval into text or JSON, which it can do only in the default `IntervalStyle`.
+    pub shows_intervals: bool,
     /// Whether it calls `nextval`, and the sequences that it names.
     pub draws: bool,
     pub sequences: Vec<String>,

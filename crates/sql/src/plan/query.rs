@@ -18,6 +18,8 @@ pub struct Select {
     pub source: Source,
     /// Where the source puts its row, unless it is a join.
     pub row: Range<Slot>,
+    /// The part of `WHERE` that reads no row. Unless it holds, the source is not run. A table's scan has its own.
+    pub guard: Option<Box<Expr>>,
     /// What is left of `WHERE` once the source has done its part.
     pub filter: Option<Expr>,
     /// Only if it is a whole statement: see [`super::Data::keeps_snapshot`].
@@ -52,6 +54,7 @@ impl Select {
             width: row.len(),
             source,
             row,
+            guard: None,
             filter: None,
             keeps_snapshot: false,
             for_update: false,
@@ -167,6 +170,10 @@ pub struct Input {
     pub row: Range<Slot>,
     /// All the slots that it fills.
     pub columns: Vec<Slot>,
+    /// One of those, which is NULL only where an outer join has found no row. A table needs none, as it has `_version`.
+    pub presence: Option<Slot>,
+    /// As [`Select::guard`].
+    pub guard: Option<Expr>,
     /// Tested as the source is read.
     pub filter: Option<Expr>,
     /// Without it, the source is read anew for each combination.

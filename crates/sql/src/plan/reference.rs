@@ -25,6 +25,8 @@ pub struct Reference {
     pub parent: Arc<Table>,
     /// For each column, from the child's type to that of its parameter.
     casts: Vec<Option<Cast>>,
+    /// For each column, what follows the child's name for it so that it is compared as the parent's type.
+    pub written_casts: Vec<String>,
     /// Of the key's values and the owner.
     pub types: Vec<Type>,
     pub find_parent: String,
@@ -33,7 +35,7 @@ pub struct Reference {
 
 impl Reference {
     pub fn new(key: &ForeignKey, child: Arc<Table>, parent: Arc<Table>) -> Checked<Self> {
-        let (mut casts, mut types) = (Vec::new(), Vec::new());
+        let (mut casts, mut written_casts, mut types) = (Vec::new(), Vec::new(), Vec::new());
         for (&column, &parent_column) in key.columns.iter().zip(&key.parent_columns) {
             let (from, to) = (&child.columns[column], &parent.columns[parent_column]);
             let of = if from.of.is_integer() && to.of.is_integer() { Type::Int8 } else { to.of };
@@ -45,14 +47,19 @@ impl Reference {
                 ))
             })?;
             casts.push(Some(cast).filter(|cast| !cast.is_identity()));
+            // Between other types, `=` may be another than the key's own. A cast keeps an index from being used.
+            let is_text = |of| matches!(of, Type::Text | Type::Varchar);
+            let is_alike = from.of == of || from.of.is_integer() && of.is_integer() || is_text(from.of) && is_text(of);
+            written_casts.push(if is_alike { String::new() } else { format!("::{}", quoted(of.short_name())) });
             types.push(of);
         }
         types.push(Type::Text);
-        let find = |table: &Table, columns| {
-            format!("SELECT 1 FROM {} WHERE {} LIMIT 1", written_name(&table.name), condition(table, columns))
+        let find = |table: &Table, columns, casts| {
+            format!("SELECT 1 FROM {} WHERE {} LIMIT 1", written_name(&table.name), condition(table, columns, casts))
         };
-        let (find_parent, find_child) = (find(&parent, &key.parent_columns), find(&child, &key.columns));
-        Ok(Self { key: key.clone(), child, parent, casts, types, find_parent, find_child })
+        let (find_parent, find_child) =
+            (find(&parent, &key.parent_columns, &[]), find(&child, &key.columns, &written_casts));
+        Ok(Self { key: key.clone(), child, parent, casts, written_casts, types, find_parent, find_child })
     }
 
     /// The key's values in a row of the child, as parameters.
@@ -70,7 +77,8 @@ impl Reference {
 
     /// The statement that carries out an action which changes the children, with its parameters' types.
     pub fn action(&self, action: ReferentialAction, is_delete: bool) -> (String, Vec<Type>) {
-        let (child, condition) = (written_name(&self.child.name), condition(&self.child, &self.key.columns));
+        let (child, condition) =
+            (written_name(&self.child.name), condition(&self.child, &self.key.columns, &self.written_casts));
         let mut types = self.types.clone();
         if action == ReferentialAction::Cascade && is_delete {
             return (format!("DELETE FROM {child} WHERE {condition}"), types);
@@ -170,9 +178,12 @@ fn is_usable(table: &Table, owner: OwnerId, access: &dyn Access) -> bool {
     holding.is_some_and(|holding| holding.mode != Mode::Report) && table.owners(access.placement()).contains(&owner)
 }
 
-fn condition(table: &Table, columns: &[usize]) -> String {
+fn condition(table: &Table, columns: &[usize], casts: &[String]) -> String {
     let names = table.column_names(columns).into_iter().chain([table.columns[table.key[0]].name.as_str()]);
-    names.zip(1..).map(|(name, number)| format!("{} = ${number}", quoted(name))).collect::<Vec<_>>().join(" AND ")
+    let term = |(at, name): (usize, &str)| {
+        format!("{}{} = ${}", quoted(name), casts.get(at).map_or("", String::as_str), at + 1)
+    };
+    names.enumerate().map(term).collect::<Vec<_>>().join(" AND ")
 }
 
 fn describe(table: &Table, columns: &[usize], values: &[Value]) -> String {

@@ -41,6 +41,10 @@ impl<'run> Machine<'run> {
             _ => Arc::new(Catalog::new(self.access).sequence_written_as(text(0))?),
         };
         match (intrinsic.operation, &values[1..]) {
+            (Operation::NextValue, _) if self.rows_left == Some(0) => {
+                let hint = "Fetch all the rows at once, or put a LIMIT in the query.";
+                Err(unsupported("nextval in a cursor, or beyond the row limit of a portal", hint).into())
+            }
             (Operation::NextValue, _) => {
                 Ok(drawing::next_value(&sequence, self.draws.as_deref_mut(), self.access)?.into())
             }
@@ -124,6 +128,7 @@ impl<'run> Machine<'run> {
             let message = format!("setval: value {value} is out of bounds for sequence \"{name}\" ({min}..{max})");
             return Err(fail(sqlstate::NUMERIC_VALUE_OUT_OF_RANGE, message).into());
         }
+        crate::ddl::require_forward(sequence, counter, &mut Catalog::new(self.access))?;
         if let Some(draws) = self.draws.as_mut() {
             draws.check_not_overtaken(sequence, counter, self.access)?;
         }

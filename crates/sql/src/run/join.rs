@@ -105,7 +105,9 @@ impl<'run> Machine<'run> {
 
     fn read_input(&mut self, input: &Input, wanted: u64, follow: Follow<'_, 'run>) -> Result {
         let filter = input.filter.as_ref();
+        input.presence.iter().for_each(|&slot| self.set(slot, true));
         let scan = match &input.source {
+            _ if !self.passes(input.guard.as_ref())? => return Ok(()),
             Source::Table(scan) => scan,
             // A nested join has been given all the terms of the filter.
             Source::Join(inputs) => return self.follow_join(inputs, wanted, follow),

@@ -7,7 +7,7 @@
 //! transactions that read what the other writes. A deferred check is tried at once all the same. If it passes, only a later
 //! write can break it, and that makes its own check. If not, it waits in the transaction's scratch until COMMIT.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -97,7 +97,7 @@ impl<'run> Machine<'run> {
     /// Deals with the notes from number `first` on.
     #[inline(never)]
     pub fn enforce_references(&mut self, first: usize) -> Result {
-        let mut queue: VecDeque<_> = self.key_changes.notes.drain(first..).collect();
+        let mut queue = in_safe_order(self.key_changes.notes.drain(first..).collect())?;
         while let Some(KeyChange { reference, owner, values, kind }) = queue.pop_front() {
             let rules = reference.key.rules;
             let (action, new) = match &kind {
@@ -109,12 +109,14 @@ impl<'run> Machine<'run> {
                 }
                 Kind::ParentDeleted => (rules.on_delete, &[][..]),
                 // The row has moved to another owner, with the same key.
-                Kind::ParentUpdated(new) if *new == values => (ReferentialAction::NoAction, &new[..]),
+                Kind::ParentUpdated(new) if new.iter().zip(&values).all(|(new, old)| is_identical(new, old)) => {
+                    (ReferentialAction::NoAction, &new[..])
+                }
                 Kind::ParentUpdated(new) => (rules.on_update, &new[..]),
             };
             for child_owner in reference.child_owners(owner, self.access)? {
                 self.act(&reference, action, child_owner, &values, new)?;
-                queue.extend(self.key_changes.notes.drain(first..));
+                queue.extend(in_safe_order(self.key_changes.notes.drain(first..).collect())?);
             }
         }
         if first == 0 {
@@ -268,12 +270,13 @@ fn deferred_checks(access: &mut dyn Access) -> Result<Vec<(Bytes, DeferredCheck)
 #[inline(never)]
 fn key_changes(references: &References, old: Option<Written>, new: Option<Written>) -> Result<Vec<KeyChange>> {
     let (owner_of, mut changes) = (|(key, _): Written| Fragment::of(key).owner, Vec::new());
-    let is_kept = |columns: &[usize]| {
+    let is_kept = |columns: &[usize], same: fn(&Value, &Value) -> bool| {
         old.zip(new).is_some_and(|(old, new)| {
-            owner_of(old) == owner_of(new) && columns.iter().all(|&column| old.1[column] == new.1[column])
+            owner_of(old) == owner_of(new) && columns.iter().all(|&column| same(&old.1[column], &new.1[column]))
         })
     };
-    for reference in references.inbound.iter().filter(|reference| !is_kept(&reference.key.parent_columns)) {
+    for reference in references.inbound.iter().filter(|reference| !is_kept(&reference.key.parent_columns, is_identical))
+    {
         let Some(old) = old else { break };
         let values = reference.parent_values(old.1);
         if !values.iter().any(Value::is_null) {
@@ -281,7 +284,7 @@ fn key_changes(references: &References, old: Option<Written>, new: Option<Writte
             changes.push(KeyChange { reference: reference.clone(), owner: owner_of(old), values, kind });
         }
     }
-    for reference in references.outbound.iter().filter(|reference| !is_kept(&reference.key.columns)) {
+    for reference in references.outbound.iter().filter(|reference| !is_kept(&reference.key.columns, Value::eq)) {
         let Some(new) = new else { break };
         let values = reference.child_values(new.1)?;
         if !values.iter().any(Value::is_null) {
@@ -297,6 +300,48 @@ fn key_changes(references: &References, old: Option<Written>, new: Option<Writte
         }
     }
     Ok(changes)
+}
+
+/// Equal values may still differ, as `1.0` and `1.00` do, and a cascade passes that on.
+fn is_identical(one: &Value, other: &Value) -> bool {
+    one == other && (matches!(one, Value::Int(_) | Value::Uuid(_)) || one.to_string() == other.to_string())
+}
+
+/// A cascade finds children by their parent's old key. So where one parent takes the key that another gives up, the other's
+/// children must be dealt with first. Keys that go round in a circle have no such order, and PostgreSQL refuses them too.
+fn in_safe_order(notes: Vec<KeyChange>) -> Result<VecDeque<KeyChange>> {
+    fn taken_key(note: &KeyChange) -> Option<&[Value]> {
+        let cascades = note.reference.key.rules.on_update == ReferentialAction::Cascade;
+        if let Kind::ParentUpdated(new) = &note.kind { (cascades && *new != note.values).then_some(new) } else { None }
+    }
+    fn place<'note>(note: &'note KeyChange, values: &'note [Value]) -> (&'note [Value], &'note str, &'note str) {
+        (values, &note.reference.child.name, &note.reference.key.name)
+    }
+    if notes.len() < 2 || notes.iter().all(|note| taken_key(note).is_none()) {
+        return Ok(notes.into());
+    }
+    let parents = notes.iter().enumerate().filter(|(_, note)| !matches!(note.kind, Kind::ChildWritten));
+    let givers: BTreeMap<_, _> = parents.map(|(at, note)| (place(note, &note.values), at)).collect();
+    // For each note, the one from which it was reached.
+    let (mut reached_from, mut order) = (vec![None; notes.len()], Vec::new());
+    for start in 0..notes.len() {
+        let (chain, mut next) = (order.len(), Some(start));
+        while let Some(at) = next.filter(|&at| reached_from[at].is_none()) {
+            reached_from[at] = Some(start);
+            order.push(at);
+            next = taken_key(&notes[at]).and_then(|new| givers.get(&place(&notes[at], new)).copied());
+        }
+        if next.is_some_and(|at| reached_from[at] == Some(start)) {
+            let Reference { parent, key, .. } = &*notes[start].reference;
+            let message =
+                format!("rows of \"{}\" exchange keys that foreign key \"{}\" cascades", parent.name, key.name);
+            let error = fail(sqlstate::UNIQUE_VIOLATION, message).with_table(&parent.name);
+            return Err(error.with_hint("Move one of them to an unused key first.").into());
+        }
+        order[chain..].reverse();
+    }
+    let mut notes: Vec<_> = notes.into_iter().map(Some).collect();
+    Ok(order.into_iter().filter_map(|at| notes[at].take()).collect())
 }
 
 fn mode_key(name: &str) -> Bytes {

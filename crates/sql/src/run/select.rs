@@ -135,6 +135,7 @@ impl<'run> Machine<'run> {
     pub fn rows(&mut self, select: &Select, direction: Direction, wanted: u64, visit: Visit<'_, 'run>) -> Result {
         let filter = select.filter.as_ref();
         match &select.source {
+            _ if !self.passes(select.guard.as_deref())? => Ok(()),
             Source::Table(scan) => {
                 self.scan(&Reading { scan, filter, direction, writing: false }, wanted, &mut |machine, key| {
                     if select.for_update {

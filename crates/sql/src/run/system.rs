@@ -42,6 +42,7 @@ impl<'run> Machine<'run> {
     }
 
     fn inspector(&mut self) -> (&mut Inspector, &mut Held<'run>, &mut dyn Access) {
+        let is_administrator = self.level == crate::Group::Administrator;
         let Self { inspector, access, context, founder, memory, .. } = self;
         // A function may have a search path of its own.
         let search_path = search_path(*access);
@@ -49,7 +50,7 @@ impl<'run> Machine<'run> {
         let (inspector, held) = &mut **inspector.get_or_insert_with(|| {
             let site = access.placement().site_name(access.site()).into();
             let (session, founder) = (context.session.clone(), (*founder).into());
-            let caller = Caller { session, founder, site, is_in_definer: false, search_path };
+            let caller = Caller { session, founder, site, is_administrator, is_in_definer: false, search_path };
             Box::new((Inspector::new(caller), Held::new(memory)))
         });
         (inspector, held, *access)

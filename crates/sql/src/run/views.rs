@@ -50,23 +50,21 @@ impl<'run> Machine<'run> {
         with_rows: bool,
         offer: Offer<'_, 'run>,
     ) -> Result {
+        let base = table.feed_base(fragment.owner);
+        let gone = |through_seq: u64| {
+            fail(sqlstate::CHANGES_TRIMMED, format!("changes up to seq {through_seq} are no longer kept"))
+                .with_hint("Read the table afresh, and follow its changes from there.")
+        };
         while left > 0 {
-            let limit = left.min(CHANGES_PAGE);
-            let page = match self.access.changes(fragment, after, limit as usize)? {
+            let (limit, stored_after) = (left.min(CHANGES_PAGE), after.checked_sub(base).ok_or_else(|| gone(base))?);
+            let page = match self.access.changes(fragment, stored_after, limit as usize)? {
                 Changes::Found(page) => page,
-                Changes::Gone { through_seq } => {
-                    return Err(fail(
-                        sqlstate::CHANGES_TRIMMED,
-                        format!("changes up to seq {through_seq} are no longer kept"),
-                    )
-                    .with_hint("Read the table afresh, and follow its changes from there.")
-                    .into());
-                }
+                Changes::Gone { through_seq } => return Err(gone(base + through_seq).into()),
             };
             for change in &page.rows {
-                after = change.seq;
+                after = base + change.seq;
                 self.spend(64 + change.value.len())?;
-                let mut row = self.change_row(table, change, with_rows)?;
+                let mut row = self.change_row(table, change, after, with_rows)?;
                 if !offer(self, &mut row)? {
                     return Ok(());
                 }
@@ -76,7 +74,7 @@ impl<'run> Machine<'run> {
         Ok(())
     }
 
-    fn change_row(&mut self, table: &Table, change: &Change, with_rows: bool) -> Result<[Value; 5]> {
+    fn change_row(&mut self, table: &Table, change: &Change, seq: u64, with_rows: bool) -> Result<[Value; 5]> {
         let mut row = vec![Value::Null; table.columns.len()];
         let (operation, deleted) = match change.operation {
             Operation::Insert => ("insert", false),
@@ -96,11 +94,11 @@ impl<'run> Machine<'run> {
             let bytes = row.iter().map(json::rendered_bytes).sum::<usize>();
             let mut held = Held::new(self.memory);
             held.add(COPIES_OF_JSON * bytes).map_err(|error| {
-                error.with_hint(format!("Read change {} without new_row, and its row from the table.", change.seq))
+                error.with_hint(format!("Read change {seq} without new_row, and its row from the table."))
             })?;
             self.spend(bytes)?;
             new_row = self.made(object(&row, &mut table.visible_columns().map(|(column, _)| column)))?;
         }
-        Ok([change.seq.cast_signed().into(), change.position.to_string().into(), operation.into(), key, new_row])
+        Ok([seq.cast_signed().into(), change.position.to_string().into(), operation.into(), key, new_row])
     }
 }

@@ -77,7 +77,8 @@ impl<'run> Machine<'run> {
                 0u64 => stack::with_stack(|| self.select(&recursion.seed, ALL, &mut take)).map(drop)?,
                 _ => self.branch(&recursion.step, &mut take)?,
             }
-            if rows.is_empty() {
+            // The step runs at least once, since a part of it may need no earlier row.
+            if rows.is_empty() && round > 0 {
                 break;
             }
             let rows = self.made(rows.into())?;

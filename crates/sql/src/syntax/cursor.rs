@@ -2,7 +2,7 @@
 
 use pg_query::protobuf::{KeywordKind, ScanToken, Token};
 
-use super::lower::{NAME_BYTES_MAX, parse_expression, qualified};
+use super::lower::{NAME_BYTES_MAX, parse_expression, qualified_column};
 use super::parser::tokenize;
 use super::tree::{Expr, Name};
 use crate::error::{Checked, SqlError, syntax_error, unsupported};
@@ -92,7 +92,7 @@ impl<'text> Cursor<'text> {
         while self.eat(".") {
             parts.push(self.identifier()?);
         }
-        qualified(parts)
+        qualified_column(parts)
     }
 
     pub fn string(&mut self) -> Option<String> {

@@ -56,7 +56,7 @@ fn declaration(cursor: &mut Cursor) -> Checked<Declaration> {
     let name = cursor.identifier()?;
     cursor.refuse_any(&["cursor", "scroll", "no scroll", "refcursor"], "Use FOR over the query.")?;
     let constant = cursor.eat("constant");
-    let copies_type = cursor.peek(1) == "%" || cursor.peek(1) == "." && cursor.peek(3) == "%";
+    let copies_type = [1, 3, 5].into_iter().map(|at| cursor.peek(at)).find(|&word| word != ".") == Some("%");
     let kind = if cursor.eat("alias for") {
         Declared::Alias(value(cursor, &[])?)
     } else if cursor.eat("record") {

@@ -4,7 +4,7 @@ use minicbor::{Decode, Encode};
 use tidemark_value::Type;
 
 use super::tree::{Name, TypeName};
-use crate::catalog::{Check, Deferral, Identity, Privilege, ReferenceRules};
+use crate::catalog::{Check, ColumnStyle, Deferral, Identity, Privilege, ReferenceRules};
 
 /// A statement on the catalog.
 #[derive(Clone, Debug, PartialEq)]
@@ -76,6 +76,7 @@ pub enum Schema {
         if_not_exists: bool,
         concurrently: bool,
         index: IndexDefinition,
+        styles: Vec<ColumnStyle>,
     },
     CreateFunction(CreateFunction),
     /// Each function may come with its argument types.

@@ -231,6 +231,8 @@ pub enum Expr {
     /// `$1` is 0.
     Parameter(usize),
     Name(Name),
+    /// `name COLLATE "C"` as a key of `ORDER BY` or `DISTINCT ON`, where it means a column and never an output.
+    Collated(Name),
     Default,
     Not(Box<Expr>),
     And(Vec<Expr>),
@@ -360,7 +362,26 @@ pub struct TypeName {
     pub array: bool,
 }
 
+/// Joins the first two parts of `schema.table.column` in a [`Name::qualifier`]. No identifier has this character.
+const PART_SEPARATOR: char = '\0';
+
 impl Name {
+    /// The qualifier of a column that is written as `schema.table.column`.
+    pub fn table_in(schema: &str, table: &str) -> String {
+        format!("{schema}{PART_SEPARATOR}{table}")
+    }
+
+    /// The table that a column's qualifier names, with its schema if that was given.
+    pub fn of_table(qualifier: &str) -> Self {
+        let (schema, table) = Self::parts_of(qualifier);
+        Self { qualifier: schema.map(str::to_owned), name: table.to_owned() }
+    }
+
+    /// The same without a copy.
+    pub fn parts_of(qualifier: &str) -> (Option<&str>, &str) {
+        qualifier.split_once(PART_SEPARATOR).map_or((None, qualifier), |(schema, table)| (Some(schema), table))
+    }
+
     pub fn bare(name: impl Into<String>) -> Self {
         Self { qualifier: None, name: name.into() }
     }
@@ -369,13 +390,21 @@ impl Name {
 impl std::fmt::Display for Name {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         match &self.qualifier {
-            Some(qualifier) => write!(formatter, "{qualifier}.{}", self.name),
+            Some(qualifier) => write!(formatter, "{}.{}", qualifier.replace(PART_SEPARATOR, "."), self.name),
             None => formatter.write_str(&self.name),
         }
     }
 }
 
 impl TypeName {
+    /// As the name of a table whose rows it stands for.
+    pub fn as_table(&self) -> Name {
+        match self.name.split_once('.') {
+            Some((schema, name)) => Name { qualifier: Some(schema.to_owned()), name: name.to_owned() },
+            None => Name::bare(&self.name),
+        }
+    }
+
     pub fn plain(name: &str) -> Self {
         Self { name: name.to_owned(), modifiers: vec![], array: false }
     }

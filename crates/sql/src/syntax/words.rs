@@ -17,6 +17,12 @@ pub enum Word {
     Other,
 }
 
+impl Word {
+    pub fn is(&self, name: &str) -> bool {
+        matches!(self, Self::Name(own) if own == name)
+    }
+}
+
 pub fn words(text: &str) -> Checked<Vec<(Range<usize>, Word)>> {
     let word = |written: &str| match written.chars().next() {
         _ if written == "." => Word::Dot,

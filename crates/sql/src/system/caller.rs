@@ -11,6 +11,7 @@ pub struct Caller {
     /// The administrator who is not in the catalog, and who is shown as the owner of every object.
     pub founder: Text,
     pub site: Text,
+    pub is_administrator: bool,
     /// A `SECURITY DEFINER` function runs as its owner.
     pub is_in_definer: bool,
     /// The one in force, which inside a function may not be the session's. None is the default.
@@ -38,6 +39,7 @@ impl Caller {
         let Some(known) = setting::known(name) else { return Ok(None) };
         match (known.name, &known.kind) {
             ("session_authorization", _) => Ok(Some(self.user())),
+            ("is_superuser", _) => Ok(Some(if self.is_administrator { "on" } else { "off" })),
             ("tidemark.site", _) => Ok(Some(&self.site)),
             (name, kind) if name.starts_with("tidemark.") || matches!(kind, Kind::Session) => {
                 Err(unsupported(format_args!("reading {name} inside a query"), "Use SHOW."))

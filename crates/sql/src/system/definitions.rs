@@ -9,7 +9,7 @@ use tidemark_value::{Modifier, Type, Value, wire};
 
 use super::names::{full_name, relation_name, type_name};
 use super::objects::{Constraint, Index, Objects, Relation, Routine};
-use crate::catalog::{Argument, Function, Language, identifiers, quoted};
+use crate::catalog::{Argument, ColumnStyle, Function, Language, identifiers, literal, quoted};
 use crate::syntax::scan::{self, Piece};
 
 const KEYWORDS: [&str; 7] =
@@ -53,6 +53,12 @@ pub fn columns_mentioned(source: &str, table: &Relation) -> Vec<i32> {
     words.filter_map(|(_, range)| unseen.remove(identifiers(&source[range], '.')?.last()?.as_str())).collect()
 }
 
+/// Whether `name` is one of the words of `source`.
+pub fn mentions(source: &str, name: &str) -> bool {
+    let mut words = scan::pieces(source).filter(|(piece, _)| *piece == Piece::Atom);
+    words.any(|(_, range)| identifiers(&source[range], '.').is_some_and(|parts| parts.iter().any(|part| part == name)))
+}
+
 /// If it is `pretty`, the table's schema is left out where it can be.
 pub fn index(objects: &Objects, relation: &Relation, index: &Index, is_pretty: bool) -> Option<String> {
     let (table, unique) = (objects.relation(index.table)?, if index.is_unique { "UNIQUE " } else { "" });
@@ -60,7 +66,7 @@ pub fn index(objects: &Objects, relation: &Relation, index: &Index, is_pretty: b
     Some(format!(
         "CREATE {unique}INDEX {} ON {on} USING btree ({})",
         quoted(&relation.name),
-        list(table, &index.columns)
+        ColumnStyle::list(relation.columns.iter().map(|column| column.name.as_str()), &index.styles)
     ))
 }
 
@@ -71,12 +77,11 @@ pub fn constraint(objects: &Objects, constraint: &Constraint, is_pretty: bool) -
         (_, Some(foreign)) => {
             let table = objects.relation(foreign.table)?;
             let target = format!("{}({})", relation_name(objects, table), list(table, &foreign.columns));
-            let validity = if foreign.is_valid { "" } else { " NOT VALID" };
-            format!("FOREIGN KEY ({columns}) REFERENCES {target}{}{validity}", foreign.rules.clauses())
+            format!("FOREIGN KEY ({columns}) REFERENCES {target}{}", foreign.rules.clauses())
         }
         _ => format!("{} ({columns})", constraint_kind(constraint)),
     };
-    Some(text)
+    Some(text + if constraint.is_not_valid { " NOT VALID" } else { "" })
 }
 
 /// In parentheses unless it is `pretty`. One that came from `pg_dump` has them already.
@@ -111,19 +116,25 @@ pub fn view(relation: &Relation) -> Option<String> {
 
 pub fn function(objects: &Objects, routine: &Routine) -> String {
     let Routine { function, .. } = routine;
-    let traits = [(!function.volatile, " STABLE"), (function.strict, " STRICT")];
+    let traits =
+        [(!function.volatile, " STABLE"), (function.strict, " STRICT"), (function.is_definer, " SECURITY DEFINER")];
     let traits: String = traits.into_iter().filter_map(|(has, word)| has.then_some(word)).collect();
+    let setting = function.search_path.as_ref().map(|path| {
+        let schemas = Vec::from_iter(identifiers(path, ',').unwrap_or_default().iter().map(|schema| literal(schema)));
+        format!(" SET search_path TO {}\n", if schemas.is_empty() { "''".to_owned() } else { schemas.join(", ") })
+    });
     let mut quote = "$function".to_owned();
     while function.body.contains(&quote) {
         quote += &"x".repeat(quote.len());
     }
     format!(
-        "CREATE OR REPLACE FUNCTION {}({})\n RETURNS {}\n LANGUAGE {}\n{traits}{}AS {quote}${}{quote}$\n",
+        "CREATE OR REPLACE FUNCTION {}({})\n RETURNS {}\n LANGUAGE {}\n{traits}{}{}AS {quote}${}{quote}$\n",
         full_name(objects, routine.schema, &routine.name),
         arguments(function, true),
         result(objects, routine),
         language(function),
         if traits.is_empty() { "" } else { "\n" },
+        setting.unwrap_or_default(),
         function.body,
     )
 }

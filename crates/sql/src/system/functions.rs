@@ -59,6 +59,10 @@ pub fn resolve_function(name: &str, types: &[Type]) -> Checked<Option<&'static S
     Ok(choose_user_function(name, false, &candidates, types)?.map(|index| &FUNCTIONS.0[index]))
 }
 
+pub fn is_function(name: &str) -> bool {
+    FUNCTIONS.0.iter().any(|function| function.name == name)
+}
+
 /// What must be applied to a value that was read or cast as `of`, if that is a reference or an array of them.
 pub fn reference_lookup(of: Type) -> Option<&'static SystemFunction> {
     let scalar = Some(of.element().unwrap_or(of)).filter(|scalar| scalar.is_reference())?;

@@ -15,9 +15,11 @@ use super::objects::{
 use super::tables::{self, types::RECORD};
 use super::{Caller, ROW_NANOSECONDS};
 use crate::catalog::{
-    self, Catalog, Commented, Deferral, ForeignKey, Function, Identity, Namespace, PUBLIC, Table, View, literal,
-    own_name, parse_name, split_name,
+    self, Catalog, Check, ColumnStyle, Commented, Deferral, ForeignKey, Function, Identity, Namespace, PUBLIC, Table,
+    View, literal, own_name, parse_name, split_name,
 };
+use crate::compile::{Binding, Setting, meaning};
+use crate::ddl::is_builtin;
 use crate::error::Result;
 use crate::run::pay;
 use crate::{Grantee, Group};
@@ -51,7 +53,7 @@ pub fn load(caller: Caller, access: &mut dyn Access) -> Result<Objects> {
         let defaults = table.columns.iter().filter_map(|column| column.default.as_ref());
         let source_bytes: usize = defaults.chain(table.checks.iter().map(|check| &check.source)).map(String::len).sum();
         pay(catalog.access, table.columns.len() * ROW_NANOSECONDS + source_bytes * SOURCE_BYTE_NANOSECONDS)?;
-        loader.add_table(table);
+        loader.add_table(table, catalog.access)?;
     }
     for view in catalog.views()? {
         pay(catalog.access, view.columns.len() * ROW_NANOSECONDS + view.source.len())?;
@@ -118,6 +120,7 @@ impl<'tables> Loader<'tables> {
                 .map(|(column, number)| Attribute::new(&column.name, number, column.of, column.modifier))
                 .collect(),
             query: Some(view.source),
+            uses: view.uses,
             grants: view.grants,
             ..self.relation(serial_oid(view.serial), &view.name, 'v')
         };
@@ -125,7 +128,7 @@ impl<'tables> Loader<'tables> {
         self.add_relation(relation);
     }
 
-    fn add_table(&mut self, table: &Table) {
+    fn add_table(&mut self, table: &Arc<Table>, access: &mut dyn Access) -> Result {
         let (oid, indexes) = (table_oid(table), indexes_of(table));
         let relation = Relation {
             columns: table.visible_columns().map(|(column, _)| self.attribute(table, column)).collect(),
@@ -137,9 +140,12 @@ impl<'tables> Loader<'tables> {
         };
         indexes.into_iter().for_each(|index| self.add_index(table, &relation, index));
         for check in &table.checks {
-            let (name, columns) = (check.name.as_str().into(), columns_mentioned(&check.source, &relation));
-            let check = Some(check.source.clone());
-            self.add_constraint(table, Constraint { name, kind: 'c', columns, check, ..Constraint::default() });
+            let (name, columns) = (check.name.as_str().into(), checked_columns(table, check, &relation, access)?);
+            let (check, is_not_valid) = (Some(check.source.clone()), check.is_not_valid);
+            self.add_constraint(
+                table,
+                Constraint { name, kind: 'c', columns, check, is_not_valid, ..Constraint::default() },
+            );
         }
         table.foreign_keys.iter().for_each(|key| self.add_foreign_key(table, key));
         for (subject, comment) in &table.comments {
@@ -151,6 +157,7 @@ impl<'tables> Loader<'tables> {
             self.objects.comments.insert((oid, column), (class::RELATION, comment.clone()));
         }
         self.add_relation(relation);
+        Ok(())
     }
 
     fn attribute(&mut self, table: &Table, index: usize) -> Attribute {
@@ -191,7 +198,13 @@ impl<'tables> Loader<'tables> {
             schema: indexed.schema,
             kind: 'i',
             columns: columns.iter().filter_map(|&number| indexed.column(number)).zip(1..).map(copy).collect(),
-            index: Some(Index { table: indexed.oid, columns, is_unique, is_primary: constraint == Some('p') }),
+            index: Some(Index {
+                table: indexed.oid,
+                columns,
+                styles: index.styles.to_vec(),
+                is_unique,
+                is_primary: constraint == Some('p'),
+            }),
             ..Relation::default()
         });
     }
@@ -211,7 +224,8 @@ impl<'tables> Loader<'tables> {
                 kind: 'f',
                 columns: numbers(table, &key.columns),
                 index: indexes_of(parent).into_iter().find(is_referred_to).map_or(0, |index| index.oid),
-                foreign: Some(Foreign { table: table_oid(parent), columns, rules, is_valid: key.is_valid }),
+                foreign: Some(Foreign { table: table_oid(parent), columns, rules }),
+                is_not_valid: !key.is_valid,
                 is_deferrable: rules.deferral != Deferral::NotDeferrable,
                 is_deferred: rules.deferral == Deferral::InitiallyDeferred,
                 ..Constraint::default()
@@ -318,6 +332,7 @@ struct TableIndex<'table> {
     oid: u32,
     name: &'table str,
     columns: &'table [usize],
+    styles: &'table [ColumnStyle],
     /// The kind of the constraint that it stands behind.
     constraint: Option<char>,
     is_unique: bool,
@@ -332,6 +347,7 @@ fn indexes_of(table: &Table) -> Vec<TableIndex<'_>> {
         oid: serial_oid(index.id.serial),
         name: own_name(&index.name),
         columns: &index.columns,
+        styles: &index.styles,
         constraint: index.is_constraint().then_some('u'),
         is_unique: index.is_unique(),
     });
@@ -339,10 +355,29 @@ fn indexes_of(table: &Table) -> Vec<TableIndex<'_>> {
         oid: table_oid(table) + 1,
         name,
         columns,
+        styles: &[],
         constraint: Some('p'),
         is_unique: true,
     });
     key.into_iter().chain(others).collect()
+}
+
+/// The numbers of the columns that a check reads. Most checks are spared a compilation: they have one column's name in them.
+fn checked_columns(
+    table: &Arc<Table>,
+    check: &Check,
+    relation: &Relation,
+    access: &mut dyn Access,
+) -> Result<Vec<i32>> {
+    let mut columns = columns_mentioned(&check.source, relation);
+    if columns.len() > 1 || columns.iter().filter_map(|&number| relation.column(number)).any(|it| is_builtin(&it.name))
+    {
+        let bindings =
+            meaning(&check.source, &Setting::Row(table.clone()), table.search_path.as_deref(), access)?.bindings;
+        let is_it = |binding: &Binding, wanted| matches!(binding, Binding::Column(path, _) if number(table, path.column) == wanted);
+        columns.retain(|&wanted| bindings.iter().any(|binding| is_it(binding, wanted)));
+    }
+    Ok(columns)
 }
 
 fn comment<'table>(table: &'table Table, subject: &Commented) -> Option<&'table String> {

@@ -24,7 +24,7 @@ use std::rc::Rc;
 
 pub use caller::Caller;
 pub use definitions::argument;
-pub use functions::{SystemFunction, reference_lookup, resolve_function};
+pub use functions::{SystemFunction, is_function, reference_lookup, resolve_function};
 pub use load::table_oid;
 pub use objects::DATABASE_NAME;
 use objects::Objects;

@@ -9,7 +9,7 @@ use tidemark_value::{Modifier, Text, Type};
 
 use super::Caller;
 use crate::Grantee;
-use crate::catalog::{Function, ReferenceRules};
+use crate::catalog::{ColumnStyle, Function, ReferenceRules};
 
 pub const CATALOG_SCHEMA: u32 = 11;
 pub const PUBLIC_SCHEMA: u32 = 2200;
@@ -26,6 +26,7 @@ pub mod class {
     pub const RELATION: u32 = 1259;
     pub const DEFAULT: u32 = 2604;
     pub const CONSTRAINT: u32 = 2606;
+    pub const RULE: u32 = 2618;
     pub const SCHEMA: u32 = 2615;
 }
 
@@ -69,6 +70,8 @@ pub struct Relation {
     pub sequence: Option<Sequence>,
     /// A view's query.
     pub query: Option<String>,
+    /// The catalog's names of the objects that a view uses, directly or not.
+    pub uses: Vec<String>,
     pub grants: crate::catalog::Grants,
 }
 
@@ -91,6 +94,7 @@ pub struct Index {
     pub table: u32,
     /// Their numbers in the table.
     pub columns: Vec<i32>,
+    pub styles: Vec<ColumnStyle>,
     pub is_unique: bool,
     pub is_primary: bool,
 }
@@ -118,6 +122,7 @@ pub struct Constraint {
     /// The index behind it. For a foreign key that is the one on the columns that it refers to.
     pub index: u32,
     pub check: Option<String>,
+    pub is_not_valid: bool,
     pub foreign: Option<Foreign>,
     pub is_deferrable: bool,
     pub is_deferred: bool,
@@ -128,7 +133,6 @@ pub struct Foreign {
     pub table: u32,
     pub columns: Vec<i32>,
     pub rules: ReferenceRules,
-    pub is_valid: bool,
 }
 
 pub struct Routine {

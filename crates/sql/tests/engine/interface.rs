@@ -139,6 +139,6 @@ fn ddl_writes_only_what_it_names_and_keys_can_be_put_in_words() {
     database.execute("INSERT INTO t VALUES ('AE1', 5)", &[]).unwrap();
     let keys = database.memory.uncommitted_keys();
     let words: Vec<_> = keys.iter().map(|key| describe_key(key, &mut database.memory)).collect();
-    assert_eq!(words, ["the schema", "table t", "t (AE1, 5)"]);
-    assert_eq!(table_name(Fragment::of(&keys[2]), &mut database.memory), "t");
+    assert_eq!(words, ["index t_pkey", "the schema", "table t", "t (AE1, 5)"]);
+    assert_eq!(table_name(Fragment::of(&keys[3]), &mut database.memory), "t");
 }

@@ -10,6 +10,7 @@ mod memory;
 mod ownership;
 mod plans;
 mod random;
+mod random_schemas;
 mod reads;
 mod scripts;
 mod summaries;

@@ -122,3 +122,29 @@ fn a_home_that_changes_a_default_lets_no_row_in_under_the_older_one() {
     database.run("ALTER TABLE remarks ALTER rank SET DEFAULT 2").unwrap();
     assert_eq!(database.memory.fragments_held, 1);
 }
+
+#[test]
+fn nothing_makes_a_sequence_repeat_an_id_that_rests_on_it() {
+    let outside = "WITH (tidemark.owner_column = port)";
+    let three = "INSERT INTO t (port) VALUES ('SGSIN'), ('SGSIN'), ('SGSIN')";
+    let mut database = Database::new(&format!("CREATE TABLE t (id serial PRIMARY KEY, port text) {outside}; {three}"));
+    for refused in ["ALTER SEQUENCE t_id_seq RESTART WITH 2", "SELECT setval('t_id_seq', 3, false)"] {
+        assert_eq!(database.answer(refused), "0A000", "{refused}");
+    }
+    assert_eq!(database.answer("SELECT setval('t_id_seq', 3), setval('t_id_seq', 10), nextval('t_id_seq')"), "3,10,11");
+    let rounds = format!("CREATE TABLE u (id real PRIMARY KEY DEFAULT nextval('t_id_seq'), port text) {outside}");
+    assert_eq!(database.answer(&rounds), "0A000");
+
+    let spread = "ALTER TABLE t SET (tidemark.owner_column = port)";
+    for (site, change, then, answer) in [
+        (HOME, "SELECT 1", "", ""),
+        (HOME, "INSERT INTO t VALUES (4, 'SGSIN')", "", "0A000"),
+        ("USLAX", "ALTER SEQUENCE t_id_seq RESTART", "", "0A000"),
+        (HOME, "SELECT 1", "; ALTER SEQUENCE t_id_seq RESTART", "0A000"),
+        (HOME, "SELECT 1", "; ALTER TABLE t ALTER id TYPE bigint USING id + 1", "0A000"),
+    ] {
+        let mut database = Database::new(&format!("CREATE TABLE t (id serial PRIMARY KEY, port text); {three}"));
+        database.run_at(site, change);
+        assert_eq!(database.answer(&format!("{spread}{then}")), answer, "{change}{then}");
+    }
+}

@@ -6,6 +6,7 @@ mod lanes;
 mod limits;
 mod locks;
 mod messages;
+mod new_storage;
 mod outcomes;
 mod placed_tables;
 mod placement;
@@ -18,6 +19,7 @@ mod retirement;
 mod savepoints;
 mod schema_changes;
 mod sequences;
+mod settings;
 #[path = "../support/mod.rs"]
 mod support;
 mod trailing;

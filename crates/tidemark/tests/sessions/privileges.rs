@@ -170,3 +170,20 @@ fn a_role_that_hoards_answers_leaves_memory_for_other_writers() {
         assert_eq!(wire.value(&format!("SELECT length('{}')", "x".repeat(200_000))), "200000");
     }
 }
+
+#[test]
+fn a_search_path_has_the_roles_own_schema_and_makes_nothing_in_a_temporary_one() {
+    let (cluster, mut wire, _) = start();
+    let mut alice = log_in_as(&cluster, "A", "alice", "tidemark_admin");
+    assert_eq!(alice.value("SELECT count(*) FROM stock"), "2");
+    cluster.try_sql("A", "CREATE SCHEMA AUTHORIZATION alice; CREATE TABLE alice.stock (mine integer)").unwrap();
+    assert_eq!(alice.value("SELECT count(*) FROM stock"), "0");
+    alice.parse("", "DELETE FROM stock RETURNING mine").bind("", "", &[], false).execute("", 0);
+    alice.check_sync("parsed; bound; DELETE 0; idle");
+    assert_eq!(alice.value("SELECT current_schema()"), "alice");
+    assert_eq!(alice.value("SET search_path = public, \"$user\"; SELECT count(*) FROM stock"), "2");
+
+    wire.check("SET search_path = pg_temp, public", "SET; idle");
+    wire.check("CREATE TABLE IF NOT EXISTS stock (id integer)", "!0A000; idle");
+    assert_eq!(wire.value("SELECT count(*) FROM stock"), "2");
+}

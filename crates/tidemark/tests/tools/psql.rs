@@ -69,7 +69,7 @@ fn the_tab_key_completes_names_and_leaves_the_transaction_whole() {
     let mut terminal = script.spawn().unwrap();
     let (mut keyboard, mut screen) = (terminal.stdin.take().unwrap(), BufReader::new(terminal.stdout.take().unwrap()));
     // Until the prompt is there, the terminal itself would act on the key that erases a line.
-    screen.read_until(b'>', &mut Vec::new()).unwrap();
+    screen.read_until(b'#', &mut Vec::new()).unwrap();
     keyboard.write_all(keys.as_bytes()).unwrap();
     let shown = std::io::read_to_string(screen).unwrap();
     assert!(terminal.wait().unwrap().success());

@@ -71,6 +71,19 @@ pub(crate) fn read_time(input: &str) -> Result<i64> {
     };
     let fields = Fields::read(&format!("2000-01-01 {text}")).or_else(|| Fields::read(text));
     let mut fields = fields.filter(|_| text.contains(':')).ok_or_else(|| unreadable(input, Type::Time))?;
+    // After a sign, the first clock would be an offset.
+    if text
+        .split(':')
+        .next()
+        .unwrap_or_default()
+        .trim_end_matches(|digit: char| digit.is_ascii_digit())
+        .ends_with(['+', '-'])
+    {
+        return Err(SqlError::new(
+            sqlstate::INVALID_DATETIME_FORMAT,
+            format!("invalid input syntax for type time: \"{input}\""),
+        ));
+    }
     if let Some(afternoon) = afternoon {
         let hours = fields.clock.0;
         fields.clock.0 = if hours > 12 { -1 } else { hours % 12 + 12 * i64::from(afternoon) };

@@ -1,9 +1,11 @@
 //! Blocks and loops: the steps that declare variables, and that `EXIT` can leave.
 
+use std::sync::Arc;
+
 use tidemark_value::{Modifier, Type};
 
 use super::{Body, Enclosing, plain_target, target};
-use crate::catalog::resolve_type;
+use crate::catalog::{Table, resolve_type};
 use crate::compile::Uses;
 use crate::compile::variable::{Kind, Place};
 use crate::error::{Result, fail, sqlstate, syntax_error, unsupported};
@@ -127,15 +129,15 @@ impl Body<'_, '_> {
             }
             Declared::RowOf(table) => return self.row_of(table),
             Declared::Type(written) => match resolve_type(written) {
-                Err(_) if !written.array && self.compiler.catalog.table(&written.name)?.is_some() => {
-                    return self.row_of(&Name::bare(&written.name));
+                Err(_) if !written.array && self.table_named(&written.as_table())?.is_some() => {
+                    return self.row_of(&written.as_table());
                 }
                 resolved => resolved?,
             },
             Declared::TypeOf(source) => match (self.compiler.variable_value(source), &source.qualifier) {
                 (Some(typed), _) => typed.map(|typed| (typed.of, typed.modifier))?,
                 (None, table) => {
-                    let table = table.as_ref().map(|table| self.compiler.catalog.table(table)).transpose()?.flatten();
+                    let table = table.as_ref().map(|it| self.table_named(&Name::of_table(it))).transpose()?.flatten();
                     let column = table.as_ref().and_then(|table| table.columns.get(table.column(&source.name)?));
                     let column = column.ok_or_else(|| syntax_error(format!("invalid type name \"{source}%TYPE\"")))?;
                     (column.of, column.modifier)
@@ -145,11 +147,24 @@ impl Body<'_, '_> {
                 let original = self.compiler.expr(original)?;
                 let slot =
                     original.expr.as_slot().ok_or_else(|| unsupported("an alias for a field", "Use the field."))?;
-                return Ok(Kind::Scalar(Place { slot, ..self.compiler.place(name, original.of, original.modifier) }));
+                let mut place = Place { slot, ..self.compiler.place(name, original.of, original.modifier) };
+                for variable in &self.compiler.variables {
+                    if let Kind::Scalar(same) = &variable.kind
+                        && same.slot == slot
+                    {
+                        (place.constant, place.not_null) = (same.constant, same.not_null);
+                    }
+                }
+                return Ok(Kind::Scalar(place));
             }
             Declared::Alias(_) => return Err(syntax_error("ALIAS FOR takes a parameter or a variable").into()),
         };
         Ok(Kind::Scalar(self.compiler.place(name, of, modifier)))
+    }
+
+    fn table_named(&mut self, name: &Name) -> Result<Option<Arc<Table>>> {
+        let catalog = &mut self.compiler.catalog;
+        catalog.locate(name)?.map_or(Ok(None), |found| catalog.table(&found))
     }
 
     fn row_of(&mut self, table: &Name) -> Result<Kind> {

@@ -79,7 +79,7 @@ impl Explainer<'_, '_, '_> {
                 this.generator(&call.generator, &call.arguments)?;
             }
             this.exprs(select.late.iter().flat_map(|late| &late.outputs).map(|(_, output)| output))?;
-            this.exprs(select.outputs.iter().chain(&select.limit).chain(&select.offset))
+            this.exprs(select.outputs.iter().chain(select.guard.as_deref()).chain(&select.limit).chain(&select.offset))
         })
     }
 
@@ -149,7 +149,7 @@ impl Explainer<'_, '_, '_> {
         };
         self.source(&input.source, Direction::Forward, input.filter.as_ref(), role)?;
         self.exprs(input.hashing.iter().flat_map(|hashing| hashing.keys.iter().flatten().chain(&hashing.rest)))?;
-        self.exprs(&input.after)
+        self.exprs(input.guard.iter().chain(&input.after))
     }
 
     fn scan(&mut self, scan: &Scan, filter: Option<&Expr>) -> Result {

@@ -1,9 +1,10 @@
 //! Lowers `CREATE INDEX`.
 
-use pg_query::protobuf as pg;
+use pg_query::protobuf::{self as pg, SortByDir, SortByNulls};
 
 use super::names::{given, identifiers, table_name};
 use super::{Lowering, each, refuse, required};
+use crate::catalog::ColumnStyle;
 use crate::error::Checked;
 use crate::syntax::schema_tree::{IndexDefinition, IndexKind, Schema};
 
@@ -33,19 +34,30 @@ impl Lowering<'_> {
             kind: if *unique { IndexKind::Unique } else { IndexKind::Plain },
         };
         let table = table_name(required(relation)?)?;
-        Ok(Schema::CreateIndex { table, if_not_exists: *if_not_exists, concurrently: *concurrent, index })
+        let mut styles = each!(index_params, IndexElem).map(|column| style(column?)).collect::<Checked<Vec<_>>>()?;
+        if styles.iter().all(|style| *style == ColumnStyle::default()) {
+            styles.clear();
+        }
+        Ok(Schema::CreateIndex { table, styles, if_not_exists: *if_not_exists, concurrently: *concurrent, index })
     }
 }
 
-/// An index is read either way, and the order in which it is kept changes no answer.
+fn style(written: &pg::IndexElem) -> Checked<ColumnStyle> {
+    let is_descending = written.ordering() == SortByDir::SortbyDesc;
+    let has_nulls_first = match written.nulls_ordering() {
+        SortByNulls::SortbyNullsFirst => true,
+        SortByNulls::SortbyNullsLast => false,
+        SortByNulls::SortbyNullsDefault | SortByNulls::Undefined => is_descending,
+    };
+    Ok(ColumnStyle { class: identifiers(&written.opclass)?.pop(), is_descending, has_nulls_first })
+}
+
 pub fn indexed_column(written: &pg::IndexElem) -> Checked<String> {
     #[rustfmt::skip]
     let pg::IndexElem {
         name, expr, collation, opclass, opclassopts: _, indexcolname: _, ordering: _, nulls_ordering: _,
     } = written;
-    // Under the collation "C", the classes for patterns order text as the usual ones do.
-    let is_for_patterns =
-        |class: &String| ["text_pattern_ops", "varchar_pattern_ops", "bpchar_pattern_ops"].contains(&&**class);
+    let is_for_patterns = |class: &String| ColumnStyle::CLASSES.contains(&&**class);
     let is_plain = expr.is_none() && collation.is_empty() && identifiers(opclass)?.last().is_none_or(is_for_patterns);
     refuse(&[(!is_plain, "an expression, collation or operator class in an index")], INDEX_HINT)?;
     Ok(name.clone())

@@ -32,7 +32,7 @@ mod upkeep;
 mod window;
 mod write;
 
-pub use names::{NAME_BYTES_MAX, qualified};
+pub use names::{NAME_BYTES_MAX, qualified_column};
 use pg_query::protobuf as pg;
 use pg_query::{Node, NodeEnum};
 pub use table::COLUMNS_MAX;

@@ -18,15 +18,25 @@ pub fn name(written: &[Node]) -> Checked<Name> {
     qualified(identifiers(written)?)
 }
 
-/// A column's name. A query cannot have two tables of one name, so a schema before the table says nothing more.
 pub fn column_name(written: &[Node]) -> Checked<Name> {
-    name(if written.len() == 3 { &written[1..] } else { written })
+    qualified_column(identifiers(written)?)
+}
+
+/// The name of a column or a variable, which may have three parts.
+pub fn qualified_column(parts: Vec<String>) -> Checked<Name> {
+    match &parts[..] {
+        [schema, table, name] => Ok(Name { qualifier: Some(Name::table_in(schema, table)), name: name.clone() }),
+        _ => qualified(parts),
+    }
+}
+
+/// What comes before `.*`, as a column's qualifier.
+pub fn starred_table(written: &[Node]) -> Checked<String> {
+    let Name { qualifier, name } = name(written)?;
+    Ok(qualifier.map_or_else(|| name.clone(), |schema| Name::table_in(&schema, &name)))
 }
 
 pub fn qualified(mut parts: Vec<String>) -> Checked<Name> {
-    if parts.len() == 3 && parts[0] == "public" {
-        parts.remove(0);
-    }
     match (parts.pop(), parts.pop(), parts.is_empty()) {
         (Some(name), qualifier, true) => Ok(Name { qualifier, name }),
         _ => Err(unsupported("a name with more than two parts", "Leave out the database and the schema.")),

@@ -46,6 +46,9 @@ impl Lowering<'_> {
         let other = || crate::error::unsupported("CREATE VIEW ... WITH", "Leave it out.");
         let widths =
             super::each!(options, DefElem).map(|option| width(option?).ok_or_else(other)).collect::<Checked<_>>()?;
+        let mut head = self.outermost(0..self.rest_from(required(view)?.location).start);
+        let is_recursive = head.any(|(_, word)| word.eq_ignore_ascii_case("recursive"));
+        refuse(&[(is_recursive, "CREATE RECURSIVE VIEW")], "Write WITH RECURSIVE in the view's query.")?;
         self.query(inner(required(query)?)?)?;
         let start = self.end_of_first(self.rest_from(required(view)?.location), &["as"])?;
         Ok(Schema::CreateView(CreateView {

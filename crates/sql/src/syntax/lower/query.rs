@@ -7,7 +7,7 @@ use pg_query::protobuf::{
 };
 use pg_query::{Node, NodeEnum};
 
-use super::names::{column_name, given, identifiers, operator};
+use super::names::{given, identifiers, operator, starred_table};
 use super::{Lowering, each, inner, items, refuse, refused, required};
 use crate::error::{Checked, fail, sqlstate, syntax_error, too_complex, unsupported};
 use crate::stack;
@@ -68,7 +68,7 @@ impl Lowering<'_> {
             if let NodeEnum::ColumnRef(column) = inner(value)?
                 && let Some((Node { node: Some(NodeEnum::AStar(_)) }, table)) = column.fields.split_last()
             {
-                return Ok(Item::All(if table.is_empty() { None } else { Some(column_name(table)?.name) }));
+                return Ok(Item::All(if table.is_empty() { None } else { Some(starred_table(table)?) }));
             }
             if let NodeEnum::AIndirection(access) = inner(value)?
                 && let [Node { node: Some(NodeEnum::AStar(_)) }] = &access.indirection[..]
@@ -154,6 +154,10 @@ impl Lowering<'_> {
         });
         select.with = self.with(with_clause)?;
         select.order_by = self.order(sort_clause)?;
+        for (key, written) in select.order_by.iter_mut().zip(each!(sort_clause, SortBy)) {
+            keep_collation(&mut key.expr, required(&written?.node)?);
+        }
+        select.distinct_on.iter_mut().zip(distinct_clause).for_each(|(key, written)| keep_collation(key, written));
         select.limit = self.optional(limit_count)?.filter(|limit| *limit != Expr::Null);
         select.offset = self.optional(limit_offset)?;
         select.locking = locking(locking_clause)?;
@@ -180,6 +184,12 @@ impl Lowering<'_> {
             return Err(syntax_error("VALUES lists must all be the same length"));
         }
         Ok(rows)
+    }
+}
+
+fn keep_collation(key: &mut Expr, written: &Node) {
+    if let (Expr::Name(name), Some(NodeEnum::CollateClause(_))) = (&*key, &written.node) {
+        *key = Expr::Collated(name.clone());
     }
 }
 

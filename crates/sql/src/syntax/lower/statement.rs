@@ -4,7 +4,7 @@ use pg_query::NodeEnum;
 use pg_query::protobuf::{self as pg, DropBehavior, ObjectType};
 
 use super::names::{identifiers, name};
-use super::{Lowering, each, inner, items, objects, refused, required, role};
+use super::{Lowering, each, inner, items, objects, refuse, refused, required, role};
 use crate::error::{Checked, unsupported};
 use crate::syntax::schema_tree::Schema;
 use crate::syntax::tree::{Data, Statement};
@@ -32,6 +32,7 @@ impl Lowering<'_> {
             NodeEnum::CreateRoleStmt(create) => Statement::Role(role::create(create)?),
             NodeEnum::AlterRoleStmt(alter) => Statement::Role(role::alter(alter)?),
             NodeEnum::AlterRoleSetStmt(alter) => {
+                refuse(&[(!alter.database.is_empty(), "ALTER ROLE ... IN DATABASE")], "Leave out IN DATABASE.")?;
                 let role = alter.role.as_ref().map(role::role_name).transpose()?;
                 let set = self.set(required(&alter.setstmt)?)?;
                 match role.as_ref().map(|role| role::limit(role, set)).transpose()?.flatten() {
@@ -40,6 +41,7 @@ impl Lowering<'_> {
                 }
             }
             NodeEnum::AlterDatabaseSetStmt(alter) => {
+                refuse(&[(alter.dbname != "tidemark", "another database")], "The only one is called tidemark.")?;
                 Statement::Schema(self.stored_setting(None, &alter.setstmt, crate::Tag::AlterDatabase)?)
             }
             NodeEnum::DropRoleStmt(drop) => Statement::Role(role::drop(drop)?),

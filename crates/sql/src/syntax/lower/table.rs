@@ -165,7 +165,7 @@ impl Lowering<'_> {
             }
             ConstrType::ConstrCheck if *is_enforced => {
                 let source = self.source_after(required(raw_expr)?, self.rest_from(*location), &["("])?;
-                table.checks.push(Check { name: conname.clone(), source });
+                table.checks.push(Check { name: conname.clone(), source, is_not_valid: written.skip_validation });
             }
             ConstrType::ConstrForeign if *is_enforced => table.foreign_keys.push(foreign_key(written, column)?),
             other => return Err(unsupported(constraint_words(other), CONSTRAINTS_HINT)),

@@ -65,13 +65,6 @@ pub static TABLES: &[SystemTable] = &[
         rows: none,
     },
     SystemTable {
-        name: "pg_rewrite",
-        oid: 2618,
-        columns: "oid:oid rulename:name ev_class:oid ev_type:char ev_enabled:char is_instead:bool ev_qual:text \
-            ev_action:text",
-        rows: none,
-    },
-    SystemTable {
         name: "pg_policy",
         oid: 3256,
         columns: "oid:oid polname:name polrelid:oid polcmd:char polpermissive:bool polroles:_oid polqual:text \

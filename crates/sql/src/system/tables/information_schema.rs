@@ -101,7 +101,7 @@ pub static TABLES: &[SystemTable] = &[
         columns: "specific_catalog:name=tidemark specific_schema:name specific_name:name routine_catalog:name=tidemark \
             routine_schema:name routine_name:name routine_type:varchar=FUNCTION data_type:varchar type_udt_schema:name \
             type_udt_name:name routine_body:varchar routine_definition:varchar external_language:varchar \
-            is_deterministic:varchar=NO is_null_call:varchar security_type:varchar=INVOKER",
+            is_deterministic:varchar=NO is_null_call:varchar security_type:varchar",
         rows: routines,
     },
     SystemTable {
@@ -286,6 +286,7 @@ fn routines(objects: &Objects, rows: &mut Rows) {
             type_udt_name: of.map_or_else(|| table.map_or("record", |table| &table.name).to_owned(), catalog_name),
             routine_body: if function.language == Language::Sql { "SQL" } else { "EXTERNAL" },
             routine_definition: function.body.as_str(), is_null_call: yes(function.strict),
+            security_type: if function.is_definer { "DEFINER" } else { "INVOKER" },
             external_language: definitions::language(function).to_ascii_uppercase());
         rows.amend(naming_routine(objects, routine));
     }

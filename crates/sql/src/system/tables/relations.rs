@@ -4,9 +4,9 @@ use tidemark_value::{Modifier, Type, Value};
 
 use super::types::{Storage, collation, operator_class};
 use super::{Rows, SystemTable, array, row};
-use crate::catalog::ReferentialAction;
+use crate::catalog::{ReferentialAction, split_name};
 use crate::system::definitions;
-use crate::system::objects::{Objects, Relation, class};
+use crate::system::objects::{Attribute, Objects, Relation, class, hashed_oid};
 
 pub const HEAP: u32 = 2;
 pub const BTREE: u32 = 403;
@@ -73,6 +73,19 @@ pub static TABLES: &[SystemTable] = &[
         oid: 2608,
         columns: "classid:oid objid:oid objsubid:int4 refclassid:oid=1259 refobjid:oid refobjsubid:int4 deptype:char",
         rows: dependencies,
+    },
+    SystemTable {
+        name: "pg_rewrite",
+        oid: class::RULE,
+        columns: "oid:oid rulename:name=_RETURN ev_class:oid ev_type:char=1 ev_enabled:char=O is_instead:bool=t \
+            ev_qual:text ev_action:text",
+        rows: |objects, rows| {
+            objects
+                .relations
+                .iter()
+                .filter(|it| it.query.is_some())
+                .for_each(|view| row!(rows, oid: rule_oid(view), ev_class: view.oid))
+        },
     },
     SystemTable {
         name: "pg_tables",
@@ -178,11 +191,16 @@ fn defaults(objects: &Objects, rows: &mut Rows) {
 fn indexes(objects: &Objects, rows: &mut Rows) {
     for (relation, index) in objects.indexes() {
         let each = |oid: fn(Type) -> u32| Value::vector(relation.columns.iter().map(|column| oid(column.of).into()));
-        let count = index.columns.len() as i64;
+        let (count, style) =
+            (index.columns.len() as i64, |at: usize| index.styles.get(at).cloned().unwrap_or_default());
+        let class =
+            |(at, column): (usize, &Attribute)| style(at).class.map_or(operator_class(column.of), |it| hashed_oid(&it));
+        let option = |at| i64::from(style(at).is_descending) + 2 * i64::from(style(at).has_nulls_first);
         row!(rows, indexrelid: relation.oid, indrelid: index.table, indnatts: count, indnkeyatts: count,
             indisunique: index.is_unique, indisprimary: index.is_primary,
             indkey: Value::vector(index.columns.iter().map(|&number| number.into())),
-            indcollation: each(collation), indclass: each(operator_class), indoption: each(|_| 0));
+            indcollation: each(collation), indclass: Value::vector(relation.columns.iter().enumerate().map(|it| class(it).into())),
+            indoption: Value::vector((0..index.columns.len()).map(option)));
     }
 }
 
@@ -191,7 +209,7 @@ fn constraints(objects: &Objects, rows: &mut Rows) {
         let foreign = constraint.foreign.as_ref();
         row!(rows, oid: constraint.oid, conname: &constraint.name, connamespace: table.schema, contype: constraint.kind,
             condeferrable: constraint.is_deferrable, condeferred: constraint.is_deferred, conrelid: table.oid,
-            convalidated: foreign.is_none_or(|foreign| foreign.is_valid),
+            convalidated: !constraint.is_not_valid,
             conindid: constraint.index, connoinherit: constraint.kind != 'c',
             conkey: (!constraint.columns.is_empty()).then(|| array(constraint.columns.iter().copied())),
             conbin: constraint.check.as_ref().map(|source| definitions::expression(source, false)),
@@ -220,7 +238,8 @@ fn sequences(objects: &Objects, rows: &mut Rows) {
     }
 }
 
-/// What goes when a column goes: its sequence, its indexes, its constraints and its default.
+/// What goes when a column goes: its sequence, its indexes, its constraints and its default. And what keeps it from going:
+/// foreign keys and views.
 fn dependencies(objects: &Objects, rows: &mut Rows) {
     let mut add = |class: u32, oid: u32, table: u32, column: i32, kind: char| {
         row!(rows, classid: class, objid: oid, refobjid: table, refobjsubid: column, deptype: kind);
@@ -236,6 +255,25 @@ fn dependencies(objects: &Objects, rows: &mut Rows) {
             .columns
             .iter()
             .for_each(|&column| add(class::CONSTRAINT, constraint.oid, constraint.table, column, 'a'));
+        if let Some(foreign) = &constraint.foreign {
+            foreign
+                .columns
+                .iter()
+                .for_each(|&column| add(class::CONSTRAINT, constraint.oid, foreign.table, column, 'n'));
+            add(class::CONSTRAINT, constraint.oid, constraint.index, 0, 'n');
+        }
+    }
+    for (view, query) in objects.relations.iter().filter_map(|view| Some((view, view.query.as_ref()?))) {
+        add(class::RULE, rule_oid(view), view.oid, 0, 'i');
+        for (schema, name) in
+            view.uses.iter().map(|name| split_name(name)).filter(|it| definitions::mentions(query, it.1))
+        {
+            let Some(used) = objects.relation_named(objects.schema_named(schema), name) else { continue };
+            let columns = definitions::columns_mentioned(query, used);
+            for &column in if columns.is_empty() { &[0][..] } else { &columns } {
+                add(class::RULE, rule_oid(view), used.oid, column, 'n');
+            }
+        }
     }
     for (relation, index) in objects.indexes().filter(|(relation, _)| !behind_constraints.contains(&relation.oid)) {
         index.columns.iter().for_each(|&column| add(class::RELATION, relation.oid, index.table, column, 'a'));
@@ -243,6 +281,11 @@ fn dependencies(objects: &Objects, rows: &mut Rows) {
     for (table, column) in objects.tables().flat_map(|table| table.columns.iter().map(move |column| (table, column))) {
         column.default.iter().for_each(|(oid, _)| add(class::DEFAULT, *oid, table.oid, column.number, 'a'));
     }
+}
+
+/// That of the rule which is a view's query. A table's primary key has the same place.
+fn rule_oid(view: &Relation) -> u32 {
+    view.oid + 1
 }
 
 fn descriptions(objects: &Objects, rows: &mut Rows) {

@@ -61,6 +61,7 @@ fn routines(objects: &Objects, rows: &mut Rows) {
             proallargtypes: has_outputs.then(|| array(all().map(|argument| argument.of.oid()))),
             proargmodes: has_outputs.then(|| array(all().map(mode))),
             proargnames: all().any(|argument| argument.name.is_some()).then(|| array(names)),
+            proconfig: function.search_path.as_ref().map(|path| array([format!("search_path={path}")])),
             proargdefaults: (!defaults.is_empty()).then(|| defaults.join(", ")), prosrc: function.body.as_str());
     }
 }

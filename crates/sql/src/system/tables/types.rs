@@ -162,6 +162,9 @@ fn operator_classes(_: &Objects, rows: &mut Rows) {
     for of in Type::all().filter(|of| of.is_storable() && of.is_indexable() && names.insert(operator_class_name(*of))) {
         row!(rows, oid: operator_class(of), opcmethod: BTREE, opcname: operator_class_name(of), opcintype: of.oid());
     }
+    for (name, of) in crate::catalog::ColumnStyle::CLASSES.into_iter().zip([Type::Text, Type::Text, Type::Bpchar]) {
+        row!(rows, oid: hashed_oid(name), opcmethod: BTREE, opcname: name, opcintype: of.oid(), opcdefault: false);
+    }
 }
 
 fn access_methods(_: &Objects, rows: &mut Rows) {

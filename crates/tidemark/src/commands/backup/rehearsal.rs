@@ -51,7 +51,12 @@ pub fn flaws(manifest: &Manifest, names: &BTreeSet<String>, founder: &str) -> an
     // A restore takes that from a foreign key whose parents may be missing.
     let essence = |statement: &'_ str| statement.trim_end_matches(" NOT VALID").to_owned();
     let again = BTreeSet::from_iter(again.schema.iter().map(|it| (&it.kind, &it.name, essence(&it.statement))));
-    let changed = manifest.schema.iter().filter(|it| !again.contains(&(&it.kind, &it.name, essence(&it.statement))));
+    // What an earlier release has stored with a search path comes back with the schemas written into it instead.
+    let has_path = |statement: &str| {
+        statement.starts_with("SET LOCAL search_path") || statement.contains("tidemark.search_path = ")
+    };
+    let comparable = manifest.schema.iter().filter(|it| !has_path(&it.statement));
+    let changed = comparable.filter(|it| !again.contains(&(&it.kind, &it.name, essence(&it.statement))));
     Ok(changed.map(|it| format!("{} {}: it would come back with another definition", it.kind, it.name)).collect())
 }
 
@@ -64,7 +69,7 @@ impl Rehearsal {
             for statement in tidemark_sql::split(statements)? {
                 if let Command::Set { name, value: Some(value), .. } = statement.command {
                     if name == "search_path" {
-                        tidemark_sql::set_search_path(Some(&value), &mut self.memory);
+                        self.engine.set_search_path(Some(&value), None, &mut self.memory)?;
                     }
                     settings.push((name, value));
                     context.session.settings = Some(settings.clone().into());

@@ -95,7 +95,7 @@ impl<'backup, D: Destination> Rebuild<'backup, D> {
 
     /// Every statement of a restore goes through here.
     pub fn define(&mut self, statements: &str) -> anyhow::Result<Result<(), Failure>> {
-        self.destination.define(statements)
+        self.destination.define(&format!("SET LOCAL tidemark.restoring = on; {statements}"))
     }
 
     /// Returns whether it was made.
