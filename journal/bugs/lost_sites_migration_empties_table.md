@@ -10,14 +10,18 @@ can be far behind. The survivors adopted the change and never got the rows.
 their pieces, and it is not prepared until every holder has confirmed those (`Stager::hear_holders`). A holder keeps its part
 until the stream brings it (`Inbox::rows_due`). If the origin is removed first, the holder takes the rows in by itself, and its
 copy counts as possibly incomplete, since earlier transactions may be missing. Before `retire` gathers the copies, it has the
-sites decide one more change and waits until all have adopted it, so the lost site's last proposal is then in force or dead.
-Undoing the change in `retire` was rejected: the survivors may have written to what it made.
+sites decide one more change and waits until all have adopted it, so the lost site's last proposal is then in force or dead. That
+first fix let a change overtake the transactions before it, when the stream went by a slow relay. So a prepared change is also not
+proposed until the holders of its rows, and of the tables that it has proved a constraint on, have the stream up to it
+(`leader/schema/delivery.rs`). Undoing the change in `retire` was rejected: the survivors may have written to what it made.
 
 **Test.** `a_change_that_outlives_its_site_keeps_its_rows_whether_they_are_few_or_in_pieces` in the simulator's `lost_changes.rs`
 loses the site at every 30 ms of a change. `tests/defects/schema/lost_sites_migration_empties_table.py` does so with real
-processes.
+processes. `a_change_that_outlives_its_site_has_not_overtaken_the_writes_before_it` cuts the relay first.
 
 **Cost.** New fields in a change and in the saved state. The rows of a small migration (up to 256 KiB) go to every site, holder or
 not, and stay in its record of the change on disk. A large one waits for one more round trip to its holders, during which it keeps
-the site to itself if it had it, and gets `55T01` if a holder is away. Still open: a constraint that a lost port proved on rows
-which it had mended in an *earlier* transaction stands over the survivors' older rows, if that transaction is lost.
+the site to itself if it had it, and gets `55T01` if a holder is away. Any change that writes or holds copied rows waits for a
+round trip to their holders, with its fence standing. Still open: it waits only 1 s, and not for a holder that has fallen silent.
+If the origin is then lost too, that holder has the change and its rows without the writes just before. It may then have a stale
+index entry, or a row that breaks the new constraint. `retire` calls such a copy incomplete if the change had rows for it.

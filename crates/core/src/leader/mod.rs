@@ -450,7 +450,7 @@ impl Leader {
     }
 
     fn agree_on_schema(&mut self, host: &mut Host) {
-        self.schema.poll(host, self.scheduler.schema_demand(), &mut self.contacts, &mut self.pending);
+        self.schema.poll(host, self.scheduler.schema_demand(), &self.sender, &mut self.contacts, &mut self.pending);
     }
 
     /// Reports this site's traffic to the site that chooses lanes, and there, looks at the choice.

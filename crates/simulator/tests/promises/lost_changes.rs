@@ -2,10 +2,10 @@
 
 use std::collections::BTreeSet;
 
-use tidemark_base::{Placement, Plan, Stage, StreamEnd};
+use tidemark_base::{Placement, Plan, SiteId, Stage, StreamEnd};
 use tidemark_core::{Freshness, Outcome};
 use tidemark_plan::{Retirement, RetirementStep};
-use tidemark_simulator::{Fault, Observation, Op, Simulation};
+use tidemark_simulator::{Fault, Mix, Observation, Op, Simulation};
 
 use crate::cluster::*;
 
@@ -22,12 +22,10 @@ fn a_change_that_outlives_its_site_keeps_its_rows_whether_they_are_few_or_in_pie
             cluster.submit(members(TOP)[0], rows.chain([Op::CreateOrDrop { name: 1, layout }]).collect())?;
             cluster.run_for(millis(delay))?;
             members(TOP).into_iter().try_for_each(|node| cluster.inject(Fault::Crash(node)))?;
-            retire_top(&mut cluster)?;
+            retire_top(&mut cluster, &plan())?;
             for site in [MIDDLE, LOW] {
                 let node = cluster.roles(site)[0];
-                let tables = cluster.read(node, vec![Op::ListTables], Freshness::default()).expect("reads go on");
-                let [Observation::Scanned { rows: tables, .. }] = &tables.transcript[..] else { panic!("not a scan") };
-                let has_change = tables.iter().any(|(key, _)| key.last() == Some(&1));
+                let has_change = has_change(&mut cluster, site);
                 let found = keys(&cluster.scan(node, berths)).len();
                 let expected = if has_change { usize::from(row_count) } else { 0 };
                 assert_eq!(found, expected, "rows at {site:?}, when TOP was lost after {delay} ms");
@@ -36,6 +34,33 @@ fn a_change_that_outlives_its_site_keeps_its_rows_whether_they_are_few_or_in_pie
         }
         assert_eq!(outcomes.len(), 2, "TOP is lost both before and after its change can be decided");
     }
+    Ok(())
+}
+
+#[test]
+fn a_change_that_outlives_its_site_has_not_overtaken_the_writes_before_it() -> Script {
+    // The only copy is behind a relay, which has just lost its link there.
+    let mut spec = plan().placement.spec().clone();
+    spec.copies.get_mut("berths").expect("it is copied").insert("TOP".into(), ["LOW".into()].into());
+    let first = Plan { placement: Placement::new(spec), ..plan() };
+    let mut outcomes = BTreeSet::new();
+    for delay in (0..1200).step_by(40) {
+        let mut cluster = start_with(Mix::quiet(first.clone()))?;
+        let (berths, layout) = (cluster.place("berths", "TOP"), cluster.placement().layout("notes"));
+        cluster.separate(members(MIDDLE), members(LOW))?;
+        cluster.commit(members(TOP)[0], berths, 1)?;
+        cluster.submit(members(TOP)[0], vec![Op::put(berths, 2), Op::CreateOrDrop { name: 1, layout }])?;
+        cluster.run_for(millis(delay))?;
+        members(TOP).into_iter().try_for_each(|node| cluster.inject(Fault::Crash(node)))?;
+        cluster.inject(Fault::Mend(members(MIDDLE), members(LOW)))?;
+        cluster.inject(Fault::Mend(members(LOW), members(MIDDLE)))?;
+        retire_top(&mut cluster, &first)?;
+        let (has_change, found) = (has_change(&mut cluster, LOW), keys(&cluster.scan(cluster.roles(LOW)[0], berths)));
+        assert_eq!(has_change, found.contains(&2), "TOP was lost after {delay} ms");
+        assert!(!has_change || found == [1, 2], "TOP was lost after {delay} ms");
+        outcomes.insert(has_change);
+    }
+    assert_eq!(outcomes.len(), 2, "TOP is lost both before and after its change can be decided");
     Ok(())
 }
 
@@ -60,13 +85,18 @@ fn a_node_that_loses_its_leader_names_a_site_that_has_joined_since_it_started() 
     Ok(())
 }
 
+fn has_change(cluster: &mut Simulation, site: SiteId) -> bool {
+    let read = cluster.read(cluster.roles(site)[0], vec![Op::ListTables], Freshness::default()).expect("reads go on");
+    let [Observation::Scanned { rows, .. }] = &read.transcript[..] else { panic!("not a scan: {read:?}") };
+    rows.iter().any(|(key, _)| key.last() == Some(&1))
+}
+
 /// As `tidemark retire` does it, up to the acceptance of the loss.
-fn retire_top(cluster: &mut Simulation) -> Script {
-    let first = plan();
+fn retire_top(cluster: &mut Simulation, first: &Plan) -> Script {
     let rest = Placement::new(first.placement.spec().handed_over("TOP", "MIDDLE").without("TOP"));
-    let last = first.with_placement(rest, &first);
+    let last = first.with_placement(rest, first);
     let retirement = Retirement { site: "TOP".into(), heir: "MIDDLE".into(), last };
-    let sealed = retirement.plan_for(RetirementStep::Seal, &first, Default::default(), 1);
+    let sealed = retirement.plan_for(RetirementStep::Seal, first, Default::default(), 1);
     change_to(cluster, &sealed)?;
 
     // Whatever becomes of this one, the lost site's change is decided before it.

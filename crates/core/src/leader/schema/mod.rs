@@ -29,6 +29,7 @@
 
 mod acceptor;
 mod catch_up;
+mod delivery;
 pub(super) mod demand;
 mod fencer;
 pub(super) mod proposer;
@@ -47,6 +48,7 @@ use tidemark_wire::stream::StreamNumber;
 
 use self::acceptor::Acceptor;
 use self::catch_up::CatchUp;
+use self::delivery::Delivery;
 use self::demand::Demand;
 use self::proposer::Proposer;
 use self::trust::{Claim, Trust};
@@ -54,6 +56,7 @@ use self::watch::Watch;
 use super::Host;
 use super::contacts::Contacts;
 use super::pending::Pending;
+use super::sender::Sender;
 use crate::context::Context;
 use crate::{DiskError, Output, Term};
 
@@ -64,6 +67,7 @@ pub(super) struct SchemaAgreement {
     pub proposer: Proposer,
     catch_up: CatchUp,
     watch: Watch,
+    delivery: Delivery,
 }
 
 impl SchemaAgreement {
@@ -74,6 +78,7 @@ impl SchemaAgreement {
             proposer: Proposer::new(context.clone(), term, adopted),
             catch_up: CatchUp::new(context.clone(), now, adopted),
             watch: Watch::default(),
+            delivery: Delivery::default(),
             context,
         }
     }
@@ -106,7 +111,14 @@ impl SchemaAgreement {
     }
 
     /// Takes the next step toward deciding a change, if this site has one to make or to finish.
-    pub fn poll(&mut self, host: &mut Host, demand: Demand, contacts: &mut Contacts, pending: &mut Pending) {
+    pub fn poll(
+        &mut self,
+        host: &mut Host,
+        demand: Demand,
+        sender: &Sender,
+        contacts: &mut Contacts,
+        pending: &mut Pending,
+    ) {
         let committed = &host.replica.state.frontier.changes;
         if let Some(proposal) = self.proposer.decided(&pending.frontier.changes) {
             self.catch_up.note_decided_here(proposal.change.number);
@@ -118,6 +130,7 @@ impl SchemaAgreement {
         let void =
             || self.trust.attest(Arc::new(state.void(self.context.site, self.context.placement())), Claim::Proposed);
         let void = findings.must_settle.then_some(&void as &dyn Fn() -> Attested);
+        self.proposer.awaits_holders = self.delivery.is_awaited(host.now, host.replica, sender, contacts);
         let mut messages = self.proposer.poll(host.now, (&demand, void), committed, state, contacts);
         messages.extend(findings.to_plead_with.into_iter().map(|site| (site, Content::Plead)));
         for (site, content) in messages {

@@ -28,6 +28,8 @@ pub(in crate::leader) struct Proposer {
     losses: u64,
     slot: Slot,
     pub fencer: Fencer,
+    /// Whether the prepared change may not be proposed yet. See [`super::delivery`].
+    pub(super) awaits_holders: bool,
 }
 
 /// All that is known about deciding the change after `adopted`.
@@ -55,7 +57,14 @@ struct Attempt {
 
 impl Proposer {
     pub(super) fn new(context: Arc<Context>, term: Term, adopted: ChangeNumber) -> Self {
-        Self { context, term, losses: 0, slot: Slot { adopted, ..Slot::default() }, fencer: Fencer::new(term, adopted) }
+        Self {
+            context,
+            term,
+            losses: 0,
+            slot: Slot { adopted, ..Slot::default() },
+            fencer: Fencer::new(term, adopted),
+            awaits_holders: false,
+        }
     }
 
     /// Whether a transaction may be prepared now, because the site would propose it at once.
@@ -84,7 +93,7 @@ impl Proposer {
     pub(super) fn has_news_in(&self, committed: &SchemaState) -> bool {
         let is_free = |it: &Attempt| it.is_majority(&it.promised) && it.proposal.is_none();
         self.slot.adopted < committed.adopted
-            || committed.prepared.is_some() && self.slot.attempt.as_ref().is_some_and(is_free)
+            || committed.prepared.is_some() && !self.awaits_holders && self.slot.attempt.as_ref().is_some_and(is_free)
     }
 
     pub(super) fn hear(&mut self, now: Moment, site: SiteId, adopted: ChangeNumber, report: Report) {
@@ -151,7 +160,7 @@ impl Proposer {
             && attempt.proposal.is_none()
         {
             // Only a proposal that this site's log has committed may leave it, since the rows must not be lost.
-            let own = committed.prepared.as_ref().map(|(proposal, _)| proposal);
+            let own = committed.prepared.as_ref().filter(|_| !self.awaits_holders).map(|(proposal, _)| proposal);
             attempt.proposal = attempt.found.as_ref().map(|(_, found)| found).or(own).cloned();
             if attempt.proposal.is_none() && pending.prepared.is_none() {
                 attempt.proposal = void.map(|void| void());
