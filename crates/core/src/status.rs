@@ -5,7 +5,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tidemark_base::{Access, Fragment, Holding, Mode, Moment, Position, Span, Stage, StreamEnd, TableId, Workload};
+use tidemark_base::{
+    Access, Fragment, Holding, LayoutId, Mode, Moment, Position, SiteId, Span, Stage, StreamEnd, TableId, Workload,
+};
 use tidemark_wire::promises::FenceKind;
 
 use crate::{Attempt, Budget, ComparisonStatus, ReadRequest, Role, View};
@@ -257,7 +259,14 @@ impl View {
                 lag_ms: lags.max().unwrap_or_default(),
             }
         };
-        placement.holdings(self.site()).map(describe).collect()
+        let homes =
+            placement.owners().filter(|it| self.frontier.schema.contains_key(&Fragment::home_marker(SiteId(it.0))));
+        let of_homes = homes.filter_map(|owner| {
+            let table = TableId { layout: LayoutId::HOME, serial: 0 };
+            let holding = self.context.holding(Fragment { table, owner }).filter(|it| !it.is_writable())?;
+            Some((LayoutId::HOME, owner, holding))
+        });
+        placement.holdings(self.site()).chain(of_homes).map(describe).collect()
     }
 
     /// Runs `look`, which may read only the schema, to find names for an operator. The schema is in memory, so this reads

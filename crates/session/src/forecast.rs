@@ -7,7 +7,10 @@
 //! **Which blocks only read.** A block that reads a group's rows [waits for them to be fresh](crate::transaction), in case it
 //! goes on to write. Drivers open blocks for plain queries too, and those should not pay for that.
 //!
-//! A wrong forecast costs time and nothing else.
+//! **Which blocks will meet a stalled copy.** A READ ONLY block that has failed for one leaves its remedy here, for one later block
+//! of the same role that begins alike. So its retry finds it on any connection, and after any usual backoff.
+//!
+//! A wrong forecast costs time. In the last case it costs one block its freshness, and that block is warned as any other would be.
 
 use std::hash::{Hash, Hasher};
 use std::sync::Arc;
@@ -16,7 +19,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use rustc_hash::{FxHashMap, FxHasher};
 use tidemark_base::{Moment, encoding};
-use tidemark_executor::{Call, Identity, Statement};
+use tidemark_executor::{Call, Identity, Program, Statement};
 
 use crate::transaction::Rehearsal;
 
@@ -31,12 +34,15 @@ const NEEDLESS_WAIT_MAX: Duration = Duration::from_millis(300);
 const PAUSE: Duration = Duration::from_secs(10);
 /// A statement no longer waits for fresh rows once this many of its blocks in a row have only read.
 const READ_ONLY_FROM: u8 = 3;
+/// How long the remedy for a stalled copy waits for its retry.
+const STALL_REMEMBERED_FOR: Duration = Duration::from_secs(60);
 
 #[derive(Default)]
 pub struct Forecast {
     losers: Mutex<FxHashMap<BlockKind, Loser>>,
     /// How many blocks in a row have only read.
     readers: Mutex<FxHashMap<StatementShape, u8>>,
+    stalled: Mutex<FxHashMap<BlockKind, Stalled>>,
 }
 
 /// A hash of a block's role, first statement and that statement's parameters.
@@ -56,7 +62,34 @@ struct Loser {
     resumes_at: Moment,
 }
 
+struct Stalled {
+    /// The calls that met the copy.
+    calls: Program,
+    /// How many failed blocks have yet to be retried.
+    retries_due: u32,
+    until: Moment,
+}
+
 impl Forecast {
+    /// A READ ONLY block has failed, because `calls` moved its snapshot back.
+    pub fn note_stall(&self, kind: BlockKind, calls: Program, now: Moment) {
+        let mut stalled = self.stalled.lock();
+        stalled.retain(|_, it| now < it.until);
+        if stalled.len() >= ENTRIES_MAX {
+            stalled.clear();
+        }
+        let retries_due = stalled.get(&kind).map_or(0, |it| it.retries_due).saturating_add(1);
+        stalled.insert(kind, Stalled { calls, retries_due, until: now + STALL_REMEMBERED_FOR });
+    }
+
+    /// If a READ ONLY block of this kind may be the retry of such a one: the calls that it should run first.
+    pub fn take_stall(&self, kind: BlockKind, now: Moment) -> Option<Program> {
+        let mut stalled = self.stalled.lock();
+        let found = stalled.get_mut(&kind).filter(|it| now < it.until)?;
+        found.retries_due = found.retries_due.checked_sub(1)?;
+        Some(found.calls.clone())
+    }
+
     /// If a block of this kind should have a lease for its first try: how to ask for it.
     pub fn spare(&self, kind: BlockKind, now: Moment) -> Option<Arc<Rehearsal>> {
         let mut losers = self.losers.lock();
@@ -121,6 +154,14 @@ impl BlockKind {
         encoding::encode(&first.input).hash(&mut hasher);
         Self(hasher.finish())
     }
+
+    /// The same whatever the values in the statement, since one of them may be the time.
+    pub fn loosely_of(identity: Option<&Identity>, first: &Call) -> Self {
+        let mut hasher = FxHasher::default();
+        (identity.map(|it| (&it.name, it.serial)), first.search_path(), StatementShape::of(&first.statement))
+            .hash(&mut hasher);
+        Self(hasher.finish())
+    }
 }
 
 impl StatementShape {
@@ -163,6 +204,15 @@ mod tests {
         forecast.note_wrong(kind);
         lose();
         assert_eq!(spared(), 0);
+    }
+
+    #[test]
+    fn each_block_that_meets_a_stalled_copy_sends_one_later_block_back() {
+        let (forecast, kind, now) = (Forecast::default(), BlockKind(1), Moment(0));
+        (0..2).for_each(|_| forecast.note_stall(kind, Program::empty(), now));
+        assert!(forecast.take_stall(BlockKind(2), now).is_none());
+        assert!(forecast.take_stall(kind, now + STALL_REMEMBERED_FOR).is_none());
+        assert_eq!(std::iter::from_fn(|| forecast.take_stall(kind, now)).count(), 2);
     }
 
     #[test]

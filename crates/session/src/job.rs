@@ -117,6 +117,11 @@ impl TimeLimit {
         self.left(now).is_some_and(|left| left.is_zero())
     }
 
+    /// The same limit, but `work` does not count against the defaults. The client's timeout covers everything.
+    pub fn excusing(self, work: Duration) -> Self {
+        if self.timeout.is_none() { Self { began: self.began + work, ..self } } else { self }
+    }
+
     /// Starts the default limits again, after a wait that has limits of its own. The client's timeout keeps running.
     pub fn restart_defaults(&mut self, now: Moment) {
         if self.timeout.is_none() {

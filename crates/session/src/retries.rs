@@ -1,7 +1,7 @@
 //! Recognises a connection's retries, and tells the node's [`Forecast`] how its blocks have fared.
 //!
 //! A client does not say that a transaction is a retry. So a [`RetryHint`] goes only to the connection's very next transaction,
-//! if that comes promptly and begins with the same statement.
+//! if that comes promptly and begins with the same statement. A READ ONLY block's hint is left with the node as well.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -46,6 +46,8 @@ struct Open {
     first_try: Option<(BlockKind, bool)>,
     /// Its first statement that read a group's rows.
     group_read: Option<StatementShape>,
+    /// See [`Transaction::reader_kind`].
+    reader_kind: Option<BlockKind>,
 }
 
 impl Retries {
@@ -57,10 +59,14 @@ impl Retries {
             lost_at: None,
             first_try: None,
             group_read: None,
+            reader_kind: transaction.reader_kind().filter(|_| ending == Ending::StayOpen),
         });
         let Some(open) = &mut self.open else { return };
         let hint = self.hint.take().filter(|(hint, ended)| is_retry(hint, *ended, &open.first, now));
         let mut remedy = hint.map(|(hint, _)| hint.remedy);
+        // It is taken even if the connection has its own, so that it is not left for a block that needs none.
+        let older_prefix = open.reader_kind.and_then(|kind| forecast.take_stall(kind, now));
+        remedy = remedy.or(older_prefix.map(Remedy::OlderPrefix));
         if let Some(Remedy::CompareAndSet(lost_at)) = remedy {
             open.lost_at = Some(lost_at);
         }
@@ -96,6 +102,11 @@ impl Retries {
                     (Some((kind, true)), _) => forecast.note_wrong(kind),
                     (Some((kind, false)), Some(Remedy::Lease(it))) => forecast.note_loss(kind, it.clone(), now),
                     _ => {}
+                }
+                if let Some((kind, hint)) = open.reader_kind.zip(retry_hint.as_ref())
+                    && let Remedy::OlderPrefix(calls) = &hint.remedy
+                {
+                    forecast.note_stall(kind, calls.clone(), now);
                 }
                 retry_hint.take()
             }

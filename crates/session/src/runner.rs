@@ -244,15 +244,20 @@ impl<H: Host> Runner<H> {
 
     /// Attempts `job` until it is done or refused, or has waited for as long as it may.
     pub async fn run_job<J: Job>(&mut self, mut job: J, limit: TimeLimit) -> Result<(J, J::Output)> {
-        let mut pool = None;
+        let (mut pool, mut longest_attempt) = (None, Duration::ZERO);
         loop {
             let Some(view) = self.host.view() else {
-                Box::pin(self.await_view(None, limit)).await?;
+                Box::pin(self.await_view(None, limit.excusing(longest_attempt))).await?;
                 continue;
             };
             let progress;
             (job, progress) = match pool {
-                Some(pool) => Box::pin(self.attempt_in_background(job, view.clone(), pool, limit)).await?,
+                Some(pool) => {
+                    let began = self.host.now();
+                    let attempted = Box::pin(self.attempt_in_background(job, view.clone(), pool, limit)).await?;
+                    longest_attempt = longest_attempt.max(self.host.now().since(began));
+                    attempted
+                }
                 None => {
                     let (shared, now) = (&*self.shared, self.host.now());
                     let attempt = Attempt { shared, view: &view, now, budget: INLINE_BUDGET, pool, time_limit: limit };
@@ -265,7 +270,10 @@ impl<H: Host> Runner<H> {
                 // Nothing tells in advance whether a text holds a write, but a reader's cannot.
                 Progress::MoveTo(Workload::Write) if !self.may_write() => pool = Some(Workload::Read),
                 Progress::MoveTo(wanted) => pool = Some(wanted),
-                Progress::Wait(refusal) => Box::pin(self.await_view(Some((view, refusal)), limit)).await?,
+                // One attempt is the statement's own work. Any more are part of its wait.
+                Progress::Wait(refusal) => {
+                    Box::pin(self.await_view(Some((view, refusal)), limit.excusing(longest_attempt))).await?
+                }
                 Progress::Refused(Refusal::Stopped(Stop::OutOfMemory)) => {
                     Box::pin(self.await_memory(pool.unwrap_or(Workload::Read), limit)).await?
                 }

@@ -1,8 +1,9 @@
 //! Transactions that run on a node's published view: read-only ones, and the statements of BEGIN...COMMIT.
 
+use std::sync::Arc;
 use std::time::Duration;
 
-use tidemark_base::{Access, NodeId, Position, Stop, Workload};
+use tidemark_base::{Access, Moment, NodeId, Position, Stop, Workload};
 use tidemark_core::{Answer, Attempt, Budget, Freshness, ReadRequest, Refusal, Snapshot, Step, View};
 
 use crate::check::{Violation, ensure};
@@ -44,6 +45,12 @@ impl Simulation {
             Attempt::Answered(answer) => Ok(self.record(node, &reader, answer).clone()),
             Attempt::Wait(refusal) | Attempt::Refused(refusal) => Err(refusal),
         }
+    }
+
+    /// What `node` would read from now, and its time. Reads on it are not judged.
+    pub fn view(&self, node: NodeId) -> Option<(Arc<View>, Moment)> {
+        let process = self.machine(node).process.as_ref()?;
+        Some((process.view.clone()?, process.clock.read(self.now)))
     }
 
     pub(crate) fn begin_read(&mut self, node: NodeId, ops: Vec<Op>, freshness: Freshness) -> Result<(), Violation> {

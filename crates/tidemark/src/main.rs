@@ -68,6 +68,7 @@ enum Command {
 }
 
 fn main() -> ExitCode {
+    local::detach_if_child();
     let outcome = match Command::parse() {
         Command::Demo(arguments) => block_on(demo::run(arguments)),
         Command::Plan(arguments) => plan::run(arguments),

@@ -100,6 +100,12 @@ impl Contacts {
 
     /// Makes sure that `site` is being pinged until then.
     pub fn need_until(&mut self, now: Moment, site: SiteId, until: Moment) {
+        self.watch_until(now, site, until);
+        self.contact(site).busy_until = until;
+    }
+
+    /// The same, at the slower pace of a neighbour with which there is no business but the stream.
+    fn watch_until(&mut self, now: Moment, site: SiteId, until: Moment) {
         let round_trip = self.context.plan.round_trip(self.context.site, site);
         // A change of schema calls every site at once, so the handshakes also wait for each other.
         let time_to_connect = CONNECTING_ROUND_TRIPS * round_trip + self.context.tuning.silence;
@@ -111,7 +117,7 @@ impl Contacts {
             let connected_at = if is_connected { now } else { now + time_to_connect };
             (contact.answered_at, contact.is_ping_due) = (connected_at + round_trip, true);
         }
-        (contact.needed_until, contact.busy_until) = (contact.needed_until.max(until), until);
+        contact.needed_until = contact.needed_until.max(until);
     }
 
     /// Needs each site that has yet to confirm part of this site's stream, or to lift a fence here.
@@ -122,9 +128,12 @@ impl Contacts {
             self.need(now, site);
         }
         // The packets that keep a stream alive carry marks, which is all that the report copies of a home's tables need.
+        // But only a holder's replies tell which of its nodes leads, where it stands, and that it is there at all.
         if state.frontier.is_home(self.context.placement(), self.context.site) {
-            let own = self.context.site;
-            self.context.placement().sites().filter(|&site| site != own).for_each(|site| self.keep_pinging(now, site));
+            let (own, until) = (self.context.site, now + 2 * self.context.tuning.wait_max);
+            for site in self.context.placement().sites().filter(|&site| site != own) {
+                self.watch_until(now, site, until);
+            }
         }
     }
 

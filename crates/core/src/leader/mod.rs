@@ -428,7 +428,7 @@ impl Leader {
     }
 
     pub fn describe(&self, now: Moment, time: Tick, replica: &Replica, status: &mut Status) {
-        status.streams = self.sender.describe(now, &self.contacts, &replica.state.outbox);
+        status.streams = self.sender.describe(now, &self.contacts, &replica.state);
         status.clock_offsets = self.contacts.clock_offsets(now);
         let left_behind =
             [Lane::Early, Lane::Late].into_iter().flat_map(|lane| self.clocks.following(lane).left_behind());

@@ -5,6 +5,7 @@
 //!
 //! The planner uses relays wherever they delay no early clock. But readers wait for late marks, which no clock follows. So
 //! a stream with late fragments keeps its relays only if they take no longer than the network's longest link.
+//! With two lanes no clock follows the early marks either, and a holder stops its clock only for one that is not far behind.
 
 use std::time::Duration;
 
@@ -15,8 +16,9 @@ use crate::context::Context;
 pub(super) struct Route {
     /// The first relay, if the plan has any and they are fit for the stream.
     pub relay: Option<SiteId>,
-    /// The same for a stream without and with late fragments.
-    relay_by_lanes: [Option<SiteId>; 2],
+    /// The same for each [`Haste`].
+    relay_by_haste: [Option<SiteId>; 3],
+    haste: Haste,
     /// The oldest that the holder's report should be.
     allowance: Duration,
     /// How long the relays must keep time before they are trusted again.
@@ -24,6 +26,16 @@ pub(super) struct Route {
     relayed: Moment,
     /// While they are being bypassed: when they were last late.
     late_at: Option<Moment>,
+}
+
+/// What at the holder waits for the stream's marks, other than a clock that follows them.
+#[derive(Clone, Copy)]
+pub(super) enum Haste {
+    None,
+    /// The turns of its early lane.
+    Turns,
+    /// The readers of late fragments.
+    LateMarks,
 }
 
 impl Route {
@@ -34,11 +46,14 @@ impl Route {
         let circuit: Vec<_> =
             [context.site].into_iter().chain(relays.iter().copied()).chain([holder, context.site]).collect();
         let travel: Duration = circuit.windows(2).map(|hop| context.plan.round_trip(hop[0], hop[1]) / 2).sum();
-        let is_quick = travel - context.plan.round_trip(holder, context.site) / 2 <= context.plan.longest_link();
+        let one_way = travel - context.plan.round_trip(holder, context.site) / 2;
+        let is_quick = one_way <= context.plan.longest_link();
+        let allows_turns = is_quick || one_way <= context.tuning.hold_max / 2;
         let relay = relays.first().copied();
         Self {
             relay,
-            relay_by_lanes: [relay, relay.filter(|_| is_quick)],
+            relay_by_haste: [relay, relay.filter(|_| allows_turns), relay.filter(|_| is_quick)],
+            haste: Haste::None,
             allowance: travel + 6 * context.tuning.heartbeat,
             probation: 2 * context.tuning.stall,
             relayed: now,
@@ -47,9 +62,9 @@ impl Route {
     }
 
     /// Goes by another plan. Returns whether that changes the way, so that what is under way must go again.
-    pub fn replan(&mut self, context: &Context, now: Moment, holder: SiteId, has_late_fragments: bool) -> bool {
+    pub fn replan(&mut self, context: &Context, now: Moment, holder: SiteId) -> bool {
         let mut new = Self::new(context, now, holder);
-        new.suit(now, has_late_fragments);
+        new.suit(now, self.haste);
         if new.relay == self.relay {
             (new.relayed, new.late_at) = (self.relayed, self.late_at);
         }
@@ -57,8 +72,9 @@ impl Route {
     }
 
     /// Returns whether that changes the way, so that what is under way must go again.
-    pub fn suit(&mut self, now: Moment, has_late_fragments: bool) -> bool {
-        let relay = self.relay_by_lanes[usize::from(has_late_fragments)];
+    pub fn suit(&mut self, now: Moment, haste: Haste) -> bool {
+        self.haste = haste;
+        let relay = self.relay_by_haste[haste as usize];
         let is_new = std::mem::replace(&mut self.relay, relay) != relay;
         if is_new {
             (self.relayed, self.late_at) = (now, None);

@@ -21,7 +21,7 @@ use super::clocks::Clocks;
 use super::contacts::Contacts;
 use super::reseed::Reseed;
 use crate::context::Context;
-use crate::site::{Outbox, starts_joining};
+use crate::site::{Outbox, SiteState, starts_joining};
 use crate::{DiskError, LogIndex, Output, StreamStatus, Term};
 
 pub(super) struct Sender {
@@ -141,7 +141,7 @@ impl Sender {
             if is_beat {
                 let is_held = |fragment: &Fragment| self.context.placement().receives(holder, *fragment);
                 cursor.holds_late = own.late.keys().any(is_held);
-                if cursor.route.suit(now, cursor.holds_late) && cursor.reseed.is_none() {
+                if cursor.suit_route(now, state.frontier.has_late_lane()) && cursor.reseed.is_none() {
                     cursor.rewind(now, &state.outbox);
                     continue;
                 }
@@ -185,13 +185,13 @@ impl Sender {
         Ok(has_more)
     }
 
-    pub fn describe(&self, now: Moment, contacts: &Contacts, outbox: &Outbox) -> Vec<StreamStatus> {
+    pub fn describe(&self, now: Moment, contacts: &Contacts, state: &SiteState) -> Vec<StreamStatus> {
         let describe = |holder| {
             let cursor = self.cursors.get(&holder);
             let bypassing = cursor.is_some_and(|cursor| cursor.route.is_bypassing());
             let relays = self.context.plan.relays(self.context.site, holder).iter();
             let relays = relays.filter(|_| cursor.is_none_or(|cursor| cursor.route.first_hop(holder) != holder));
-            let kept = outbox.holders.get(&holder).cloned().unwrap_or_default();
+            let kept = state.outbox.holders.get(&holder).cloned().unwrap_or_default();
             StreamStatus {
                 holder: self.context.name(holder).to_owned(),
                 relays: relays.map(|&relay| self.context.name(relay).to_owned()).collect(),
@@ -205,7 +205,12 @@ impl Sender {
                 reseeding: self.is_reseeding(holder),
             }
         };
-        self.context.placement().audience(self.context.site).into_iter().map(describe).collect()
+        let (placement, own) = (self.context.placement(), self.context.site);
+        let mut holders = placement.audience(own);
+        if state.frontier.is_home(placement, own) {
+            holders.extend(placement.sites().filter(|&site| site != own));
+        }
+        holders.into_iter().map(describe).collect()
     }
 
     /// Makes the next packet for `holders`, which have all been sent the stream up to `sent`.

@@ -2,23 +2,12 @@
 
 use std::time::Duration;
 
-use tidemark_base::{Access, Moment, Position, SiteId, Stop, Workload};
+use tidemark_base::{Access, Moment, Position, SiteId, Stop};
 
-use super::View;
+use super::{ReadRequest, View};
 use crate::run::Run;
 use crate::site::Limit;
-use crate::{Budget, Freshness, Refusal};
-
-#[derive(Clone, Copy, Debug)]
-pub struct ReadRequest {
-    /// When the transaction began.
-    pub began: Moment,
-    pub freshness: Freshness,
-    /// The position of the connection's last transaction. The read goes below it only if a copy has stalled.
-    pub previous: Position,
-    /// Whose memory pool it draws on. Never [`Workload::Write`] for a role that may not write.
-    pub workload: Workload,
-}
+use crate::{Budget, Refusal};
 
 /// What came of one try at a read-only transaction.
 pub enum Attempt<T> {
@@ -47,13 +36,15 @@ impl View {
         budget: Budget,
         statements: &mut dyn FnMut(&mut dyn Access) -> Result<T, Stop>,
     ) -> Attempt<T> {
-        let (mut at, mut limit) = (self.position(), None);
+        let (mut at, mut limit, mut limit_pins) = (self.position(), None, None);
         loop {
             if let Err(refusal) = self.accept(now, request, at, limit) {
                 return Attempt::Wait(refusal);
             }
             let mut run = Run::on_snapshot(self, now, at, request.workload, budget);
+            (run.request, run.limit_pins) = (Some(request), limit_pins);
             let result = statements(&mut run);
+            limit_pins = run.limit_pins.take();
             let has_moved = run.at < at;
             (at, limit) = (run.at, run.limit.or(limit));
             match (result, self.accept(now, request, at, limit)) {
@@ -76,18 +67,22 @@ impl View {
         limit: Option<Limit>,
     ) -> Result<(), Refusal> {
         let lag = self.time.at(now).since(at.tick);
-        let has_stalled = self.has_stalled(now, at);
-        let floor = request.freshness.floor(self.time.at(request.began));
         if request.freshness.after.is_some_and(|after| self.frontier.changes.lacks(after)) {
             return Err(Refusal::Behind { owner: None, site: self.site(), lag });
         }
-        if at > Position::MIN && at >= floor && (at >= request.previous || has_stalled) && self.readers.is_kept(at) {
+        if at > Position::MIN && self.is_recent_enough(now, request, at) && self.readers.is_kept(at) {
             return Ok(());
         }
         Err(match limit {
-            Some(limit) => limit.refusal(self.time.at(now)),
+            Some(limit) if at == Position::MIN => limit.refusal(self.time.at(now)),
+            Some(limit) => Limit { through: at.min(limit.through), ..limit }.refusal(self.time.at(now)),
             None => Refusal::Behind { owner: None, site: self.site(), lag },
         })
+    }
+
+    pub(crate) fn is_recent_enough(&self, now: Moment, request: ReadRequest, at: Position) -> bool {
+        let floor = request.freshness.floor(self.time.at(request.began));
+        at >= floor && (at >= request.previous || self.has_stalled(now, at))
     }
 
     /// Whether a copy that sends a read back to `at` is further behind than a healthy one gets.

@@ -5,12 +5,14 @@
 
 mod attempt;
 mod readers;
+mod request;
 mod snapshot;
 mod view;
 mod wanted_rows;
 
-pub use self::attempt::{Answer, Attempt, ReadRequest};
+pub use self::attempt::{Answer, Attempt};
 pub(crate) use self::readers::{Pin, Readers};
+pub use self::request::ReadRequest;
 pub use self::snapshot::{Snapshot, Step};
 pub use self::view::{SchemaVersion, View};
 pub use self::wanted_rows::RowClaim;

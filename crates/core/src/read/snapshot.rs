@@ -142,7 +142,7 @@ impl Snapshot {
         let mut run = Run::on_snapshot(view, now, at, self.request.workload, budget);
         (run.can_write, run.pin, run.limit) = (self.can_write, Some(pin), before.anchor.limit);
         (run.writes, run.newest_seen, run.seen) = (before.writes, before.newest_seen, Some(before.seen));
-        run.usage = before.usage;
+        (run.usage, run.request) = (before.usage, Some(self.request));
         let result = statement(&mut run);
         // An open block may last for minutes, and must not keep others waiting. Its session answers for its memory.
         run.writes.reservation = None;

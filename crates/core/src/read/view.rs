@@ -4,13 +4,14 @@ use std::collections::BTreeSet;
 use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
-use tidemark_base::{CopyState, Fragment, Moment, Plan, Position, SiteId, Stage, Workload};
+use tidemark_base::{CopyState, Fragment, Keys, Moment, Plan, Position, SiteId, Stage, Workload};
 
-use super::{Readers, RowClaim, WantedRows};
+use super::{Pin, Readers, RowClaim, WantedRows};
 use crate::context::Context;
 use crate::large_update::LargeUpdate;
 use crate::network_time::NetworkTime;
-use crate::site::Frontier;
+use crate::rules::Read;
+use crate::site::{Frontier, limits};
 use crate::{Retention, Store};
 
 /// A node's committed state at one log entry, with its store. Any thread may read from it.
@@ -117,10 +118,24 @@ impl View {
         self.readers.is_purged_since(self.purges, fragment)
     }
 
+    /// Keeps every snapshot to which a copy could send back a read that stands at `at`.
+    pub(crate) fn pin_limits(&self, at: Position) -> Vec<Pin> {
+        let gaps = self.frontier.inboxes.iter().filter_map(|inbox| Some(inbox.gap?.0));
+        let below = limits(self.context.placement(), &self.frontier).into_iter().chain(gaps).filter(|&it| it < at);
+        let snapshots: BTreeSet<_> = below.filter_map(|limit| self.retention.readable_at_or_before(limit)).collect();
+        snapshots.into_iter().filter_map(|position| self.readers.pin(position)).collect()
+    }
+
     pub(crate) fn copy_state(&self, now: Moment, fragment: Fragment) -> Option<CopyState> {
         let holding = self.context.holding(fragment)?;
-        let complete_through = self.frontier.complete_through(self.context.placement(), holding, fragment);
+        let (placement, span) = (self.context.placement(), fragment.span());
+        let whole = Read::whole(Keys::Span(&span.start, &span.end));
+        // It goes back as a read would. Outside the window that is to a pin, and not to the writer's mark.
+        let mut complete_through = self.position();
+        while let Some(limit) = self.frontier.limit(placement, holding, whole, complete_through) {
+            complete_through = self.retention.readable_at_or_before(limit.through).unwrap_or(limit.through);
+        }
         let lag_ms = self.time.at(now).since(complete_through.tick).as_micros().div_ceil(1000) as u64;
-        Some(CopyState { mode: self.context.placement().shown_mode(fragment.owner, holding), complete_through, lag_ms })
+        Some(CopyState { mode: placement.shown_mode(fragment.owner, holding), complete_through, lag_ms })
     }
 }

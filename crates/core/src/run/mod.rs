@@ -30,7 +30,7 @@ pub(crate) use self::ran::{ChangesSchema, Packed, Ran};
 use self::rows::Rows;
 pub(crate) use self::summary_changes::SummaryChanges;
 use crate::context::Context;
-use crate::read::{Pin, View};
+use crate::read::{Pin, ReadRequest, View};
 use crate::rules::Read;
 use crate::site::{FeedRequest, Frontier, Limit, UnstoredChanges, read_feed};
 use crate::{DiskError, Version};
@@ -42,6 +42,8 @@ const SCANNED_ROW_UNITS: u32 = 4;
 const BYTES_PER_UNIT: usize = 100;
 /// How often a long run looks up to see whether it should stop.
 const UNITS_BETWEEN_CHECKS: u64 = 10_000;
+/// A snapshot that gets this far may outlast the window of history. Shorter ones are spared the search for what to keep.
+const UNITS_BEFORE_PINNING_LIMITS: u64 = 100_000;
 const SEEN_MAX: usize = 512;
 const DISCARDED_MAX: usize = 64;
 
@@ -100,6 +102,10 @@ pub(crate) struct Run<'a> {
     pub limit: Option<Limit>,
     /// Keeps a long run's versions from being collected.
     pub pin: Option<Pin>,
+    /// The same for the positions to which a copy that it has yet to read may send it back.
+    pub limit_pins: Option<Vec<Pin>>,
+    /// With this, a long snapshot gives up as soon as it has moved back too far for its answer to be accepted.
+    pub request: Option<ReadRequest>,
     pub spent: u64,
     /// Whether it must follow every site's transactions under older schemas.
     needs_all_sites: bool,
@@ -168,6 +174,8 @@ impl<'a> Run<'a> {
             may_miss_commit: false,
             limit: None,
             pin: None,
+            limit_pins: None,
+            request: None,
             spent: 0,
             needs_all_sites: false,
             fences_catalog_writes: true,
@@ -309,6 +317,21 @@ impl<'a> Run<'a> {
         self.pin = None;
         let is_unchanged = self.newest_seen <= self.at && !self.frontier.has_gap_at(self.at);
         if is_unchanged && self.at > Position::MIN { Ok(()) } else { Err(Stop::Incomplete) }
+    }
+
+    /// Keeps what a long read may need, unless its work would be in vain.
+    fn keep_snapshots(&mut self) -> Result<(), Stop> {
+        let request = self.request.filter(|_| self.limit.is_some());
+        if request.is_some_and(|request| !self.view.is_recent_enough(self.now, request, self.at)) {
+            return Err(Stop::Incomplete);
+        }
+        if self.pin.is_none() {
+            self.pin = self.view.readers.pin(self.at);
+        }
+        if self.limit_pins.is_none() && self.spent >= UNITS_BEFORE_PINNING_LIMITS {
+            self.limit_pins = Some(self.view.pin_limits(self.at));
+        }
+        Ok(())
     }
 
     fn note_version(&mut self, key: &[u8], version: Version) -> Option<Row> {
@@ -664,8 +687,8 @@ impl Access for Run<'_> {
             if (self.budget.interrupted)() {
                 return Err(Stop::OutOfTime);
             }
-            if self.discipline == Discipline::Snapshot && self.pin.is_none() {
-                self.pin = self.view.readers.pin(self.at);
+            if self.discipline == Discipline::Snapshot {
+                self.keep_snapshots()?;
             }
             self.reserve_memory()?;
         }

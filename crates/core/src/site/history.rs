@@ -1,7 +1,7 @@
 //! Decides how much history a site keeps: a window of the last few seconds, and a pin for each stalled or kept copy.
 //!
 //! A reader of a stalled copy must read everything else at the same old position. Keeping every version since then
-//! would fill the disk in a long outage, so only the snapshot at that position is kept.
+//! would fill the disk in a long outage, so only the snapshot at that position is kept, and one more for the copy to move on to.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -68,6 +68,9 @@ impl History {
         let stalled = limits.iter().filter_map(|&limit| self.retention.readable_at_or_before(limit));
         let kept = self.kept_copies.values().map(|kept| kept.position);
         let mut pins: BTreeSet<_> = stalled.chain(kept).filter(|&pin| pin < horizon).collect();
+        // A copy that moves, but stays outside the window, would otherwise be read at its first pin for ever.
+        let next_pin = |limit| self.retention.pins.iter().copied().find(|&pin| pin > limit).unwrap_or(horizon);
+        pins.extend(limits.iter().copied().filter(|&limit| limit < horizon).map(next_pin));
         // A reader that one copy sends back into another's gap goes on back to the start of that gap.
         // That may be inside a third gap, so they are taken from the one that ends last.
         let mut gapped: Vec<_> = frontier.inboxes.iter_mut().filter_map(|inbox| Some((inbox.gap?, inbox))).collect();

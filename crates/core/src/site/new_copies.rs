@@ -83,6 +83,13 @@ impl NewCopies {
         self.all_exact_from = self.all_exact_from.max(tick);
     }
 
+    /// From when the copies that the present change has filled can be read, once the site has switched.
+    pub fn filled_exact_from(&self, placement: &Placement, step: Step) -> Tick {
+        let exact_from = self.fills.values().map(|fill| fill.exact_from).max().unwrap_or_default();
+        // A copy of a lost site's rows is no writer's, and may have gaps of its own up to the time of the fill.
+        if placement.spec().loss.is_some() { exact_from.max(step.after) } else { exact_from }
+    }
+
     pub(super) fn note_chunk(&mut self, source: SiteId, chunk: &FillChunk) {
         let fill = self.fills.entry(source).or_default();
         let earlier_rows = if chunk.progress.chunk == 0 { 0 } else { fill.rows };
@@ -119,9 +126,7 @@ impl NewCopies {
         if crate::Mistake::ReadNewCopyInThePast.is_planted() {
             return;
         }
-        let exact_from = self.fills.values().map(|fill| fill.exact_from).max().unwrap_or_default();
-        // A copy of a lost site's rows is no writer's, and may have gaps of its own up to the time of the fill.
-        let exact_from = if next.spec().loss.is_some() { exact_from.max(step.after) } else { exact_from };
+        let exact_from = self.filled_exact_from(next, step);
         for copy in next.new_copies(site).filter(|_| step.stage == Stage::Switch) {
             self.note_exact_from(copy, exact_from);
         }

@@ -245,6 +245,14 @@ impl Transaction {
         Some(BlockKind::of(self.program.identity.as_deref(), first))
     }
 
+    /// The same for a READ ONLY transaction, unless its client has demands that an older prefix might not meet.
+    pub fn reader_kind(&self) -> Option<BlockKind> {
+        let is_easy = self.demands.read.freshness == Default::default() && self.demands.exactly_at.is_none();
+        let first =
+            self.first_call().filter(|call| call.read_only && is_easy && self.unanswered_bytes <= INLINE_BYTES_MAX)?;
+        Some(BlockKind::loosely_of(self.program.identity.as_deref(), first))
+    }
+
     pub fn has_unanswered(&self) -> bool {
         self.answered < self.program.calls.len()
     }

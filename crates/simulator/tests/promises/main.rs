@@ -20,5 +20,6 @@ mod restart_rule;
 mod restarts;
 mod retirements;
 mod schema_changes;
+mod slow_copies;
 mod tides;
 mod within_a_site;

@@ -30,6 +30,31 @@ fn a_replan_waits_no_longer_among_ten_ports_than_among_three() -> Script {
 }
 
 #[test]
+fn the_last_port_of_a_long_chain_of_relays_can_replan_with_the_first_ones_rows() -> Script {
+    let (first, last) = (SiteId(0), SiteId(9));
+    let mut ports = Ports::new(10, |mix| {
+        let plan = std::sync::Arc::make_mut(&mut mix.plan);
+        plan.round_trips.iter_mut().flatten().for_each(|round_trip| *round_trip *= 2);
+        plan.lags.iter_mut().for_each(|lag| *lag *= 2);
+        plan.relays = (2..10).map(|holder| ((first, SiteId(holder)), (1..holder).map(SiteId).collect())).collect();
+        // So no late fragment takes the stream off its relays.
+        let mut spec = plan.placement.spec().clone();
+        spec.copies.get_mut("slots").unwrap().remove("P0");
+        plan.placement = Placement::new(spec);
+    })?;
+    let Place::Fixed(slots) = ports.place("slots", first) else { unreachable!("it always exists") };
+    ports.cluster.choose_lanes(first, [(slots.table, Some(counter_up_to(1)))].into());
+    ports.send(5000, |ports, site, _| vec![ports.change("slots", site)])?;
+    assert!(ports.cluster.status(node_of(last)).unwrap().lanes.has_late_lane);
+    for _ in 0..5 {
+        let replan = vec![Op::Get(ports.place("berths", first), 0), ports.change("berths", last)];
+        let outcome = ports.cluster.write(node_of(last), replan)?;
+        assert!(matches!(outcome, Outcome::Finished(_)), "{outcome:?}");
+    }
+    ports.cluster.finish().map(drop)
+}
+
+#[test]
 fn a_port_with_slow_disks_holds_up_no_other_and_all_are_well_three_seconds_after_the_cure() -> Script {
     let (mut ports, sick) = (Ports::with_two_lanes(5)?, SiteId(2));
     let others = |sent: Vec<Sent>| Vec::from_iter(sent.into_iter().filter(|sent| sent.site != sick));

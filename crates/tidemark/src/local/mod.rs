@@ -15,7 +15,7 @@ mod resolve;
 pub use folder::{Folder, FolderArgument, Lock};
 pub use launch::{Interrupted, Launch, Running, until_interrupted};
 pub use network::change_faults;
-pub use nodes::{Child, Processes, stop_all, write_endpoints};
+pub use nodes::{Child, Processes, detach_if_child, stop_all, write_endpoints};
 pub use ports::{Reservation, check_free};
 pub use process::{Condition, Process, wait_until_gone};
 pub use resolve::{Wanted, fill_in_ports, is_on_loopback, new_cluster_id, refuse_earlier_release};

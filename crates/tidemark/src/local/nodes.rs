@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 use std::ffi::OsString;
 use std::fs::File;
 use std::io::{Read, Seek, SeekFrom};
-use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Command, ExitStatus, Stdio};
 use std::time::Duration;
@@ -18,6 +17,18 @@ use crate::survey::{Member, Roster};
 
 /// How long nodes may take to stop by themselves. Killing them then loses nothing, but makes their next start slower.
 const STOP_PATIENCE: Duration = Duration::from_secs(14);
+
+/// Set for a [`Child`].
+const DETACH: &str = "TIDEMARK_DETACH";
+
+/// Gives a [`Child`] a session of its own, so that Ctrl-C in some later command's terminal cannot reach it. A process group would
+/// not do: if it is paused when its parent exits, the kernel sends it SIGHUP.
+pub fn detach_if_child() {
+    if std::env::var_os(DETACH).is_some() {
+        // This fails only for the leader of a group, which no `Child` is.
+        let _ = rustix::process::setsid();
+    }
+}
 
 /// The nodes that run on a folder's data, by name.
 pub struct Processes(BTreeMap<String, Process>);
@@ -105,10 +116,10 @@ impl Child {
             std::fs::create_dir_all(log_file.parent().expect("logs have a folder"))?;
             let log = File::options().create(true).append(true).open(&log_file)?;
             let log_start = log.metadata()?.len();
-            // In a group of its own, so that Ctrl-C in some later command's terminal cannot reach it.
-            let handle = command.process_group(0).stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log).spawn()?;
+            let handle = command.env(DETACH, "1").stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log).spawn()?;
             let process = Process::with_pid(handle.id()).context("it is not in /proc")?;
             process.wait_until_findable();
+            process.wait_until_detached();
             anyhow::Ok(Self { name: name.into(), process, handle, log_file: log_file.clone(), log_start })
         };
         start().with_context(|| format!("cannot start {name}"))

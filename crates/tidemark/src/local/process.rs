@@ -85,6 +85,14 @@ impl Process {
         });
     }
 
+    /// Waits until it leads a session, or has exited.
+    pub fn wait_until_detached(self) {
+        let pid = Pid::from_raw(self.pid as i32);
+        wait_until(Duration::from_secs(10), || {
+            self.condition() == Condition::Stopped || rustix::process::getsid(pid).ok() == pid
+        });
+    }
+
     fn stat(self) -> Option<Stat> {
         Stat::read(&format!("/proc/{}/stat", self.pid)).filter(|stat| stat.started == self.started)
     }

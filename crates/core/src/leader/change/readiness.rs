@@ -11,7 +11,7 @@ use crate::context::Context;
 use crate::leader::contacts::Contacts;
 use crate::leader::sender::Sender;
 use crate::replica::Replica;
-use crate::site::SiteState;
+use crate::site::{SiteState, limits};
 
 /// A site takes the rows of its new copies from this many sources at a time, which bounds the work that they make for it.
 const SOURCES_AT_ONCE: usize = 2;
@@ -30,6 +30,8 @@ enum Wait {
     Fill(SiteId),
     /// The site has no snapshot yet at which its new copies of this source's rows are complete.
     Snapshot(SiteId),
+    /// Some copy is so far behind that a read of it could not use the site's new copies too.
+    SlowCopy,
     /// It has stopped writing a group's rows, and has yet to take them out of its late lane.
     Lane,
     /// The change misstates how far a lost site's stream got here, and so might keep the wrong copy.
@@ -98,6 +100,7 @@ impl Readiness {
             Wait::Stream(holder) => format!("{} to confirm its stream", name(holder)),
             Wait::Fill(source) => format!("rows from {}", name(source)),
             Wait::Snapshot(source) => format!("the stream from {} to catch up", name(source)),
+            Wait::SlowCopy => "its slowest copy to catch up".to_owned(),
             Wait::Lane => "its late lane to let go of a group's rows".to_owned(),
             Wait::StreamEnd => "a change that is right about how much it has of the lost site's stream".to_owned(),
         };
@@ -125,6 +128,8 @@ impl Readiness {
         let lane = (!state.frontier.own.late.keys().all(is_written)).then_some(Wait::Lane);
         let unreadable = self.sources.iter().filter(|&&it| context.stage() == Stage::Fence && !is_readable(state, it));
         let of_sources = sources.copied().map(Wait::Fill).chain(unreadable.copied().map(Wait::Snapshot));
+        let is_slow = context.stage() == Stage::Fence && !are_all_readable(context, state);
+        let of_sources = of_sources.chain(is_slow.then_some(Wait::SlowCopy));
         let is_misstated = |loss: &Loss| {
             let own = state.frontier.stream_end(loss.site);
             loss.ends.as_ref().is_some_and(|ends| ends.get(&context.site) != Some(&own))
@@ -141,4 +146,15 @@ fn is_readable(state: &SiteState, source: SiteId) -> bool {
     let snapshot =
         inbox.promises.stops(true).min().and_then(|stop| state.history.retention.readable_at_or_before(stop));
     snapshot.is_some_and(|at| at.tick >= fill.exact_from && inbox.exact_before(at).is_none())
+}
+
+/// Whether a read that any mark or fence sends back would find a snapshot at which it can use every copy after the switch.
+fn are_all_readable(context: &Context, state: &SiteState) -> bool {
+    let (placement, frontier) = (context.placement(), &state.frontier);
+    let step = context.step().filter(|_| placement.new_copies(context.site).next().is_some());
+    let exact_from = step.map_or(Tick(0), |step| frontier.new_copies.filled_exact_from(placement, step));
+    limits(placement, frontier).into_iter().chain([frontier.present()]).all(|limit| {
+        let snapshot = state.history.retention.readable_at_or_before(limit);
+        snapshot.is_some_and(|at| at.tick >= exact_from && !frontier.has_gap_at(at))
+    })
 }

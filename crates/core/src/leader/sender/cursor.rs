@@ -10,7 +10,7 @@ use tidemark_wire::stream::{Packet, StreamNumber};
 use crate::Tuning;
 use crate::context::Context;
 use crate::leader::reseed::Reseed;
-use crate::leader::route::Route;
+use crate::leader::route::{Haste, Route};
 use crate::site::Outbox;
 
 pub(super) struct Cursor {
@@ -60,9 +60,19 @@ impl Cursor {
 
     pub fn replan(&mut self, context: &Context, now: Moment, holder: SiteId, outbox: &Outbox) {
         self.needs_marks = context.placement().marked_writers(holder).contains(&context.site);
-        if self.route.replan(context, now, holder, self.holds_late) && self.reseed.is_none() {
+        if self.route.replan(context, now, holder) && self.reseed.is_none() {
             self.rewind(now, outbox);
         }
+    }
+
+    /// Returns whether the stream's way has changed, so that what is under way must go again.
+    pub fn suit_route(&mut self, now: Moment, has_late_lane: bool) -> bool {
+        let haste = match () {
+            () if self.holds_late => Haste::LateMarks,
+            () if has_late_lane && self.needs_marks => Haste::Turns,
+            () => Haste::None,
+        };
+        self.route.suit(now, haste)
     }
 
     /// Returns whether the stream must go back, because a packet was lost or a reseed has ended.

@@ -1,0 +1,122 @@
+//! Reads go on, and are told their true lag, beside a copy that is further behind than the window of history.
+
+use tidemark_base::{Access, CopyState, NodeId, Placement, PlacementSpec, Plan, Position, Stage, Stop, Workload};
+use tidemark_core::{Attempt, Budget, Freshness, ReadRequest};
+use tidemark_simulator::{Fault, Mix, Op, Place, Simulation};
+
+use crate::cluster::{LOW, MIDDLE, Script, TOP, Words, keys, members, millis, plan, start_with};
+
+#[test]
+fn a_copy_behind_a_very_slow_link_moves_on_and_reports_what_a_read_gets() -> Script {
+    let mut cluster = start_with(Mix::quiet(reports_at_middle(&["LOW"])))?;
+    let (reader, berths) = (members(MIDDLE)[0], cluster.place("berths", "LOW"));
+    cluster.inject(Fault::SlowSite(LOW, millis(6500)))?;
+    for second in 0..30 {
+        cluster.commit(members(LOW)[0], berths, second)?;
+        cluster.run_for(millis(1000))?;
+        let (told, read) = (copy_state(&mut cluster, reader, berths), cluster.scan(reader, berths));
+        assert_eq!(told.complete_through, read.position, "after {second} s");
+        assert!(read.lag < millis(11_000), "{:?} behind after {second} s", read.lag);
+    }
+    cluster.inject(Fault::SlowSite(LOW, millis(0)))?;
+    cluster.run_for(millis(7000))?;
+    cluster.finish().map(drop)
+}
+
+#[test]
+fn a_copy_that_is_cut_off_keeps_two_snapshots_however_long_it_takes() -> Script {
+    let mut cluster = start_with(Mix::quiet(reports_at_middle(&["LOW"])))?;
+    cluster.separate(members(LOW), members(MIDDLE))?;
+    cluster.run_for(millis(30_000))?;
+    assert_eq!(cluster.status(members(MIDDLE)[0]).unwrap().pins, 2);
+    cluster.finish().map(drop)
+}
+
+#[test]
+fn a_read_that_outlasts_the_window_before_it_comes_to_a_copy_is_answered() -> Script {
+    let mut cluster = start_with(Mix::quiet(reports_at_middle(&["LOW"])))?;
+    let (reader, berths) = (members(MIDDLE)[0], cluster.place("berths", "LOW"));
+    cluster.commit(members(LOW)[0], berths, 1)?;
+    cluster.run_for(millis(1000))?;
+    let attempt = read(&mut cluster, reader, Freshness::default(), |cluster, access| {
+        access.spend(1_000_000)?;
+        cluster.commit(members(LOW)[0], berths, 1).unwrap();
+        cluster.run_for(millis(8000)).unwrap();
+        access.get(&fragment(berths).key(&[1]))
+    });
+    let Attempt::Answered(answer) = attempt else { panic!("it was not answered") };
+    assert_eq!(answer.value.map(|row| row.version), Some(1));
+    cluster.finish().map(drop)
+}
+
+#[test]
+fn a_long_read_that_must_wait_for_a_copy_says_so_before_it_does_its_work() -> Script {
+    let mut cluster = start_with(Mix::quiet(reports_at_middle(&["LOW"])))?;
+    let (reader, berths) = (members(MIDDLE)[0], cluster.place("berths", "LOW"));
+    let after = Some(cluster.view(reader).unwrap().0.position());
+    let attempt = read::<()>(&mut cluster, reader, Freshness { after, max_lag: None }, |_, access| {
+        access.get(&fragment(berths).key(&[1]))?;
+        access.spend(1_000_000)?;
+        panic!("it went on in vain")
+    });
+    assert!(matches!(attempt, Attempt::Wait(_)));
+    cluster.finish().map(drop)
+}
+
+#[test]
+fn a_new_copy_comes_into_force_only_when_it_can_be_read_beside_a_slow_one() -> Script {
+    let mix = Mix::quiet(reports_at_middle(&["LOW", "TOP"])).founded_with(reports_at_middle(&["LOW"]));
+    let next = mix.plan.clone();
+    let mut cluster = start_with(mix)?;
+    let (reader, old, new) = (members(MIDDLE)[0], cluster.place("berths", "LOW"), cluster.place("berths", "TOP"));
+    cluster.commit(members(TOP)[0], new, 1)?;
+    cluster.inject(Fault::SlowSite(LOW, millis(6500)))?;
+    cluster.run_for(millis(8000))?;
+    let number = cluster.change_plan(TOP, &next);
+    let has_switched = |it: &Simulation| it.status(reader).unwrap().placement.number == number;
+    assert!(cluster.run_until(millis(200_000), has_switched)?);
+    for _ in 0..20 {
+        cluster.run_for(millis(100))?;
+        cluster.read(reader, vec![Op::scan_all(old), Op::scan_all(new)], Freshness::default()).expect("reads go on");
+    }
+    assert_eq!(keys(&cluster.scan(reader, new)), [1]);
+    cluster.inject(Fault::SlowSite(LOW, millis(0)))?;
+    assert!(cluster.run_until(millis(60_000), |it| it.stage_at(MIDDLE) == Some((number, Stage::Settled)))?);
+    cluster.finish().map(drop)
+}
+
+/// MIDDLE has report copies of the `berths` of `owners`, and nothing else is copied.
+fn reports_at_middle(owners: &[&str]) -> Plan {
+    let at_middle = owners.iter().map(|&owner| (owner.into(), ["MIDDLE".into()].into())).collect();
+    let spec = PlacementSpec {
+        sites: ["TOP", "MIDDLE", "LOW"].map(|site| (site.into(), 3)).into(),
+        report_copies: [("berths".into(), at_middle)].into(),
+        ..PlacementSpec::default()
+    };
+    Plan { placement: Placement::new(spec), relays: Default::default(), ..plan() }
+}
+
+fn fragment(place: Place) -> tidemark_base::Fragment {
+    let Place::Fixed(fragment) = place else { unreachable!("it always exists") };
+    fragment
+}
+
+fn copy_state(cluster: &mut Simulation, node: NodeId, place: Place) -> CopyState {
+    match read(cluster, node, Freshness::default(), |_, access| Ok(access.copy_state(fragment(place)))) {
+        Attempt::Answered(answer) => answer.value.expect("the copy is held"),
+        _ => panic!("reads go on"),
+    }
+}
+
+/// One try at a read, during which the cluster can be made to run on.
+fn read<T>(
+    cluster: &mut Simulation,
+    node: NodeId,
+    freshness: Freshness,
+    mut statements: impl FnMut(&mut Simulation, &mut dyn Access) -> Result<T, Stop>,
+) -> Attempt<T> {
+    let (view, began) = cluster.view(node).expect("the node serves");
+    let request = ReadRequest { began, freshness, previous: Position::MIN, workload: Workload::Read };
+    let budget = Budget { units: u64::MAX, interrupted: &|| false };
+    view.read(began, request, budget, &mut |access| statements(cluster, access))
+}
