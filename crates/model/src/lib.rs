@@ -9,7 +9,7 @@
 //! later. That judges every read that a writer, a follower on an older view or a read-only transaction could have made.
 //!
 //! This is the model of one lane, with uncommitted entries. [`lanes`] has the second lane, summaries and reseeding,
-//! [`schema`] the deciding of changes to the schema, and [`change`] a change of placement.
+//! [`schema`] the deciding of changes to the schema, [`fences`] their place in the order, and [`change`] a change of placement.
 //!
 //! Raft is taken as given, and ranges, relays and collection are left to the simulator.
 //!
@@ -18,6 +18,7 @@
 //! ```
 
 pub mod change;
+pub mod fences;
 mod frontier;
 pub mod lanes;
 mod placement;

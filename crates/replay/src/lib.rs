@@ -231,7 +231,7 @@ impl Run<'_> {
     }
 
     /// Has each node run the same prepared statements before and after a change to the function and the table that they
-    /// use. Under faults no answer is owed to a change until it is acknowledged, but here a stale plan is a wrong answer.
+    /// use. Random requests do that too, but need not come to every node.
     fn reuse_prepared_statements(&self) -> Result<()> {
         let mut readers = Vec::from_iter(self.cluster.nodes.iter().map(|node| self.client(vec![node], u64::MAX)));
         for _ in ["before", "after"] {

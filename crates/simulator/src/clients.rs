@@ -164,6 +164,9 @@ impl Simulation {
                 Entry::Vacant(place) => {
                     let receipt = place.insert(Receipt { position, transcript: decode(value) });
                     tracing::debug!("T{id} is committed at {position}: {:?}", receipt.transcript);
+                    if position.is_prepared() {
+                        self.tempt_fate_of_decider(self.history.submissions[&id].node.site);
+                    }
                 }
                 Entry::Occupied(first) => {
                     let first = first.get().position;

@@ -217,6 +217,15 @@ impl Simulation {
         self.schedule(Duration::ZERO, Event::Fault(Fault::BackUp(victim)));
     }
 
+    /// `site` has just decided a change of the schema. The others have fences for it, and have yet to hear.
+    pub(crate) fn tempt_fate_of_decider(&mut self, site: SiteId) {
+        if !self.is_calm() && self.mix.faults.kinds.contains(&Kind::SiteCut) && self.dice.chance(0.3) {
+            // Often for long enough that they settle the change by themselves.
+            let length = self.dice.millis(500..=3000);
+            self.cut_site(site).into_iter().for_each(|cut| self.cut(cut, Duration::ZERO, length));
+        }
+    }
+
     fn trouble_disk(&mut self, kind: Kind, node: NodeId, length: Duration) -> Result<(), Violation> {
         match kind {
             Kind::SlowDisk => {

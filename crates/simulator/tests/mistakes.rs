@@ -8,7 +8,7 @@ use tidemark_simulator::Concern::{
 use tidemark_simulator::{Failure, Mix, Report, run_reshaping_seed, run_retiring_seed, run_seed, run_sql_seed};
 
 const WRONG_ANSWERS: &[Concern] = &[Serializability, Versions, Feed];
-const DIVERGENT_SCHEMAS: &[Concern] = &[Schema, Progress];
+const DIVERGENT_SCHEMAS: &[Concern] = &[Schema, Serializability, Progress];
 const LOST_WRITES: &[Concern] = &[Durability, Membership, Serializability];
 /// Any change to the core changes what each seed does. So a search, which ends at its first catch, may go on for many
 /// times as long as the rarest mistake needs on average.

@@ -42,6 +42,10 @@ pub fn sequence(dice: &mut Dice) -> Option<Statement> {
 
 pub fn home_table(dice: &mut Dice) -> Option<Statement> {
     if !is_home(dice) {
+        if dice.chance(0.3) {
+            // Its columns change, so a prepared form of it may fail.
+            return Some(Statement::plain("SELECT * FROM notices ORDER BY id").may_fail(&["55T03", "0A000"]));
+        }
         let text = dice.pick(&HOME_LISTINGS)?;
         return Some(Statement::plain(text).may_fail(REPORT_COPY));
     }
@@ -56,7 +60,7 @@ pub fn home_table(dice: &mut Dice) -> Option<Statement> {
     Some(Statement::new(Writes, text, parameters).may_fail(BROKEN_RULE))
 }
 
-/// Every site can run these, and gets the same answer whichever [`migration`] it has seen.
+/// Every site can run these, and no [`migration`] changes their types.
 pub const HOME_LISTINGS: [&str; 3] = [
     "SELECT id, body, rank::bigint FROM notices ORDER BY id",
     "SELECT notice, body, count(*) FROM remarks GROUP BY 1, 2 ORDER BY 1, 2",

@@ -117,6 +117,7 @@ CREATE FUNCTION note(here text, ticket bigint, request bigint) RETURNS bigint AS
     INSERT INTO ledger VALUES (here, ticket, 'noted', request) RETURNING id
 $$ LANGUAGE sql;
 
--- These two are replaced again and again. Some versions of `charge` write, and others do not.
+-- These three are replaced again and again. Some versions of `charge` write, and others do not.
+CREATE VIEW tariff AS SELECT 0::bigint AS cents;
 CREATE FUNCTION fee() RETURNS bigint AS 'SELECT 0::bigint' LANGUAGE sql;
 CREATE FUNCTION charge(here text, ticket bigint, request bigint) RETURNS bigint AS 'SELECT 0::bigint' LANGUAGE sql;

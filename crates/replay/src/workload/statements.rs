@@ -45,7 +45,7 @@ pub const KINDS: &[Kind] = &[
     kind("slow", [2, 0], slow),
     kind("feed", [15, 5], feed),
     kind("replaced-function", [10, 2], replaced_function),
-    kind("scratch", [5, 0], scratch),
+    kind("scratch", [12, 0], scratch),
     kind("forbidden", [2, 1], forbidden),
 ];
 
@@ -413,8 +413,9 @@ fn feed(dice: &mut Dice) -> Option<Statement> {
 
 fn replaced_function(dice: &mut Dice) -> Option<Statement> {
     let parameters = [dice.here(), dice.ticket(), dice.tx()];
-    Some(match dice.between(0, 2) {
+    Some(match dice.between(0, 3) {
         0 => Statement::plain("SELECT fee()"),
+        3 => Statement::plain("SELECT cents FROM tariff"),
         1 => Statement::new(Stamps, "INSERT INTO ledger VALUES ($1, $2, fee(), $3) RETURNING seen", parameters),
         _ => Statement::new(ReadsOrStamps, "SELECT charge($1, $2, $3)", parameters),
     })
@@ -433,7 +434,7 @@ fn scratch(dice: &mut Dice) -> Option<Statement> {
             Statement::new(Writes, text, [dice.here(), dice.number(1, 20)])
         }
     };
-    Some(statement.may_fail(&["42P01", "0A000"]))
+    Some(statement.may_fail(&["42P01", "0A000", "23503", "23514"]))
 }
 
 /// Must be refused, and with it the whole transaction.
@@ -468,7 +469,8 @@ pub fn schema_change(dice: &mut Dice) -> Statement {
     let index = format!("cargo_{}", &column[..3]);
     let charge = "CREATE OR REPLACE FUNCTION charge(here text, ticket bigint, request bigint) RETURNS bigint AS";
     let scratch = "CREATE TABLE IF NOT EXISTS scratch (port text, id integer";
-    let text = match dice.between(0, 12) {
+    let (alter, bound) = ("ALTER TABLE IF EXISTS scratch", dice.between(5, 20));
+    let text = match dice.between(0, 22) {
         0 | 1 => format!("CREATE OR REPLACE FUNCTION fee() RETURNS bigint AS 'SELECT {number}::bigint' LANGUAGE sql"),
         2 => format!("{charge} 'SELECT fee() + {number}' LANGUAGE sql"),
         3 => format!("{charge} 'SELECT note(here, ticket, request) + {number}' LANGUAGE sql"),
@@ -481,9 +483,24 @@ pub fn schema_change(dice: &mut Dice) -> Statement {
         9 => format!("{scratch}, other text DEFAULT 'v{number}', PRIMARY KEY (port, id))"),
         10 => "CREATE UNIQUE INDEX IF NOT EXISTS revisions ON berth_plans (port, revision, voyage)".into(),
         11 => "DROP INDEX IF EXISTS revisions".into(),
-        _ => "DROP TABLE IF EXISTS scratch".into(),
+        12 => "DROP TABLE IF EXISTS scratch".into(),
+        13 => format!("{alter} RENAME TO former"),
+        14 => "ALTER TABLE IF EXISTS former RENAME TO scratch".into(),
+        15 => "DROP TABLE IF EXISTS former".into(),
+        16 => format!("{alter} DROP IF EXISTS extra, ADD extra bigint DEFAULT {number}"),
+        17 => format!("{alter} RENAME {}", dice.pick(&["extra TO other", "other TO extra"]).unwrap_or_default()),
+        18 => format!("{alter} DROP CONSTRAINT IF EXISTS low, ADD CONSTRAINT low CHECK (id < {bound}) NOT VALID"),
+        19 => format!(
+            "{alter} DROP CONSTRAINT IF EXISTS shipped, \
+             ADD CONSTRAINT shipped FOREIGN KEY (port, id) REFERENCES shipments ON DELETE CASCADE NOT VALID"
+        ),
+        20 => format!("CREATE OR REPLACE VIEW tariff AS SELECT {number}::bigint AS cents"),
+        21 => format!("ALTER TABLE cargo ALTER customer SET DEFAULT {}", number % 8),
+        _ => format!("{scratch}, PRIMARY KEY (port, id))"),
     };
-    Statement { kind: "ddl", ..Statement::new(Writes, text, []) }
+    // The name that it renames may be missing, or the new one taken.
+    let errors: &[&str] = if text.contains("RENAME") { &["42P07", "42701", "42703"] } else { &[] };
+    Statement { kind: "ddl", ..Statement::new(Writes, text, []).may_fail(errors) }
 }
 
 /// The rows that a site starts with, and those of each group that it is the first member of.

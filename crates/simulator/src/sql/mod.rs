@@ -390,6 +390,10 @@ impl Simulation {
             let value = String::from_utf8_lossy(version.value.as_deref().unwrap_or_default());
             let marked = value.split_once(RECEIPT_MARK).and_then(|(_, rest)| rest.split_once(';')?.0.parse().ok());
             let Some(number) = marked else { continue };
+            if version.position.is_prepared() && !self.sql().receipts.contains_key(&number) {
+                let site = self.sql().requests[number].site;
+                self.tempt_fate_of_decider(site);
+            }
             let (first, position) = (*self.sql().receipts.entry(number).or_insert(version.position), version.position);
             ensure!(first == position, Effects, "Q{number} took effect twice, at {first} and at {position}");
         }

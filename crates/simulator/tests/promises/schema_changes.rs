@@ -133,6 +133,46 @@ fn a_change_that_is_refused_for_want_of_a_site_holds_up_nobody() -> Script {
 }
 
 #[test]
+fn a_site_that_answers_pings_but_cannot_log_a_fence_gets_no_write_refused_at_the_others() -> Script {
+    let mut cluster = start()?;
+    members(LOW).into_iter().try_for_each(|node| cluster.inject(Fault::DiskFull(node, true)))?;
+    cluster.run_for(millis(1000))?;
+    let change =
+        cluster.submit_with(members(TOP)[0], vec![toggle(&cluster, CHANGED)], Terms::within(millis(20_000)))?;
+    for _ in 0..50 {
+        cluster.run_for(millis(100))?;
+        for site in [TOP, MIDDLE] {
+            cluster.commit(members(site)[0], own(&cluster, site, CHANGED), 0)?;
+        }
+    }
+    assert_eq!(cluster.outcome(change), None);
+    members(LOW).into_iter().try_for_each(|node| cluster.inject(Fault::DiskFull(node, false)))?;
+    assert!(matches!(cluster.await_outcome(change)?, Outcome::Finished(_)));
+    cluster.finish().map(drop)
+}
+
+#[test]
+fn a_long_migration_of_a_busy_table_commits_and_gets_no_write_refused() -> Script {
+    for author in SITES {
+        let mut cluster = start()?;
+        let (node, table) = (members(author)[0], own(&cluster, author, CHANGED));
+        assert_eq!(absent(cluster.write(node, vec![toggle(&cluster, CHANGED)])?), []);
+        let work = vec![Op::scan_all(table), Op::Compute(100_000), Op::Stall(millis(600)), toggle(&cluster, CHANGED)];
+        let mut ids = vec![cluster.submit(node, work)?];
+        for key in 0..200 {
+            ids.push(cluster.submit(node, vec![Op::put(table, key)])?);
+            cluster.run_for(millis(25))?;
+        }
+        for id in ids {
+            let outcome = cluster.await_outcome(id)?;
+            assert!(matches!(outcome, Outcome::Finished(_)), "at {author:?}, T{id} gave {outcome:?}");
+        }
+        cluster.finish()?;
+    }
+    Ok(())
+}
+
+#[test]
 fn a_site_behind_a_fence_reads_from_before_it_however_long_that_lasts_and_says_so() -> Script {
     let mut cluster = start()?;
     let notes = cluster.place("notes", "LOW");
