@@ -16,6 +16,7 @@ Paxos still decides, and every site is now an eager peer of the catalog keys tha
 - **One request for each asker, with rising ids.** A later request replaces an earlier one, and one with no keys withdraws it. The holder keeps the withdrawal, so a late
   copy of the request does nothing. A request is never replaced while a change is prepared.
 - **A roll call comes first**, unless pings have just shown every site to be there. Otherwise each retry of a migration during a cut would hold up the healthy sites.
+- **A request that is not granted within about a second is withdrawn.** A site with a full disk answers pings but logs nothing, and a client's long timeout would hold every writer for that long.
 - **The asker renews only while it hears a majority.** One that could speak but not hear would otherwise keep the fences up for ever.
 - **A holder that is not among the `admin_sites` pleads** with those that are. They may never have had the fence.
 - **No clock or turn waits for these fences.** A writer that meets one gives up its own fences and its turn, and a run that changes the catalog ignores them. So nothing deadlocks.
@@ -24,6 +25,8 @@ Paxos still decides, and every site is now an eager peer of the catalog keys tha
 
 The simulator found one flaw in the first version. A long run that had the site to itself read behind a fence, the fence was lifted while it ran,
 and it committed with the old entry. Such a run is now made again (`SchemaQueue::is_outdated`).
+A script found another. A long migration of a busy table had to rest between its runs with the site to itself, with its fence up, so writers were refused.
+It now waits for the fence to start before it runs again, and then runs at once.
 
 ## Not chosen
 
@@ -33,7 +36,8 @@ and it committed with the old entry. Such a run is now made again (`SchemaQueue:
 ## The checks
 
 The simulator's serial replay includes the catalog again, its SQL clients and `tidemark verify` accept no older schema, and the replay test sends the statements that show a schema
-among all the others. Two planted mistakes, `IgnoreCatalogFence` and `ChangeBeforeFenceStarts`, must be caught.
+among all the others. Two planted mistakes, `IgnoreCatalogFence` and `ChangeBeforeFenceStarts`, must be caught. The simulator also cuts a site off just as it decides a change.
+`crates/model/src/fences.rs` checks the fences in every order of events, for two sites with a change each and for three sites with one. It takes deciding as given, and has one lane and no rows.
 
 ## What it costs
 

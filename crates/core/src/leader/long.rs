@@ -8,7 +8,8 @@
 //!
 //! In the late lane, a run that had the site to itself usually finds that it needs a turn or a fence. The late clock does not
 //! stand at a turn for a transaction that may not run yet, so that one gets the site once more, as soon as it has all that it
-//! lacked. The site's other transactions are then left alone for that much longer.
+//! lacked. The site's other transactions are then left alone for that much longer. The same goes, in either lane, for a run that
+//! finds that it needs a fence on the catalog.
 //!
 //! The COMMIT of a retry that has a [lease](super::leases) gets the site at once. The lease keeps its rows unchanged only at the
 //! site's next position, and an optimistic run would read the newer versions that other sites go on sending. That time is made up
@@ -324,7 +325,11 @@ impl LongRuns {
         if was_alone {
             let earlier = if let Rerun::Running(earlier) = long.rerun { Some(earlier) } else { None };
             self.alone_from = now + self.rest_owed + 4 * (took + earlier.unwrap_or_default());
-            let is_due = earlier.is_none() && transaction.lane == Lane::Late;
+            let is_due = earlier.is_none() && (transaction.lane == Lane::Late || ran.schema_change.is_some());
+            if earlier.is_some() && ran.schema_change.is_some() {
+                // Its fence keeps writers off its tables by now, and they must not wait until it may have the site again.
+                long.stage = Stage::New;
+            }
             long.rerun = if is_due { Rerun::Due(took) } else { Rerun::NotDue };
         }
         if is_crowded_out {

@@ -451,7 +451,7 @@ impl Scheduler {
         if let Some(limit) = limit.filter(|limit| limit.is_prepared()) {
             return Ok(self.wait_for_prepared_rows(env, it, limit));
         }
-        if let Some(decision) = self.schema_queue.known_wait(env, id) {
+        if let Some(decision) = self.schema_queue.known_wait(env, id, it.lane) {
             return Ok(self.stand_aside(env, it, decision));
         }
         let known = match it.lane {

@@ -5,7 +5,8 @@
 //! change may be decided at any time, and relies on its fence until each site has adopted it.
 //!
 //! Before it asks, the site makes sure that all the others answer. So a change that is refused for want of one site
-//! does not hold up the writers at the rest.
+//! does not hold up the writers at the rest. For the same reason it withdraws a request that some site is slow to grant, as one
+//! with a full disk is, and asks again only when that site has answered something else than a ping.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -24,6 +25,9 @@ pub(in crate::leader) struct Fencer {
     next_id: FenceId,
     /// The sites that have answered since a transaction began to wait for a fence.
     answered: BTreeSet<SiteId>,
+    /// The sites that have let a request go ungranted and have not answered since, and how many requests have gone so.
+    doubted: BTreeSet<SiteId>,
+    failures: u32,
     /// All that follows is about the change after this one.
     adopted: ChangeNumber,
     request: Option<Request>,
@@ -36,6 +40,7 @@ pub(in crate::leader) struct Fencer {
 
 struct Request {
     fence: CatalogFence,
+    made: Moment,
     /// For each site that has granted it, the last tick before its start.
     grants: BTreeMap<SiteId, Tick>,
 }
@@ -49,8 +54,18 @@ pub(super) fn holders(context: &Context) -> impl Iterator<Item = SiteId> {
 
 impl Fencer {
     pub(super) fn new(term: Term, adopted: ChangeNumber) -> Self {
-        let (answered, stale, repeat_at, renew_at) = Default::default();
-        Self { next_id: FenceId { term, serial: 0 }, answered, adopted, request: None, stale, repeat_at, renew_at }
+        let (answered, doubted, failures, stale, repeat_at, renew_at) = Default::default();
+        Self {
+            next_id: FenceId { term, serial: 0 },
+            answered,
+            doubted,
+            failures,
+            adopted,
+            request: None,
+            stale,
+            repeat_at,
+            renew_at,
+        }
     }
 
     /// The fence, once every site has granted it, and the tick above which it has started everywhere.
@@ -66,6 +81,7 @@ impl Fencer {
 
     pub(super) fn hear(&mut self, site: SiteId, adopted: ChangeNumber, report: &Report) {
         self.answered.insert(site);
+        self.doubted.remove(&site);
         let Some((id, start)) = report.fence.filter(|_| adopted == self.adopted) else { return };
         match &mut self.request {
             Some(request) if request.fence.id == id => drop(request.grants.insert(site, start)),
@@ -86,18 +102,20 @@ impl Fencer {
             (self.adopted, self.request, self.stale, self.repeat_at) = (pending.adopted, None, [].into(), [].into());
         }
         if !demand.fence {
-            self.answered.clear();
+            (self.answered, self.failures) = Default::default();
         }
         let (mut messages, has_own_fence) = (Vec::new(), pending.fence_of(context.site).is_some());
         if pending.prepared.is_none() {
             let is_of_use = |it: &Request| demand.keys.iter().any(|keys| it.fence.covers(keys));
             self.request.take_if(|it| !is_of_use(it));
+            self.give_up_if_overdue(context, now, contacts);
             if let Some(keys) = demand.keys.first()
                 && self.request.is_none()
                 && has_ballot
                 && self.is_everyone_here(context, now, contacts)
             {
-                self.request = Some(Request { fence: self.new_fence(keys.clone()), grants: BTreeMap::new() });
+                self.request =
+                    Some(Request { fence: self.new_fence(keys.clone()), made: now, grants: BTreeMap::new() });
                 self.repeat_at.clear();
             }
             if self.request.is_none() && (has_own_fence || !self.stale.is_empty()) {
@@ -122,6 +140,19 @@ impl Fencer {
         messages
     }
 
+    fn give_up_if_overdue(&mut self, context: &Context, now: Moment, contacts: &Contacts) {
+        let Some(Request { made, grants, .. }) = &self.request else { return };
+        // It grows, so that a site whose log is merely slow gets there in the end.
+        let patience = context.tuning.wait_max / 2 * (1 + self.failures);
+        let round_trip = |site| contacts.round_trip(site).unwrap_or(context.plan.round_trip(context.site, site));
+        let is_late = |site: &SiteId| !grants.contains_key(site) && now.since(*made) > patience + round_trip(*site);
+        let late: Vec<_> = holders(context).filter(|&site| site != context.site).filter(is_late).collect();
+        if !late.is_empty() {
+            self.doubted.extend(late);
+            (self.request, self.failures) = (None, self.failures + 1);
+        }
+    }
+
     /// Asks each site for a sign of life, or for its grant, unless it was asked a moment ago.
     fn ask(&mut self, context: &Context, now: Moment, contacts: &Contacts, messages: &mut Vec<(SiteId, Content)>) {
         for site in holders(context) {
@@ -138,7 +169,7 @@ impl Fencer {
 
     fn is_here(&self, context: &Context, now: Moment, contacts: &Contacts, site: SiteId) -> bool {
         let has_answered = self.answered.contains(&site) || contacts.was_reachable_at(now, site);
-        site == context.site || has_answered && !contacts.is_silent(now, site)
+        site == context.site || has_answered && !contacts.is_silent(now, site) && !self.doubted.contains(&site)
     }
 
     fn new_fence(&mut self, keys: Arc<[Span]>) -> CatalogFence {

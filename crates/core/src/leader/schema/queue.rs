@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use tidemark_base::{Fragment, Position, SiteId, Span, Stage, Tick};
+use tidemark_base::{Fragment, Lane, Position, SiteId, Span, Stage, Tick};
 use tidemark_wire::promises::FenceId;
 use tidemark_wire::schema::{ChangeNumber, SchemaChange};
 use tidemark_wire::stream::Update;
@@ -92,13 +92,10 @@ impl SchemaQueue {
     }
 
     /// What the transaction must wait for, if that is known without another run.
-    pub fn known_wait(&mut self, env: &Environment, id: TransactionId) -> Option<Decision> {
-        let (ran, _) = self.waiting.get(&id)?;
-        let state = &env.pending.frontier.changes;
+    pub fn known_wait(&mut self, env: &Environment, id: TransactionId, lane: Lane) -> Option<Decision> {
         // Under another schema it may do something else, or fail.
-        let must_wait = ran.ran_under == state.adopted && !env.proposer.has_free_ballot(state);
-        self.had_free_ballot &= !must_wait;
-        must_wait.then_some(Decision::Wait(Blocker::Ballot))
+        self.waiting.get(&id).filter(|(ran, _)| ran.ran_under == env.pending.frontier.changes.adopted)?;
+        self.wait_of(env, id, lane)
     }
 
     /// Whether a run, on another thread, may have missed a change of the schema that it needed.
@@ -142,9 +139,16 @@ impl SchemaQueue {
             let farthest = placement.sites().map(|other| self.context.plan.round_trip(site, other)).max();
             it.extend_deadline((3 * farthest.unwrap_or_default()).min(self.context.tuning.wait_max / 2));
         }
-        let start = keys.map_or(Some(Tick(0)), |keys| {
+        self.wait_of(env, id, it.lane)
+    }
+
+    /// What keeps a transaction in the queue from being prepared at the next position of `lane`, going by its last run.
+    fn wait_of(&mut self, env: &Environment, id: TransactionId, lane: Lane) -> Option<Decision> {
+        let (state, at) = (&env.pending.frontier.changes, env.pending.frontier.next_position(lane));
+        let (change, keys) = &self.waiting[&id];
+        let start = keys.as_ref().map_or(Some(Tick(0)), |keys| {
             let (fence, start) = env.proposer.fencer.granted(&self.context, state)?;
-            fence.covers(&keys).then_some(start)
+            fence.covers(keys).then_some(start)
         });
         let floor = if change.needs_all_sites { env.proposer.adopted_everywhere_by() } else { Some(Tick(0)) };
         let Some((floor, start)) = floor.zip(start).filter(|_| env.proposer.has_free_ballot(state)) else {
@@ -159,7 +163,7 @@ impl SchemaQueue {
         let start = if crate::Mistake::ChangeBeforeFenceStarts.is_planted() { Tick(0) } else { start };
         let floor = Position::end_of(floor.max(start)).max(state.last_position());
         let is_too_soon = at <= floor || at.next_prepared().is_none();
-        is_too_soon.then(|| Decision::Wait(Blocker::clock(it.lane, floor.tick.max(at.tick).next())))
+        is_too_soon.then(|| Decision::Wait(Blocker::clock(lane, floor.tick.max(at.tick).next())))
     }
 
     /// Prepares the writes of a run that has passed both rules, and returns its position. `held` is all that it keeps others from.
