@@ -99,10 +99,16 @@ impl<Repetition> Locks<Repetition> {
 
 impl<H: Host> Runner<H> {
     /// `index` is that of the transaction's call that asks.
-    pub async fn call_lock(&mut self, index: usize, call: LockCall, limit: &mut TimeLimit) -> Result<LockResult> {
+    pub async fn call_lock(
+        &mut self,
+        index: usize,
+        call: LockCall,
+        lock_timeout: Option<Duration>,
+        limit: &mut TimeLimit,
+    ) -> Result<LockResult> {
         let has_succeeded = match call {
             LockCall::Take { lock, is_for_transaction, waits } => {
-                let taken_at = self.take_lock(lock, waits, *limit).await;
+                let taken_at = self.take_lock(lock, waits, lock_timeout, *limit).await;
                 if let Ok(Some(_)) = taken_at {
                     self.locks.holds.push(Hold { lock, is_for_transaction, taken_by: Some(index), released_by: None });
                 }
@@ -178,7 +184,13 @@ impl<H: Host> Runner<H> {
     }
 
     /// Gives the position at which it was granted, if it was.
-    async fn take_lock(&mut self, lock: Lock, waits: bool, limit: TimeLimit) -> Result<Option<Position>> {
+    async fn take_lock(
+        &mut self,
+        lock: Lock,
+        waits: bool,
+        lock_timeout: Option<Duration>,
+        limit: TimeLimit,
+    ) -> Result<Option<Position>> {
         if self.locks.holds.len() >= HOLDS_MAX {
             let message = format!("a session may hold at most {HOLDS_MAX} advisory locks");
             return Err(SqlError::new(sqlstate::PROGRAM_LIMIT_EXCEEDED, message));
@@ -186,6 +198,7 @@ impl<H: Host> Runner<H> {
         // Each try renews the locks that it has.
         self.locks.renewal = None;
         let (holder, mut now) = (*self.locks.holder.get_or_insert_with(|| self.host.random()), None);
+        let began = self.host.now();
         loop {
             let program = self.locks.claim(holder, Some(lock), waits.then_some(lock), now.unwrap_or(Tick(0)));
             let submission = self.submit(request_for(&program), limit).await;
@@ -196,6 +209,10 @@ impl<H: Host> Runner<H> {
                     // The first try learns the site's time, and so the second can tell whether the holder is gone.
                     ClaimResult::Busy if now.replace(finished.position.tick).is_none() => continue,
                     ClaimResult::Busy if !waits => return Ok(None),
+                    ClaimResult::Busy if lock_timeout.is_some_and(|most| self.host.now().since(began) >= most) => {
+                        let message = "canceling statement due to lock timeout";
+                        return Err(SqlError::new(sqlstate::LOCK_NOT_AVAILABLE, message));
+                    }
                     ClaimResult::Busy => {}
                     ClaimResult::Deadlock => {
                         return Err(SqlError::new(sqlstate::DEADLOCK_DETECTED, "deadlock detected"));

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use tidemark_base::Reservation;
-use tidemark_value::{Result, SqlError, Value, wire, work};
+use tidemark_value::{Result, SqlError, Timestamp, Type, Value, wire, work};
 
 use crate::errors;
 use crate::memory::Reserve;
@@ -25,6 +25,17 @@ pub struct SentParameters {
 }
 
 impl SentParameters {
+    /// Whether one of them is read by the session's time zone.
+    pub fn has_local_time(&self) -> bool {
+        let is_local = |(index, (bytes, &oid)): (usize, (&Option<Bytes>, &u32))| {
+            let Some(text) = bytes.as_ref().filter(|_| !self.formats.is_binary(index)) else { return false };
+            let is_local = |text: &str| Timestamp::is_local_time(text.trim_matches(['{', '}', '"', ' ']));
+            Type::from_oid(oid).is_some_and(|of| of.element().unwrap_or(of) == Type::Timestamptz)
+                && String::from_utf8_lossy(text).split(',').any(is_local)
+        };
+        self.data.iter().zip(&self.prepared.oids).enumerate().any(is_local)
+    }
+
     /// Gives nothing if it would take too long.
     pub fn read_briefly(&self) -> Result<Option<Vec<Value>>> {
         let mut spent = 0;

@@ -150,7 +150,7 @@ impl<H: Host> Runner<H> {
                     }
                 }
                 State::Drawing(drawing) if let Some((index, call)) = drawing.lock_call() => {
-                    match Box::pin(self.call_lock(index, call, &mut limit)).await {
+                    match Box::pin(self.call_lock(index, call, drawing.lock_timeout(index), &mut limit)).await {
                         Ok(result) => drawing.resume_after_lock(call, result, self.locks.held()),
                         Err(error) => State::failed(error),
                     }

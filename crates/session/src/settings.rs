@@ -9,8 +9,8 @@ use tidemark_base::Position;
 use tidemark_core::Freshness;
 pub use tidemark_sql::setting::{KNOWN, parse_bool, unrecognized};
 use tidemark_sql::setting::{
-    Kind, Known, RESTORING, TEXT_KEYS_NAME_OWNERS, TRUST_EXISTING_ROWS, USE_UNACCEPTED_ROWS, changed, known,
-    parse_duration, show_duration,
+    Kind, Known, LOGIN_TIME_ZONE, RESTORING, TEXT_KEYS_NAME_OWNERS, TRUST_EXISTING_ROWS, USE_UNACCEPTED_ROWS, changed,
+    known, parse_duration, show_duration,
 };
 use tidemark_sql::{Column, SettingCall};
 use tidemark_value::{ChangedSettings, Result, SqlError, Type, sqlstate};
@@ -84,8 +84,14 @@ impl Settings {
         }
         for (name, value) in direct {
             match settings.set(&name.to_ascii_lowercase(), value) {
-                // Some drivers always send the machine's zone. They are told that it is UTC, and read offsets anyway.
-                Err(_) if name.eq_ignore_ascii_case("timezone") => {}
+                // Some drivers always send the machine's zone. They are told that it is UTC, and read offsets anyway. Only
+                // what depends on the zone is refused.
+                Err(error)
+                    if error.code == sqlstate::FEATURE_NOT_SUPPORTED && name.eq_ignore_ascii_case("timezone") =>
+                {
+                    settings.others.insert(LOGIN_TIME_ZONE.into(), value.clone());
+                    settings.note_change(LOGIN_TIME_ZONE);
+                }
                 result => result?,
             }
         }
@@ -131,6 +137,12 @@ impl Settings {
             "extra_float_digits" if value.trim().parse::<i32>().is_ok_and(|digits| digits < 1) => {
                 return Err(SqlError::unsupported("extra_float_digits below 1", "Use round()."));
             }
+            "timezone" => {
+                self.set_other(name, value)?;
+                self.others.remove(LOGIN_TIME_ZONE);
+                self.note_change(LOGIN_TIME_ZONE);
+            }
+            "lock_timeout" => self.set_other(name, &show_duration(parse_duration(name, value)?))?,
             "check_function_bodies" => self.set_other(name, &show_bool(parse_bool(name, value)?))?,
             RESTORING | TEXT_KEYS_NAME_OWNERS | TRUST_EXISTING_ROWS | USE_UNACCEPTED_ROWS => {
                 let value = given.map(|value| parse_bool(name, value)).transpose()?;
@@ -144,6 +156,10 @@ impl Settings {
             self.note_change(name);
         }
         Ok(())
+    }
+
+    pub fn login_time_zone(&self) -> Option<&str> {
+        changed(self.changed.as_deref(), LOGIN_TIME_ZONE)
     }
 
     /// None is the default.
@@ -167,6 +183,11 @@ impl Settings {
     /// Gives a setting the value that it has in `initial`.
     pub fn reset(&mut self, name: &str, initial: &Self) -> Result<()> {
         match initial.show(name) {
+            _ if let Some(zone) = initial.others.get(LOGIN_TIME_ZONE).filter(|_| name == "timezone") => {
+                self.others.insert(LOGIN_TIME_ZONE.into(), zone.clone());
+                self.note_change(LOGIN_TIME_ZONE);
+                Ok(())
+            }
             Some(value) => self.set(name, &value),
             None => self.set(name, ""),
         }

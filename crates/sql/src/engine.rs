@@ -191,7 +191,7 @@ impl Engine {
         while let Some(callee) = reached.get(routines.len()) {
             let routine = self.routine(callee, access)?;
             unit.dependencies.extend_from_slice(&routine.unit.dependencies);
-            unit.shows_intervals |= routine.unit.shows_intervals;
+            unit.assumes.add(routine.unit.assumes);
             unit.writes |= routine.unit.writes;
             unit.draws |= routine.unit.draws;
             unit.locks_rows |= routine.unit.locks_rows;
@@ -214,7 +214,7 @@ impl Engine {
             description,
             action,
             frame_slots,
-            shows_intervals: unit.shows_intervals,
+            assumes: unit.assumes,
             links,
             routines,
             dependencies,

@@ -44,6 +44,9 @@ pub const RESTORING: &str = "tidemark.restoring";
 /// While it is on, an administrator may write, and so mend, the rows of a lost site that have yet to be accepted.
 pub const USE_UNACCEPTED_ROWS: &str = "tidemark.use_unaccepted_rows";
 
+/// Among a session's changed settings: a zone other than UTC that its driver has sent at login. SET cannot name it.
+pub const LOGIN_TIME_ZONE: &str = "TimeZone at login";
+
 const ISOLATION: Kind = Kind::OneOf(&["serializable", "repeatable read", "read committed", "read uncommitted"]);
 const ON: Kind = Kind::OneOf(&["on", "true", "yes", "1"]);
 const OFF: Kind = Kind::OneOf(&["off", "false", "no", "0"]);
@@ -208,6 +211,12 @@ pub fn show_duration(duration: Duration) -> String {
     let milliseconds = duration.as_millis();
     let unit = UNITS.iter().find(|(_, size)| milliseconds > 0 && milliseconds.is_multiple_of(*size));
     unit.map_or_else(|| "0".into(), |(unit, size)| format!("{}{unit}", milliseconds / size))
+}
+
+/// For what depends on the time zone, in a session with a [`LOGIN_TIME_ZONE`].
+pub fn needs_utc(zone: &str) -> SqlError {
+    let hint = "Write an offset or AT TIME ZONE. Or SET TIME ZONE 'UTC', if local times are to be those of UTC.";
+    SqlError::unsupported(format_args!("a local time in the time zone \"{zone}\", which was given at login,"), hint)
 }
 
 pub fn unrecognized(name: &str) -> SqlError {

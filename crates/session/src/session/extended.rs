@@ -85,6 +85,9 @@ impl<H: Host> Session<H> {
         }
         let sent_as = formats(&bind.parameter_format_codes, supplied, "parameter")?;
         let sent = SentParameters { prepared: prepared.clone(), formats: sent_as, data: bind.parameters };
+        if let Some(zone) = self.settings.login_time_zone().filter(|_| sent.has_local_time()) {
+            return Err(tidemark_sql::setting::needs_utc(zone));
+        }
         let values = match sent.read_briefly().transpose() {
             Some(values) => values,
             None => Box::pin(self.read_in_background(sent)).await,

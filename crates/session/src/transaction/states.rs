@@ -348,6 +348,13 @@ impl Drawing {
         Some((*index, shortfall.lock?))
     }
 
+    /// The `lock_timeout` that the call with this index was sent under.
+    pub fn lock_timeout(&self, index: usize) -> Option<std::time::Duration> {
+        use tidemark_sql::setting::{changed, parse_duration};
+        let settings = self.execution.transaction.program.calls.get(index)?.settings.as_deref();
+        parse_duration("lock_timeout", changed(settings, "lock_timeout")?).ok()
+    }
+
     pub fn resume_after_lock(mut self, call: LockCall, result: LockResult, held: (Option<u64>, Vec<Lock>)) -> State {
         let transaction = &mut self.execution.transaction;
         self.shortfalls.truncate(1);

@@ -224,6 +224,7 @@ impl Compiler<'_> {
             }
             of => (of, of),
         };
+        self.unit.assumes.utc |= of == Type::Timestamptz;
         if arguments.len() == 2 {
             arguments.push(Typed::constant(1, Type::Int4));
         }

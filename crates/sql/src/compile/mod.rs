@@ -15,6 +15,7 @@
 
 mod aggregate;
 mod arbiter;
+mod assumptions;
 mod call;
 mod combination;
 mod copies;
@@ -169,7 +170,11 @@ pub fn compile_statement(text: &str, declared: &[Type], access: &mut dyn Access)
         Statement::Data(data) => {
             let (plan, columns) = compiler.data(&data, &[])?;
             match data {
-                tree::Data::Insert(insert) if insert.rows == InsertRows::Parameters => (Action::Copy(plan), None),
+                tree::Data::Insert(insert) if insert.rows == InsertRows::Parameters => {
+                    let is_moment = |&(_, of): &(Slot, Type)| of.element().unwrap_or(of) == Type::Timestamptz;
+                    compiler.unit.assumes.utc |= compiler.parameters.iter().any(is_moment);
+                    (Action::Copy(plan), None)
+                }
                 _ => (Action::Data(plan), columns),
             }
         }
@@ -329,7 +334,7 @@ impl<'run> Compiler<'run> {
     /// None if there is no such cast in this context.
     fn cast(&mut self, typed: Typed, to: Type, context: CastContext) -> Result<Option<Expr>> {
         let Some(cast) = Cast::resolve(typed.of, to, context) else { return Ok(None) };
-        self.note_shown(&[typed.of], to);
+        self.note_cast(&typed, to);
         let needs_lookup = typed.of != to;
         // An integer compares alike in every type. See `builtin` for where its type matters.
         if typed.of != to && context != CastContext::Explicit && !typed.of.is_integer() {
@@ -356,13 +361,6 @@ impl<'run> Compiler<'run> {
             (_, expr) => self.fold(Expr::Cast(cast, Box::new(expr)))?,
         };
         Ok(Some(if needs_lookup { looked_up(expr, to) } else { expr }))
-    }
-
-    /// Notes that a value of type `result` is made from values of these `types`.
-    fn note_shown(&mut self, types: &[Type], result: Type) {
-        let scalar = |of: Type| of.element().unwrap_or(of);
-        let is_text = matches!(scalar(result), Type::Text | Type::Varchar | Type::Bpchar | Type::Json | Type::Jsonb);
-        self.unit.shows_intervals |= is_text && types.iter().any(|&of| scalar(of) == Type::Interval);
     }
 
     /// A cast that resolution has already found to exist, or that exists between any two types.

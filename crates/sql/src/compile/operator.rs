@@ -23,15 +23,13 @@ impl Compiler<'_> {
 
     pub fn builtin(&mut self, name: &str, function: Function, arguments: Vec<Typed>) -> Result<Typed> {
         self.volatile_calls += usize::from(function.volatility == Volatility::Volatile);
-        if name != "to_char" {
-            self.note_shown(&function.arguments, function.result);
-        }
         for (argument, &to) in arguments.iter().zip(function.arguments.iter()) {
             if argument.of.is_integer() && !to.is_integer() {
                 self.bind(|| Binding::Conversion(argument.of, to));
             }
         }
         let (arguments, of) = (self.convert_all(arguments, &function.arguments)?, function.result);
+        self.note_call(name, &arguments, &function.arguments, of);
         Ok(Typed::new(
             self.fold(simplified(Expr::Builtin(Box::new(Builtin { name: name.to_owned(), function, arguments }))))?,
             of,

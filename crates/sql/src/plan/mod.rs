@@ -13,6 +13,8 @@ mod write;
 
 use std::sync::Arc;
 
+use tidemark_value::ChangedSettings;
+
 pub use expr::{Builtin, Comparison, Expr, Intrinsic, Operation, Subquery, SubqueryKind};
 pub use query::{
     AggregateCall, Bound, Branch, Choice, Combination, Expansion, FullJoin, Generator, Grouping, Hashing, Input,
@@ -24,7 +26,9 @@ pub use window::{WindowCall, WindowFunction, WindowPass, Windows};
 pub use write::{Arbiters, Change, Conflict, Insert, JoinedWrite, Write, WriteKind};
 
 use crate::catalog::Dependency;
+use crate::error::{Checked, unsupported};
 use crate::role::{Requirement, RoleStatement};
+use crate::setting::{LOGIN_TIME_ZONE, changed, needs_utc};
 use crate::syntax::schema_tree::Schema;
 use crate::{Description, Tag};
 
@@ -35,8 +39,7 @@ pub struct Plan {
     pub description: Arc<Description>,
     pub action: Action,
     pub frame_slots: usize,
-    /// See [`Unit::shows_intervals`].
-    pub shows_intervals: bool,
+    pub assumes: Assumptions,
     /// For each of the statement's callees, its index in `routines`.
     pub links: Vec<usize>,
     /// Each with its own links.
@@ -113,12 +116,35 @@ pub struct Unit {
     pub locks_rows: bool,
     pub calls_advisory_locks: bool,
     pub reads_system_tables: bool,
-    /// Whether it turns an interval into text or JSON, which it can do only in the default `IntervalStyle`.
-    pub shows_intervals: bool,
+    pub assumes: Assumptions,
     /// Whether it calls `nextval`, and the sequences that it names.
     pub draws: bool,
     pub sequences: Vec<String>,
     pub bytes: usize,
+}
+
+/// The settings at whose defaults alone a statement gives the right result.
+#[derive(Clone, Copy, Default)]
+pub struct Assumptions {
+    pub utc: bool,
+    pub interval_style: bool,
+}
+
+impl Assumptions {
+    pub fn add(&mut self, other: Self) {
+        self.utc |= other.utc;
+        self.interval_style |= other.interval_style;
+    }
+
+    /// Fails unless they hold for a session with these `settings`.
+    #[inline]
+    pub fn check(self, settings: Option<&ChangedSettings>) -> Checked<()> {
+        if self.interval_style && changed(settings, "intervalstyle").is_some() {
+            let hint = "Select the interval itself, use to_char, or SET LOCAL IntervalStyle = postgres.";
+            return Err(unsupported("an interval as text or JSON in this IntervalStyle", hint));
+        }
+        self.utc.then(|| changed(settings, LOGIN_TIME_ZONE)).flatten().map_or(Ok(()), |zone| Err(needs_utc(zone)))
+    }
 }
 
 /// A function, by its name and its place among those of that name.

@@ -135,10 +135,7 @@ pub fn run(
     context: &mut Context,
     access: &mut dyn Access,
 ) -> Result<Answer> {
-    if plan.shows_intervals && crate::setting::changed(context.session.settings.as_deref(), "intervalstyle").is_some() {
-        let hint = "Select the interval itself, use to_char, or SET LOCAL IntervalStyle = postgres.";
-        return Err(unsupported("an interval as text or JSON in this IntervalStyle", hint).into());
-    }
+    plan.assumes.check(context.session.settings.as_deref())?;
     let memory = Cell::new(0);
     let mut machine = Machine::new(plan, context, access, &memory);
     (machine.founder, machine.engine, machine.draws, machine.rows_left) =
@@ -206,7 +203,7 @@ fn bare_plan(frame_slots: usize) -> Plan {
         description,
         action,
         frame_slots,
-        shows_intervals: false,
+        assumes: Default::default(),
         links: vec![],
         routines: vec![],
         dependencies: vec![],

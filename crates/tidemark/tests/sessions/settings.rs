@@ -32,3 +32,44 @@ fn a_cursor_draws_no_values_for_rows_that_may_never_be_fetched() {
     let replies = wire.query("BEGIN; DECLARE k CURSOR FOR SELECT nextval('s') FROM stock; FETCH 1 FROM k").replies();
     assert!(replies.contains("!0A000"), "{replies}");
 }
+
+#[test]
+fn what_depends_on_the_time_zone_of_a_login_is_refused() {
+    let (cluster, mut utc, _) = start();
+    utc.check("CREATE TABLE events (at timestamptz)", "CREATE TABLE; idle");
+    let (mut wire, _) = Wire::log_in(&cluster.dsn("A"), &[("TimeZone", "Asia/Singapore")]);
+    wire.check(
+        "INSERT INTO events VALUES ('2027-03-01 08:00+08'), (NULL), (now() + interval '1 hour')",
+        "INSERT 0 3; idle",
+    );
+    assert_eq!(
+        wire.value("SELECT extract(epoch FROM '2027-03-01 08:00'::timestamp AT TIME ZONE 'Asia/Singapore')::bigint"),
+        "1803859200"
+    );
+    let local = [
+        "INSERT INTO events VALUES ('2027-03-01 08:00')",
+        "INSERT INTO events VALUES ('2027-03-01 08:00'::timestamp)",
+        "DELETE FROM events WHERE at::date = '2020-01-01'",
+        "UPDATE events SET at = date_trunc('day', at)",
+        "DELETE FROM events WHERE current_date < '2020-01-01'",
+    ];
+    local.iter().for_each(|sql| wire.check(sql, "!0A000; idle"));
+    for (value, replies) in
+        [("2027-03-01 08:00", "parsed; !0A000; idle"), ("2027-03-01 08:00+08", "parsed; bound; INSERT 0 1; idle")]
+    {
+        wire.parse("", "INSERT INTO events VALUES ($1)").bind("", "", &[value], false).execute("", 0);
+        wire.check_sync(replies);
+    }
+    wire.check("SET TIME ZONE 'UTC'", "SET; idle");
+    wire.check(local[0], "INSERT 0 1; idle");
+    wire.check("RESET TimeZone", "RESET; idle");
+    wire.check(local[0], "!0A000; idle");
+}
+
+#[test]
+fn lock_timeout_ends_the_wait_for_an_advisory_lock() {
+    let (_cluster, mut holder, mut wire) = start();
+    assert_eq!(holder.value("SELECT pg_try_advisory_lock(6)"), "t");
+    wire.check("SET lock_timeout = '50ms'; SET statement_timeout = '60s'", "SET; SET; idle");
+    wire.check("DO 'BEGIN PERFORM pg_advisory_lock(6); END'", "!55P03; idle");
+}

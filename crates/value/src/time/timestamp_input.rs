@@ -46,11 +46,22 @@ impl Timestamp {
         }
     }
 
+    /// Whether `input` is a time with no offset, and so depends on the time zone that it is read in.
+    pub fn is_local_time(input: &str) -> bool {
+        Fields::read(&trim(input).to_ascii_lowercase()).is_some_and(|fields| !fields.has_zone)
+    }
+
     /// `make_timestamptz`. A negative year is BC.
     pub(crate) fn make([year, month, day, hours, minutes]: [i64; 5], seconds: f64) -> Result<Self> {
         let overflow = |message| SqlError::new(sqlstate::DATETIME_FIELD_OVERFLOW, message);
         let clock = (hours, minutes, if seconds <= 60.0 { (seconds * 1e6).round_ties_even() as i64 } else { -1 });
-        let fields = Fields { date: [year.abs(), month, day], before_common_era: year < 0, clock, offset: None };
+        let fields = Fields {
+            date: [year.abs(), month, day],
+            before_common_era: year < 0,
+            clock,
+            offset: None,
+            has_zone: false,
+        };
         let date = fields
             .date()
             .ok_or_else(|| overflow(format!("date field value out of range: {year}-{month:02}-{day:02}")))?;
@@ -99,6 +110,7 @@ struct Fields {
     clock: (i64, i64, i64),
     /// In microseconds east; `None` if out of range.
     offset: Option<i64>,
+    has_zone: bool,
 }
 
 impl Fields {
@@ -127,6 +139,7 @@ impl Fields {
             before_common_era,
             clock: if clock.is_empty() { (0, 0, 0) } else { read_clock(clock)? },
             offset,
+            has_zone: !trim(zone).is_empty(),
         })
     }
 

@@ -1,0 +1,58 @@
+//! Notes which settings a statement's result depends on, among those that have only one implementation.
+//!
+//! Values are always computed in UTC, and intervals become text in the default style. A session may have other values for both,
+//! which is harmless for most statements. The rest are refused when they are run, since plans are shared between sessions.
+
+use tidemark_value::{Timestamp, Type, Value};
+
+use super::{Compiler, Typed};
+use crate::plan::Expr;
+
+/// The built-in functions that read or make a `timestamptz` by the calendar of the session's zone, and those that take none.
+const ON_CALENDAR: &str = "+ - age date date_part date_trunc extract make_timestamptz to_char";
+const ON_LOCAL_CLOCK: &str = "current_date localtime localtimestamp";
+
+impl Compiler<'_> {
+    pub fn note_cast(&mut self, typed: &Typed, to: Type) {
+        self.note_shown(&[typed.of], to);
+        let (from, is_scalar, to) = (scalar(typed.of), to.element().is_none(), scalar(to));
+        self.unit.assumes.utc |= match typed.expr.as_constant() {
+            _ if from == to || from != Type::Timestamptz && to != Type::Timestamptz => false,
+            Some(Value::Null) => false,
+            Some(Value::Text(literal)) if is_scalar => Timestamp::is_local_time(literal),
+            // The session looks at a parameter when it reads it.
+            None if from == Type::Unknown => false,
+            _ => true,
+        };
+    }
+
+    pub fn note_call(&mut self, name: &str, arguments: &[Expr], types: &[Type], result: Type) {
+        if name != "to_char" {
+            self.note_shown(types, result);
+        }
+        let is_among = |names: &str| names.split(' ').any(|other| other == name);
+        let has_moment = types.contains(&Type::Timestamptz) || result == Type::Timestamptz;
+        let is_fixed_span = |argument: &Expr| matches!(argument.as_constant(), Some(Value::Interval(span)) if span.months == 0 && span.days == 0);
+        self.unit.assumes.utc |= match (name, arguments) {
+            ("+" | "-", _) if !types.contains(&Type::Interval) || arguments.iter().any(is_fixed_span) => false,
+            ("date_part" | "extract", [Expr::Constant(Value::Text(field)), _])
+                if field.eq_ignore_ascii_case("epoch") =>
+            {
+                false
+            }
+            ("date_trunc", [_, _, _zone]) => false,
+            ("to_timestamp", [_, _]) | ("age", [_]) => true,
+            _ => is_among(ON_LOCAL_CLOCK) || has_moment && (is_among(ON_CALENDAR) || result == Type::Text),
+        };
+    }
+
+    /// For a value of type `result` that is made from values of these `types`.
+    pub fn note_shown(&mut self, types: &[Type], result: Type) {
+        let is_text = matches!(scalar(result), Type::Text | Type::Varchar | Type::Bpchar | Type::Json | Type::Jsonb);
+        self.unit.assumes.interval_style |= is_text && types.iter().any(|&of| scalar(of) == Type::Interval);
+    }
+}
+
+fn scalar(of: Type) -> Type {
+    of.element().unwrap_or(of)
+}
