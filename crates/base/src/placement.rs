@@ -107,8 +107,8 @@ pub struct Placement {
     owners_by_name: Vec<OwnerId>,
     /// The tables that the file names.
     tables: BTreeMap<String, LayoutId>,
-    /// Their layouts, rising.
-    layouts: Vec<LayoutId>,
+    /// The same by layout.
+    layouts: BTreeMap<LayoutId, String>,
 }
 
 /// What one site holds, for all the tables of each layout.
@@ -162,7 +162,8 @@ impl Placement {
         spec.ids.assign(names, &tables);
         let tables: BTreeMap<_, _> =
             tables.iter().map(|name| (name.clone(), LayoutId(spec.ids.tables[name]))).collect();
-        let layouts: BTreeSet<_> = tables.values().copied().filter(|&layout| layout > LayoutId::PRIVATE).collect();
+        let named = tables.iter().filter(|(_, layout)| **layout > LayoutId::PRIVATE);
+        let layouts: BTreeMap<_, _> = named.map(|(name, &layout)| (layout, name.clone())).collect();
         assert_eq!(layouts.len(), tables.len(), "each table has an id of its own");
 
         let ids: Vec<_> = spec.sites.iter().map(|(name, _)| SiteId(spec.ids.owners[name])).collect();
@@ -232,7 +233,7 @@ impl Placement {
             change: Default::default(),
         };
         let sites = holdings.into_iter().enumerate().map(site).collect();
-        Self { sites, owners, owners_by_name, tables, layouts: layouts.into_iter().collect(), lineage, spec }
+        Self { sites, owners, owners_by_name, tables, layouts, lineage, spec }
     }
 
     pub fn lineage(&self) -> &Lineage {
@@ -376,7 +377,7 @@ impl Placement {
 
     /// The table that has this layout, if the cluster file names one.
     pub fn layout_name(&self, layout: LayoutId) -> Option<&str> {
-        self.tables.iter().find(|(_, id)| **id == layout).map(|(name, _)| name.as_str())
+        self.layouts.get(&layout).map(String::as_str)
     }
 
     pub fn holding(&self, site: SiteId, fragment: Fragment) -> Option<&Holding> {
@@ -393,7 +394,7 @@ impl Placement {
     pub fn holds_the_same(&self, other: &Self, site: SiteId) -> bool {
         // A layout that only one of the two names is held in the other like those that it does not name.
         let is_within = |one: &Self, other: &Self| {
-            let layouts = BTreeSet::from_iter(other.layouts.iter().chain(&[LayoutId::PRIVATE, LayoutId::HOME]));
+            let layouts = BTreeSet::from_iter(other.layouts.keys().chain(&[LayoutId::PRIVATE, LayoutId::HOME]));
             let fragments = layouts.into_iter().flat_map(|&layout| {
                 one.owners().map(move |owner| Fragment { table: TableId { layout, serial: 0 }, owner })
             });
@@ -420,7 +421,7 @@ impl Placement {
     /// Where [`Holdings`] have `fragment`.
     fn key_of(&self, fragment: Fragment) -> (LayoutId, OwnerId) {
         let layout = fragment.table.layout;
-        let is_listed = layout <= LayoutId::PRIVATE || self.layouts.binary_search(&layout).is_ok();
+        let is_listed = layout <= LayoutId::PRIVATE || self.layouts.contains_key(&layout);
         (if is_listed { layout } else { layout.unless_named() }, fragment.owner)
     }
 }

@@ -1,7 +1,8 @@
 //! What all the parts of a node go by. It is replaced as a whole, and only when the site adopts a step of a change of
 //! placement.
 
-use std::sync::Arc;
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex};
 
 use tidemark_base::{
     Executor, Fragment, Holding, MemoryPool, NodeId, PerWorkload, Placement, PlacementSpec, Plan, Rank, SiteId, Stage,
@@ -20,6 +21,8 @@ pub(crate) struct Context {
     pub change: Option<(Arc<Change>, Step)>,
     /// From the cluster file that this node was started with.
     configured: Arc<Plan>,
+    /// Shared by all the contexts of a node.
+    stage_plans: Arc<Mutex<Option<StagePlans>>>,
     pub site: SiteId,
     pub tuning: Tuning,
     pub executor: Arc<dyn Executor>,
@@ -27,6 +30,15 @@ pub(crate) struct Context {
     pub notary: Option<(NodeId, Arc<dyn Notary>)>,
     /// The memory of large statements, from when they start until what they wrote is in the store.
     pub memory: PerWorkload<Arc<MemoryPool>>,
+}
+
+/// The plans of an unfinished change, as far as they have been needed. A large one takes so long to work out that the other
+/// sites take this one for silent, and fall back a stage. If that step cost as much again, the change would never end.
+struct StagePlans {
+    change: Arc<Change>,
+    old: Arc<Plan>,
+    new: Arc<Plan>,
+    mixed: BTreeMap<Stage, Arc<Plan>>,
 }
 
 impl Context {
@@ -37,6 +49,7 @@ impl Context {
             configured: plan.clone(),
             plan,
             change: None,
+            stage_plans: Arc::default(),
             site,
             tuning,
             executor,
@@ -59,13 +72,23 @@ impl Context {
     pub fn at_step(&self, step: Step, change: Option<Arc<Change>>) -> Arc<Self> {
         let known = || self.change.as_ref().expect("a change comes with the first of its steps").0.clone();
         let change = change.unwrap_or_else(known);
+        let mut cached = self.stage_plans.lock().expect("a panic ends the process");
+        cached.take_if(|it| (&it.change.old, &it.change.new) != (&change.old, &change.new));
         let (plan, base_plan) = if step.stage == Stage::Settled {
-            let plan = self.prefer_configured(change.new.to_plan());
+            let plan =
+                self.prefer_configured(cached.take().map_or_else(|| Arc::new(change.new.to_plan()), |it| it.new));
             (plan.clone(), plan)
         } else {
-            let (old, new) = (change.old.to_plan(), change.new.to_plan());
-            let mixed = Arc::new(Plan::between(&old, &new, step.stage));
-            (mixed, Arc::new(if step.stage == Stage::Switch { new } else { old }))
+            let StagePlans { old, new, mixed, .. } = cached.get_or_insert_with(|| StagePlans {
+                change: change.clone(),
+                old: Arc::new(change.old.to_plan()),
+                new: Arc::new(change.new.to_plan()),
+                mixed: BTreeMap::new(),
+            });
+            // The stages up to the fill have one placement.
+            let stage = step.stage.max(Stage::Fill);
+            let mixed = mixed.entry(stage).or_insert_with(|| Arc::new(Plan::between(old, new, stage)));
+            (mixed.clone(), if stage == Stage::Switch { new.clone() } else { old.clone() })
         };
         Arc::new(Self { plan, base_plan, change: Some((change, step)), ..self.clone() })
     }
@@ -80,9 +103,12 @@ impl Context {
 
     /// Only the placement bears on safety. So a node whose file has the placement in force takes all else from the file,
     /// and an operator can still change a setting by restarting with it.
-    fn prefer_configured(&self, settled: Plan) -> Arc<Plan> {
+    fn prefer_configured(&self, settled: Arc<Plan>) -> Arc<Plan> {
         let is_same = settled.placement.spec() == self.configured.placement.spec();
-        Arc::new(if is_same { Plan { placement: settled.placement, ..Plan::clone(&self.configured) } } else { settled })
+        if !is_same {
+            return settled;
+        }
+        Arc::new(Plan { placement: Arc::unwrap_or_clone(settled).placement, ..Plan::clone(&self.configured) })
     }
 
     pub fn placement(&self) -> &Placement {

@@ -85,10 +85,10 @@ impl Placement {
         let mut mixed = current.clone();
         mixed.lineage = new.lineage.clone();
         mixed.tables.extend(other.tables.clone());
-        mixed.layouts = BTreeSet::from_iter(mixed.tables.values().copied()).into_iter().collect();
+        mixed.layouts.extend(other.layouts.clone());
         mixed.add_names_of(new);
 
-        let layouts = mixed.layouts.clone();
+        let layouts = Vec::from_iter(mixed.layouts.keys().copied());
         let spelled_out = |placement: &Self| -> Vec<_> {
             mixed.sites.iter().map(|site| placement.holdings_spelled_out(site.id, &layouts)).collect()
         };
@@ -210,7 +210,7 @@ impl Placement {
             return Holdings::new();
         }
         let mut holdings = self.site(site).holdings.clone();
-        for &layout in layouts.iter().filter(|layout| !self.layouts.contains(layout)) {
+        for &layout in layouts.iter().filter(|layout| !self.layouts.contains_key(layout)) {
             let alike = self.site(site).holdings.iter().filter(|(key, _)| key.0 == layout.unless_named());
             holdings.extend(alike.map(|(&(_, owner), holding)| ((layout, owner), holding.clone())));
         }

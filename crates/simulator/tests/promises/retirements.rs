@@ -6,7 +6,7 @@ use tidemark_base::{Loss, Placement, PlacementSpec, Plan, SiteId, Stage, StreamE
 use tidemark_plan::{Retirement, RetirementStep};
 use tidemark_simulator::{Fault, Mix, Op, Simulation, Violation};
 
-use crate::cluster::{LOW, MIDDLE, Script, TOP, Words, keys, members, millis, plan, start_with};
+use crate::cluster::{LOW, MIDDLE, Script, TOP, Words, everyone_but, keys, members, millis, plan, start_with};
 
 const BEFORE_SETTLED: [Stage; 5] = [Stage::Announce, Stage::Clear, Stage::Fill, Stage::Fence, Stage::Switch];
 
@@ -152,4 +152,43 @@ fn a_coordinator_that_is_lost_at_the_switch_can_be_retired_from_another_site() -
     cluster.run_for(millis(1000))?;
     assert_eq!(keys(&cluster.scan(members(MIDDLE)[0], slots)), [1, 2]);
     Ok(())
+}
+
+#[test]
+fn a_site_that_others_follow_can_be_retired_at_the_switch_though_none_may_be_left_behind() -> Script {
+    let mut old = plan();
+    old.settings.leave_behind = false;
+    let mut cluster = start_with(Mix::quiet(old.clone()))?;
+    let new = with_one_more_copy(&old);
+    cluster.change_plan(TOP, &new);
+    assert!(cluster.run_until(millis(20_000), |it| it.stage_at(TOP) == Some((1, Stage::Switch)))?);
+    lose(&mut cluster, MIDDLE)?;
+    let last = Placement::new(new.placement.spec().handed_over("MIDDLE", "TOP").without("MIDDLE"));
+    let retirement = Retirement { site: "MIDDLE".into(), heir: "TOP".into(), last: new.with_placement(last, &new) };
+    retire(&mut cluster, &retirement, &new, TOP)?;
+    cluster.commit(members(TOP)[0], cluster.place("berths", "MIDDLE"), 1).map(drop)
+}
+
+#[test]
+fn a_change_ends_although_a_site_falls_silent_at_every_fence() -> Script {
+    let mut cluster = start_with(Mix::quiet(plan()))?;
+    cluster.change_plan(TOP, &with_one_more_copy(&plan()));
+    for _ in 0..10 {
+        assert!(cluster.run_until(millis(20_000), |it| it.stage_at(TOP) >= Some((1, Stage::Fence)))?);
+        if cluster.stage_at(TOP) > Some((1, Stage::Fence)) {
+            return Ok(());
+        }
+        // As a site does that has a large placement to work out.
+        cluster.separate(members(LOW), everyone_but(LOW))?;
+        cluster.run_for(millis(1000))?;
+        cluster.heal()?;
+        assert!(cluster.run_until(millis(20_000), |it| it.stage_at(TOP) != Some((1, Stage::Fence)))?);
+    }
+    panic!("the change keeps falling back");
+}
+
+fn with_one_more_copy(old: &Plan) -> Plan {
+    let mut spec = PlacementSpec { number: 1, ..old.placement.spec().clone() };
+    spec.copies.insert("slots".into(), [("LOW".into(), ["TOP".into(), "MIDDLE".into()].into())].into());
+    Plan { placement: Placement::new(spec), ..old.clone() }
 }

@@ -78,7 +78,10 @@ impl Adopter {
             None => change.is_removal() && is_in_force(&change.new),
         };
         let follows_on = is_new_site || is_in_force(&change.old) || repeats_removal();
-        let has_this_site = || change.new.to_plan().placement.has_site(context.site);
+        let has_this_site = || {
+            let id_of = |(name, _): &(String, u8)| new.ids.owners.get(name);
+            new.sites.iter().filter_map(id_of).any(|&id| id == context.site.0)
+        };
         if is_first_step && follows_on && change.is_well_formed() && has_this_site() {
             self.offer = Some((step, Some(change)));
         }
@@ -123,6 +126,11 @@ impl Adopter {
             // A large update from before the change would put its rows back after they had been cleared.
             is_past && (step.stage != Stage::Clear || state.installs.oldest() > Position::end_of(step.after))
         })
+    }
+
+    /// The site that the waiting step removes as lost.
+    pub fn site_being_lost(&self) -> Option<SiteId> {
+        Some(self.offer.as_ref()?.1.as_ref()?.new.placement.loss.as_ref()?.site)
     }
 
     pub fn is_waiting(&self) -> bool {

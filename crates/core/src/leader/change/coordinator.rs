@@ -18,11 +18,16 @@ use crate::leader::host::Host;
 /// Plans can be large, so they are not sent again at every heartbeat.
 const RESEND_INTERVAL: Duration = Duration::from_secs(1);
 
+/// How many periods of silence a change that keeps falling back may come to wait at `Fence`.
+const SILENCES_BORNE_MAX: u32 = 10;
+
 #[derive(Default)]
 pub(in crate::leader) struct Coordinator {
     reports: BTreeMap<SiteId, PlacementReport>,
     /// The step whose change was last sent to each site, and when.
     sent: BTreeMap<SiteId, (Step, Moment)>,
+    /// The step that was polled last, and since when.
+    polled: Option<(Step, Moment)>,
 }
 
 pub(in crate::leader) enum Verdict {
@@ -71,6 +76,11 @@ impl Coordinator {
             }
         }
         let limit = clock_limit(host);
+        // A site may be silent only because the step itself keeps it busy. So each try at `Fence` waits longer than the last.
+        self.polled.take_if(|(polled, _)| *polled != step);
+        let (_, since) = *self.polled.get_or_insert((step, now));
+        let fall_backs = step.serial.saturating_sub(Stage::Fence as u32) / 2;
+        let has_waited = now.since(since) >= context.tuning.silence * fall_backs.min(SILENCES_BORNE_MAX);
         let clocks: Option<Vec<_>> =
             context.placement().sites().map(|site| self.ready_at(site, step).filter(|&clock| clock <= limit)).collect();
         let issue = |stage, after| Some(Verdict::Issue(Step { serial: step.serial + 1, stage, after, ..step }));
@@ -80,7 +90,7 @@ impl Coordinator {
             // Neither needs a later tick. Across the switch no site may wait for one, since clocks then wait for each other.
             (Some(_), Some(next @ (Stage::Fill | Stage::Switch))) => issue(next, step.after),
             (Some(latest), Some(next)) => issue(next, step.after.max(latest)),
-            (None, Some(Stage::Switch)) if is_hindered => issue(Stage::Fill, step.after),
+            (None, Some(Stage::Switch)) if is_hindered && has_waited => issue(Stage::Fill, step.after),
             (None, _) => None,
         }
     }
