@@ -8,4 +8,4 @@
 
 **Test.** `an_heir_that_has_been_filled_keeps_the_rows_of_a_site_that_is_then_lost` and `an_heirs_copy_that_is_ahead_of_the_stream_is_not_called_whole` in `crates/simulator/tests/promises/retirements.rs`.
 
-**Cost.** New fields in the site's state and in `StreamEnd`. The rows of a fill that had not ended are still dropped; `retire` names them as lost, and `--backup` can replace them.
+**Cost.** New fields in the site's state and in `StreamEnd`. The rows of a fill that had not ended are still dropped; `retire` names them as lost, and `--backup` can replace them. A copy that an unfinished `apply` has filled is not kept in this way: undoing that change drops it, and says so if its source is away.

@@ -135,3 +135,16 @@ fn a_group_gets_other_members_and_a_table_that_had_no_copies_gets_some() {
     assert!(cluster.try_sql("A", "INSERT INTO others VALUES ('G', 3, '')").is_err());
     cluster.run("check");
 }
+
+#[test]
+fn an_undo_tells_of_the_copies_that_it_drops_of_a_site_that_is_away() {
+    let cluster = Cluster::start(&chain().replace("A = 3", "A = 1"), NOTES);
+    cluster.run("fault kill C");
+    cluster.write("next.toml", &THREE_SITES.replace("A = 3", "A = 1"));
+    let begin_and_look = || {
+        cluster.report("apply next.toml --timeout 2");
+        cluster.report("apply cluster.toml --dry-run")
+    };
+    let shown = eventually(begin_and_look, |shown| shown.contains("Undo change"));
+    assert!(shown.contains("Drop the new copies of the rows of C, which is away."), "{shown}");
+}

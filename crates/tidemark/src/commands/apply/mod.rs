@@ -15,6 +15,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
+use tidemark_base::{Placement, Stage};
 
 use self::standing::Standing;
 use self::target::Target;
@@ -85,6 +86,13 @@ fn describe(standing: &Standing, target: &Target) {
         None => {}
     }
     lines.iter().for_each(|line| say!("{line}"));
+    if target.is_new && standing.unfinished.as_ref().is_some_and(|change| change.stage < Stage::Switch) {
+        let filling = Placement::between(&standing.in_force.placement, &standing.aim.placement, Stage::Fill);
+        let sources = filling.sites().filter(|&site| filling.filled_by(site).next().is_some());
+        for site in sources.map(|site| filling.site_name(site)).filter(|&site| !standing.reached.contains(site)) {
+            say!("Drop the new copies of the rows of {site}, which is away. If it is lost, they may be the only ones.");
+        }
+    }
 }
 
 async fn carry_out(folder: &Folder, standing: &Standing, target: Target) -> anyhow::Result<()> {
