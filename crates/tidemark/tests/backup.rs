@@ -2,6 +2,8 @@
 
 #[path = "backup/exactness.rs"]
 mod exactness;
+#[path = "backup/migrations.rs"]
+mod migrations;
 #[path = "backup/round_trip.rs"]
 mod round_trip;
 mod support;

@@ -49,6 +49,8 @@ pub struct ConstraintParts {
     pub table: String,
     /// The table that a foreign key refers to.
     pub parent: Option<String>,
+    /// A foreign key's columns, each with the parent's that it refers to. They are quoted.
+    pub references: Vec<(String, String)>,
     /// The statement that drops it.
     pub drop: String,
     /// An index's name in the dump, and in errors about the length of its entries.
@@ -58,11 +60,14 @@ pub struct ConstraintParts {
 impl ConstraintParts {
     pub fn of(statement: &str) -> Option<Self> {
         let Statement::Schema(parsed) = parse_statement(statement).ok()? else { return None };
+        let mut references = Vec::new();
         let (table, name, parent) = match &parsed {
             Schema::CreateIndex { table, index, .. } => (table, index.name.clone()?, None),
             Schema::AlterTable { name: table, alterations, .. } => {
                 let Alteration::AddConstraints { constraints, .. } = alterations.first()? else { return None };
                 let key = constraints.foreign_keys.first();
+                let pairs = key.into_iter().flat_map(|key| key.columns.iter().zip(&key.parent_columns));
+                references.extend(pairs.map(|(own, parents)| (quoted(own), quoted(parents))));
                 let names = constraints.uniques.iter().map(|it| &it.name).chain(key.map(|it| &it.name));
                 let name = names.chain(constraints.primary_keys.iter().map(|(name, _)| name)).next()?;
                 (table, name.clone()?, key.map(|key| written_name(&catalog_name(&key.parent))))
@@ -75,7 +80,7 @@ impl ConstraintParts {
             Schema::CreateIndex { .. } => format!("DROP INDEX {}", written_name(&full_name)),
             _ => format!("ALTER TABLE {table} DROP CONSTRAINT {}", quoted(&name)),
         };
-        Some(Self { name, table, parent, drop, full_name })
+        Some(Self { name, table, parent, references, drop, full_name })
     }
 }
 

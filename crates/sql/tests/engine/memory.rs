@@ -191,6 +191,10 @@ impl Access for Memory {
         Ok(())
     }
 
+    fn may_see_verifiers(&self) -> bool {
+        true
+    }
+
     fn scratch(&mut self) -> &mut Scratch {
         &mut self.scratch
     }

@@ -24,3 +24,18 @@ fn every_table_can_be_read_whole_and_none_written() {
         assert_eq!(database.answer(&format!("DELETE FROM {name}")), "42501", "{name}");
     }
 }
+
+/// `tidemark backup` compares this digest between the sites.
+#[test]
+fn the_catalogs_digest_tells_a_table_from_one_that_was_made_anew_in_its_place() {
+    let make = "CREATE TABLE t (port text PRIMARY KEY)";
+    let mut database = Database::new(make);
+    let mut look = |change: &str| {
+        database.run(change).unwrap();
+        ["schema_dump", "schema_state WHERE kind = 'catalog'"]
+            .map(|from| database.answer(&format!("SELECT text FROM tidemark.{from}")))
+    };
+    let (first, same) = (look("SELECT 1"), look("INSERT INTO t VALUES ('SGSIN')"));
+    let anew = look(&format!("DROP TABLE t; {make}"));
+    assert!(first == same && first[0] == anew[0] && first[1] != anew[1], "{first:?} {anew:?}");
+}

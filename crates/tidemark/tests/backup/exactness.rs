@@ -176,3 +176,22 @@ fn a_lost_site_gets_back_rows_whose_parents_come_later_and_a_backup_says_what_is
     let said = cluster.run("backup second");
     assert!(said.contains("rows of B that may be INCOMPLETE"), "{said}");
 }
+
+#[test]
+fn an_older_backups_foreign_keys_protect_the_parents_that_other_owners_refer_to() {
+    let copies = ["by_port", "by_id"].map(|table| format!("[copies.{table}]\nA = ['B']\n")).concat();
+    let schema = "CREATE TABLE by_port (port text, id int, PRIMARY KEY (port, id)); INSERT INTO by_port VALUES ('A', 1);
+        CREATE TABLE by_id (id serial PRIMARY KEY, port text) WITH (tidemark.owner_column = 'port');
+        INSERT INTO by_id DEFAULT VALUES;
+        CREATE TABLE child (port text PRIMARY KEY, p text, id int REFERENCES by_id, FOREIGN KEY (p, id) REFERENCES by_port)";
+    let old = Cluster::start(&format!("{TWO_SITES}{copies}"), schema);
+    write_once(&old, "B", "INSERT INTO child VALUES ('B', 'A', 1)");
+    old.run("backup saved");
+    edit(&old.path("saved"), "manifest.json", "\"format\": 2", "\"format\": 1");
+    edit(&old.path("saved"), "manifest.json", "crossings", "unheard of");
+    let new = Cluster::start(TWO_SITES, "");
+    new.run(&format!("restore {}", old.path("saved").display()));
+    for table in ["by_port", "by_id"] {
+        assert_eq!(ask(&new, "A", &format!("DELETE FROM {table}")), "55T03");
+    }
+}

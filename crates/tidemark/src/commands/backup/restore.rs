@@ -16,7 +16,7 @@ use tokio::runtime::Runtime;
 
 use super::manifest::{Definition, Manifest, State, Table};
 use super::schema::{Destination, Rebuild};
-use super::{SCHEMA_QUERY, STATE_QUERY};
+use super::{SCHEMA_QUERY, STATE_QUERY, crossings};
 use crate::commands::load::{CannotResume, Format, Job, Loaded, Progress, send_file};
 use crate::local::FolderArgument;
 use crate::output::{note, say};
@@ -59,7 +59,8 @@ type Restore<'backup> = Rebuild<'backup, Cluster>;
 pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     let (shown, began) = (arguments.backup.display(), Instant::now());
     let verified = Manifest::verify(&arguments.backup);
-    let manifest = verified.with_context(|| format!("{shown} is damaged or unfinished, so nothing was restored"))?;
+    let mut manifest =
+        verified.with_context(|| format!("{shown} is damaged or unfinished, so nothing was restored"))?;
     if arguments.check {
         let unreadable = |table: &Table| Some(format!("table {}: {:#}", table.name, manifest.parts_of(table).err()?));
         let flaws =
@@ -75,6 +76,9 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     for owner in manifest.owners.iter().chain(manifest.tables.iter().flat_map(|table| &table.home)) {
         let exists = topology.owners().any(|known| known == owner);
         ensure!(exists, "the backup has rows of {owner}, which is no site or group here; add it to the cluster file");
+    }
+    if manifest.is_older() {
+        crossings::add_to(&mut manifest, &arguments.backup)?;
     }
     let progress_file = folder.endpoints_file().with_file_name("restore.progress");
     let mut first = Writer::new(endpoints.direct(&topology.admin_sites[0])?, 0);
