@@ -3,7 +3,9 @@
 use std::process::ExitCode;
 
 use clap::Parser;
-use tidemark_simulator::{Mix, run_reshaping_seed, run_retiring_seed, run_seed, run_seeds_with, with_trace};
+use tidemark_simulator::{
+    Mix, run_even_seed, run_reshaping_seed, run_retiring_seed, run_seed, run_seeds_with, with_trace,
+};
 
 /// Runs the core through seeded faults, and checks every answer.
 #[derive(Parser)]
@@ -29,6 +31,9 @@ struct Arguments {
     /// Give every seed a run in which a site is retired, and no other.
     #[arg(long, conflicts_with_all = ["sql", "reshape"])]
     retire: bool,
+    /// Give every seed a run in which each site has two nodes or four, and no other.
+    #[arg(long, conflicts_with_all = ["sql", "reshape", "retire"])]
+    even: bool,
     /// The default is one for each core.
     #[arg(long)]
     threads: Option<usize>,
@@ -38,10 +43,11 @@ struct Arguments {
 }
 
 fn main() -> ExitCode {
-    let Arguments { seed, seeds, trace, disks, sql, reshape, retire, threads, failures_max } = Arguments::parse();
+    let Arguments { seed, seeds, trace, disks, sql, reshape, retire, even, threads, failures_max } = Arguments::parse();
     let run_seed = match () {
         () if reshape => run_reshaping_seed,
         () if retire => run_retiring_seed,
+        () if even => run_even_seed,
         () => run_seed,
     };
     let has_passed = match trace {

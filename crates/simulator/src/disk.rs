@@ -182,14 +182,22 @@ impl Disk {
         self.unsynced.truncate(writes);
         self.sync_through(u64::MAX);
         self.flush(batches);
-        // A large batch is written in pieces, its versions first.
-        if let Some(torn) = self.unflushed.front().filter(|_| dice.chance(0.3)) {
-            let versions = torn.versions[..dice.below(torn.versions.len() + 1)].to_vec();
-            self.flushed.write(&Batch { versions, ..Batch::default() });
-        }
+        self.flushed.write(&ahead(self.unflushed.iter(), dice));
         self.store = Arc::new(self.flushed.clone());
         self.unflushed.clear();
         self.rot.empty_cache();
+    }
+
+    /// What a snapshot may find in the files: some first batches whole, and versions of the later ones.
+    pub fn torn_image(&self, dice: &mut Dice) -> MemoryStore {
+        if dice.chance(0.4) {
+            return (*self.store).clone();
+        }
+        let (copy, whole) =
+            (self.flushed.clone(), self.unflushed.len() - dice.below(self.unflushed.len().min(200) + 1));
+        self.unflushed.iter().take(whole).for_each(|batch| copy.write(batch));
+        copy.write(&ahead(self.unflushed.iter().skip(whole), dice));
+        copy
     }
 
     /// Replaces the store, durably.
@@ -305,4 +313,20 @@ impl Disk {
             self.flushed.collect(&retention);
         }
     }
+}
+
+/// The versions that RocksDB may have of batches whose generation has not been written back whole.
+fn ahead<'a>(batches: impl Iterator<Item = &'a Batch>, dice: &mut Dice) -> Batch {
+    let mut versions: Vec<_> =
+        batches.take_while(|it| it.dropped.is_empty()).flat_map(|it| it.versions.clone()).collect();
+    if dice.chance(0.6) {
+        versions.sort_by(|one, other| one.0.cmp(&other.0));
+        versions.truncate(dice.below(versions.len() + 1));
+    } else {
+        let share = dice.pick(&[0.0, 0.2, 1.0]);
+        let runs: Vec<_> =
+            versions.chunk_by(|one, next| one.1.position == next.1.position).map(<[_]>::to_vec).collect();
+        versions = runs.into_iter().filter(|_| dice.chance(share)).flatten().collect();
+    }
+    Batch { versions, ..Batch::default() }
 }

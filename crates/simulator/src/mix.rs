@@ -190,10 +190,15 @@ impl Mix {
     }
 
     pub fn draw(seed: u64) -> Self {
+        Self::draw_sized(seed, false)
+    }
+
+    /// With `is_even`, every site has two nodes or four. Otherwise it has one, three or five.
+    pub(crate) fn draw_sized(seed: u64, is_even: bool) -> Self {
         let dice = &mut Dice::new(seed);
         let others = [Theme::Anything, Theme::Anything, Theme::HotRows, Theme::Lanes, Theme::Outages, Theme::Restarts];
         let theme = Some(dice.pick(&others)).filter(|_| !Self::is_about_disks(seed)).unwrap_or(Theme::Disks);
-        let plan = topology::draw(dice, theme);
+        let plan = topology::draw(dice, theme, is_even);
         let sites = plan.placement.site_count();
         let mut mix = Self {
             tuning: draw_tuning(dice, &plan),

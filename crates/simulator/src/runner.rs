@@ -58,6 +58,11 @@ pub fn run_retiring_seed(seed: u64) -> Result<Report, Failure> {
     run(seed, |seed| Mix::draw(seed).with_retirement(seed))
 }
 
+/// A run in which every site has two nodes or four.
+pub fn run_even_seed(seed: u64) -> Result<Report, Failure> {
+    run(seed, |seed| Mix::draw_sized(seed, true))
+}
+
 fn run(seed: u64, draw: fn(u64) -> Mix) -> Result<Report, Failure> {
     let outcome = catch_unwind(|| {
         let mix = draw(seed);

@@ -10,8 +10,8 @@ use tidemark_plan::{Cluster, Copies, Effort, Goal, Nodes, Site, plan_with};
 use crate::dice::Dice;
 use crate::mix::Theme;
 
-pub fn draw(dice: &mut Dice, theme: Theme) -> Plan {
-    let spec = draw_spec(dice, theme);
+pub fn draw(dice: &mut Dice, theme: Theme, is_even: bool) -> Plan {
+    let spec = draw_spec(dice, theme, is_even);
     let round_trips = draw_round_trips(dice, spec.sites.len());
     plan(dice, theme, spec, round_trips)
 }
@@ -102,7 +102,7 @@ fn travel_time(plan: &Plan, writer: SiteId, holder: SiteId) -> Duration {
     route.windows(2).map(|hop| plan.round_trip(hop[0], hop[1]) / 2).sum()
 }
 
-fn draw_spec(dice: &mut Dice, theme: Theme) -> PlacementSpec {
+fn draw_spec(dice: &mut Dice, theme: Theme, is_even: bool) -> PlacementSpec {
     let count = match dice.below(100) {
         _ if matches!(theme, Theme::Restarts | Theme::Disks) => 2,
         _ if theme == Theme::Outages => dice.within(3..=5),
@@ -112,6 +112,7 @@ fn draw_spec(dice: &mut Dice, theme: Theme) -> PlacementSpec {
         _ => dice.within(9..=20),
     };
     let sizes: &[u8] = match count {
+        _ if is_even => &[2, 4, 4],
         _ if matches!(theme, Theme::Restarts | Theme::Disks) => &[3, 3, 5],
         _ if matches!(theme, Theme::Outages | Theme::HotRows | Theme::Lanes) => &[1, 1, 1, 3],
         9.. => &[1, 1, 1, 3],

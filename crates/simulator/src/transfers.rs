@@ -108,7 +108,10 @@ impl Simulation {
                 return self.input(node, Input::Snapshot(id, SnapshotEvent::Failed));
             }
             Stage::Asking => {
-                let copy = Snapshot { store: (*machine.disk.store).clone(), rot: machine.disk.rot.of_store_files() };
+                let mut dice = crate::dice::Dice::new(self.dice.within(0..=1 << 40));
+                let machine = self.machine(source);
+                let copy =
+                    Snapshot { store: machine.disk.torn_image(&mut dice), rot: machine.disk.rot.of_store_files() };
                 (Stage::Sending { copy, chunks_left: self.dice.within(0..=5) }, Some(SnapshotEvent::Progress))
             }
             Stage::Sending { copy, chunks_left: 0 } => (Stage::Checking(copy), Some(SnapshotEvent::Received)),

@@ -1,6 +1,6 @@
 //! Random runs. `TIDEMARK_SEEDS` sets how many.
 
-use tidemark_simulator::{run_seed, run_seeds};
+use tidemark_simulator::{run_even_seed, run_seed, run_seeds, run_seeds_with};
 
 const SEEDS: u64 = 1000;
 
@@ -10,6 +10,12 @@ fn a_thousand_seeds_keep_every_promise_and_reach_every_rare_path() {
     let summary = run_seeds(0..seeds, std::thread::available_parallelism().map_or(1, usize::from), 3);
     assert!(summary.failures.is_empty(), "{summary}");
     assert_eq!(summary.coverage.unreached(), [], "{summary}");
+}
+
+#[test]
+fn sites_of_two_and_four_nodes_keep_every_promise() {
+    let summary = run_seeds_with(run_even_seed, 0..200, std::thread::available_parallelism().map_or(1, usize::from), 3);
+    assert!(summary.failures.is_empty(), "{summary}");
 }
 
 #[test]

@@ -30,7 +30,8 @@ impl Simulation {
             && machine.process.as_ref().is_some_and(|process| process.backlog.is_none())
             && self.leader(node.site) == Some(node)
             && is_calm()
-            && members.len() > 1
+            // The others must be a majority.
+            && members.len() > 2
             && members.iter().all(|&member| member == node || self.is_fit(member));
         let is_needlessly_full = is_full
             && machine.disk.has_spare_log()

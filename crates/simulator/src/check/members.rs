@@ -53,7 +53,7 @@ impl Members {
         let synced = |member| self.best_synced.get(&NodeId { site, member }).copied().unwrap_or_default();
         let mut synced: Vec<_> = (0..size as u8).map(synced).collect();
         synced.sort();
-        synced[size / 2]
+        synced[(size - 1) / 2]
     }
 
     /// The site has lost every disk, and starts another log.

@@ -141,7 +141,15 @@ impl DiskStore {
     /// Flushes, and makes a new folder at `path` that shares this store's files.
     pub(crate) fn link_into(&self, path: &Path) -> Result<(), DiskError> {
         self.flush()?;
-        Checkpoint::new(&self.database.rocks).and_then(|maker| maker.create_checkpoint(path)).map_err(from_rocks)
+        let link = || Checkpoint::new(&self.database.rocks).and_then(|maker| maker.create_checkpoint(path));
+        match link() {
+            // That file only records the options, which are given anew at each start. Setting any writes another.
+            Err(error) if error.as_ref().contains("/OPTIONS-") => {
+                let set = |value| self.database.rocks.set_options(&[("report_bg_io_stats", value)]);
+                set("true").and_then(|()| set("false")).and_then(|()| link()).map_err(from_rocks)
+            }
+            linked => linked.map_err(from_rocks),
+        }
     }
 
     pub(crate) fn path(&self) -> &Path {

@@ -116,3 +116,14 @@ fn a_snapshot_that_the_receivers_disk_has_damaged_cannot_be_installed() {
     assert!(matches!(incoming.finish(), Err(DiskError::Failed(_))));
     assert_eq!(check_numbered(&target), Ok((0, 0)));
 }
+
+#[test]
+fn a_store_that_has_lost_the_record_of_its_options_is_still_a_source() {
+    let paths = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let [source, target] = paths.each_ref().map(|path| open(path.path()));
+    source.store().write(&numbered_batch(1)).unwrap();
+    let files = paths[0].path().join("store-1").read_dir().unwrap().map(Result::unwrap);
+    let options = files.filter(|file| file.file_name().to_string_lossy().starts_with("OPTIONS-"));
+    assert!(options.map(|file| std::fs::remove_file(file.path()).unwrap()).count() > 0);
+    assert_eq!(copy_snapshot(&source, &target).applied(), LogIndex(1));
+}
