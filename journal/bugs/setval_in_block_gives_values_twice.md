@@ -11,4 +11,4 @@ that is set, the block gets `40001`.
 **Test.** `a_block_does_not_set_a_sequence_below_what_others_have_drawn_since` in `crates/tidemark/tests/sessions/sequences.rs`.
 
 **Cost.** Such a block must be retried. A `setval` to below this site's counter still goes back, as asked, and a busy node's stock
-can put that counter well above the values in use. ALTER SEQUENCE ... RESTART has no such check.
+can put that counter well above the values in use. The same check covers a RESTART that is further on.

@@ -35,6 +35,9 @@ pub type Position = String;
 /// Begins each value that has come from a sequence. PostgreSQL draws other values, so they are only checked for repeats.
 pub const DRAWN: &str = "drawn ";
 
+/// `configuration_limit_exceeded`, as the workload raises it.
+pub const OVER_QUOTA: &str = "53400";
+
 #[derive(Clone)]
 pub enum Action {
     /// One query string, with the parameters written into it.
@@ -68,7 +71,7 @@ pub struct Statement {
     pub errors: &'static [&'static str],
     /// Whether it returns several rows in no particular order.
     pub is_unordered: bool,
-    /// Whether the client carries on if it breaks a constraint. It has an exchange to itself, and ROLLBACK TO is next.
+    /// Whether the client carries on if it breaks a constraint or a quota. It has an exchange to itself, and ROLLBACK TO is next.
     pub is_caught: bool,
     /// For `COPY ... FROM STDIN (FORMAT csv)`.
     pub copy_rows: Vec<Vec<Value>>,

@@ -105,7 +105,10 @@ impl Connection {
         let earlier = response.replies.len();
         self.send_and_receive(actions, response)?;
         let is_caught = actions.iter().flat_map(Action::statements).any(|statement| statement.is_caught);
-        if let Some(error) = response.error.take_if(|error| is_caught && error.code.starts_with("23")) {
+        if let Some(error) = response
+            .error
+            .take_if(|error| is_caught && (error.code.starts_with("23") || error.code == crate::script::OVER_QUOTA))
+        {
             response.replies.truncate(earlier);
             response.replies.push(Reply::Caught(error.code));
         }

@@ -69,6 +69,12 @@ impl ScopedSettings {
         Some(request_id)
     }
 
+    /// Whether an id has been set for this transaction only, and no query has taken it.
+    pub fn has_local_request_id(&self) -> bool {
+        self.request_id.is_some()
+            && self.on_commit.as_ref().is_some_and(|lasting| lasting.request_id != self.request_id)
+    }
+
     pub fn end_transaction(&mut self, committed: bool) {
         let (on_commit, on_rollback) = (self.on_commit.take(), self.on_rollback.take());
         if let Some(restored) = if committed { on_commit } else { on_rollback } {
@@ -86,9 +92,11 @@ impl ScopedSettings {
         let replaced = std::mem::replace(&mut self.current, saved.current.clone());
         let lasting_id = self.on_commit.as_ref().unwrap_or(&replaced).request_id.clone();
         self.on_commit.clone_from(&saved.on_commit);
+        if lasting_id != replaced.request_id {
+            self.on_commit.get_or_insert_with(|| saved.current.clone());
+        }
         let on_commit = self.on_commit.iter_mut().map(|settings| (settings, &lasting_id));
-        let current_id = if saved.on_commit.is_some() { &replaced.request_id } else { &lasting_id };
-        for (settings, request_id) in on_commit.chain([(&mut self.current, current_id)]) {
+        for (settings, request_id) in on_commit.chain([(&mut self.current, &replaced.request_id)]) {
             if settings.request_id != *request_id {
                 Arc::make_mut(settings).request_id.clone_from(request_id);
             }

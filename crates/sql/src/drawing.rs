@@ -25,6 +25,9 @@ use crate::error::{Result, SqlError, fail, sqlstate};
 /// In the transaction's scratch: that it has written a sequence's counter, and the last value that it was supplied with.
 const OWN_COUNTER: u8 = b'o';
 const LAST_SUPPLIED: u8 = b's';
+/// Also there, until the statement ends: each sequence that it has restarted further on, with the counter it wanted and found.
+const RESTARTS: &[u8] = b"restarts";
+type Restarts = Vec<(Sequence, Counter, Option<Counter>)>;
 
 /// What one statement has been given. Sequences go by the serials of their `counters`.
 #[derive(Clone, Debug, Default, Encode, Decode)]
@@ -284,7 +287,18 @@ impl Draws {
         if is_own(sequence, access) {
             return Ok(());
         }
-        let (key, found) = (sequence.counters.serial, counter(sequence, access)?);
+        self.check_replaced(sequence, wanted, counter(sequence, access)?)
+    }
+
+    /// The same for each [`restart`] of the statement.
+    pub(crate) fn check_restarts(&mut self, access: &mut dyn Access) -> Result {
+        take_restarts(access)?
+            .iter()
+            .try_for_each(|(sequence, wanted, found)| self.check_replaced(sequence, *wanted, *found))
+    }
+
+    fn check_replaced(&mut self, sequence: &Sequence, wanted: Counter, found: Option<Counter>) -> Result {
+        let key = sequence.counters.serial;
         self.counters_seen.get_or_insert_default().replaced.entry(key).or_insert(found);
         let replaced = self.supply.counters_seen.as_ref().and_then(|seen| seen.replaced.get(&key));
         let has_moved = replaced.is_some_and(|replaced| *replaced != found);
@@ -415,6 +429,23 @@ pub(crate) fn set_value(sequence: &Sequence, counter: Counter, access: &mut dyn 
         Catalog::new(access).put_sequence(sequence.clone())?;
     }
     if sequence.belongs_to(site, counter) { set_counter(&sequence, Some(counter), access) } else { Ok(()) }
+}
+
+/// `RESTART` further on, which is a `setval` by other means.
+pub(crate) fn restart(sequence: &Sequence, wanted: Counter, access: &mut dyn Access) -> Result {
+    if !is_own(sequence, access) {
+        let mut restarts = take_restarts(access)?;
+        restarts.push((sequence.clone(), wanted, counter(sequence, access)?));
+        access.scratch().set(Bytes::from_static(RESTARTS), Some(encoding::encode(&restarts).into()));
+    }
+    set_value(sequence, wanted, access)
+}
+
+fn take_restarts(access: &mut dyn Access) -> Result<Restarts> {
+    let noted = access.has_scratch().then(|| access.scratch().get(RESTARTS).cloned()).flatten();
+    let Some(noted) = noted else { return Ok(Vec::new()) };
+    access.scratch().set(Bytes::from_static(RESTARTS), None);
+    Ok(encoding::decode(&noted).map_err(|_| catalog::unreadable())?)
 }
 
 /// Sets this site's counter. The transaction draws from it directly from now on.

@@ -271,7 +271,10 @@ impl Workload<'_> {
 
     fn bind(&mut self, portal: &'static str, statement: Statement) -> Action {
         // A statement that has its values written into it is not worth keeping.
-        let is_prepared = self.dice.chance(0.7) && statement.kind != "ddl" && !statement.text.starts_with("SET");
+        // Nor is one whose parameters change their types: PostgreSQL would keep the first.
+        let is_prepared = self.dice.chance(0.7)
+            && !["ddl", "retyped-column"].contains(&statement.kind)
+            && !statement.text.starts_with("SET");
         let wants_binary = self.dice.chance(0.3) && statement.remember_as.is_none();
         Action::Bind { portal, statement, is_prepared, wants_binary }
     }

@@ -2,7 +2,7 @@
 
 use super::dice::Dice;
 use crate::script::Effect::{Reads, Writes};
-use crate::script::{DRAWN, Statement, Value};
+use crate::script::{DRAWN, OVER_QUOTA, Statement, Value};
 
 const IDS: i64 = 12;
 const BROKEN_RULE: &[&str] = &["23502", "23503", "23505", "23514"];
@@ -60,6 +60,35 @@ pub fn home_table(dice: &mut Dice) -> Option<Statement> {
     Some(Statement::new(Writes, text, parameters).may_fail(BROKEN_RULE))
 }
 
+/// Its parameter has no type, and [`migration`] keeps changing the column's. Read as an integer, `007` loses its zeros.
+pub fn retyped_column(dice: &mut Dice) -> Option<Statement> {
+    let text =
+        "INSERT INTO codes VALUES ($1, $2) ON CONFLICT (id) DO UPDATE SET code = excluded.code RETURNING code::text";
+    is_home(dice).then(|| Statement::new(Writes, text, [dice.number(1, IDS), "007".into()]).may_fail(&["0A000"]))
+}
+
+/// Nothing else draws from this sequence, so the values are PostgreSQL's.
+pub fn setval(dice: &mut Dice) -> Option<Statement> {
+    let text = "SELECT setval('marks', $1), nextval('marks')";
+    is_home(dice).then(|| Statement::new(Writes, text, [dice.number(1, 1000)]))
+}
+
+/// Whether it gets the lock depends on the moment, but it must not keep its transaction from being right.
+pub fn advisory_lock(dice: &mut Dice) -> Option<Statement> {
+    let text = "SELECT pg_try_advisory_xact_lock($1) IS NOT NULL";
+    Some(Statement::new(Writes, text, [dice.number(1, 3)]).may_fail(&["55P03"]))
+}
+
+/// Raises an error that depends on the rows, with the code of one that does not.
+pub fn quota(dice: &mut Dice) -> Option<Statement> {
+    let (port, id) = (dice.holdings.site, dice.between(1, IDS));
+    let text = format!(
+        "DO 'BEGIN IF EXISTS (SELECT 1 FROM shipments WHERE port = ''{port}'' AND id = {id}) THEN \
+         RAISE ''over quota'' USING ERRCODE = ''{OVER_QUOTA}''; END IF; END'"
+    );
+    Some(Statement::new(Writes, text, []).may_fail(&[OVER_QUOTA]))
+}
+
 /// Every site can run these, and no [`migration`] changes their types.
 pub const HOME_LISTINGS: [&str; 3] = [
     "SELECT id, body, rank::bigint FROM notices ORDER BY id",
@@ -73,7 +102,9 @@ pub fn is_home(dice: &Dice) -> bool {
 
 pub fn migration(dice: &mut Dice) -> Vec<Statement> {
     let (number, wide) = (dice.between(1, 50), dice.pick(&["smallint", "integer", "bigint"]).unwrap_or_default());
-    let texts = match dice.between(0, 9) {
+    let texts = match dice.between(-4, 9) {
+        -4 | -3 => "ALTER TABLE codes ALTER code TYPE text".into(),
+        -2 | -1 => "ALTER TABLE codes ALTER code TYPE integer USING code::integer".into(),
         0 => format!("ALTER TABLE notices ALTER rank TYPE {wide}"),
         1 => format!("ALTER TABLE notices ALTER rank TYPE {wide} USING rank / 2"),
         2 => format!("ALTER TABLE notices DROP IF EXISTS extra, ADD extra {wide} NOT NULL DEFAULT {number}"),

@@ -33,6 +33,8 @@ CREATE TABLE parcels (port text, id integer, shipment integer NOT NULL, follows 
 CREATE TABLE tickets (port text, id integer GENERATED ALWAYS AS IDENTITY, PRIMARY KEY (port, id));
 -- Their home is the first site.
 CREATE TABLE notices (id integer PRIMARY KEY, body text, rank integer DEFAULT 0);
+CREATE TABLE codes (id integer PRIMARY KEY, code integer);
+CREATE SEQUENCE marks;
 CREATE TABLE remarks (notice integer CONSTRAINT about REFERENCES notices ON DELETE SET NULL, body text);
 CREATE VIEW remarked AS SELECT id, body FROM notices WHERE id IN (SELECT notice FROM remarks);
 

@@ -354,6 +354,12 @@ impl<H: Host> Session<H> {
     async fn answer_or_commit(&mut self) -> Result<()> {
         match self.block.has_begun() {
             true => Box::pin(self.execute_calls(Ending::StayOpen)).await,
+            // Its client would take the next transaction for safe to repeat.
+            false if self.settings.has_local_request_id() => {
+                let message = "a local tidemark.request_id would end with this transaction, and name no query";
+                Err(SqlError::new(sqlstate::NO_ACTIVE_SQL_TRANSACTION, message)
+                    .with_hint("Send it together with its query, or after BEGIN, or do not make it local."))
+            }
             false => self.end_transaction(Ending::Commit).await,
         }
     }

@@ -58,7 +58,7 @@ pub fn alter(mut sequence: Sequence, options: &SequenceOptions, catalog: &mut Ca
     if let Some(value) = restart {
         check_within(&sequence, "RESTART", value)?;
         require_forward(&sequence, Counter { value, is_called: false }, catalog)?;
-        drawing::set_value(&sequence, Counter { value, is_called: false }, catalog.access)?;
+        drawing::restart(&sequence, Counter { value, is_called: false }, catalog.access)?;
     }
     Ok(())
 }

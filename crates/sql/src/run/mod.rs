@@ -281,7 +281,8 @@ impl<'run> Machine<'run> {
             Action::Explain(data) => self.explain(data, result).map(|()| Tag::Explain),
             Action::Schema(statement) => {
                 let (engine, Self { context, notices, unvalidated, access, .. }) = (self.engine(), &mut *self);
-                ddl::run(statement, &mut ddl::Statement { engine, context, notices, unvalidated }, *access)
+                let tag = ddl::run(statement, &mut ddl::Statement { engine, context, notices, unvalidated }, *access)?;
+                self.draws.as_mut().map_or(Ok(()), |draws| draws.check_restarts(self.access)).map(|()| tag)
             }
             Action::SetConstraints(names, is_deferred) => {
                 self.set_constraints(names, *is_deferred).map(|()| Tag::SetConstraints)

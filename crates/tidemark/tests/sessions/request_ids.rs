@@ -181,3 +181,16 @@ fn a_repeated_read_has_its_first_lag_and_warning() {
         assert!(lag_ms > 2000 && wire.error[&'C'] == "01000", "{lag_ms} {:?}", wire.error);
     }
 }
+
+#[test]
+fn a_local_id_names_a_query_or_is_refused() {
+    let (_cluster, mut wire, _) = start();
+    let local = "SELECT set_config('tidemark.request_id', 'r', true)";
+    assert!(wire.query(local).replies().ends_with("!25P01; idle"));
+    for _ in 0..2 {
+        assert!(wire.query(&format!("{local}; {TAKE}")).replies().ends_with("UPDATE 1; idle"));
+    }
+    assert_eq!(wire.value(FREE), "9");
+    assert_eq!(wire.value(&format!("BEGIN; SAVEPOINT s; {local}; ROLLBACK TO s; SHOW tidemark.request_id")), "r");
+    assert_eq!(wire.value("COMMIT; SHOW tidemark.request_id"), "");
+}

@@ -79,6 +79,9 @@ fn a_block_does_not_set_a_sequence_below_what_others_have_drawn_since() {
         wire.check("COMMIT", end);
     }
     assert_eq!(other.value(ISSUE), "26");
+    wire.check("BEGIN; ALTER SEQUENCE tickets_id_seq RESTART 30", "BEGIN; ALTER SEQUENCE; open");
+    other.value("SELECT max(nextval('tickets_id_seq')) FROM generate_series(1, 10)");
+    wire.check("COMMIT", "!40001; idle");
     // Its own draws are no conflict.
     wire.value(&format!("BEGIN; {ISSUE}"));
     wire.value("SELECT setval('tickets_id_seq', max(id)) FROM tickets");
