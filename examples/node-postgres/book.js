@@ -9,6 +9,7 @@ const WORTH_ANOTHER_NODE = new Set(['40003', '55T01', '57P01', '57P03'])
 const WORTH_REPEATING = new Set([...WORTH_ANOTHER_NODE, '53T01', '55T02', '57014'])
 const PATIENCE_MS = 60_000
 const ANSWER_MS = 5000
+const DESKS = 10
 
 // The node in use, as an index into the pools.
 let current = 0
@@ -17,7 +18,7 @@ let current = 0
 function poolsFor(dsn) {
   const [, before, hosts, after] = dsn.match(/^(.*@)([^/]+)(.*)$/)
   return hosts.split(',').map((host) => {
-    const limits = { max: 4, connectionTimeoutMillis: ANSWER_MS, query_timeout: ANSWER_MS }
+    const limits = { max: DESKS, connectionTimeoutMillis: ANSWER_MS, query_timeout: ANSWER_MS }
     const pool = new pg.Pool({ connectionString: before + host + after, ...limits })
     // Unheard, a lost connection would end the process. A query that was using it fails as well.
     return pool.on('error', () => {}).on('connect', (client) => client.on('error', () => {}))
@@ -70,6 +71,6 @@ let hasFailed = false
 async function work() {
   for (const slot of waiting) answers.set(slot, await book(pools, slot).catch((error) => ((hasFailed = true), error.message)))
 }
-await Promise.all([work(), work(), work(), work()])
+await Promise.all(Array.from({ length: DESKS }, work))
 // Closing the pools would wait for a node that is silent.
 process.stdout.write(slots.map((slot) => `slot ${slot}: ${answers.get(slot)}\n`).join(''), () => process.exit(Number(hasFailed)))

@@ -19,6 +19,7 @@ WORTH_ANOTHER_NODE = {"40003", "55T01", "57P01", "57P03"}
 WORTH_REPEATING = WORTH_ANOTHER_NODE | {"53T01", "55T02", "57014"}
 PATIENCE_SECONDS = 60
 ANSWER_SECONDS = 5
+DESKS = 10
 
 # The node in use, as an index into the pools.
 current = 0
@@ -74,9 +75,9 @@ def main():
     options = {"autocommit": True, "connect_timeout": 2}
     with contextlib.ExitStack() as stack:
         # A pool for each node, so that a node that fails can be left with all its connections.
-        pools = [ConnectionPool(before + host + after, min_size=4, kwargs=options, open=False) for host in hosts.split(",")]
+        pools = [ConnectionPool(before + host + after, min_size=DESKS, kwargs=options, open=False) for host in hosts.split(",")]
         pools = [stack.enter_context(pool) for pool in pools]
-        threads = stack.enter_context(ThreadPoolExecutor(4))
+        threads = stack.enter_context(ThreadPoolExecutor(DESKS))
         bookings = [threads.submit(book, pools, slot) for slot in slots]
         for slot, booking in zip(slots, bookings):
             print(f"slot {slot}: {booking.exception() or booking.result()}")
