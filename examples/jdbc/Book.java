@@ -52,7 +52,8 @@ public class Book {
             config.setUsername(login[0]);
             config.setPassword(login[1]);
             config.setMaximumPoolSize(4);
-            config.setInitializationFailTimeout(-1);
+            // A node that is down must not keep the program from starting.
+            config.setInitializationFailTimeout(0);
             config.setConnectionTimeout(ANSWER_TIME.toMillis());
             config.addDataSourceProperty("socketTimeout", String.valueOf(ANSWER_TIME.toSeconds()));
             return new HikariDataSource(config);
