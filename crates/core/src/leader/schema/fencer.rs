@@ -70,7 +70,7 @@ impl Fencer {
 
     /// The fence, once every site has granted it, and the tick above which it has started everywhere.
     pub fn granted(&self, context: &Context, pending: &SchemaState) -> Option<(&CatalogFence, Tick)> {
-        let Request { fence, grants } = self.request.as_ref().filter(|_| self.adopted == pending.adopted)?;
+        let Request { fence, grants, .. } = self.request.as_ref().filter(|_| self.adopted == pending.adopted)?;
         let start = holders(context).try_fold(Tick(0), |tick, site| Some(tick.max(*grants.get(&site)?)))?;
         Some((fence, start))
     }
