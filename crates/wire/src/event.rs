@@ -94,6 +94,9 @@ pub enum Event {
         /// Whether any copy here goes by the writer's marks, and not only by its fences.
         #[n(2)]
         is_marked: bool,
+        /// Whether the new copies from this writer can be read at the start of the gap, so that it need not move their own start.
+        #[cbor(n(3), default)]
+        keeps_fill: bool,
     },
     #[n(12)]
     CollectGarbage(#[n(0)] GarbageCollection),

@@ -12,6 +12,7 @@ use tidemark_wire::promises::{FenceKind, Sites};
 use tidemark_wire::schema::ChangeNumber;
 use tidemark_wire::stream::{Destination, Item, Notice, Packet, ReseedChunk, ReseedProgress, Update};
 
+use super::change::readiness::has_snapshot_after_fill;
 use super::{Host, Leader};
 use crate::Output;
 
@@ -97,8 +98,10 @@ impl Leader {
         chunk.end.iter_mut().for_each(|end| end.feeds.retain(|&(fragment, ..)| placement.receives(site, fragment)));
         let is_marked = placement.holdings(site).any(|(.., held)| held.marked_writers.contains(&writer))
             || self.pending.frontier.is_home(placement, writer);
+        // The site may have said that it is ready to switch, and cannot take that back.
         let is_last = chunk.end.is_some();
-        self.pending.record(Event::Reseed { writer, chunk, is_marked });
+        let keeps_fill = is_last && has_snapshot_after_fill(&self.context, &host.replica.state, writer);
+        self.pending.record(Event::Reseed { writer, chunk, is_marked: is_marked || keeps_fill, keeps_fill });
         self.scheduler.note_lift_all(writer);
         self.scheduler.note_mark(writer);
         if is_last {

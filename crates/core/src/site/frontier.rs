@@ -280,7 +280,15 @@ impl Frontier {
                     items.iter().filter_map(|it| if let Item::Update(it) = it { Some(it.position) } else { None });
                 inbox.settle_rows_due(placement.is_removed(*writer), updates);
             }
-            Event::Reseed { writer, chunk, is_marked } => self.reseed(placement, *writer, chunk, *is_marked, grants),
+            Event::Reseed { writer, chunk, is_marked, keeps_fill } => {
+                self.reseed(placement, *writer, chunk, *is_marked, grants);
+                if let Some(end) = &chunk.end
+                    && !keeps_fill
+                    && placement.sources(self.site).contains(writer)
+                {
+                    Arc::make_mut(&mut self.new_copies).note_reseed(*writer, end.exact_from);
+                }
+            }
             Event::Fill { source, chunk } => {
                 Arc::make_mut(&mut self.new_copies).note_chunk(*source, chunk);
                 for &(fragment, number) in chunk.end.iter().flat_map(|end| &end.deleted) {
@@ -489,9 +497,6 @@ impl Frontier {
             stop,
         );
         inbox.settle_rows_due(false, std::iter::empty());
-        if placement.sources(self.site).contains(&writer) {
-            Arc::make_mut(&mut self.new_copies).note_reseed(writer, end.exact_from);
-        }
     }
 
     fn note_writes(&mut self, update: &Update) {

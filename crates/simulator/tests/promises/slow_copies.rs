@@ -2,9 +2,9 @@
 
 use tidemark_base::{Access, CopyState, NodeId, Placement, PlacementSpec, Plan, Position, Stage, Stop, Workload};
 use tidemark_core::{Attempt, Budget, Freshness, ReadRequest};
-use tidemark_simulator::{Fault, Mix, Op, Place, Simulation};
+use tidemark_simulator::{Fault, Mix, Op, Path, Place, Simulation};
 
-use crate::cluster::{LOW, MIDDLE, Script, TOP, Words, keys, members, millis, plan, start_with};
+use crate::cluster::{LOW, MIDDLE, Script, TOP, Words, everyone_but, keys, members, millis, plan, start_with};
 
 #[test]
 fn a_copy_behind_a_very_slow_link_moves_on_and_reports_what_a_read_gets() -> Script {
@@ -82,6 +82,36 @@ fn a_new_copy_comes_into_force_only_when_it_can_be_read_beside_a_slow_one() -> S
     assert_eq!(keys(&cluster.scan(reader, new)), [1]);
     cluster.inject(Fault::SlowSite(LOW, millis(0)))?;
     assert!(cluster.run_until(millis(60_000), |it| it.stage_at(MIDDLE) == Some((number, Stage::Settled)))?);
+    cluster.finish().map(drop)
+}
+
+#[test]
+fn a_reseed_just_before_the_switch_leaves_a_new_copy_readable_beside_a_slow_one() -> Script {
+    let mut mix = Mix::quiet(reports_at_middle(&["LOW", "TOP"])).founded_with(reports_at_middle(&["TOP"]));
+    mix.tuning.stream_bytes_max = 3000;
+    let next = mix.plan.clone();
+    let mut cluster = start_with(mix)?;
+    let (reader, old, new) = (members(MIDDLE)[0], cluster.place("berths", "TOP"), cluster.place("berths", "LOW"));
+    let number = cluster.change_plan(TOP, &next);
+    assert!(cluster.run_until(millis(20_000), |it| it.stage_at(TOP) == Some((number, Stage::Switch)))?);
+    // The others are ready, but do not hear of the switch.
+    cluster.separate(members(TOP), everyone_but(TOP))?;
+    cluster.separate(members(LOW), members(MIDDLE))?;
+    for key in 0..100 {
+        cluster.write(members(LOW)[0], vec![Op::Put { place: new, key, padding: 100 }])?;
+    }
+    cluster.run_for(millis(7000))?;
+    cluster.inject(Fault::Mend(members(LOW), members(MIDDLE)))?;
+    cluster.inject(Fault::Mend(members(MIDDLE), members(LOW)))?;
+    cluster.run_for(millis(3000))?;
+    assert!(cluster.coverage().count(Path::Reseeded) > 0 && cluster.stage_at(MIDDLE) == Some((number, Stage::Fence)));
+    // MIDDLE hears of it through LOW, while its copy of TOP's rows is still stalled.
+    cluster.inject(Fault::Mend(members(TOP), members(LOW)))?;
+    cluster.inject(Fault::Mend(members(LOW), members(TOP)))?;
+    assert!(cluster.run_until(millis(10_000), |it| it.status(reader).unwrap().placement.number == number)?);
+    cluster.run_for(millis(100))?;
+    cluster.read(reader, vec![Op::scan_all(old), Op::scan_all(new)], Freshness::default()).expect("reads go on");
+    assert_eq!(keys(&cluster.scan(reader, new)).len(), 100);
     cluster.finish().map(drop)
 }
 

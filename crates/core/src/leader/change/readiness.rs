@@ -153,8 +153,25 @@ fn are_all_readable(context: &Context, state: &SiteState) -> bool {
     let (placement, frontier) = (context.placement(), &state.frontier);
     let step = context.step().filter(|_| placement.new_copies(context.site).next().is_some());
     let exact_from = step.map_or(Tick(0), |step| frontier.new_copies.filled_exact_from(placement, step));
-    limits(placement, frontier).into_iter().chain([frontier.present()]).all(|limit| {
+    // Another reseed would widen a gap over the present limits. But one stays for as long as the operator keeps an older copy.
+    let gaps = frontier.inboxes.iter().filter_map(|inbox| Some(inbox.gap?.0));
+    let gaps = gaps.filter(|_| step.is_some() && state.history.kept_copies.is_empty());
+    limits(placement, frontier).into_iter().chain(gaps).chain([frontier.present()]).all(|limit| {
         let snapshot = state.history.retention.readable_at_or_before(limit);
         snapshot.is_some_and(|at| at.tick >= exact_from && !frontier.has_gap_at(at))
     })
+}
+
+/// Whether the site is about to switch, and keeps a snapshot from after the fill at the start of the gap that a reseed by `source`
+/// would leave. Its new copies can then be read around that gap, like any others.
+pub(in crate::leader) fn has_snapshot_after_fill(context: &Context, state: &SiteState, source: SiteId) -> bool {
+    let (inbox, fill) = (state.frontier.inbox(source), state.frontier.new_copies.fill_from(source));
+    let stop = inbox.promises.stops(true).min();
+    // An earlier gap is widened. If it went by fences alone, it may start above the mark, where the new copies are not complete.
+    let start = inbox.gap.map(|(from, _)| from).or(stop).filter(|&start| Some(start) <= stop);
+    let snapshot = start.and_then(|start| state.history.retention.readable_at_or_before(start));
+    context.stage() == Stage::Fence
+        && context.placement().sources(context.site).contains(&source)
+        && fill.is_done
+        && snapshot.is_some_and(|at| at.tick >= fill.exact_from)
 }
