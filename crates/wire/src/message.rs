@@ -25,6 +25,9 @@ pub enum Body {
         envelope: Envelope,
         #[n(1)]
         time: Option<Tick>,
+        /// With it, if any table is under `await_holders`: the last tick that reads at the sender see.
+        #[n(2)]
+        readable_through: Option<Tick>,
     },
     /// Between a gateway and its site's leader. It is dropped if either has restarted meanwhile.
     #[n(1)]

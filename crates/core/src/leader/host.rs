@@ -1,8 +1,9 @@
 //! What the node lends to its leader.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use tidemark_base::Moment;
+use tidemark_base::{Moment, Tick};
 
 use crate::Output;
 use crate::network_time::NetworkTime;
@@ -13,6 +14,8 @@ pub(crate) struct Host<'a> {
     pub now: Moment,
     pub time: NetworkTime,
     pub replica: &'a Replica,
+    /// What each other member last said that its reads see.
+    pub members_readable_through: &'a BTreeMap<u8, Tick>,
     pub can_propose: bool,
     /// When a majority of the site last showed that it is there.
     pub majority_at: Moment,

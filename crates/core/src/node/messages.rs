@@ -23,13 +23,16 @@ impl Node {
             return Ok(());
         }
         match body {
-            Body::Member { envelope, time } => {
+            Body::Member { envelope, time, readable_through } => {
                 let (is_congested, (sender, to)) = (self.is_congested(), envelope.incarnations());
                 if let Some(restarted) = self.consensus.handle_message(now, from.member, envelope, is_congested) {
                     self.admit(from.member, restarted);
                 }
                 if let Some(time) = time.filter(|_| self.consensus.is_current(from.member, sender, to)) {
                     self.time.hear(now, time, Duration::ZERO);
+                }
+                if let Some(tick) = readable_through.filter(|_| self.consensus.is_current(from.member, sender, to)) {
+                    self.members_readable_through.insert(from.member, tick);
                 }
             }
             Body::Gateway { from: sender, to, message } => {
@@ -130,7 +133,8 @@ impl Node {
         outputs.extend(self.consensus_outputs.drain(..).map(|output| match output {
             ConsensusOutput::Send { to, envelope } => {
                 let time = time.filter(|_| envelope.is_hello());
-                Output::send(NodeId { member: to, ..self.id }, Body::Member { envelope, time })
+                let readable_through = envelope.is_hello().then(|| self.replica.view.readable_through(now)).flatten();
+                Output::send(NodeId { member: to, ..self.id }, Body::Member { envelope, time, readable_through })
             }
             ConsensusOutput::WriteLog(write) => Output::WriteLog(write),
         }));

@@ -6,6 +6,7 @@ mod leading;
 mod messages;
 mod pulse;
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -47,6 +48,8 @@ pub struct Node {
     gateway: Gateway,
     survey: LinkSurvey,
     comparison: Comparison,
+    /// What each other member last said that its reads see. A write under `await_holders` waits for all of them.
+    members_readable_through: BTreeMap<u8, Tick>,
     /// Present once this node leads and its store holds all that earlier leaders committed.
     leader: Option<Leader>,
     /// The last term in which it began to lead. It does so once a term, since only that leader knows which requests it ran.
@@ -90,6 +93,7 @@ impl Node {
             context,
             time,
             replica,
+            members_readable_through: BTreeMap::new(),
             leader: None,
             led_term: Term(0),
             early_messages: Vec::new(),

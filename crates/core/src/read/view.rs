@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
-use tidemark_base::{CopyState, Fragment, Keys, Moment, Plan, Position, SiteId, Stage, Workload};
+use tidemark_base::{CopyState, Fragment, Keys, Moment, Plan, Position, SiteId, Stage, Tick, Workload};
 
 use super::{Pin, Readers, RowClaim, WantedRows};
 use crate::context::Context;
@@ -116,6 +116,22 @@ impl View {
     /// rows. It must be asked after they have been read.
     pub(crate) fn has_lost(&self, fragment: Fragment) -> bool {
         self.readers.is_purged_since(self.purges, fragment)
+    }
+
+    /// If any table is under `await_holders`: the last tick that every read on this view sees, unless it is warned of its lag.
+    /// One that joins several sites' rows goes back to the copy that is furthest behind.
+    pub(crate) fn readable_through(&self, now: Moment) -> Option<Tick> {
+        if self.plan().settings.await_holders.is_empty() {
+            return None;
+        }
+        let last_tick = |at: Position| if at == Position::end_of(at.tick) { at.tick } else { at.tick.previous() };
+        let ticks = limits(self.context.placement(), &self.frontier).into_iter().map(last_tick);
+        Some(ticks.filter(|&tick| self.is_awaited(now, tick)).fold(self.frontier.own.marks.late, Tick::min))
+    }
+
+    /// Whether a writer waits for a copy or a node that stands at `tick`. One that is further behind warns its readers.
+    pub(crate) fn is_awaited(&self, now: Moment, tick: Tick) -> bool {
+        self.time.at(now).since(tick) <= self.context.tuning.wait_max
     }
 
     /// Keeps every snapshot to which a copy could send back a read that stands at `at`.

@@ -1,8 +1,8 @@
 //! Reads go on, and are told their true lag, beside a copy that is further behind than the window of history.
 
 use tidemark_base::{Access, CopyState, NodeId, Placement, PlacementSpec, Plan, Position, Stage, Stop, Workload};
-use tidemark_core::{Attempt, Budget, Freshness, ReadRequest};
-use tidemark_simulator::{Fault, Mix, Op, Path, Place, Simulation};
+use tidemark_core::{Attempt, Budget, Freshness, ReadRequest, WriteKind};
+use tidemark_simulator::{Fault, Mix, Op, Place, Simulation, Violation};
 
 use crate::cluster::{LOW, MIDDLE, Script, TOP, Words, everyone_but, keys, members, millis, plan, start_with};
 
@@ -103,8 +103,10 @@ fn a_reseed_just_before_the_switch_leaves_a_new_copy_readable_beside_a_slow_one(
     cluster.run_for(millis(7000))?;
     cluster.inject(Fault::Mend(members(LOW), members(MIDDLE)))?;
     cluster.inject(Fault::Mend(members(MIDDLE), members(LOW)))?;
+    let writer = cluster.roles(LOW)[0];
+    assert!(cluster.run_until(millis(2000), |it| it.status(writer).unwrap().streams.iter().any(|it| it.reseeding))?);
     cluster.run_for(millis(3000))?;
-    assert!(cluster.coverage().count(Path::Reseeded) > 0 && cluster.stage_at(MIDDLE) == Some((number, Stage::Fence)));
+    assert_eq!(cluster.stage_at(MIDDLE), Some((number, Stage::Fence)));
     // MIDDLE hears of it through LOW, while its copy of TOP's rows is still stalled.
     cluster.inject(Fault::Mend(members(TOP), members(LOW)))?;
     cluster.inject(Fault::Mend(members(LOW), members(TOP)))?;
@@ -113,6 +115,48 @@ fn a_reseed_just_before_the_switch_leaves_a_new_copy_readable_beside_a_slow_one(
     cluster.read(reader, vec![Op::scan_all(old), Op::scan_all(new)], Freshness::default()).expect("reads go on");
     assert_eq!(keys(&cluster.scan(reader, new)).len(), 100);
     cluster.finish().map(drop)
+}
+
+#[test]
+fn an_awaited_write_waits_for_a_holders_follower_until_that_is_old_enough_to_warn() -> Script {
+    let mut cluster = start_with_awaited_berths()?;
+    let (writer, follower, berths) = (cluster.roles(LOW)[0], cluster.roles(MIDDLE)[1], cluster.place("berths", "LOW"));
+    cluster.inject(Fault::Hang(follower, WriteKind::Store, true))?;
+    let id = cluster.submit(writer, vec![Op::put(berths, 1)])?;
+    cluster.run_for(millis(800))?;
+    assert!(cluster.outcome(id).is_none(), "the follower still shows the old row");
+    cluster.inject(Fault::Hang(follower, WriteKind::Store, false))?;
+    cluster.await_outcome(id)?;
+    assert_eq!(keys(&cluster.scan(follower, berths)), [1]);
+
+    cluster.separate(vec![follower], cluster.nodes())?;
+    cluster.run_for(millis(500))?;
+    cluster.commit(writer, berths, 2)?;
+    assert!(cluster.scan(follower, berths).lag > millis(2000));
+    let began = cluster.now();
+    cluster.commit(writer, berths, 3)?;
+    assert!(cluster.now() - began < millis(400), "it is not waited for any more");
+    cluster.finish().map(drop)
+}
+
+#[test]
+fn an_awaited_write_waits_for_a_holders_slow_copy_that_is_not_old_enough_to_warn() -> Script {
+    let mut cluster = start_with_awaited_berths()?;
+    let (awaited, slow) = (cluster.place("berths", "LOW"), cluster.place("berths", "TOP"));
+    cluster.inject(Fault::SlowSite(TOP, millis(1300)))?;
+    cluster.run_for(millis(8000))?;
+    let position = cluster.commit(cluster.roles(LOW)[0], awaited, 1)?;
+    for node in members(MIDDLE) {
+        let read = cluster.read(node, vec![Op::scan_all(awaited), Op::scan_all(slow)], Freshness::default());
+        assert!(read.expect("reads go on").position >= position);
+    }
+    cluster.finish().map(drop)
+}
+
+fn start_with_awaited_berths() -> Result<Simulation, Violation> {
+    let mut plan = reports_at_middle(&["LOW", "TOP"]);
+    plan.settings.await_holders.insert("berths".to_owned());
+    start_with(Mix::quiet(plan))
 }
 
 /// MIDDLE has report copies of the `berths` of `owners`, and nothing else is copied.

@@ -3,14 +3,14 @@
 
 use std::time::Duration;
 
-use tidemark_base::{Moment, NodeId, Position, SiteId, Tick};
+use tidemark_base::{Moment, NodeId, SiteId, Tick};
 use tidemark_wire::change::PlacementReport;
 use tidemark_wire::message::{Acquaintance, Body, Ping, Progress, Reply, TimetableNews};
 use tidemark_wire::promises::Sites;
 
 use super::{Contact, Contacts, Heard};
 use crate::leader::Host;
-use crate::site::{Frontier, limits};
+use crate::site::Frontier;
 use crate::{Output, Term, Tuning};
 
 impl Contacts {
@@ -150,15 +150,9 @@ impl Contact {
     }
 }
 
-/// The last tick that every read here sees. One that joins several sites' rows goes back to the copy that is furthest behind,
-/// which matters only to the writers of awaited tables. They do not wait for a copy that has stalled.
+/// The last tick that every read at this site sees. Other copies and other members matter only to the writers of awaited tables.
 fn readable_through(host: &Host) -> Tick {
     let view = &host.replica.view;
-    let own = view.frontier.own.marks.late;
-    if view.plan().settings.await_holders.is_empty() {
-        return own;
-    }
-    let moving =
-        limits(&view.plan().placement, &view.frontier).into_iter().filter(|&at| !view.has_stalled(host.now, at));
-    moving.map(|at| if at == Position::end_of(at.tick) { at.tick } else { at.tick.previous() }).fold(own, Tick::min)
+    let Some(own) = view.readable_through(host.now) else { return view.frontier.own.marks.late };
+    host.members_readable_through.values().copied().filter(|&tick| view.is_awaited(host.now, tick)).fold(own, Tick::min)
 }
