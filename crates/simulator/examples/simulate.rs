@@ -4,7 +4,7 @@ use std::process::ExitCode;
 
 use clap::Parser;
 use tidemark_simulator::{
-    Mix, run_even_seed, run_reshaping_seed, run_retiring_seed, run_seed, run_seeds_with, with_trace,
+    Mix, run_even_seed, run_reshaping_seed, run_retiring_seed, run_seed, run_seeds_with, run_sql_reshaping_seed, with_trace,
 };
 
 /// Runs the core through seeded faults, and checks every answer.
@@ -25,8 +25,8 @@ struct Arguments {
     /// Run only the seeds that have a second run with SQL clients, which are one in seven.
     #[arg(long, conflicts_with = "disks")]
     sql: bool,
-    /// Give every seed a run in which the placement is changed, and no other.
-    #[arg(long, conflicts_with = "sql")]
+    /// Give every seed a run in which the placement is changed, and no other. With --sql, only its order is, under SQL clients.
+    #[arg(long)]
     reshape: bool,
     /// Give every seed a run in which a site is retired, and no other.
     #[arg(long, conflicts_with_all = ["sql", "reshape"])]
@@ -45,6 +45,7 @@ struct Arguments {
 fn main() -> ExitCode {
     let Arguments { seed, seeds, trace, disks, sql, reshape, retire, even, threads, failures_max } = Arguments::parse();
     let run_seed = match () {
+        () if reshape && sql => run_sql_reshaping_seed,
         () if reshape => run_reshaping_seed,
         () if retire => run_retiring_seed,
         () if even => run_even_seed,

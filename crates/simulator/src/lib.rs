@@ -69,7 +69,7 @@ pub use program::{COUNTER_START, Observation, Op, Place, counter_up_to, transcri
 pub use rot::Harm;
 pub use runner::{
     Failure, Summary, run_even_seed, run_reshaping_seed, run_retiring_seed, run_seed, run_seeds, run_seeds_with,
-    run_sql_seed,
+    run_sql_reshaping_seed, run_sql_seed,
 };
 pub use simulation::{Report, Simulation};
 pub use trace::with_trace;

@@ -132,6 +132,10 @@ impl Mix {
     pub fn with_reshaping(self, seed: u64) -> Self {
         let (dice, sites) = (&mut Dice::new(seed.rotate_left(32)), self.plan.placement.site_count());
         let mut draw = |may_lack_site: bool| {
+            // SQL clients are judged by the last plan's copies.
+            if self.has_sql {
+                return topology::draw_reordered(dice, self.theme, &self.plan);
+            }
             let lacks_site = may_lack_site && sites > 2 && dice.chance(0.4);
             topology::draw_earlier(dice, self.theme, &self.plan, lacks_site)
         };

@@ -391,7 +391,17 @@ impl Observation {
     }
 
     pub fn is_write(&self) -> bool {
-        matches!(self, Self::Put { .. } | Self::Deleted { .. })
+        self.written_key().is_some()
+    }
+
+    pub(crate) fn written_key(&self) -> Option<&Bytes> {
+        if let Self::Put { key, .. } | Self::Deleted { key } = self { Some(key) } else { None }
+    }
+
+    /// The dropped table whose rows this lets go, if it is a step of [`Op::ReclaimTables`].
+    pub(crate) fn reclaimed_table(&self) -> Option<TableId> {
+        let Self::Deleted { key } = self else { return None };
+        key.strip_prefix(&Fragment::SCHEMA.key(&[GARBAGE])[..]).map(decode)
     }
 }
 

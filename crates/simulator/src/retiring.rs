@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use tidemark_base::{Loss, NodeId, Plan, Position, SiteId, Stage, StreamEnd};
+use tidemark_base::{Fragment, Loss, NodeId, Plan, Position, SiteId, Stage, StreamEnd};
 use tidemark_core::{Batch, Input, Outcome, PlacementStatus};
 use tidemark_plan::{Retirement, RetirementStep};
 
@@ -54,10 +54,10 @@ impl Remains {
         self.newest.get(key).is_some_and(|&newest| position <= newest)
     }
 
-    /// Whether a copy was kept that has part of a reseed. Its rows are from no one moment, so there is no model of them.
-    pub fn is_ragged(&self) -> bool {
-        let end_at = |site| self.loss.ends.as_ref().map(|ends| ends[&site]);
-        self.loss.holders.keys().filter_map(|&key| end_at(self.loss.source(key)?)).any(|end| !end.is_clean)
+    /// Whether the copy that was kept has part of a reseed. Its rows are from no one moment, so there is no model of them.
+    pub fn is_ragged(&self, fragment: Fragment) -> bool {
+        let source = self.loss.source((fragment.table.layout, fragment.owner));
+        source.zip(self.loss.ends.as_ref()).is_some_and(|(source, ends)| !ends[&source].is_clean)
     }
 }
 

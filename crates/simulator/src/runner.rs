@@ -48,6 +48,11 @@ pub fn run_sql_seed(seed: u64) -> Result<Report, Failure> {
     run(seed, |seed| Mix::draw(seed).with_sql())
 }
 
+/// A run with SQL clients, while the order of the sites is changed.
+pub fn run_sql_reshaping_seed(seed: u64) -> Result<Report, Failure> {
+    run(seed, |seed| Mix::draw(seed).with_sql().with_reshaping(seed))
+}
+
 /// Only the run with changes of placement, which any seed can have.
 pub fn run_reshaping_seed(seed: u64) -> Result<Report, Failure> {
     run(seed, |seed| Mix::draw(seed).with_reshaping(seed))

@@ -57,6 +57,15 @@ pub fn draw_earlier(dice: &mut Dice, theme: Theme, last: &Plan, lacks_site: bool
     plan(dice, theme, spec, round_trips)
 }
 
+/// A plan with the same copies as `last`, but with another order, other relays and other settings. So edges turn round.
+pub fn draw_reordered(dice: &mut Dice, theme: Theme, last: &Plan) -> Plan {
+    let mut spec = PlacementSpec { number: 0, ..last.placement.spec().clone() };
+    dice.shuffle(&mut spec.sites);
+    let ids: Vec<_> = spec.sites.iter().filter_map(|(name, _)| last.placement.site_named(name)).collect();
+    let round_trips = ids.iter().map(|&from| ids.iter().map(|&to| last.round_trip(from, to)).collect()).collect();
+    plan(dice, theme, spec, round_trips)
+}
+
 /// The plan with which the retirement of `site` from `first` ends.
 pub fn draw_without(dice: &mut Dice, theme: Theme, first: &Plan, site: &str, heir: &str) -> Plan {
     let mut spec = first.placement.spec().handed_over(site, heir).without(site);

@@ -102,8 +102,6 @@ pub(crate) fn history(
     coverage: &mut Coverage,
 ) -> Result<(), Violation> {
     effects::check(history, coverage)?;
-    if !remains.is_some_and(Remains::is_ragged) {
-        replay::check(history, placements, remains, clock_error, coverage)?;
-    }
+    replay::check(history, placements, remains, clock_error, coverage)?;
     freshness::check(history, placements[0], clock_error)
 }

@@ -89,6 +89,10 @@ impl<'a> Model<'a> {
         }
     }
 
+    pub fn has_row(&self, key: &Bytes) -> bool {
+        self.rows.contains_key(key)
+    }
+
     pub fn name(&self, fragment: Fragment) -> String {
         if fragment.is_schema() {
             return "the schema".into();

@@ -120,8 +120,7 @@ impl Simulation {
             limit += wait_max + queueing.min(self.mix.tuning.background_time_max / 2);
         }
         let is_excused = self.had_to_wait_for_slow_node(*node, *began)
-            || program.ops.iter().any(|op| matches!(op, Op::Compute(_)))
-            || self.mix.weather.loss + self.mix.weather.straggling > 0.0;
+            || program.ops.iter().any(|op| matches!(op, Op::Compute(_)));
         let took = self.now - *began;
         // Without a timeout of its own it may queue for memory for longer, but only while that queue is moving.
         let is_in_moving_queue = || {

@@ -4,7 +4,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use tidemark_base::{Mode, NodeId, Placement, Position};
+use tidemark_base::{Mode, NodeId, Placement, Position, TableId};
 use tidemark_core::Outcome;
 
 use super::model::Model;
@@ -14,7 +14,6 @@ use crate::coverage::{Coverage, Path};
 use crate::history::{History, Submission};
 use crate::program::{Observation, Transcript, decode};
 use crate::retiring::Remains;
-use crate::workload::FIXED_SERIAL;
 
 struct Turn<'a> {
     position: Position,
@@ -52,6 +51,10 @@ pub fn check(
     let thinned: BTreeSet<_> = deletions.map(Observation::fragment).collect();
     let (mut model, mut schemas) = (Model::new(placement, thinned.clone()), Schemas::new(placement, thinned));
 
+    let has_model = |seen: &&Observation| !remains.is_some_and(|remains| remains.is_ragged(seen.fragment()));
+    let observations = turns.iter().filter(|turn| turn.commits).flat_map(|turn| turn.transcript);
+    let reclaimed: BTreeSet<_> = observations.filter_map(Observation::reclaimed_table).collect();
+
     let mut last_commit = None;
     for turn in &turns {
         let blame = |Violation { concern, words }| {
@@ -59,8 +62,8 @@ pub fn check(
             Violation::new(concern, format!("{who} on {} at {} {words}", placement.node_name(turn.node), turn.position))
         };
         if let Some(remains) = remains.filter(|remains| remains.site == turn.node.site) {
-            let kept = kept_writes(turn, remains, &model, coverage).map_err(blame)?;
-            let writes = model.run(kept).map_err(blame)?;
+            let kept = kept_writes(turn, remains, &reclaimed, &model, coverage).map_err(blame)?;
+            let writes = model.run(kept.into_iter().filter(has_model)).map_err(blame)?;
             model.commit(turn.position, writes);
             continue;
         }
@@ -69,7 +72,7 @@ pub fn check(
         schemas
             .run(&Use { site: turn.node.site, position, id, current_at, commits, after, transcript }, history, coverage)
             .map_err(blame)?;
-        let writes = model.run(transcript.iter().filter(|seen| !seen.is_of_roles())).map_err(blame)?;
+        let writes = model.run(transcript.iter().filter(|seen| !seen.is_of_roles()).filter(has_model)).map_err(blame)?;
         if turn.commits {
             ensure!(last_commit.replace(position) != Some(position), Serializability, "two writers share {position}");
             coverage.reach(Path::Committed);
@@ -140,20 +143,25 @@ fn turns_in_order<'a>(
 fn kept_writes<'a>(
     turn: &Turn<'a>,
     remains: &Remains,
+    reclaimed: &BTreeSet<TableId>,
     model: &Model,
     coverage: &mut Coverage,
 ) -> Result<Vec<&'a Observation>, Violation> {
     let writes = turn.transcript.iter().filter(|seen| turn.commits && seen.is_write());
     let (kept, lost): (Vec<_>, Vec<_>) = writes.partition(|write| remains.has(write, turn.position));
     coverage.reach_if(!lost.is_empty(), Path::LostWriteDropped);
-    // A deletion may have found no row, or have taken back a put, and then nothing was sent. A dropped table keeps nothing.
-    let has_deletions = turn.transcript.iter().any(|seen| matches!(seen, Observation::Deleted { .. }));
-    for fragment in lost.iter().map(|write| write.fragment()).filter(|_| !kept.is_empty() && !has_deletions) {
+    // Only a key's last write is sent, and a deletion only if there was a row. A reclaimed table keeps nothing.
+    let was_sent = |write: &&&Observation| {
+        let key = write.written_key().expect("it is a write");
+        let last = turn.transcript.iter().rfind(|seen| seen.written_key() == Some(key));
+        (matches!(last, Some(Observation::Put { .. })) || model.has_row(key))
+            && !reclaimed.contains(&write.fragment().table)
+    };
+    let has_left_some = kept.iter().any(|write| was_sent(&write));
+    for fragment in lost.iter().filter(was_sent).map(|write| write.fragment()).filter(|_| has_left_some) {
         coverage.reach(Path::LostTransactionTorn);
-        let is_named = !remains.loss.is_whole((fragment.table.layout, fragment.owner));
-        let is_exempt = fragment.table.serial != FIXED_SERIAL;
         ensure!(
-            is_named || is_exempt,
+            !remains.loss.is_whole((fragment.table.layout, fragment.owner)),
             Durability,
             "lost its write to {}, which is said to be whole",
             model.name(fragment)

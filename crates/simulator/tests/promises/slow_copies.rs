@@ -1,7 +1,7 @@
 //! Reads go on, and are told their true lag, beside a copy that is further behind than the window of history.
 
 use tidemark_base::{Access, CopyState, NodeId, Placement, PlacementSpec, Plan, Position, Stage, Stop, Workload};
-use tidemark_core::{Attempt, Budget, Freshness, ReadRequest, WriteKind};
+use tidemark_core::{Attempt, Budget, Freshness, Outcome, ReadRequest, WriteKind};
 use tidemark_simulator::{Fault, Mix, Op, Place, Simulation, Violation};
 
 use crate::cluster::{LOW, MIDDLE, Script, TOP, Words, everyone_but, keys, members, millis, plan, start_with};
@@ -98,7 +98,9 @@ fn a_reseed_just_before_the_switch_leaves_a_new_copy_readable_beside_a_slow_one(
     cluster.separate(members(TOP), everyone_but(TOP))?;
     cluster.separate(members(LOW), members(MIDDLE))?;
     for key in 0..100 {
-        cluster.write(members(LOW)[0], vec![Op::Put { place: new, key, padding: 100 }])?;
+        let outcome = cluster.write(members(LOW)[0], vec![Op::Put { place: new, key, padding: 100 }])?;
+        assert!(matches!(outcome, Outcome::Finished(_)), "{outcome:?}");
+        cluster.run_for(millis(20))?;
     }
     cluster.run_for(millis(7000))?;
     cluster.inject(Fault::Mend(members(LOW), members(MIDDLE)))?;
