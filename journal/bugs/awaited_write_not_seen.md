@@ -6,10 +6,9 @@
 behind among all that it reads.
 
 **Fix.** Where `await_holders` is set, a holder reports the lowest point at which any mark or fence stops its reads
-(`readable_through` in `leader/contacts/pings.rs`). A copy that has stalled is left out: its readers get an older prefix, and its
-lag.
+(`View::readable_through`). A copy that is over 2 s behind is left out: its readers get an older prefix, and a WARNING.
 
 **Test.** `tests/defects/reads/awaited_write_not_seen.py`.
 
-**Cost.** An awaited write now also waits for the holder's slowest healthy copy. Still open: the report is the holder's leader's,
-so a node that trails its site can show the old row, within the lag that it reports.
+**Cost.** An awaited write now also waits for the holder's slowest healthy copy. The first fix went by the holder's leader alone:
+see [its followers](awaited_write_not_seen_at_follower.md).

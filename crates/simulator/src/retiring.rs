@@ -128,11 +128,18 @@ impl Simulation {
         self.coverage.reach(if departure.is_lost { Path::LostSiteRetired } else { Path::SiteHandedOver });
         // The receipts of its large updates are seen only once those are installed.
         self.run_for(Duration::from_secs(2))?;
-        for node in self.placement().nodes(departure.site) {
-            let serves = self.status(node).is_some_and(|status| status.serving);
-            ensure!(departure.is_lost || !serves, Ownership, "{} serves after its retirement", self.name(node));
-            self.inject(Fault::Crash(node))?;
+        let nodes: Vec<_> = self.placement().nodes(departure.site).collect();
+        let serving = |it: &Self, node| it.status(node).filter(|status| status.serving && !departure.is_lost);
+        for &node in &nodes {
+            // One that still fetches a snapshot cannot know yet. Its reads are judged like those of any node that trails.
+            let is_excused = serving(self, node).is_none_or(|status| status.storage.snapshot_from.is_some());
+            ensure!(is_excused, Ownership, "{} serves after its retirement", self.name(node));
         }
+        self.eventually(|simulation| {
+            let status = nodes.iter().find_map(|&node| serving(simulation, node));
+            Ok(status.map(|status| format!("{} serves after its retirement", status.node)))
+        })?;
+        nodes.iter().try_for_each(|&node| self.inject(Fault::Crash(node)))?;
         self.take_away(departure.site, departure.last);
         Ok(())
     }

@@ -45,7 +45,7 @@ use crate::context::Context;
 use crate::rules::Covered;
 use crate::run::Ran;
 use crate::site::{Frontier, Limit};
-use crate::{DiskError, Finished, LockerId, Outcome, Output, Queueing, Refusal, RowRequest, Status, Term};
+use crate::{DiskError, Finished, LockerId, Outcome, Output, Queueing, Refusal, RowRequest, Status, Term, Tuning};
 
 pub(super) struct Scheduler {
     context: Arc<Context>,
@@ -396,8 +396,10 @@ impl Scheduler {
             // win the ballot again and again, so the extension is bounded, as that of a large transaction is.
             for id in self.schema_queue.ids() {
                 let it = self.transactions.get_mut(id).expect("it leaves the queue when it ends");
-                let deadline = env.now.min(it.arrived + self.context.tuning.background_time_max / 2);
-                it.extend_deadline((deadline + self.context.tuning.wait_max).since(it.deadline));
+                // The bound counts from its first try: one that was prepared, and lost its number, arrives anew.
+                let Tuning { wait_max, background_time_max, .. } = self.context.tuning;
+                let excess = env.time.since(it.began).saturating_sub(background_time_max / 2);
+                it.extend_deadline((env.now + wait_max.saturating_sub(excess)).since(it.deadline));
             }
         }
     }
