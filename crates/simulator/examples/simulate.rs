@@ -4,7 +4,8 @@ use std::process::ExitCode;
 
 use clap::Parser;
 use tidemark_simulator::{
-    Mix, run_even_seed, run_reshaping_seed, run_retiring_seed, run_seed, run_seeds_with, run_sql_reshaping_seed, with_trace,
+    Mix, run_even_seed, run_reshaping_seed, run_retiring_seed, run_seed, run_seeds_with, run_sql_reshaping_seed,
+    with_trace,
 };
 
 /// Runs the core through seeded faults, and checks every answer.

@@ -119,8 +119,8 @@ impl Simulation {
             let queueing = wait_max * self.history.submissions.values().filter(is_rival).count() as u32;
             limit += wait_max + queueing.min(self.mix.tuning.background_time_max / 2);
         }
-        let is_excused = self.had_to_wait_for_slow_node(*node, *began)
-            || program.ops.iter().any(|op| matches!(op, Op::Compute(_)));
+        let is_excused =
+            self.had_to_wait_for_slow_node(*node, *began) || program.ops.iter().any(|op| matches!(op, Op::Compute(_)));
         let took = self.now - *began;
         // Without a timeout of its own it may queue for memory for longer, but only while that queue is moving.
         let is_in_moving_queue = || {

@@ -72,7 +72,8 @@ pub fn check(
         schemas
             .run(&Use { site: turn.node.site, position, id, current_at, commits, after, transcript }, history, coverage)
             .map_err(blame)?;
-        let writes = model.run(transcript.iter().filter(|seen| !seen.is_of_roles()).filter(has_model)).map_err(blame)?;
+        let writes =
+            model.run(transcript.iter().filter(|seen| !seen.is_of_roles()).filter(has_model)).map_err(blame)?;
         if turn.commits {
             ensure!(last_commit.replace(position) != Some(position), Serializability, "two writers share {position}");
             coverage.reach(Path::Committed);
