@@ -12,5 +12,5 @@ so that it keeps the writes under savepoints.
 **Test.** `a_write_in_a_block_sees_what_another_member_of_its_group_has_acknowledged` in
 `crates/tidemark/tests/sessions/trailing.rs`. The last sentence of the fix was found by reading, and has no test.
 
-**Cost.** Such a statement waits about one link, and gets `55T02` at a site that is over 2 s behind. A block with DDL, or with
-over 16 KiB of statements, is still not refreshed.
+**Cost.** Such a statement waits about one link, and gets `55T02` at a site that is over 2 s behind. For long blocks, see
+`long_block_misses_acknowledged_group_row`.

@@ -11,7 +11,7 @@ use bytes::Bytes;
 use minicbor::{Decode, Encode};
 use tidemark_base::encoding::{self, Encodable};
 use tidemark_base::{Position, adapter};
-use tidemark_sql::advisory::{Claim, ClaimResult, Lock};
+use tidemark_sql::advisory::{Claim, ClaimResult, Lock, LockCall};
 use tidemark_sql::{
     Column, CopyOptions, CountersSeen, Demand, LastValues, Notice, Reserved, RowVersion, Shortfall, Supply, Tag,
     Validation, ValidationStep,
@@ -136,6 +136,9 @@ pub enum Input {
     /// Takes, renews or gives up advisory locks, instead of a statement. Only the node itself makes such a call.
     #[n(5)]
     Claim(#[n(0)] Box<Claim>),
+    /// The statement is only compiled. That failed at Parse, under a savepoint, and the error must hold like any other.
+    #[n(6)]
+    Compilation,
 }
 
 #[derive(Clone, Debug, Encode, Decode)]
@@ -214,6 +217,9 @@ pub struct Answer {
     /// What it has drawn from sequences, for its session's `currval`.
     #[n(4)]
     pub last_values: Option<Box<LastValues>>,
+    /// Calls of advisory locks that only an earlier run of it made, on other rows. Its session must undo them.
+    #[n(6)]
+    pub unused_locks: Option<Vec<LockCall>>,
     // The rest is not sent: only the session, which runs on snapshots itself, has any use for it.
     #[cbor(skip)]
     pub locks_rows: bool,
@@ -356,7 +362,11 @@ impl Call {
             + match &self.input {
                 Input::Parameters(values) => values.iter().map(Value::footprint).sum(),
                 Input::Copy(copy) => copy.data.len(),
-                Input::Validation(_) | Input::Reservation(_) | Input::CleanUp | Input::Claim(_) => 0,
+                Input::Validation(_)
+                | Input::Reservation(_)
+                | Input::CleanUp
+                | Input::Claim(_)
+                | Input::Compilation => 0,
             }
     }
 }

@@ -60,6 +60,10 @@ impl Run<'_> {
             }
             let result = catch_panic(|| self.call(call, grantee.as_ref(), &mut draws, &mut context, &mut guard));
             shortfalls.extend(draws.take_shortfall().map(|shortfall| (index, shortfall)));
+            // Its client has been told which locks it took and released, and now it asks for another.
+            if call.seen.is_some() && matches!(&shortfalls[..], [(at, it)] if *at == index && !it.lacks_values()) {
+                return Ok(Report { answers, end: End::Changed { call: index, reads: guard.into_notes().reads } });
+            }
             let result = match result {
                 // From here on the run only counts the values that it needs.
                 Ok(_) if !shortfalls.is_empty() => continue,
@@ -146,6 +150,7 @@ impl Run<'_> {
             tag,
             notices,
             last_values,
+            unused_locks: draws.take_unused_locks(),
             locks_rows,
             can_write,
             counters_seen,
@@ -176,12 +181,13 @@ impl Run<'_> {
                 Err(errors::internal("a reservation or claim must be a program of its own").into())
             }
             Input::Validation(validation) => validation.0.take(validation.1, access).map(|()| empty_answer()),
+            Input::Compilation => self.engine.describe(text, types, access).map(|_| empty_answer()),
             Input::CleanUp => tidemark_sql::clean_up(access).map(|()| empty_answer()),
         }
     }
 }
 
-/// For the node's own work on the schema, whose answer no client sees.
+/// For a call whose answer no client sees.
 fn empty_answer() -> tidemark_sql::Answer {
     let (description, rows, notices, unvalidated) = Default::default();
     tidemark_sql::Answer { description, rows, tag: Tag::CreateIndex, notices, won: None, unvalidated }

@@ -19,6 +19,8 @@ pub struct Block {
     pub spare: Option<Box<Transaction>>,
     /// The transaction's own READ ONLY or READ WRITE. Its first query fixes it, if nothing has before.
     pub read_only: Option<bool>,
+    /// The id of a query that failed under a savepoint before it was a call. It names the block all the same.
+    pub request_id: Option<String>,
     /// For the messages, parameters and replies that are kept until the transaction ends.
     memory: Reservation,
     bytes_max: usize,
@@ -47,6 +49,7 @@ impl Block {
             savepoints: Savepoints::default(),
             spare: None,
             read_only: None,
+            request_id: None,
             memory,
             bytes_max,
             lack_of_room: None,
@@ -102,9 +105,15 @@ impl Block {
         if bytes == 0 { Ok(()) } else { self.memory.grow(bytes) }
     }
 
+    /// Gives the transaction, if there is one, the [`Self::request_id`].
+    pub fn name_transaction(&mut self) -> Result<()> {
+        let Some(transaction) = &mut self.transaction else { return Ok(()) };
+        self.request_id.clone().map_or(Ok(()), |request_id| transaction.name(request_id))
+    }
+
     /// Forgets the transaction.
     pub fn reset(&mut self, status: BlockStatus) {
-        (self.status, self.transaction, self.read_only) = (status, None, None);
+        (self.status, self.transaction, self.read_only, self.request_id) = (status, None, None, None);
         (self.savepoints, self.spare, self.lack_of_room) = (Savepoints::default(), None, None);
         self.memory.force(0);
     }

@@ -75,6 +75,14 @@ pub fn timed_out() -> SqlError {
     SqlError::new(sqlstate::QUERY_CANCELED, "canceling statement due to statement timeout")
 }
 
+/// For a COMMIT that has run out of the client's `statement_timeout`.
+pub fn with_hint_on_replay(error: SqlError) -> SqlError {
+    error.with_hint(
+        "Nothing was written. COMMIT runs all the statements of its block again, within one statement_timeout. \
+         If they take longer together, raise it with SET LOCAL before COMMIT.",
+    )
+}
+
 /// For a write that the leader gave up on, though the client had set no limit.
 pub fn write_timed_out() -> SqlError {
     timed_out().with_hint(

@@ -12,6 +12,7 @@
 //!
 //! A wrong forecast costs time. In the last case it costs one block its freshness, and that block is warned as any other would be.
 
+use std::collections::VecDeque;
 use std::hash::{Hash, Hasher};
 use std::sync::Arc;
 use std::time::Duration;
@@ -65,8 +66,8 @@ struct Loser {
 struct Stalled {
     /// The calls that met the copy.
     calls: Program,
-    /// How many failed blocks have yet to be retried.
-    retries_due: u32,
+    /// The failed blocks that have yet to be retried: the connection of each, and when it failed.
+    retries_due: VecDeque<(u32, Moment)>,
     until: Moment,
 }
 
@@ -78,15 +79,19 @@ impl Forecast {
         if stalled.len() >= ENTRIES_MAX {
             stalled.clear();
         }
-        let retries_due = stalled.get(&kind).map_or(0, |it| it.retries_due).saturating_add(1);
+        let mut retries_due = stalled.remove(&kind).map(|it| it.retries_due).unwrap_or_default();
+        retries_due.push_front((calls.process_id, now));
+        retries_due.truncate(ENTRIES_MAX);
         stalled.insert(kind, Stalled { calls, retries_due, until: now + STALL_REMEMBERED_FOR });
     }
 
     /// If a READ ONLY block of this kind may be the retry of such a one: the calls that it should run first.
-    pub fn take_stall(&self, kind: BlockKind, now: Moment) -> Option<Program> {
+    /// It retries no block of its own `connection` from before that `went_on` to other work.
+    pub fn take_stall(&self, kind: BlockKind, connection: u32, went_on: Moment, now: Moment) -> Option<Program> {
         let mut stalled = self.stalled.lock();
         let found = stalled.get_mut(&kind).filter(|it| now < it.until)?;
-        found.retries_due = found.retries_due.checked_sub(1)?;
+        let at = found.retries_due.iter().position(|&(of, failed)| of != connection || failed >= went_on)?;
+        found.retries_due.remove(at);
         Some(found.calls.clone())
     }
 
@@ -210,9 +215,12 @@ mod tests {
     fn each_block_that_meets_a_stalled_copy_sends_one_later_block_back() {
         let (forecast, kind, now) = (Forecast::default(), BlockKind(1), Moment(0));
         (0..2).for_each(|_| forecast.note_stall(kind, Program::empty(), now));
-        assert!(forecast.take_stall(BlockKind(2), now).is_none());
-        assert!(forecast.take_stall(kind, now + STALL_REMEMBERED_FOR).is_none());
-        assert_eq!(std::iter::from_fn(|| forecast.take_stall(kind, now)).count(), 2);
+        let later = now + Duration::from_secs(1);
+        assert!(forecast.take_stall(BlockKind(2), 0, now, now).is_none());
+        assert!(forecast.take_stall(kind, 0, now, now + STALL_REMEMBERED_FOR).is_none());
+        assert!(forecast.take_stall(kind, 0, later, later).is_none(), "its own connection has gone on");
+        assert!(forecast.take_stall(kind, 1, later, later).is_some());
+        assert_eq!(std::iter::from_fn(|| forecast.take_stall(kind, 0, now, now)).count(), 1);
     }
 
     #[test]

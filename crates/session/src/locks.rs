@@ -83,6 +83,25 @@ impl<Repetition> Locks<Repetition> {
         self.is_row_stale
     }
 
+    /// Takes back what the run under way did for the call with this `index`.
+    fn undo(&mut self, index: usize, call: LockCall) {
+        let mut released = self.holds.iter_mut().filter(|hold| hold.released_by == Some(index));
+        match call {
+            LockCall::Take { lock, is_for_transaction, .. } => {
+                let wanted = (lock, is_for_transaction, Some(index));
+                let is_it = |hold: &Hold| (hold.lock, hold.is_for_transaction, hold.taken_by) == wanted;
+                if let Some(at) = self.holds.iter().position(is_it) {
+                    self.holds.remove(at);
+                    self.is_row_stale = true;
+                }
+            }
+            LockCall::Release(lock) => {
+                released.find(|hold| hold.lock == lock).into_iter().for_each(|hold| hold.released_by = None)
+            }
+            LockCall::ReleaseAll => released.for_each(|hold| hold.released_by = None),
+        }
+    }
+
     fn release_if(&mut self, mut is_released: impl FnMut(&Hold) -> bool) {
         let before = self.holds.len();
         self.holds.retain(|hold| !is_released(hold));
@@ -132,6 +151,9 @@ impl<H: Host> Runner<H> {
 
     /// Makes the locks agree with what the client is about to be told. Its transaction had `answered` calls before this run.
     pub async fn conclude_lock_calls(&mut self, conclusion: &Conclusion, answered: usize) {
+        for (index, answer) in (answered..).zip(conclusion.answers()) {
+            answer.unused_locks.iter().flatten().for_each(|&call| self.locks.undo(index, call));
+        }
         let first_unrun = answered + conclusion.calls_run();
         self.locks.release_if(|hold| hold.taken_by >= Some(first_unrun));
         for hold in &mut self.locks.holds {

@@ -86,6 +86,8 @@ pub enum Style {
     Fetch(Fetch),
     /// All the rows through the cursor.
     Keep(Cursor),
+    /// Only its error, if it has one.
+    Silent,
     CopyIn,
     CopyOut(Box<CopyOptions>),
 }
@@ -125,7 +127,7 @@ impl Style {
                 !formats.is_binary(column)
             }
             Self::CopyOut(options) => options.format != CopyFormat::Binary,
-            Self::CopyIn | Self::Keep(_) => false,
+            Self::CopyIn | Self::Keep(_) | Self::Silent => false,
         }
     }
 }
@@ -235,7 +237,7 @@ impl Replies {
             Style::DescribedPortal(formats, description) => {
                 reply::row_description(&mut self.output, description.columns.as_deref().unwrap_or_default(), &formats);
             }
-            Style::Portal(_) | Style::Fetch(_) => {}
+            Style::Portal(_) | Style::Fetch(_) | Style::Silent => {}
         }
         Some(failed.checkpoint)
     }
@@ -336,6 +338,7 @@ impl Replies {
                 reply::row_description(&mut self.output, columns, &Formats::Text);
                 Formats::Text
             }
+            Style::Silent => return,
             Style::Simple { .. } | Style::CopyIn => Formats::Text,
             Style::Portal(formats) | Style::DescribedPortal(formats, _) => formats,
             Style::CopyOut(options) => {

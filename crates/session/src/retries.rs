@@ -28,6 +28,8 @@ pub struct Retries {
     last_read: Option<Read>,
     open: Option<Open>,
     compare_and_sets_spared: u8,
+    /// When the connection last wrote, or began a block that was no retry. It has given up any block that failed before that.
+    went_on: Moment,
 }
 
 struct Read {
@@ -65,8 +67,12 @@ impl Retries {
         let hint = self.hint.take().filter(|(hint, ended)| is_retry(hint, *ended, &open.first, now));
         let mut remedy = hint.map(|(hint, _)| hint.remedy);
         // It is taken even if the connection has its own, so that it is not left for a block that needs none.
-        let older_prefix = open.reader_kind.and_then(|kind| forecast.take_stall(kind, now));
+        let connection = transaction.process_id();
+        let older_prefix = open.reader_kind.and_then(|kind| forecast.take_stall(kind, connection, self.went_on, now));
         remedy = remedy.or(older_prefix.map(Remedy::OlderPrefix));
+        if remedy.is_none() && ending == Ending::StayOpen {
+            self.went_on = now;
+        }
         if let Some(Remedy::CompareAndSet(lost_at)) = remedy {
             open.lost_at = Some(lost_at);
         }
@@ -119,6 +125,7 @@ impl Retries {
                 None
             }
             Conclusion::Committed(results) => {
+                self.went_on = now;
                 if let Some((kind, false)) = open.first_try {
                     forecast.note_win(kind);
                 }

@@ -17,6 +17,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use minicbor::{Decode, Encode};
 use tidemark_base::{Access, Fragment, adapter, encoding};
+use tidemark_value::Value;
 
 use crate::advisory::LockCall;
 use crate::catalog::{self, Catalog, Counter, Sequence, Series};
@@ -70,6 +71,9 @@ pub struct CountersSeen {
     /// Those that its `setval` replaced.
     #[n(1)]
     replaced: BTreeMap<u32, Option<Counter>>,
+    /// The rows that it showed of `tidemark.copies`, which change with time alone.
+    #[n(2)]
+    copies: Option<Vec<Vec<Value>>>,
 }
 
 /// What `currval` and `lastval` answer: each sequence's serial with its last value, and the serial that was last drawn from.
@@ -277,6 +281,12 @@ impl Draws {
         Ok(shown)
     }
 
+    /// The rows of `tidemark.copies` as the statement first showed them, or else those that it has `found` now.
+    pub(crate) fn shown_copies(&mut self, found: Vec<Vec<Value>>) -> Vec<Vec<Value>> {
+        let shown = self.supply.counters_seen.as_ref().and_then(|seen| seen.copies.clone());
+        shown.unwrap_or_else(|| self.counters_seen.get_or_insert_default().copies.get_or_insert(found).clone())
+    }
+
     /// Fails the replay of a `setval` if others have drawn as far as `wanted` since it was answered.
     pub(crate) fn check_not_overtaken(
         &mut self,
@@ -330,6 +340,12 @@ impl Draws {
         let made = self.supply.locks.iter().position(|&(made, _)| made == call);
         self.shortfall.lock = self.shortfall.lock.or(made.is_none().then_some(call));
         made.map(|at| self.supply.locks.remove(at).1)
+    }
+
+    /// The calls that succeeded for an earlier run of the statement, and that this run has not made. None if there are none.
+    pub fn take_unused_locks(&mut self) -> Option<Vec<LockCall>> {
+        let unused = self.supply.locks.drain(..).filter_map(|(call, has_succeeded)| has_succeeded.then_some(call));
+        Some(Vec::from_iter(unused)).filter(|unused| !unused.is_empty())
     }
 
     fn take(&mut self, sequence: &Arc<Sequence>, access: &mut dyn Access) -> Result<i64> {

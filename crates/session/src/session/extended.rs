@@ -124,7 +124,7 @@ impl<H: Host> Session<H> {
         match self.runner.describe_at_present(job, limit).await {
             Ok(Some((Ok(now), position))) if now.parameters != statement.parameters => {
                 self.history.note_seen(position);
-                self.id_for_rerun = self.settings.take_request_id().map(|request_id| (request_id, statement.clone()));
+                self.id_for_rerun = self.settings.request_id.clone().map(|request_id| (request_id, statement.clone()));
                 errors::parameter_types_changed()
             }
             _ => error,
@@ -273,6 +273,18 @@ impl<H: Host> Session<H> {
         Ok(description)
     }
 
+    /// The same for a statement that goes no further if this fails. Under a savepoint its client can act on what the error says
+    /// of the schema, so the failure becomes a call, which COMMIT checks.
+    pub(super) async fn describe_for_client(&mut self, statement: Arc<Statement>) -> Result<Arc<Description>> {
+        let described = self.describe(statement.clone()).await;
+        let is_about_schema =
+            |error: &SqlError| ["42", "3F"].iter().any(|class| error.code.as_str().starts_with(class));
+        if described.as_ref().is_err_and(is_about_schema) && self.block.savepoints.innermost().is_some() {
+            self.add_call(Call { is_lookup: true, ..Call::new(statement, Input::Compilation) }, Style::Silent)?;
+        }
+        described
+    }
+
     fn describe_job(&mut self, statement: Arc<Statement>) -> (describe::Describe, TimeLimit) {
         let (began, transaction) = (self.host().now(), self.block.transaction.as_deref());
         let runs_at = transaction.and_then(|transaction| transaction.position()).or(self.settings.at);
@@ -301,7 +313,7 @@ impl<H: Host> Session<H> {
         };
         let types = declared.iter().map(type_of).collect::<Result<Vec<_>>>()?;
         let asked = Arc::new(Statement { text: text.to_owned(), parameters: types, results: None, declared: None });
-        let description = self.describe(asked.clone()).await?;
+        let description = self.describe_for_client(asked.clone()).await?;
         let oid = |(index, inferred): (usize, &Type)| match asked.parameters.get(index) {
             None | Some(Type::Unknown) => inferred.oid(),
             Some(_) => declared[index],

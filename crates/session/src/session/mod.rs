@@ -195,18 +195,19 @@ impl<H: Host> Session<H> {
         Ok(())
     }
 
-    /// For a query that fails before it is a call. The id was meant for it, and must not go to the next. But a driver that finds its
-    /// prepared statement gone sends the query again unasked.
+    /// For a query that fails before it is a call. The id was meant for its transaction, and must not go to the next. But a
+    /// driver that finds its prepared statement gone sends the query again unasked.
     fn drop_request_id(&mut self, error: &SqlError) {
         if error.code != sqlstate::INVALID_SQL_STATEMENT_NAME {
-            self.settings.take_request_id();
+            // The block forgets it, unless it goes on from a savepoint.
+            self.block.request_id = self.settings.take_request_id().or(self.block.request_id.take());
         }
     }
 
     /// Whether the next query may come under a request id.
     fn has_request_id(&self) -> bool {
         let is_named = self.block.transaction.as_ref().is_some_and(|transaction| transaction.has_request_id());
-        is_named || self.settings.request_id.is_some() || self.id_for_rerun.is_some()
+        is_named || self.settings.request_id.is_some() || self.block.request_id.is_some() || self.id_for_rerun.is_some()
     }
 
     /// Counts the replies beyond the first `written` bytes, if they are stuck behind a gap.
@@ -291,7 +292,11 @@ impl<H: Host> Session<H> {
         let call = Call { read_only: self.block.fix_read_only(self.settings.default_read_only), nesting, ..call };
         let call = Call { settings: self.settings.changed.clone(), has_cursors: !self.cursors.is_empty(), ..call };
         let transaction = self.block.transaction.take().unwrap_or_else(|| self.begin_transaction());
-        let transaction = self.block.transaction.insert(transaction);
+        self.block.transaction = Some(transaction);
+        if !call.is_lookup {
+            self.block.name_transaction()?;
+        }
+        let transaction = self.block.transaction.as_mut().expect("it has just been put back");
         // A driver may send a look-up of its own between the SET and the query that the id is for.
         if !call.is_lookup {
             let rerun = self.id_for_rerun.take().filter(|(_, statement)| statement.text == call.statement.text);
@@ -365,6 +370,9 @@ impl<H: Host> Session<H> {
     }
 
     async fn end_transaction(&mut self, ending: Ending) -> Result<()> {
+        if ending == Ending::Commit && self.block.transaction.as_ref().is_some_and(|it| !it.has_request_id()) {
+            self.block.name_transaction()?;
+        }
         self.execute_calls(ending).await?;
         if ending == Ending::Rollback {
             self.runner.discard_validations().await;
@@ -416,6 +424,7 @@ impl<H: Host> Session<H> {
         }
         let limit = TimeLimit { began: self.host().now(), timeout: transaction.timeout(&self.settings) };
         let request = (!self.block.has_begun()).then(|| transaction.request()).flatten();
+        let is_replayed = ending == Ending::Commit && transaction.has_written();
         // A transaction that has had an answer is seen through, however busy the node is.
         let (conclusion, is_write) = if transaction.has_answered() || self.host().admits(limit.began) {
             self.runner.execute(transaction, ending, self.block.has_begun(), self.history.newest_seen(), limit).await
@@ -441,7 +450,10 @@ impl<H: Host> Session<H> {
             }
             Conclusion::InDoubt => (None, Some(errors::outcome_unknown())),
             Conclusion::Failed(results, cause) => {
-                let error = self.runner.explain(&cause);
+                let mut error = self.runner.explain(&cause);
+                if is_replayed && error.code == sqlstate::QUERY_CANCELED && limit.has_timed_out(self.host().now()) {
+                    error = errors::with_hint_on_replay(error);
+                }
                 if matches!(cause, Cause::StaleStatement(..)) {
                     self.id_for_rerun = request;
                 }

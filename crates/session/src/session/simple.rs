@@ -59,8 +59,16 @@ impl<H: Host> Session<H> {
         may_be && self.describe(statement.clone()).await.is_ok_and(|description| description.is_lookup)
     }
 
-    /// Gathers all the data first. It is then one call like any other.
     pub(super) async fn copy_in(&mut self, table: &str, insert: &str, options: &CopyOptions) -> Result<(), Failure> {
+        let gathered = self.gather_copy(table, insert, options).await;
+        if let Err(Failure::Error(error)) = &gathered {
+            self.drop_request_id(error);
+        }
+        gathered
+    }
+
+    /// Gathers all the data first. It is then one call like any other.
+    async fn gather_copy(&mut self, table: &str, insert: &str, options: &CopyOptions) -> Result<(), Failure> {
         if self.block.is_read_only(self.settings.default_read_only) {
             return Err(errors::read_only("COPY FROM").into());
         }
@@ -68,7 +76,6 @@ impl<H: Host> Session<H> {
         self.execute_calls(Ending::StayOpen).await?;
         let description = self.describe(Statement::plain(insert)).await.map_err(|mut error| {
             error.position = None;
-            self.drop_request_id(&error);
             error
         })?;
         let parameters = description.parameters.clone();

@@ -66,6 +66,15 @@ pub enum Cause {
 }
 
 impl Conclusion {
+    /// Those that the client is about to be given.
+    pub fn answers(&self) -> &[Answer] {
+        match self {
+            Self::Open(_, results) | Self::Committed(results) | Self::RolledBack(results) => &results.answers,
+            Self::Failed(Some(results), _) | Self::CallFailed(_, results, _) => &results.answers,
+            Self::Failed(None, _) | Self::InDoubt => &[],
+        }
+    }
+
     /// How many of the unanswered calls have run, as far as their client is told. One that failed on its own counts, as it may
     /// have got some way, but not one that was refused.
     pub fn calls_run(&self) -> usize {

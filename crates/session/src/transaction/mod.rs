@@ -226,6 +226,11 @@ impl Transaction {
         Some((request_id, self.program.calls.iter().find(|call| !call.is_lookup)?.statement.clone()))
     }
 
+    /// That of its connection.
+    pub fn process_id(&self) -> u32 {
+        self.program.process_id
+    }
+
     pub fn has_request_id(&self) -> bool {
         self.request_id.is_some()
     }

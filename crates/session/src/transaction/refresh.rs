@@ -6,7 +6,7 @@
 //! that it already has, it goes on with the old snapshot, unless the statement is a write that has failed or changed nothing.
 
 use tidemark_base::Workload;
-use tidemark_executor::{Program, Report};
+use tidemark_executor::{Call, Program, Report};
 use tidemark_sql::Rights;
 
 use super::interactive::{Calls, Interactive};
@@ -31,6 +31,7 @@ impl Job for Refresh {
     type Output = Refreshed;
 
     fn attempt(&mut self, attempt: &Attempt) -> Progress<Refreshed> {
+        crate::job::done!(attempt.may_parse(Workload::Write, self.program.calls.iter().map(Call::bytes).sum()));
         let mut interactive = Interactive::new(&self.demands, true);
         let calls = Calls { program: &self.program, answered: self.answered, older_prefix: None };
         let run = attempt.run(self.rights);

@@ -512,9 +512,15 @@ impl Execution {
                 matches!(answer.tag, Tag::Insert(1..) | Tag::Update(1..) | Tag::Delete(1..) | Tag::Copy(_));
             answer.columns.is_none() && answer.won.is_none() && has_written
         };
+        // A wait would cost a block its turn, and COMMIT checks its answers. But none comes after an error outside savepoints.
+        let ends_block = matches!(run.report.end, End::Failed(_))
+            && transaction.unanswered().get(run.report.answers.len()).is_some_and(|call| call.nesting.is_none());
         let is_due = self.ending == Ending::StayOpen
             && !self.has_refreshed
-            && transaction.interactive.as_ref().is_some_and(|it| it.may_miss_commit() && !it.has_had_turn)
+            && transaction
+                .interactive
+                .as_ref()
+                .is_some_and(|it| it.may_miss_commit() && (!it.has_had_turn || ends_block))
             && self.rights.may_write()
             && !transaction.is_read_only()
             && match run.report.end {
@@ -522,7 +528,7 @@ impl Execution {
                 End::Failed(_) => true,
                 _ => false,
             }
-            && transaction.is_short();
+            && (self.is_fruitless_write || transaction.is_short());
         if is_due { State::Refreshing(Box::new(Refreshing { execution: self, run })) } else { self.conclude(run) }
     }
 

@@ -66,10 +66,7 @@ impl<'run> Machine<'run> {
     pub fn sequence_state(&mut self, sequence: &Sequence, offer: Offer<'_, 'run>) -> Result {
         let next = sequence.undrawn(self.access.site(), None).first().map(|block| block.first);
         let unmoved = next.map_or(sequence.floor, |value| Counter { value, is_called: false });
-        let counter = match self.draws.as_mut() {
-            Some(draws) => draws.shown_counter(sequence, self.access)?,
-            None => drawing::counter(sequence, self.access)?,
-        };
+        let counter = self.shown_counter(sequence)?;
         let counter = counter.or(sequence.restored_counter(self.access.site())).unwrap_or(unmoved);
         offer(self, &mut [counter.value.into(), Value::Int(0), counter.is_called.into()]).map(drop)
     }
@@ -78,7 +75,7 @@ impl<'run> Machine<'run> {
     pub fn sequence_blocks(&mut self, offer: Offer<'_, 'run>) -> Result {
         let site = self.access.site();
         for sequence in Catalog::new(self.access).sequences()? {
-            let own = sequence.undrawn(site, drawing::counter(&sequence, self.access)?);
+            let own = sequence.undrawn(site, self.shown_counter(&sequence)?);
             let (name, placement) = (Value::text(written_name(&sequence.name)), self.access.placement());
             let own = own.into_iter().map(|block| (Value::text(placement.site_name(site)), block));
             let unclaimed = sequence.unclaimed(placement).into_iter().map(|block| (Value::Null, block));
@@ -111,6 +108,13 @@ impl<'run> Machine<'run> {
             self.notices.push(Notice { severity: Severity::Warning, fields });
         }
         Ok(if call.returns_void() { Value::VOID } else { has_succeeded.into() })
+    }
+
+    fn shown_counter(&mut self, sequence: &Sequence) -> Result<Option<Counter>> {
+        match self.draws.as_mut() {
+            Some(draws) => draws.shown_counter(sequence, self.access),
+            None => drawing::counter(sequence, self.access),
+        }
     }
 
     fn last_value(&mut self, sequence: Option<&Sequence>) -> Result<Value> {

@@ -14,19 +14,25 @@ const COPIES_OF_JSON: usize = 3;
 
 impl<'run> Machine<'run> {
     pub fn copies(&mut self, offer: Offer<'_, 'run>) -> Result {
+        let mut rows = Vec::new();
         for table in Catalog::new(self.access).tables()? {
             for owner in table.owners(self.access.placement()) {
                 let Some(state) = self.access.copy_state(Fragment { table: table.id, owner }) else { continue };
-                let mut row = [
+                rows.push(vec![
                     Value::text(&table.name),
                     Value::text(self.access.placement().owner_name(owner)),
                     Value::text(state.mode.as_str()),
                     Value::text(state.complete_through.to_string()),
                     Value::Int(i64::try_from(state.lag_ms).unwrap_or(i64::MAX)),
-                ];
-                if !offer(self, &mut row)? {
-                    return Ok(());
-                }
+                ]);
+            }
+        }
+        if let Some(draws) = self.draws.as_mut() {
+            rows = draws.shown_copies(rows);
+        }
+        for mut row in rows {
+            if !offer(self, &mut row)? {
+                break;
             }
         }
         Ok(())

@@ -57,3 +57,11 @@ fn a_limit_on_lag_that_is_set_inside_a_block_counts_from_then() {
     other.check(TAKE, "UPDATE 1; idle");
     assert_eq!(wire.value(FREE), "9", "its snapshot moves only for a new demand");
 }
+
+#[test]
+fn a_block_that_has_seen_the_state_of_its_copies_can_write() {
+    let (_cluster, mut wire, _) = start();
+    wire.value("BEGIN; SELECT * FROM tidemark.copies");
+    wire.check(TAKE, "UPDATE 1; open");
+    wire.check("COMMIT", "COMMIT; idle");
+}

@@ -152,3 +152,36 @@ fn a_lock_does_not_move_a_read_from_the_position_that_it_has_named() {
     other.check(TAKE, "UPDATE 1; idle");
     assert_eq!(wire.value(&format!("SELECT pg_advisory_xact_lock(1); {FREE}")), "10");
 }
+
+#[test]
+fn a_query_that_chooses_another_row_after_its_wait_keeps_only_that_lock() {
+    let (_cluster, mut wire, mut other) = start();
+    let take_first = "SELECT pg_advisory_lock(3); SELECT min(id), pg_advisory_lock(min(id)) FROM stock";
+    for begin in ["", "BEGIN;"] {
+        other.value("INSERT INTO stock VALUES ('A', 1, 0) ON CONFLICT DO NOTHING; SELECT pg_advisory_lock(1)");
+        wire.query(&format!("{begin} {take_first}")).send();
+        eventually(|| other.value("SELECT pg_try_advisory_xact_lock(3)"), |is_free| is_free == "f");
+        // It has most likely asked for the first row's lock by now. If not, the outcome must be the same.
+        std::thread::sleep(std::time::Duration::from_millis(100));
+        other.value("DELETE FROM stock WHERE id = 1; SELECT pg_advisory_unlock(1)");
+        assert!(wire.replies().contains("[2,]"));
+        assert_eq!(other.value(&format!("{IS_FREE}, pg_try_advisory_xact_lock(2)")), "t,f");
+        assert!(!wire.query(&format!("{TAKE}; COMMIT; SELECT pg_advisory_unlock_all()")).replies().contains('!'));
+    }
+}
+
+#[test]
+fn a_replay_takes_and_releases_no_lock() {
+    let (_cluster, mut wire, mut other) = start();
+    let with_free = |function: &str| format!("BEGIN; SELECT {function}(free) FROM stock WHERE id = 1; {TAKE}");
+    let is_free = |other: &mut Wire, key: u32| other.value(&format!("SELECT pg_try_advisory_xact_lock({key})")) == "t";
+    wire.value(&with_free("pg_try_advisory_lock"));
+    other.check(TAKE, "UPDATE 1; idle");
+    wire.check("COMMIT", "!40001; idle");
+    assert!(is_free(&mut other, 9) && !is_free(&mut other, 10));
+
+    wire.value(&format!("SELECT pg_advisory_lock(9); {}", with_free("pg_advisory_unlock")));
+    other.check("UPDATE stock SET free = 10", "UPDATE 2; idle");
+    wire.check("COMMIT", "!40001; idle");
+    assert!(is_free(&mut other, 9) && !is_free(&mut other, 10));
+}

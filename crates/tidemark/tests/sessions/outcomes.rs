@@ -56,3 +56,12 @@ fn each_statement_of_a_block_has_its_own_time() {
     wire.value("SELECT statement_timestamp()");
     wire.check("COMMIT", "COMMIT; idle");
 }
+
+#[test]
+fn a_commit_that_runs_out_of_time_has_no_effect_and_says_that_it_runs_its_whole_block() {
+    let (_cluster, mut wire, _) = start();
+    wire.value(&format!("BEGIN; {TAKE}; SELECT count(*) FROM generate_series(1, 20000000)"));
+    wire.check("SET LOCAL statement_timeout = 5; COMMIT", "SET; !57014; idle");
+    assert!(wire.error[&'H'].contains("all the statements of its block"), "{:?}", wire.error);
+    assert_eq!(wire.value(FREE), "10");
+}

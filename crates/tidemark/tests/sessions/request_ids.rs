@@ -194,3 +194,43 @@ fn a_local_id_names_a_query_or_is_refused() {
     assert_eq!(wire.value(&format!("BEGIN; SAVEPOINT s; {local}; ROLLBACK TO s; SHOW tidemark.request_id")), "r");
     assert_eq!(wire.value("COMMIT; SHOW tidemark.request_id"), "");
 }
+
+#[test]
+fn a_block_keeps_its_id_if_the_first_query_fails_early_under_a_savepoint() {
+    let (_cluster, mut wire, _) = start();
+    let probes = [("DELETE FROM stock WHERE id = $1", "x"), ("SELECT $1 FROM missing", "x"), ("SELEC $1", "x")];
+    for (id, (probe, value)) in probes.into_iter().enumerate() {
+        let mut attempt = || {
+            wire.check(
+                &format!("BEGIN; SET LOCAL tidemark.request_id = '{id}'; SAVEPOINT s"),
+                "BEGIN; SET; SAVEPOINT; open",
+            );
+            assert!(wire.statement(probe, &[value]).message(b'S', &[]).replies().ends_with("failed"));
+            let replies = wire.query(&format!("ROLLBACK TO s; {TAKE}; COMMIT")).replies();
+            wire.query("ROLLBACK").replies();
+            replies
+        };
+        assert_eq!(attempt(), "ROLLBACK; UPDATE 1; COMMIT; idle");
+        assert_eq!(attempt(), "ROLLBACK; !55T05; idle", "{probe}");
+    }
+    assert_eq!(wire.value(FREE), "7");
+}
+
+#[test]
+fn a_repeat_does_not_commit_by_going_on_from_a_savepoint() {
+    let (_cluster, mut wire, _) = start();
+    let begin = format!("BEGIN; {NAME}; SAVEPOINT s; {TAKE}");
+    wire.check(&format!("{begin}; COMMIT"), "BEGIN; SET; SAVEPOINT; UPDATE 1; COMMIT; idle");
+    wire.check(&begin, "BEGIN; SET; SAVEPOINT; !55T05; failed");
+    wire.check(&format!("ROLLBACK TO s; {TAKE}"), "ROLLBACK; !55T05; failed");
+    assert_eq!(wire.value(&format!("ROLLBACK; {FREE}")), "9");
+}
+
+#[test]
+fn an_id_goes_with_a_copy_that_its_client_gives_up() {
+    let (_cluster, mut wire, _) = start();
+    wire.check(NAME, "SET; idle");
+    wire.check("COPY stock FROM STDIN", "copy in");
+    assert_eq!(wire.message(b'f', &[b"no file\0"]).replies(), "!57014; idle");
+    assert_eq!(wire.value("SHOW tidemark.request_id"), "");
+}

@@ -93,3 +93,15 @@ fn a_block_cannot_commit_after_an_error_from_the_rows_of_another_site() {
     wire.check(&format!("ROLLBACK TO a; {TAKE}"), "ROLLBACK; UPDATE 1; open");
     wire.check("COMMIT", "!0A000; idle");
 }
+
+#[test]
+fn an_error_at_parse_must_hold_at_commit() {
+    let (_cluster, mut wire, mut other) = start();
+    for (between, end) in [("SELECT 1", "COMMIT; idle"), ("CREATE TABLE later (id int)", "!40001; idle")] {
+        wire.check("BEGIN; SAVEPOINT a", "BEGIN; SAVEPOINT; open");
+        wire.statement("SELECT * FROM later WHERE id = $1", &["1"]).check_sync("!42P01; failed");
+        wire.check(&format!("ROLLBACK TO a; {TAKE}"), "ROLLBACK; UPDATE 1; open");
+        other.query(between).replies();
+        wire.check("COMMIT", end);
+    }
+}

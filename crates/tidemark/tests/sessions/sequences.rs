@@ -98,3 +98,12 @@ fn a_block_sees_its_own_draws_in_last_value_and_commits() {
     }
     wire.check("COMMIT", "COMMIT; idle");
 }
+
+#[test]
+fn a_block_that_has_seen_the_sites_blocks_can_draw_and_commit() {
+    let (_cluster, mut wire, _) = start();
+    wire.check(TICKETS, "CREATE TABLE; idle");
+    wire.value("BEGIN; SELECT * FROM tidemark.sequence_blocks");
+    wire.value(ISSUE);
+    wire.check("COMMIT", "COMMIT; idle");
+}

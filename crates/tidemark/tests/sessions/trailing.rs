@@ -111,6 +111,22 @@ fn a_write_in_a_block_sees_what_another_member_of_its_group_has_acknowledged() {
 }
 
 #[test]
+fn a_write_in_a_long_block_sees_what_another_member_of_its_group_has_acknowledged() {
+    let file = "sites = { A = 1, B = 1 }\nlinks.A.B = 100\ngroups.G = ['A', 'B']\nsettings = { lanes = 'off', order = ['A', 'B'] }";
+    let cluster = Cluster::start(file, FAMILY);
+    cluster.await_rows("B", "SELECT count(*) FROM tickets", "0");
+    let (mut at_a, mut at_b) = (Wire::connect(&cluster.dsn("A")), Wire::connect(&cluster.dsn("B")));
+    let long = format!("SELECT length('{}')", "x".repeat(20_000));
+    for id in 0..4 {
+        let insert = format!("INSERT INTO parent VALUES ('G', {id}) ON CONFLICT DO NOTHING");
+        eventually(|| at_a.query(&insert).replies(), |replies| replies.contains("INSERT"));
+        let replies = at_b.query(&format!("BEGIN; {long}; INSERT INTO child VALUES ('G', {id}, {id})")).replies();
+        assert!(replies.ends_with("INSERT 0 1; open") || is_refusal(&replies), "{replies}");
+        at_b.query("ROLLBACK").replies();
+    }
+}
+
+#[test]
 fn a_node_that_is_cut_off_tells_a_login_that_it_cannot_write() {
     let (cluster, name, _) = follower();
     let dsn = cluster.dsn(&name);
