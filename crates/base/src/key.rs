@@ -1,7 +1,7 @@
 //! Keys and ranges of keys.
 //!
-//! A key is its fragment's eight bytes, then whatever the layer above puts there. **No key may be a prefix of
-//! another**: the store relies on that to keep a row's versions together.
+//! A key is its fragment's eight bytes, then whatever the layer above puts there. No row's key should be a prefix of another's,
+//! since a fence on a key covers all that start with it. That costs only waits: the store keeps such keys apart.
 
 use bytes::Bytes;
 use minicbor::{Decode, Encode};

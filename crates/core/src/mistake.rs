@@ -104,6 +104,8 @@ pub enum Mistake {
     /// A site is ready for the next step of a change before its holders have had its stream up to the last.
     StepAheadOfStream,
 
+    /// A site goes by a new placement alone before its clock has passed all that others read under the old one.
+    SettleAtOnce,
     /// A site keeps the rows of a copy that it has dropped, and uses them if it gets the copy again.
     KeepDroppedCopy,
     /// A site reads a new copy at positions from before it was filled.

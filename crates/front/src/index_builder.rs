@@ -14,7 +14,7 @@ use tidemark_base::{Moment, encoding};
 use tidemark_core::{Outcome, Refusal};
 use tidemark_executor::{Call, End, Input, Program, Report, Statement};
 use tidemark_session::{errors, validation_step};
-use tidemark_sql::{Validation, ValidationStep, unbuilt_indexes};
+use tidemark_sql::{ALL_ROWS, Validation, ValidationStep, unbuilt_indexes};
 use tidemark_value::{SqlError, Timestamp, Type, Value};
 use tokio::time::sleep;
 
@@ -107,19 +107,25 @@ async fn step(
     let now = Timestamp::from_unix_micros(since_epoch.as_micros() as i64);
     let program = Program { now, ..Program::of(Call::new(Arc::new(statement), input)) };
     let (outcome, Some(view)) = (backend.run(&program).await, backend.view()) else { return Ok(None) };
+    let obstacle = |refusal: &Refusal| {
+        let error = errors::refused(refusal, &view.plan().placement, view.site(), |_| "the table".into());
+        error.with_detail(format!("That keeps the rows of {owner} from being checked."))
+    };
     let finished = match outcome {
         Outcome::Finished(finished) => finished,
         // The site is only busy, or another of its nodes may be doing better.
         Outcome::Unknown | Outcome::Refused(Refusal::Overloaded | Refusal::TimedOut) => return Ok(None),
         Outcome::Refused(Refusal::Unreachable(site)) if site == view.site() => return Ok(None),
-        Outcome::Refused(refusal) => {
-            let error = errors::refused(&refusal, &view.plan().placement, view.site(), |_| "the table".into());
-            return Err(error.with_detail(format!("That keeps the rows of {owner} from being checked.")));
-        }
+        Outcome::Refused(refusal) => return Err(obstacle(&refusal)),
     };
+    let holders = view.plan().placement.audience(view.site());
+    let absent_holder = finished.absent.into_iter().find(|site| holders.contains(site));
     let Ok(Report { answers, end }) = encoding::decode(&finished.answer) else { return Ok(None) };
     match (end, answers.first().and_then(|answer| answer.rows.first()).map(|row| &row[..])) {
         (End::Failed(error), _) => Err(error),
+        (_, Some([Value::Int(ALL_ROWS), _])) if let Some(site) = absent_holder => {
+            Err(obstacle(&Refusal::Unreachable(site)))
+        }
         (_, Some(&[Value::Int(rows), Value::Bool(advanced)])) => Ok(Some((rows, advanced))),
         _ => Ok(None),
     }

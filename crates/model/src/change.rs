@@ -10,7 +10,7 @@ use stateright::{Model, Property};
 
 use crate::READS_ARE_EXACT;
 
-const TICK_MAX: u8 = 2;
+const TICK_MAX: u8 = 3;
 const WRITES_MAX: usize = 2;
 const STREAM_MAX: usize = 3;
 

@@ -223,23 +223,23 @@ impl<H: Host> Runner<H> {
             Ok(description) => return Ok((description, None)),
             Err(error) => error,
         };
-        if (is_missing_name(&error) || job.statement.looks_like_write())
-            && let Some((found, position)) = self.describe_at_present(job, limit).await?
-        {
+        if is_missing_name(&error) || job.statement.looks_like_write() {
+            let (found, position) = self.describe_at_present(job, limit).await?;
             return Ok((found?, Some(position)));
         }
         Err(error)
     }
 
-    /// Gives nothing if the node cannot catch up in time.
+    /// Confirms an error. It is refused if the node cannot catch up in time: the statement may be part of a write, which must
+    /// not be judged by an older schema.
     pub async fn describe_at_present(
         &mut self,
         job: Describe,
         limit: TimeLimit,
-    ) -> Result<Option<(Result<Arc<Description>>, Position)>> {
+    ) -> Result<(Result<Arc<Description>>, Position)> {
         let job = Describe { request: at_the_present(limit.began), runs_at: None, ..job };
-        let found = self.catch_up(job, limit).await.map_err(|Cancelled| errors::cancelled())?;
-        Ok(found.map(|(found, receipt)| (found, receipt.position)))
+        let (_, (found, receipt)) = Box::pin(self.run_job(job, limit)).await?;
+        Ok((found, receipt.position))
     }
 
     /// Attempts `job` until it is done or refused, or has waited for as long as it may.

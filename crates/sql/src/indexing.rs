@@ -20,6 +20,8 @@ use crate::validation::{first_duplicate, give_verdict, lacks_verdict, note_suspe
 
 /// The rows of one page of a scan, and of the least step. That is short enough for the site's own thread.
 pub const PAGE_ROWS: usize = 256;
+/// Stands for the count of rows in a part that is built. A builder passes it back once the part's holders have all that it wrote.
+pub const ALL_ROWS: i64 = i64::MAX;
 /// A step goes on to no further page once its entries come to this.
 const STEP_BYTES: usize = 1 << 20;
 

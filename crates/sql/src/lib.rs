@@ -48,7 +48,7 @@ pub use dump::older::{mend_name, mend_sequences, mend_statement};
 pub use dump::{ConstraintParts, TableParts, qualified_name};
 pub use engine::{Caller, Engine};
 pub use error::Error;
-pub use indexing::unbuilt_indexes;
+pub use indexing::{ALL_ROWS, unbuilt_indexes};
 pub use naming::{describe_key, describe_key_to, table_homes, table_layouts, table_name, table_names};
 pub use role::{Grantee, Group, Rights, Role, Verifier};
 pub use syntax::{NAME_BYTES_MAX, split, split_paying};

@@ -14,6 +14,9 @@
 //! the rule before the owner has vouched for it fails the validation, and one that would afterwards is refused. A new foreign
 //! key has a rule on its parent, which asks nothing of the rows that there are, and refuses only the writes that take a key away.
 //!
+//! An owner may be lost, and its holders' copies then take the place of its rows. So it does not say that its part is built until they
+//! have those rows as they were proved: see [`give_verdict`].
+//!
 //! A validation whose session has died must not refuse writes for ever, so it has a *lease*: a note that the session keeps
 //! writing. Ending a validation is always safe, since a statement that does not find it asks again.
 
@@ -277,14 +280,26 @@ impl Validation {
     }
 }
 
-/// Tells every site what `owner` has found in building its part of a validation.
+/// Tells every site what `owner` has found in building its part of a validation. If other sites hold the rows, it does not yet say
+/// that the part is built. The answer to a note names the sites that lack it, and so whatever came before it in the stream. Once
+/// that is none of the holders, the builder asks for [`give_last_verdict`].
 pub fn give_verdict(index: &Index, owner: OwnerId, progress: &Progress, access: &mut dyn Access) -> Result {
-    let verdict = Verdict { index: index.id, stage: progress.stage, duplicate: progress.duplicate.clone() };
+    let holding = access.placement().holding(access.site(), Fragment { table: index.id, owner });
+    let awaits_holders = progress.stage == Stage::Built && holding.is_some_and(|it| !it.audience.is_empty());
+    write_verdict(index, owner, if awaits_holders { Stage::Building } else { progress.stage }, progress, access)
+}
+
+pub fn give_last_verdict(index: &Index, owner: OwnerId, progress: &Progress, access: &mut dyn Access) -> Result {
+    write_verdict(index, owner, progress.stage, progress, access)
+}
+
+fn write_verdict(index: &Index, owner: OwnerId, stage: Stage, progress: &Progress, access: &mut dyn Access) -> Result {
+    let verdict = Verdict { index: index.id, stage, duplicate: progress.duplicate.clone() };
     Ok(access.put(verdict_key(&index.name, owner, access), encode(&verdict)).map(drop)?)
 }
 
-/// Whether `owner`'s part of a validation is finished, but the site that builds it has not said so. That site has then taken the
-/// part over from another, in a change of placement.
+/// Whether `owner`'s part of a validation is finished, but the site that builds it has not said so. That site is waiting for
+/// its holders, or has taken the part over from another in a change of placement.
 pub fn lacks_verdict(index: &Index, owner: OwnerId, progress: &Progress, access: &mut dyn Access) -> Result<bool> {
     if !index.is_validating() || progress.stage == Stage::Building {
         return Ok(false);

@@ -611,8 +611,11 @@ impl Scheduler {
         let written = || ran.writes.fragments().chain(ran.ranges().iter().map(Span::fragment));
         let changes = &env.pending.frontier.changes;
         let absent = ran.repeats.and_then(|first| self.spreading.note_repeat(env.now, position, first, changes));
-        let is_spreading =
-            absent.is_some() || ran.schema_change.is_some() || self.spreading.note_commit(env.now, position, written());
+        let absent = match absent {
+            None if ran.schema_change.is_none() => self.spreading.note_commit(env.now, position, written()),
+            absent => absent,
+        };
+        let is_spreading = absent.is_some() || ran.schema_change.is_some();
         let held = ran.schema_change.map(|_| ran.spans_held());
         env.pending.keep_until_stored(ran.writes.reservation.take());
         let manifest = ran.packed.map(|packed| Manifest { stage: self.stager.finish(id), fragments: packed.fragments });

@@ -52,8 +52,14 @@ impl Spreading {
         }
     }
 
-    /// A transaction has written to `fragments` at `position`. Returns whether its answer must wait.
-    pub fn note_commit(&mut self, now: Moment, position: Position, fragments: impl Iterator<Item = Fragment>) -> bool {
+    /// A transaction has written to `fragments` at `position`. If its answer must wait, returns the sites to name as absent
+    /// until more is known, which they stay if this leader is lost.
+    pub fn note_commit(
+        &mut self,
+        now: Moment,
+        position: Position,
+        fragments: impl Iterator<Item = Fragment>,
+    ) -> Option<Vec<SiteId>> {
         let mut names_absent = false;
         let awaited = fragments
             .filter(|fragment| fragment.is_schema() || self.layouts.contains(&fragment.table.layout))
@@ -61,8 +67,9 @@ impl Spreading {
         let holdings = awaited.filter_map(|fragment| self.context.holding(fragment));
         let holders: BTreeSet<_> = holdings.flat_map(|holding| holding.audience.iter().copied()).collect();
         if holders.is_empty() {
-            return false;
+            return None;
         }
+        let absent = holders.iter().copied().filter(|_| names_absent).collect();
         let deadline = now + self.context.tuning.wait_max;
         self.commits.push(Commit {
             position,
@@ -72,7 +79,7 @@ impl Spreading {
             change: None,
             deadline,
         });
-        true
+        Some(absent)
     }
 
     /// The transaction at `position` repeats the one at `first`. If its answer must wait, returns the sites to name as absent

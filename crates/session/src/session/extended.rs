@@ -122,12 +122,13 @@ impl<H: Host> Session<H> {
         let asked = Statement { text: statement.text.clone(), parameters, results: None, declared: None };
         let (job, limit) = self.describe_job(Arc::new(asked));
         match self.runner.describe_at_present(job, limit).await {
-            Ok(Some((Ok(now), position))) if now.parameters != statement.parameters => {
+            Ok((Ok(now), position)) if now.parameters != statement.parameters => {
                 self.history.note_seen(position);
                 self.id_for_rerun = self.settings.request_id.clone().map(|request_id| (request_id, statement.clone()));
                 errors::parameter_types_changed()
             }
-            _ => error,
+            Ok(_) => error,
+            Err(refusal) => refusal,
         }
     }
 

@@ -1,11 +1,11 @@
 //! Changes of the schema beside sites that join, or that are lost and retired in the middle of one.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use tidemark_base::{Placement, Plan, SiteId, Stage, StreamEnd};
-use tidemark_core::{Freshness, Outcome};
+use tidemark_core::{Freshness, Outcome, Refusal};
 use tidemark_plan::{Retirement, RetirementStep};
-use tidemark_simulator::{Fault, Mix, Observation, Op, Simulation};
+use tidemark_simulator::{Fault, Mix, Observation, Op, Place, Simulation};
 
 use crate::cluster::*;
 
@@ -85,6 +85,45 @@ fn a_node_that_loses_its_leader_names_a_site_that_has_joined_since_it_started() 
     Ok(())
 }
 
+#[test]
+fn a_new_site_has_every_change_of_the_schema_before_it_serves() -> Script {
+    // The change is made before the new site is heard of, or at some moment of its joining.
+    for delay in [None].into_iter().chain((0..1500).step_by(100).map(Some)) {
+        let (last, mut spec) = (plan(), plan().placement.spec().clone());
+        spec.sites.pop();
+        spec.copies.clear();
+        let mut cluster = Simulation::new(mix().founded_with(last.with_placement(Placement::new(spec), &last)), 0)?;
+        cluster.run_for(millis(3000))?;
+        let change = vec![Op::CreateOrDrop { name: 1, layout: last.placement.layout("notes") }];
+        if delay.is_none() {
+            assert!(matches!(cluster.write(members(MIDDLE)[0], change.clone())?, Outcome::Finished(_)));
+        }
+        // It hears all about the placement, but of no decision about the schema.
+        let mut harmless = BTreeMap::new();
+        cluster.tap(move |from, to, message| match to.site == LOW && format!("{message:?}").contains("Decided") {
+            true => *message = harmless.get(&(from, to)).cloned().expect("a ping has come before"),
+            false => drop(harmless.insert((from, to), message.clone())),
+        });
+        let number = cluster.change_plan(TOP, &last);
+        let is_settled = |it: &Simulation| it.stage_at(LOW) == Some((number, Stage::Settled));
+        if let Some(delay) = delay {
+            cluster.run_for(millis(delay))?;
+            cluster.write(members(MIDDLE)[0], change)?;
+        }
+        let serves = cluster.run_until(millis(5000), is_settled)?;
+        if serves && has_change(&mut cluster, MIDDLE) {
+            let table = Place::Named { name: 1, owner: cluster.placement().owner_of(LOW) };
+            let outcome = cluster.write(members(LOW)[0], vec![Op::put(table, 0)])?;
+            assert!(matches!(outcome, Outcome::Refused(_)), "with the change made after {delay:?} ms: {outcome:?}");
+        }
+        assert!(delay.is_some() || !serves, "it serves without a change that was never fenced there");
+        cluster.tap(|_, _, _| {});
+        assert!(cluster.run_until(millis(30_000), is_settled)?);
+        cluster.finish()?;
+    }
+    Ok(())
+}
+
 fn has_change(cluster: &mut Simulation, site: SiteId) -> bool {
     let read = cluster.read(cluster.roles(site)[0], vec![Op::ListTables], Freshness::default()).expect("reads go on");
     let [Observation::Scanned { rows, .. }] = &read.transcript[..] else { panic!("not a scan: {read:?}") };
@@ -99,8 +138,11 @@ fn retire_top(cluster: &mut Simulation, first: &Plan) -> Script {
     let sealed = retirement.plan_for(RetirementStep::Seal, first, Default::default(), 1);
     change_to(cluster, &sealed)?;
 
-    // Whatever becomes of this one, the lost site's change is decided before it.
-    cluster.write(members(MIDDLE)[0], vec![Op::CreateOrDrop { name: 2, layout: first.placement.layout("notes") }])?;
+    // The lost site's change is decided before this one, or never. No table may change until the rows have been gathered.
+    let renewal = cluster.write(members(MIDDLE)[0], vec![Op::CreateOrDropRole(1)])?;
+    assert!(matches!(renewal, Outcome::Finished(_)), "{renewal:?}");
+    let change = vec![Op::CreateOrDrop { name: 2, layout: first.placement.layout("notes") }];
+    assert_eq!(cluster.write(members(MIDDLE)[0], change)?, Outcome::Refused(Refusal::SitesAway(vec![TOP])));
     cluster.run_for(millis(3000))?;
     let end_at = |site| {
         let status = cluster.status(cluster.roles(site)[0]).expect("it leads");

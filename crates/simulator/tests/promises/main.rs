@@ -20,6 +20,7 @@ mod restart_rule;
 mod restarts;
 mod retirements;
 mod schema_changes;
+mod settling;
 mod slow_copies;
 mod tides;
 mod within_a_site;

@@ -13,7 +13,7 @@ use super::seek::Piece;
 use super::{Held, Machine};
 use crate::catalog::{Catalog, Index};
 use crate::error::{Result, unsupported};
-use crate::indexing::{self, Stage};
+use crate::indexing::{self, ALL_ROWS, Stage};
 use crate::validation;
 
 impl<'run> Machine<'run> {
@@ -79,7 +79,8 @@ impl<'run> Machine<'run> {
     }
 
     /// `tidemark.build_index`. It takes a step only if the caller knows how many rows are built, so that of several
-    /// nodes that try, one goes on. It gives no row once there is nothing left to do.
+    /// nodes that try, one goes on. It gives no row once there is nothing left to do. If only a validation's last verdict is
+    /// left, the count is [`ALL_ROWS`].
     pub fn build_index(
         &mut self,
         name: &str,
@@ -103,7 +104,8 @@ impl<'run> Machine<'run> {
         let advanced = progress.rows.cast_signed() == rows_built;
         let pages = pages.try_into().unwrap_or(1);
         if validation::lacks_verdict(index, owner, &progress, self.access)? {
-            validation::give_verdict(index, owner, &progress, self.access)?;
+            let give = if rows_built == ALL_ROWS { validation::give_last_verdict } else { validation::give_verdict };
+            give(index, owner, &progress, self.access)?;
         } else if advanced && index.rule.is_some() {
             self.try_older_rows((table, index, owner), pages, &mut progress)?;
         } else if advanced {
@@ -111,6 +113,8 @@ impl<'run> Machine<'run> {
         }
         if progress.stage == Stage::Building {
             offer(self, &mut [progress.rows.cast_signed().into(), advanced.into()])?;
+        } else if validation::lacks_verdict(index, owner, &progress, self.access)? {
+            offer(self, &mut [ALL_ROWS.into(), true.into()])?;
         }
         Ok(())
     }

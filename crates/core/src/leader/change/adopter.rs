@@ -122,7 +122,8 @@ impl Adopter {
             let is_joining = change.is_some_and(|it| it.old.placement.sites.iter().all(|(site, _)| site != name));
             // A joining site's clock may not have started, and the site has no say in any row before the fence.
             let is_past = pending.own.marks.late >= step.after || is_joining && step.stage < Stage::Fence;
-
+            #[cfg(debug_assertions)]
+            let is_past = is_past || step.stage == Stage::Settled && crate::Mistake::SettleAtOnce.is_planted();
             // A large update from before the change would put its rows back after they had been cleared.
             is_past && (step.stage != Stage::Clear || state.installs.oldest() > Position::end_of(step.after))
         })

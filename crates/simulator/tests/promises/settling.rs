@@ -1,0 +1,41 @@
+//! The last step of a change of placement, which random seeds seldom find beside a clock that is behind.
+#![cfg(debug_assertions)]
+
+use tidemark_base::{Placement, Plan, Stage};
+use tidemark_core::Mistake;
+use tidemark_simulator::{Concern, Fault, Mix, Op};
+
+use crate::cluster::*;
+
+#[test]
+fn a_writer_keeps_its_old_fences_until_its_clock_has_passed_what_was_read_without_marks() -> Script {
+    turn_a_backedge_under_a_standing_clock()?;
+    let violation = Mistake::SettleAtOnce.plant(turn_a_backedge_under_a_standing_clock).expect_err("it is caught");
+    assert_eq!(violation.concern, Concern::Serializability, "{violation}");
+    Ok(())
+}
+
+/// TOP goes to the end of the order, so its copy of LOW's slots turns lazy.
+fn turn_a_backedge_under_a_standing_clock() -> Script {
+    let mut spec = plan().placement.spec().clone();
+    spec.copies.get_mut("berths").expect("it is copied").remove("TOP");
+    let first = Plan { placement: Placement::new(spec.clone()), relays: Default::default(), ..plan() };
+    spec.sites.rotate_left(1);
+    let mut cluster = start_with(Mix::quiet(first.clone()))?;
+    let slots = cluster.place("slots", "LOW");
+    let number = cluster.change_plan(LOW, &first.with_placement(Placement::new(spec), &first));
+    assert!(cluster.run_until(millis(30_000), |it| it.stage_at(LOW) == Some((number, Stage::Switch)))?);
+
+    // TOP hears late of the switch. Meanwhile LOW's clock stops for want of MIDDLE's marks, and TOP reads beyond it.
+    cluster.inject(Fault::Cut(everyone_but(TOP), members(TOP)))?;
+    cluster.run_for(millis(250))?;
+    cluster.inject(Fault::Cut(members(MIDDLE), members(LOW)))?;
+    cluster.run_for(millis(50))?;
+    cluster.scan(cluster.roles(TOP)[0], slots);
+    cluster.inject(Fault::Mend(everyone_but(TOP), members(TOP)))?;
+    cluster.run_until(millis(1000), |it| it.stage_at(LOW) == Some((number, Stage::Settled)))?;
+    cluster.submit(members(LOW)[0], vec![Op::put(slots, 1)])?;
+    cluster.run_for(millis(100))?;
+    cluster.heal()?;
+    cluster.finish().map(drop)
+}
