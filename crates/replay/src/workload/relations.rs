@@ -90,7 +90,8 @@ pub fn quota(dice: &mut Dice) -> Option<Statement> {
 }
 
 /// Every site can run these, and no [`migration`] changes their types.
-pub const HOME_LISTINGS: [&str; 3] = [
+pub const HOME_LISTINGS: [&str; 4] = [
+    "SELECT id, code::text FROM codes ORDER BY id",
     "SELECT id, body, rank::bigint FROM notices ORDER BY id",
     "SELECT notice, body, count(*) FROM remarks GROUP BY 1, 2 ORDER BY 1, 2",
     "SELECT * FROM remarked ORDER BY id",
@@ -102,7 +103,12 @@ pub fn is_home(dice: &Dice) -> bool {
 
 pub fn migration(dice: &mut Dice) -> Vec<Statement> {
     let (number, wide) = (dice.between(1, 50), dice.pick(&["smallint", "integer", "bigint"]).unwrap_or_default());
-    let texts = match dice.between(-4, 9) {
+    let texts = match dice.between(-5, 9) {
+        -5 => {
+            "CREATE TABLE copy (id integer PRIMARY KEY, code text); INSERT INTO copy SELECT id, code::text FROM codes; \
+               DROP TABLE codes; ALTER TABLE copy RENAME TO codes"
+                .into()
+        }
         -4 | -3 => "ALTER TABLE codes ALTER code TYPE text".into(),
         -2 | -1 => "ALTER TABLE codes ALTER code TYPE integer USING code::integer".into(),
         0 => format!("ALTER TABLE notices ALTER rank TYPE {wide}"),

@@ -50,6 +50,7 @@ pub const KINDS: &[Kind] = &[
     kind("feed", [15, 5], feed),
     kind("replaced-function", [10, 2], replaced_function),
     kind("scratch", [12, 0], scratch),
+    kind("catalog", [5, 0], catalog),
     kind("forbidden", [2, 1], forbidden),
 ];
 
@@ -438,7 +439,18 @@ fn scratch(dice: &mut Dice) -> Option<Statement> {
             Statement::new(Writes, text, [dice.here(), dice.number(1, 20)])
         }
     };
-    Some(statement.may_fail(&["42P01", "0A000", "23503", "23514"]))
+    // `55000` is for a row that breaks a constraint on trial.
+    Some(statement.may_fail(&["42P01", "0A000", "23503", "23514", "55000"]))
+}
+
+/// Shows the objects that no other statement uses.
+fn catalog(dice: &mut Dice) -> Option<Statement> {
+    Some(Statement::plain(dice.pick(&[
+        "SELECT relname::text FROM pg_class WHERE relname LIKE 'spare%' OR relname IN ('cargo_wei', 'revisions') ORDER BY 1",
+        "SELECT proname::text FROM pg_proc WHERE proname LIKE 'spare%' ORDER BY 1",
+        "SELECT count(*) FROM pg_namespace WHERE nspname = 'spare'",
+        "SELECT obj_description('cargo'::regclass, 'pg_class')",
+    ])?))
 }
 
 /// Must be refused, and with it the whole transaction.
@@ -468,13 +480,29 @@ pub fn stamp(dice: &mut Dice) -> Statement {
     Statement::new(Stamps, "INSERT INTO ledger VALUES ($1, $2, NULL, $3)", [dice.here(), dice.ticket(), dice.tx()])
 }
 
+/// Only [`catalog`] sees these. The privilege is not fenced, and adds to no client's rights.
+const SPARE_CHANGES: [&str; 12] = [
+    "CREATE SEQUENCE IF NOT EXISTS spare_ids",
+    "ALTER SEQUENCE IF EXISTS spare_ids RENAME TO spare_numbers",
+    "DROP SEQUENCE IF EXISTS spare_numbers",
+    "CREATE OR REPLACE VIEW spare_view AS SELECT 1 AS one",
+    "DROP VIEW IF EXISTS spare_view",
+    "CREATE OR REPLACE FUNCTION spare() RETURNS integer AS 'SELECT 1' LANGUAGE sql",
+    "DROP FUNCTION IF EXISTS spare()",
+    "CREATE SCHEMA IF NOT EXISTS spare",
+    "DROP SCHEMA IF EXISTS spare",
+    "ALTER INDEX IF EXISTS cargo_wei RENAME TO spare_index",
+    "DROP INDEX IF EXISTS spare_index",
+    "GRANT SELECT ON cargo TO PUBLIC",
+];
+
 pub fn schema_change(dice: &mut Dice) -> Statement {
     let (number, column) = (dice.request, dice.pick(&["weight", "label", "tag, customer"]).unwrap_or_default());
     let index = format!("cargo_{}", &column[..3]);
     let charge = "CREATE OR REPLACE FUNCTION charge(here text, ticket bigint, request bigint) RETURNS bigint AS";
     let scratch = "CREATE TABLE IF NOT EXISTS scratch (port text, id integer";
     let (alter, bound) = ("ALTER TABLE IF EXISTS scratch", dice.between(5, 20));
-    let text = match dice.between(0, 22) {
+    let text = match dice.between(0, 28) {
         0 | 1 => format!("CREATE OR REPLACE FUNCTION fee() RETURNS bigint AS 'SELECT {number}::bigint' LANGUAGE sql"),
         2 => format!("{charge} 'SELECT fee() + {number}' LANGUAGE sql"),
         3 => format!("{charge} 'SELECT note(here, ticket, request) + {number}' LANGUAGE sql"),
@@ -500,10 +528,18 @@ pub fn schema_change(dice: &mut Dice) -> Statement {
         ),
         20 => format!("CREATE OR REPLACE VIEW tariff AS SELECT {number}::bigint AS cents"),
         21 => format!("ALTER TABLE cargo ALTER customer SET DEFAULT {}", number % 8),
+        22 | 23 => format!("{alter} DROP CONSTRAINT IF EXISTS proved, ADD CONSTRAINT proved CHECK (id <> {bound})"),
+        24 => format!("COMMENT ON TABLE cargo IS '{number}'"),
+        25..=27 => dice.pick(&SPARE_CHANGES).unwrap_or_default().into(),
         _ => format!("{scratch}, PRIMARY KEY (port, id))"),
     };
-    // The name that it renames may be missing, or the new one taken.
-    let errors: &[&str] = if text.contains("RENAME") { &["42P07", "42701", "42703"] } else { &[] };
+    let errors: &[&str] = match () {
+        // The name that it renames may be missing, or the new one taken.
+        () if text.contains("RENAME") => &["42P07", "42701", "42703"],
+        // Some row may break it, or its table be dropped again and again.
+        () if text.contains("proved") => &["23514", "55000"],
+        () => &[],
+    };
     Statement { kind: "ddl", ..Statement::new(Writes, text, []).may_fail(errors) }
 }
 
