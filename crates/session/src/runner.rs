@@ -287,6 +287,18 @@ impl<H: Host> Runner<H> {
         self.host.submit(request).await
     }
 
+    /// A position at or after all that the site has acknowledged.
+    pub async fn ask_for_present(&mut self, timeout: Option<Duration>) -> Result<Position> {
+        let limit = TimeLimit { began: self.host.now(), timeout };
+        let submission = self.submit(request_for(&Program::empty()), limit).await;
+        match submission.outcome {
+            _ if submission.was_cancelled => Err(errors::cancelled()),
+            Outcome::Finished(finished) => Ok(finished.position),
+            Outcome::Refused(refusal) => Err(self.explain_refusal(&refusal)),
+            Outcome::Unknown => Err(self.explain_refusal(&Refusal::Unreachable(self.location.site))),
+        }
+    }
+
     /// Puts into words why a transaction has failed.
     pub fn explain(&self, cause: &Cause) -> SqlError {
         match cause {
@@ -346,7 +358,7 @@ impl<H: Host> Runner<H> {
             || matches!(rights(), Some(Ok(Ok(rights))) if rights.level == tidemark_sql::Group::Administrator)
     }
 
-    fn may_write(&self) -> bool {
+    pub fn may_write(&self) -> bool {
         let rights = self.peek(|access| Error::apart(rights_of(self.identity.as_deref(), access)));
         matches!(rights, Some(Ok(Ok(rights))) if rights.may_write())
     }

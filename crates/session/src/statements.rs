@@ -3,6 +3,7 @@
 use std::borrow::Cow;
 use std::sync::Arc;
 
+use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tidemark_executor::Statement;
 use tidemark_sql::{Column, Command, Declaration, Description, Motion};
@@ -28,8 +29,19 @@ pub struct Prepared {
     pub oids: Vec<u32>,
     pub kind: Kind,
     pub known_write: KnownWrite,
+    pub types: Mutex<TypesState>,
     /// Roughly the memory that it takes.
     bytes: usize,
+}
+
+/// How it stands with the types that were inferred for a statement's parameters.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum TypesState {
+    Untold,
+    /// A run has found that the statement does not fit the schema. Its client has not been told the types, so they may change.
+    Outdated,
+    /// Its client may send their binary forms from now on.
+    Told,
 }
 
 pub enum Kind {
@@ -69,6 +81,23 @@ impl Statements {
         self.memory.check_available(prepared.bytes)?;
         self.change(name, Some(Arc::new(prepared)));
         Ok(())
+    }
+
+    /// For the same statement with other types.
+    pub fn replace(&mut self, name: &str, prepared: Prepared) {
+        self.change(name.to_owned(), Some(Arc::new(prepared)));
+    }
+
+    /// A run has found that `statement` does not fit the schema.
+    pub fn note_outdated(&self, statement: &Arc<Statement>) {
+        for prepared in self.by_name.values() {
+            let mut types = prepared.types.lock();
+            if *types == TypesState::Untold
+                && matches!(&prepared.kind, Kind::Query(it, _) if Arc::ptr_eq(it, statement))
+            {
+                *types = TypesState::Outdated;
+            }
+        }
     }
 
     pub fn remove(&mut self, name: &str) {
@@ -112,6 +141,7 @@ impl Prepared {
             oids,
             kind,
             known_write: KnownWrite::default(),
+            types: Mutex::new(TypesState::Untold),
         };
         // A short text can have many columns, as `SELECT *` does. The statement and its description both keep them.
         prepared.bytes +=

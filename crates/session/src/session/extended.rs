@@ -18,7 +18,7 @@ use crate::portals::{Portal, PortalProgress};
 use crate::protocol::Frame;
 use crate::protocol::reply::{self, Formats};
 use crate::replies::{Cursor, Fetch, Style};
-use crate::statements::{Kind, Prepared};
+use crate::statements::{Kind, Prepared, TypesState};
 use crate::{Host, describe, errors};
 
 const STATEMENT: u8 = b'S';
@@ -75,8 +75,12 @@ impl<H: Host> Session<H> {
     pub(super) async fn bind(&mut self, frame: Frame, unsent: Unsent) -> Result<()> {
         let bind: Bind = frame.decode()?;
         let (statement_name, name) = (bind.statement_name.unwrap_or_default(), bind.portal_name.unwrap_or_default());
-        let prepared = self.statements.get(&statement_name)?.clone();
+        let mut prepared = self.statements.get(&statement_name)?.clone();
         self.block.check_accepts(prepared.command())?;
+        if *prepared.types.lock() == TypesState::Outdated {
+            Box::pin(self.renew_parameter_types(&statement_name, &prepared)).await?;
+            prepared = self.statements.get(&statement_name)?.clone();
+        }
         let (supplied, required) = (bind.parameters.len(), prepared.oids.len());
         if supplied != required {
             return Err(violation(format!(
@@ -124,6 +128,7 @@ impl<H: Host> Session<H> {
         match self.runner.describe_at_present(job, limit).await {
             Ok((Ok(now), position)) if now.parameters != statement.parameters => {
                 self.history.note_seen(position);
+                self.statements.note_outdated(statement);
                 self.id_for_rerun = self.settings.request_id.clone().map(|request_id| (request_id, statement.clone()));
                 errors::parameter_types_changed()
             }
@@ -140,9 +145,12 @@ impl<H: Host> Session<H> {
     }
 
     /// Returns the name of a portal that does not exist, which may be a cursor's.
-    pub(super) fn describe_message(&mut self, frame: Frame, unsent: Unsent) -> Result<Option<String>> {
+    pub(super) async fn describe_message(&mut self, frame: Frame, unsent: Unsent) -> Result<Option<String>> {
         let Describe { target_type, name, .. } = frame.decode()?;
         let name = name.unwrap_or_default();
+        if target_type == STATEMENT {
+            Box::pin(self.confirm_parameter_types(&name)).await?;
+        }
         let (out, has_failed) = (&mut self.replies.output, self.block.status == BlockStatus::Failed);
         let (prepared, formats) = match target_type {
             STATEMENT => {
@@ -286,7 +294,7 @@ impl<H: Host> Session<H> {
         described
     }
 
-    fn describe_job(&mut self, statement: Arc<Statement>) -> (describe::Describe, TimeLimit) {
+    pub(super) fn describe_job(&mut self, statement: Arc<Statement>) -> (describe::Describe, TimeLimit) {
         let (began, transaction) = (self.host().now(), self.block.transaction.as_deref());
         let runs_at = transaction.and_then(|transaction| transaction.position()).or(self.settings.at);
         let job = describe::Describe {

@@ -6,6 +6,7 @@
 mod commands;
 mod cursors;
 mod extended;
+mod parameter_types;
 mod simple;
 
 use std::sync::Arc;
@@ -181,7 +182,8 @@ impl<H: Host> Session<H> {
                     tag::PARSE => Box::pin(self.parse(frame)).await.inspect_err(|it| self.drop_request_id(it))?,
                     tag::BIND => self.bind(frame, unsent).await.inspect_err(|it| self.drop_request_id(it))?,
                     tag::DESCRIBE => {
-                        if let Some(cursor) = self.describe_message(frame, unsent)? {
+                        let described = self.describe_message(frame, unsent).await;
+                        if let Some(cursor) = described.inspect_err(|it| self.drop_request_id(it))? {
                             Box::pin(self.describe_cursor(&cursor)).await?;
                         }
                     }
@@ -431,6 +433,11 @@ impl<H: Host> Session<H> {
         } else {
             (Conclusion::Failed(None, Cause::Refused(Refusal::Overloaded)), false)
         };
+        if let Conclusion::Failed(_, Cause::StaleStatement(statement, _))
+        | Conclusion::CallFailed(_, _, Cause::StaleStatement(statement, _)) = &conclusion
+        {
+            self.statements.note_outdated(statement);
+        }
         let (results, mut error) = match conclusion {
             Conclusion::Open(mut transaction, results) => {
                 transaction.await_client(self.host().now());

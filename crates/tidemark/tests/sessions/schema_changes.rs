@@ -137,3 +137,20 @@ fn a_migration_is_described_with_the_rows_that_its_changes_need() {
     wire.check_sync("parsed; bound; INSERT 0 1; parsed; bound; INSERT 0 1; open");
     assert_eq!(wire.value("COMMIT; SELECT free FROM stock WHERE id = 3"), "007");
 }
+
+/// psycopg 3 prepares a statement unasked, never asks for its types, and does not prepare it again after an error.
+#[test]
+fn a_statement_whose_client_was_told_no_types_follows_their_change() {
+    let (_cluster, mut wire, mut other) = start();
+    wire.check("CREATE TABLE t (id int PRIMARY KEY, code int)", "CREATE TABLE; idle");
+    let insert = "INSERT INTO t VALUES ($1, $2)";
+    wire.parse("untold", insert).parse("told", insert).message(b'D', &[b"Stold\0"]);
+    wire.check_sync("parsed; parsed; (23,23); no data; idle");
+    other.check("ALTER TABLE t ALTER code TYPE text", "ALTER TABLE; idle");
+    // A client that has been told the old types may send their binary forms.
+    for (name, second_try) in [("untold", "bound; INSERT 0 1; idle"), ("told", "bound; !0A000; idle")] {
+        wire.bind("", name, &["1", "007"], false).execute("", 0).check_sync("bound; !0A000; idle");
+        wire.bind("", name, &["1", "007"], false).execute("", 0).check_sync(second_try);
+    }
+    assert_eq!(wire.value("SELECT code FROM t"), "007");
+}

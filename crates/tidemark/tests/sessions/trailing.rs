@@ -136,3 +136,22 @@ fn a_node_that_is_cut_off_tells_a_login_that_it_cannot_write() {
     cluster.run("fault heal");
     await_report("in_hot_standby=off");
 }
+
+/// JDBC keeps the types that it is told, and declares them itself when it prepares the statement again.
+#[test]
+fn a_client_is_told_the_parameter_types_that_its_site_has_acknowledged() {
+    let (cluster, name, mut wire) = follower();
+    let insert = "INSERT INTO parent VALUES ('A', 1, $1)";
+    for (change, told) in [("text", "(25)"), ("int USING 0", "(23)")].into_iter().cycle().take(10) {
+        cluster.run(&format!("fault pause {name}"));
+        cluster.await_rows("A-1", &format!("ALTER TABLE parent ALTER code TYPE {change}"), "");
+        wire.parse("", insert).message(b'D', &[b"S\0"]).message(b'S', &[]).send();
+        cluster.run(&format!("fault resume {name}"));
+        let replies = wire.replies();
+        assert!(replies.contains(told) || is_refusal(&replies), "after the change to {change}: {replies}");
+    }
+    cluster.run(&format!("fault partition {name} rest"));
+    eventually(|| wire.query("DELETE FROM child").replies(), |replies| replies.contains("!55T01"));
+    wire.parse("", insert).message(b'D', &[b"S\0"]).check_sync("parsed; !55T01; idle");
+    wire.parse("", "SELECT FROM parent WHERE id = $1").message(b'D', &[b"S\0"]).check_sync("parsed; (23); <>; idle");
+}
