@@ -2,13 +2,14 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::hash::{Hash, Hasher};
+use std::ops::ControlFlow;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use rustc_hash::FxHasher;
 use tidemark_base::{Fragment, NodeId, Placement, Plan, SiteId, TableId, Tick};
-use tidemark_core::{HardState, Input, LockerId, LogState, Message, Role, Status};
+use tidemark_core::{HardState, Input, LockerId, LogState, Message, Role, Status, Store};
 
 use crate::check::{self, Members, Violation};
 use crate::coverage::{Coverage, Path};
@@ -268,6 +269,17 @@ impl Simulation {
     /// `None` if the node is not running.
     pub fn status(&self, node: NodeId) -> Option<Status> {
         self.machine(node).process.as_ref().map(|process| process.node.status(process.clock.read(self.now)))
+    }
+
+    /// How many versions a node's store has of the rows in `place`, which must always exist.
+    pub fn count_versions(&self, node: NodeId, place: Place) -> usize {
+        let Place::Fixed(fragment) = place else { panic!("{place:?} must be looked up") };
+        let mut count = 0;
+        let visited = self.machine(node).disk.store.versions(&fragment.span(), &mut |_, _| {
+            count += 1;
+            ControlFlow::Continue(())
+        });
+        visited.map(|()| count).expect("memory does not fail")
     }
 
     /// What a node's log has synced.

@@ -281,7 +281,7 @@ impl Frontier {
                 inbox.settle_rows_due(placement.is_removed(*writer), updates);
             }
             Event::Reseed { writer, chunk, is_marked, keeps_fill } => {
-                self.reseed(placement, *writer, chunk, *is_marked, grants);
+                self.reseed(placement, *writer, chunk, (*is_marked, *keeps_fill), grants);
                 if let Some(end) = &chunk.end
                     && !keeps_fill
                     && placement.sources(self.site).contains(writer)
@@ -462,9 +462,10 @@ impl Frontier {
         placement: &Placement,
         writer: SiteId,
         chunk: &ReseedChunk,
-        is_marked: bool,
+        (is_marked, keeps_fill): (bool, bool),
         grants: &mut Vec<Item>,
     ) {
+        let (site, present) = (self.site, self.present());
         let inbox = self.inboxes.get_mut(writer);
         inbox.stream_id = Some(chunk.stream_id);
         inbox.reseed = Some(chunk.progress);
@@ -488,8 +489,11 @@ impl Frontier {
         inbox.last_update = [end.early_position, end.position];
         // The gap starts where this writer has been stopping reads, since only that snapshot has been kept for them.
         let stop = inbox.promises.stops(is_marked).min();
-        let gap = inbox.gap.or(stop.map(|from| (from, from)));
-        inbox.gap = gap.map(|(from, to)| (from, to.max(end.exact_from)));
+        // A stop on a copy that nobody reads yet may have been too old for that when it came. That copy's start moves instead.
+        let of_read = inbox.promises.concerning(|fragment| keeps_fill || placement.holding(site, fragment).is_some());
+        let start = of_read.stops(is_marked).min().or(stop.map(|stop| stop.max(present)));
+        let from = inbox.gap.map(|(from, _)| from).into_iter().chain(start).min();
+        inbox.gap = from.map(|from| (from, inbox.gap.map_or(from, |(_, to)| to).max(end.exact_from)));
         Holder { site: self.site, placement, position: self.early, grants }.take_all(
             writer,
             &mut inbox.promises,
@@ -538,4 +542,52 @@ impl Limit {
 /// A table is dropped from the first version of its row on.
 fn is_kept_for_good(key: &[u8]) -> bool {
     Fragment::of(key) == Fragment::DROPPED
+}
+
+#[cfg(test)]
+mod tests {
+    use tidemark_base::{LayoutId, PlacementSpec};
+    use tidemark_consensus::Term;
+    use tidemark_wire::promises::{Fence, FenceKind};
+    use tidemark_wire::stream::{ReseedEnd, ReseedProgress, StreamNumber};
+
+    use super::*;
+
+    #[test]
+    fn a_reseeds_gap_starts_where_reads_were_stopped_and_not_at_a_fence_on_rows_that_nobody_reads() {
+        let sites = ["A", "B"].map(|site| (site.into(), 1)).into();
+        let copies = [("berths".into(), [("B".into(), ["A".into()].into())].into())].into();
+        let placement = Placement::new(PlacementSpec { sites, copies, ..PlacementSpec::default() });
+        let [site, writer] = Vec::from_iter(placement.sites())[..] else { unreachable!() };
+        let at = |tick| Position::start_of(Tick(tick), placement.rank(site));
+        let fence = |layout, tick| {
+            let fragment = Fragment { table: TableId { layout, serial: 1 }, owner: placement.owner_of(writer) };
+            let id = FenceId { term: Term(1), serial: tick };
+            Fence { id, start: at(tick), spans: [fragment.span()].into(), kind: FenceKind::Late }
+        };
+        let (unread, read) = (fence(LayoutId::PRIVATE, 10), fence(placement.layout("berths"), 50));
+        for (fences, from) in [(vec![unread.clone(), read], 50), (vec![unread], 100)] {
+            let mut frontier = Frontier::new(site, placement.rank(site));
+            frontier.advance(Tick(100), placement.rank(site));
+            frontier.inboxes.get_mut(writer).promises.fences = Arc::new(fences);
+            let end = ReseedEnd {
+                through: StreamNumber(1),
+                position: at(200),
+                early_position: at(200),
+                promises: Promises::default(),
+                exact_from: at(150),
+                feeds: Vec::new(),
+            };
+            let chunk = ReseedChunk {
+                stream_id: StreamId::new(Tick(1), 1),
+                progress: ReseedProgress { term: Term(1), base: StreamNumber(1), chunk: 0 },
+                items: Vec::new(),
+                end: Some(end),
+                fences: None,
+                schema: Default::default(),
+            };
+            frontier.reseed(&placement, writer, &chunk, (false, false), &mut Vec::new());
+            assert_eq!(frontier.inbox(writer).gap, Some((at(from), at(150))));
+        }
+    }
 }

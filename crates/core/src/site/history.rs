@@ -27,6 +27,9 @@ pub(crate) struct History {
     milestones: VecDeque<(Duration, Position)>,
     #[n(3)]
     pub kept_copies: BTreeMap<Fragment, KeptCopy>,
+    /// A present within the tick at which the clock stands, and the site's age then.
+    #[n(4)]
+    standstill: Option<(Duration, Position)>,
 }
 
 impl History {
@@ -62,7 +65,7 @@ impl History {
             .retention
             .horizon
             .max(Position::end_of(frontier.present().tick - collection.window - Duration::from_micros(1)));
-        let horizon = horizon.min(frontier.present());
+        let horizon = horizon.max(self.outlasted(frontier.present(), collection.window)).min(frontier.present());
         let limits = limits(placement, frontier);
         // A limit that is already outside the window keeps the pin that its readers have been using.
         let stalled = limits.iter().filter_map(|&limit| self.retention.readable_at_or_before(limit));
@@ -84,6 +87,18 @@ impl History {
         }
         let settled = limits.into_iter().fold(unsettled_from.min(horizon), Position::min);
         self.retention = Retention { horizon, pins: pins.into_iter().collect(), settled, requests_from };
+    }
+
+    /// Under `leave_behind = false` the clock stands still for a whole outage, while writes go on within its tick. The window is
+    /// then measured by age. Returns a position that was the present at least a `window` ago, if one is due.
+    fn outlasted(&mut self, present: Position, window: Duration) -> Position {
+        match self.standstill.filter(|(_, position)| position.tick == present.tick) {
+            Some((age, _)) if self.age - age < window => Position::MIN,
+            earlier => {
+                self.standstill = Some((self.age, present));
+                earlier.map_or(Position::MIN, |(_, position)| position)
+            }
+        }
     }
 }
 

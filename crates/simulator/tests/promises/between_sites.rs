@@ -85,6 +85,24 @@ fn a_write_that_waits_out_its_eager_peers_absence_is_still_refused() -> Script {
 }
 
 #[test]
+fn a_site_whose_clock_waits_for_a_lost_one_still_collects_old_versions() -> Script {
+    let mut mix = mix();
+    Arc::get_mut(&mut mix.plan).expect("it is new").settings.leave_behind = false;
+    mix.collection = 0.2;
+    let mut cluster = start_with(mix)?;
+    let (notes, berths, node) = (cluster.place("notes", "LOW"), cluster.place("berths", "TOP"), members(LOW)[0]);
+    cluster.separate(members(TOP), everyone_but(TOP))?;
+    for _ in 0..400 {
+        cluster.commit(node, notes, 0)?;
+        cluster.run_for(millis(100))?;
+        cluster.read(node, vec![Op::scan_all(notes), Op::scan_all(berths)], Freshness::default()).expect("reads go on");
+    }
+    let versions = cluster.count_versions(node, notes);
+    assert!(versions < 130, "{versions} versions are more than those of two windows");
+    cluster.finish().map(drop)
+}
+
+#[test]
 fn a_cut_off_port_goes_on_with_writes_that_need_no_other() -> Script {
     for (site, name) in [(TOP, "TOP"), (MIDDLE, "MIDDLE"), (LOW, "LOW")] {
         let mut cluster = start()?;
