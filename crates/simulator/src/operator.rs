@@ -56,11 +56,12 @@ impl Simulation {
         advice.contains("are new, emptied or lost") && self.has_mostly_unfilled_logs(site)
     }
 
-    /// Whether the site has been founded, and no voter has written most of its logs.
+    /// Whether the site has been founded or has begun to be, and no voter has written most of its logs.
     pub(crate) fn has_mostly_unfilled_logs(&self, site: SiteId) -> bool {
         let disks = || self.machines[self.rank_of(site)].iter().map(|machine| &machine.disk);
         let unfilled = disks().filter(|disk| disk.is_foreign || !disk.log_state().recovery.is_complete).count();
-        unfilled > disks().count() / 2 && disks().any(|disk| disk.log_state().recovery.log_id.is_some())
+        let mut states = disks().map(|disk| disk.log_state().recovery);
+        unfilled > disks().count() / 2 && states.any(|state| state.log_id.is_some() || state.is_complete)
     }
 
     /// All that can be mended has been, so only disks that show nothing of what they had may still keep the site waiting.
