@@ -1,0 +1,78 @@
+"""A thin client on libpq, so that answers stay text and parameters can be sent with no type. Also a scratch PostgreSQL."""
+import contextlib, ctypes, os, subprocess, tempfile
+from ctypes import c_char_p, c_int, c_void_p
+
+POSTGRES = os.environ.get("POSTGRES_BIN", "/usr/lib/postgresql/15/bin")
+lib, Notice = ctypes.CDLL("libpq.so.5"), ctypes.CFUNCTYPE(None, c_void_p, c_char_p)
+P, S, I = c_void_p, c_char_p, c_int
+for name, (result, *arguments) in dict(
+    connectdb=(P, S), status=(I, P), errorMessage=(S, P), finish=(None, P), setNoticeProcessor=(P, P, Notice, P), sendQuery=(I, P, S),
+    sendQueryParams=(I, P, S, I, P, P, P, P, I), getResult=(P, P), resultStatus=(I, P), resultErrorField=(S, P, I), ntuples=(I, P), nfields=(I, P),
+    fname=(S, P, I), getvalue=(S, P, I, I), getisnull=(I, P, I, I), cmdStatus=(S, P), clear=(None, P), transactionStatus=(I, P),
+).items():
+    getattr(lib, f"PQ{name}").restype, getattr(lib, f"PQ{name}").argtypes = result, arguments
+
+
+class Error(Exception):
+    """`code` is None if the connection was lost."""
+
+    def __init__(self, code, message):
+        super().__init__(f"{code}: {message}")
+        self.code = code
+
+
+class Connection:
+    def __init__(self, dsn):
+        self.handle, self.notices = lib.PQconnectdb(dsn.encode()), []
+        if lib.PQstatus(self.handle):
+            message = lib.PQerrorMessage(self.handle).decode()
+            self.close()
+            raise Error(None, message)
+        self.listener = Notice(lambda _, text: self.notices.append(text.decode()))
+        lib.PQsetNoticeProcessor(self.handle, self.listener, None)
+
+    def close(self):
+        if self.handle:
+            lib.PQfinish(self.handle)
+        self.handle = None
+
+    def in_block(self):
+        return lib.PQtransactionStatus(self.handle) in (2, 3)
+
+    def run(self, text, parameters=None):
+        """For each statement, its tag, the names of its columns and its rows."""
+        if parameters is None:
+            sent = lib.PQsendQuery(self.handle, text.encode())
+        else:
+            values = (S * len(parameters))(*[value.encode() for value in parameters])
+            sent = lib.PQsendQueryParams(self.handle, text.encode(), len(parameters), None, values, None, None, 0)
+        answers, error = [], None if sent else Error(None, "not sent")
+        while result := lib.PQgetResult(self.handle):
+            if lib.PQresultStatus(result) > 4:
+                code, message = (lib.PQresultErrorField(result, ord(field)) for field in "CM")
+                error = error or Error(code and code.decode(), (message or b"lost").decode())
+            else:
+                columns = range(lib.PQnfields(result))
+                rows = [[None if lib.PQgetisnull(result, r, c) else lib.PQgetvalue(result, r, c).decode() for c in columns] for r in range(lib.PQntuples(result))]
+                answers.append([lib.PQcmdStatus(result).decode(), [lib.PQfname(result, c).decode() for c in columns], rows])
+            lib.PQclear(result)
+        if error:
+            raise error
+        return answers
+
+    def rows(self, text):
+        return self.run(text)[-1][2]
+
+
+@contextlib.contextmanager
+def postgres():
+    with tempfile.TemporaryDirectory() as tmp:
+        os.chmod(tmp, 0o777)
+        quietly = dict(check=True, stdout=subprocess.DEVNULL, cwd=tmp, user="nobody" if os.geteuid() == 0 else None)
+        subprocess.run([f"{POSTGRES}/initdb", "-N", "-A", "trust", "-U", "judge", "--locale=C", "-E", "UTF8", f"{tmp}/data"], **quietly)
+        control = [f"{POSTGRES}/pg_ctl", "-D", f"{tmp}/data", "-l", f"{tmp}/log"]
+        subprocess.run([*control, "-o", f"-k {tmp} -c listen_addresses= -c fsync=off", "start"], **quietly)
+        try:
+            yield Connection(f"host={tmp} user=judge dbname=postgres")
+        finally:
+            subprocess.run([*control, "-m", "immediate", "stop"], **quietly)
