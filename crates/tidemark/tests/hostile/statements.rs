@@ -13,7 +13,7 @@ pub fn attacks() -> Vec<Attack> {
     let mut add = |name: &str, role, action| {
         attacks.push(Attack { name: name.to_owned(), role, action });
     };
-    for (name, query) in [computing(), reading(), compiling()].concat() {
+    for (name, query) in [computing(), reading(), compiling(), planning()].concat() {
         // A request id once sent a reader's query to the leader. A write does so now.
         let id = "SET tidemark.request_id = 'again';";
         add(name, Role::Reader, Action::Query(format!("{id} {query}")));
@@ -67,6 +67,10 @@ fn computing() -> Vec<(&'static str, String)> {
         ("large variables", block(&list("v# text := repeat('x', 30000000);", " ", 100), "")),
         ("long notices", block("", &format!("LOOP RAISE NOTICE '%', {MEDIUM}; END LOOP;"))),
         ("wide row", format!("SELECT {} FROM {LARGE} s (x)", list("x", ", ", 1000))),
+        (
+            "groups of many maxima",
+            format!("SELECT {} FROM {ENDLESS} GROUP BY i", list("max(repeat('a', 490) || i || #)", ", ", 100)),
+        ),
         ("long numbers", "SELECT 1e1999 + i FROM generate_series(1, 1000000) i".into()),
     ]
 }
@@ -112,6 +116,21 @@ fn compiling() -> Vec<(&'static str, String)> {
         ("copied assignment", format!("UPDATE small SET ({}) = ({})", list("a#", ",", 20_000), list("#", ",", 20_000))),
         ("deep nesting", format!("SELECT {}1", "(".repeat(100_000))),
         ("explain", format!("EXPLAIN SELECT 1 FROM documents WHERE tag IN ({})", list("id+#", ",", 50_000))),
+    ]
+}
+
+/// Statements that are small as they are sent, and grow as they are parsed or planned.
+fn planning() -> Vec<(&'static str, String)> {
+    let first = format!("SELECT random() r, {}", list("1 c#", ", ", 1600));
+    let levels = (0..45).fold(first, |query, _| format!("SELECT * FROM ({query}) s"));
+    let (large, terms) = (list("count", ", ", 2000), list("a > #", " AND ", 2000));
+    let (owner, arms) = (list("now()", ", ", 2000), list("id = #", " OR ", 2000));
+    let tenfold = |value, _| format!("(WITH u AS (UPDATE small SET ({}) = {value}) SELECT 1)", list("a", ",", 10));
+    vec![
+        ("deep pushdown", format!("SELECT 1 FROM ({levels}) s WHERE coalesce({}) = 1", list("c#", ", ", 1600))),
+        ("copied column", format!("SELECT 1 FROM (SELECT random(), coalesce({large}) a FROM small) s WHERE {terms}")),
+        ("copied owner", format!("SELECT 1 FROM documents WHERE port = concat({owner}) AND ({arms})")),
+        ("continued string", format!("SELECT E'a'\n'\\'', {} --'", (0..9).fold("1".to_owned(), tenfold))),
     ]
 }
 
@@ -161,7 +180,11 @@ fn unread() -> Vec<(&'static str, String)> {
 
 type Conversation = (&'static str, fn(&mut Wire));
 
-const CONVERSATIONS: [Conversation; 6] = [
+const CONVERSATIONS: [Conversation; 7] = [
+    ("settings at each savepoint", |wire| {
+        wire.query(&list(&format!("SET app.v# = '{}'", "x".repeat(1000)), "; ", 100)).skim();
+        wire.query(&format!("BEGIN; {}", list("SAVEPOINT s; SET app.v0 = '#'", "; ", 15_000))).skim();
+    }),
     ("prepared statements", |wire| {
         for number in 0..1100 {
             wire.parse(&format!("s{number}"), &format!("SELECT {number}, '{}'", "x".repeat(200_000)));
