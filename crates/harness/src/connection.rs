@@ -14,7 +14,7 @@ use postgres_protocol::message::frontend;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 use crate::scram::Scram;
-use crate::socket::{Socket, has_spoken, open_socket};
+use crate::socket::{Socket, certificate, has_spoken, open_socket};
 use crate::{Address, Login};
 
 pub struct Connection {
@@ -164,15 +164,16 @@ impl Connection {
     }
 
     async fn authenticate(&mut self, login: &Login) -> Result<(), Failure> {
-        let scram = Scram::new()?;
-        let mut expected = None;
+        let (mut scram, mut expected) = (None, None);
         loop {
             match self.exchange().await? {
                 Message::AuthenticationOk if expected.is_none() => return Ok(()),
-                Message::AuthenticationSasl(_) => {
-                    frontend::sasl_initial_response("SCRAM-SHA-256", scram.first().as_bytes(), &mut self.output)?;
+                Message::AuthenticationSasl(body) if scram.is_none() => {
+                    let mechanisms: Vec<_> = body.mechanisms().collect()?;
+                    let scram = scram.insert(Scram::new(certificate(&self.socket), &mechanisms)?);
+                    frontend::sasl_initial_response(scram.mechanism(), scram.first().as_bytes(), &mut self.output)?;
                 }
-                Message::AuthenticationSaslContinue(body) => {
+                Message::AuthenticationSaslContinue(body) if let Some(scram) = &scram => {
                     let proof = scram.prove(&login.password, body.data())?;
                     frontend::sasl_response(proof.message.as_bytes(), &mut self.output)?;
                     expected = Some(proof.expected_reply);

@@ -12,10 +12,15 @@ use parking_lot::Mutex;
 use ring::rand::{SecureRandom, SystemRandom};
 use ring::{digest, hmac, pbkdf2};
 
+const BOUND_MECHANISM: &str = "SCRAM-SHA-256-PLUS";
 const ITERATIONS_MAX: u32 = 100_000;
 const REMEMBERED_MAX: usize = 1024;
 
 pub struct Scram {
+    /// Says whether the proof is bound to the server's certificate.
+    header: &'static str,
+    /// The digest of that certificate, if so.
+    binding: Vec<u8>,
     /// The first message without its channel-binding header.
     first_bare: String,
 }
@@ -26,14 +31,27 @@ pub struct Proof {
 }
 
 impl Scram {
-    pub fn new() -> io::Result<Self> {
+    /// With TLS, the proof is bound to the server's `certificate`, so that server cannot pass it on to another. If it does not
+    /// offer that, the proof says so, and no server that does offer it takes the proof.
+    pub fn new(certificate: Option<&[u8]>, mechanisms: &[&str]) -> io::Result<Self> {
+        let (header, binding) = match certificate {
+            Some(certificate) if mechanisms.contains(&BOUND_MECHANISM) => {
+                ("p=tls-server-end-point,,", digest::digest(&digest::SHA256, certificate).as_ref().to_vec())
+            }
+            Some(_) => ("y,,", Vec::new()),
+            None => ("n,,", Vec::new()),
+        };
         let mut nonce = [0; 18];
         SystemRandom::new().fill(&mut nonce).map_err(|_| io::Error::other("no randomness"))?;
-        Ok(Self { first_bare: format!("n=,r={}", STANDARD.encode(nonce)) })
+        Ok(Self { header, binding, first_bare: format!("n=,r={}", STANDARD.encode(nonce)) })
+    }
+
+    pub fn mechanism(&self) -> &'static str {
+        if self.binding.is_empty() { "SCRAM-SHA-256" } else { BOUND_MECHANISM }
     }
 
     pub fn first(&self) -> String {
-        format!("n,,{}", self.first_bare)
+        format!("{}{}", self.header, self.first_bare)
     }
 
     pub fn prove(&self, password: &str, challenge: &[u8]) -> io::Result<Proof> {
@@ -53,7 +71,8 @@ impl Scram {
             )?,
         });
 
-        let without_proof = format!("c=biws,r={nonce}");
+        let without_proof =
+            format!("c={},r={nonce}", STANDARD.encode([self.header.as_bytes(), &self.binding].concat()));
         let transcript = format!("{},{challenge},{without_proof}", self.first_bare);
         let client_key = sign(&salted, "Client Key");
         let signature = sign(digest::digest(&digest::SHA256, client_key.as_ref()).as_ref(), &transcript);
@@ -97,7 +116,7 @@ mod tests {
 
     #[test]
     fn matches_the_test_vector_of_rfc_7677_fresh_and_remembered() {
-        let scram = Scram { first_bare: "n=user,r=rOprNGfwEbeRWgbNEkqO".into() };
+        let scram = Scram { first_bare: "n=user,r=rOprNGfwEbeRWgbNEkqO".into(), ..Scram::new(None, &[]).unwrap() };
         let challenge = b"r=rOprNGfwEbeRWgbNEkqO%hvYDpWUa2RaTCAfuxFIlj)hNlF$k0,s=W22ZaJ0SNY7soEsUEjb6gQ==,i=4096";
         for _ in 0..2 {
             let proof = scram.prove("pencil", challenge).unwrap();

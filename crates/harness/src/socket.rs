@@ -35,6 +35,12 @@ pub async fn open_socket(address: &Address, login: &Login) -> io::Result<Socket>
     Ok(Either::Right(Box::new(Box::pin(connector(authority)?.connect(host, socket)).await?)))
 }
 
+/// The server's, if there is TLS.
+pub(crate) fn certificate(socket: &Socket) -> Option<&[u8]> {
+    let Either::Right(tls) = socket else { return None };
+    Some(tls.get_ref().1.peer_certificates()?.first()?)
+}
+
 /// Whether anything has come, or the other end has hung up. It spoils the socket if so.
 pub(crate) fn has_spoken(socket: &Socket) -> bool {
     let socket = match socket {

@@ -95,7 +95,15 @@ impl Secrets {
         Self::load(path)
     }
 
-    pub fn for_node(&self) -> NodeSecrets {
+    /// Whoever has a verifier and sees one login can log in wherever that verifier is used. So each site gets its own.
+    pub fn for_node_at(&self, site: &str) -> NodeSecrets {
+        let salt_secret = format!("{} {site}", self.node_secret);
+        let verifier =
+            tidemark_front::founder_verifier(&self.client_user, &self.client_password, salt_secret.as_bytes());
+        NodeSecrets { client_verifier: verifier, ..self.for_node() }
+    }
+
+    pub(crate) fn for_node(&self) -> NodeSecrets {
         let Self { client_user, client_password, node_secret, admin_token, fault_token, placement_token } = self;
         let if_given = |token: &String| (!token.is_empty()).then(|| TokenDigest::of(token.as_bytes()));
         NodeSecrets {

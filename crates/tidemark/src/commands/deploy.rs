@@ -189,7 +189,7 @@ fn write_node(
 ) -> anyhow::Result<()> {
     out_folder::make_private(folder)?;
     fs::write(folder.join("cluster.toml"), roster.cluster.to_toml())?;
-    roster.secrets.for_node().save(&folder.join("secrets.toml"))?;
+    roster.secrets.for_node_at(&member.site).save(&folder.join("secrets.toml"))?;
     authority.issue(&folder.join("tls"), &member.name, &member.hosts())?;
 
     let (name, memory) = (&member.name, flags.memory.unwrap_or(4096));

@@ -1,0 +1,135 @@
+#!/usr/bin/python3
+"""A node that has been taken over uses the login of a `backup` to change the roles at an admin site, which `admin_sites` forbids it.
+
+`backup`, `restore` and `load` log in as the founder at every site. Their proof was not bound to the node's certificate (crates/harness/src/scram.rs), so the node could pass it on.
+And all sites had one verifier (`Secrets::for_node`), with which one proof gives the key for every later login.
+The script stands in for B's node, with only the files in that node's folder, and tries each way at A, which is real.
+"""
+import base64, hashlib, hmac, os, socket, ssl, struct, subprocess, tempfile, tomllib
+from common import BIN, not_staged, verdict
+
+HOST = socket.inet_ntoa(struct.pack("!I", 0x7F400000 | os.getpid()))
+A, B = (HOST, 21051), (HOST, 21052)
+PLAIN, BOUND = b"SCRAM-SHA-256", b"SCRAM-SHA-256-PLUS"
+
+
+def exactly(stream, count):
+    data = b""
+    while len(data) < count:
+        if not (piece := stream.recv(count - len(data))):
+            raise EOFError
+        data += piece
+    return data
+
+
+def receive(stream, has_tag=True):
+    tag = exactly(stream, 1) if has_tag else b""
+    return tag, exactly(stream, struct.unpack("!I", exactly(stream, 4))[0] - 4)
+
+
+def send(stream, tag, body):
+    stream.sendall(tag + struct.pack("!I", len(body) + 4) + body)
+
+
+def fields(message):
+    return dict(part.split(b"=", 1) for part in message.split(b",") if b"=" in part)
+
+
+def masked(key, stored_key, transcript):
+    return bytes(one ^ other for one, other in zip(key, hmac.digest(stored_key, transcript, "sha256")))
+
+
+def call_a(startup):
+    """A connection that has been offered A's mechanisms."""
+    stream = socket.create_connection(A, 30)
+    send(stream, b"", struct.pack("!I", 80877103))
+    exactly(stream, 1)
+    stream = ssl.create_default_context(cafile=authority).wrap_socket(stream, server_hostname=HOST)
+    send(stream, b"", startup)
+    receive(stream)
+    return stream
+
+
+def is_let_in(stream):
+    """After a proof."""
+    return receive(stream)[0] == b"R" and receive(stream) == (b"R", bytes(4))
+
+
+def victim(mechanisms):
+    """The connection of a `backup`, its startup message, and its first message of SCRAM."""
+    stream, _ = listener.accept()
+    stream.settimeout(30)
+    receive(stream, False)
+    stream.sendall(b"S")
+    stream = as_b.wrap_socket(stream, server_side=True)
+    startup = receive(stream, False)[1]
+    send(stream, b"R", struct.pack("!I", 10) + b"".join(name + b"\0" for name in mechanisms) + b"\0")
+    return stream, startup, receive(stream)[1]
+
+
+def passes_on(mechanisms):
+    client, startup, first = victim(mechanisms)
+    a = call_a(startup)
+    send(a, b"p", first)
+    if (challenge := receive(a))[0] != b"R":
+        return False
+    send(client, *challenge)
+    send(a, *receive(client))
+    return is_let_in(a)
+
+
+def repeats_later():
+    _, cost, keys = secrets["client_verifier"].split("$")
+    (count, salt), stored_key = cost.split(":"), base64.b64decode(keys.split(":")[0])
+    client, startup, first = victim([PLAIN])
+    first = first[first.index(b",,") + 2:]
+    challenge = b"r=%sx,s=%s,i=%s" % (fields(first)[b"r"], salt.encode(), count.encode())
+    send(client, b"R", struct.pack("!I", 11) + challenge)
+    last, proof = receive(client)[1].split(b",p=")
+    key = masked(base64.b64decode(proof), stored_key, b",".join([first, challenge, last]))
+    if hashlib.sha256(key).digest() != stored_key:
+        not_staged("the proof did not give the key for B's own verifier")
+    a, first = call_a(startup), b"n=,r=thief"
+    send(a, b"p", PLAIN + b"\0" + struct.pack("!I", len(first) + 3) + b"n,," + first)
+    challenge = receive(a)[1][4:]
+    last = b"c=biws,r=" + fields(challenge)[b"r"]
+    send(a, b"p", last + b",p=" + base64.b64encode(masked(key, stored_key, b",".join([first, challenge, last]))))
+    return is_let_in(a)
+
+
+def during_backup(attack):
+    backup = subprocess.Popen([BIN, "backup", tempfile.mkdtemp(dir=tmp), "--dir", f"{tmp}/out/operator"], stderr=subprocess.DEVNULL)
+    try:
+        return attack()
+    finally:
+        backup.kill()
+        backup.wait()
+
+
+with tempfile.TemporaryDirectory() as tmp:
+    with open(f"{tmp}/cluster.toml", "w") as file:
+        file.write(f"[sites]\nA = ['{HOST}:{A[1]}']\nB = ['{HOST}:{B[1]}']\n[links]\nA = {{ B = 2 }}\n[settings]\nadmin_sites = ['A']\n")
+    subprocess.run([BIN, "deploy", f"{tmp}/cluster.toml", "--out", f"{tmp}/out", "--data-dir", f"{tmp}/disk", "--memory", "64"], check=True, capture_output=True)
+    stolen = f"{tmp}/out/nodes/B-1"
+    secrets, authority = tomllib.load(open(f"{stolen}/secrets.toml", "rb")), f"{stolen}/tls/authority.pem"
+    as_b = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    as_b.load_cert_chain(f"{stolen}/tls/node.pem", f"{stolen}/tls/node.key")
+    start = lambda name: subprocess.Popen(f"{tmp}/out/nodes/{name}/start", env={**os.environ, "TIDEMARK": BIN, "RUST_LOG": "error"})
+    nodes = [start("A-1"), start("B-1")]
+    try:
+        # The control: the real nodes take the program's login.
+        if all(subprocess.run([BIN, "backup", tempfile.mkdtemp(dir=tmp), "--dir", f"{tmp}/out/operator"], capture_output=True).returncode for _ in range(10)):
+            verdict(True, "no backup can be made of the sound cluster")
+        nodes[1].kill()
+        nodes[1].wait()
+        ways = {"passing it on": lambda: passes_on([BOUND, PLAIN]), "passing it on unbound": lambda: passes_on([PLAIN]), "repeating it later": repeats_later}
+        worked = []
+        for name, attack in ways.items():
+            with socket.create_server(B) as listener:
+                listener.settimeout(60)
+                worked += [name] if during_backup(attack) else []
+    finally:
+        for node in nodes:
+            node.kill()
+            node.wait()
+    verdict(bool(worked), f"B logged in at A as the founder by {worked}")
