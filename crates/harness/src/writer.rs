@@ -12,12 +12,13 @@ pub struct Writer {
     target: Target,
     connection: Option<Connection>,
     next_node: usize,
+    is_in_doubt: bool,
 }
 
 impl Writer {
     /// It connects when first used, to node number `first_node`, counted round.
     pub fn new(target: Target, first_node: usize) -> Self {
-        Self { target, connection: None, next_node: first_node }
+        Self { target, connection: None, next_node: first_node, is_in_doubt: false }
     }
 
     /// Runs `sql`, with `copy` for its `COPY ... FROM STDIN`, unless `request_id` has taken effect already.
@@ -31,6 +32,11 @@ impl Writer {
         Ok(answer.outcomes.pop().unwrap_or_default())
     }
 
+    /// Whether some attempt at the last request had an unknown outcome, whatever the later ones were told.
+    pub fn is_in_doubt(&self) -> bool {
+        self.is_in_doubt
+    }
+
     /// Whether the same request may succeed if it is sent again.
     pub fn may_pass(failure: &Failure) -> bool {
         // A conflict, a deadlock, a lack of memory, or a node that is stopping: a long load must outlast these too.
@@ -40,12 +46,14 @@ impl Writer {
 
     async fn insist(&mut self, request_id: Option<&str>, sql: &str, copy: &[u8]) -> Result<Answer, Failure> {
         let mut first_failure = None;
+        self.is_in_doubt = false;
         loop {
             let attempt = tokio::time::timeout(ANSWER_TIMEOUT, self.attempt(request_id, sql, copy)).await;
             let failure = match attempt.unwrap_or_else(|late| Err(Failure::Lost(late.into()))) {
                 Ok(answer) => return Ok(answer),
                 Err(failure) => failure,
             };
+            self.is_in_doubt |= failure.outcome_unknown();
             if !Self::may_pass(&failure) || first_failure.get_or_insert_with(Instant::now).elapsed() > RETRY_FOR {
                 return Err(failure);
             }

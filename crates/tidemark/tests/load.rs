@@ -93,3 +93,21 @@ fn a_batch_whose_request_id_has_run_out_is_not_sent_again_on_a_guess() {
     cluster.run(LOAD);
     cluster.await_rows("A", "SELECT count(*), count(DISTINCT n) FROM events", "10001|10001");
 }
+
+#[test]
+fn a_batch_in_doubt_stays_so_if_its_repeat_is_refused_for_another_reason() {
+    let cluster = stopped_load();
+    let progress = fs::read_to_string(cluster.path("rows.csv.progress")).unwrap();
+    let answer_lost = Vec::from_iter(progress.lines().take_while(|line| !line.contains("\"loaded\"")));
+    cluster.write("rows.csv.progress", &answer_lost.join("\n"));
+    cluster.await_rows("A", "ALTER TABLE events RENAME n TO m", "");
+    cluster.check_fails(LOAD, "42703");
+    cluster.await_rows("A", "ALTER TABLE events RENAME m TO n", "");
+
+    let rows = fs::read_to_string(cluster.path("rows.csv")).unwrap();
+    cluster.write("rows.csv", &rows.replace("A,7\n", "A,8\n"));
+    cluster.check_fails(LOAD, "may have been loaded");
+    cluster.write("rows.csv", &rows);
+    cluster.run(LOAD);
+    cluster.await_rows("A", "SELECT count(*), count(DISTINCT n) FROM events", "10001|10001");
+}

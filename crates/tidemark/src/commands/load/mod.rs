@@ -347,8 +347,7 @@ impl Load {
                 loaded += count;
                 continue;
             };
-            let is_left_out =
-                self.job.column_types.is_some() && ROW_FAULTS.iter().any(|it| failure.code().starts_with(it));
+            let is_left_out = self.job.column_types.is_some() && is_row_fault(&failure);
             if count > 1 && (is_left_out || failure.code() == PROGRAM_LIMIT_EXCEEDED) {
                 let middle = rows.start.midpoint(rows.end);
                 waiting.extend([middle..rows.end, rows.start..middle]);
@@ -366,12 +365,15 @@ impl Load {
     /// The inner error is the site's, and the outer one any other.
     async fn write_part(&self, writer: &mut Writer, part: &Part, data: &[u8]) -> anyhow::Result<Result<(), Failure>> {
         let (statement, data) = self.smaller_form(data, part.rows.end - part.rows.start)?;
+        let was_sent = self.progress.part(&self.name, &part.site, &part.rows).is_some_and(|it| it.may_be_loaded());
         self.progress.note_part(part)?;
         let written = writer.write(&self.progress.request_id_of(part), &statement, &data).await;
         let outcome = match &written {
             Ok(()) => Outcome::Loaded,
             // An earlier attempt may have committed all the same.
             Err(failure) if Writer::may_pass(failure) || failure.code() == REQUEST_ID_TAKEN => return Ok(written),
+            // A refused login or a missing column comes before the site looks at the request id.
+            Err(failure) if (was_sent || writer.is_in_doubt()) && !is_row_fault(failure) => return Ok(written),
             Err(_) => Outcome::Refused,
         };
         self.progress.note_part(&Part { outcome, ..part.clone() }).map(|()| written)
@@ -387,4 +389,8 @@ impl Load {
         }
         Ok((self.job.statement.clone(), data.into()))
     }
+}
+
+fn is_row_fault(failure: &Failure) -> bool {
+    ROW_FAULTS.iter().any(|class| failure.code().starts_with(class))
 }

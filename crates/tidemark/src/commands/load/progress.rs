@@ -24,11 +24,13 @@ const REQUEST_IDS_KEPT: Duration = Duration::from_secs(23 * 3600);
 
 pub struct Progress {
     path: PathBuf,
-    /// Locked, against a second load.
-    file: File,
+    file: Locked,
     first_line: String,
     known: Mutex<Known>,
 }
+
+/// Against a second load.
+struct Locked(File);
 
 /// Rows that are one transaction. The parts of one job and site never overlap, and keep their bounds from run to run.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -77,11 +79,11 @@ impl Progress {
     /// Until something may have taken effect, the file may be taken over for another `purpose`, as after a mistyped table.
     pub fn open(path: &Path, purpose: &str) -> anyhow::Result<Self> {
         let open = || {
-            let mut file = File::options().read(true).append(true).create(true).open(path)?;
-            file.try_lock().context("another load is using it")?;
+            let mut locked = Locked::open(path)?;
+            let file = &mut locked.0;
             let mut bytes = Vec::new();
             if file.read_to_end(&mut bytes)? == 0 {
-                bytes = begin(&mut file, path)?.into();
+                bytes = begin(file, path)?.into();
             }
             let text = String::from_utf8_lossy(&bytes);
             let first_line = text.lines().next().unwrap_or_default().to_owned();
@@ -96,7 +98,7 @@ impl Progress {
                 write!(file, "\n{purpose}")?;
                 file.sync_all()?;
             }
-            anyhow::Ok(Self { path: path.into(), file, first_line, known: known.into() })
+            anyhow::Ok(Self { path: path.into(), file: locked, first_line, known: known.into() })
         };
         open().with_context(|| format!("cannot note the progress in {}; see --progress", path.display()))
     }
@@ -151,16 +153,31 @@ impl Progress {
         let write = || {
             let mut known = self.known();
             // The line break comes first, so that a line that was cut short spoils no other.
-            (&self.file).write_all(format!("\n{}", serde_json::to_string(&note)?).as_bytes())?;
+            (&self.file.0).write_all(format!("\n{}", serde_json::to_string(&note)?).as_bytes())?;
             known.take(note);
             drop(known);
-            if is_durable { self.file.sync_data() } else { Ok(()) }
+            if is_durable { self.file.0.sync_data() } else { Ok(()) }
         };
         write().with_context(|| format!("cannot write {}", self.path.display()))
     }
 
     fn known(&self) -> MutexGuard<'_, Known> {
         self.known.lock().expect("nothing panics under this lock")
+    }
+}
+
+impl Locked {
+    fn open(path: &Path) -> anyhow::Result<Self> {
+        let file = File::options().read(true).append(true).create(true).open(path)?;
+        file.try_lock().context("another load is using it")?;
+        Ok(Self(file))
+    }
+}
+
+impl Drop for Locked {
+    /// Closing the file would not do: a process that another thread is starting holds it open for a moment.
+    fn drop(&mut self) {
+        let _ = self.0.unlock();
     }
 }
 
@@ -231,5 +248,16 @@ mod tests {
         let resumed = Progress::open(&path, "COPY notes").unwrap();
         assert!(resumed.is_done(&id));
         assert_eq!(resumed.request_id("rows"), id);
+    }
+
+    #[test]
+    fn the_lock_ends_with_the_load_though_the_file_is_still_open() {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("progress");
+        let first = Progress::open(&path, "COPY notes").unwrap();
+        assert!(Progress::open(&path, "COPY notes").is_err());
+        let _inherited = first.file.0.try_clone().unwrap();
+        drop(first);
+        Progress::open(&path, "COPY notes").unwrap();
     }
 }
