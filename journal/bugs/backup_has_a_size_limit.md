@@ -9,5 +9,11 @@ the old one (`backup/reader.rs`). It checks that the catalog's digest has not ch
 
 **Test.** `tests/defects/backups/backup_has_a_size_limit.py`.
 
-**Cost.** One more login for about every 4,000 pages. In a development build, the command's peak memory was 33 MiB for 100,000 rows of about 200
-bytes, and 32 MiB for 1,600,000.
+**Cost.** One more login for about every 4,000 pages. Memory does not grow with the rows. In a development build, with rows of about
+200 bytes and a node with a budget of 256 MiB:
+
+| rows | the command's peak | the node's own memory before | and at most during the backup |
+| --- | --- | --- | --- |
+| 200,000 | 36 MiB | 63 MiB | 87 MiB |
+| 800,000 | 34 MiB | 109 MiB | 109 MiB |
+| 3,200,000 | 34 MiB | 142 MiB | 142 MiB |

@@ -10,5 +10,4 @@ it.
 **Test.** `tests/defects/backups/small_restore_differences.py`;
 `each_site_keeps_to_its_own_steps_of_a_sequence_and_can_set_it_back` in `crates/tidemark/tests/backup/exactness.rs`.
 
-**Cost.** An older backup does not say whose the drawn values were, so after its restore a `setval` back to them still has no
-effect.
+**Cost.** An older backup does not say whose the drawn values were: see [older_backup_ignores_setval](older_backup_ignores_setval.md).

@@ -471,9 +471,9 @@ pub(crate) fn set_counter(sequence: &Sequence, counter: Option<Counter>, access:
     write(sequence, &Stored { counter, epoch }, access)
 }
 
-/// This site's counter, if it has been moved.
+/// This site's counter, if it has been moved, here or in the cluster that a backup came from.
 pub(crate) fn counter(sequence: &Sequence, access: &mut dyn Access) -> Result<Option<Counter>> {
-    Ok(read(sequence, access)?.counter)
+    Ok(read(sequence, access)?.counter.or(sequence.restored_counter(access.site())))
 }
 
 fn read(sequence: &Sequence, access: &mut dyn Access) -> Result<Stored> {

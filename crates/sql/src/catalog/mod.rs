@@ -30,7 +30,7 @@ pub use names::{
     NEWER_KEYWORDS, PUBLIC, full_name, identifiers, literal, name_beside, own_name, parse_name, quoted,
     replace_search_path, search_path, set_session_search_path, shown_name, split_name, written_name,
 };
-pub use objects::{Namespace, View};
+pub use objects::{Namespace, PUBLIC_COMMENT, View};
 pub use sequence::{Block, Counter, Sequence, Series};
 pub use table::{Check, Commented, HOME_COLUMN, Identity, ROW_ID_COLUMN, Table, TableColumn, VERSION};
 use tidemark_base::{Access, Direction, Fragment, Position, Row, Span, Stop, TableId, encoding};
@@ -209,7 +209,10 @@ impl<'run> Catalog<'run> {
         Ok(functions)
     }
 
-    pub fn put_table(&mut self, table: Table) -> Result<(), Stop> {
+    /// A comment on a constraint or an index that it no longer has is dropped.
+    pub fn put_table(&mut self, mut table: Table) -> Result<(), Stop> {
+        let comments = std::mem::take(&mut table.comments);
+        table.comments = comments.into_iter().filter(|(part, _)| table.has_part(part)).collect();
         if let Some(name) = table.stored_key_name()
             && !self.has_key_entry(&name, &table.name)?
         {

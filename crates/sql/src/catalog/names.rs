@@ -33,7 +33,7 @@ impl Catalog<'_> {
     /// The catalog's name for the table, index, view or sequence that `name` means, if there is one.
     pub fn locate(&mut self, name: &Name) -> Result<Option<String>> {
         for candidate in self.candidates(name) {
-            if self.is_taken(&candidate)? {
+            if self.is_taken(&candidate)? || self.is_restoring && self.keyed_table(&candidate)?.is_some() {
                 return Ok(Some(candidate));
             }
         }

@@ -13,6 +13,8 @@ use crate::plan::Reference;
 
 /// PostgreSQL's OID for the schema `public`.
 const PUBLIC_SERIAL: u32 = 2200;
+/// What it is described as until `COMMENT ON` changes that.
+pub const PUBLIC_COMMENT: &str = "standard public schema";
 
 #[derive(Clone, Debug, Encode, Decode)]
 pub struct View {
@@ -111,7 +113,7 @@ impl Catalog<'_> {
     /// `public` always exists, and has an entry only for its comment.
     pub fn schema(&mut self, name: &str) -> Result<Option<Namespace>> {
         let stored = self.read(key(SCHEMA, name))?.map(Entry::into_schema).transpose()?;
-        let comment = Some("standard public schema".to_owned());
+        let comment = Some(PUBLIC_COMMENT.to_owned());
         Ok(stored.or((name == PUBLIC).then(|| Namespace { name: name.to_owned(), serial: PUBLIC_SERIAL, comment })))
     }
 

@@ -142,6 +142,16 @@ impl Sequence {
         self.restored_counters.push((site, counter));
     }
 
+    /// An older backup lacks the values that had been drawn. Those before the first block go to its site, whose counter is past
+    /// them, so that `setval` can go back to them.
+    pub fn restore_drawn_values(&mut self) {
+        let Some(&(site, block)) = self.blocks.first() else { return };
+        let is_first = self.reserves.iter().all(|(_, reserve)| self.is_past(reserve.first, block.first));
+        if is_first && self.restored_counter(site).is_some() && self.is_past(block.first, self.floor.value) {
+            self.blocks[0].1.first = self.real(self.bounds().0);
+        }
+    }
+
     pub fn restored_counter(&self, site: SiteId) -> Option<Counter> {
         self.restored_counters.iter().find(|(other, _)| *other == site).map(|&(_, counter)| counter)
     }

@@ -279,6 +279,17 @@ impl Table {
         others.chain([&self.key_name]).map(String::as_str).filter(|name| !name.is_empty()).chain(uniques)
     }
 
+    pub fn has_part(&self, part: &Commented) -> bool {
+        match part {
+            Commented::Table => true,
+            Commented::Column(at) => !self.columns[*at].is_hidden,
+            Commented::Constraint(name) => self.constraint_names().any(|it| it == name),
+            Commented::Index(name) => {
+                self.key_name == *name || self.indexes.iter().any(|it| own_name(&it.name) == name)
+            }
+        }
+    }
+
     /// Those that `*` stands for, each after its index.
     pub fn visible_columns(&self) -> impl Iterator<Item = (usize, &TableColumn)> {
         self.columns.iter().enumerate().filter(|(_, column)| !column.is_hidden)

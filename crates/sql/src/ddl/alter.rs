@@ -9,7 +9,7 @@ use super::ownership::{
     Ownership, arrange_key, id_sequence, require_drawn_ids, require_generated_id, require_no_older_ids,
 };
 use super::proof::{self, Rule};
-use super::table::{name_checks, primary_key, second_primary_key};
+use super::table::{is_null, name_checks, primary_key, second_primary_key};
 use super::texts::{self, Watch};
 use super::{Statement, column, dependents, excuse, foreign_key, index, rewrite, unique};
 use crate::catalog::{Catalog, Check, PUBLIC, Table, own_name, search_path};
@@ -28,6 +28,9 @@ pub fn alter(name: &str, alterations: &[Alteration], statement: &mut Statement, 
     }
     let (first_new, old_source) = (before.columns.len(), source_of_ids(&before, catalog)?);
     let mut alterations: Vec<_> = alterations.iter().collect();
+    if catalog.is_restoring {
+        restore_texts(name, &mut alterations, catalog)?;
+    }
     // As in PostgreSQL, whatever the order in which they are written.
     alterations.sort_by_key(|alteration| match alteration {
         Alteration::DropConstraint { .. } | Alteration::DropColumn { .. } => 0,
@@ -100,6 +103,34 @@ pub fn alter(name: &str, alterations: &[Alteration], statement: &mut Statement, 
     }
 }
 
+/// Takes a backup's defaults and checks out of `alterations`, and adds them all at once. One by one, each would compile all those
+/// before it. The rows of a backup have passed its checks once, and need not again.
+fn restore_texts(name: &str, alterations: &mut Vec<&Alteration>, catalog: &mut Catalog) -> Result {
+    let mut table = catalog.table_to_change(name)?;
+    let (first_new, all) = (table.checks.len(), alterations.len());
+    alterations.retain(|alteration| match alteration {
+        Alteration::Column(column, ColumnChange::SetDefault(Some(source))) if !is_null(source) => {
+            let at = table.visible_column(column).filter(|&at| table.columns[at].identity.is_none());
+            at.map(|at| table.columns[at].default = Some(source.clone())).is_none()
+        }
+        Alteration::AddConstraints { constraints, is_valid }
+            if *constraints == Constraints { checks: constraints.checks.clone(), ..Constraints::default() } =>
+        {
+            table.checks.extend(constraints.checks.iter().map(|it| Check { is_not_valid: !is_valid, ..it.clone() }));
+            false
+        }
+        _ => true,
+    });
+    if alterations.len() == all {
+        return Ok(());
+    } else if table.checks.len() > COLUMNS_MAX {
+        return Err(column::too_many_parts().into());
+    }
+    let checked_columns = check_table(&Arc::new(table.clone()), catalog.access)?;
+    name_checks(&mut table, &checked_columns, first_new, catalog)?;
+    Ok(catalog.put_table(table)?)
+}
+
 /// In PostgreSQL, every `USING` of a statement reads the row as it was. Here the columns that are `retyped` have changed already.
 fn require_old_values(using: Option<&str>, table: &Table, retyped: &[usize], catalog: &mut Catalog) -> Result {
     let Some(using) = using.filter(|_| !retyped.is_empty()) else { return Ok(()) };
@@ -167,9 +198,7 @@ fn add_constraints(
         let checked_columns = check_table(&Arc::new(table.clone()), catalog.access)?;
         name_checks(&mut table, &checked_columns, earlier.len(), catalog)?;
         catalog.put_table(table.clone())?;
-        // The rows of a backup have passed its checks once, and need not again.
-        let needs_proof = is_valid && !catalog.is_restoring;
-        for check in table.checks.iter().filter(|check| needs_proof && !earlier.contains(check)) {
+        for check in table.checks.iter().filter(|check| is_valid && !earlier.contains(check)) {
             prove_check(&table, check, statement, catalog)?;
         }
     }

@@ -77,7 +77,6 @@ pub fn drop(mut table: Table, at: usize, cascade: bool, statement: &mut Statemen
         index::remove(&mut table, index, catalog)?;
     }
     let (dropped, keys) = (&table.columns[at], table.foreign_keys.clone());
-    table.comments.retain(|(subject, _)| *subject != crate::catalog::Commented::Column(at));
     table.columns[at] = TableColumn::dropped(table.attribute_number(at), dropped.of);
     catalog.put_table(table)?;
     for key in keys.iter().filter(|key| key.columns.contains(&at)) {

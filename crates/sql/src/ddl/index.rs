@@ -5,7 +5,7 @@ use tidemark_value::Value;
 
 use super::table::KEY_COLUMNS_MAX;
 use super::{Statement, already_exists, made_up_name, unique};
-use crate::catalog::{Catalog, ColumnStyle, Commented, Index, IndexEntry, Table, VERSION, name_beside, own_name};
+use crate::catalog::{Catalog, ColumnStyle, Index, IndexEntry, Table, VERSION, name_beside, own_name};
 use crate::error::{Checked, Error, Result, fail, sqlstate, unsupported};
 use crate::indexing::{self, PAGE_ROWS, Progress, Stage};
 use crate::syntax::schema_tree::{IndexDefinition, IndexKind};
@@ -115,7 +115,6 @@ pub fn drop(mut table: Table, name: &str, catalog: &mut Catalog) -> Result {
 /// Takes an index out of `table`, which the caller must then write.
 pub fn remove(table: &mut Table, at: usize, catalog: &mut Catalog) -> Result {
     let name = own_name(&table.indexes[at].name);
-    table.comments.retain(|(on, _)| !matches!(on, Commented::Index(it) | Commented::Constraint(it) if it == name));
     if table.key_name == name {
         table.key_name.clear();
     }

@@ -171,9 +171,11 @@ fn duplicate_constraint(table: &Table, name: &str) -> SqlError {
     fail(sqlstate::DUPLICATE_OBJECT, format!("constraint \"{name}\" for relation \"{}\" already exists", table.name))
 }
 
+/// After the rename. A check and an index may have had the same name, and then only one of them has lost it.
 fn rename_commented(table: &mut Table, old: &str, new: &str) {
-    for (subject, _) in &mut table.comments {
-        if let Commented::Constraint(name) | Commented::Index(name) = subject
+    for at in 0..table.comments.len() {
+        if !table.has_part(&table.comments[at].0)
+            && let Commented::Constraint(name) | Commented::Index(name) = &mut table.comments[at].0
             && name == old
         {
             new.clone_into(name);

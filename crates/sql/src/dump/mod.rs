@@ -19,7 +19,7 @@ use tidemark_value::{Type, Value};
 
 use crate::catalog::{Catalog, Check, Commented, Function, Identity, Index, Language, Sequence, Table, TableColumn};
 use crate::catalog::{EVERY_ROLE, ForeignKey, Grants, PUBLIC, View, full_name, identifiers, parse_name, quoted};
-use crate::catalog::{literal, name_beside, own_name, resolve_type, shown_name, written_name};
+use crate::catalog::{PUBLIC_COMMENT, literal, name_beside, own_name, resolve_type, shown_name, written_name};
 use crate::compile::identity_sequence;
 use crate::error::{Checked, Result, fail, sqlstate, syntax_error};
 use crate::role::Role;
@@ -165,6 +165,10 @@ pub fn records(access: &mut dyn Access) -> Result<Vec<[Value; 3]>> {
     for schema in catalog.schemas()? {
         add("schema", &schema.name, format!("CREATE SCHEMA {}", quoted(&schema.name)));
         comments.push((format!("SCHEMA {}", quoted(&schema.name)), schema.comment));
+    }
+    if let Some(public) = catalog.schema(PUBLIC)?.filter(|it| it.comment.as_deref() != Some(PUBLIC_COMMENT)) {
+        let text = public.comment.as_deref().map_or("NULL".to_owned(), literal);
+        add("comment", "SCHEMA public", format!("COMMENT ON SCHEMA public IS {text}"));
     }
     for table in &tables {
         let name = shown_name(&table.name);

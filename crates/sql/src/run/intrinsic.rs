@@ -66,8 +66,7 @@ impl<'run> Machine<'run> {
     pub fn sequence_state(&mut self, sequence: &Sequence, offer: Offer<'_, 'run>) -> Result {
         let next = sequence.undrawn(self.access.site(), None).first().map(|block| block.first);
         let unmoved = next.map_or(sequence.floor, |value| Counter { value, is_called: false });
-        let counter = self.shown_counter(sequence)?;
-        let counter = counter.or(sequence.restored_counter(self.access.site())).unwrap_or(unmoved);
+        let counter = self.shown_counter(sequence)?.unwrap_or(unmoved);
         offer(self, &mut [counter.value.into(), Value::Int(0), counter.is_called.into()]).map(drop)
     }
 
@@ -168,6 +167,9 @@ impl<'run> Machine<'run> {
                 Some(Some(site)) => sequence.restore_counter(site, Counter { value, is_called }),
                 Some(None) => return Err(SqlError::invalid_parameter("a counter must be that of a site").into()),
             }
+        }
+        if !counter_sites.iter().any(Value::is_null) {
+            sequence.restore_drawn_values();
         }
         self.spend(64 * sequence.blocks.len())?;
         Catalog::new(self.access).put_sequence(sequence)?;

@@ -275,3 +275,19 @@ fn a_long_list_of_values_means_the_same_although_it_is_parsed_in_batches() {
     assert!(returned.starts_with('3') && returned.ends_with('0'), "{returned:.60}");
     assert_eq!(database.answer("SELECT count(*) FROM t WHERE note = '),(' OR id = 0 AND note = 'd'"), "5000");
 }
+
+#[test]
+fn the_work_of_restoring_a_tables_checks_grows_only_with_their_number() {
+    let work = |checks: u64| {
+        let mut database = Database::new("CREATE TABLE t (id int)");
+        let clauses = Vec::from_iter((0..checks).map(|n| format!("ADD CONSTRAINT c{n} CHECK (id <> {n})")));
+        let mut context = crate::database::context();
+        context.session.settings = Some(vec![(tidemark_sql::setting::RESTORING.to_owned(), "on".to_owned())].into());
+        let before = database.memory.time_left;
+        let statement = format!("ALTER TABLE t {}", clauses.join(", "));
+        database.engine.execute(&statement, &[], &[], &mut context, &mut database.memory).unwrap();
+        before - database.memory.time_left
+    };
+    let (few, many) = (work(100), work(400));
+    assert!(many < 5 * few, "{few} for 100, and {many} for 400");
+}

@@ -72,6 +72,35 @@ fn each_site_keeps_to_its_own_steps_of_a_sequence_and_can_set_it_back() {
     assert_eq!(ask(&new, "A", "SELECT nextval('up') < 105"), "t");
 }
 
+#[test]
+fn a_restored_sequence_cannot_be_set_back_under_the_ids_that_rest_on_it() {
+    let schema = "CREATE TABLE tags (id serial PRIMARY KEY, port text) WITH (tidemark.owner_column = 'port');
+        INSERT INTO tags (port) SELECT 'A' FROM generate_series(1, 5)";
+    let new = restored(&Cluster::start(TWO_SITES, schema), TWO_SITES);
+    assert_eq!(ask(&new, "A", "SELECT setval('tags_id_seq', 1)"), "0A000");
+    assert_eq!(ask(&new, "A", "ALTER SEQUENCE tags_id_seq RESTART WITH 2"), "0A000");
+    assert_eq!(ask(&new, "A", "INSERT INTO tags (port) VALUES ('LANE') RETURNING id > 5"), "t");
+}
+
+#[test]
+fn the_comments_on_all_that_is_still_there_come_back() {
+    let schema = "COMMENT ON SCHEMA public IS 'schema';
+        CREATE TABLE t (id int PRIMARY KEY, a int CONSTRAINT on_a CHECK (a > 0), b int CONSTRAINT on_b REFERENCES t);
+        ALTER TABLE t ADD CONSTRAINT twin CHECK (id > 0); CREATE INDEX twin ON t (id);
+        COMMENT ON INDEX t_pkey IS 'key'; COMMENT ON INDEX twin IS 'index'; COMMENT ON CONSTRAINT twin ON t IS 'check';
+        COMMENT ON CONSTRAINT on_a ON t IS 'gone'; COMMENT ON CONSTRAINT on_b ON t IS 'gone';
+        ALTER TABLE t DROP a, DROP CONSTRAINT on_b; ALTER INDEX twin RENAME TO other";
+    let old = Cluster::start(ONE_SITE, schema);
+    let comments = "SELECT string_agg(text, '; ' ORDER BY text) FROM tidemark.schema_dump WHERE kind = 'comment'";
+    let expected = "COMMENT ON CONSTRAINT twin ON t IS 'check'; COMMENT ON INDEX other IS 'index'; \
+                    COMMENT ON INDEX t_pkey IS 'key'; COMMENT ON SCHEMA public IS 'schema'";
+    assert_eq!(ask(&restored(&old, ONE_SITE), "A", comments), expected);
+
+    edit(&old.path("saved"), "manifest.json", "\"format\": 2", "\"format\": 1");
+    edit(&old.path("saved"), "manifest.json", "ON CONSTRAINT twin", "ON CONSTRAINT on_a");
+    Cluster::start(ONE_SITE, "").run(&format!("restore {}", old.path("saved").display()));
+}
+
 /// `tests/backups/README.md` has the statements that made it.
 #[test]
 fn a_backup_that_its_own_release_could_not_restore_comes_back() {
@@ -81,6 +110,7 @@ fn a_backup_that_its_own_release_could_not_restore_comes_back() {
         ("SELECT count(*) FROM wide, twice, dropped, rates, s.long", "1"),
         ("SELECT count_them(), id FROM ids", "1|1"),
         ("SELECT nextval('even') % 2, nextval('even') > 2", "0|t"),
+        ("SELECT setval('even', 2, false), nextval('even')", "2|2"),
         ("INSERT INTO wide DEFAULT VALUES RETURNING id > 1", "t"),
         ("INSERT INTO twice DEFAULT VALUES RETURNING id BETWEEN 2 AND 999", "t"),
         ("SELECT nextval('a_spare') >= 1000, nextval('z') > 0", "t|t"),

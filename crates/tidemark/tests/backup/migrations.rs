@@ -132,6 +132,7 @@ fn require_same_behaviour(old: &Cluster, new: &Cluster) {
     for table in &tables {
         let mut writes = vec![format!("DELETE FROM {table}"), format!("INSERT INTO {table} (id) VALUES (9999)")];
         writes.push(format!("INSERT INTO {table} (id) VALUES (9999) RETURNING flag"));
+        writes.push(format!("INSERT INTO {table} DEFAULT VALUES RETURNING *"));
         for (column, value) in
             COLUMNS.iter().flat_map(|column| ["NULL", "1", "3", "999999"].map(|value| (column, value)))
         {

@@ -37,11 +37,39 @@ impl Owners {
                     "the cluster has a site {site} that this folder has not heard of; use the folder that `apply` has updated"
                 );
             }
-            let writes = |(site, state): &&(&str, State)| state.records("writer").any(|pair| pair == (owner, site));
-            let (site, _) =
-                states.iter().find(writes).ok_or_else(|| too_early(format!("no site writes {owner} just now")))?;
+            // A site's own word would let one that has been taken over supply any owner's rows.
+            let writes = |(site, own): &&(&str, State)| {
+                let names_it = |state: &State| state.records("writer").any(|pair| pair == (owner, site));
+                let knows_owner = |state: &State| state.records("writer").any(|(known, _)| known == owner);
+                names_it(own) && states.iter().all(|(_, state)| names_it(state) || !knows_owner(state))
+            };
+            let disagreement = || too_early(format!("the sites do not agree on one that writes {owner} just now"));
+            let (site, _) = states.iter().find(writes).ok_or_else(disagreement)?;
             owners.read_at.entry((*site).to_owned()).or_default().push(owner.to_owned());
         }
         Ok(owners)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn state(writers: &[(&str, &str)]) -> State {
+        State(
+            writers.iter().map(|(owner, site)| ["writer", owner, site].map(|it| Some(it.to_owned())).into()).collect(),
+        )
+    }
+
+    #[test]
+    fn no_site_is_asked_for_rows_on_its_own_word_alone() {
+        let read_at = |said_by_a: &[_]| {
+            let states = [("A", state(said_by_a)), ("B", state(&[("A", "A"), ("B", "B")]))];
+            Owners::of(&states, &[], &["A".into(), "B".into()]).map(|owners| format!("{:?}", owners.read_at)).ok()
+        };
+        assert_eq!(read_at(&[("A", "A"), ("B", "A"), ("B", "B")]).unwrap(), r#"{"A": ["A"], "B": ["B"]}"#);
+        assert_eq!(read_at(&[("A", "A"), ("B", "A")]), None);
+        // B has yet to hear of the group.
+        assert_eq!(read_at(&[("A", "A"), ("B", "B"), ("G", "A")]).unwrap(), r#"{"A": ["A", "G"], "B": ["B"]}"#);
     }
 }

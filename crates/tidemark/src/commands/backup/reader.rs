@@ -14,6 +14,7 @@ const BLOCK_BYTES_MAX: usize = 4 << 20;
 const STATEMENT_OVERHEAD_BYTES: usize = 1024;
 const DIGEST_QUERY: &str = "SELECT text FROM tidemark.schema_state WHERE kind = 'catalog'";
 const COPY_TOO_STALE: &str = "55T02";
+const UNDEFINED_TABLE: &str = "42P01";
 
 pub struct Reader {
     target: Target,
@@ -36,7 +37,10 @@ impl Reader {
         position: String,
     ) -> anyhow::Result<Self> {
         let sql = format!("SET tidemark.at = '{position}'; BEGIN READ ONLY; {DIGEST_QUERY}");
-        let answer = ask(&mut connection, &sql).await?;
+        let answer = ask(&mut connection, &sql).await;
+        let is_older = answer.as_ref().is_err_and(|failure| failure.code() == UNDEFINED_TABLE);
+        ensure!(!is_older, "its nodes run an earlier release, so back it up with that release's program");
+        let answer = answer?;
         let digest =
             answer.outcomes.last().and_then(|outcome| outcome.value()).context("it has no catalog")?.to_owned();
         Ok(Self { target, node, position, connection, block_bytes: 0, digest })

@@ -12,6 +12,7 @@ use super::manifest::{Definition, Manifest, Table, array};
 use crate::output::note;
 
 const UNDEFINED_FUNCTION: &str = "42883";
+const UNDEFINED_OBJECT: &str = "42704";
 
 /// Where the schema is made.
 pub trait Destination {
@@ -74,7 +75,10 @@ impl<'backup, D: Destination> Rebuild<'backup, D> {
         }
         self.in_any_order("view", manifest.definitions("view"), "")?;
         for Definition { name, statement, .. } in manifest.definitions("comment") {
-            self.define_or_list(&format!("comment {name}"), statement)?;
+            // An earlier release kept the comment on a constraint that had been dropped.
+            let is_stale = |failure: &Failure| manifest.is_older() && failure.code() == UNDEFINED_OBJECT;
+            let failure = self.define(statement)?.err().filter(|failure| !is_stale(failure));
+            self.missing.extend(failure.map(|failure| format!("comment {name}: {failure}")));
         }
         // Rights are taken away before there is any role, so none ever has more than it had.
         let (revocations, grants): (Vec<_>, _) =
