@@ -10,7 +10,7 @@ use tidemark_base::{Placement, PlacementSpec, Plan, SiteId, StreamEnd};
 pub struct Retirement {
     pub site: String,
     pub heir: String,
-    /// The plan without the site, with which the retirement ends.
+    /// The plan without the site, with which the retirement ends. It also lacks any other site that is idle by then.
     pub last: Plan,
 }
 
@@ -51,22 +51,23 @@ impl Retirement {
         number: u32,
     ) -> Plan {
         let (spec, last) = (in_force.placement.spec(), self.last.placement.spec());
+        // Idle sites come last.
+        let reordered = |mut next: PlacementSpec| {
+            next.sites.retain(|site| !last.sites.contains(site));
+            next.sites.splice(..0, last.sites.clone());
+            (&self.last, next)
+        };
         let (routes, next) = match step {
-            RetirementStep::HandOver => {
-                let mut next = spec.handed_over(&self.site, &self.heir);
-                next.sites.retain(|(name, _)| *name == self.site);
-                next.sites.splice(..0, last.sites.clone());
-                (&self.last, next)
-            }
+            RetirementStep::HandOver => reordered(spec.handed_over(&self.site, &self.heir)),
             RetirementStep::Remove => (in_force, spec.without(&self.site)),
             RetirementStep::Seal => (in_force, in_force.placement.after_losing(&self.site, &self.heir)),
-            RetirementStep::Gather => {
-                (&self.last, PlacementSpec { sites: last.sites.clone(), ..spec.with_stream_ends(ends) })
-            }
+            RetirementStep::Gather => reordered(spec.with_stream_ends(ends)),
             RetirementStep::Accept => (in_force, spec.with_loss_accepted()),
         };
         let mut plan = routes.with_placement(Placement::new(PlacementSpec { number, ..next }), in_force);
+        // The node that told of the plan in force may have been started before a machine was replaced.
         plan.addresses.clone_from(&in_force.addresses);
+        plan.addresses.extend(self.last.addresses.clone());
         plan.addresses.retain(|node, _| plan.placement.has_site(node.site));
         plan
     }

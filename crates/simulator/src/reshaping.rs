@@ -40,6 +40,11 @@ impl Simulation {
         self.reshaping.number
     }
 
+    /// What the leader of `site` goes by.
+    pub fn plan_in_force(&mut self, site: SiteId) -> Plan {
+        Plan::clone(self.process(self.leader(site).expect("the site has a leader")).node.plan_in_force())
+    }
+
     /// The number and stage of the last change that the leader of `site` has adopted a step of.
     pub fn stage_at(&self, site: SiteId) -> Option<(u32, Stage)> {
         self.status(self.leader(site)?)?.placement.change.map(|change| (change.number, change.stage))

@@ -16,7 +16,7 @@ use crate::stream::{FeedEnd, Item, ReseedProgress};
 pub struct ChangeId {
     #[n(0)]
     pub number: u32,
-    /// The site at which it was begun. Only that one issues its steps.
+    /// The site at which it was begun. That one issues its steps.
     #[n(1)]
     pub coordinator: SiteId,
 }
@@ -30,7 +30,7 @@ pub struct Change {
     pub new: PlanSpec,
 }
 
-/// One stage of one change, as its coordinator has issued it. Later steps are greater.
+/// One stage of one change. Later steps are greater.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Encode, Decode)]
 pub struct Step {
     #[n(0)]
@@ -43,6 +43,24 @@ pub struct Step {
     /// A site adopts the step only once it can commit nothing more at or before this tick.
     #[n(3)]
     pub after: Tick,
+    #[cbor(n(4), default)]
+    pub vote: SwitchVote,
+}
+
+/// What a site at [`Stage::Fence`] has said of the switch. It says it by adopting the step again, so its log has its word.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Encode, Decode)]
+#[cbor(index_only)]
+pub enum SwitchVote {
+    /// Nothing yet, or the step is of another stage.
+    #[default]
+    #[n(0)]
+    Open,
+    /// The coordinator has found every site ready. Any other may now be the first to switch.
+    #[n(1)]
+    Proposed,
+    /// Another site has lost touch with the coordinator, and will not be the first to switch.
+    #[n(2)]
+    Refused,
 }
 
 /// A site goes by `step` from the next log entry on.
@@ -128,6 +146,13 @@ pub struct FillEnd {
     /// The versions that only a read before this tick would need have been left out.
     #[n(2)]
     pub exact_from: Tick,
+}
+
+impl Step {
+    /// The step after this one, if that needs no later tick.
+    pub fn followed_by(self, stage: Stage) -> Self {
+        Self { serial: self.serial + 1, stage, vote: SwitchVote::Open, ..self }
+    }
 }
 
 impl Change {

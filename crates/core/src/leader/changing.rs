@@ -13,7 +13,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use tidemark_base::{Fragment, Moment, OwnerId, Plan, SiteId, Span, Stage, TableId, Tick};
-use tidemark_wire::change::{Adoption, Change, FillChunk, PlacementReport, Step};
+use tidemark_wire::change::{Adoption, Change, FillChunk, PlacementReport, Step, SwitchVote};
 use tidemark_wire::event::Event;
 use tidemark_wire::schema::SchemaEvent;
 use tidemark_wire::stream::ReseedProgress;
@@ -33,10 +33,12 @@ impl Leader {
         }
     }
 
-    /// The site that `plan` removes as lost, if this one stands at the switch, and so must first hear from all the others.
+    /// The site that `plan` removes as lost, if this one has made or proposed the switch, and so must first hear from the others.
     fn site_lost_at_switch(&self, plan: &Plan) -> Option<SiteId> {
         let lost = plan.placement.spec().loss.as_ref()?.site;
-        (self.context.stage() == Stage::Switch && self.context.placement().has_site(lost)).then_some(lost)
+        let is_at_switch =
+            self.context.step().is_some_and(|it| it.stage == Stage::Switch || it.vote == SwitchVote::Proposed);
+        (is_at_switch && self.context.placement().has_site(lost)).then_some(lost)
     }
 
     fn begin_removal_if_due(&mut self, host: &Host) {
@@ -46,16 +48,20 @@ impl Leader {
         };
         let site = self.context.site;
         self.coordinator.hear(site, self.readiness.report(host.now, site, host.replica, &self.sender, &self.contacts));
-        match self.coordinator.switched_without(lost, step, host, &mut self.contacts) {
+        let agreed = match step.stage {
+            Stage::Switch => self.coordinator.switched_without(lost, step, host, &mut self.contacts),
+            _ => self.coordinator.is_refused_without(lost, step, host, &self.contacts).then_some(Tick(0)),
+        };
+        match agreed {
             Some(after) => self.begin_now(&plan, Some(after)),
             None => self.awaited_removal = Some(plan),
         }
     }
 
-    fn begin_now(&mut self, plan: &Plan, switched: Option<Tick>) {
+    fn begin_now(&mut self, plan: &Plan, agreed: Option<Tick>) {
         let begun = match self.recognition.advice().filter(|_| self.recognition.is_waiting()) {
             Some(advice) => Err(advice),
-            None => self.adopter.begin(&self.context, plan, switched),
+            None => self.adopter.begin(&self.context, plan, agreed),
         };
         self.refused_change = begun.err().map(|reason| (plan.placement.spec().number, reason));
     }
@@ -116,6 +122,7 @@ impl Leader {
         tracing::info!(
             change = step.change.number,
             stage = step.stage.as_str(),
+            vote = ?step.vote,
             "adopting a step of a change of placement"
         );
         let next = self.context.at_step(step, change.clone());
@@ -139,15 +146,27 @@ impl Leader {
         Ok(())
     }
 
-    /// What the coordinator does at each heartbeat.
+    /// What the coordinator does at each heartbeat, and what the others do in case it is lost.
     pub(super) fn coordinate(&mut self, host: &mut Host) {
         self.begin_removal_if_due(host);
         let (replica, site) = (host.replica, self.context.site);
-        let step = Coordinator::own_step(&replica.context, replica.state.placing.has_ended);
-        let Some(step) = step.filter(|_| !self.is_adopting && !self.adopter.is_waiting()) else { return };
+        if self.is_adopting {
+            return;
+        }
+        let Some(step) = Coordinator::own_step(&replica.context, replica.state.placing.has_ended) else {
+            let fence = replica.context.step().filter(|step| step.stage == Stage::Fence);
+            return match fence.and_then(|step| self.coordinator.stand_in(step, host, &mut self.contacts)) {
+                Some(next) if next.vote == SwitchVote::Refused => self.adopter.refuse(&self.context, next),
+                Some(next) => self.adopter.issue(&self.context, next),
+                None => {}
+            };
+        };
+        if self.adopter.is_waiting() {
+            return;
+        }
         self.coordinator.hear(site, self.readiness.report(host.now, site, replica, &self.sender, &self.contacts));
         match self.coordinator.poll(step, host, &mut self.contacts) {
-            Some(Verdict::Issue(next)) => self.adopter.hear_step(&self.context, site, next),
+            Some(Verdict::Issue(next)) => self.adopter.issue(&self.context, next),
             Some(Verdict::End) => self.pending.record(Event::EndChange),
             None => {}
         }

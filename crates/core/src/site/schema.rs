@@ -155,11 +155,20 @@ impl SchemaState {
     ///
     /// One that has been removed since does not count. Other sites may still count it, but every majority of the rest meets
     /// every majority of all. That would not hold for two, so the next change must come before the next removal.
+    ///
+    /// If the only voter is lost, its heir takes its place once its rows have been gathered. `tidemark retire` gathers them only
+    /// when no survivor hears that site any more, and all have every change that any of them has.
     pub fn voters(&self, placement: &Placement) -> Vec<SiteId> {
         let named = self.named_voters(placement);
         #[cfg(debug_assertions)]
         if crate::Mistake::CountRemovedVoter.is_planted() {
             return named;
+        }
+        if let [only] = named[..]
+            && placement.is_removed(only)
+            && placement.sealed_site().is_none()
+        {
+            return placement.writers(placement.owner_of(only)).to_vec();
         }
         let rest: Vec<_> = named.iter().copied().filter(|&site| !placement.is_removed(site)).collect();
         if rest.len() + 1 == named.len() && !rest.is_empty() { rest } else { named }

@@ -124,6 +124,26 @@ fn a_new_site_has_every_change_of_the_schema_before_it_serves() -> Script {
     Ok(())
 }
 
+#[test]
+fn the_schema_can_change_again_after_the_only_founder_is_lost_just_as_others_have_joined() -> Script {
+    let (last, mut spec) = (plan(), plan().placement.spec().clone());
+    spec.sites.truncate(1);
+    spec.copies.clear();
+    let mut cluster = Simulation::new(mix().founded_with(last.with_placement(Placement::new(spec), &last)), 0)?;
+    cluster.run_for(millis(3000))?;
+    let joined = Some((cluster.change_plan(TOP, &last), Stage::Settled));
+    assert!(cluster.run_until(millis(30_000), |it| [MIDDLE, LOW].map(|site| it.stage_at(site)) == [joined; 2])?);
+    members(TOP).into_iter().try_for_each(|node| cluster.inject(Fault::Crash(node)))?;
+    cluster.run_for(millis(3000))?;
+    retire_top_with(&mut cluster, &last, |_| Ok(()))?;
+
+    let layout = cluster.placement().layout("notes");
+    let outcome = cluster.write(members(LOW)[0], vec![Op::CreateOrDrop { name: 1, layout }])?;
+    assert!(matches!(outcome, Outcome::Finished(_)), "{outcome:?}");
+    assert!(has_change(&mut cluster, MIDDLE));
+    Ok(())
+}
+
 fn has_change(cluster: &mut Simulation, site: SiteId) -> bool {
     let read = cluster.read(cluster.roles(site)[0], vec![Op::ListTables], Freshness::default()).expect("reads go on");
     let [Observation::Scanned { rows, .. }] = &read.transcript[..] else { panic!("not a scan: {read:?}") };
@@ -132,17 +152,23 @@ fn has_change(cluster: &mut Simulation, site: SiteId) -> bool {
 
 /// As `tidemark retire` does it, up to the acceptance of the loss.
 fn retire_top(cluster: &mut Simulation, first: &Plan) -> Script {
+    retire_top_with(cluster, first, |cluster| {
+        // The lost site's change is decided before this one, or never. No table may change until the rows have been gathered.
+        let renewal = cluster.write(members(MIDDLE)[0], vec![Op::CreateOrDropRole(1)])?;
+        assert!(matches!(renewal, Outcome::Finished(_)), "{renewal:?}");
+        let change = vec![Op::CreateOrDrop { name: 2, layout: first.placement.layout("notes") }];
+        assert_eq!(cluster.write(members(MIDDLE)[0], change)?, Outcome::Refused(Refusal::SitesAway(vec![TOP])));
+        Ok(())
+    })
+}
+
+fn retire_top_with(cluster: &mut Simulation, first: &Plan, while_sealed: impl Fn(&mut Simulation) -> Script) -> Script {
     let rest = Placement::new(first.placement.spec().handed_over("TOP", "MIDDLE").without("TOP"));
     let last = first.with_placement(rest, first);
     let retirement = Retirement { site: "TOP".into(), heir: "MIDDLE".into(), last };
     let sealed = retirement.plan_for(RetirementStep::Seal, first, Default::default(), 1);
     change_to(cluster, &sealed)?;
-
-    // The lost site's change is decided before this one, or never. No table may change until the rows have been gathered.
-    let renewal = cluster.write(members(MIDDLE)[0], vec![Op::CreateOrDropRole(1)])?;
-    assert!(matches!(renewal, Outcome::Finished(_)), "{renewal:?}");
-    let change = vec![Op::CreateOrDrop { name: 2, layout: first.placement.layout("notes") }];
-    assert_eq!(cluster.write(members(MIDDLE)[0], change)?, Outcome::Refused(Refusal::SitesAway(vec![TOP])));
+    while_sealed(cluster)?;
     cluster.run_for(millis(3000))?;
     let end_at = |site| {
         let status = cluster.status(cluster.roles(site)[0]).expect("it leads");

@@ -1,10 +1,12 @@
 //! A site is lost in the middle of a change of placement. Its retirement must end, and keep what the survivors have.
 
-use std::collections::BTreeMap;
+use std::cell::Cell;
+use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
 
 use tidemark_base::{Loss, Placement, PlacementSpec, Plan, SiteId, Stage, StreamEnd};
 use tidemark_plan::{Retirement, RetirementStep};
-use tidemark_simulator::{Fault, Mix, Op, Simulation, Violation};
+use tidemark_simulator::{Fault, Mix, Op, Place, Simulation, Violation};
 
 use crate::cluster::{LOW, MIDDLE, Script, TOP, Words, everyone_but, keys, members, millis, plan, start_with};
 
@@ -185,6 +187,126 @@ fn a_change_ends_although_a_site_falls_silent_at_every_fence() -> Script {
         assert!(cluster.run_until(millis(20_000), |it| it.stage_at(TOP) != Some((1, Stage::Fence)))?);
     }
     panic!("the change keeps falling back");
+}
+
+fn with_pool_at(member: &str) -> Plan {
+    let (plan, groups) = (plan(), [("POOL".into(), [member.into()].into())].into());
+    Plan { placement: Placement::new(PlacementSpec { groups, ..plan.placement.spec().clone() }), ..plan }
+}
+
+/// TOP coordinates a change in which the group POOL passes from MIDDLE to LOW. Returns `after_ms` after it has issued the fence.
+fn fence_moving_group(leave_behind: bool, after_ms: u64) -> Result<(Simulation, Place), Violation> {
+    let [mut old, mut new] = ["MIDDLE", "LOW"].map(with_pool_at);
+    (old.settings.leave_behind, new.settings.leave_behind) = (leave_behind, leave_behind);
+    let mut cluster = start_with(Mix::quiet(old))?;
+    let pool = cluster.place("notes", "POOL");
+    cluster.commit(members(MIDDLE)[0], pool, 1)?;
+    cluster.change_plan(TOP, &new);
+    assert!(cluster.run_until(millis(20_000), |it| it.stage_at(TOP) == Some((1, Stage::Fence)))?);
+    cluster.run_for(millis(after_ms))?;
+    Ok((cluster, pool))
+}
+
+#[test]
+fn sites_that_lose_the_coordinator_at_the_fence_agree_on_a_way_out_and_it_follows_them() -> Script {
+    let mut outcomes = BTreeSet::new();
+    for after_ms in (0..500).step_by(25) {
+        println!("{after_ms} ms after the fence");
+        let (mut cluster, pool) = fence_moving_group(true, after_ms)?;
+        cluster.separate(members(TOP), everyone_but(TOP))?;
+        cluster.run_for(millis(5000))?;
+        let [top, middle, low] = [TOP, MIDDLE, LOW].map(|site| cluster.stage_at(site).unwrap().1);
+        assert!(middle == low && middle != Stage::Fence || middle.min(low) >= Stage::Switch, "{middle:?}, {low:?}");
+        if middle == Stage::Fill {
+            assert!(top < Stage::Switch, "{top:?}");
+            cluster.commit(members(MIDDLE)[0], pool, 2)?;
+        }
+        outcomes.insert(middle);
+        cluster.heal()?;
+        assert!(cluster.run_until(millis(20_000), |it| it.stage_at(LOW) == Some((1, Stage::Settled)))?);
+        cluster.run_for(millis(1000))?;
+        assert_eq!(keys(&cluster.scan(members(LOW)[0], pool)).contains(&2), middle == Stage::Fill);
+    }
+    assert!(outcomes.contains(&Stage::Fill) && outcomes.contains(&Stage::Switch), "{outcomes:?}");
+    Ok(())
+}
+
+#[test]
+fn a_site_that_never_heard_of_the_fence_lets_the_others_fall_back() -> Script {
+    for leave_behind in [true, false] {
+        let (mut cluster, _) = fence_moving_group(leave_behind, 0)?;
+        cluster.separate(members(TOP), members(LOW))?;
+        assert!(cluster.run_until(millis(400), |it| it.stage_at(MIDDLE) == Some((1, Stage::Fence)))?);
+        lose(&mut cluster, TOP)?;
+        assert_eq!([MIDDLE, LOW].map(|site| cluster.stage_at(site)), [Some((1, Stage::Fill)); 2]);
+    }
+    Ok(())
+}
+
+/// MIDDLE does not hear the proposal, so only LOW can have taken it up.
+#[test]
+fn a_site_that_alone_may_have_switched_holds_the_others_at_the_fence_until_it_is_retired() -> Script {
+    let (mut cluster, pool) = fence_moving_group(true, 0)?;
+    let (old, is_proposed) = (with_pool_at("MIDDLE"), Rc::new(Cell::new(false)));
+    let (noted, mut last_pings) = (is_proposed.clone(), BTreeMap::new());
+    cluster.tap(move |from, to, message| match format!("{message:?}") {
+        shown if shown.contains("vote: Proposed") => {
+            noted.set(true);
+            *message = last_pings.get(&(from.site, to.site)).cloned().expect("it has pinged that site before");
+        }
+        shown if shown.contains("Ping(") => drop(last_pings.insert((from.site, to.site), message.clone())),
+        _ => {}
+    });
+    assert!(cluster.run_until(millis(2000), |_| is_proposed.get())?);
+    cluster.separate(members(TOP), everyone_but(TOP))?;
+    lose(&mut cluster, LOW)?;
+    cluster.tap(|_, _, _| {});
+    cluster.inject(Fault::Mend(members(TOP), everyone_but(TOP)))?;
+    cluster.inject(Fault::Mend(everyone_but(TOP), members(TOP)))?;
+    cluster.change_plan(TOP, &old);
+    cluster.run_for(millis(3000))?;
+    assert_eq!([TOP, MIDDLE].map(|site| cluster.stage_at(site)), [Some((1, Stage::Fence)); 2]);
+
+    let last = Placement::new(old.placement.spec().handed_over("LOW", "TOP").without("LOW"));
+    let retirement = Retirement { site: "LOW".into(), heir: "TOP".into(), last: old.with_placement(last, &old) };
+    retire(&mut cluster, &retirement, &old, TOP)?;
+    cluster.commit(members(MIDDLE)[0], pool, 2).map(drop)
+}
+
+/// With two sites, the survivor's change of the schema cannot be decided until the other has been removed.
+#[test]
+fn a_prepared_change_of_the_schema_keeps_no_site_from_undoing_a_change_and_retiring_its_coordinator() -> Script {
+    let with_copies = |copies| {
+        let mut spec = PlacementSpec { copies, ..plan().placement.spec().clone() };
+        spec.sites.pop();
+        plan().with_placement(Placement::new(spec), &plan())
+    };
+    let old = with_copies(BTreeMap::new());
+    let new = with_copies([("notes".into(), [("MIDDLE".into(), ["TOP".into()].into())].into())].into());
+    for (ddl_at, lost_after) in (0..900).step_by(60).flat_map(|at| [120, 180, 240].map(|after| (at, after))) {
+        println!("DDL after {ddl_at} ms, and the loss {lost_after} ms later");
+        let mut cluster = start_with(Mix::quiet(old.clone()))?;
+        cluster.change_plan(TOP, &new);
+        cluster.run_for(millis(ddl_at))?;
+        let layout = cluster.placement().layout("berths");
+        cluster.submit(members(MIDDLE)[0], vec![Op::CreateOrDrop { name: 1, layout }])?;
+        cluster.run_for(millis(lost_after))?;
+        lose(&mut cluster, TOP)?;
+        if cluster.stage_at(MIDDLE).is_some_and(|(_, stage)| stage < Stage::Switch) {
+            let undone = Some((cluster.change_plan(MIDDLE, &old), Stage::Settled));
+            assert!(
+                cluster.run_until(millis(5000), |it| it.stage_at(MIDDLE) == undone)?,
+                "{:?}",
+                cluster.stage_at(MIDDLE)
+            );
+        }
+        let from = cluster.plan_in_force(MIDDLE);
+        let last = Placement::new(from.placement.spec().handed_over("TOP", "MIDDLE").without("TOP"));
+        let retirement =
+            Retirement { site: "TOP".into(), heir: "MIDDLE".into(), last: from.with_placement(last, &from) };
+        retire(&mut cluster, &retirement, &from, MIDDLE)?;
+    }
+    Ok(())
 }
 
 fn with_one_more_copy(old: &Plan) -> Plan {

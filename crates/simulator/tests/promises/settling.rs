@@ -24,7 +24,7 @@ fn turn_a_backedge_under_a_standing_clock() -> Script {
     let mut cluster = start_with(Mix::quiet(first.clone()))?;
     let slots = cluster.place("slots", "LOW");
     let number = cluster.change_plan(LOW, &first.with_placement(Placement::new(spec), &first));
-    assert!(cluster.run_until(millis(30_000), |it| it.stage_at(LOW) == Some((number, Stage::Switch)))?);
+    assert!(cluster.run_until(millis(30_000), |it| it.stage_at(MIDDLE) == Some((number, Stage::Switch)))?);
 
     // TOP hears late of the switch. Meanwhile LOW's clock stops for want of MIDDLE's marks, and TOP reads beyond it.
     cluster.inject(Fault::Cut(everyone_but(TOP), members(TOP)))?;

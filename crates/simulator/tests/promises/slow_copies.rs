@@ -92,11 +92,14 @@ fn a_reseed_just_before_the_switch_leaves_a_new_copy_readable_beside_a_slow_one(
     let next = mix.plan.clone();
     let mut cluster = start_with(mix)?;
     let (reader, old, new) = (members(MIDDLE)[0], cluster.place("berths", "TOP"), cluster.place("berths", "LOW"));
-    let number = cluster.change_plan(TOP, &next);
+    let number = cluster.change_plan(LOW, &next);
+    assert!(cluster.run_until(millis(20_000), |it| it.stage_at(LOW) == Some((number, Stage::Fence)))?);
+    cluster.run_for(millis(150))?;
+    cluster.inject(Fault::Cut(members(LOW), members(MIDDLE)))?;
     assert!(cluster.run_until(millis(20_000), |it| it.stage_at(TOP) == Some((number, Stage::Switch)))?);
     // The others are ready, but do not hear of the switch.
     cluster.separate(members(TOP), everyone_but(TOP))?;
-    cluster.separate(members(LOW), members(MIDDLE))?;
+    cluster.inject(Fault::Cut(members(MIDDLE), members(LOW)))?;
     for key in 0..100 {
         let outcome = cluster.write(members(LOW)[0], vec![Op::Put { place: new, key, padding: 100 }])?;
         assert!(matches!(outcome, Outcome::Finished(_)), "{outcome:?}");

@@ -4,7 +4,7 @@
 //!
 //! - `catalog`: a digest of the whole catalog. Sites that have the same one keep their rows in the same tables.
 //! - `site`: nothing but the name. `writer`: an owner, and one site that writes its rows.
-//! - `incomplete`: an owner of rows that a lost site has left, and that have yet to be accepted.
+//! - `incomplete`: an owner of rows that a lost site has left, and that have yet to be accepted. `sealed`: or even gathered.
 //! - `identity`, `owner column`, `version base`: of the table with that name, which has its schema.
 //! - `crossing`: a foreign key's statement in the dump, and a pair of owners as in [`crate::catalog::ForeignKey::crossings`].
 //! - `counter`: a sequence, and in JSON its floor and this site's counter and whole blocks.
@@ -33,8 +33,12 @@ pub fn records(access: &mut dyn Access) -> Result<Vec<[Value; 3]>> {
         let name = placement.owner_name(owner);
         placement.writers(owner).iter().for_each(|&site| add("writer", name, placement.site_name(site).to_owned()));
         let may_have_rows = tables.iter().filter(|table| table.home.as_ref().is_none_or(|home| home == name));
-        if may_have_rows.map(|table| Fragment { table: table.id, owner }).any(|it| placement.withheld(it).is_some()) {
+        let fragments = may_have_rows.map(|table| Fragment { table: table.id, owner });
+        if fragments.clone().any(|it| placement.withheld(it).is_some()) {
             add("incomplete", name, String::new());
+        }
+        if fragments.clone().any(|it| placement.is_sealed(it)) {
+            add("sealed", name, String::new());
         }
     }
     for table in &tables {

@@ -1,7 +1,7 @@
 //! `tidemark retire` on a cluster from `up`, while clients write.
 
 use std::collections::BTreeSet;
-use std::process::Stdio;
+use std::process::{Command, Stdio};
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, Ordering};
 
@@ -150,6 +150,61 @@ fn of_a_lost_site_all_that_any_other_has_read_stays_and_the_rest_waits_to_be_acc
     assert!(cluster.run("apply data/resolved-cluster.toml").contains("already goes by this file"));
 }
 
+fn start_with_single_nodes() -> Cluster {
+    Cluster::start(&THREE_SITES.replace("A = 3", "A = 1"), NOTES)
+}
+
+#[test]
+fn the_last_survivor_can_be_backed_up_if_a_second_site_is_lost_while_rows_are_sealed() {
+    let cluster = start_with_single_nodes();
+    ["A", "B", "C"].into_iter().for_each(|site| cluster.save_note(site, 1));
+    cluster.run("fault kill B");
+    // So the retirement gets no further than the removal.
+    cluster.run("fault partition A C");
+    let mut retire =
+        cluster.command("retire B --heir A --yes").stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap();
+    eventually(|| cluster.node_status("A-1")["placement"]["number"].as_u64(), |&number| number >= Some(1));
+    retire.kill().and_then(|()| retire.wait()).unwrap();
+    cluster.run("fault kill C");
+    assert!(
+        cluster
+            .run("backup saved --without B --without C")
+            .contains("Saved 1 rows of 1 tables, WITHOUT the rows of B, C")
+    );
+}
+
+#[test]
+fn a_site_that_has_stopped_since_a_holder_has_more_can_be_retired_with_all_that_the_holder_has() {
+    let cluster = start_with_single_nodes();
+    let copy = |from, to| {
+        assert!(Command::new("cp").arg("-aT").args([from, to].map(|it| cluster.path(it))).status().unwrap().success())
+    };
+    cluster.run("fault kill B");
+    copy("data/nodes/B-1", "image");
+    cluster.run("fault start B");
+    cluster.save_note("B", 1);
+    cluster.await_notes("C", "B", &[1]);
+    cluster.run("fault kill B");
+    cluster.run("fault wipe B");
+    copy("image", "data/nodes/B-1");
+    cluster.report("fault start B");
+    let log = || std::fs::read_to_string(cluster.path("data/logs/B-1.log")).unwrap();
+    eventually(log, |log| log.contains("has later data from this site"));
+    eventually(|| cluster.report("retire B --heir A"), |shown| shown.contains("LOST"));
+    cluster.run("retire B --heir A --yes --timeout 120");
+    cluster.await_notes("A", "B", &[1]);
+}
+
+#[test]
+fn a_folder_from_before_a_change_of_settings_retires_nothing() {
+    let cluster = start_with_single_nodes();
+    let before = std::fs::read_to_string(cluster.path("data/resolved-cluster.toml")).unwrap();
+    cluster.write("next.toml", &(THREE_SITES.replace("A = 3", "A = 1") + "admin_sites = [\"A\"]\n"));
+    cluster.run("apply next.toml --timeout 120");
+    cluster.write("data/resolved-cluster.toml", &before);
+    cluster.check_fails("retire B --heir A --yes", "other settings or addresses");
+}
+
 /// A node that the folder's commands do not know of, as on another machine.
 struct FarNode(std::process::Child);
 
@@ -195,7 +250,7 @@ fn a_frozen_site_that_was_retired_as_lost_stops_when_it_wakes() {
     cluster.run("retire C --heir A --yes --accept --timeout 120");
     far.signal(Signal::CONT);
     let status = eventually(|| far.0.try_wait().unwrap(), Option::is_some);
-    assert_eq!(status.unwrap().code(), Some(tidemark_server::EXIT_RETIRED));
+    assert_eq!(status.unwrap().code(), Some(tidemark_server::EXIT_RETIRED), "{status:?}");
 }
 
 #[test]

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use tidemark_base::{Plan, PlanSpec, Position, SiteId, Stage, Tick};
-use tidemark_wire::change::{Change, ChangeId, Step};
+use tidemark_wire::change::{Change, ChangeId, Step, SwitchVote};
 
 use crate::context::Context;
 use crate::site::{Frontier, SiteState};
@@ -16,9 +16,9 @@ pub(in crate::leader) struct Adopter {
 }
 
 impl Adopter {
-    /// Begins a change to `plan`, with this site as its coordinator, or says why not. `switched` is given if `plan` removes a
-    /// lost site and all the others are known to have switched: it is the tick after which they may settle.
-    pub fn begin(&mut self, context: &Context, plan: &Plan, switched: Option<Tick>) -> Result<(), String> {
+    /// Begins a change to `plan`, with this site as its coordinator, or says why not. `agreed` is given if `plan` removes a
+    /// lost site and all the others are known to be on one side of the switch: it is the tick after which they may settle.
+    pub fn begin(&mut self, context: &Context, plan: &Plan, agreed: Option<Tick>) -> Result<(), String> {
         let (old, site, name) = (&context.base_plan, context.site, context.name(context.site));
         let id = ChangeId { number: plan.placement.spec().number, coordinator: site };
         let latest = self.latest(context);
@@ -32,7 +32,7 @@ impl Adopter {
         if context.placement().is_joining(site) {
             return Err(format!("{name} is only joining the cluster"));
         }
-        if let Some(step) = context.step().filter(|step| switched.is_none() && may_have_switched(step, site)) {
+        if let Some(step) = context.step().filter(|step| agreed.is_none() && may_have_switched(step, site)) {
             let coordinator = context.name(step.change.coordinator);
             return Err(format!(
                 "change {number}, which {coordinator} coordinates, is too far along to be replaced here"
@@ -57,8 +57,9 @@ impl Adopter {
         // site may never pass them.
         let is_given_up = |step: &Step| (Stage::Clear..=Stage::Fence).contains(&step.stage);
         let after = latest.filter(|step| !is_given_up(step)).map_or(Tick(0), |step| step.after);
-        let after = after.max(switched.unwrap_or_default());
-        self.offer = Some((Step { change: id, serial: 0, stage: change.first_stage(), after }, Some(Arc::new(change))));
+        let after = after.max(agreed.unwrap_or_default());
+        let step = Step { change: id, serial: 0, stage: change.first_stage(), after, vote: SwitchVote::Open };
+        self.offer = Some((step, Some(Arc::new(change))));
         Ok(())
     }
 
@@ -87,18 +88,46 @@ impl Adopter {
         }
     }
 
-    /// `from` has adopted `step`, or is this site and has just issued it.
+    /// Another site, `from`, has adopted `step`.
     ///
-    /// Two sites on either side of the switch may each hold their clock for the other. So the switch is taken from any site,
-    /// and they do not depend on the coordinator to get out of that.
+    /// The way out of `Fence` is taken from any site, since it may have been found without the coordinator. Besides, two sites
+    /// on either side of the switch may each hold their clock for the other.
     pub fn hear_step(&mut self, context: &Context, from: SiteId, step: Step) {
         let Some(own) = context.step().filter(|own| own.change == step.change) else { return };
-        let is_next = Some(step.stage) == own.stage.next();
-        let is_fall_back = step.stage == Stage::Fill && matches!(own.stage, Stage::Fill | Stage::Fence);
-        let may_tell = from == step.change.coordinator || step.stage == Stage::Switch && step.after == own.after;
-        if may_tell && (is_next || is_fall_back) && self.latest(context) < Some(step) {
+        let is_from_coordinator = from == step.change.coordinator;
+        let has_skipped_fence = own.stage == Stage::Fill && step.stage == Stage::Fill && step.serial == own.serial + 2;
+        let has_left_fence = own.stage == Stage::Fence
+            && [Stage::Fill, Stage::Switch].into_iter().any(|stage| step == own.followed_by(stage));
+        let next = match step.vote {
+            SwitchVote::Open if has_left_fence || has_skipped_fence => step,
+            SwitchVote::Open if is_from_coordinator && Some(step.stage) == own.stage.next() => step,
+            SwitchVote::Proposed
+                if is_from_coordinator
+                    && own.stage == Stage::Fence
+                    && own == Step { vote: SwitchVote::Open, ..step } =>
+            {
+                own.followed_by(Stage::Switch)
+            }
+            // This site has never been ready at that fence, and now it never will be.
+            SwitchVote::Refused if own.stage == Stage::Fill && step.serial == own.serial + 1 => {
+                step.followed_by(Stage::Fill)
+            }
+            _ => return,
+        };
+        self.issue(context, next);
+    }
+
+    /// Goes on to a step of the change that the site knows, unless a later one is waiting.
+    pub fn issue(&mut self, context: &Context, step: Step) {
+        if self.latest(context) < Some(step) {
             self.offer = Some((step, None));
         }
+    }
+
+    /// Gives up a switch that the site has heard of and not made. Another site that has made it will tell of it again.
+    pub fn refuse(&mut self, context: &Context, step: Step) {
+        self.offer.take_if(|(offered, _)| *offered == step.followed_by(Stage::Switch));
+        self.issue(context, step);
     }
 
     /// The step that the site should adopt now. `pending` has all that the leader has proposed.
@@ -108,12 +137,15 @@ impl Adopter {
         pending: &Frontier,
         state: &SiteState,
     ) -> Option<(Step, Option<Arc<Change>>)> {
-        // Those who hold prepared rows under the next placement have not been told of them.
-        // A removal gives nobody any rows to read, and the change of the schema may lack a majority until it is in force.
-        let removes =
-            |it: &Arc<Change>| context.base_plan.placement.spec().site_removed_by(&it.new.placement).is_some();
-        let is_removal = self.offer.as_ref().is_some_and(|(_, change)| change.as_ref().is_some_and(removes));
-        if pending.changes.prepared.is_some() && !is_removal {
+        // Those who hold prepared rows under the next placement have not been told of them. But the change of the schema may lack
+        // a majority until a lost site has been removed. So the steps on the way to that go ahead: they give nobody any rows to read.
+        let leads_back = |(step, change): &(Step, Option<Arc<Change>>)| match change {
+            Some(it) => {
+                it.is_undoing() || context.base_plan.placement.spec().site_removed_by(&it.new.placement).is_some()
+            }
+            None => step.vote == SwitchVote::Refused || step.stage == Stage::Fill && context.stage() >= Stage::Fill,
+        };
+        if pending.changes.prepared.is_some() && !self.offer.as_ref().is_some_and(leads_back) {
             return None;
         }
         self.offer.take_if(|(step, change)| {
@@ -121,9 +153,12 @@ impl Adopter {
             let name = context.name(context.site);
             let is_joining = change.is_some_and(|it| it.old.placement.sites.iter().all(|(site, _)| site != name));
             // A joining site's clock may not have started, and the site has no say in any row before the fence.
-            let is_past = pending.own.marks.late >= step.after || is_joining && step.stage < Stage::Fence;
+            // `Fill` has the tick of the step before it. If that is a fence which is given up, the tick guards nothing.
+            let needs_no_tick = is_joining && step.stage < Stage::Fence || step.stage == Stage::Fill;
+            let is_past = needs_no_tick || pending.own.marks.late >= step.after;
             #[cfg(debug_assertions)]
             let is_past = is_past || step.stage == Stage::Settled && crate::Mistake::SettleAtOnce.is_planted();
+
             // A large update from before the change would put its rows back after they had been cleared.
             is_past && (step.stage != Stage::Clear || state.installs.oldest() > Position::end_of(step.after))
         })
@@ -145,5 +180,6 @@ impl Adopter {
 
 /// Whether, for all that a site at `step` knows, some sites may be on either side of the switch.
 fn may_have_switched(step: &Step, site: SiteId) -> bool {
-    step.stage == Stage::Switch || step.stage == Stage::Fence && step.change.coordinator != site
+    let has_proposed_nothing = step.change.coordinator == site && step.vote == SwitchVote::Open;
+    step.stage == Stage::Switch || step.stage == Stage::Fence && !has_proposed_nothing
 }

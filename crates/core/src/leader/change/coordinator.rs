@@ -2,12 +2,14 @@
 //!
 //! A step is issued by this site's adopting it, and the others learn of it from its pings. So all that must last is in the
 //! site's log, and a new leader carries on as soon as the others have reported to it.
+//!
+//! At `Fence` every other site [watches](Coordinator::stand_in) the coordinator, so that they can fall back without it.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tidemark_base::{Moment, SiteId, Stage, Tick};
-use tidemark_wire::change::{PlacementReport, Step};
+use tidemark_wire::change::{PlacementReport, Step, SwitchVote};
 use tidemark_wire::message::Body;
 
 use crate::Output;
@@ -75,24 +77,51 @@ impl Coordinator {
                 host.outputs.push(Output::send(leader, Body::Change(step, change.clone())));
             }
         }
-        let limit = clock_limit(host);
-        // A site may be silent only because the step itself keeps it busy. So each try at `Fence` waits longer than the last.
-        self.polled.take_if(|(polled, _)| *polled != step);
-        let (_, since) = *self.polled.get_or_insert((step, now));
-        let fall_backs = step.serial.saturating_sub(Stage::Fence as u32) / 2;
-        let has_waited = now.since(since) >= context.tuning.silence * fall_backs.min(SILENCES_BORNE_MAX);
+        let fall_back = Some(Verdict::Issue(step.followed_by(Stage::Fill)));
+        let others = || context.placement().sites().filter(|&site| site != context.site);
+        if step.vote == SwitchVote::Proposed {
+            return fall_back.filter(|_| others().all(|site| self.has_refused(site, step)));
+        }
+        if others().any(|site| self.has_refused(site, step)) {
+            return fall_back;
+        }
+        let (limit, has_waited) = (clock_limit(host), self.has_waited(step, host));
         let clocks: Option<Vec<_>> =
             context.placement().sites().map(|site| self.ready_at(site, step).filter(|&clock| clock <= limit)).collect();
-        let issue = |stage, after| Some(Verdict::Issue(Step { serial: step.serial + 1, stage, after, ..step }));
+        let issue = |stage, after| Some(Verdict::Issue(Step { after, ..step.followed_by(stage) }));
         match (clocks.and_then(|clocks| clocks.into_iter().max()), step.stage.next()) {
             (Some(_), None) => Some(Verdict::End),
             (Some(_), Some(Stage::Fence)) if is_hindered || self.lacking_schema(context).next().is_some() => None,
+            (Some(_), Some(Stage::Switch)) if others().next().is_some() => {
+                Some(Verdict::Issue(Step { vote: SwitchVote::Proposed, ..step }))
+            }
             // Neither needs a later tick. Across the switch no site may wait for one, since clocks then wait for each other.
             (Some(_), Some(next @ (Stage::Fill | Stage::Switch))) => issue(next, step.after),
             (Some(latest), Some(next)) => issue(next, step.after.max(latest)),
-            (None, Some(Stage::Switch)) if is_hindered && has_waited => issue(Stage::Fill, step.after),
+            (None, Some(Stage::Switch)) if is_hindered && has_waited => fall_back,
             (None, _) => None,
         }
+    }
+
+    /// What follows `step` at a site that stands at the `Fence` of another site's change.
+    pub fn stand_in(&mut self, step: Step, host: &Host, contacts: &mut Contacts) -> Option<Step> {
+        let (context, now, coordinator) = (&host.replica.context, host.now, step.change.coordinator);
+        contacts.need(now, coordinator);
+        if step.vote == SwitchVote::Open {
+            let gives_up = self.has_waited(step, host) && contacts.is_silent(now, coordinator);
+            return gives_up.then_some(Step { vote: SwitchVote::Refused, ..step });
+        }
+        let others = || context.placement().sites().filter(|&site| site != context.site && site != coordinator);
+        others().for_each(|site| contacts.need(now, site));
+        others().all(|site| self.has_refused(site, step)).then(|| step.followed_by(Stage::Fill))
+    }
+
+    /// Whether no site but `lost` can have taken up the switch that this one has proposed in `step`.
+    pub fn is_refused_without(&self, lost: SiteId, step: Step, host: &Host, contacts: &Contacts) -> bool {
+        let context = &host.replica.context;
+        let mut others = context.placement().sites().filter(|&site| site != lost && site != context.site);
+        // A site that has refused still takes the switch from one that has made it, so its report must be recent.
+        others.all(|site| self.has_refused(site, step) && !contacts.is_silent(host.now, site))
     }
 
     /// Once every site but `lost` has switched in the change of `step`: the tick after which they may give up the old
@@ -117,6 +146,18 @@ impl Coordinator {
         let (placement, schema_of) = (context.placement(), |site| self.reports.get(&site).map(|report| report.schema));
         let needed = placement.sites().filter_map(schema_of).max();
         placement.sites().filter(move |&site| placement.is_joining(site) && schema_of(site) < needed)
+    }
+
+    /// A site may be silent only because the step itself keeps it busy. So each try at `Fence` waits longer than the last.
+    fn has_waited(&mut self, step: Step, host: &Host) -> bool {
+        self.polled.take_if(|(polled, _)| *polled != step);
+        let (_, since) = *self.polled.get_or_insert((step, host.now));
+        let fall_backs = step.serial.saturating_sub(Stage::Fence as u32) / 2;
+        host.now.since(since) >= host.replica.context.tuning.silence * fall_backs.min(SILENCES_BORNE_MAX)
+    }
+
+    fn has_refused(&self, site: SiteId, step: Step) -> bool {
+        self.reports.get(&site).is_some_and(|report| report.step == Some(Step { vote: SwitchVote::Refused, ..step }))
     }
 
     fn ready_at(&self, site: SiteId, step: Step) -> Option<Tick> {

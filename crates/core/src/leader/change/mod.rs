@@ -20,6 +20,13 @@
 //! `Fence` or `Switch`, a write needs the eager peers of both placements. That is why the coordinator goes back from `Fence`
 //! to `Fill` when a site stops answering.
 //!
+//! # Leaving the fence without the coordinator
+//!
+//! Falling back is safe only if no site has switched or ever will, and a coordinator that is out of reach cannot be asked. So it
+//! never switches first. It **proposes** the switch, the others make it, and it follows them. A site that loses touch with the
+//! coordinator before that **refuses**: it will switch only after another has. Once all but the coordinator have refused, nobody
+//! can be first, and they fall back. So does the coordinator when it hears of that. Each of these words is in its site's log.
+//!
 //! # Undoing
 //!
 //! A change with a greater id replaces an unfinished one, and a change to the plan in force just undoes it. A site begins
@@ -27,7 +34,8 @@
 //! this site to be ready. So no other site has to answer for a change to be undone.
 //!
 //! At `Switch` there is no way back. If a site is lost there, the change that removes it takes the place of `Settled`. It is
-//! begun only when all the other sites have switched and told their clocks, which is all that `Settled` needs of them.
+//! begun only when all the other sites have switched and told their clocks, which is all that `Settled` needs of them. If
+//! the lost site is the only one that can have taken up a proposal, its removal undoes the change instead.
 
 pub(super) mod adopter;
 pub(super) mod coordinator;

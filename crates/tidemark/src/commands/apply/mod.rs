@@ -15,7 +15,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
-use tidemark_base::{Placement, Stage};
+use tidemark_base::{Placement, PlanSpec, Stage};
 
 use self::standing::Standing;
 use self::target::Target;
@@ -97,7 +97,7 @@ fn describe(standing: &Standing, target: &Target) {
 
 async fn carry_out(folder: &Folder, standing: &Standing, target: Target) -> anyhow::Result<()> {
     let coordinator = match target.is_new {
-        true => Some(progress::begin_plan(&folder.roster()?, standing, &target.plan).await?),
+        true => Some(begin(folder, standing, &target).await?),
         false => standing.last_coordinator.clone(),
     };
     let (roster, mut started) = nodes::adopt_cluster(folder, standing, &target.cluster)?;
@@ -122,4 +122,19 @@ async fn carry_out(folder: &Folder, standing: &Standing, target: Target) -> anyh
         say!("Placement {} is in force at every site.", target.number());
     }
     Ok(())
+}
+
+/// Returns the coordinator.
+async fn begin(folder: &Folder, standing: &Standing, target: &Target) -> anyhow::Result<String> {
+    let begun = progress::begin_plan(&folder.roster()?, standing, &target.plan).await;
+    let old = &standing.in_force;
+    let undoes_fence = standing.unfinished.as_ref().is_some_and(|change| change.stage == Stage::Fence)
+        && PlanSpec::of(&target.plan).is_same_as(&PlanSpec::of(old));
+    let away = old.placement.spec().sites.iter().find(|(site, _)| !standing.reached.contains(site));
+    let Some((away, _)) = away.filter(|_| begun.is_err() && undoes_fence) else { return begun };
+    // Only that site's retirement can undo the change now, and `retire` starts from the folder's file.
+    nodes::adopt_cluster(folder, standing, &target.cluster)?;
+    begun.with_context(|| {
+        format!("{away} is away, and may have switched. Bring it back and run this again, or retire it if it is lost")
+    })
 }

@@ -55,10 +55,10 @@ fn choose_coordinator(standing: &Standing, new: &Plan) -> anyhow::Result<String>
     ensure!(!allowed.is_empty(), "no site is among the admin_sites both before and after; add the new ones first");
     let earlier =
         standing.unfinished.as_ref().map(|change| change.coordinator.as_str()).filter(|it| allowed.contains(it));
-    let site = earlier.iter().chain(&allowed).find(|site| standing.reached.contains(**site));
-    Ok((*site
-        .with_context(|| format!("none of the sites that may change the placement serves: {}", allowed.join(", ")))?)
-    .to_owned())
+    let earlier = earlier.filter(|&site| standing.reached.contains(site));
+    let site = earlier.or_else(|| allowed.iter().copied().find(|&site| standing.serving.contains(site)));
+    let trouble = || format!("none of the sites that may change the placement serves: {}", allowed.join(", "));
+    Ok(site.with_context(trouble)?.to_owned())
 }
 
 /// Returns once every site has adopted the last step. Fails if one of the nodes that were `started` for the change does.

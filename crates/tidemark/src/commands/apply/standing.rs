@@ -30,6 +30,8 @@ pub struct Standing {
     pub homes: BTreeMap<String, String>,
     /// The sites that have a leader.
     pub reached: BTreeSet<String>,
+    /// Those of them that serve clients, which one that is joining or idle does not.
+    pub serving: BTreeSet<String>,
 }
 
 impl Standing {
@@ -73,6 +75,7 @@ impl Standing {
             layouts,
             homes,
             reached,
+            serving: leaders.iter().map(|(member, _)| member.site.clone()).collect(),
         })
     }
 }

@@ -27,7 +27,9 @@ impl Owners {
         said("writer").for_each(|(owner, site)| writers.entry(owner).or_default().extend([site]));
         let mut owners = Self { all: writers.keys().map(|&owner| owner.to_owned()).collect(), ..Self::default() };
         for (owner, writers) in writers {
-            if without.iter().any(|site| writers.contains(site.as_str())) {
+            // Sealed rows stay so until a retirement has ended, which needs every site.
+            let is_sealed = said("sealed").any(|(sealed, _)| sealed == owner);
+            if without.iter().any(|site| is_sealed || writers.contains(site.as_str())) {
                 owners.lacking.insert(owner.to_owned());
                 continue;
             }

@@ -2,6 +2,9 @@
 //!
 //! A retirement is two or three changes of placement, which [`tidemark_plan::Retirement`] works out from the plan in force.
 //! This command has each begun and follows it, as `apply` does. So it too can be cut short anywhere, and run again.
+//!
+//! A site may be lost while another is idle, between its handover and its removal. The idle one then takes part in the lost one's
+//! retirement, and is removed afterwards. The folder lists both until that is done.
 
 mod from_backup;
 mod losses;
@@ -65,8 +68,10 @@ pub struct Arguments {
 struct Job {
     folder: Folder,
     retirement: Retirement,
-    /// The cluster without the site.
+    /// The cluster without the site, and without any that is idle.
     survivors: Roster,
+    /// The same with the idle one, which still votes and adopts steps.
+    present: Roster,
     is_lost: bool,
     backup: Option<Arc<Backup>>,
 }
@@ -90,12 +95,20 @@ impl Job {
     async fn prepare(folder: Folder, site: &str, heir: &str, backup: Option<&Path>) -> anyhow::Result<Self> {
         let backup = backup.map(|path| Backup::open(path, site).map(Arc::new)).transpose()?;
         let roster = folder.roster()?;
-        let cluster = cluster_without(&roster.cluster, site, heir)?;
-        let retirement = Retirement { site: site.into(), heir: heir.into(), last: tidemark_plan::plan(&cluster).plan };
-        let survivors = Roster::new(cluster, roster.secrets.clone(), roster.authority_file.clone())?;
-        let mut job = Self { folder, retirement, survivors, is_lost: false, backup };
+        let roster_of = |cluster| Roster::new(cluster, roster.secrets.clone(), roster.authority_file.clone());
+        let listed = roster_of(cluster_without(&roster.cluster, site, heir)?)?;
+        let in_force = Standing::ask(&folder, &listed).await?.in_force;
+        ensure!(!in_force.placement.spec().heirs.contains_key(heir), "{heir} has been retired itself");
+        let handed_over = in_force.placement.spec().handed_over(site, heir);
+        let is_removed = |name: &str| in_force.placement.site_named(name).is_none();
+        let present = roster_of(without_retired(&listed.cluster, &handed_over, is_removed))?;
+        let survivors = roster_of(without_retired(&listed.cluster, &handed_over, |_| true))?;
+        let last = tidemark_plan::plan(&survivors.cluster).plan;
+        let retirement = Retirement { site: site.into(), heir: heir.into(), last };
+        let mut job = Self { folder, retirement, survivors, present, is_lost: false, backup };
         let standing = job.standing().await?;
         job.check_is_next(&standing)?;
+        job.check_folder_is_current(&standing)?;
         let in_force = &standing.in_force;
         let step = job.retirement.next_step(in_force, false);
         let is_at_switch = standing.unfinished.as_ref().is_some_and(|change| change.stage == Stage::Switch);
@@ -142,7 +155,7 @@ impl Job {
             let standing = self.standing().await?;
             self.check_is_next(&standing)?;
             let step = self.retirement.next_step(&standing.in_force, self.is_lost);
-            if !standing.in_force.placement.spec().sites.iter().any(|(name, _)| name == site) {
+            if standing.in_force.placement.site_named(site).is_none() && self.idle_site().is_none() {
                 self.record(&standing)?;
             }
             // A removal replaces whatever was waiting for the lost site.
@@ -170,7 +183,18 @@ impl Job {
             let command = self.folder.command(&format!("retire {site} --heir {heir} --yes --accept"));
             say!("Look at those rows, and then open them to writers with `{command}`.");
         }
+        if let Some(idle) = self.idle_site() {
+            let heir = &self.survivors.cluster.heirs[idle];
+            let command = self.folder.command(&format!("retire {idle} --heir {heir} --yes"));
+            say!("{idle} has handed over its rows, and has yet to be removed with `{command}`.");
+        }
         Ok(())
+    }
+
+    /// Another site, which has handed over its rows and has not been removed.
+    fn idle_site(&self) -> Option<&str> {
+        let mut present = self.present.cluster.sites.iter().map(|site| site.name.as_str());
+        present.find(|name| self.survivors.cluster.site(name).is_none())
     }
 
     async fn take(&self, step: RetirementStep, standing: &Standing) -> anyhow::Result<()> {
@@ -195,13 +219,13 @@ impl Job {
 
     /// Makes the change of the schema that must come before `step`, if any must.
     async fn settle_schema(&self, step: RetirementStep) -> anyhow::Result<()> {
-        let (survivors, last) = (&self.survivors, &self.retirement.last);
+        let (survivors, present, last) = (&self.survivors, &self.present, &self.retirement.last);
         match step {
             // The site still votes now, and without it nobody could name other voters.
-            RetirementStep::Remove if !voters::have_majority(survivors).await => voters::renew(survivors, last).await,
+            RetirementStep::Remove if !voters::have_majority(present).await => voters::renew(survivors, last).await,
             // A change that the lost site proposed is decided first, or else never. With it, its holders take in its rows.
             RetirementStep::Gather => {
-                if voters::have_majority(survivors).await {
+                if voters::have_majority(present).await {
                     voters::renew(survivors, last).await?;
                 }
                 voters::await_adoption(survivors).await
@@ -227,18 +251,22 @@ impl Job {
         }
     }
 
-    /// Waits until all the other sites serve.
+    /// Waits until all the other sites have leaders.
     async fn standing(&self) -> anyhow::Result<Standing> {
         let start = Instant::now();
         loop {
-            let standing = Standing::ask(&self.folder, &self.survivors).await?;
-            let sites = &self.survivors.cluster.sites;
-            let Some(away) = sites.iter().find(|site| !standing.reached.contains(&site.name)) else {
+            let standing = Standing::ask(&self.folder, &self.present).await?;
+            // The folder may list one that has yet to join.
+            let is_member = |site: &&tidemark_plan::Site| standing.in_force.placement.site_named(&site.name).is_some();
+            let Some(away) =
+                self.present.cluster.sites.iter().filter(is_member).find(|site| !standing.reached.contains(&site.name))
+            else {
                 return Ok(standing);
             };
             ensure!(
                 start.elapsed() < PATIENCE,
-                "{} is away too, and may have rows that no other site has. A retirement needs all the other sites",
+                "{} is away too, and may have rows that no other site has. A retirement needs all the other sites: \
+                 bring it back, or retire it first if it is the only one that is lost",
                 away.name
             );
             tokio::time::sleep(POLL_INTERVAL).await;
@@ -258,14 +286,36 @@ impl Job {
         }
         let sorted = |spec: &PlacementSpec| {
             let mut spec = PlacementSpec { loss: None, ..spec.renewed_as(wanted) };
+            spec.sites.retain(|(name, _)| Some(name.as_str()) != self.idle_site());
             spec.sites.sort();
             spec
         };
+        // A change at the fence cannot be undone if the site may have been the first to switch. Its removal does that.
+        let replaceable_from = if placement.site_named(site).is_some() { Stage::Fence } else { Stage::Switch };
         let is_ours = standing.aim.placement.spec().heirs.contains_key(site);
         ensure!(
             sorted(&placement.spec().handed_over(site, heir).without(site)) == sorted(wanted)
-                && (is_ours || standing.unfinished.as_ref().is_none_or(|change| change.stage >= Stage::Switch)),
+                && (is_ours || standing.unfinished.as_ref().is_none_or(|change| change.stage >= replaceable_from)),
             "a change of placement is unfinished. Finish it with `tidemark apply`, or undo it by applying the file from before"
+        );
+        Ok(())
+    }
+
+    /// The retirement puts the folder's settings and addresses in force, which must not take back a later `apply`.
+    fn check_folder_is_current(&self, standing: &Standing) -> anyhow::Result<()> {
+        let (in_force, last) = (&standing.in_force, &self.retirement.last);
+        let mut settings = in_force.settings.clone();
+        settings.admin_sites.retain(|site| last.placement.site_named(site).is_some());
+        let is_alike = settings == last.settings
+            && last.addresses.iter().all(|(node, addresses)| in_force.addresses.get(node) == Some(addresses));
+        let is_begun = standing.aim.placement.spec().heirs.contains_key(&self.retirement.site);
+        ensure!(
+            is_alike
+                || is_begun
+                || self.idle_site().is_some()
+                || self.survivors.cluster.placement_number >= in_force.placement.spec().number,
+            "the cluster has other settings or addresses than this folder, from a later change. Use the folder from which \
+             that was made, or apply the present file from this one"
         );
         Ok(())
     }
@@ -284,14 +334,17 @@ impl Job {
 
     /// How far the site's stream has got at each of the others.
     async fn stream_ends(&self, standing: &Standing) -> anyhow::Result<BTreeMap<SiteId, StreamEnd>> {
-        let leaders = leaders(self.survivors.members.iter()).await;
+        let mut leaders = leaders(self.present.members.iter()).await;
+        // A site that is joining or idle does not serve.
+        let number = standing.in_force.placement.spec().number;
+        leaders.retain(|(_, status)| status.core.serving || status.core.placement.number >= number);
         let end_at = |site: &tidemark_plan::Site| {
-            let status = leaders.iter().find(|(member, status)| member.site == site.name && status.core.serving);
+            let status = leaders.iter().find(|(member, _)| member.site == site.name);
             let ends = &status.with_context(|| format!("{} has no leader", site.name))?.1.core.placement.stream_ends;
             let id = standing.in_force.placement.site_named(&site.name).context("the placement has changed")?;
             Ok((id, ends.get(&self.retirement.site).copied().unwrap_or(StreamEnd::NOTHING)))
         };
-        self.survivors.cluster.sites.iter().map(end_at).collect()
+        self.present.cluster.sites.iter().map(end_at).collect()
     }
 
     /// Takes the site out of the folder, and stops its nodes if they are on this machine.
@@ -319,4 +372,17 @@ fn cluster_without(cluster: &Cluster, site: &str, heir: &str) -> anyhow::Result<
     let placement = tidemark_plan::plan(&rest).plan.placement;
     rest.order = Some(placement.sites().map(|site| placement.site_name(site).to_owned()).collect());
     Ok(rest)
+}
+
+/// `cluster` without those of its sites that `spec` has as retired, and that `leaves`. The folder lists such a site if its retirement
+/// was cut short. The outcome of two retirements depends on which came first, so the rows are placed as `spec` has them.
+fn without_retired(cluster: &Cluster, spec: &PlacementSpec, leaves: impl Fn(&str) -> bool) -> Cluster {
+    let mut rest = cluster.clone();
+    for (site, heir) in spec.heirs.iter().filter(|(site, _)| cluster.site(site).is_some() && leaves(site)) {
+        let PlacementSpec { groups, copies, report_copies, .. } = spec.clone();
+        rest = Cluster { groups, copies, report_copies, ..rest.retiring(site, heir) };
+        let order = spec.sites.iter().map(|(name, _)| name).filter(|name| rest.site(name).is_some());
+        rest.order = Some(order.cloned().collect());
+    }
+    rest
 }
