@@ -9,9 +9,8 @@ that was still a voter, and knew nothing of what the later one had acknowledged.
 **Fix.** A leader gives a member's *seat* to an incarnation before it proposes to admit it. The table of seats travels with every
 message and is saved with the log. A process that has joined and is behind on its own seat is not heard, and ends when it learns
 of that: it restarts as a newcomer, or stops if the other is running. `consensus/src/seats.rs` has the argument. A generation in
-the cluster file was the alternative, but it misses a host name that is pointed at a new machine. One gap remains: a process that
-joins through a census counts before the other members know of its seat, until they have had one message from the leader that gave
-it.
+the cluster file was the alternative, but it misses a host name that is pointed at a new machine. A census has no
+leader, and [needed a step of its own](census_admits_second_machine.md).
 
 **Test.** `a_process_whose_place_was_taken_while_it_was_paused_makes_no_majority`, for every member of three and of five, and
 `tests/defects/disks/replaced_machine_still_votes.py`.

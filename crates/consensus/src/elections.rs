@@ -33,7 +33,7 @@ impl Consensus {
             self.raft.tick();
             self.offer_snapshots();
             self.seek_successor(now);
-        } else if may_campaign && !self.syncs.is_vote_under_way() {
+        } else if may_campaign && (!self.syncs.is_vote_under_way() || self.stands_without_sync()) {
             // raft-rs draws its timeout from a global generator, which would make a simulation unrepeatable.
             // So the timeout is decided here, tick by tick: once the least has passed, it fires with a chance of one in three.
             let least = self.raft.raft.election_timeout();

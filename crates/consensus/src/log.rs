@@ -87,6 +87,9 @@ pub struct RecoveryState {
     /// The last time that an operator let the group go on without entries that may have been committed.
     #[n(5)]
     pub loss: Option<Loss>,
+    /// The latest entry of this log that the node knew to be committed. Those up to it need not be in memory.
+    #[cbor(n(6), default)]
+    pub held: EntryId,
 }
 
 /// Where a group's history forks from what its lost disks hold.

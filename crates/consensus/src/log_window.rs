@@ -57,11 +57,13 @@ impl LogWindow {
             state.hard_state
         };
         // With an empty store the whole log is still to be applied, and that may be more than fits in memory.
-        let recorded = state.recovery.committed;
-        let is_held = applied.index < recorded.index
-            && recorded.index <= state.last.index
-            && log.entries(recorded.index, LogIndex(recorded.index.0 + 1), 1)?[0].id == recorded;
-        let committed = if is_held { recorded.index } else { applied.index };
+        let mut committed = applied.index;
+        for recorded in [state.recovery.committed, state.recovery.held] {
+            let is_held = committed < recorded.index
+                && recorded.index <= state.last.index
+                && log.entries(recorded.index, LogIndex(recorded.index.0 + 1), 1)?[0].id == recorded;
+            committed = if is_held { recorded.index } else { committed };
+        }
         let mut window = Self {
             log: log.clone(),
             size,

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use raft::eraftpb;
+use raft::eraftpb::{self, MessageType};
 use tidemark_base::Moment;
 
 use crate::wire::{self, Message, RaftMessage};
@@ -247,9 +247,26 @@ impl Consensus {
     /// The answer to a heartbeat promises only the term. Behind slow syncs it would come so late that the leader took itself
     /// for cut off, and an election on those same disks would silence the site for seconds. A disk that hangs still shows.
     fn need_not_wait(&self, message: &eraftpb::Message) -> bool {
-        message.get_msg_type() == eraftpb::MessageType::MsgHeartbeatResponse
-            && self.syncs.is_hard_state_synced()
-            && self.config.heartbeat * self.syncs.stuck_heartbeats < SLOW_SYNC_MAX
+        match message.get_msg_type() {
+            MessageType::MsgHeartbeatResponse => {
+                self.syncs.is_hard_state_synced() && self.config.heartbeat * self.syncs.stuck_heartbeats < SLOW_SYNC_MAX
+            }
+            MessageType::MsgRequestPreVote | MessageType::MsgRequestVote => self.stands_without_sync(),
+            _ => false,
+        }
+    }
+
+    /// After a census only the best log can win, and it may be on a disk that has no room even for a vote. Its node then
+    /// stands without saving its vote for itself, passes its entries on, and hands over.
+    ///
+    /// The restart rule never trusts a disk to remember a vote, so forgetting this one is safe. The leader's own copy of
+    /// an entry counts only once it is synced, and with it the term. Raft needs all earlier entries to be synced.
+    pub(crate) fn stands_without_sync(&self) -> bool {
+        let log = &self.raft.raft.raft_log;
+        self.is_disk_full
+            && self.syncs.stuck_heartbeats > 2
+            && self.wants_admission()
+            && log.persisted == log.last_index()
     }
 
     fn write_then_send(

@@ -109,9 +109,10 @@ impl Consensus {
         let was_known = self.members.incarnation_of(member) == Some(envelope.from);
         let report = &hello.condition.report;
         let is_kin = self.is_kin(report);
+        let (claim, seats) = report.state.seats.split_off(member, envelope.from);
         // A hello from before this process started may name a holder that has died, and that every member has forgotten.
         if is_kin && envelope.to == Some(self.incarnation()) {
-            self.learn_seats(report.state.seats.given(), hello.reaches_seat_holder);
+            self.learn_seats(seats.given(), hello.reaches_seat_holder);
         }
         let is_superseded = is_kin
             && hello.has_joined
@@ -123,11 +124,18 @@ impl Consensus {
         if is_kin {
             self.recovery.learn_from(report.state);
         }
+        // A claim counts only from the current incarnation, and even if one of the two has an empty disk.
+        let known_seat = self.recovery.seats().of(member);
+        if is_kin || report.state.log_id.is_none() || self.log_id().is_none() {
+            self.recovery.seats_mut().merge(claim.given());
+        }
         if !was_known {
             self.forget_progress(member);
             // Nothing from a member's earlier run may reach Raft from now on.
             self.early_appends = Default::default();
             self.recovery.member_restarted();
+        }
+        if !was_known || self.recovery.seats().of(member) != known_seat {
             self.send_hello(now, member, None);
         }
         let may_admit = hello.has_joined || self.members.has_announced(member);

@@ -141,6 +141,11 @@ impl Recovery {
         self.state.committed = self.state.committed.max(entry);
     }
 
+    /// `entry` is committed, and is in this node's log.
+    pub fn note_held(&mut self, entry: EntryId) {
+        self.state.held = entry;
+    }
+
     /// Takes over what another member of the same group has recorded. Should the others lose their disks before their
     /// entries get here, this one will still show that they are missing.
     pub fn learn_from(&mut self, other: RecoveryState) {

@@ -185,6 +185,9 @@ impl Consensus {
         if log.term(log.committed).is_ok_and(|term| Term(term) == self.term()) {
             self.recovery.note_committed(EntryId { term: self.term(), index: LogIndex(log.committed) });
         }
+        if let Ok(term) = log.term(log.committed) {
+            self.recovery.note_held(EntryId { term: Term(term), index: LogIndex(log.committed) });
+        }
     }
 
     pub(crate) fn report(&self) -> Report {
@@ -249,6 +252,13 @@ impl Consensus {
             return;
         }
         let Ok(resumption) = census::decide(&reports, self.members.size()) else { return };
+        for (_, report) in &reports {
+            self.learn_seats(report.state.seats.given(), false);
+        }
+        // A group that has yet to be founded has nothing that an earlier process could undo.
+        if !self.recovery.has_joined() && resumption.log_id.is_some() && !self.claim_seat(now, resumption.term) {
+            return;
+        }
         if resumption.may_have_lost_entries {
             // An old report may be of a disk that has since caught up, and this verdict is recorded for good. So it needs
             // reports that were all made after it was first reached.
@@ -269,12 +279,22 @@ impl Consensus {
             tracing::info!("a majority has restarted, and every member has been heard: the most advanced may lead");
         }
         for (_, report) in &reports {
-            self.learn_seats(report.state.seats.given(), false);
             self.recovery.note_loss(report.state.loss);
         }
         self.recovery.resume(resumption);
         self.join(resumption.term);
         self.campaign_soon(now, self.config.member);
+    }
+
+    /// Takes this member's seat, and says whether every member that the census counts has heard of that.
+    fn claim_seat(&mut self, now: Moment, term: Term) -> bool {
+        let (own, incarnation) = (self.config.member, self.incarnation());
+        if !self.recovery.seats().of(own).is_held_by(incarnation) {
+            self.recovery.seats_mut().give(own, incarnation, term);
+            self.members.others().for_each(|member| self.send_hello(now, member, None));
+        }
+        let seat = self.recovery.seats().of(own);
+        self.reports().iter().all(|(_, report)| report.state.seats.of(own) == seat)
     }
 
     /// Starts to take part, in no term before `term`. It may have voted in that one and forgotten, so it does not again.

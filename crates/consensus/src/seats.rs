@@ -10,6 +10,9 @@
 //! Any majority that the earlier process could join thus has a member that knows better. That member drops the
 //! messages of a process that has joined and does not know of its seat's latest holder; and a process that has joined
 //! and learns of a later holder ends. If it starts again it is a newcomer, and catches up like any other.
+//!
+//! A census has no leader. There the newcomer *claims* its seat in the same way, and joins only once every member that
+//! it counts has reported that it holds the seat.
 
 use minicbor::{Decode, Decoder, Encode, Encoder, decode, encode};
 
@@ -67,7 +70,7 @@ impl Seats {
         self.0.get(usize::from(member)).copied().unwrap_or_default()
     }
 
-    /// For the leader of `term`.
+    /// For the leader of `term`, or for a claim after a census that found no later term.
     pub(crate) fn give(&mut self, member: u8, incarnation: Incarnation, term: Term) {
         if let Some(seat) = self.0.get_mut(usize::from(member)).filter(|seat| !seat.is_held_by(incarnation)) {
             *seat = Seat { rank: seat.rank.saturating_add(1).max(term.0 << COUNT_BITS), holder: incarnation.0 };
@@ -76,6 +79,15 @@ impl Seats {
 
     pub(crate) fn merge(&mut self, other: &[Seat]) {
         self.0.iter_mut().zip(other).for_each(|(own, other)| *own = (*own).max(*other));
+    }
+
+    /// Divides the table into `member`'s seat, if `incarnation` holds that, and the rest.
+    pub(crate) fn split_off(mut self, member: u8, incarnation: Incarnation) -> (Self, Self) {
+        let (mut held, place) = (Self::default(), usize::from(member));
+        if self.of(member).is_held_by(incarnation) && place < SEATS {
+            held.0[place] = std::mem::take(&mut self.0[place]);
+        }
+        (held, self)
     }
 
     /// Up to the last that has been given out.

@@ -1,38 +1,55 @@
 //! Two processes that run as one member never both count, whichever of them the others can reach.
 //!
-//! The simulator gives each node one machine, so these drive a small group by hand. Every disk starts empty, and is
-//! synced at once.
+//! The simulator gives each node one machine, so these drive a small group by hand. Every disk is synced at once.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use rand::SeedableRng;
+use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tidemark_base::Moment;
 use tidemark_consensus::{
-    Config, Consensus, DiskError, EntryId, Incarnation, Log, LogEntry, LogId, LogIndex, LogState, Output,
+    Config, Consensus, DiskError, EntryId, Incarnation, Log, LogEntry, LogId, LogIndex, LogState, LogWrite, Output,
     StoreCondition,
 };
 
 const HEARTBEAT: Duration = Duration::from_millis(50);
 const WRITE: &[u8] = b"acknowledged";
 
-struct EmptyLog;
+/// Nothing is ever trimmed.
+#[derive(Clone, Default)]
+struct Disk {
+    state: LogState,
+    entries: Vec<LogEntry>,
+}
 
-impl Log for EmptyLog {
+impl Disk {
+    fn write(&mut self, write: &LogWrite) {
+        for entry in &write.entries {
+            self.entries.truncate(entry.id.index.0 as usize - 1);
+            self.entries.push(entry.clone());
+            self.state.last = entry.id;
+        }
+        self.state.hard_state = write.hard_state.unwrap_or(self.state.hard_state);
+        self.state.recovery = write.recovery.unwrap_or(self.state.recovery);
+    }
+}
+
+impl Log for Disk {
     fn state(&self) -> Result<LogState, DiskError> {
-        Ok(LogState::default())
+        Ok(self.state)
     }
 
-    fn entries(&self, _: LogIndex, _: LogIndex, _: usize) -> Result<Vec<LogEntry>, DiskError> {
-        unreachable!("every entry stays in memory")
+    fn entries(&self, from: LogIndex, to: LogIndex, _: usize) -> Result<Vec<LogEntry>, DiskError> {
+        Ok(self.entries[from.0 as usize - 1..to.0 as usize - 1].to_vec())
     }
 }
 
 struct Process {
     member: u8,
     consensus: Consensus,
+    disk: Disk,
     applied: Vec<LogEntry>,
     ended: Option<DiskError>,
 }
@@ -40,13 +57,14 @@ struct Process {
 struct Group {
     size: u8,
     now: Moment,
+    recent_bytes: usize,
     processes: Vec<Process>,
 }
 
 impl Group {
     /// Process `n` is member `n`.
     fn new(size: u8) -> Self {
-        let mut group = Self { size, now: Moment(1), processes: Vec::new() };
+        let mut group = Self { size, now: Moment(1), recent_bytes: 1 << 30, processes: Vec::new() };
         let all: Vec<_> = (0..size).map(|member| group.start(member)).collect();
         group.run(&all);
         assert!(group.processes.iter().all(|it| it.consensus.is_voter()));
@@ -54,6 +72,10 @@ impl Group {
     }
 
     fn start(&mut self, member: u8) -> usize {
+        self.start_on(member, Disk::default())
+    }
+
+    fn start_on(&mut self, member: u8, disk: Disk) -> usize {
         let config = Config {
             member,
             names: (0..self.size).map(|member| member.to_string()).collect(),
@@ -63,20 +85,26 @@ impl Group {
             election: 6 * HEARTBEAT,
             silence: 10 * HEARTBEAT,
             message_bytes: 1 << 20,
-            recent_bytes: 1 << 30,
+            recent_bytes: self.recent_bytes,
             log_bytes_max: 1 << 30,
         };
         let random = ChaCha8Rng::seed_from_u64(self.processes.len() as u64);
-        let mut consensus = Consensus::start(config, Arc::new(EmptyLog), EntryId::default(), self.now, random).unwrap();
+        let mut consensus =
+            Consensus::start(config, Arc::new(disk.clone()), EntryId::default(), self.now, random).unwrap();
         consensus.store = StoreCondition { is_usable: true, ..StoreCondition::default() };
-        self.processes.push(Process { member, consensus, applied: Vec::new(), ended: None });
+        self.processes.push(Process { member, consensus, disk, applied: Vec::new(), ended: None });
         self.processes.len() - 1
     }
 
     /// Runs these for five seconds. The others are paused, and what is sent to them is lost.
     fn run(&mut self, running: &[usize]) {
+        self.run_for(1000, running);
+    }
+
+    /// A step is a tenth of a heartbeat.
+    fn run_for(&mut self, steps: u32, running: &[usize]) {
         let mut proposed = BTreeSet::new();
-        for _ in 0..1000 {
+        for _ in 0..steps {
             self.now = self.now + HEARTBEAT / 10;
             for &index in running {
                 let from = self.processes[index].member;
@@ -117,6 +145,10 @@ impl Process {
             return outputs;
         }
         self.consensus.drain(&mut outputs);
+        for output in &outputs {
+            let Output::WriteLog(write) = output else { continue };
+            self.disk.write(write);
+        }
         for entry in self.consensus.committed_after(LogIndex(self.applied.len() as u64)) {
             self.consensus.identify(LogId(1)).unwrap();
             if let Ok([member, incarnation @ ..]) = <[u8; 9]>::try_from(&entry.data[..])
@@ -157,6 +189,17 @@ fn a_process_whose_place_was_taken_while_it_was_paused_makes_no_majority() {
 }
 
 #[test]
+fn a_log_that_is_behind_what_its_node_knew_to_be_committed_is_not_kept_in_memory() {
+    let mut group = Group::new(3);
+    (0..3).for_each(|_| group.write(&[0, 1, 2]));
+    let mut disk = group.processes[0].disk.clone();
+    disk.state.recovery.committed.index.0 += 1000;
+    group.recent_bytes = 1;
+    let again = group.start_on(0, disk);
+    assert!(group.processes[again].consensus.is_replaying(LogIndex(0)));
+}
+
+#[test]
 fn a_process_that_has_not_been_admitted_takes_nobodys_place() {
     let mut group = Group::new(3);
     let leader = group.leader_among(&[0, 1, 2]).unwrap();
@@ -165,4 +208,61 @@ fn a_process_that_has_not_been_admitted_takes_nobodys_place() {
     group.run(&[twin, follower]);
     assert!(!group.processes[twin].consensus.is_voter());
     group.write(&[member, follower]);
+}
+
+#[test]
+fn a_process_that_joins_by_a_census_counts_only_once_the_others_know_that_it_holds_the_seat() {
+    let mut group = Group::new(3);
+    let (old, bystander) = (0, 2);
+    let (twin, restarted) = (group.start(0), group.start_on(1, group.processes[1].disk.clone()));
+    // Each of the two hears the bystander's report, and only later the other's.
+    group.run(&[twin, bystander]);
+    group.run(&[restarted, bystander]);
+    group.run(&[twin, restarted]);
+    let have_led = group.leader_among(&[twin, restarted]).is_some();
+    group.run(&[old, bystander]);
+    assert!(!have_led || group.leader_among(&[old, bystander]).is_none(), "two majorities that share no process");
+}
+
+/// A minority of the members has two machines each, of which either may run. Any process may restart on its own disk.
+#[test]
+fn twins_that_take_turns_never_commit_different_entries() {
+    for seed in 0..200 {
+        let mut random = ChaCha8Rng::seed_from_u64(seed);
+        let size = [3, 3, 4, 5][seed as usize % 4];
+        let mut group = Group::new(size);
+        let mut machines: Vec<_> = (0..usize::from(size)).map(|process| vec![process]).collect();
+        for member in 0..(size - 1) / 2 {
+            machines[usize::from(member)].push(group.start(member));
+        }
+        for _ in 0..40 {
+            let mut running = Vec::new();
+            for (member, twins) in (0..).zip(&mut machines) {
+                let choice = random.random_range(0..twins.len());
+                let process = &mut twins[choice];
+                if group.processes[*process].ended.is_some() || random.random_ratio(1, 12) {
+                    *process = group.start_on(member, group.processes[*process].disk.clone());
+                }
+                running.extend(random.random_ratio(3, 4).then_some(*process));
+            }
+            if let Some(leader) = group.leader_among(&running).filter(|&it| group.processes[it].consensus.can_propose())
+            {
+                group.processes[leader].consensus.propose(WRITE.into());
+            }
+            group.run_for([2, 5, 12, 30, 150, 300][random.random_range(0..6)], &running);
+        }
+        let mut running: Vec<_> = machines.iter().map(|twins| twins[0]).collect();
+        for _ in 0..2 {
+            for (member, process) in (0..).zip(&mut running) {
+                if group.processes[*process].ended.is_some() {
+                    *process = group.start_on(member, group.processes[*process].disk.clone());
+                }
+            }
+            group.run(&running);
+        }
+        assert!(running.iter().all(|&it| group.processes[it].consensus.is_voter()), "seed {seed}");
+        let ids = |process: &Process| Vec::from_iter(process.applied.iter().map(|entry| entry.id));
+        let agreed = ids(&group.processes[running[0]]);
+        assert!(group.processes.iter().all(|process| agreed.starts_with(&ids(process))), "seed {seed}");
+    }
 }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use tidemark_base::{NodeId, Placement, Plan};
-use tidemark_core::Outcome;
+use tidemark_core::{Outcome, WriteKind};
 use tidemark_simulator::{Fault, Harm, Op, Return, Simulation, Violation};
 
 use crate::cluster::*;
@@ -111,6 +111,28 @@ fn a_member_that_stayed_up_with_every_write_heals_its_site_but_beside_empty_disk
             assert_eq!(keys(&cluster.scan(nodes[1], notes)), [7, 200]);
             cluster.finish()?;
         }
+    }
+    Ok(())
+}
+
+#[test]
+fn a_restarted_site_goes_on_although_the_disk_with_the_best_log_takes_no_write() -> Script {
+    for size in [3, 5] {
+        let (mut cluster, nodes) = start_with_size(size)?;
+        let (notes, full) = (cluster.place("notes", "TOP"), nodes[0]);
+        cluster.commit(full, notes, 7)?;
+        cluster.separate(vec![full], nodes[1..].to_vec())?;
+        cluster.run_for(millis(150))?;
+        let last = |node| cluster.status(node).unwrap().log_last;
+        assert!(nodes[1..].iter().all(|&node| last(node) < last(full)));
+        nodes.iter().try_for_each(|&node| cluster.inject(Fault::Kill(node)))?;
+        cluster.inject(Fault::Mend(vec![full], nodes[1..].to_vec()))?;
+        cluster.inject(Fault::Mend(nodes[1..].to_vec(), vec![full]))?;
+        cluster.inject(Fault::Quota(full, WriteKind::Log, true))?;
+        nodes.iter().try_for_each(|&node| cluster.inject(Fault::Start(node, Return::Intact)))?;
+        assert!(can_write(&mut cluster, nodes[1])?, "{size} nodes");
+        assert_eq!(keys(&cluster.scan(nodes[1], notes)), [7, 200]);
+        cluster.finish()?;
     }
     Ok(())
 }
