@@ -89,18 +89,11 @@ impl DataFolder {
             return Err(OpenError::Store(corrupt(path, "has lost its store")));
         }
         let (store_path, log_state) = (store_path(path, generation), log.state()?);
-        let read_only = || DiskStore::open_read_only(&store_path, &budget, lock.clone());
-        let checked = read_only().and_then(|store| check_against_log(&store, &log_state, identity.site_size() == 1));
+        let read_only = DiskStore::open_read_only(&store_path, &budget, lock.clone());
+        let checked = read_only.and_then(|store| check_against_log(&store, &log_state, identity.site_size() == 1));
         checked.map_err(OpenError::Store)?;
         remove_all(&|name| number_after(STORE, name).is_some_and(|old| old < generation))?;
-        let store = match DiskStore::open(&store_path, &budget, lock.clone()) {
-            Err(DiskError::Full(reason)) => {
-                tracing::warn!(reason, "there is no room to open the store for writing; waiting for room on the disk");
-                read_only().map(|store| store.awaiting_room(reason))
-            }
-            opened => opened,
-        };
-        let store = store.map_err(OpenError::Store)?;
+        let store = open_store(&store_path, &budget, &lock).map_err(OpenError::Store)?;
         let current = Mutex::new(Generation { number: generation, store: Arc::new(store) });
         let (cluster, log) = (identity.cluster.clone(), Arc::new(log));
         Ok(Self { path: path.into(), cluster, budget, current, log, scratch_count: AtomicU64::new(0), lock })
@@ -225,7 +218,7 @@ impl DataFolder {
         let number = self.current.lock().number + 1;
         let path = store_path(&self.path, number);
         fs::rename(&scratch.0, &path).at(&path)?;
-        let opened = files::sync(&self.path).and_then(|()| DiskStore::open(&path, &self.budget, self.lock.clone()));
+        let opened = files::sync(&self.path).and_then(|()| open_store(&path, &self.budget, &self.lock));
         // After the rename there is no going on with the old store: the next run would not use it.
         let store = Arc::new(opened.map_err(|error| DiskError::Failed(format!("while replacing the store: {error}")))?);
         let old = std::mem::replace(&mut *self.current.lock(), Generation { number, store: store.clone() });
@@ -275,6 +268,17 @@ fn inspect(path: &Path, identity: &Identity) -> Result<Contents, OpenError> {
     match names.iter().any(|name| is_ours(name)) {
         true => Err(corrupt(path, "has lost its identity file").into()),
         false => Ok(Contents::Nothing),
+    }
+}
+
+/// With no room to open it for writing, it can still be read, and refuses writes as on any full disk.
+fn open_store(path: &Path, budget: &Budget, lock: &Arc<FolderLock>) -> Result<DiskStore, DiskError> {
+    match DiskStore::open(path, budget, lock.clone()) {
+        Err(DiskError::Full(reason)) => {
+            tracing::warn!(reason, "there is no room to open the store for writing; waiting for room on the disk");
+            Ok(DiskStore::open_read_only(path, budget, lock.clone())?.awaiting_room(reason))
+        }
+        opened => opened,
     }
 }
 
