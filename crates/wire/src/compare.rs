@@ -1,5 +1,7 @@
 //! What nodes say to each other to compare their rows. Any of it may be lost, repeated or late.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use minicbor::{Decode, Encode};
 use tidemark_base::{Fragment, Position, Span, TableId, adapter};
@@ -23,6 +25,20 @@ pub enum CompareMessage {
     /// A majority of the receiver's site has given this digest, and the receiver gave another.
     #[n(2)]
     Outvoted(#[n(0)] Question, #[n(1)] Digest),
+    /// From the leader of the receiver's site, for whichever member leads next.
+    #[n(3)]
+    Standing(#[n(0)] Standing),
+}
+
+/// What a site's passes have come to.
+#[derive(Clone, Debug, Default, Encode, Decode)]
+pub struct Standing {
+    /// The time since a pass ended that left nothing out.
+    #[n(0)]
+    pub age: Duration,
+    /// Where the site's members differ, and no digest has a majority.
+    #[n(1)]
+    pub disputed: Vec<Fragment>,
 }
 
 /// Asks for a digest of the first rows of `span`, as a read at `at` would see them.

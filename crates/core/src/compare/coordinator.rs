@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use tidemark_base::{Fragment, Moment, NodeId, OwnerId, Position, SiteId};
 use tidemark_wire::change::Step;
-use tidemark_wire::compare::Answer;
+use tidemark_wire::compare::{Answer, CompareMessage, Standing};
 use tidemark_wire::event::{Event, KeptCopy};
 
 use super::report::{CheckReport, CheckRequest, ComparisonStatus, Mismatch, MismatchKind, table_name};
@@ -17,14 +17,18 @@ use super::{Effect, NodeState, QuestionIds};
 
 /// Even a step that finds no row takes some messages and a seek.
 const STEP_COST_MIN: u64 = 250;
+/// How often the members are reminded of a dispute or of an overdue pass. The message may be lost, or a member may restart.
+const STANDING_INTERVAL: Duration = Duration::from_secs(5);
 
 pub(super) struct Coordinator {
     pass: Option<Pass>,
     next_pass_at: Moment,
-    /// When a pass last ended that left nothing out, or else when this node began to lead.
-    compared_at: Moment,
-    /// Those of the last pass that ended.
-    disputes: BTreeSet<Mismatch>,
+    /// A moment, and how long before it a pass last ended that left nothing out.
+    compared: (Moment, Duration),
+    /// By the last pass that ended, or according to the last leader.
+    disputed: BTreeSet<Fragment>,
+    /// When the members were last told how things stand. `None` if that has changed since.
+    told_at: Option<Moment>,
     last_check: Option<CheckReport>,
 }
 
@@ -39,6 +43,7 @@ struct Pass {
     /// The pace allows no step before this.
     rest_until: Moment,
     report: CheckReport,
+    disputed: BTreeSet<Fragment>,
     /// The fragments that it has found to differ from their writer's.
     differing: BTreeMap<Fragment, KeptCopy>,
     /// The owners of which some range could not be compared with their writer's.
@@ -46,15 +51,16 @@ struct Pass {
 }
 
 impl Coordinator {
-    pub fn new(node: NodeState) -> Self {
+    pub fn new(node: NodeState, (heard_at, standing): (Moment, Standing)) -> Self {
         let tuning = &node.context().tuning;
         // Soon, in case leaders change more often than the interval; but not while the site recovers from the change.
         let first_pass_at = node.now + tuning.compare_interval / 10;
         Self {
             pass: None,
             next_pass_at: if tuning.compare_rows_per_second > 0 { first_pass_at } else { Moment::MAX },
-            compared_at: node.now,
-            disputes: BTreeSet::new(),
+            compared: (heard_at, standing.age),
+            disputed: standing.disputed.into_iter().collect(),
+            told_at: Some(node.now),
             last_check: None,
         }
     }
@@ -72,6 +78,7 @@ impl Coordinator {
     }
 
     pub fn poll(&mut self, node: NodeState, ids: &mut QuestionIds, effects: &mut Vec<Effect>) {
+        self.tell_members(node, effects);
         if node.now < self.wake_at() {
             return;
         }
@@ -90,12 +97,30 @@ impl Coordinator {
     }
 
     pub fn describe(&self, node: NodeState, status: &mut ComparisonStatus) {
-        status.mismatches.extend(self.disputes.iter().cloned());
-        status.mismatches.extend(self.pass.iter().flat_map(Pass::disputes));
+        let Standing { age, disputed } = self.standing(node);
+        status.mismatches.extend(disputed.into_iter().map(|fragment| Mismatch::of_dispute(node, fragment)));
         let is_on = node.context().tuning.compare_rows_per_second > 0;
-        status.compared_age_seconds = is_on.then(|| node.now.since(self.compared_at).as_secs());
+        status.compared_age_seconds = is_on.then_some(age.as_secs());
         status.running_check = self.pass.as_ref().filter(|pass| pass.request.is_some()).map(|pass| pass.report.clone());
         status.last_check.clone_from(&self.last_check);
+    }
+
+    fn standing(&self, node: NodeState) -> Standing {
+        let (at, age) = self.compared;
+        let found = self.pass.iter().flat_map(|pass| pass.disputed.difference(&self.disputed));
+        let held = self.disputed.iter().chain(found).filter(|&&it| node.context().holding(it).is_some());
+        Standing { age: age.saturating_add(node.now.since(at)), disputed: held.copied().collect() }
+    }
+
+    /// It tells its own node too, which may lead again.
+    fn tell_members(&mut self, node: NodeState, effects: &mut Vec<Effect>) {
+        if self.told_at.is_none_or(|at| node.now.since(at) >= STANDING_INTERVAL) {
+            let (has_changed, standing) = (self.told_at.replace(node.now).is_none(), self.standing(node));
+            if has_changed || !standing.disputed.is_empty() || standing.age > node.context().tuning.compare_interval {
+                let members = node.context().placement().nodes(node.id.site);
+                effects.extend(members.map(|member| Effect::Send(member, CompareMessage::Standing(standing.clone()))));
+            }
+        }
     }
 
     fn finish(&mut self, node: NodeState, mut pass: Pass, effects: &mut Vec<Effect>) {
@@ -103,13 +128,13 @@ impl Coordinator {
             pass.release_copies_that_agree(node, effects);
         }
         if pass.report.not_compared.is_empty() {
-            self.compared_at = node.now;
+            self.compared = (node.now, Duration::ZERO);
         }
         let tuning = &node.context().tuning;
         if tuning.compare_rows_per_second > 0 {
             self.next_pass_at = node.now + tuning.compare_interval;
         }
-        self.disputes = pass.disputes().collect();
+        (self.disputed, self.told_at) = (pass.disputed, None);
         let CheckReport { rows, mismatches, not_compared, .. } = &pass.report;
         tracing::debug!(rows, mismatches = mismatches.len(), ?not_compared, "compared this site's copies");
         if pass.request.is_some() {
@@ -127,6 +152,7 @@ impl Pass {
             walks: Walk::all(node.context().placement(), node.id.site, is_home),
             rest_until: node.now,
             report: CheckReport { id: request.map_or(0, |request| request.id), ..CheckReport::default() },
+            disputed: BTreeSet::new(),
             differing: BTreeMap::new(),
             owners_not_compared: BTreeSet::new(),
         }
@@ -184,7 +210,8 @@ impl Pass {
                 Mismatch::new(node, fragment, MismatchKind::Outvoted { node: placement.node_name(member) })
             }
             Finding::Disputed => {
-                Mismatch::new(node, fragment, MismatchKind::Disputed { site: context.name(context.site).to_owned() })
+                self.disputed.insert(fragment);
+                Mismatch::of_dispute(node, fragment)
             }
             Finding::Differs { writer, at } => {
                 Mismatch::of_kept_copy(context, fragment, self.keep_copy(node, fragment, writer, at, effects))
@@ -214,18 +241,17 @@ impl Pass {
         })
     }
 
+    /// An operator sees a table and its indexes under one name, so they are released together.
     fn release_copies_that_agree(&mut self, node: NodeState, effects: &mut Vec<Effect>) {
         for (&fragment, kept) in &node.site.history.kept_copies {
-            if !self.differing.contains_key(&fragment) && !self.owners_not_compared.contains(&fragment.owner) {
+            let is_alike =
+                |(other, its): (&Fragment, &KeptCopy)| other.owner == fragment.owner && its.table == kept.table;
+            if !self.differing.iter().any(is_alike) && !self.owners_not_compared.contains(&fragment.owner) {
                 let mismatch = Mismatch::of_kept_copy(node.context(), fragment, kept);
                 tracing::info!(table = mismatch.table, owner = mismatch.owner, "releasing a copy that agrees again");
                 self.report.released.insert(mismatch);
                 effects.push(Effect::Propose(Event::ReleaseCopy(fragment)));
             }
         }
-    }
-
-    fn disputes(&self) -> impl Iterator<Item = Mismatch> {
-        self.report.mismatches.iter().filter(|found| matches!(found.kind, MismatchKind::Disputed { .. })).cloned()
     }
 }

@@ -25,7 +25,7 @@ mod responder;
 mod walk;
 
 use tidemark_base::{Moment, NodeId};
-use tidemark_wire::compare::CompareMessage;
+use tidemark_wire::compare::{CompareMessage, Standing};
 
 use self::context::QuestionIds;
 pub(crate) use self::context::{Effect, NodeState};
@@ -39,13 +39,16 @@ use crate::DiskError;
 pub(crate) struct Comparison {
     /// Present while this node leads its site.
     coordinator: Option<Coordinator>,
+    /// The last that a coordinator said, and when; or else when this node started. It outlives elections, which would
+    /// otherwise silence the alerts that depend on it.
+    standing: Option<(Moment, Standing)>,
     responder: Responder,
     question_ids: QuestionIds,
 }
 
 impl Comparison {
     pub fn new(random: u64) -> Self {
-        Self { coordinator: None, responder: Responder::default(), question_ids: QuestionIds(random) }
+        Self { coordinator: None, standing: None, responder: Responder::default(), question_ids: QuestionIds(random) }
     }
 
     pub fn handle_message(
@@ -60,7 +63,10 @@ impl Comparison {
             CompareMessage::Outvoted(question, majority) if from.site == node.id.site => {
                 self.responder.handle_question(node, from, question, Some(majority), effects);
             }
-            CompareMessage::Outvoted(..) => {}
+            CompareMessage::Standing(standing) if from.site == node.id.site => {
+                self.standing = Some((node.now, standing));
+            }
+            CompareMessage::Outvoted(..) | CompareMessage::Standing(_) => {}
             CompareMessage::Answer { question, answer } => {
                 if let Some(coordinator) = &mut self.coordinator {
                     coordinator.handle_answer(node.now, from, question, answer);
@@ -88,8 +94,9 @@ impl Comparison {
 
     pub fn poll(&mut self, node: NodeState, effects: &mut Vec<Effect>) {
         self.responder.poll(node, effects);
+        let standing = self.standing.get_or_insert_with(|| (node.now, Standing::default()));
         if node.is_leading && node.is_serving {
-            let coordinator = self.coordinator.get_or_insert_with(|| Coordinator::new(node));
+            let coordinator = self.coordinator.get_or_insert_with(|| Coordinator::new(node, standing.clone()));
             coordinator.poll(node, &mut self.question_ids, effects);
         } else {
             self.coordinator = None;

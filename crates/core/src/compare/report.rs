@@ -40,8 +40,8 @@ pub struct ComparisonStatus {
     pub rows_read: u64,
     pub times_outvoted: u64,
     pub last_outvoted: Option<Mismatch>,
-    /// From here on, known only to the leader. The time since a pass ended that left nothing out, or else since it began
-    /// to lead. `None` if it does not compare in the background.
+    /// From here on, known only to the leader. The time since a pass ended that left nothing out, under this leader or
+    /// an earlier one, or else since this node started. `None` if it does not compare in the background.
     pub compared_age_seconds: Option<u64>,
     pub running_check: Option<CheckReport>,
     pub last_check: Option<CheckReport>,
@@ -69,6 +69,10 @@ pub enum MismatchKind {
 impl Mismatch {
     pub(super) fn new(node: NodeState, fragment: Fragment, kind: MismatchKind) -> Self {
         Self { table: table_name(node, fragment), owner: owner_name(node.context(), fragment), kind }
+    }
+
+    pub(super) fn of_dispute(node: NodeState, fragment: Fragment) -> Self {
+        Self::new(node, fragment, MismatchKind::Disputed { site: node.context().name(node.id.site).to_owned() })
     }
 
     pub(super) fn of_kept_copy(context: &Context, fragment: Fragment, kept: &KeptCopy) -> Self {

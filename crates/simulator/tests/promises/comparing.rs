@@ -110,6 +110,47 @@ fn without_a_majority_against_it_no_member_is_taken_to_be_wrong() -> Script {
 }
 
 #[test]
+fn a_new_leader_knows_of_a_dispute_and_of_how_long_ago_all_was_compared() -> Script {
+    let mut mix = mix();
+    mix.tuning.compare_interval = millis(1_000_000);
+    let (mut simulation, _, fragment) = start_with_berths(mix)?;
+    let [leader, wrong, absent] = simulation.roles(TOP);
+    simulation.inject(Fault::Kill(absent))?;
+    simulation.inject(Fault::ChangeRow(wrong, fragment, RowChange::Altered))?;
+    simulation.check_copies(TOP, false)?;
+    simulation.inject(Fault::Start(absent, Return::Intact))?;
+    simulation.run_for(millis(10_000))?;
+    let before = simulation.status(leader).unwrap().comparison;
+    assert_eq!(before.mismatches.len(), 1);
+
+    simulation.inject(Fault::Kill(leader))?;
+    simulation.run_for(millis(3000))?;
+    let after = simulation.status(simulation.leader(TOP).unwrap()).unwrap().comparison;
+    assert_eq!(after.mismatches, before.mismatches);
+    assert!(after.compared_age_seconds > before.compared_age_seconds, "{after:?}");
+    Ok(())
+}
+
+#[test]
+fn a_table_is_not_released_while_one_of_its_indexes_differs() -> Script {
+    let (mut simulation, berths, fragment) = start_with_berths(mix())?;
+    let mut index = fragment;
+    index.table.serial += 7;
+    for node in members(TOP) {
+        simulation.inject(Fault::ChangeRow(node, fragment, RowChange::Altered))?;
+        simulation.inject(Fault::ChangeRow(node, index, RowChange::Invented))?;
+    }
+    simulation.check_copies(LOW, false)?;
+    for key in 0..5 {
+        simulation.commit(simulation.roles(TOP)[0], berths, key)?;
+    }
+    simulation.run_for(millis(2000))?;
+    let report = simulation.check_copies(LOW, true)?;
+    assert_eq!((report.mismatches.len(), report.released.len()), (1, 0), "{report:?}");
+    Ok(())
+}
+
+#[test]
 fn a_table_that_only_another_member_has_is_compared_too() -> Script {
     let (mut simulation, _, mut fragment) = start_with_berths(mix())?;
     fragment.table.serial += 7;
