@@ -23,7 +23,7 @@ fn no_acknowledged_write_is_lost_when_the_power_is_cut_again_and_again() {
     assert!(verdict.starts_with("OK"), "{printed}");
 }
 
-/// It ends at the first loss, which comes with the first cut that follows a write.
+/// It ends at the first loss, which comes with the first cut that follows a write. A writer notices it, or the site itself.
 #[test]
 fn that_test_catches_a_log_whose_writes_are_not_durable() {
     let (verdict, printed) = soak("--seconds 300 --sizes 3 --faults all --ignore-syncs-of O_DSYNC");
