@@ -21,6 +21,9 @@ pub struct Topology {
     /// The sites that may change the schema, in the order of `sites`.
     #[serde(default)]
     pub admin_sites: Vec<String>,
+    /// Whether the file has `leave_behind = false`.
+    #[serde(default)]
+    pub stays_with_stalled: bool,
 }
 
 /// The read copies of one table's rows for one owner.
@@ -56,7 +59,8 @@ impl Topology {
         let admin_sites: Vec<_> =
             sites.iter().filter(|site| listed.is_empty() || listed.contains(site)).cloned().collect();
         ensure!(!admin_sites.is_empty(), "`admin_sites` names no site of the cluster file");
-        Ok(Self { sites, shares, groups, heirs: file.retired, copies, admin_sites })
+        let stays_with_stalled = file.settings.leave_behind == Some(false);
+        Ok(Self { sites, shares, groups, heirs: file.retired, copies, admin_sites, stays_with_stalled })
     }
 
     /// The groups that a site is in.
@@ -91,6 +95,7 @@ type Section<T> = BTreeMap<Spanned<String>, T>;
 struct Settings {
     #[serde(default)]
     admin_sites: Vec<String>,
+    leave_behind: Option<bool>,
 }
 
 #[derive(Deserialize)]

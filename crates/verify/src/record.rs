@@ -100,6 +100,12 @@ pub struct Layout {
     /// Whether the placement changes during the run. The eager peers are then in each [`Plan`], and not in the fragments.
     #[serde(default)]
     pub is_reshaped: bool,
+    /// Whether somebody else makes the faults, so that a site may be away for long enough to be reseeded.
+    #[serde(default)]
+    pub may_reseed: bool,
+    /// Whether the cluster has `leave_behind = false`, so that a lost site may hold back any other's clock.
+    #[serde(default)]
+    pub stays_with_stalled: bool,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -342,6 +348,16 @@ impl Record {
 }
 
 impl Layout {
+    /// Whether a reseed may have left `node` without the start of this feed. A site is never sent its own changes.
+    pub fn may_lose_feed(&self, fragment: &Fragment, node: NodeIndex) -> bool {
+        self.may_reseed && fragment.writers != [self.nodes[node].site]
+    }
+
+    /// Whether each of `fragments` is among `read`, or no reseed can be to blame. A group's may be whole at none of its members.
+    pub fn has_whole_feeds(&self, fragments: &[Fragment], read: impl Iterator<Item = FragmentIndex>) -> bool {
+        !self.may_reseed || read.collect::<BTreeSet<_>>().len() == fragments.len()
+    }
+
     pub fn nodes_of(&self, site: SiteIndex) -> Vec<NodeIndex> {
         (0..self.nodes.len()).filter(|node| self.nodes[*node].site == site).collect()
     }

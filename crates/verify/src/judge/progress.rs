@@ -99,16 +99,17 @@ fn duties<'a>(history: &'a History, phase: &Phase, attempt: &Attempt) -> Vec<(&'
         return Vec::new();
     }
     let needed = reach::depended_on(layout, site, request);
-    let in_reach = needed.iter().all(|other| reach::surely_reaches(layout, &phase.faults, attempt.node, *other));
+    let reaches = |other| reach::surely_reaches(layout, &phase.faults, attempt.node, other);
+    let is_held_back = layout.stays_with_stalled && !(0..layout.sites.len()).all(reaches);
+    let (in_reach, local) = (needed.iter().copied().all(reaches), needed.iter().all(|other| *other == site));
     let (committed, mut duties) = (attempt.commit().is_some(), Vec::new());
     if request.is_plain_read() {
         duties.push(("reads were answered", history.node(attempt.node), committed));
-        if let Some(view) = attempt.view().filter(|_| in_reach) {
+        if let Some(view) = attempt.view().filter(|_| in_reach && !is_held_back) {
             let limit_ms = if phase.faults.slow.is_some() { BEHIND_SLOW_MS } else { BEHIND_LOST_MS };
             duties.push(("reads were fresh", history.node(attempt.node), view.lag_ms <= limit_ms));
         }
-    } else if request.can_write() && in_reach {
-        let local = needed.iter().all(|other| *other == site);
+    } else if request.can_write() && in_reach && (local || !is_held_back) {
         let kind = if local { "local writes committed" } else { "writes that involve other sites committed" };
         duties.push((kind, layout.sites[site].as_str(), committed));
     }

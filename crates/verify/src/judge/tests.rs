@@ -21,14 +21,13 @@ fn sound() -> Record {
         ..Fragment::default()
     };
     let layout = Layout {
-        is_reshaped: false,
         began: 0.0,
         seed: 0,
         sites: vec!["A".into(), "B".into()],
         nodes: vec![Node { name: "A-1".into(), site: A }, Node { name: "B-1".into(), site: B }],
         fragments: vec![fragment("A", A, vec![]), fragment("B", B, vec![A])],
         tags: vec![],
-        counters: vec![],
+        ..Layout::default()
     };
     let delete = (Step { fragment: A, action: Action::Delete { key: 4 } }, vec![]);
     let swap =
@@ -337,6 +336,21 @@ fn a_site_that_stops_without_cause_or_never_recovers() {
         record.recoveries.push(Recovery { start: 0, end: 1, failures: vec![(B, "stuck".into())] });
     });
     catches(Promise::Progress, "final reads", |record| record.complete = false);
+}
+
+#[test]
+fn a_site_that_stays_with_a_lost_one_may_grow_old_but_must_commit_its_local_writes() {
+    let mut record = sound();
+    record.layout.stays_with_stalled = true;
+    record.phases.push(cut_off(B));
+    let mut old = record.clone();
+    old.attempts.extend((20..30).map(|id| committed(id, A, vec![read(A, 1, 1, vec![])])));
+    (20..30).for_each(|id| view(attempt(&mut old, id)).lag_ms = 1_500.0);
+    assert!(judge(&old).anomalies.iter().all(|anomaly| anomaly.promise != Promise::Progress));
+
+    let refusal = |id| Attempt { outcome: refused("55T01"), ..committed(id, A, vec![append(A, 0, &[])]) };
+    record.attempts.extend((20..30).map(refusal));
+    expect_anomaly(&record, Promise::Progress, "0 of 10 local writes committed at A");
 }
 
 #[track_caller]

@@ -10,6 +10,7 @@ use rand_chacha::ChaCha8Rng;
 use tidemark_harness::Control;
 
 use super::Run;
+use super::clients::is_lost_to_reseed;
 use super::session::{Failed, Session};
 use crate::counters::{
     CounterAction, CounterAttempt, CounterChange, CounterFeed, LaneSample, PLANS, SCARCE_KEYS, STOCK, first_count,
@@ -53,6 +54,7 @@ pub async fn read_feeds(run: &Run, session: &mut Session) -> Result<Result<(), F
     for (fragment, held) in run.layout.counters.iter().enumerate().filter(|(_, one)| one.readable_at(site, true)) {
         match whole_feed(session, held).await? {
             Ok(changes) => run.record(&Event::CounterFeed(CounterFeed { fragment, node, changes }))?,
+            Err(failed) if is_lost_to_reseed(run, node, held, &failed) => {}
             Err(failed) => return Ok(Err(failed)),
         }
     }

@@ -14,7 +14,9 @@ use super::requests::Requests;
 use super::session::{Failed, Session};
 use super::{Run, sql};
 use crate::judge::{ALREADY_COMMITTED, is_excusable};
-use crate::record::{Change, Commit, Event, FeedRead, FragmentIndex, NodeIndex, Outcome, Request, SchemaChange, Style};
+use crate::record::{
+    Change, Commit, Event, FeedRead, Fragment, FragmentIndex, NodeIndex, Outcome, Request, SchemaChange, Style,
+};
 
 const FEED_PAGE: usize = 500;
 const REPEATS_MAX: usize = 30;
@@ -113,7 +115,13 @@ impl Client {
             return Ok(());
         }
         let after_seq = self.cursors.get(&fragment).copied().unwrap_or(0);
-        let changes = read_feed(&self.run, &mut self.session, fragment, after_seq).await?.unwrap_or_default();
+        let changes = match read_feed(&self.run, &mut self.session, fragment, after_seq).await? {
+            Ok(changes) => changes,
+            Err(failed) => {
+                self.cursors.extend(last_gone(&failed).map(|seq| (fragment, seq)));
+                return Ok(());
+            }
+        };
         let Some(last) = changes.last() else { return Ok(()) };
         self.cursors.insert(fragment, last.seq);
         let (node, end) = (self.session.node, self.run.now());
@@ -139,6 +147,17 @@ impl Client {
     }
 }
 
+/// The last change that is no longer kept, if that is why a feed could not be read.
+pub fn last_gone(failed: &Failed) -> Option<u64> {
+    const CHANGES_TRIMMED: &str = "55T04";
+    let Outcome::Refused { code, message } = failed else { return None };
+    message.split(' ').find_map(|word| word.parse().ok()).filter(|_| code == CHANGES_TRIMMED)
+}
+
+pub fn is_lost_to_reseed(run: &Run, node: NodeIndex, fragment: &Fragment, failed: &Failed) -> bool {
+    run.layout.may_lose_feed(fragment, node) && last_gone(failed).is_some()
+}
+
 /// One page of a change feed. The outer error is for an answer that no fault excuses.
 pub async fn read_feed(
     run: &Run,
@@ -146,9 +165,11 @@ pub async fn read_feed(
     fragment: FragmentIndex,
     after_seq: u64,
 ) -> Result<Result<Vec<Change>, Failed>> {
-    let statement = sql::changes(&run.layout.fragments[fragment], after_seq, FEED_PAGE);
+    let fragment = &run.layout.fragments[fragment];
+    let statement = sql::changes(fragment, after_seq, FEED_PAGE);
     let answer = match session.query(&statement).await {
         Ok(answer) => answer,
+        Err(failed) if is_lost_to_reseed(run, session.node, fragment, &failed) => return Ok(Err(failed)),
         Err(Outcome::Refused { code, message }) if !is_excusable(&code) => {
             bail!("{} refused {statement} with {code}: {message}", session.name());
         }

@@ -4,12 +4,12 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 use tokio::task::JoinSet;
 
-use super::clients::read_feed;
+use super::clients::{last_gone, read_feed};
 use super::requests::Requests;
 use super::session::{Failed, Session};
 use super::{Run, booker, sql, tagger};
@@ -171,20 +171,16 @@ impl Prober {
         self.run.record(&Event::Feed(FeedRead { node, fragment, end, after_seq, changes, is_final: true })).map(Ok)
     }
 
-    /// How many changes come before the first that the node must keep. A copy's feed begins when it was last filled.
+    /// How many changes come before the first that the node must keep. A copy's feed begins when it was last filled or reseeded.
     async fn feed_start(&mut self, fragment: FragmentIndex) -> Result<Result<u64, Failed>> {
-        const CHANGES_TRIMMED: &str = "55T04";
-        let fragment = &self.run.layout.fragments[fragment];
-        if !fragment.is_passing_at(self.run.layout.nodes[self.session.node].site) {
+        let (layout, node) = (&self.run.layout, self.session.node);
+        let fragment = &layout.fragments[fragment];
+        if !fragment.is_passing_at(layout.nodes[node].site) && !layout.may_lose_feed(fragment, node) {
             return Ok(Ok(0));
         }
         match self.session.query(&sql::changes(fragment, 0, 1)).await {
             Ok(_) => Ok(Ok(0)),
-            Err(Outcome::Refused { code, message }) if code == CHANGES_TRIMMED => {
-                let last_gone = message.split(' ').find_map(|word| word.parse().ok());
-                last_gone.map(Ok).with_context(|| format!("no number in: {message}"))
-            }
-            Err(failed) => Ok(Err(failed)),
+            Err(failed) => Ok(last_gone(&failed).ok_or(failed)),
         }
     }
 

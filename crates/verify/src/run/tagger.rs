@@ -9,6 +9,7 @@ use rand::seq::IndexedRandom;
 use rand_chacha::ChaCha8Rng;
 
 use super::Run;
+use super::clients::is_lost_to_reseed;
 use super::session::{Failed, Session};
 use crate::record::{Commit, Event, Fragment, FragmentIndex, Id, NodeIndex, Outcome, SECOND};
 use crate::tags::{BUCKETS, TABLE, TagAction, TagAttempt, TagChange, TagFeed};
@@ -51,9 +52,11 @@ pub async fn read_everything(run: &Run, session: &mut Session) -> Result<Result<
                 return Ok(Err(outcome));
             }
         }
-        if run.layout.nodes_of(fragment.writers[0])[0] == session.node {
+        let is_source = site == fragment.writers[0] || run.layout.may_reseed && fragment.writers.contains(&site);
+        if is_source && run.layout.nodes_of(site)[0] == session.node {
             match whole_feed(session, fragment).await? {
                 Ok(changes) => run.record(&Event::TagFeed(TagFeed { fragment: index, changes }))?,
+                Err(failed) if is_lost_to_reseed(run, session.node, fragment, &failed) => {}
                 Err(failed) => return Ok(Err(failed)),
             }
         }

@@ -39,8 +39,12 @@ pub fn check(history: &History, verdict: &mut Verdict) {
     if !record.complete {
         return;
     }
+    let feeds = agreed_feeds(history, verdict);
+    if !record.layout.has_whole_feeds(&record.layout.counters, feeds.iter().map(|feed| feed.fragment)) {
+        return;
+    }
     let mut turns: BTreeMap<&str, Turn> = BTreeMap::new();
-    for CounterFeed { fragment, changes, .. } in agreed_feeds(history, verdict) {
+    for CounterFeed { fragment, changes, .. } in feeds {
         for CounterChange { position, key, row, .. } in changes {
             turns.entry(position).or_default().effects.insert((*fragment, *key), *row);
         }

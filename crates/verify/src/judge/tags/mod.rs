@@ -40,7 +40,7 @@ pub fn check(history: &History, verdict: &mut Verdict) {
     // A probe that had to start again may have recorded a feed twice.
     let feeds: BTreeMap<_, _> = record.tag_feeds.iter().map(|feed| (feed.fragment, &feed.changes)).collect();
     check_refusals(history, feeds.values().copied().flatten(), verdict);
-    if !record.complete {
+    if !record.complete || !record.layout.has_whole_feeds(&record.layout.tags, feeds.keys().copied()) {
         return;
     }
     let mut turns: BTreeMap<&str, Turn> = BTreeMap::new();
