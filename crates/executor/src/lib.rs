@@ -18,7 +18,10 @@ pub use copy_reader::{BINARY_SIGNATURE, CopyReader};
 pub use executor::SqlExecutor;
 pub use guard::{Guard, Notes, Read, culprit};
 pub use panics::{Layer, catch_panic, current_layer};
-pub use program::{Answer, Call, CopyData, End, Input, Nesting, Program, Report, Statement, error_digest, footprint};
+pub use program::{
+    Answer, Call, CopyData, Digest, End, Input, Nesting, Program, Report, Statement, error_digest, footprint,
+    sent_digest,
+};
 pub use request_id::RequestId;
 pub use rights::{Identity, grantee_of, rights_of};
 pub use run::Run;

@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use minicbor::bytes::ByteSlice;
 use minicbor::{Decode, Encode};
 use tidemark_base::encoding::{self, Encodable};
 use tidemark_base::{Position, adapter};
@@ -92,6 +93,10 @@ pub struct Call {
     /// See [`tidemark_sql::Description::is_lookup`]. Only the session has any use for it.
     #[cbor(skip)]
     pub is_lookup: bool,
+    /// Identifies its parameters as the client sent them, if it has a request id and their types were inferred. Under another
+    /// schema the same bytes are other values. This too is only for the session.
+    #[cbor(skip)]
+    pub sent: Option<Digest>,
 }
 
 /// How a call stands to the savepoints before it.
@@ -342,6 +347,7 @@ impl Call {
             supply: None,
             statement_of: None,
             is_lookup: false,
+            sent: None,
         }
     }
 
@@ -393,6 +399,11 @@ impl Answer {
 /// What stands for the answer of a call that failed, if its transaction goes on from a savepoint.
 pub fn error_digest(error: &SqlError) -> Digest {
     digest(&("error", error))
+}
+
+/// For [`Call::sent`], from whether each parameter is binary, and its bytes.
+pub fn sent_digest<'a>(parameters: impl Iterator<Item = (bool, Option<&'a [u8]>)>) -> Digest {
+    digest(&Vec::from_iter(parameters.map(|(is_binary, bytes)| (is_binary, bytes.map(<&ByteSlice>::from)))))
 }
 
 pub fn footprint(rows: &[Vec<Value>]) -> usize {

@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use minicbor::{Decode, Encode};
+use tidemark_base::encoding::Encodable;
 use tidemark_base::{Access, Fragment, Position, Row, Stop, adapter, encoding};
 
 use crate::program::{Digest, digest, encode};
@@ -31,6 +32,10 @@ pub struct RequestId {
     read: Option<Box<FinishedRead>>,
     #[n(4)]
     rollbacks: Option<Digest>,
+    #[n(5)]
+    as_sent: Option<Fingerprint>,
+    #[n(6)]
+    first_text: Option<u32>,
 }
 
 /// Identifies the statements and parameters of a transaction, and the settings that decide what they mean.
@@ -62,6 +67,12 @@ struct Header {
     /// Of a transaction that only read.
     #[n(3)]
     lag_micros: Option<u64>,
+    /// The fingerprint with each [`Call::sent`] in place of the values, if there is any. A repeat must match one of the two.
+    #[n(4)]
+    as_sent: Option<Fingerprint>,
+    /// A short hash of the first statement, for a repeat that no longer gets past Parse.
+    #[n(5)]
+    first_text: Option<u32>,
 }
 
 impl RequestId {
@@ -73,14 +84,21 @@ impl RequestId {
         let counted = || calls.iter().zip(in_force).filter(|(call, _)| repeats_answers || !call.is_lookup);
         let undone =
             Vec::from_iter(counted().enumerate().filter(|(_, (_, is_in_force))| !**is_in_force).map(|it| it.0));
-        let fingerprint = Fingerprint::of(&Vec::from_iter(counted().map(|(call, _)| call)));
+        let calls = Vec::from_iter(counted().map(|(call, _)| call));
         Self {
             name,
-            fingerprint,
+            fingerprint: Fingerprint::of(&calls),
+            as_sent: Fingerprint::as_sent(&calls),
+            first_text: calls.first().map(|call| short_hash(&call.statement.text)),
             repeats_answers,
             read: None,
             rollbacks: (!undone.is_empty()).then(|| digest(&undone)),
         }
+    }
+
+    /// Asks whether the id's transaction began with this `call`, which has no values, since it failed at Parse or Bind.
+    pub fn for_early_failure(name: String, call: Call) -> Self {
+        Self { fingerprint: Fingerprint(Vec::new()), ..Self::new(name, &[call], &[true], false) }
     }
 
     /// A repeat will get `55T05`.
@@ -125,8 +143,13 @@ impl RequestId {
             return Ok(Some(Report::failed(errors::internal("the record of this request id cannot be read"))));
         };
         let position = first.read_at.unwrap_or(row.position);
-        let is_identical = self.fingerprint == first.fingerprint && self.rollbacks == first.rollbacks;
-        let is_repeat = is_identical || (!commits && self.fingerprint.is_prefix_of(&first.fingerprint));
+        let has_failed_early = self.fingerprint.0.is_empty() && self.first_text.is_some();
+        let by_values = (!has_failed_early).then_some((&self.fingerprint, &first.fingerprint));
+        let pairs = || by_values.into_iter().chain(self.as_sent.as_ref().zip(first.as_sent.as_ref()));
+        let is_identical = pairs().any(|(own, first)| own == first) && self.rollbacks == first.rollbacks;
+        let has_same_text = has_failed_early && self.as_sent.is_none() && self.first_text == first.first_text;
+        let is_repeat =
+            is_identical || !commits && (has_same_text || pairs().any(|(own, first)| own.is_prefix_of(first)));
         let answers = (is_identical && self.repeats_answers).then(|| encoding::decode(answers).ok()).flatten();
         let end = if is_repeat { End::Repeat(position, first.lag_micros) } else { End::RequestIdTaken(position) };
         Ok(Some(Report { answers: answers.unwrap_or_default(), end }))
@@ -139,6 +162,8 @@ impl RequestId {
             fingerprint: self.fingerprint.clone(),
             read_at: read.map(|read| read.position),
             rollbacks: self.rollbacks,
+            as_sent: self.as_sent.clone(),
+            first_text: self.first_text,
             lag_micros: read.and_then(|read| read.lag_micros),
         };
         let answers = read.map_or_else(|| self.encode_kept(answers), |read| read.encoded_answers.clone());
@@ -153,10 +178,16 @@ impl RequestId {
 impl Fingerprint {
     /// It covers what the client asked for, but not the protocol or formats that it used, which a retry may change.
     fn of(calls: &[&Call]) -> Self {
-        let of_one = |call: &&Call| match meaningful_settings(call) {
-            settings if settings.is_empty() => digest(&(&call.statement.text, &call.input)),
-            settings => digest(&(&call.statement.text, &call.input, settings)),
-        };
+        Self::by(calls, |call| digest_with(call, &call.input))
+    }
+
+    fn as_sent(calls: &[&Call]) -> Option<Self> {
+        let of_one =
+            |call: &&Call| call.sent.map_or_else(|| digest_with(call, &call.input), |it| digest_with(call, &it));
+        calls.iter().any(|call| call.sent.is_some()).then(|| Self::by(calls, of_one))
+    }
+
+    fn by(calls: &[&Call], of_one: impl Fn(&&Call) -> Digest + Copy) -> Self {
         let (first, rest) = calls.split_at(calls.len().min(SEPARATE_DIGESTS_MAX));
         let of_rest = (!rest.is_empty()).then(|| digest(&Vec::from_iter(rest.iter().map(of_one))));
         Self(first.iter().map(of_one).chain(of_rest).collect())
@@ -166,6 +197,17 @@ impl Fingerprint {
     fn is_prefix_of(&self, whole: &Self) -> bool {
         self.0.len() <= whole.0.len() && self.0.iter().zip(&whole.0).take(SEPARATE_DIGESTS_MAX).all(|(a, b)| a == b)
     }
+}
+
+fn digest_with(call: &Call, input: &impl Encodable) -> Digest {
+    match meaningful_settings(call) {
+        settings if settings.is_empty() => digest(&(&call.statement.text, input)),
+        settings => digest(&(&call.statement.text, input, settings)),
+    }
+}
+
+fn short_hash(text: &str) -> u32 {
+    u32::from_be_bytes(*digest(&text).first_chunk().expect("a digest has 16 bytes"))
 }
 
 /// `search_path`, and the settings with a dot in their names. Timeouts and the like may differ between attempts. RESET leaves a

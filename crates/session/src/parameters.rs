@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use tidemark_base::Reservation;
+use tidemark_executor::{Digest, sent_digest};
 use tidemark_value::{Result, SqlError, Timestamp, Type, Value, wire, work};
 
 use crate::errors;
@@ -34,6 +35,11 @@ impl SentParameters {
                 && String::from_utf8_lossy(text).split(',').any(is_local)
         };
         self.data.iter().zip(&self.prepared.oids).enumerate().any(is_local)
+    }
+
+    /// See [`tidemark_executor::Call::sent`].
+    pub fn digest(&self) -> Digest {
+        sent_digest(self.data.iter().enumerate().map(|(at, bytes)| (self.formats.is_binary(at), bytes.as_deref())))
     }
 
     /// Gives nothing if it would take too long.

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use rustc_hash::FxHashMap;
-use tidemark_executor::Statement;
+use tidemark_executor::{Digest, Statement};
 use tidemark_value::{Result, SqlError, Value, sqlstate};
 
 use crate::errors;
@@ -29,6 +29,8 @@ pub struct Portal {
     pub number: u64,
     /// The one at its Bind, under which PostgreSQL would find its tables.
     pub search_path: Option<String>,
+    /// See [`tidemark_executor::Call::sent`].
+    pub sent: Option<Digest>,
 }
 
 pub enum PortalProgress {
@@ -64,7 +66,7 @@ impl Portals {
         name: String,
         prepared: Arc<Prepared>,
         formats: Formats,
-        values: Vec<Value>,
+        (values, sent): (Vec<Value>, Option<Digest>),
         search_path: Option<&str>,
     ) -> Result<()> {
         if !name.is_empty() && self.by_name.contains_key(&name) {
@@ -77,7 +79,7 @@ impl Portals {
             self.bound_queries.push(name.clone());
         }
         let (progress, search_path) = (PortalProgress::Bound(values), search_path.map(str::to_owned));
-        self.by_name.insert(name, Portal { prepared, formats, progress, number: self.bound, search_path });
+        self.by_name.insert(name, Portal { prepared, formats, progress, number: self.bound, search_path, sent });
         self.bound += 1;
         Ok(())
     }
@@ -85,7 +87,7 @@ impl Portals {
     /// For an Execute. It leaves the portal [`PortalProgress::Done`], and returns what it was.
     pub fn start(&mut self, name: &str) -> Result<Portal> {
         self.bound_queries.pop_if(|bound| bound == name);
-        let Portal { prepared, formats, progress, number, search_path } = self.get_mut(name)?;
+        let Portal { prepared, formats, progress, number, search_path, sent } = self.get_mut(name)?;
         let progress = std::mem::replace(progress, PortalProgress::Done);
         Ok(Portal {
             prepared: prepared.clone(),
@@ -93,6 +95,7 @@ impl Portals {
             progress,
             number: *number,
             search_path: search_path.take(),
+            sent: *sent,
         })
     }
 

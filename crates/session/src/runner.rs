@@ -6,11 +6,11 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidemark_base::{Access, Moment, Position, Stop, Workload};
+use tidemark_base::{Access, Moment, Position, Stop, Workload, encoding};
 use tidemark_core::{
-    Budget, Freshness, LockerId, Outcome, Queueing, ReadRequest, Refusal, Request, RowClaim, Sender, View,
+    Budget, Finished, Freshness, LockerId, Outcome, Queueing, ReadRequest, Refusal, Request, RowClaim, Sender, View,
 };
-use tidemark_executor::{Identity, Program, grantee_of, rights_of};
+use tidemark_executor::{End, Identity, Program, Report, RequestId, grantee_of, rights_of};
 use tidemark_sql::{Description, Error, LastValues, Validation};
 use tidemark_value::{Result, SqlError};
 
@@ -18,7 +18,7 @@ use crate::describe::{Describe, Parts, Split, at_the_present};
 use crate::job::{Attempt, Job, Progress, TimeLimit};
 use crate::locks::Locks;
 use crate::retries::Retries;
-use crate::transaction::{self, Cause, Conclusion, Ending, State, Transaction, is_missing_name};
+use crate::transaction::{self, Cause, Conclusion, Ending, Receipt, State, Transaction, is_missing_name};
 use crate::validation::Validations;
 use crate::{Cancelled, Host, Interruption, Location, Metric, Shared, Submission, errors, request_for};
 
@@ -289,11 +289,28 @@ impl<H: Host> Runner<H> {
 
     /// A position at or after all that the site has acknowledged.
     pub async fn ask_for_present(&mut self, timeout: Option<Duration>) -> Result<Position> {
+        Ok(self.ask(&Program::empty(), timeout).await?.position)
+    }
+
+    /// The receipt of the transaction that has used this id, if it was the same one.
+    pub async fn look_up(&mut self, request_id: RequestId, timeout: Option<Duration>) -> Result<Option<Receipt>> {
+        let program = Program { identity: self.identity.clone(), request_id: Some(request_id), ..Program::empty() };
+        let finished = self.ask(&program, timeout).await?;
+        Ok(match encoding::decode(&finished.answer) {
+            Ok(Report { end: End::Repeat(position, _), .. }) => {
+                Some(Receipt { position, ..Receipt::of_leader(finished) })
+            }
+            _ => None,
+        })
+    }
+
+    /// For a `program` that has no effect.
+    async fn ask(&mut self, program: &Program, timeout: Option<Duration>) -> Result<Finished> {
         let limit = TimeLimit { began: self.host.now(), timeout };
-        let submission = self.submit(request_for(&Program::empty()), limit).await;
+        let submission = self.submit(request_for(program), limit).await;
         match submission.outcome {
             _ if submission.was_cancelled => Err(errors::cancelled()),
-            Outcome::Finished(finished) => Ok(finished.position),
+            Outcome::Finished(finished) => Ok(finished),
             Outcome::Refused(refusal) => Err(self.explain_refusal(&refusal)),
             Outcome::Unknown => Err(self.explain_refusal(&Refusal::Unreachable(self.location.site))),
         }

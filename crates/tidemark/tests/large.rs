@@ -172,3 +172,22 @@ fn the_promised_rows_fit_with_their_index_entries() {
     assert_eq!(cluster.try_sql("A", &format!("SET statement_timeout = '100s'; {insert}")), Ok("".into()));
     cluster.await_rows("B", "SELECT count(*) FROM notes", "100000");
 }
+
+/// With no `statement_timeout`, and in a block whose client waits for each answer, as most drivers' does. A crowded machine may
+/// run out a default limit, which is a refusal that passes. Any other error fails the test at once.
+#[test]
+fn the_promised_rows_fit_in_an_open_block_under_the_default_limits() {
+    let indexes = ["a", "b", "c", "d"].map(|column| format!("CREATE INDEX ON notes ({column});")).concat();
+    let table = "CREATE TABLE notes (owner text, id int, a int, b int, c int, d int, PRIMARY KEY (owner, id));";
+    let cluster = Cluster::start("[sites]\nA = 1\n", &format!("{table}{indexes}"));
+    let mut wire = Wire::connect(&cluster.dsn("A"));
+    let insert = "INSERT INTO notes SELECT 'A', i, i, i, i, i FROM generate_series(1, 100000) i";
+    let attempt = || {
+        wire.query("BEGIN").replies();
+        [insert, "SELECT count(*) AS n FROM notes", "COMMIT"].map(|text| wire.query(text).replies()).join("; ")
+    };
+    let replies = eventually(attempt, |replies| !["!57014", "!55T01", "!53T01"].iter().any(|it| replies.contains(it)));
+    assert!(replies.contains("INSERT 0 100000; open") && replies.contains("[100000]"), "{replies}");
+    assert!(replies.ends_with("COMMIT; idle"), "{replies}");
+    cluster.await_rows("A", "SELECT count(*) FROM notes WHERE d > 0", "100000");
+}

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use pgwire::messages::extendedquery::{Bind, Close, Describe, Execute, Parse};
 use tidemark_base::Workload;
 use tidemark_core::{Budget, Freshness, ReadRequest};
-use tidemark_executor::{Call, Input, Statement};
+use tidemark_executor::{Call, Digest, Input, RequestId, Statement};
 use tidemark_sql::{Command, Description};
 use tidemark_value::{Result, SqlError, Type, Value, sqlstate};
 
@@ -92,13 +92,19 @@ impl<H: Host> Session<H> {
         if let Some(zone) = self.settings.login_time_zone().filter(|_| sent.has_local_time()) {
             return Err(tidemark_sql::setting::needs_utc(zone));
         }
+        let inferred = if let Kind::Query(it, _) = &prepared.kind { it.declared.is_some().then_some(it) } else { None };
+        let digest = inferred.filter(|_| self.has_request_id()).map(|_| sent.digest());
         let values = match sent.read_briefly().transpose() {
             Some(values) => values,
             None => Box::pin(self.read_in_background(sent)).await,
         };
         let values = match values {
             Ok(values) => values,
-            Err(error) => return Err(Box::pin(self.explain_bad_parameter(&prepared, error)).await),
+            Err(error) => {
+                let error = Box::pin(self.explain_bad_parameter(&prepared, error)).await;
+                let Some((statement, digest)) = inferred.zip(digest) else { return Err(error) };
+                return Err(Box::pin(self.unless_committed(statement.clone(), Some(digest), error)).await);
+            }
         };
         self.block.reserve(values.iter().map(Value::footprint).sum())?;
         let formats = match prepared.columns() {
@@ -113,7 +119,7 @@ impl<H: Host> Session<H> {
         {
             self.exchange.unsent = Unsent::Bound;
         }
-        self.portals.bind(name, prepared, formats, values, self.settings.search_path())?;
+        self.portals.bind(name, prepared, formats, (values, digest), self.settings.search_path())?;
         reply::bare(&mut self.replies.output, reply::BIND_COMPLETE);
         Ok(())
     }
@@ -194,7 +200,7 @@ impl<H: Host> Session<H> {
         if has_failed && let Ok(portal) = self.portals.get_mut(&name) {
             self.block.check_accepts(portal.prepared.command())?;
         }
-        let Portal { prepared, formats, progress, search_path, .. } =
+        let Portal { prepared, formats, progress, search_path, sent, .. } =
             self.portals.start(&name).map_err(|error| missing_portal(error, has_failed))?;
         self.block.check_accepts(prepared.command())?;
         let fetch =
@@ -224,6 +230,7 @@ impl<H: Host> Session<H> {
                 let mut call = Call {
                     rows_max,
                     is_lookup: description.is_lookup,
+                    sent,
                     ..Call::new(statement.clone(), Input::Parameters(values))
                 };
                 let style = match unsent {
@@ -285,13 +292,41 @@ impl<H: Host> Session<H> {
     /// The same for a statement that goes no further if this fails. Under a savepoint its client can act on what the error says
     /// of the schema, so the failure becomes a call, which COMMIT checks.
     pub(super) async fn describe_for_client(&mut self, statement: Arc<Statement>) -> Result<Arc<Description>> {
-        let described = self.describe(statement.clone()).await;
-        let is_about_schema =
-            |error: &SqlError| ["42", "3F"].iter().any(|class| error.code.as_str().starts_with(class));
-        if described.as_ref().is_err_and(is_about_schema) && self.block.savepoints.innermost().is_some() {
+        let error = match self.describe(statement.clone()).await {
+            Ok(description) => return Ok(description),
+            Err(error) => Box::pin(self.unless_committed(statement.clone(), None, error)).await,
+        };
+        let is_about_schema = ["42", "3F"].iter().any(|class| error.code.as_str().starts_with(class));
+        if is_about_schema && self.block.savepoints.innermost().is_some() {
             self.add_call(Call { is_lookup: true, ..Call::new(statement, Input::Compilation) }, Style::Silent)?;
         }
-        described
+        Err(error)
+    }
+
+    /// A repeat may fail before it is a call, because the schema has changed since its first attempt. Such an `error` would tell
+    /// its client that nothing was written, so the leader is asked about the request id first.
+    pub(super) async fn unless_committed(
+        &mut self,
+        statement: Arc<Statement>,
+        sent: Option<Digest>,
+        error: SqlError,
+    ) -> SqlError {
+        let rerun = self.id_for_rerun.as_ref().filter(|(_, it)| it.text == statement.text).map(|(id, _)| id);
+        let request_id = self.settings.request_id.as_ref().or(self.block.request_id.as_ref()).or(rerun).cloned();
+        let may_be_new = ["22", "3F", "42"].iter().any(|class| error.code.as_str().starts_with(class));
+        let Some(request_id) = request_id.filter(|_| may_be_new && self.runner.may_write()) else { return error };
+        let call = Call { sent, settings: self.settings.changed.clone(), ..Call::new(statement, Input::Compilation) };
+        let request_id = RequestId::for_early_failure(request_id, call);
+        match self.runner.look_up(request_id, self.settings.statement_timeout).await {
+            Ok(Some(receipt)) => {
+                let error = errors::already_committed(receipt.position);
+                self.history.note_seen(receipt.position);
+                self.history.note_commit(receipt);
+                error
+            }
+            Ok(None) => error,
+            Err(refusal) => refusal,
+        }
     }
 
     pub(super) fn describe_job(&mut self, statement: Arc<Statement>) -> (describe::Describe, TimeLimit) {

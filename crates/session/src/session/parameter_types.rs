@@ -58,7 +58,11 @@ impl<H: Host> Session<H> {
         if after.is_some() {
             (job.request.freshness.after, job.runs_at) = (after, None);
         }
-        Ok(self.runner.describe(job, self.block.transaction.as_deref(), limit).await?.0)
+        let asked = job.statement.clone();
+        match self.runner.describe(job, self.block.transaction.as_deref(), limit).await {
+            Ok((description, _)) => Ok(description),
+            Err(error) => Err(self.unless_committed(asked, None, error).await),
+        }
     }
 }
 

@@ -14,6 +14,8 @@ use crate::job::{Attempt, Progress};
 
 /// How many calls keep a note of the rows that they read.
 const CALLS_WITH_READS_MAX: usize = 64;
+/// How many statements of one block may leave more writes than it can keep. Each costs the next one a replay.
+const DROPS_MAX: u8 = 16;
 
 pub struct Interactive {
     snapshot: Snapshot,
@@ -23,6 +25,8 @@ pub struct Interactive {
     pub has_just_replayed: bool,
     /// Some run was too long for the session's own thread, so a replay would be too.
     pub is_long: bool,
+    /// How often it has dropped its writes for their size.
+    drops: u8,
     /// It has written or used FOR UPDATE.
     pub has_written: bool,
     /// The rows that it has queued for, with FOR UPDATE.
@@ -53,6 +57,7 @@ impl Interactive {
             must_replay: true,
             has_just_replayed: false,
             is_long: false,
+            drops: 0,
             has_written: false,
             queued_rows: Vec::new(),
             answered_rows: 0,
@@ -72,10 +77,23 @@ impl Interactive {
         self.must_replay = true;
     }
 
+    /// The same to free their memory while the client thinks, unless it has done that too often.
+    pub fn drop_writes(&mut self) -> bool {
+        let may_drop = self.drops < DROPS_MAX;
+        if may_drop {
+            self.drops += 1;
+            self.require_replay();
+        }
+        may_drop
+    }
+
     /// Goes on with the snapshot of `other`, on which the same calls have run.
     pub fn take_snapshot_of(&mut self, other: Self) {
         (self.snapshot, self.has_written) = (other.snapshot, self.has_written || other.has_written);
         self.has_just_replayed = other.has_just_replayed;
+        if self.must_replay {
+            self.snapshot.forget_writes();
+        }
     }
 
     /// See [`Snapshot::may_miss_commit`].

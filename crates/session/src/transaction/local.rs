@@ -149,15 +149,25 @@ impl Transaction {
             return Progress::Done(LocalResult::NeedsLeader);
         }
         // Nothing has taken effect, so unlike a commit this can still be refused for the memory that it takes.
-        let written_bytes = self.interactive.as_ref().map_or(0, |interactive| interactive.footprint());
         let answer_bytes = report.answers.iter().map(Answer::footprint).sum();
         let is_fruitless_write = rights.may_write() && self.is_fruitless_write(&report, attempt);
-        Progress::Done(
-            match self.memory.resize(written_bytes).and_then(|()| self.memory.check_available(answer_bytes)) {
-                Ok(()) => LocalResult::Ran { report, receipt, rights, is_fruitless_write },
-                Err(error) => LocalResult::Failed(Cause::Error(error)),
-            },
-        )
+        Progress::Done(match self.hold_writes(attempt).and_then(|()| self.memory.check_available(answer_bytes)) {
+            Ok(()) => LocalResult::Ran { report, receipt, rights, is_fruitless_write },
+            Err(error) => LocalResult::Failed(Cause::Error(error)),
+        })
+    }
+
+    /// Reserves the memory that the snapshot's writes take until the next statement. The largest transactions that can commit
+    /// take more than a role may hold, so those writes are dropped instead, and the next statement makes them again.
+    fn hold_writes(&mut self, attempt: &Attempt) -> Result<(), SqlError> {
+        let Some(interactive) = &mut self.interactive else { return self.memory.resize(0) };
+        let (bytes, bytes_max) = (interactive.footprint(), attempt.shared.limits.memory_bytes_max);
+        match self.memory.resize(bytes) {
+            Err(_) if bytes > bytes_max / 2 && interactive.drop_writes() => self.memory.resize(0),
+            Err(_) if bytes > bytes_max => Err(errors::too_large("the writes of this open block", bytes_max)
+                .with_hint("Send them in fewer statements, or together with their COMMIT.")),
+            held => held,
+        }
     }
 
     /// Whether a statement that can write has failed, or has changed nothing. Its client may act on that without a COMMIT

@@ -234,3 +234,32 @@ fn an_id_goes_with_a_copy_that_its_client_gives_up() {
     assert_eq!(wire.message(b'f', &[b"no file\0"]).replies(), "!57014; idle");
     assert_eq!(wire.value("SHOW tidemark.request_id"), "");
 }
+
+#[test]
+fn a_repeat_is_recognised_after_a_migration() {
+    let (_cluster, mut wire, _) = start();
+    for (number, (change, answer)) in [
+        ("ALTER code TYPE int USING code::int", "parsed; bound; [1]; INSERT 0 1; idle"),
+        ("ALTER code TYPE uuid USING NULL", "parsed; !55T05; idle"),
+        ("RENAME code TO label", "!55T05; idle"),
+        ("RENAME TO other", "!55T05; idle"),
+    ]
+    .into_iter()
+    .enumerate()
+    {
+        let send = |wire: &mut Wire, columns: &str, code: &str| {
+            wire.check(&format!("SET tidemark.request_id = '{number}'"), "SET; idle");
+            let insert = format!("INSERT INTO t{number} ({columns}) VALUES ($1, $2) RETURNING id");
+            wire.statement(&insert, &["1", code]).message(b'S', &[]).replies()
+        };
+        wire.check(&format!("CREATE TABLE t{number} (id int, code text)"), "CREATE TABLE; idle");
+        assert_eq!(send(&mut wire, "id, code", "007"), "parsed; bound; [1]; INSERT 0 1; idle");
+        let position = wire.value(POSITION);
+        wire.check(&format!("ALTER TABLE t{number} {change}"), "ALTER TABLE; idle");
+        assert_eq!(send(&mut wire, "id, code", "007"), answer, "{change}");
+        assert_eq!(wire.value(POSITION), position, "{change}");
+        // Another request under that id is not told that it has committed.
+        assert!(send(&mut wire, "id, missing", "007").starts_with("!42"), "{change}");
+        assert!(number > 1 || !send(&mut wire, "id, code", "x").contains("55T05"), "{change}");
+    }
+}
