@@ -13,6 +13,8 @@ use support::{Cluster, eventually};
 const PLACE_MAX: Duration = Duration::from_secs(1);
 /// How long the retry of a block has to reach its COMMIT.
 const RETRY_LEASE_MAX: Duration = Duration::from_millis(100);
+/// How long a block waits for a group's rows to be fresh.
+const REFRESH_TIME_MAX: Duration = Duration::from_millis(600);
 const SCHEMA: &str = "CREATE TABLE pools (owner text, id integer, free integer, PRIMARY KEY (owner, id));";
 const TWO_IN_A_GROUP: &str = r#"
 [sites]
@@ -48,6 +50,19 @@ fn lock(id: u32) -> String {
 
 fn set(id: u32, free: u32) -> String {
     format!("UPDATE pools SET free = {free} WHERE owner = 'A' AND id = {id}")
+}
+
+/// Tries three times at most, until the replies end in `success`, and returns whether each try won. Only a refusal, a try that is
+/// too slow for its lease, or a client too slow to get one, excuses the loss of the third.
+fn try_thrice(success: &str, mut replies_to_try: impl FnMut() -> String) -> Vec<bool> {
+    let (began, mut tries, mut is_excused) = (Instant::now(), Vec::new(), false);
+    while tries.len() < 3 && tries.last() != Some(&true) {
+        let (try_began, replies) = (Instant::now(), replies_to_try());
+        is_excused |= replies.contains("!5") || try_began.elapsed() >= RETRY_LEASE_MAX || began.elapsed() >= PLACE_MAX;
+        tries.push(replies.ends_with(success));
+    }
+    assert!(tries.contains(&true) || is_excused, "three tries have lost, each within the time of a lease");
+    tries
 }
 
 /// All 200 turns of a round must commit. A turn that outlasts a place excuses a few, and the round is repeated.
@@ -96,15 +111,16 @@ fn the_retry_of_a_block_wins_however_hot_its_rows_are() {
     let mut wire = Wire::connect(&cluster.dsn("B"));
     // Each block has a first statement of its own, or the node would soon spare them their first tries.
     let mut blocks = 0..;
-    let mut commits = |block: u32| {
-        wire.query(&format!("BEGIN; SELECT free, {block} FROM pools WHERE owner = 'B' AND id = 1")).replies();
-        wire.query("SELECT free FROM pools WHERE owner = 'BOTH' AND id = 1").replies();
+    let mut run = |block: u32| {
+        let mut replies =
+            wire.query(&format!("BEGIN; SELECT free, {block} FROM pools WHERE owner = 'B' AND id = 1")).replies();
+        replies += &wire.query("SELECT free FROM pools WHERE owner = 'BOTH' AND id = 1").replies();
         // Without a lease, a block that is this slow nearly always loses.
         std::thread::sleep(RETRY_LEASE_MAX / 4);
-        wire.query("UPDATE pools SET free = 0 WHERE owner = 'B' AND id = 1").replies();
-        wire.query("COMMIT").replies() == "COMMIT; idle"
+        replies += &wire.query("UPDATE pools SET free = 0 WHERE owner = 'B' AND id = 1").replies();
+        replies + &wire.query("COMMIT").replies()
     };
-    let mut retry_if_lost = |block| if commits(block) { None } else { Some(commits(block)) };
+    let mut retry_if_lost = |block| try_thrice("COMMIT; idle", || run(block)).get(1).copied();
     let mut round = || blocks.by_ref().take(8).filter_map(&mut retry_if_lost).collect::<Vec<_>>();
     std::thread::scope(|scope| {
         for (site, owner) in [("A", "BOTH"), ("B", "BOTH"), ("B", "B"), ("B", "B")] {
@@ -152,10 +168,10 @@ fn the_retry_of_a_compare_and_set_wins_at_the_lower_site() {
     cluster.await_rows("B", "INSERT INTO pools VALUES ('BOTH', 1, 0) ON CONFLICT DO NOTHING", "");
     let is_over = AtomicBool::new(false);
     let mut wire = Wire::connect(&cluster.dsn("B"));
-    let mut wins = || {
+    let mut compare_and_set = || {
         let version = wire.value("SELECT _version FROM pools WHERE owner = 'BOTH' AND id = 1");
         let set = format!("UPDATE pools SET free = 0 WHERE owner = 'BOTH' AND id = 1 AND _version = {version}");
-        wire.query(&set).replies() == "UPDATE 1; idle"
+        wire.query(&set).replies()
     };
     std::thread::scope(|scope| {
         scope.spawn(|| {
@@ -164,7 +180,7 @@ fn the_retry_of_a_compare_and_set_wins_at_the_lower_site() {
                 wire.query("UPDATE pools SET free = free + 1 WHERE owner = 'BOTH' AND id = 1").replies();
             }
         });
-        let round = || (0..20).map(|_| wins()).collect::<Vec<_>>();
+        let round = || (0..20).flat_map(|_| try_thrice("UPDATE 1; idle", &mut compare_and_set)).collect::<Vec<_>>();
         let has_won_retries =
             |tries: &Vec<bool>| tries.contains(&false) && !tries.windows(2).any(|two| two == [false; 2]);
         let outcome = std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| eventually(round, has_won_retries)));
@@ -178,19 +194,30 @@ fn a_block_sees_the_change_to_a_groups_row_that_was_acknowledged_before_it_began
     let cluster = Cluster::start(FAR_APART, SCHEMA);
     cluster.await_rows("A", "INSERT INTO pools VALUES ('BOTH', 1, 0) ON CONFLICT DO NOTHING", "");
     let add_one = "UPDATE pools SET free = free + 1 WHERE owner = 'BOTH' AND id = 1 RETURNING free";
-    let sees_and_commits = |(writer, reader)| {
+    // Each block has a first statement of its own, so that the node learns nothing from the earlier ones.
+    let mut comment = String::new();
+    let mut sees_and_commits = |(writer, reader)| {
+        comment.push('x');
         // A connection that has been used starts from its own last position, or counts as a retry and gets a lease.
         let [mut writer, mut block] = [writer, reader].map(|site| Wire::connect(&cluster.dsn(site)));
         // The last block's commit reaches the other site meanwhile.
         std::thread::sleep(Duration::from_millis(200));
         let written = writer.value(add_one);
-        let seen = block.value("BEGIN; SELECT free FROM pools WHERE owner = 'BOTH' AND id = 1");
+        let began = Instant::now();
+        let seen =
+            block.value(&format!("BEGIN; SELECT free /* {comment} */ FROM pools WHERE owner = 'BOTH' AND id = 1"));
+        if seen != written {
+            let took = began.elapsed();
+            let lag = Duration::from_millis(block.value("COMMIT; SHOW tidemark.lag_ms").parse().unwrap());
+            assert!(took.max(lag) >= REFRESH_TIME_MAX, "it missed the change after {took:?}, only {lag:?} behind");
+            return false;
+        }
         block.query(add_one).replies();
-        (seen == written, block.query("COMMIT").replies() == "COMMIT; idle")
+        block.query("COMMIT").replies() == "COMMIT; idle"
     };
     // A block waits only so long, which a busy machine may exceed.
-    let round = || [("A", "B"), ("A", "B"), ("B", "A"), ("B", "A")].map(sees_and_commits);
-    eventually(round, |outcomes| *outcomes == [(true, true); 4]);
+    let round = || [("A", "B"), ("A", "B"), ("B", "A"), ("B", "A")].map(&mut sees_and_commits);
+    eventually(round, |outcomes| *outcomes == [true; 4]);
 }
 
 #[test]
