@@ -54,11 +54,11 @@ impl SqlExecutor {
             && let Input::Reservation(demands) = &call.input
         {
             let reserved = Error::apart(demands.iter().map(|demand| demand.reserve(access)).collect())?;
-            return Ok(Report { answers: Vec::new(), end: reserved.map_or_else(End::Failed, End::Reserved) });
+            return Ok(Report::new(Vec::new(), reserved.map_or_else(End::Failed, End::Reserved)));
         }
         if let [Call { input: Input::Claim(claim), .. }] = &program.calls[..] {
             let end = Error::apart(claim.make(access))?.map_or_else(End::Failed, End::Claimed);
-            return Ok(Report { answers: Vec::new(), end });
+            return Ok(Report::new(Vec::new(), end));
         }
         let run = self.runs(rights, ANSWER_BYTES_MAX);
         let Some(request_id) = &program.request_id else { return replay(run, program, access) };
@@ -108,10 +108,10 @@ fn replay(run: Run, program: &Program, access: &mut dyn Access) -> Result<Report
     for (call, won) in program.calls.iter().enumerate().filter_map(|(index, call)| Some((index, call.won.as_ref()?))) {
         let RowVersion { key, version } = &**won;
         if access.is_past_version(key, *version)? {
-            return Ok(Report {
-                answers: Vec::new(),
-                end: End::Changed { call, reads: vec![Read { key: key.clone(), written: None }] },
-            });
+            return Ok(Report::new(
+                Vec::new(),
+                End::Changed { call, reads: vec![Read { key: key.clone(), written: None }] },
+            ));
         }
     }
     let mut report = run.program(program, 0, access)?;

@@ -14,8 +14,8 @@ use tidemark_base::encoding::{self, Encodable};
 use tidemark_base::{Position, adapter};
 use tidemark_sql::advisory::{Claim, ClaimResult, Lock, LockCall};
 use tidemark_sql::{
-    Column, CopyOptions, CountersSeen, Demand, LastValues, Notice, Reserved, RowVersion, Shortfall, Supply, Tag,
-    Validation, ValidationStep,
+    Column, CopyOptions, CountersSeen, Demand, LastValues, Notice, Reserved, RowVersion, SetCounters, Shortfall,
+    Supply, Tag, Validation, ValidationStep,
 };
 use tidemark_value::{ChangedSettings, SqlError, Timestamp, Type, Value};
 
@@ -144,6 +144,9 @@ pub enum Input {
     /// The statement is only compiled. That failed at Parse, under a savepoint, and the error must hold like any other.
     #[n(6)]
     Compilation,
+    /// Moves sequences forward again after a rollback, instead of a statement. Only the node itself makes such a call.
+    #[n(7)]
+    Advance(#[n(0)] SetCounters),
 }
 
 #[derive(Clone, Debug, Encode, Decode)]
@@ -166,6 +169,9 @@ pub struct Report {
     pub answers: Vec<Answer>,
     #[n(1)]
     pub end: End,
+    /// What the call that failed had drawn from sequences.
+    #[n(2)]
+    pub last_values: Option<Box<LastValues>>,
 }
 
 #[derive(Debug, Encode, Decode)]
@@ -372,14 +378,19 @@ impl Call {
                 | Input::Reservation(_)
                 | Input::CleanUp
                 | Input::Claim(_)
+                | Input::Advance(_)
                 | Input::Compilation => 0,
             }
     }
 }
 
 impl Report {
+    pub fn new(answers: Vec<Answer>, end: End) -> Self {
+        Self { answers, end, last_values: None }
+    }
+
     pub fn failed(error: SqlError) -> Self {
-        Self { answers: Vec::new(), end: End::Failed(error) }
+        Self::new(Vec::new(), End::Failed(error))
     }
 }
 

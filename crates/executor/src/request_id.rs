@@ -152,7 +152,7 @@ impl RequestId {
             is_identical || !commits && (has_same_text || pairs().any(|(own, first)| own.is_prefix_of(first)));
         let answers = (is_identical && self.repeats_answers).then(|| encoding::decode(answers).ok()).flatten();
         let end = if is_repeat { End::Repeat(position, first.lag_micros) } else { End::RequestIdTaken(position) };
-        Ok(Some(Report { answers: answers.unwrap_or_default(), end }))
+        Ok(Some(Report::new(answers.unwrap_or_default(), end)))
     }
 
     /// Uses the id up, provided that the run commits.

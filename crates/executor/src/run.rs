@@ -62,15 +62,16 @@ impl Run<'_> {
             shortfalls.extend(draws.take_shortfall().map(|shortfall| (index, shortfall)));
             // Its client has been told which locks it took and released, and now it asks for another.
             if call.seen.is_some() && matches!(&shortfalls[..], [(at, it)] if *at == index && !it.lacks_values()) {
-                return Ok(Report { answers, end: End::Changed { call: index, reads: guard.into_notes().reads } });
+                return Ok(Report::new(answers, End::Changed { call: index, reads: guard.into_notes().reads }));
             }
+            let drawn_in_vain = result.is_err().then(|| draws.fail_statement()).flatten();
             let result = match result {
                 // From here on the run only counts the values that it needs.
                 Ok(_) if !shortfalls.is_empty() => continue,
                 Err(Error::Sql(_) | Error::Stop(Stop::ReadOnly)) if !shortfalls.is_empty() => break,
                 Err(Error::Stop(Stop::ReadOnly)) if let Some(objection) = guard.objection() => Err(objection),
                 Err(Error::Stop(stop)) if call.seen.is_some() && is_about_ownership(&stop, &guard) => {
-                    return Ok(Report { answers, end: End::Changed { call: index, reads: guard.into_notes().reads } });
+                    return Ok(Report::new(answers, End::Changed { call: index, reads: guard.into_notes().reads }));
                 }
                 result => Error::apart(result)?,
             };
@@ -93,14 +94,15 @@ impl Run<'_> {
                     continue;
                 }
             };
-            return Ok(Report { answers, end });
+            let is_repeatable = matches!(&end, End::Failed(error) if !errors::is_accidental(error));
+            return Ok(Report { answers, end, last_values: drawn_in_vain.filter(|_| is_repeatable).map(Box::new) });
         }
         if !shortfalls.is_empty() {
             access.undo_from(from);
-            return Ok(Report { answers: Vec::new(), end: End::NeedsValues(shortfalls) });
+            return Ok(Report::new(Vec::new(), End::NeedsValues(shortfalls)));
         }
         roll_back_after(&program.calls, access);
-        Ok(Report { answers, end: End::Done })
+        Ok(Report::new(answers, End::Done))
     }
 
     fn call(
@@ -182,6 +184,11 @@ impl Run<'_> {
             }
             Input::Validation(validation) => validation.0.take(validation.1, access).map(|()| empty_answer()),
             Input::Compilation => self.engine.describe(text, types, access).map(|_| empty_answer()),
+            Input::Advance(counters) => {
+                let mut counters = counters.clone();
+                caller.draws.inspect(|draws| counters.update(draws.set_counters()));
+                counters.advance(access).map(|()| empty_answer())
+            }
             Input::CleanUp => tidemark_sql::clean_up(access).map(|()| empty_answer()),
         }
     }

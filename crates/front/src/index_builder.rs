@@ -120,7 +120,7 @@ async fn step(
     };
     let holders = view.plan().placement.audience(view.site());
     let absent_holder = finished.absent.into_iter().find(|site| holders.contains(site));
-    let Ok(Report { answers, end }) = encoding::decode(&finished.answer) else { return Ok(None) };
+    let Ok(Report { answers, end, .. }) = encoding::decode(&finished.answer) else { return Ok(None) };
     match (end, answers.first().and_then(|answer| answer.rows.first()).map(|row| &row[..])) {
         (End::Failed(error), _) => Err(error),
         (_, Some([Value::Int(ALL_ROWS), _])) if let Some(site) = absent_holder => {

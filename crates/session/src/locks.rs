@@ -32,11 +32,15 @@ pub struct Locks<Repetition> {
     /// Whether its row may say more than `holds`.
     is_row_stale: bool,
     renewal: Option<Repetition>,
+    /// Whether there has been a rollback to a savepoint since [`Self::release_undone`].
+    pub may_have_undone: bool,
 }
 
 struct Hold {
     lock: Lock,
     is_for_transaction: bool,
+    /// If it was taken for the transaction, the index of the call that did.
+    call: Option<usize>,
     /// The calls of the run under way that have taken it and released it, by index.
     taken_by: Option<usize>,
     released_by: Option<usize>,
@@ -51,7 +55,7 @@ pub struct LockResult {
 
 impl<Repetition> Default for Locks<Repetition> {
     fn default() -> Self {
-        Self { holds: Vec::new(), holder: None, claims: 0, is_row_stale: false, renewal: None }
+        Self { holds: Vec::new(), holder: None, claims: 0, is_row_stale: false, renewal: None, may_have_undone: false }
     }
 }
 
@@ -72,7 +76,17 @@ impl<Repetition> Locks<Repetition> {
     }
 
     pub fn end_transaction(&mut self) {
+        self.may_have_undone = false;
         self.release_if(|hold| hold.is_for_transaction);
+    }
+
+    /// Releases the transaction's locks whose calls are not `in_force`, or are no longer among its calls.
+    pub fn release_undone(&mut self, in_force: impl FnOnce() -> Vec<bool>) {
+        self.may_have_undone = false;
+        if self.holds.iter().any(|hold| hold.call.is_some()) {
+            let in_force = in_force();
+            self.release_if(|hold| hold.call.is_some_and(|index| in_force.get(index) != Some(&true)));
+        }
     }
 
     pub fn release_for_session(&mut self) {
@@ -129,7 +143,13 @@ impl<H: Host> Runner<H> {
             LockCall::Take { lock, is_for_transaction, waits } => {
                 let taken_at = self.take_lock(lock, waits, lock_timeout, *limit).await;
                 if let Ok(Some(_)) = taken_at {
-                    self.locks.holds.push(Hold { lock, is_for_transaction, taken_by: Some(index), released_by: None });
+                    self.locks.holds.push(Hold {
+                        lock,
+                        is_for_transaction,
+                        call: is_for_transaction.then_some(index),
+                        taken_by: Some(index),
+                        released_by: None,
+                    });
                 }
                 self.locks.is_row_stale = taken_at.is_err();
                 self.settle_locks().await;

@@ -13,6 +13,8 @@ use crate::scoped_settings::SavedSettings;
 pub struct Savepoints {
     all: Vec<(Savepoint, Innermost)>,
     innermost: Innermost,
+    /// Whether a ROLLBACK TO may have taken a sequence back, which then moves forward again only after COMMIT.
+    pub may_have_undone_setval: bool,
 }
 
 /// Which savepoint is on top of the stack, if any is.

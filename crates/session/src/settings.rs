@@ -130,11 +130,14 @@ impl Settings {
                     .ok_or_else(|| SqlError::unsupported(format_args!("setting IntervalStyle to \"{value}\""), hint))?;
                 self.has_iso_intervals = style == 1;
             }
+            "client_min_messages" if NoticeLevel::wanted(value).0.is_none() && !is_debug_level(value) => {
+                return Err(invalid(name, value));
+            }
             "client_min_messages" => {
                 self.set_other(name, value).map(|()| self.notice_level = NoticeLevel::wanted(value))?
             }
             // Any positive number asks for the shortest text that reads back exactly.
-            "extra_float_digits" if value.trim().parse::<i32>().is_ok_and(|digits| digits < 1) => {
+            "extra_float_digits" if value.trim().parse::<f64>().is_ok_and(|digits| digits < 1.0) => {
                 return Err(SqlError::unsupported("extra_float_digits below 1", "Use round()."));
             }
             "timezone" => {
@@ -256,7 +259,10 @@ pub fn show_bool(value: bool) -> String {
     if value { "on" } else { "off" }.into()
 }
 
-/// Each unit in milliseconds, largest first.
+fn is_debug_level(value: &str) -> bool {
+    matches!(value.to_ascii_lowercase().strip_prefix("debug"), Some("" | "1" | "2" | "3" | "4" | "5"))
+}
+
 fn parse_position(name: &str, value: &str) -> Result<Position> {
     value.parse().map_err(|_| invalid(name, value).with_hint("Use a value from SHOW tidemark.position."))
 }

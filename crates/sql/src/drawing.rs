@@ -9,7 +9,8 @@
 //!
 //! The exception is a transaction that has made the sequence or set its counter. Nobody else can see that counter yet, so
 //! the transaction draws from it directly. Others meanwhile draw from the counter that they see, so it must not commit if they
-//! have reached the value that it set.
+//! have reached the value that it set. In PostgreSQL no rollback takes a sequence back. So the session keeps the [`SetCounters`], and
+//! after a rollback it [advances](SetCounters::advance) the counters to there again.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -83,7 +84,13 @@ pub struct LastValues {
     by_serial: BTreeMap<u32, i64>,
     #[n(1)]
     latest: Option<u32>,
+    #[cbor(n(2), default)]
+    pub set: SetCounters,
 }
+
+/// Where a transaction has left the counters that it has set or drawn from directly, by [`Demand::key`].
+#[derive(Clone, Debug, Default, PartialEq, Eq, Encode, Decode)]
+pub struct SetCounters(#[n(0)] BTreeMap<u32, Counter>);
 
 /// What one statement has lacked.
 #[derive(Debug, Default, Encode, Decode)]
@@ -185,12 +192,38 @@ impl Shortfall {
 
 impl LastValues {
     pub fn is_empty(&self) -> bool {
-        self.by_serial.is_empty()
+        self.by_serial.is_empty() && self.set.is_empty()
     }
 
     pub fn update(&mut self, later: &Self) {
         self.by_serial.extend(&later.by_serial);
         self.latest = later.latest.or(self.latest);
+        self.set.update(&later.set);
+    }
+}
+
+impl SetCounters {
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    pub fn update(&mut self, later: &Self) {
+        self.0.extend(&later.0);
+    }
+
+    /// Does as `setval` for each sequence that still exists, unless that would move it back: others may have drawn meanwhile.
+    pub fn advance(&self, access: &mut dyn Access) -> Result {
+        let site = access.site();
+        for sequence in Catalog::new(access).sequences()? {
+            let Some(&wanted) = self.0.get(&sequence.counters.serial) else { continue };
+            let own = counter(&sequence, access)?.or(sequence.restored_counter(site));
+            let mut reached = own.filter(|_| sequence.belongs_to(site, wanted)).into_iter().chain([sequence.floor]);
+            let is_within = (sequence.min..=sequence.max).contains(&wanted.value);
+            if is_within && reached.all(|reached| sequence.is_behind(reached, wanted)) {
+                set_value(&sequence, wanted, access)?;
+            }
+        }
+        Ok(())
     }
 }
 
@@ -236,10 +269,14 @@ impl Draws {
         let values = self.supply.values.iter().filter(|(_, series)| series.count > 0);
         self.last_reserved.extend(values.map(|(key, series)| (*key, series.last())));
         self.counters_seen = None;
-        // Left by a statement that failed under a savepoint. A run that begins after it would not have them.
-        if !self.current.is_empty() {
-            (self.current, self.last_supplied) = Default::default();
-        }
+    }
+
+    /// Returns the last values that a statement drew or set before it failed. As in PostgreSQL, they stand.
+    pub fn fail_statement(&mut self) -> Option<LastValues> {
+        // A run that begins after it would not have these.
+        self.last_supplied.clear();
+        self.earlier.update(&self.current);
+        Some(std::mem::take(&mut self.current)).filter(|values| !values.is_empty())
     }
 
     /// Returns what the statement has lacked. If anything, what it did and answered means nothing.
@@ -260,6 +297,11 @@ impl Draws {
         }
         self.earlier.update(&self.current);
         Some(std::mem::take(&mut self.current))
+    }
+
+    /// Those of the earlier statements of this run.
+    pub fn set_counters(&self) -> &SetCounters {
+        &self.earlier.set
     }
 
     /// What the statement's replays must be given, in their supply.
@@ -324,6 +366,11 @@ impl Draws {
     pub(crate) fn note(&mut self, sequence: &Sequence, value: i64, was_drawn: bool) {
         self.current.by_serial.insert(sequence.serial, value);
         self.current.latest = if was_drawn { Some(sequence.serial) } else { self.current.latest };
+    }
+
+    /// Notes where the transaction itself has put a counter.
+    pub(crate) fn note_set(&mut self, sequence: &Sequence, counter: Counter) {
+        self.current.set.0.insert(sequence.counters.serial, counter);
     }
 
     /// `currval`, or without a serial `lastval`.
@@ -431,7 +478,12 @@ pub(crate) fn next_value(sequence: &Arc<Sequence>, draws: Option<&mut Draws>, ac
             reserved.values.first().ok_or_else(|| exhausted(sequence, access))?.first
         }
     };
-    draws.into_iter().for_each(|draws| draws.note(sequence, value, true));
+    if let Some(draws) = draws {
+        draws.note(sequence, value, true);
+        if is_own {
+            draws.note_set(sequence, Counter { value, is_called: true });
+        }
+    }
     Ok(value)
 }
 

@@ -43,7 +43,7 @@ pub use command::{
     Argument, Command, CopyFormat, CopyOptions, Declaration, Discard, Modes, Motion, SettingCall, Statement, Way,
 };
 pub use compile::spend_on_statement;
-pub use drawing::{CountersSeen, Demand, Draws, LastValues, Reserved, Shortfall, Supply};
+pub use drawing::{CountersSeen, Demand, Draws, LastValues, Reserved, SetCounters, Shortfall, Supply};
 pub use dump::older::{mend_name, mend_sequences, mend_statement};
 pub use dump::{ConstraintParts, TableParts, qualified_name};
 pub use engine::{Caller, Engine};

@@ -61,6 +61,7 @@ impl<H: Host> Session<H> {
                 self.block.savepoints.release_above(name)?;
                 self.roll_back_to_savepoint();
                 self.block.status = BlockStatus::Explicit;
+                self.keep_counters_in_block()?;
                 "ROLLBACK"
             }
             Command::Set { name, value, local } => {
@@ -159,6 +160,8 @@ impl<H: Host> Session<H> {
         self.cursors.close_after(savepoint.cursors);
         self.settings.restore(&savepoint.settings);
         self.block.read_only = savepoint.read_only;
+        self.runner.locks.may_have_undone = true;
+        self.release_undone_locks();
     }
 
     fn require_block(&self, what: &str) -> Result<()> {

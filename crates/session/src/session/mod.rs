@@ -7,6 +7,7 @@ mod commands;
 mod cursors;
 mod extended;
 mod parameter_types;
+mod rollback;
 mod simple;
 
 use std::sync::Arc;
@@ -16,6 +17,7 @@ use tidemark_base::{Access, MemoryPool, Moment, Position, Workload};
 use tidemark_core::Refusal;
 use tidemark_core::Sender;
 use tidemark_executor::{Call, Identity, Input, Nesting, Program, Statement, catch_panic};
+use tidemark_sql::SetCounters;
 use tidemark_value::{Result, SqlError, SqlState, sqlstate};
 
 use self::extended::Unsent;
@@ -136,6 +138,7 @@ impl<H: Host> Session<H> {
             }
         };
         self.forget_transaction(false, BlockStatus::None);
+        self.keep_counters().await;
         self.runner.abandon_locks();
         (hangup, self.replies.take_complete())
     }
@@ -379,7 +382,11 @@ impl<H: Host> Session<H> {
         if ending == Ending::Rollback {
             self.runner.discard_validations().await;
         }
+        if ending == Ending::Commit && !self.block.savepoints.may_have_undone_setval {
+            self.runner.last_values.set = SetCounters::default();
+        }
         self.forget_transaction(ending == Ending::Commit, BlockStatus::None);
+        self.keep_counters().await;
         self.settle_locks().await;
         Ok(())
     }
@@ -399,6 +406,11 @@ impl<H: Host> Session<H> {
                 false,
                 if self.block.has_begun() { BlockStatus::Failed } else { BlockStatus::None },
             );
+            // A transaction that is refused as a whole has no effect at all.
+            if error.context.is_none() && COMMIT_ERRORS.contains(&error.code) {
+                self.runner.last_values.set = SetCounters::default();
+            }
+            self.keep_counters().await;
         }
         for (severity, notice) in error.notices.iter().flatten() {
             reply::report(&mut self.replies.output, Severity::Notice(severity), notice);
@@ -472,14 +484,16 @@ impl<H: Host> Session<H> {
             self.host().record(Metric::Failed { is_write, code: error.code });
         }
         self.reply(results, error.as_mut(), ending).await;
+        self.release_undone_locks();
         error.map_or(Ok(()), Err)
     }
 
     /// Fills the gaps. If there is an `error`, the session goes back to where it was at the first call without an answer.
     async fn reply(&mut self, results: Option<Results>, error: Option<&mut SqlError>, ending: Ending) {
-        let answers = results.map_or_else(Vec::new, |Results { answers, receipt, warning }| {
+        let answers = results.map_or_else(Vec::new, |Results { answers, last_values, receipt, warning }| {
             self.history.note_seen(receipt.position);
-            answers.iter().flat_map(|answer| &answer.last_values).for_each(|it| self.runner.last_values.update(it));
+            let drawn = answers.iter().flat_map(|answer| &answer.last_values).chain(&last_values);
+            drawn.for_each(|it| self.runner.last_values.update(it));
             warning.inspect(|warning| self.replies.warn_before_answers(warning, self.settings.notice_level));
             answers
         });

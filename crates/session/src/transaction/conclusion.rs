@@ -7,6 +7,7 @@ use bytes::Bytes;
 use tidemark_base::{Position, SiteId};
 use tidemark_core::{Finished, Refusal};
 use tidemark_executor::{Answer, Statement};
+use tidemark_sql::LastValues;
 use tidemark_value::{SqlError, sqlstate};
 
 use super::{RetryHint, Transaction};
@@ -32,6 +33,8 @@ pub enum Conclusion {
 pub struct Results {
     /// For the unanswered calls, in order.
     pub answers: Vec<Answer>,
+    /// What the call after those drew from sequences before it failed.
+    pub last_values: Option<Box<LastValues>>,
     pub receipt: Receipt,
     /// Tells the client that the answers come from an old view, or that some sites lack its change to the schema.
     pub warning: Option<SqlError>,

@@ -172,7 +172,7 @@ impl Transaction {
 
     /// Whether a statement that can write has failed, or has changed nothing. Its client may act on that without a COMMIT
     /// that reaches the leader, so nothing later would show that the answer came from too old a view.
-    fn is_fruitless_write(&self, Report { answers, end }: &Report, attempt: &Attempt) -> bool {
+    fn is_fruitless_write(&self, Report { answers, end, .. }: &Report, attempt: &Attempt) -> bool {
         let mut writes = answers.iter().filter(|answer| answer.can_write);
         match end {
             End::Done => writes

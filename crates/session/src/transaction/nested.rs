@@ -27,8 +27,14 @@ impl Transaction {
         undone.filter_map(|call| call.supply.as_mut()).for_each(|supply| supply.forget_setval());
     }
 
+    /// By their words alone.
+    pub fn has_unanswered_setval(&self) -> bool {
+        let is_setval = |word: &[u8]| word.eq_ignore_ascii_case(b"setval");
+        self.unanswered().iter().any(|call| call.statement.text.as_bytes().windows("setval".len()).any(is_setval))
+    }
+
     /// Whether each call is still in force, as opposed to rolled back.
-    pub(super) fn calls_in_force(&self) -> Vec<bool> {
+    pub fn calls_in_force(&self) -> Vec<bool> {
         let (mut in_force, mut undone) = (vec![true; self.call_count()], 0);
         for (call, is_in_force) in self.program.calls.iter().zip(&mut in_force).rev() {
             undone = call.nesting.map_or(0, |nesting| nesting.calls_undone).max(undone);

@@ -68,6 +68,8 @@ pub struct Catalog<'run> {
     pub decoded_bytes: usize,
     /// See [`crate::setting::RESTORING`].
     pub is_restoring: bool,
+    /// In DDL, the session's [`crate::setting::LOGIN_TIME_ZONE`].
+    pub login_time_zone: Option<String>,
 }
 
 /// What a row of the catalog holds.
@@ -102,7 +104,14 @@ enum Entry {
 
 impl<'run> Catalog<'run> {
     pub fn new(access: &'run mut dyn Access) -> Self {
-        Self { access, dependencies: BTreeSet::new(), fixed_search_path: None, decoded_bytes: 0, is_restoring: false }
+        Self {
+            access,
+            dependencies: BTreeSet::new(),
+            fixed_search_path: None,
+            decoded_bytes: 0,
+            is_restoring: false,
+            login_time_zone: None,
+        }
     }
 
     pub fn table(&mut self, name: &str) -> Result<Option<Arc<Table>>> {

@@ -66,7 +66,16 @@ impl Catalog<'_> {
         if schema == TEMPORARY_SCHEMA {
             return Err(unsupported("an object in pg_temp", "Take pg_temp off the front of the search path.").into());
         }
+        self.require_no_system_name(&name.name)?;
         Ok(full_name(&schema, &name.name))
+    }
+
+    /// A query finds a system table first, whatever the search path, and a write would find the other.
+    pub fn require_no_system_name(&self, name: &str) -> Result {
+        match crate::system::find_table(&Name::bare(name)).filter(|_| !self.is_restoring) {
+            Some(_) => Err(unsupported(format!("an object called {name}"), "A system table has that name.").into()),
+            None => Ok(()),
+        }
     }
 }
 

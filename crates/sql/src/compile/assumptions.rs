@@ -14,16 +14,26 @@ const ON_LOCAL_CLOCK: &str = "current_date localtime localtimestamp";
 
 impl Compiler<'_> {
     pub fn note_cast(&mut self, typed: &Typed, to: Type) {
-        self.note_shown(&[typed.of], to);
-        let (from, is_scalar, to) = (scalar(typed.of), to.element().is_none(), scalar(to));
-        self.unit.assumes.utc |= match typed.expr.as_constant() {
-            _ if from == to || from != Type::Timestamptz && to != Type::Timestamptz => false,
-            Some(Value::Null) => false,
-            Some(Value::Text(literal)) if is_scalar => Timestamp::is_local_time(literal),
+        match (typed.of, typed.expr.as_constant()) {
             // The session looks at a parameter when it reads it.
-            None if from == Type::Unknown => false,
-            _ => true,
-        };
+            (_, Some(Value::Null)) | (Type::Unknown, None) => {}
+            (Type::Unknown, Some(Value::Text(literal))) => {
+                let is_local =
+                    scalar(to) == Type::Timestamptz && (to != scalar(to) || Timestamp::is_local_time(literal));
+                self.unit.assumes.utc |= is_local;
+                self.unit.literals.has_local_time |= is_local;
+                self.unit.literals.has_loose_name |=
+                    matches!(scalar(to), Type::Regproc | Type::Regprocedure) || to.element() == Some(Type::Regclass);
+            }
+            (_, Some(Value::Text(literal))) if to == Type::Timestamptz && !Timestamp::is_local_time(literal) => {}
+            (from, _) => self.note_conversion(from, to),
+        }
+    }
+
+    /// For a cast of values that are not known yet.
+    pub fn note_conversion(&mut self, from: Type, to: Type) {
+        self.note_shown(&[from], to);
+        self.unit.assumes.utc |= (scalar(from) == Type::Timestamptz) != (scalar(to) == Type::Timestamptz);
     }
 
     pub fn note_call(&mut self, name: &str, arguments: &[Expr], types: &[Type], result: Type) {
@@ -42,14 +52,16 @@ impl Compiler<'_> {
             }
             ("date_trunc", [_, _, _zone]) => false,
             ("to_timestamp", [_, _]) | ("age", [_]) => true,
-            _ => is_among(ON_LOCAL_CLOCK) || has_moment && (is_among(ON_CALENDAR) || result == Type::Text),
+            _ => is_among(ON_LOCAL_CLOCK) || has_moment && is_among(ON_CALENDAR),
         };
     }
 
     /// For a value of type `result` that is made from values of these `types`.
     pub fn note_shown(&mut self, types: &[Type], result: Type) {
         let is_text = matches!(scalar(result), Type::Text | Type::Varchar | Type::Bpchar | Type::Json | Type::Jsonb);
-        self.unit.assumes.interval_style |= is_text && types.iter().any(|&of| scalar(of) == Type::Interval);
+        let shows = |wanted| is_text && types.iter().any(|&of| scalar(of) == wanted);
+        self.unit.assumes.interval_style |= shows(Type::Interval);
+        self.unit.assumes.utc |= shows(Type::Timestamptz);
     }
 }
 

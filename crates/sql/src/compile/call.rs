@@ -155,7 +155,8 @@ impl Compiler<'_> {
             ("generate_series" | "unnest", _) => return Err(only_in_from(written).into()),
             _ if is_set_function(name) => return Err(only_in_from(written).into()),
             ("current_timestamp", []) => self.builtin("now", resolve_function("now", &[])?, vec![])?,
-            ("pg_typeof", [of]) => self.with_value(arguments.remove(0), |_, _| {
+            ("pg_typeof", [of]) => self.with_value(arguments.remove(0), |compiler, _| {
+                compiler.bind(|| Binding::Width(*of));
                 Ok(Typed::constant(Value::reference(of.oid(), of.to_string()), Type::Regtype))
             })?,
             ("version", []) => Typed::constant(VERSION, Type::Text),

@@ -41,6 +41,7 @@ impl Compiler<'_> {
                 let open = Typed::new(std::mem::replace(&mut select.outputs[index], Expr::NULL), Type::Unknown);
                 select.outputs[index] = self.convert(open, wanted.of, CastContext::Implicit)?;
             } else if given.of != wanted.of {
+                self.note_conversion(given.of, wanted.of);
                 casts.push((index, Cast::explicit(given.of, wanted.of)?));
             }
         }

@@ -52,8 +52,10 @@ impl Compiler<'_> {
                 fail(sqlstate::UNDEFINED_FUNCTION, message)
             })?);
         }
-        let name =
-            arguments.first().and_then(|name| name.as_constant()?.as_str()).filter(|_| operation.names_sequence());
+        // As in PostgreSQL, any other name than a literal is looked up at each call. That includes `'name'::text`.
+        let is_literal = matches!(call.arguments.first().map(without_regclass), Some(Written::String(_)));
+        let name = arguments.first().and_then(|name| name.as_constant()?.as_str());
+        let name = name.filter(|_| is_literal && operation.names_sequence());
         let sequence = name.map(|name| self.catalog.sequence_written_as(name)).transpose()?.map(Arc::new);
         if let Some((name, sequence)) = name.zip(sequence.as_ref()) {
             self.bind_string(name, sequence.serial);

@@ -28,6 +28,9 @@ impl Compiler<'_> {
                 self.bind(|| Binding::Conversion(argument.of, to));
             }
         }
+        if let ("<<" | ">>" | "to_hex", Some(&of)) = (name, function.arguments.first()) {
+            self.bind(|| Binding::Width(of));
+        }
         let (arguments, of) = (self.convert_all(arguments, &function.arguments)?, function.result);
         self.note_call(name, &arguments, &function.arguments, of);
         Ok(Typed::new(
@@ -160,6 +163,7 @@ impl Compiler<'_> {
                 let (mut subquery, column) = self.subquery(select, SubqueryKind::SortedArray)?;
                 let of = column.map_or(Type::Unknown, |column| column.of);
                 let function = resolve_operator(operator, &[left, of])?;
+                self.note_conversion(of, function.arguments[1]);
                 subquery
                     .casts
                     .extend(Cast::resolve(of, function.arguments[1], CastContext::Implicit).map(|cast| (0, cast)));

@@ -151,6 +151,7 @@ impl Compiler<'_> {
         let mut last = all.pop().ok_or_else(mismatch)?;
         for (column, place) in columns.iter().zip(results) {
             let cast = Cast::resolve(column.of, place.column.of, CastContext::Assignment).ok_or_else(mismatch)?;
+            self.note_conversion(column.of, place.column.of);
             last.targets.push(Target { cast: Some(cast), modifier: place.column.modifier, ..plain_target(place.slot) });
         }
         let last = match function.returns_set {

@@ -22,6 +22,7 @@ impl Compiler<'_> {
         for (index, (field, column)) in fields.into_iter().zip(columns).enumerate() {
             let types = resolve_operator("=", &[field.of, column.of])?.arguments;
             operands.push(self.convert(field, types[0], CastContext::Implicit)?);
+            self.note_conversion(column.of, types[1]);
             subquery.casts.extend(Cast::resolve(column.of, types[1], CastContext::Implicit).map(|cast| (index, cast)));
         }
         let runs_once = subquery.memo.is_some();

@@ -13,6 +13,9 @@ use crate::error::{Checked, Result, SqlError, fail, sqlstate, syntax_error};
 use crate::plan::{AggregateCall, Expr, Slot};
 use crate::syntax::tree::{self, Name};
 
+/// Those that every table has in PostgreSQL.
+const SYSTEM_COLUMNS: [&str; 6] = ["tableoid", "ctid", "xmin", "xmax", "cmin", "cmax"];
+
 /// One level of query.
 pub struct Scope {
     pub relations: Vec<Relation>,
@@ -143,6 +146,10 @@ impl Compiler<'_> {
                 Some(table) if self.find_relation(table).is_none() => missing_relation(table),
                 None if self.find_relation(&name.name).is_some() => {
                     crate::error::unsupported("a whole row as a value", "Name its columns.")
+                }
+                _ if SYSTEM_COLUMNS.contains(&name.name.as_str()) => {
+                    let hint = "Use the primary key and _version. In place of pg_dump, use tidemark backup.";
+                    crate::error::unsupported(format!("the system column {}", name.name), hint)
                 }
                 _ => fail(sqlstate::UNDEFINED_COLUMN, format!("column \"{name}\" does not exist")),
             }),

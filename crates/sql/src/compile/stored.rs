@@ -14,6 +14,7 @@ use super::narrowing::Outside;
 use super::scope::ColumnPath;
 use crate::catalog::{Argument, Catalog, Sequence, Signature, Table, TableColumn, View, parse_name, written_name};
 use crate::error::{Error, Result, SqlError};
+use crate::plan::Literals;
 use crate::syntax::parse_expression;
 
 #[derive(Clone, PartialEq)]
@@ -32,6 +33,8 @@ pub enum Binding {
     Conversion(Type, Type),
     /// The type of a column of a view's result, or of `USING`.
     Result(Type, Modifier),
+    /// The type of an argument, where a wider one could give another result.
+    Width(Type),
 }
 
 /// Where a text stands, which decides the names that it can use.
@@ -57,6 +60,28 @@ pub fn meaning(source: &str, setting: &Setting, search_path: Option<&str>, acces
     let mut compiler = Compiler { bindings: Some(vec![]), ..Compiler::new(access) };
     let error = Error::apart(compiler.stored_text(source, setting, search_path.map(str::to_owned)))?.err();
     Ok(Meaning { bindings: compiler.bindings.unwrap_or_default(), error })
+}
+
+/// Those of a table's defaults and checks.
+pub fn literals_of_table(table: &Arc<Table>, access: &mut dyn Access) -> Result<Literals> {
+    literals(access, |compiler| {
+        table.columns.iter().try_for_each(|column| compiler.default(table, column).map(drop))?;
+        let relation = compiler.table_relation(table, None)?;
+        table.checks.iter().try_for_each(|check| compiler.check(&relation, check).map(drop))
+    })
+}
+
+pub fn literals_of_view(view: &View, access: &mut dyn Access) -> Result<Literals> {
+    literals(access, |compiler| compiler.view_query(view, &Outside::default()).map(drop))
+}
+
+pub fn literals_of_argument(argument: &Argument, access: &mut dyn Access) -> Result<Literals> {
+    literals(access, |compiler| compiler.argument_default(argument).map(drop))
+}
+
+fn literals(access: &mut dyn Access, compile: impl FnOnce(&mut Compiler) -> Result) -> Result<Literals> {
+    let mut compiler = Compiler::new(access);
+    Error::apart(compile(&mut compiler)).map(|_| compiler.unit.literals).map_err(Error::from)
 }
 
 pub fn sequences_in_default(table: &Table, column: &TableColumn, access: &mut dyn Access) -> Result<Vec<String>> {

@@ -104,6 +104,13 @@ impl Compiler<'_> {
                 references.inbound.push(Arc::new(Reference::new(&key, child, table.clone())?));
             }
         }
+        for Reference { key, child, parent, .. } in
+            references.outbound.iter().chain(&references.inbound).map(|it| &**it)
+        {
+            for (&column, &parent_column) in key.columns.iter().zip(&key.parent_columns) {
+                self.note_conversion(child.columns[column].of, parent.columns[parent_column].of);
+            }
+        }
         self.count_nodes(16 * (references.outbound.len() + references.inbound.len()))?;
         Ok((!references.outbound.is_empty() || !references.inbound.is_empty()).then(|| Box::new(references)))
     }

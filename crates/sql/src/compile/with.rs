@@ -244,6 +244,7 @@ impl Compiler<'_> {
                 require_order(overall)?;
             }
             if later.of != overall {
+                self.note_conversion(later.of, overall);
                 casts.push((at, Cast::explicit(later.of, overall)?));
             }
             *first = Column::new(&first.name, overall);

@@ -13,7 +13,7 @@ use super::{Compiler, Typed};
 use crate::Column;
 use crate::catalog::{Check, Identity, Privilege, RowRule, Table, TableColumn, VERSION, split_name};
 use crate::error::{Checked, Result, fail, sqlstate, syntax_error, unsupported};
-use crate::plan::{Arbiters, Change, Conflict, Expr, Insert, Slot, Write, WriteKind};
+use crate::plan::{Arbiters, Change, Conflict, Expr, Insert, Slot, Unit, Write, WriteKind};
 use crate::syntax::parse_expression;
 use crate::syntax::tree::{self, Expr as Written, InsertRows};
 
@@ -44,11 +44,11 @@ pub fn check_table(table: &Arc<Table>, access: &mut dyn Access) -> Result<Vec<Ve
     table.checks.iter().map(read).collect()
 }
 
-/// A column's default and the slots that it needs, if it is the same for every row and calls no function of a user's.
-pub fn compile_steady_default(table: &Table, column: usize, access: &mut dyn Access) -> Result<Option<(Expr, usize)>> {
+/// A column's default and what it needs, if it is the same for every row and calls no function of a user's.
+pub fn compile_steady_default(table: &Table, column: usize, access: &mut dyn Access) -> Result<Option<(Expr, Unit)>> {
     let mut compiler = Compiler::new(access);
     let default = compiler.default(table, &table.columns[column])?;
-    Ok(compiler.is_steady().then_some((default, compiler.unit.frame_slots)))
+    Ok(compiler.is_steady().then_some((default, compiler.unit)))
 }
 
 /// A check on the rows that are older than the transaction, and the slots that it needs, if it reads only columns that the

@@ -64,6 +64,10 @@ pub fn alter(name: &str, alterations: &[Alteration], statement: &mut Statement, 
             Alteration::Column(name, change) => {
                 let at = column::find(&table, name)?;
                 if let ColumnChange::SetType { using, .. } = change {
+                    if retyped.contains(&at) {
+                        let what = format!("changing the type of column \"{name}\" twice in one statement");
+                        return Err(unsupported(what, "Use two statements.").into());
+                    }
                     require_old_values(using.as_deref(), &table, &retyped, catalog)?;
                     retyped.push(at);
                 }
@@ -91,6 +95,7 @@ pub fn alter(name: &str, alterations: &[Alteration], statement: &mut Statement, 
             Alteration::SetOptions(options) => set_options(table, options, statement, catalog)?,
         }
     }
+    texts::require_lasting_in_table(name, catalog)?;
     let table = catalog.named_table(name)?;
     if !before.has_owner_outside_key() {
         require_drawn_ids(&table, statement, catalog)?;

@@ -47,11 +47,12 @@ pub fn add(mut table: Table, written: &ColumnDefinition, statement: &mut Stateme
         table.columns[added].default = Some(texts::pin_to_table(source, &Setting::Value, &table, catalog)?);
     }
     check_table(&Arc::new(table.clone()), catalog.access)?;
-    let Some((default, frame_slots)) = compile_steady_default(&table, added, catalog.access)? else {
+    let Some((default, unit)) = compile_steady_default(&table, added, catalog.access)? else {
         // Each row gets a value of its own.
         return rewrite::rewrite(&old, table, old.id.layout, &[], statement, catalog);
     };
-    let absent = evaluate(&[default], frame_slots, statement.context, catalog.access)?.remove(0);
+    unit.assumes.check(statement.context.session.settings.as_deref())?;
+    let absent = evaluate(&[default], unit.frame_slots, statement.context, catalog.access)?.remove(0);
     let needs_proof = written.not_null && absent.is_null();
     table.absent.resize(added, Value::Null);
     table.absent.push(absent);

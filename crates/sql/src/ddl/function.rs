@@ -8,7 +8,7 @@ use super::texts::{self, Holder, Watch};
 use crate::catalog::{
     Argument, Catalog, Function, Grants, Language, Signature, Table, own_name, resolve_type, search_path,
 };
-use crate::compile::{Setting, calls_in_argument_default, compile_function};
+use crate::compile::{Setting, calls_in_argument_default, compile_function, literals_of_argument};
 use crate::error::{Checked, Result, fail, sqlstate, unsupported};
 use crate::syntax::schema_tree::CreateFunction;
 use crate::syntax::tree::{Name, TypeName};
@@ -77,6 +77,7 @@ pub fn create(written: &CreateFunction, checks_body: bool, catalog: &mut Catalog
     callers.require_unchanged("a function", catalog)?;
     // Defaults are checked either way. One that calls its own function could never be made again from a backup.
     for argument in &function.arguments {
+        super::texts::require_lasting(literals_of_argument(argument, catalog.access)?, catalog)?;
         if calls_in_argument_default(argument, catalog.access)?.contains(&function.signature()) {
             return Err(unsupported("a default that calls its own function", "Pass the argument.").into());
         }

@@ -5,7 +5,9 @@ use std::collections::BTreeSet;
 use super::{function, missing};
 use crate::Tag;
 use crate::catalog::{Catalog, EVERY_ROLE, Function, Grants, Privilege, Signature, split_name};
-use crate::error::{Result, fail, sqlstate, unsupported};
+use crate::compile::compile_function;
+use crate::error::{Error, Result, fail, sqlstate, unsupported};
+use crate::plan::Unit;
 use crate::role::{Group, PUBLIC_ROLE, Role};
 use crate::syntax::schema_tree::{FunctionChange, Grant, GrantedOn};
 use crate::syntax::tree::{Name, TypeName};
@@ -29,6 +31,10 @@ pub fn run(grant: &Grant, founder: &str, catalog: &mut Catalog) -> Result<Tag> {
             for name in names {
                 let found = catalog.locate(name)?;
                 let found = found.ok_or_else(|| missing(sqlstate::UNDEFINED_TABLE, "relation", &name.name))?;
+                if catalog.sequence(&found)?.is_some() && (!grant.is_grant || grant.privileges != [Privilege::Select]) {
+                    let hint = "Every role may read every sequence, and setval takes a role in tidemark_writer.";
+                    return Err(unsupported("changing this privilege on a sequence", hint).into());
+                }
                 change_relation(&found, change, catalog)?;
             }
         }
@@ -80,9 +86,18 @@ pub fn note_write_grants(catalog: &mut Catalog) -> Result {
         writers.extend(table.grants.iter().filter(|(privilege, _)| privilege.changes_rows()).map(|(_, role)| role));
     }
     for function in catalog.all_functions()?.iter().filter(|function| function.is_definer && function.volatile) {
-        writers.extend(function.grants.iter().map(|(_, role)| role));
+        if function.grants.iter().any(|(_, role)| !writers.contains(&role)) && may_have_effects(function, catalog)? {
+            writers.extend(function.grants.iter().map(|(_, role)| role));
+        }
     }
     Role::set_write_grants(&writers, catalog.access)
+}
+
+/// False for one that plainly only reads, and is `VOLATILE` because that is the default. What it calls, or lacks, may change later.
+fn may_have_effects(function: &Function, catalog: &mut Catalog) -> Result<bool> {
+    let Ok(routine) = Error::apart(compile_function(function, catalog.access, &mut vec![]))? else { return Ok(true) };
+    let Unit { writes, draws, locks_rows, calls_advisory_locks, has_failing_step, callees, .. } = routine.unit;
+    Ok(writes || draws || locks_rows || calls_advisory_locks || has_failing_step || !callees.is_empty())
 }
 
 pub fn existing_function(name: &Name, types: Option<&[TypeName]>, catalog: &mut Catalog) -> Result<Signature> {

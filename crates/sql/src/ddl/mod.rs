@@ -32,7 +32,7 @@ pub use self::index::add as add_index;
 pub use self::ownership::require_forward;
 use crate::catalog::{Catalog, full_name, name_beside, own_name};
 use crate::error::{Checked, Result, SqlError, fail, sqlstate, unsupported};
-use crate::setting::{RESTORING, TEXT_KEYS_NAME_OWNERS, changed};
+use crate::setting::{LOGIN_TIME_ZONE, RESTORING, TEXT_KEYS_NAME_OWNERS, changed};
 use crate::syntax::NAME_BYTES_MAX;
 use crate::syntax::schema_tree::{RelationKind, Renaming, Schema};
 use crate::syntax::tree::Name;
@@ -50,6 +50,8 @@ pub fn run(written: &Schema, statement: &mut Statement, access: &mut dyn Access)
     let mut run = |access: &mut dyn Access| {
         let catalog = &mut Catalog::new(access);
         catalog.is_restoring = changed(statement.context.session.settings.as_deref(), RESTORING) == Some("on");
+        catalog.login_time_zone =
+            changed(statement.context.session.settings.as_deref(), LOGIN_TIME_ZONE).map(Into::into);
         if written.may_skip_what_is_missing() {
             catalog.require_newest()?;
         }
@@ -65,7 +67,8 @@ fn carry_out(written: &Schema, statement: &mut Statement, catalog: &mut Catalog)
     match written {
         Schema::CreateTable(written) => {
             if let Some(name) = free_name(&written.name, written.if_not_exists, statement, catalog)? {
-                table::create(name, written, statement, catalog)?;
+                table::create(name.clone(), written, statement, catalog)?;
+                texts::require_lasting_in_table(&name, catalog)?;
             }
             Ok(Tag::CreateTable)
         }

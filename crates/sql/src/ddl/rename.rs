@@ -19,6 +19,7 @@ pub fn relation(old: &str, new: &str, catalog: &mut Catalog) -> Result {
     if catalog.is_taken(new)? {
         return Err(already_exists(own_name(new)).into());
     }
+    catalog.require_no_system_name(own_name(new))?;
     if let Some(table) = catalog.indexed_table(old)?.filter(|table| table.name != old) {
         return index(Arc::unwrap_or_clone(table), old, new, catalog);
     }

@@ -11,9 +11,11 @@ use std::fmt;
 use std::ops::Range;
 
 use crate::catalog::{Catalog, PUBLIC, Signature, Table, full_name, literal, own_name, parse_name, quoted};
-use crate::compile::{Binding, Meaning, Setting, meaning};
+use crate::compile::{Binding, Meaning, Setting, literals_of_table, meaning};
 use crate::error::{Result, sqlstate, unsupported};
-use crate::syntax::{Word, words};
+use crate::plan::Literals;
+use crate::setting::needs_utc;
+use crate::syntax::{NAME_BYTES_MAX, Word, words};
 
 /// Where a text is kept.
 #[derive(Clone, PartialEq)]
@@ -127,6 +129,26 @@ pub fn pin_table(table: &mut Table, to: Option<String>, catalog: &mut Catalog) -
         check.source = pin(&check.source, &row, from.as_deref(), to.as_deref(), catalog)?;
     }
     Ok(())
+}
+
+/// Refuses to store texts with `literals` that would not keep the meaning that they have for this statement.
+pub fn require_lasting(literals: Literals, catalog: &Catalog) -> Result {
+    if let Some(zone) = catalog.login_time_zone.as_deref().filter(|_| literals.has_local_time) {
+        return Err(needs_utc(zone).into());
+    }
+    if literals.has_loose_name && !catalog.is_restoring {
+        let what = "a literal regproc, regprocedure or array of regclass in a stored expression";
+        return Err(unsupported(what, "Cast it from text, and it is looked up at each use.").into());
+    }
+    Ok(())
+}
+
+/// The same for the defaults and checks of a table.
+pub fn require_lasting_in_table(name: &str, catalog: &mut Catalog) -> Result {
+    if catalog.is_restoring {
+        return Ok(());
+    }
+    require_lasting(literals_of_table(&catalog.named_table(name)?, catalog.access)?, catalog)
 }
 
 impl Watch {
@@ -312,7 +334,8 @@ impl fmt::Display for Holder {
 }
 
 /// Whether a check that has been compiled for a column's old type and its new one reads its literals in the same way, and
-/// computes in no narrower type. PostgreSQL would keep the casts that it had first put in.
+/// computes in no narrower type. PostgreSQL would keep the casts that it had first put in. It must also call the same functions,
+/// since the rows of a column that is only widened are not checked again.
 pub fn keeps_conversions(before: &Meaning, after: &Meaning) -> bool {
     let family = |of: tidemark_value::Type| match of {
         _ if of.is_integer() => tidemark_value::Type::Int8,
@@ -325,8 +348,13 @@ pub fn keeps_conversions(before: &Meaning, after: &Meaning) -> bool {
         };
         Vec::from_iter(meaning.bindings.iter().filter_map(pair).filter(|(from, to)| from != to))
     };
+    let calls = |meaning: &Meaning| {
+        Vec::from_iter(
+            meaning.bindings.iter().filter(|it| matches!(it, Binding::Function(_) | Binding::Width(_))).cloned(),
+        )
+    };
     let mut later = conversions(after).into_iter();
-    conversions(before).into_iter().all(|earlier| later.any(|it| it == earlier))
+    calls(before) == calls(after) && conversions(before).into_iter().all(|earlier| later.any(|it| it == earlier))
 }
 
 /// Each after those that it reads.
@@ -352,12 +380,16 @@ struct Mentions(BTreeSet<String>);
 
 impl Mentions {
     fn of(names: &[&str]) -> Self {
-        Self(names.iter().map(|name| Self::runs(own_name(name)).max_by_key(String::len).unwrap_or_default()).collect())
+        // A text may have a longer name that is cut to this one, perhaps before a character of four bytes.
+        let run = |name: &str| Self::runs(name).max_by_key(String::len).filter(|_| name.len() + 4 <= NAME_BYTES_MAX);
+        Self(names.iter().map(|name| run(own_name(name)).unwrap_or_default()).collect())
     }
 
     fn are_in(&self, source: &str) -> bool {
         // An escape can spell any name.
-        self.0.contains("") || source.contains('\\') || Self::runs(source).any(|run| self.0.contains(&run))
+        self.0.contains("")
+            || source.contains('\\')
+            || Self::runs(source).any(|run| run == "uescape" || self.0.contains(&run))
     }
 
     fn runs(text: &str) -> impl Iterator<Item = String> {

@@ -4,7 +4,7 @@ use super::already_exists;
 use super::table::check_column_type;
 use super::texts::{self, Watch};
 use crate::catalog::{Catalog, View, quoted};
-use crate::compile::{Setting, compile_view};
+use crate::compile::{Setting, compile_view, literals_of_view};
 use crate::error::{Error, Result, fail, sqlstate, syntax_error};
 use crate::syntax::schema_tree::CreateView;
 use crate::syntax::{Word, words};
@@ -39,6 +39,7 @@ pub fn create(written: &CreateView, catalog: &mut Catalog) -> Result {
         *width = blank.widths.iter().find(|(other, _)| other == relation).map_or(*width, |&(_, written)| written);
     }
     view.source = spell_out_stars(&view, catalog)?;
+    texts::require_lasting(literals_of_view(&view, catalog.access)?, catalog)?;
     if view.uses.contains(&view.name) {
         let message = format!("infinite recursion detected in rules for relation \"{}\"", view.name);
         return Err(fail(sqlstate::INVALID_OBJECT_DEFINITION, message).into());

@@ -30,6 +30,7 @@ use crate::error::{Checked, unsupported};
 use crate::role::{Requirement, RoleStatement};
 use crate::setting::{LOGIN_TIME_ZONE, changed, needs_utc};
 use crate::syntax::schema_tree::Schema;
+use crate::syntax::tree::Name;
 use crate::{Description, Tag};
 
 pub type Slot = usize;
@@ -66,7 +67,7 @@ pub enum Action {
     Schema(Schema),
     Do(Vec<Step>),
     /// No names means all.
-    SetConstraints(Vec<String>, bool),
+    SetConstraints(Vec<Name>, bool),
     Role(RoleStatement),
     /// A statement that has nothing to do here, such as VACUUM.
     Nothing(Tag),
@@ -116,11 +117,23 @@ pub struct Unit {
     pub locks_rows: bool,
     pub calls_advisory_locks: bool,
     pub reads_system_tables: bool,
+    /// Whether a part of a PL/pgSQL body did not compile, and fails if it is reached.
+    pub has_failing_step: bool,
     pub assumes: Assumptions,
+    pub literals: Literals,
     /// Whether it calls `nextval`, and the sequences that it names.
     pub draws: bool,
     pub sequences: Vec<String>,
     pub bytes: usize,
+}
+
+/// The literals that PostgreSQL reads once, when a view, a default or a check is made, and that we could read otherwise later.
+#[derive(Clone, Copy, Default)]
+pub struct Literals {
+    /// A `timestamptz` without an offset.
+    pub has_local_time: bool,
+    /// A name of an object that no rename or DROP would notice, as in `'f'::regproc`.
+    pub has_loose_name: bool,
 }
 
 /// The settings at whose defaults alone a statement gives the right result.

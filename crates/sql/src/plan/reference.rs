@@ -9,7 +9,7 @@ use tidemark_base::{Access, Fragment, Mode, OwnerId};
 use tidemark_value::{Cast, CastContext, SqlError, Type, Value};
 
 use crate::catalog::{ForeignKey, ReferentialAction, Table, quoted, written_name};
-use crate::error::{Checked, fail, sqlstate};
+use crate::error::{Checked, fail, sqlstate, unsupported};
 
 /// The foreign keys that one write may bear on.
 #[derive(Default)]
@@ -40,6 +40,10 @@ impl Reference {
             let (from, to) = (&child.columns[column], &parent.columns[parent_column]);
             let of = if from.of.is_integer() && to.of.is_integer() { Type::Int8 } else { to.of };
             let cast = Cast::resolve(from.of, of, CastContext::Implicit).ok_or_else(|| {
+                let is_moment = |of| matches!(of, Type::Date | Type::Timestamp | Type::Timestamptz);
+                if (from.of, of) == (Type::Float8, Type::Real) || is_moment(from.of) && is_moment(of) {
+                    return unsupported("a foreign key to a column of a narrower type", "Give both columns one type.");
+                }
                 let message = format!("foreign key constraint \"{}\" cannot be implemented", key.name);
                 fail(sqlstate::DATATYPE_MISMATCH, message).with_detail(format!(
                     "Key columns \"{}\" and \"{}\" are of incompatible types: {} and {}.",

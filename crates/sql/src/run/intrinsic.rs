@@ -136,8 +136,11 @@ impl<'run> Machine<'run> {
             draws.check_not_overtaken(sequence, counter, self.access)?;
         }
         drawing::set_value(sequence, counter, self.access)?;
-        if let Some(draws) = self.draws.as_mut().filter(|_| counter.is_called) {
-            draws.note(sequence, value, false);
+        if let Some(draws) = self.draws.as_mut() {
+            draws.note_set(sequence, counter);
+            if counter.is_called {
+                draws.note(sequence, value, false);
+            }
         }
         Ok(value.into())
     }
@@ -195,7 +198,12 @@ impl<'run> Machine<'run> {
 
     fn serial_sequence(&mut self, table: &str, column: &str) -> Result<Value> {
         let mut catalog = Catalog::new(self.access);
-        let table = catalog.existing_table(&parse_name(table)?)?;
+        let name = parse_name(table)?;
+        let is_other = catalog.locate(&name)?.map(|found| catalog.table(&found)).transpose()?.map(|it| it.is_none());
+        if is_other.unwrap_or_else(|| crate::system::find_table(&name).is_some()) {
+            return Ok(Value::Null);
+        }
+        let table = catalog.existing_table(&name)?;
         let at = writable_column(&table, column)?;
         let first = catalog.sequences_of_column(&table.name, at)?.into_iter().next();
         let owned = identity_sequence(&table, at, self.access)?.or(first);

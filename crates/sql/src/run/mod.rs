@@ -54,7 +54,7 @@ use references::KeyChanges;
 pub use references::{has_deferred_checks, require_no_deferred_checks};
 use snapshot::Snapshots;
 
-use crate::error::{Checked, Error, Result, fail, sqlstate, unsupported};
+use crate::error::{Checked, Error, Result, SqlError, fail, sqlstate, unsupported};
 use crate::plan::{Action, Data, Expr, Plan, Slot, WriteKind};
 use crate::stack;
 use crate::system::Inspector;
@@ -173,6 +173,12 @@ pub fn run(
         ran = stack::with_stack(|| machine.enforce_references(0));
     }
     if let Err(Error::Sql(error)) = &mut ran
+        && machine.rows_left == Some(0)
+        && !result.rows.is_empty()
+    {
+        blame_unfetched_row(error);
+    }
+    if let Err(Error::Sql(error)) = &mut ran
         && !machine.notices.is_empty()
     {
         let earlier = machine.notices.drain(..).map(|notice| (notice.severity.as_str().to_owned(), notice.fields));
@@ -183,6 +189,14 @@ pub fn run(
     let won = machine.compared.filter(|_| matches!(tag, Tag::Update(1) | Tag::Delete(1)));
     let Machine { notices, unvalidated, .. } = machine;
     Ok(Answer { description: plan.description.clone(), rows: result.rows, tag, notices, won, unvalidated })
+}
+
+/// PostgreSQL would have given the earlier rows, and this `error` only to a client that fetches more. Limits keep their codes.
+fn blame_unfetched_row(error: &mut SqlError) {
+    if !["0A", "40", "53", "54", "XX"].iter().any(|class| error.code.as_str().starts_with(class)) {
+        let what = format!("a cursor or portal that fails in a row that may never be fetched ({error})");
+        *error = unsupported(what, "Keep that row out with WHERE or LIMIT, or fetch all the rows at once.");
+    }
 }
 
 /// The values of expressions that call no user's function.

@@ -16,9 +16,10 @@ use tidemark_base::{Access, Fragment, OwnerId, encoding};
 use tidemark_value::Value;
 
 use super::{Held, Machine};
-use crate::catalog::{self, Catalog, Deferral, ReferentialAction};
+use crate::catalog::{self, Catalog, Deferral, ReferentialAction, Table, name_beside};
 use crate::error::{Result, fail, sqlstate};
 use crate::plan::{Reference, References, Write};
+use crate::syntax::tree::Name;
 
 /// In the transaction's scratch: a check that has been deferred, and what SET CONSTRAINTS has said of a name or of all.
 const DEFERRED: u8 = b'd';
@@ -126,18 +127,24 @@ impl<'run> Machine<'run> {
     }
 
     /// `SET CONSTRAINTS`. No names means `ALL`.
-    pub fn set_constraints(&mut self, names: &[String], is_deferred: bool) -> Result {
-        let tables = if names.is_empty() { vec![] } else { Catalog::new(self.access).tables()? };
-        for name in names {
-            if !tables.iter().any(|table| table.constraint_names().any(|other| other == name)) {
+    pub fn set_constraints(&mut self, written: &[Name], is_deferred: bool) -> Result {
+        let (mut catalog, mut names) = (Catalog::new(self.access), Vec::new());
+        let tables = if written.is_empty() { vec![] } else { catalog.tables()? };
+        for written in written {
+            let (name, mut candidates) = (&written.name, catalog.candidates(written).into_iter());
+            let is_in = |table: &Table, full: &String| name_beside(&table.name, name) == *full;
+            let has_it = |table: &Table| table.constraint_names().any(|other| other == name);
+            let Some(full) = candidates.find(|full| tables.iter().any(|table| is_in(table, full) && has_it(table)))
+            else {
                 return Err(fail(sqlstate::UNDEFINED_OBJECT, format!("constraint \"{name}\" does not exist")).into());
-            }
-            let mut keys = tables.iter().flat_map(|table| &table.foreign_keys).filter(|key| key.name == *name);
-            if is_deferred && !keys.any(|key| key.rules.deferral != Deferral::NotDeferrable) {
+            };
+            let mut keys = tables.iter().filter(|table| is_in(table, &full)).flat_map(|table| &table.foreign_keys);
+            if is_deferred && !keys.any(|key| key.name == *name && key.rules.deferral != Deferral::NotDeferrable) {
                 return Err(
                     fail(sqlstate::WRONG_OBJECT_TYPE, format!("constraint \"{name}\" is not deferrable")).into()
                 );
             }
+            names.push(full);
         }
         let (scratch, mode) = (self.access.scratch(), Some(Bytes::from(vec![u8::from(is_deferred)])));
         if names.is_empty() {
@@ -146,14 +153,14 @@ impl<'run> Machine<'run> {
             scratch.set(mode_key(""), mode.clone());
         }
         names.iter().for_each(|name| scratch.set(mode_key(name), mode.clone()));
-        if is_deferred { Ok(()) } else { self.check_deferred(names) }
+        if is_deferred { Ok(()) } else { self.check_deferred(&names) }
     }
 
-    /// Makes the deferred checks of these constraints, or of all if none is named.
+    /// Makes the deferred checks of the constraints that have these names, with their schemas, or of all if none is named.
     fn check_deferred(&mut self, names: &[String]) -> Result {
         let mut last: Option<Reference> = None;
         for (key, check) in deferred_checks(self.access)? {
-            if !names.is_empty() && !names.contains(&check.name) {
+            if !names.is_empty() && !names.contains(&name_beside(&check.child, &check.name)) {
                 continue;
             }
             self.access.scratch().set(key, None);
@@ -199,7 +206,8 @@ impl<'run> Machine<'run> {
     /// For `values` that have no parent: fails if they still have a child, or leaves that question until later.
     fn orphaned(&mut self, reference: &Reference, owner: OwnerId, values: Vec<Value>, is_for_parent: bool) -> Result {
         let (key, scratch) = (&reference.key, self.access.scratch());
-        let mode = [&key.name, ""].into_iter().find_map(|name| Some(scratch.get(&mode_key(name))?[0] != 0));
+        let full = name_beside(&reference.child.name, &key.name);
+        let mode = [&full, ""].into_iter().find_map(|name| Some(scratch.get(&mode_key(name))?[0] != 0));
         let is_deferrable = key.rules.deferral != Deferral::NotDeferrable;
         if !is_deferrable || !mode.unwrap_or(key.rules.deferral == Deferral::InitiallyDeferred) {
             return self.require_no_child(reference, owner, &values, is_for_parent);

@@ -14,7 +14,7 @@ pub enum Statement {
     Do(String),
     /// No names means `ALL`.
     SetConstraints {
-        names: Vec<String>,
+        names: Vec<Name>,
         is_deferred: bool,
     },
     Role(crate::role::RoleStatement),

@@ -229,9 +229,13 @@ impl Functions {
         });
         self.of_schema("pg_index_column_has_property", &[&[Regclass, Int4, Text]], Bool, |objects, a| {
             let index = objects.relation(oid(&a[0])).filter(|relation| relation.kind == 'i');
+            let style = index.and_then(|it| it.index.as_ref()?.styles.get((oid(&a[1]) as usize).checked_sub(1)?));
+            let style = style.cloned().unwrap_or_default();
             let holds = match text(&a[2]).to_ascii_lowercase().as_str() {
-                "asc" | "nulls_last" | "orderable" | "returnable" | "search_array" | "search_nulls" => Some(true),
-                "desc" | "nulls_first" | "distance_orderable" => Some(false),
+                order @ ("asc" | "desc") => Some(style.is_descending == (order == "desc")),
+                order @ ("nulls_first" | "nulls_last") => Some(style.has_nulls_first == (order == "nulls_first")),
+                "orderable" | "returnable" | "search_array" | "search_nulls" => Some(true),
+                "distance_orderable" => Some(false),
                 _ => None,
             };
             Ok(index.and_then(|index| index.column(oid(&a[1]).cast_signed())).and(holds).into())
@@ -259,15 +263,33 @@ impl Functions {
             &[&[Text, Text], &[Oid, Text], &[Text, Type::Int2], &[Oid, Type::Int2]],
             |objects, a| on_relation(objects, a, 2),
         );
-        let names = "has_schema_privilege has_database_privilege has_sequence_privilege has_type_privilege";
-        add(names, plain, |objects, a| has_privilege(objects, a, 1, None));
+        add("has_schema_privilege", plain, |objects, a| {
+            let name = a[a.len() - 2].as_str().map(quoted);
+            name.map(|name| names::oid_named(objects, Regnamespace, &name)).transpose()?;
+            has_privilege(objects, a, 1, None)
+        });
+        add("has_sequence_privilege", plain, |objects, a| {
+            named_or_numbered(objects, Regclass, &a[a.len() - 2]).and_then(|_| has_privilege(objects, a, 1, None))
+        });
+        add("has_type_privilege", plain, |objects, a| {
+            named_or_numbered(objects, Regtype, &a[a.len() - 2]).and_then(|_| has_privilege(objects, a, 1, None))
+        });
+        add("has_database_privilege", plain, |objects, a| match a[a.len() - 2].as_str() {
+            Some(name) if name != DATABASE_NAME => {
+                Err(fail(sqlstate::INVALID_CATALOG_NAME, format!("database \"{name}\" does not exist")))
+            }
+            _ => has_privilege(objects, a, 1, None),
+        });
         add("pg_has_role", &[&[Name], &[Oid]], |objects, a| {
             let (member, group) = (asking_role(objects, a, 1)?, named_role(objects, &a[a.len() - 2])?);
             let is_in = |(member, group): (&Role, &Role)| {
                 let is_inherited = group.serial.is_some_and(|serial| member.grantee.includes(serial));
                 member.oid == group.oid || member.groups.contains(&group.oid) || is_inherited
             };
-            Ok((member.is_some_and(|member| member.is_superuser) || member.zip(group).is_some_and(is_in)).into())
+            // Only administrators may grant a role.
+            let is_plain = text(&a[a.len() - 1]).split(',').any(|asked| !asked.to_ascii_uppercase().contains(" WITH "));
+            let is_member = is_plain && member.zip(group).is_some_and(is_in);
+            Ok((member.is_some_and(|member| member.is_superuser) || is_member).into())
         });
     }
 

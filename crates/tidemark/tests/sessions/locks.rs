@@ -185,3 +185,27 @@ fn a_replay_takes_and_releases_no_lock() {
     wire.check("COMMIT", "!40001; idle");
     assert!(is_free(&mut other, 9) && !is_free(&mut other, 10));
 }
+
+#[test]
+fn a_rollback_to_a_savepoint_releases_the_transactions_later_locks() {
+    let (_cluster, mut wire, mut other) = start();
+    let free = "SELECT string_agg(n::text, ' ') FROM generate_series(1, 4) n WHERE pg_try_advisory_xact_lock(n)";
+    wire.query("BEGIN; SELECT pg_advisory_xact_lock(1); SAVEPOINT a").replies();
+    for (steps, still_free) in [
+        (
+            &["SELECT pg_advisory_xact_lock(1), pg_advisory_xact_lock(2), pg_advisory_lock(3)", "ROLLBACK TO a"][..],
+            "2 4",
+        ),
+        (&["SELECT pg_advisory_xact_lock(2); ROLLBACK TO a"], "2 4"),
+        (&["SELECT pg_advisory_xact_lock(2)", "SELECT pg_advisory_xact_lock(4), 1 / (free - 10) FROM stock"], "2 4"),
+        // This ROLLBACK TO is never reached.
+        (&["ROLLBACK TO a; SELECT pg_advisory_xact_lock(2); SAVEPOINT b", "SELECT 1 / 0; ROLLBACK TO a"], "4"),
+        (&["ROLLBACK TO b; RELEASE b"], "4"),
+        (&["ROLLBACK TO a"], "2 4"),
+    ] {
+        steps.iter().for_each(|sql| drop(wire.query(sql).replies()));
+        assert_eq!(other.value(free), still_free, "{steps:?}");
+    }
+    wire.check(&format!("{TAKE}; COMMIT"), "UPDATE 1; COMMIT; idle");
+    assert_eq!(other.value(free), "1 2 4");
+}

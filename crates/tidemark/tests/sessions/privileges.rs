@@ -187,3 +187,20 @@ fn a_search_path_has_the_roles_own_schema_and_makes_nothing_in_a_temporary_one()
     wire.check("CREATE TABLE IF NOT EXISTS stock (id integer)", "!0A000; idle");
     assert_eq!(wire.value("SELECT count(*) FROM stock"), "2");
 }
+
+#[test]
+fn a_definer_function_that_only_reads_makes_no_writer_of_its_grantees() {
+    let (cluster, mut wire, _) = start();
+    let define = |body: &str| {
+        format!("CREATE OR REPLACE FUNCTION f() RETURNS bigint SECURITY DEFINER LANGUAGE sql AS $${body}$$")
+    };
+    let schema =
+        format!("CREATE SEQUENCE s; CREATE ROLE tills; {}; GRANT EXECUTE ON FUNCTION f TO tills", define(FREE));
+    cluster.try_sql("A", &schema).unwrap();
+    let mut till = log_in_as(&cluster, "A", "till", "tills");
+    assert_eq!(till.value("SELECT f()"), "10");
+    assert!(till.query("SELECT nextval('s')").replies().contains("!42501"));
+    wire.check(&define("SELECT nextval('s')"), "CREATE FUNCTION; idle");
+    assert_eq!(till.value("SELECT f()"), "1");
+    wire.check("REVOKE ALL ON TABLE s FROM tills", "!0A000; idle");
+}

@@ -107,3 +107,34 @@ fn a_block_that_has_seen_the_sites_blocks_can_draw_and_commit() {
     wire.value(ISSUE);
     wire.check("COMMIT", "COMMIT; idle");
 }
+
+#[test]
+fn no_rollback_takes_a_sequence_back() {
+    let (cluster, mut wire, mut other) = start();
+    let schema =
+        "CREATE SEQUENCE s; CREATE FUNCTION skip(n bigint) RETURNS bigint LANGUAGE sql AS $$SELECT setval('s', n)$$";
+    cluster.try_sql("A", schema).unwrap();
+    for (steps, next) in [
+        (&["BEGIN; SELECT setval('s', 100); ROLLBACK"][..], "101"),
+        (&["BEGIN; SELECT setval('s', 200)", "SELECT nextval('s')", "SELECT 1 / 0", "ROLLBACK"], "202"),
+        (&["SELECT setval('s', 300) / 0"], "301"),
+        (&["BEGIN; SAVEPOINT a; SELECT skip(400); ROLLBACK TO a; COMMIT"], "401"),
+        (&["BEGIN; SELECT setval('s', 5)", "ROLLBACK"], "402"),
+        (&["BEGIN; ALTER SEQUENCE s RESTART; SELECT setval('s', 500)", "ROLLBACK"], "403"),
+    ] {
+        steps.iter().for_each(|sql| drop(wire.query(sql).replies()));
+        assert_eq!(other.value("SELECT nextval('s')"), next, "{steps:?}");
+    }
+    let in_one_piece =
+        "BEGIN; SELECT setval('s', 600); SAVEPOINT a; SELECT nextval('s'); ROLLBACK TO a; SELECT nextval('s'); COMMIT";
+    wire.query(in_one_piece).replies();
+    assert_eq!(wire.value("SELECT currval('s')"), "602");
+    // It does not move back behind what others have drawn meanwhile.
+    wire.value("BEGIN; SELECT setval('s', 605)");
+    other.value("SELECT max(nextval('s')) FROM generate_series(1, 8)");
+    wire.check("ROLLBACK", "ROLLBACK; idle");
+    assert_eq!(other.value("SELECT nextval('s')"), "611");
+    wire.value("BEGIN; SELECT setval('s', 700)");
+    drop(wire);
+    eventually(|| other.value("SELECT last_value FROM s"), |value| value == "700");
+}

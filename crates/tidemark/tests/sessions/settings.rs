@@ -73,3 +73,45 @@ fn lock_timeout_ends_the_wait_for_an_advisory_lock() {
     wire.check("SET lock_timeout = '50ms'; SET statement_timeout = '60s'", "SET; SET; idle");
     wire.check("DO 'BEGIN PERFORM pg_advisory_lock(6); END'", "!55P03; idle");
 }
+
+#[test]
+fn no_stored_text_or_hidden_cast_goes_by_utc_for_a_login_in_another_zone() {
+    let (cluster, _, _) = start();
+    let schema =
+        "CREATE TABLE events (at timestamptz PRIMARY KEY); CREATE TABLE notes (at timestamp REFERENCES events);
+        CREATE FUNCTION in_sql() RETURNS timestamp LANGUAGE sql AS 'SELECT now()';
+        CREATE FUNCTION by_into(OUT local timestamp) LANGUAGE plpgsql AS 'BEGIN SELECT now() INTO local; END'";
+    cluster.try_sql("A", schema).unwrap();
+    let (mut wire, _) = Wire::log_in(&cluster.dsn("A"), &[("TimeZone", "Asia/Singapore")]);
+    for sql in [
+        "ALTER TABLE stock ADD since timestamptz DEFAULT '2027-03-01'",
+        "ALTER TABLE stock ADD since timestamp DEFAULT now()",
+        "CREATE TABLE later (at timestamptz DEFAULT '2027-03-01')",
+        "ALTER TABLE events ADD CHECK (at > '2027-03-01') NOT VALID",
+        "CREATE VIEW recent AS SELECT at FROM events WHERE at > '2027-03-01'",
+        "CREATE FUNCTION f(timestamptz DEFAULT '2027-03-01') RETURNS integer LANGUAGE sql AS 'SELECT 1'",
+        "INSERT INTO events SELECT now() UNION SELECT date '2027-03-01'",
+        "INSERT INTO notes VALUES ('2027-03-01')",
+        "DELETE FROM events WHERE at IN (SELECT date '2027-03-01')",
+        "DELETE FROM events WHERE in_sql() IS NULL",
+        "DELETE FROM events WHERE by_into() IS NULL",
+        "DELETE FROM events WHERE to_jsonb(at) IS NULL",
+    ] {
+        wire.check(sql, "!0A000; idle");
+    }
+    wire.check(
+        "CREATE TABLE later (at timestamp DEFAULT now(), until timestamptz DEFAULT 'infinity')",
+        "CREATE TABLE; idle",
+    );
+    wire.check("SET client_min_messages = nonsense", "!22023; idle");
+    wire.check("SET extra_float_digits = 0.2", "!0A000; idle");
+}
+
+#[test]
+fn an_error_in_a_row_that_may_never_be_fetched_is_a_refusal() {
+    let (_cluster, mut wire, _) = start();
+    let declare = |order| format!("BEGIN; DECLARE k CURSOR FOR SELECT 1 / n FROM (VALUES {order}) v (n)");
+    wire.check(&declare("(1), (0)"), "BEGIN; !0A000; failed");
+    wire.check("ROLLBACK", "ROLLBACK; idle");
+    wire.check(&declare("(0), (1)"), "BEGIN; !22012; failed");
+}

@@ -88,6 +88,7 @@ impl Body<'_, '_> {
                     let message = "FOREACH loop variable must not be of an array type";
                     return Err(fail(sqlstate::DATATYPE_MISMATCH, message).into());
                 }
+                self.compiler.note_conversion(element, place.column.of);
                 Head::Elements { target: target(&place, element), array: array.expr, found: self.found }
             }
         })

@@ -162,7 +162,8 @@ impl<'body, 'run> Body<'body, 'run> {
         let columns = columns.unwrap_or_default();
         let (places, shape) = places(self.compiler, &columns)?;
         let unused = self.compiler.allocate(1);
-        (rows.targets, rows.shape, rows.found, rows.row_count) = (targets(&places, &columns), shape, unused, unused);
+        (rows.targets, rows.shape) = (self.targets(&places, &columns), shape);
+        (rows.found, rows.row_count) = (unused, unused);
         Ok(Step::Run(Box::new(rows), RowsAllowed::Any))
     }
 
@@ -186,6 +187,15 @@ impl<'body, 'run> Body<'body, 'run> {
         })
     }
 
+    fn targets(&mut self, places: &[Place], columns: &[Column]) -> Vec<Target> {
+        let assign = |(index, place): (usize, &Place)| {
+            let from = columns.get(index).unwrap_or(&place.column).of;
+            self.compiler.note_conversion(from, place.column.of);
+            target(place, from)
+        };
+        places.iter().enumerate().map(assign).collect()
+    }
+
     /// A statement whose rows go to the variables `names`, and its columns.
     fn rows(&mut self, statement: &Data, names: &[Name]) -> Result<(Rows, Option<Vec<Column>>)> {
         let (statement, columns) = self.compiler.data(statement, &[])?;
@@ -194,7 +204,7 @@ impl<'body, 'run> Body<'body, 'run> {
             let columns =
                 columns.as_ref().ok_or_else(|| syntax_error("INTO used with a command that cannot return data"))?;
             let (places, shape) = self.compiler.row_places(names, columns)?;
-            (rows.targets, rows.shape) = (targets(&places, columns), shape);
+            (rows.targets, rows.shape) = (self.targets(&places, columns), shape);
         }
         Ok((rows, columns))
     }
@@ -281,6 +291,7 @@ impl<'body, 'run> Body<'body, 'run> {
             Err(Error::Sql(error)) => {
                 self.compiler.scopes.clear();
                 self.compiler.memos = None;
+                self.compiler.unit.has_failing_step = true;
                 Ok(Err(error))
             }
             compiled => compiled.map(Ok),
@@ -297,9 +308,4 @@ fn target(place: &Place, from: Type) -> Target {
     let Column { name, of, modifier, .. } = &place.column;
     let cast = Cast::resolve(from, *of, CastContext::Procedural).filter(|cast| !cast.is_identity());
     Target { slot: place.slot, cast, modifier: *modifier, not_null: place.not_null.then(|| name.clone()) }
-}
-
-fn targets(places: &[Place], columns: &[Column]) -> Vec<Target> {
-    let source = |index: usize| columns.get(index).unwrap_or(&places[index].column).of;
-    places.iter().enumerate().map(|(index, place)| target(place, source(index))).collect()
 }

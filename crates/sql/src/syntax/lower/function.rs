@@ -54,6 +54,9 @@ impl Lowering<'_> {
     }
 
     pub fn alter_function(self, written: &pg::AlterFunctionStmt) -> Checked<Schema> {
+        if written.objtype() == pg::ObjectType::ObjectProcedure {
+            return Err(refused::statement(self.text));
+        }
         let mut change = FunctionChange::default();
         let refused = || unsupported("this form of ALTER FUNCTION", "Use CREATE OR REPLACE FUNCTION.");
         for action in each!(&written.actions, DefElem) {

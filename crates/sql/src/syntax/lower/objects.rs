@@ -134,6 +134,6 @@ pub fn create_schema(written: &pg::CreateSchemaStmt) -> Checked<Schema> {
 pub fn set_constraints(
     pg::ConstraintsSetStmt { constraints, deferred }: &pg::ConstraintsSetStmt,
 ) -> Checked<Statement> {
-    let names = each!(constraints, RangeVar).map(|name| Ok(name?.relname.clone())).collect::<Checked<_>>()?;
+    let names = each!(constraints, RangeVar).map(|name| table_name(name?)).collect::<Checked<_>>()?;
     Ok(Statement::SetConstraints { names, is_deferred: *deferred })
 }

@@ -1,0 +1,65 @@
+//! What a rollback means for the two things that are not rows. As in PostgreSQL, it releases the transaction's advisory locks that
+//! were taken since its savepoint, and it does not take a sequence back.
+
+use tidemark_executor::{Call, Input, Statement};
+use tidemark_sql::SetCounters;
+use tidemark_value::{Result, SqlError, sqlstate};
+
+use super::Session;
+use crate::Host;
+use crate::job::TimeLimit;
+use crate::replies::Style;
+use crate::settings::Settings;
+use crate::transaction::{Conclusion, Ending};
+
+impl<H: Host> Session<H> {
+    /// It waits until every call is answered, since a ROLLBACK TO never happened if a call that was sent before it fails.
+    pub(super) fn release_undone_locks(&mut self) {
+        let transaction = self.block.transaction.as_ref().filter(|_| self.runner.locks.may_have_undone);
+        if let Some(transaction) = transaction.filter(|transaction| !transaction.has_unanswered()) {
+            self.runner.locks.release_undone(|| transaction.calls_in_force());
+        }
+    }
+
+    /// After a ROLLBACK TO.
+    pub(super) fn keep_counters_in_block(&mut self) -> Result<()> {
+        let Some(transaction) = &self.block.transaction else { return Ok(()) };
+        let (counters, is_read_only) = (&self.runner.last_values.set, self.block.read_only == Some(true));
+        if is_read_only || counters.is_empty() && !transaction.has_unanswered_setval() {
+            self.block.savepoints.may_have_undone_setval |= is_read_only || transaction.has_unanswered();
+            return Ok(());
+        }
+        self.add_call(advance(counters.clone()), Style::Silent)
+    }
+
+    /// After a transaction that was rolled back, in whole or perhaps in part. This takes a transaction of its own.
+    pub(super) async fn keep_counters(&mut self) {
+        let counters = std::mem::take(&mut self.runner.last_values.set);
+        if !counters.is_empty() && !Box::pin(self.commit_alone(advance(counters))).await {
+            let warning = SqlError::new(sqlstate::WARNING, "setval may have been rolled back with its transaction");
+            self.replies.warn(&warning.with_hint("Call it again."), self.settings.notice_level);
+        }
+    }
+
+    /// Returns whether the `call` is known to have committed.
+    async fn commit_alone(&mut self, call: Call) -> bool {
+        let (mut transaction, began) = (self.begin_transaction(), self.host().now());
+        if transaction.add(call, began, &Settings::default()).is_err() {
+            return false;
+        }
+        let (newest_seen, limit) = (self.history.newest_seen(), TimeLimit { began, timeout: None });
+        let (conclusion, _) = self.runner.execute(transaction, Ending::Commit, false, newest_seen, limit).await;
+        self.runner.release(None);
+        let Conclusion::Committed(results) = conclusion else { return false };
+        self.history.note_seen(results.receipt.position);
+        true
+    }
+}
+
+/// Its text only tells the session that it can write. Like a driver's look-up, it has no part in a request id.
+fn advance(counters: SetCounters) -> Call {
+    Call {
+        is_lookup: true,
+        ..Call::new(Statement::plain("SELECT pg_catalog.setval(NULL, NULL)"), Input::Advance(counters))
+    }
+}
