@@ -14,7 +14,7 @@ use super::texts::{self, Watch};
 use super::{Statement, column, dependents, excuse, foreign_key, index, rewrite, unique};
 use crate::catalog::{Catalog, Check, PUBLIC, Table, own_name, search_path};
 use crate::compile::{Binding, Setting, check_table, meaning};
-use crate::error::{Result, SqlError, fail, sqlstate, unsupported};
+use crate::error::{Error, Result, SqlError, fail, sqlstate, unsupported};
 use crate::run::require_no_deferred_checks;
 use crate::syntax::COLUMNS_MAX;
 use crate::syntax::schema_tree::{Alteration, ColumnChange, Constraints, IndexDefinition, IndexKind, TableOptions};
@@ -44,7 +44,7 @@ pub fn alter(name: &str, alterations: &[Alteration], statement: &mut Statement, 
         _ => 4,
     });
     let mut retyped = Vec::new();
-    for alteration in alterations {
+    for &alteration in &alterations {
         let table = catalog.table_to_change(name)?;
         match alteration {
             Alteration::AddColumn { column, if_not_exists, .. } if table.column(&column.name).is_some() => {
@@ -64,14 +64,11 @@ pub fn alter(name: &str, alterations: &[Alteration], statement: &mut Statement, 
             Alteration::Column(name, change) => {
                 let at = column::find(&table, name)?;
                 if let ColumnChange::SetType { using, .. } = change {
-                    if retyped.contains(&at) {
-                        let what = format!("changing the type of column \"{name}\" twice in one statement");
-                        return Err(unsupported(what, "Use two statements.").into());
-                    }
-                    require_old_values(using.as_deref(), &table, &retyped, catalog)?;
+                    require_old_values(at, using.as_deref(), &table, &retyped, catalog)?;
                     retyped.push(at);
                 }
-                column::change(table, at, change, statement, catalog)?;
+                let changed = Error::apart(column::change(table, at, change, statement, catalog))?;
+                changed.map_err(|error| blame_order(error, change, &alterations, retyped.len()))?;
             }
             Alteration::AddConstraints { constraints, is_valid } => {
                 add_constraints(name, constraints, *is_valid, first_new, statement, catalog)?;
@@ -137,7 +134,16 @@ fn restore_texts(name: &str, alterations: &mut Vec<&Alteration>, catalog: &mut C
 }
 
 /// In PostgreSQL, every `USING` of a statement reads the row as it was. Here the columns that are `retyped` have changed already.
-fn require_old_values(using: Option<&str>, table: &Table, retyped: &[usize], catalog: &mut Catalog) -> Result {
+fn require_old_values(
+    at: usize,
+    using: Option<&str>,
+    table: &Table,
+    retyped: &[usize],
+    catalog: &mut Catalog,
+) -> Result {
+    if retyped.contains(&at) {
+        return Err(unsupported("changing a column's type twice in one statement", "Use two statements.").into());
+    }
     let Some(using) = using.filter(|_| !retyped.is_empty()) else { return Ok(()) };
     let (row, path) = (Setting::Row(Arc::new(table.clone())), search_path(catalog.access));
     let reads_changed = |binding: &Binding| match binding {
@@ -150,6 +156,22 @@ fn require_old_values(using: Option<&str>, table: &Table, retyped: &[usize], cat
         return Err(unsupported(what, "Change this column first, or by a statement of its own.").into());
     }
     Ok(())
+}
+
+/// PostgreSQL changes all the types at once, from the row as it was. So an `error` of the statement's change of type number
+/// `retyped` may come only from our doing one thing after another.
+fn blame_order(error: SqlError, change: &ColumnChange, alterations: &[&Alteration], retyped: usize) -> SqlError {
+    let types = alterations.iter().filter(|it| matches!(it, Alteration::Column(_, ColumnChange::SetType { .. })));
+    let may_be_order = match error.code {
+        _ if !matches!(change, ColumnChange::SetType { .. }) => false,
+        sqlstate::UNDEFINED_COLUMN => alterations.iter().any(|it| matches!(it, Alteration::DropColumn { .. })),
+        sqlstate::CHECK_VIOLATION | sqlstate::FOREIGN_KEY_VIOLATION | sqlstate::UNDEFINED_FUNCTION => {
+            types.count() > retyped
+        }
+        _ => false,
+    };
+    let what = format!("a change of type that fails unless it is made together with another change ({error})");
+    if may_be_order { unsupported(what, "Drop the constraint first, or the column afterwards.") } else { error }
 }
 
 /// The serial of the table's [`id_sequence`]. Its name would not tell it from a new one that has taken its place.
