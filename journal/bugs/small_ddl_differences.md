@@ -8,8 +8,8 @@ users of a sequence. No site has the values that a new bound admits before the s
 
 **Fix.** The `USING` and the `setval` get `0A000`. Checks keep, show and dump NOT VALID. The search path and the sequence are
 covered by [stored_names_are_looked_up_anew](stored_names_are_looked_up_anew.md) and
-[stored_text_changes_meaning](stored_text_changes_meaning.md). The sixth case, `nextval` after `setval` and a savepoint, belongs
-with the other bugs of sequences inside a block.
+[stored_text_changes_meaning](stored_text_changes_meaning.md). The sixth case, `nextval` after `setval` and a savepoint, is
+[rollback_takes_sequence_back](rollback_takes_sequence_back.md).
 
 **Test.** `stored_texts.slt`, `catalog_of_relations.slt`, `sessions/search_path.slt`, `tidemark/stored_texts.slt` and
 `tidemark/refused.slt` in `tests/sql`.

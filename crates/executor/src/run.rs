@@ -1,9 +1,9 @@
 //! Runs a program's calls in order, on any [`Access`].
 
 use tidemark_base::{Access, Stop};
-use tidemark_sql::setting::{USE_UNACCEPTED_ROWS, changed};
+use tidemark_sql::setting::{RESTORING, USE_UNACCEPTED_ROWS, changed};
 use tidemark_sql::{Caller, Draws, Engine, Error, Grantee, Group, Rights, Tag};
-use tidemark_value::{Context, SessionFacts, SqlError, Timestamp};
+use tidemark_value::{Context, SessionFacts, SqlError, Timestamp, Type, Value, wire};
 
 use super::guard::{Guard, Notes};
 use super::{Answer, Call, End, Input, Program, Report, error_digest, rights};
@@ -175,6 +175,8 @@ impl Run<'_> {
             Input::Copy(copy) => {
                 let mut bad_row = None;
                 let rows = CopyReader::new(&copy.table, &copy.options, types, &copy.data);
+                let is_restoring = changed(call.settings.as_deref(), RESTORING) == Some("on");
+                let rows = rows.map(|row| row.and_then(|row| if is_restoring { Ok(row) } else { new_row(row, types) }));
                 let rows = rows.map_while(|row| row.map_err(|error| bad_row = Some(error)).ok());
                 let answer = self.engine.execute_many(text, types, rows, caller, context, access)?;
                 bad_row.map_or(Ok(answer), |error| Err(error.into()))
@@ -192,6 +194,11 @@ impl Run<'_> {
             Input::CleanUp => tidemark_sql::clean_up(access).map(|()| empty_answer()),
         }
     }
+}
+
+/// Refuses what only an earlier release could store.
+fn new_row(row: Vec<Value>, types: &[Type]) -> Result<Vec<Value>, SqlError> {
+    row.iter().zip(types).try_for_each(|(value, &of)| wire::require_ascii_char(value, of)).map(|()| row)
 }
 
 /// For a call whose answer no client sees.

@@ -38,7 +38,8 @@ pub const TEXT_KEYS_NAME_OWNERS: &str = "tidemark.text_keys_name_owners";
 /// While it is on, a new foreign key counts as valid without a look at the rows. A restore uses it.
 pub const TRUST_EXISTING_ROWS: &str = "tidemark.trust_existing_rows";
 
-/// While it is on, DDL accepts what earlier releases accepted and their backups may therefore hold, such as two primary keys of one name.
+/// While it is on, DDL and COPY accept what earlier releases accepted and their backups may therefore hold, such as two primary
+/// keys of one name.
 pub const RESTORING: &str = "tidemark.restoring";
 
 /// While it is on, an administrator may write, and so mend, the rows of a lost site that have yet to be accepted.

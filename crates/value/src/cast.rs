@@ -64,7 +64,8 @@ impl Cast {
     pub fn apply(&self, value: Value) -> Result<Value> {
         let Some(convert) = self.convert.filter(|_| !value.is_null()) else { return Ok(value) };
         work::charge_for(&value, Rate::Parse)?;
-        if self.each_element { self.apply_to_elements(convert, &value) } else { convert(&value, self.to) }
+        let value = if self.each_element { self.apply_to_elements(convert, &value) } else { convert(&value, self.to) }?;
+        wire::require_ascii_char(&value, self.to).map(|()| value)
     }
 
     fn apply_to_elements(&self, convert: Convert, value: &Value) -> Result<Value> {

@@ -158,3 +158,16 @@ fn what_postgresql_has_built_in_is_refused_as_unsupported() {
         wire.check(statement, "!0A000; idle");
     }
 }
+
+#[test]
+fn only_a_restore_brings_in_a_char_beyond_ascii() {
+    let (_cluster, mut wire, _) = start();
+    wire.check("CREATE TABLE marks (mark \"char\")", "CREATE TABLE; idle");
+    wire.parse("", "INSERT INTO marks VALUES ($1)").bind("", "", &["\\200"], false).execute("", 0);
+    wire.check_sync("parsed; !0A000; idle");
+    for (is_restoring, end) in [(false, "!0A000; idle"), (true, "COPY 1; idle")] {
+        wire.check(&format!("SET tidemark.restoring = {is_restoring}"), "SET; idle");
+        let replies = wire.query("COPY marks FROM STDIN").message(b'd', b"\\\\200\n").message(b'c', &[]).replies();
+        assert!(replies.ends_with(end), "{replies}");
+    }
+}

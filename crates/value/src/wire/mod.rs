@@ -20,7 +20,18 @@ pub fn read_parameter(oid: u32, binary: bool, bytes: &[u8]) -> Result<Value> {
     })?;
     let is_copied = of.is_string() || binary && of == Type::Bytea;
     work::charge(bytes.len() * if is_copied { 1 } else { Rate::Parse as usize })?;
-    if binary { read_binary(of, bytes) } else { read_text(of, read_utf8(bytes)?) }
+    let value = if binary { read_binary(of, bytes) } else { read_text(of, read_utf8(bytes)?) }?;
+    require_ascii_char(&value, of).map(|()| value)
+}
+
+/// Refuses a new `"char"` beyond ASCII, or an array with one. It is held as its text in octal, and would sort as that does.
+#[inline]
+pub fn require_ascii_char(value: &Value, of: Type) -> Result<()> {
+    let values = || value.as_array().unwrap_or(std::slice::from_ref(value)).iter().filter_map(Value::as_str);
+    match of.element().unwrap_or(of) == Type::Char && values().any(|text| text.len() > 1) {
+        true => Err(SqlError::unsupported("a \"char\" beyond ASCII", "Use bytea or smallint.")),
+        false => Ok(()),
+    }
 }
 
 /// Checks that bytes from a client are UTF-8 without a zero byte.

@@ -103,7 +103,7 @@ impl Table {
     }
 
     pub fn copy_statement(&self) -> String {
-        format!("COPY {} ({}) FROM STDIN", self.qualified_name(), self.columns.join(", "))
+        format!("SET tidemark.restoring = on; COPY {} ({}) FROM STDIN", self.qualified_name(), self.columns.join(", "))
     }
 }
 

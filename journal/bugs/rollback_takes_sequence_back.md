@@ -1,0 +1,18 @@
+# A rollback took `setval` back, and values were given twice
+
+**How it showed.** After `setval('s', 100)` and ROLLBACK, the next value was 1. In a block that had called `setval`, `nextval`
+gave 11 both before and after a ROLLBACK TO. These are cases of `admitted_sql_differences` and `small_ddl_differences`.
+
+**Cause.** Such a transaction writes the counter as one of its rows, and draws from that.
+
+**Fix.** Answers tell the session where the transaction has left each such counter. After a ROLLBACK TO the session adds a call
+that moves the counters to there again, and after a rollback, an error or a lost client it commits one by itself. That call never
+moves a counter back, since others may have drawn meanwhile. So a rolled-back `setval` to a lower value leaves a gap where
+PostgreSQL would go back. A transaction that is refused as a whole has no effect, as before. A `setval` inside a function, sent in
+one piece with its ROLLBACK TO, is made again only when the transaction ends.
+
+**Test.** `no_rollback_takes_a_sequence_back` in `crates/tidemark/tests/sessions/sequences.rs`, and the end of
+`tests/sql/sessions/sequences.slt`, which also runs on PostgreSQL.
+
+**Cost.** Such a rollback takes one commit, or a change of the schema for a value outside the site's first block. If that fails
+the client gets a WARNING. A new kind of call, and a new field in an answer.
