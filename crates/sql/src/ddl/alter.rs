@@ -31,18 +31,7 @@ pub fn alter(name: &str, alterations: &[Alteration], statement: &mut Statement, 
     if catalog.is_restoring {
         restore_texts(name, &mut alterations, catalog)?;
     }
-    // As in PostgreSQL, whatever the order in which they are written.
-    alterations.sort_by_key(|alteration| match alteration {
-        Alteration::DropConstraint { .. } | Alteration::DropColumn { .. } => 0,
-        Alteration::Column(_, change) => match change {
-            ColumnChange::DropNotNull | ColumnChange::SetDefault(None) | ColumnChange::DropIdentity { .. } => 0,
-            ColumnChange::SetType { .. } => 1,
-            _ => 3,
-        },
-        Alteration::AddColumn { .. } => 2,
-        Alteration::AddConstraints { constraints, .. } if constraints.foreign_keys.is_empty() => 3,
-        _ => 4,
-    });
+    alterations.sort_by_key(|alteration| pass_of(alteration));
     let mut retyped = Vec::new();
     for &alteration in &alterations {
         let table = catalog.table_to_change(name)?;
@@ -131,6 +120,21 @@ fn restore_texts(name: &str, alterations: &mut Vec<&Alteration>, catalog: &mut C
     let checked_columns = check_table(&Arc::new(table.clone()), catalog.access)?;
     name_checks(&mut table, &checked_columns, first_new, catalog)?;
     Ok(catalog.put_table(table)?)
+}
+
+/// Actions run in PostgreSQL's order, whatever the order in which they are written.
+fn pass_of(alteration: &Alteration) -> u8 {
+    match alteration {
+        Alteration::DropConstraint { .. } | Alteration::DropColumn { .. } => 0,
+        Alteration::Column(_, change) => match change {
+            ColumnChange::DropNotNull | ColumnChange::SetDefault(None) | ColumnChange::DropIdentity { .. } => 0,
+            ColumnChange::SetType { .. } => 1,
+            _ => 3,
+        },
+        Alteration::AddColumn { .. } => 2,
+        Alteration::AddConstraints { constraints, .. } if constraints.foreign_keys.is_empty() => 3,
+        _ => 4,
+    }
 }
 
 /// In PostgreSQL, every `USING` of a statement reads the row as it was. Here the columns that are `retyped` have changed already.

@@ -5,9 +5,10 @@ use tidemark_value::{CastContext, ERROR_TEXT_BYTES_MAX, Modifier, SqlError, SqlS
 
 use super::expr::Values;
 use super::{ALL, Buffer, Machine, effort};
-use crate::catalog::{Privilege, replace_search_path};
-use crate::error::{Checked, Error, Result, fail, sqlstate};
+use crate::catalog::{Catalog, Privilege, replace_search_path, search_path};
+use crate::error::{Checked, Error, Result, fail, sqlstate, unsupported};
 use crate::plan::{Expr, Head, Raise, Routine, Rows, RowsAllowed, Step, Target};
+use crate::setting::changed;
 use crate::stack;
 use crate::{Grantee, Notice, Severity};
 
@@ -78,6 +79,9 @@ impl<'run> Machine<'run> {
             self.slots.push(value);
         }
         let grantee = self.grantee.map(|caller| grantee_inside(routine, caller)).transpose()?.flatten();
+        if routine.is_definer || routine.search_path.is_some() {
+            self.require_no_own_schema(routine)?;
+        }
         let callers_rights = (self.grantee, self.is_in_definer);
         (self.grantee, self.is_in_definer) = (grantee, self.is_in_definer || routine.is_definer && grantee.is_none());
         let skipped = routine.strict && self.slots[frame..].iter().any(Value::is_null);
@@ -320,6 +324,29 @@ impl<'run> Machine<'run> {
         self.notices_held.add(256 + bytes)?;
         self.notices.push(Notice { severity, fields });
         Ok(())
+    }
+
+    /// In PostgreSQL `"$user"` follows the role that a function runs as. Ours are compiled with the caller's schema in the session's
+    /// path, and with none in their own.
+    fn require_no_own_schema(&mut self, routine: &Routine) -> Result {
+        let session = &self.context.session;
+        let differs = match (&routine.search_path, session.user.as_deref()) {
+            (Some(path), _) if !path.contains("$user") => false,
+            (Some(_), user) => {
+                let role = user.filter(|_| !routine.is_definer && !self.is_in_definer).unwrap_or(self.founder);
+                Catalog::new(self.access).schema(role)?.is_some()
+            }
+            (None, Some(_)) => {
+                search_path(self.access).as_deref() != changed(session.settings.as_deref(), "search_path")
+            }
+            (None, None) => false,
+        };
+        let hint = "Give the function a SET search_path that names its schemas.";
+        if differs {
+            Err(unsupported("a role's own schema in this function's search path", hint).into())
+        } else {
+            Ok(())
+        }
     }
 }
 

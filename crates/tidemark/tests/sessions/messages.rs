@@ -167,7 +167,8 @@ fn only_a_restore_brings_in_a_char_beyond_ascii() {
     wire.check_sync("parsed; !0A000; idle");
     for (is_restoring, end) in [(false, "!0A000; idle"), (true, "COPY 1; idle")] {
         wire.check(&format!("SET tidemark.restoring = {is_restoring}"), "SET; idle");
-        let replies = wire.query("COPY marks FROM STDIN").message(b'd', b"\\\\200\n").message(b'c', &[]).replies();
+        wire.check("COPY marks FROM STDIN", "copy in");
+        let replies = wire.message(b'd', &[b"\\\\200\n"]).message(b'c', &[]).replies();
         assert!(replies.ends_with(end), "{replies}");
     }
 }

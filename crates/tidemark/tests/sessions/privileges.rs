@@ -204,3 +204,20 @@ fn a_definer_function_that_only_reads_makes_no_writer_of_its_grantees() {
     assert_eq!(till.value("SELECT f()"), "1");
     wire.check("REVOKE ALL ON TABLE s FROM tills", "!0A000; idle");
 }
+
+#[test]
+fn no_function_empties_another_table_than_its_role_would_mean() {
+    let (cluster, mut wire, _) = start();
+    let mut alice = log_in_as(&cluster, "A", "alice", "tidemark_writer");
+    let schema = "CREATE FUNCTION as_owner() RETURNS void SECURITY DEFINER LANGUAGE sql AS 'DELETE FROM stock WHERE id = 1';
+        CREATE FUNCTION as_caller() RETURNS void SET search_path = \"$user\", public LANGUAGE sql AS 'DELETE FROM stock';
+        CREATE SCHEMA alice; CREATE TABLE alice.stock (id integer)";
+    cluster.try_sql("A", schema).unwrap();
+    for function in ["as_owner", "as_caller"] {
+        alice.check(&format!("DO 'BEGIN PERFORM {function}(); END'"), "!0A000; idle");
+    }
+    wire.check("ALTER FUNCTION as_owner SET search_path = public", "ALTER FUNCTION; idle");
+    alice.check("DO 'BEGIN PERFORM as_owner(); END'", "DO; idle");
+    assert_eq!(wire.value("SELECT count(*) FROM stock"), "1");
+    wire.check("DO 'BEGIN PERFORM as_caller(); END'", "DO; idle");
+}
