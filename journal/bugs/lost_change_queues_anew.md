@@ -7,6 +7,9 @@
 
 **Fix.** They are counted from the first try (`Scheduler::follow_schema`).
 
-**Test.** Only the seeds' check of punctuality, which found it. It has no script.
+Seed 83010716 with `--reshape` at `6fd4f47` showed a relative. The time that a change gets for its fence on the catalog was given again after each
+step of a change of placement, ten times in that run. It now gets 2 s for that in all (`SchemaQueue::judge`).
+
+**Test.** Only the seeds' check of punctuality, which found both. Neither has a script.
 
 **Cost.** Such a change is now refused (`57014`) where it might have committed later.

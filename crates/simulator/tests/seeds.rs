@@ -1,6 +1,6 @@
 //! Random runs. `TIDEMARK_SEEDS` sets how many.
 
-use tidemark_simulator::{run_even_seed, run_seed, run_seeds, run_seeds_with};
+use tidemark_simulator::{run_even_seed, run_seed, run_seeds, run_seeds_with, run_sql_reshaping_seed};
 
 const SEEDS: u64 = 1000;
 
@@ -15,6 +15,13 @@ fn a_thousand_seeds_keep_every_promise_and_reach_every_rare_path() {
 #[test]
 fn sites_of_two_and_four_nodes_keep_every_promise() {
     let summary = run_seeds_with(run_even_seed, 0..200, std::thread::available_parallelism().map_or(1, usize::from), 3);
+    assert!(summary.failures.is_empty(), "{summary}");
+}
+
+#[test]
+fn sql_clients_are_told_the_truth_while_the_order_of_the_sites_changes() {
+    let threads = std::thread::available_parallelism().map_or(1, usize::from);
+    let summary = run_seeds_with(run_sql_reshaping_seed, 0..40, threads, 3);
     assert!(summary.failures.is_empty(), "{summary}");
 }
 

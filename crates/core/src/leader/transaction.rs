@@ -40,6 +40,8 @@ pub(super) struct Transaction {
     pub deadline: Moment,
     /// Whether the deadline is the client's own, which bounds computing as well as waiting.
     pub has_timeout: bool,
+    /// What it has been allowed for fences on the catalog. It needs a new one after each step of a change of placement.
+    pub time_for_fencing: Duration,
     /// Until when a wait for memory does not count against a deadline that is not the client's own.
     pub may_wait_for_room_until: Moment,
     pub queueing: Option<Queueing>,
@@ -104,6 +106,7 @@ impl Transaction {
             began,
             arrived: now,
             deadline: now + time_left,
+            time_for_fencing: Duration::ZERO,
             has_timeout: request.timeout.is_some(),
             may_wait_for_room_until: now,
             is_retry: request.is_retry,

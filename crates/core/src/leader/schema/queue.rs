@@ -137,7 +137,10 @@ impl SchemaQueue {
         if self.waiting.insert(id, (change, keys.clone())).is_none() && keys.is_some() {
             // It must reach the farthest site twice, and its clock must then catch up with that site's.
             let farthest = placement.sites().map(|other| self.context.plan.round_trip(site, other)).max();
-            it.extend_deadline((3 * farthest.unwrap_or_default()).min(self.context.tuning.wait_max / 2));
+            let wait_max = self.context.tuning.wait_max;
+            let allowed = (3 * farthest.unwrap_or_default()).min(wait_max / 2).min(wait_max - it.time_for_fencing);
+            it.time_for_fencing += allowed;
+            it.extend_deadline(allowed);
         }
         self.wait_of(env, id, it.lane)
     }
