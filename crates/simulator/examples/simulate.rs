@@ -26,6 +26,9 @@ struct Arguments {
     /// Run only the seeds that have a second run with SQL clients, which are one in seven.
     #[arg(long, conflicts_with = "disks")]
     sql: bool,
+    /// Run only the seeds whose clients often change the schema, which are one in four.
+    #[arg(long)]
+    schema: bool,
     /// Give every seed a run in which the placement is changed, and no other. With --sql, only its order is, under SQL clients.
     #[arg(long)]
     reshape: bool,
@@ -44,7 +47,8 @@ struct Arguments {
 }
 
 fn main() -> ExitCode {
-    let Arguments { seed, seeds, trace, disks, sql, reshape, retire, even, threads, failures_max } = Arguments::parse();
+    let Arguments { seed, seeds, trace, disks, sql, schema, reshape, retire, even, threads, failures_max } =
+        Arguments::parse();
     let run_seed = match () {
         () if reshape && sql => run_sql_reshaping_seed,
         () if reshape => run_reshaping_seed,
@@ -58,6 +62,7 @@ fn main() -> ExitCode {
             let threads = threads.unwrap_or_else(|| std::thread::available_parallelism().map_or(1, usize::from));
             let chosen = (seed..)
                 .filter(|&seed| (!disks || Mix::is_about_disks(seed)) && (!sql || Mix::has_sql_run(seed)))
+                .filter(|&seed| !schema || Mix::draw(seed).changes_schema_often())
                 .take(seeds as usize);
             let summary = run_seeds_with(run_seed, chosen, threads, failures_max);
             println!("{summary}");
