@@ -13,15 +13,17 @@ copy counts as possibly incomplete, since earlier transactions may be missing. B
 sites decide one more change and waits until all have adopted it, so the lost site's last proposal is then in force or dead. That
 first fix let a change overtake the transactions before it, when the stream went by a slow relay. So a prepared change is also not
 proposed until the holders of its rows, and of the tables that it has proved a constraint on, have the stream up to it
-(`leader/schema/delivery.rs`). Undoing the change in `retire` was rejected: the survivors may have written to what it made.
+(`leader/schema/delivery.rs`). If one falls silent, or has not confirmed after a second, the site makes the number void and runs the
+transaction again. It used to go ahead, and a holder could then be left with a constraint over older rows that broke it. Undoing the change in `retire` was rejected: the survivors may have written to what it made.
 
 **Test.** `a_change_that_outlives_its_site_keeps_its_rows_whether_they_are_few_or_in_pieces` in the simulator's `lost_changes.rs`
 loses the site at every 30 ms of a change. `tests/defects/schema/lost_sites_migration_empties_table.py` does so with real
-processes. `a_change_that_outlives_its_site_has_not_overtaken_the_writes_before_it` cuts the relay first.
+processes. `a_change_that_outlives_its_site_has_not_overtaken_the_writes_before_it` cuts the relay first, and
+`a_change_is_not_made_without_a_holder_that_has_granted_its_fence_and_lacks_the_writes_before_it` then cuts the holder off.
 
 **Cost.** New fields in a change and in the saved state. The rows of a small migration (up to 256 KiB) go to every site, holder or
 not, and stay in its record of the change on disk. A large one waits for one more round trip to its holders, during which it keeps
 the site to itself if it had it, and gets `55T01` if a holder is away. Any change that writes or holds copied rows waits for a
-round trip to their holders, with its fence standing. Still open: it waits only 1 s, and not for a holder that has fallen silent.
-If the origin is then lost too, that holder has the change and its rows without the writes just before. It may then have a stale
-index entry, or a row that breaks the new constraint. `retire` calls such a copy incomplete if the change had rows for it.
+round trip to their holders, with its fence standing. If a holder answers but stays behind, the change gets `57014` after two tries,
+or goes on trying until its `statement_timeout`. A transaction that changes only roles or privileges must need no one site, so it goes ahead after that
+second. If it has written rows too and its site is then lost, `retire` calls a copy incomplete that has those rows without the stream before them.

@@ -20,6 +20,7 @@ use std::time::Duration;
 
 use tidemark_base::{Moment, Position, SiteId, Tick};
 use tidemark_wire::message::{Forwarded, GatewayMessage};
+use tidemark_wire::schema::SchemaChange;
 
 use self::answers::Answers;
 pub(crate) use self::reach::Reach;
@@ -58,6 +59,8 @@ struct Open {
     /// The term of the last leader that it was sent to, and how many leaders have had it.
     last_term: Option<Term>,
     leaders: u32,
+    /// Whether the site has prepared it as a change of the schema, and then made the number void.
+    was_given_up: bool,
 }
 
 struct Undecided {
@@ -120,6 +123,7 @@ impl Gateway {
             is_cancelled: false,
             last_term: None,
             leaders: 0,
+            was_given_up: false,
         });
     }
 
@@ -188,9 +192,22 @@ impl Gateway {
         }
     }
 
-    /// The site has adopted the change of the schema at `position`. A prepared transaction at any other position has lost its
-    /// number to that one, and has had no effect. So it is sent again, with time for another turn.
-    pub fn note_decided(&mut self, now: Moment, position: Position) {
+    /// The site has adopted `change`. A prepared transaction at any other position has lost its number to that one, and has
+    /// had no effect. So it is sent again, with time for another turn.
+    pub fn note_adopted(&mut self, now: Moment, change: &SchemaChange) {
+        // The site gives a change up if a holder of its rows is behind. The second try names that holder if it is away.
+        // Only a client that has set its own timeout gets more.
+        let is_given_up = change.is_void() && change.origin == self.context.site;
+        let is_last_try = |it: &mut Undecided| {
+            is_given_up && std::mem::replace(&mut it.open.was_given_up, true) && it.open.request.timeout.is_none()
+        };
+        if let Some(Undecided { open, .. }) = self.undecided.take_if(is_last_try) {
+            self.answers.push(now, open.deadline, open.ticket, Outcome::Refused(Refusal::TimedOut), false);
+        }
+        self.note_decided(now, change.position());
+    }
+
+    fn note_decided(&mut self, now: Moment, position: Position) {
         self.decided = position;
         let Some(Undecided { mut open, mut finished, .. }) = self.undecided.take() else { return };
         if finished.position == position {

@@ -400,7 +400,7 @@ impl Node {
                 self.gateway.note_answer_part(origin.sequence, *offset, part);
             }
             Event::Spread(position, absent) => self.gateway.note_spread(*position, absent.as_deref()),
-            Event::Schema(SchemaEvent::Adopt(decided)) => self.gateway.note_decided(now, decided.change.position()),
+            Event::Schema(SchemaEvent::Adopt(decided)) => self.gateway.note_adopted(now, &decided.change),
             &Event::Admit { member, incarnation } => {
                 if let Some(leader) = &mut self.leader {
                     leader.note_admitted(member, incarnation, id);

@@ -40,9 +40,7 @@ fn a_change_that_outlives_its_site_keeps_its_rows_whether_they_are_few_or_in_pie
 #[test]
 fn a_change_that_outlives_its_site_has_not_overtaken_the_writes_before_it() -> Script {
     // The only copy is behind a relay, which has just lost its link there.
-    let mut spec = plan().placement.spec().clone();
-    spec.copies.get_mut("berths").expect("it is copied").insert("TOP".into(), ["LOW".into()].into());
-    let first = Plan { placement: Placement::new(spec), ..plan() };
+    let first = plan_with_only_a_relayed_copy();
     let mut outcomes = BTreeSet::new();
     for delay in (0..1200).step_by(40) {
         let mut cluster = start_with(Mix::quiet(first.clone()))?;
@@ -62,6 +60,57 @@ fn a_change_that_outlives_its_site_has_not_overtaken_the_writes_before_it() -> S
     }
     assert_eq!(outcomes.len(), 2, "TOP is lost both before and after its change can be decided");
     Ok(())
+}
+
+#[test]
+fn a_change_is_not_made_without_a_holder_that_has_granted_its_fence_and_lacks_the_writes_before_it() -> Script {
+    let mut outcomes = BTreeSet::new();
+    for delay in (0..500).step_by(20) {
+        let first = plan_with_only_a_relayed_copy();
+        let mut cluster = start_with(Mix::quiet(first.clone()))?;
+        let (berths, layout) = (cluster.place("berths", "TOP"), cluster.placement().layout("notes"));
+        cluster.separate(members(MIDDLE), members(LOW))?;
+        cluster.commit(members(TOP)[0], berths, 1)?;
+        // As a home does that proves a constraint on its own rows.
+        let id = cluster.submit(members(TOP)[0], vec![Op::Hold(berths), Op::CreateOrDrop { name: 1, layout }])?;
+        cluster.run_for(millis(delay))?;
+        cluster.separate(members(TOP), members(LOW))?;
+        let outcome = cluster.await_outcome(id)?;
+        members(TOP).into_iter().try_for_each(|node| cluster.inject(Fault::Crash(node)))?;
+        cluster.inject(Fault::Mend(members(MIDDLE), members(LOW)))?;
+        cluster.inject(Fault::Mend(members(LOW), members(MIDDLE)))?;
+        retire_top(&mut cluster, &first)?;
+        let (has_change, found) = (has_change(&mut cluster, LOW), keys(&cluster.scan(cluster.roles(LOW)[0], berths)));
+        let case = format!("LOW was cut off after {delay} ms, and the change gave {outcome:?}");
+        assert!(
+            if has_change { found == [1] } else { outcome == Outcome::Refused(Refusal::SitesAway(vec![LOW])) },
+            "{case}"
+        );
+        outcomes.insert(has_change);
+    }
+    assert!(outcomes.contains(&false), "LOW is cut off before it has the stream");
+    Ok(())
+}
+
+#[test]
+fn a_change_whose_holder_answers_but_stays_behind_is_refused_and_gets_no_write_refused() -> Script {
+    let mut cluster = start()?;
+    let (berths, layout) = (cluster.place("berths", "TOP"), cluster.placement().layout("notes"));
+    let mut harmless = BTreeMap::new();
+    cluster.tap(move |from, to, message| match to.site == LOW && format!("{message:?}").contains("Packet") {
+        true => *message = harmless.get(&(from, to)).cloned().unwrap_or(message.clone()),
+        false => drop(harmless.insert((from, to), message.clone())),
+    });
+    cluster.run_for(millis(1000))?;
+    let id = cluster.submit(members(TOP)[0], vec![Op::put(berths, 1), Op::CreateOrDrop { name: 1, layout }])?;
+    let table = Place::Named { name: 1, owner: cluster.placement().owner_of(MIDDLE) };
+    for _ in 0..20 {
+        cluster.run_for(millis(200))?;
+        cluster.commit(members(MIDDLE)[0], table, 0)?;
+    }
+    assert_eq!(cluster.await_outcome(id)?, Outcome::Refused(Refusal::TimedOut));
+    cluster.tap(|_, _, _| {});
+    cluster.finish().map(drop)
 }
 
 #[test]
@@ -89,10 +138,15 @@ fn a_node_that_loses_its_leader_names_a_site_that_has_joined_since_it_started() 
 fn a_new_site_has_every_change_of_the_schema_before_it_serves() -> Script {
     // The change is made before the new site is heard of, or at some moment of its joining.
     for delay in [None].into_iter().chain((0..1500).step_by(100).map(Some)) {
-        let (last, mut spec) = (plan(), plan().placement.spec().clone());
-        spec.sites.pop();
+        // It gets no copies, since rows would wait for their schema.
+        let mut spec = plan().placement.spec().clone();
         spec.copies.clear();
-        let mut cluster = Simulation::new(mix().founded_with(last.with_placement(Placement::new(spec), &last)), 0)?;
+        let last = Plan { placement: Placement::new(spec.clone()), relays: Default::default(), ..plan() };
+        spec.sites.pop();
+        let mut cluster = Simulation::new(
+            Mix::quiet(last.clone()).founded_with(last.with_placement(Placement::new(spec), &last)),
+            0,
+        )?;
         cluster.run_for(millis(3000))?;
         let change = vec![Op::CreateOrDrop { name: 1, layout: last.placement.layout("notes") }];
         if delay.is_none() {
@@ -142,6 +196,13 @@ fn the_schema_can_change_again_after_the_only_founder_is_lost_just_as_others_hav
     assert!(matches!(outcome, Outcome::Finished(_)), "{outcome:?}");
     assert!(has_change(&mut cluster, MIDDLE));
     Ok(())
+}
+
+/// TOP's berths are copied only at LOW.
+fn plan_with_only_a_relayed_copy() -> Plan {
+    let mut spec = plan().placement.spec().clone();
+    spec.copies.get_mut("berths").expect("it is copied").insert("TOP".into(), ["LOW".into()].into());
+    Plan { placement: Placement::new(spec), ..plan() }
 }
 
 fn has_change(cluster: &mut Simulation, site: SiteId) -> bool {

@@ -48,7 +48,7 @@ use tidemark_wire::stream::StreamNumber;
 
 use self::acceptor::Acceptor;
 use self::catch_up::CatchUp;
-use self::delivery::Delivery;
+use self::delivery::{Clearance, Delivery};
 use self::demand::Demand;
 use self::proposer::Proposer;
 use self::trust::{Claim, Trust};
@@ -129,8 +129,9 @@ impl SchemaAgreement {
         findings.to_remind.into_iter().for_each(|site| self.acceptor.owe_report(site));
         let void =
             || self.trust.attest(Arc::new(state.void(self.context.site, self.context.placement())), Claim::Proposed);
-        let void = findings.must_settle.then_some(&void as &dyn Fn() -> Attested);
-        self.proposer.awaits_holders = self.delivery.is_awaited(host.now, host.replica, sender, contacts);
+        self.proposer.clearance = self.delivery.clear(host.now, host.replica, sender, contacts);
+        let must_settle = findings.must_settle || self.proposer.clearance == Clearance::GiveUp;
+        let void = must_settle.then_some(&void as &dyn Fn() -> Attested);
         let mut messages = self.proposer.poll(host.now, (&demand, void), committed, state, contacts);
         messages.extend(findings.to_plead_with.into_iter().map(|site| (site, Content::Plead)));
         for (site, content) in messages {

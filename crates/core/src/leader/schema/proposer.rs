@@ -11,6 +11,7 @@ use std::time::Duration;
 use tidemark_base::{Moment, SiteId, Tick};
 use tidemark_wire::schema::{Attested, Ballot, ChangeNumber, Content, Report};
 
+use super::delivery::Clearance;
 use super::demand::Demand;
 use super::fencer::Fencer;
 use crate::Term;
@@ -28,8 +29,8 @@ pub(in crate::leader) struct Proposer {
     losses: u64,
     slot: Slot,
     pub fencer: Fencer,
-    /// Whether the prepared change may not be proposed yet. See [`super::delivery`].
-    pub(super) awaits_holders: bool,
+    /// See [`super::delivery`].
+    pub(super) clearance: Clearance,
 }
 
 /// All that is known about deciding the change after `adopted`.
@@ -63,7 +64,7 @@ impl Proposer {
             losses: 0,
             slot: Slot { adopted, ..Slot::default() },
             fencer: Fencer::new(term, adopted),
-            awaits_holders: false,
+            clearance: Clearance::Propose,
         }
     }
 
@@ -93,7 +94,9 @@ impl Proposer {
     pub(super) fn has_news_in(&self, committed: &SchemaState) -> bool {
         let is_free = |it: &Attempt| it.is_majority(&it.promised) && it.proposal.is_none();
         self.slot.adopted < committed.adopted
-            || committed.prepared.is_some() && !self.awaits_holders && self.slot.attempt.as_ref().is_some_and(is_free)
+            || committed.prepared.is_some()
+                && self.clearance != Clearance::Wait
+                && self.slot.attempt.as_ref().is_some_and(is_free)
     }
 
     pub(super) fn hear(&mut self, now: Moment, site: SiteId, adopted: ChangeNumber, report: Report) {
@@ -160,9 +163,13 @@ impl Proposer {
             && attempt.proposal.is_none()
         {
             // Only a proposal that this site's log has committed may leave it, since the rows must not be lost.
-            let own = committed.prepared.as_ref().filter(|_| !self.awaits_holders).map(|(proposal, _)| proposal);
+            let own = committed
+                .prepared
+                .as_ref()
+                .filter(|_| self.clearance == Clearance::Propose)
+                .map(|(proposal, _)| proposal);
             attempt.proposal = attempt.found.as_ref().map(|(_, found)| found).or(own).cloned();
-            if attempt.proposal.is_none() && pending.prepared.is_none() {
+            if attempt.proposal.is_none() && (pending.prepared.is_none() || self.clearance == Clearance::GiveUp) {
                 attempt.proposal = void.map(|void| void());
             }
             if attempt.proposal.is_some() {
