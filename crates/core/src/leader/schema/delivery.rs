@@ -42,7 +42,8 @@ impl Delivery {
             let due = holders.filter_map(|holder| Some((*holder, state.outbox.holders.get(holder)?.addressed)));
             *self = Self { position: rows.position, began: now, due: due.collect() };
         }
-        self.due.retain(|&holder, due| sender.confirmed_by(holder) < Some(*due));
+        self.due
+            .retain(|&holder, due| context.placement().has_site(holder) && sender.confirmed_by(holder) < Some(*due));
         let may_come = |&holder: &SiteId| {
             let round_trip = contacts.round_trip(holder).unwrap_or(context.plan.round_trip(context.site, holder));
             !contacts.is_silent(now, holder)
