@@ -10,7 +10,9 @@ restored sequence gave values twice.
 
 **Test.** `tests/defects/backups/backup_brings_back_dropped_rows.py`;
 `the_catalogs_digest_tells_a_table_from_one_that_was_made_anew_in_its_place` in `crates/sql/tests/engine/system.rs`. The script
-also passes if the DDL is refused in the cut, so only the second is sure to reach the digest.
+no longer reaches the digest, since its DROP is now refused in a cut. A change to the roles is not, and
+`sites_that_dump_the_same_text_from_other_catalogs_are_not_backed_up_together` in `crates/tidemark/tests/backup/exactness.rs` uses one to
+give the sites different catalogs with one dump.
 
 **Cost.** A backup fails for as long as a site lacks any change of the catalog, unless that site is left out with `--without`.
 `backup`, `restore` and `load` need nodes of this release.

@@ -7,6 +7,8 @@ use crate::round_trip::{ONE_SITE, TWO_SITES, connect, fixture, restored, settled
 use crate::support::{Cluster, eventually};
 use crate::write_once;
 
+const THREE_SITES: &str = "[sites]\nA = 1\nB = 1\nC = 1\n[links]\nA = { B = 2, C = 2 }\nB = { C = 2 }\n";
+
 /// The rows, or the SQLSTATE.
 fn ask(cluster: &Cluster, site: &str, sql: &str) -> String {
     settled(&mut connect(cluster, site), sql).unwrap_or_else(|code| code)
@@ -189,11 +191,22 @@ fn a_backup_that_fails_spares_one_that_has_taken_the_place_of_its_folder() {
 }
 
 #[test]
+fn sites_that_dump_the_same_text_from_other_catalogs_are_not_backed_up_together() {
+    let cluster = Cluster::start(THREE_SITES, "CREATE TABLE t (port text PRIMARY KEY)");
+    cluster.run("backup before");
+    cluster.run("fault partition A,B C");
+    // A change to a table would be refused in the cut.
+    write_once(&cluster, "A", "CREATE ROLE passing; DROP ROLE passing");
+    assert!(!cluster.command("backup during").output().unwrap().status.success());
+    cluster.run("fault heal");
+    eventually(|| cluster.command("backup after").output().unwrap(), |backup| backup.status.success());
+}
+
+#[test]
 fn a_lost_site_gets_back_rows_whose_parents_come_later_and_a_backup_says_what_is_unaccepted() {
-    let sites = "[sites]\nA = 1\nB = 1\nC = 1\n[links]\nA = { B = 2, C = 2 }\nB = { C = 2 }\n";
     let schema = "CREATE TABLE staff (port text, id int, boss int, note text, PRIMARY KEY (port, id), FOREIGN KEY (port, boss) REFERENCES staff);
         CREATE TABLE tags (id serial PRIMARY KEY, port text) WITH (tidemark.owner_column = 'port')";
-    let cluster = Cluster::start(sites, schema);
+    let cluster = Cluster::start(THREE_SITES, schema);
     // A long row is a batch of its own.
     write_once(&cluster, "B", "INSERT INTO staff VALUES ('B', 1, 2, repeat('x', 1100000)), ('B', 2, NULL, '')");
     write_once(&cluster, "B", "INSERT INTO tags DEFAULT VALUES");
