@@ -10,7 +10,7 @@ waits for the refresh, and is refused if that does not come. A refresh that then
 so that it keeps the writes under savepoints.
 
 **Test.** `a_write_in_a_block_sees_what_another_member_of_its_group_has_acknowledged` in
-`crates/tidemark/tests/sessions/trailing.rs`. The last sentence of the fix was found by reading, and has no test.
+`crates/tidemark/tests/sessions/trailing.rs`. `a_refresh_that_needs_a_value_keeps_the_writes_under_a_savepoint`, beside it, shows the last sentence of the fix.
 
 **Cost.** Such a statement waits about one link, and gets `55T02` at a site that is over 2 s behind. For long blocks, see
 `long_block_misses_acknowledged_group_row`.

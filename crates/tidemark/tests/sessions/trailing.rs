@@ -126,6 +126,28 @@ fn a_write_in_a_long_block_sees_what_another_member_of_its_group_has_acknowledge
     }
 }
 
+/// The refreshed run finds a row, and so lacks a value of a sequence. It is taken back, with all that it had replayed.
+#[test]
+fn a_refresh_that_needs_a_value_keeps_the_writes_under_a_savepoint() {
+    let file = "sites = { A = 1, B = 1 }\nlinks.A.B = 100\ngroups.G = ['A', 'B']\nsettings = { lanes = 'off', order = ['A', 'B'] }";
+    let log = "CREATE TABLE log (owner text, id bigserial, PRIMARY KEY (owner, id));";
+    let cluster = Cluster::start(file, &format!("{FAMILY}{log}"));
+    cluster.await_rows("B", "SELECT count(*) FROM log", "0");
+    let (mut at_a, mut at_b) = (Wire::connect(&cluster.dsn("A")), Wire::connect(&cluster.dsn("B")));
+    for id in 0..3 {
+        let insert = format!("INSERT INTO parent VALUES ('G', {id}) ON CONFLICT DO NOTHING");
+        eventually(|| at_a.query(&insert).replies(), |replies| replies.contains("INSERT"));
+        let steps = [
+            "BEGIN; SAVEPOINT s; INSERT INTO parent VALUES ('B', 1)",
+            &format!("INSERT INTO log SELECT 'B' FROM parent WHERE owner = 'G' AND id = {id} RETURNING owner"),
+            "SELECT id FROM parent WHERE owner = 'B'",
+        ];
+        let replies = steps.map(|step| at_b.query(step).replies()).join("; ");
+        assert!(replies.ends_with("[1]; SELECT 1; open") || is_refusal(&replies), "{replies}");
+        at_b.query("ROLLBACK").replies();
+    }
+}
+
 #[test]
 fn a_node_that_is_cut_off_tells_a_login_that_it_cannot_write() {
     let (cluster, name, _) = follower();
