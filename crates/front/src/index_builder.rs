@@ -6,7 +6,7 @@
 //!
 //! A statement waits for a validation, though. If the steps for one are refused for long, the statement is told why, and fails.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
@@ -15,7 +15,7 @@ use tidemark_core::{Outcome, Refusal};
 use tidemark_executor::{Call, End, Input, Program, Report, Statement};
 use tidemark_session::{errors, validation_step};
 use tidemark_sql::{ALL_ROWS, Validation, ValidationStep, unbuilt_indexes};
-use tidemark_value::{SqlError, Timestamp, Type, Value};
+use tidemark_value::{SqlError, Timestamp, Type, Value, sqlstate};
 use tokio::time::sleep;
 
 use crate::Backend;
@@ -34,16 +34,20 @@ const STEP: &str = "SELECT rows_built, advanced FROM tidemark.build_index($1, $2
 /// Never returns.
 pub async fn build_indexes(backend: Arc<dyn Backend>) {
     let (mut load, mut refused_since) = (Load::default(), BTreeMap::new());
+    // The parts of which a step has run out of time, as one may with a costly rule. They go on a page at a time.
+    let mut slow = BTreeSet::new();
     loop {
         sleep(LOOK_INTERVAL).await;
         load.measure(&*backend);
         let parts = backend.list(unbuilt_indexes);
         refused_since.retain(|part, _| parts.contains(part));
+        slow.retain(|part| parts.contains(part));
         for part in parts {
             let ((index, owner), mut rows_built) = (&part, 0);
             // After a refusal too it goes on to the next, and comes back to this one with the next look.
             let obstacle = loop {
-                match step(&*backend, index, owner, rows_built, load.pages().into()).await {
+                let pages = if slow.contains(&part) { 1 } else { load.pages().into() };
+                match step(&*backend, index, owner, rows_built, pages).await {
                     Ok(Some((rows, advanced))) => {
                         rows_built = rows;
                         refused_since.remove(&part);
@@ -54,6 +58,9 @@ pub async fn build_indexes(backend: Arc<dyn Backend>) {
                 }
             };
             let Some(obstacle) = obstacle else { continue };
+            if obstacle.code == sqlstate::QUERY_CANCELED && slow.insert(part.clone()) {
+                continue;
+            }
             let since = refused_since.entry(part.clone()).or_insert(backend.now());
             if backend.now().since(*since) >= REFUSED_FOR_MAX {
                 *since = backend.now();
@@ -114,7 +121,7 @@ async fn step(
     let finished = match outcome {
         Outcome::Finished(finished) => finished,
         // The site is only busy, or another of its nodes may be doing better.
-        Outcome::Unknown | Outcome::Refused(Refusal::Overloaded | Refusal::TimedOut) => return Ok(None),
+        Outcome::Unknown | Outcome::Refused(Refusal::Overloaded) => return Ok(None),
         Outcome::Refused(Refusal::Unreachable(site)) if site == view.site() => return Ok(None),
         Outcome::Refused(refusal) => return Err(obstacle(&refusal)),
     };
