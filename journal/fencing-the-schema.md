@@ -38,12 +38,24 @@ It now waits for the fence to start before it runs again, and then runs at once.
 The simulator's serial replay includes the catalog again, its SQL clients and `tidemark verify` accept no older schema, and the replay test sends the statements that show a schema
 among all the others. Two planted mistakes, `IgnoreCatalogFence` and `ChangeBeforeFenceStarts`, must be caught. The simulator also cuts a site off just as it decides a change.
 `crates/model/src/fences.rs` checks the fences in every order of events, for two sites with a change each and for three sites with one. It takes deciding as given, and has one lane and no rows.
+`simulate --schema` keeps to the seeds that change the schema often. The replay test fails on a4fe59d, with answers from an older schema.
 
 ## What it costs
 
 - DDL is refused while any site is away, until it returns or is retired. So is a `setval` that changes the schema.
 - A change takes one or two more round trips, and to the farthest site where a majority used to do. Its 2 s to be prepared are extended by three such round trips, and by 1 s at most.
-- Writes that use the changed objects wait.
+- Writes that use the changed objects wait. The figures are below.
+- A change that writes or proves rows is given up if their holders are over a second behind. See [the case](bugs/lost_sites_migration_empties_table.md).
 - A site that is cut off between its grant and the decision refuses those writes until it hears, and reads the objects from before the fence.
 - With two sites in all, or only one of the `admin_sites`, losing the asker at that moment holds those objects everywhere.
 - The protocol has three new messages, and the log two new events. An older release cannot read them.
+
+**Under load.** `workloads/freight/migrate.sh` adds, renames and drops a column of `sailings`, adds a CHECK to it, and replaces `book`, all under bookings on the dense graph.
+These are single runs of a development build on a crowded machine, with `--records 280000 --rate 1000`, which is far below the peak.
+
+| | each change took | the CHECK took | bookings' p99 in the five seconds before | their p99 in the worst second with a change | refused |
+| --- | --- | --- | --- | --- | --- |
+| two lanes | 0.6 to 0.7 s | 2.4 s | 10 to 18 ms | 306 ms | 0 |
+| `lanes = "off"` | 0.6 to 0.7 s | 2.5 s | about 370 ms | 1,109 ms | 0 |
+
+The invariants held in both, and all copies agreed.
