@@ -11,6 +11,9 @@ moves a counter back, since others may have drawn meanwhile. So a rolled-back `s
 PostgreSQL would go back. A transaction that is refused as a whole has no effect, as before. A `setval` inside a function, sent in
 one piece with its ROLLBACK TO, is made again only when the transaction ends.
 
+The first version of this fix also kept what was drawn after a RESTART that was rolled back, and let an earlier `setval` outweigh
+a RESTART that stood. Counters are now noted together with the RESTART that they follow.
+
 **Test.** `no_rollback_takes_a_sequence_back` in `crates/tidemark/tests/sessions/sequences.rs`, and the end of
 `tests/sql/sessions/sequences.slt`, which also runs on PostgreSQL.
 

@@ -27,6 +27,8 @@ use crate::error::{Result, SqlError, fail, sqlstate};
 /// In the transaction's scratch: that it has written a sequence's counter, and the last value that it was supplied with.
 const OWN_COUNTER: u8 = b'o';
 const LAST_SUPPLIED: u8 = b's';
+/// The value of its latest [`restart`] of a sequence.
+const RESTARTED_AT: u8 = b'a';
 /// Also there, until the statement ends: each sequence that it has restarted further on, with the counter it wanted and found.
 const RESTARTS: &[u8] = b"restarts";
 type Restarts = Vec<(Sequence, Counter, Option<Counter>)>;
@@ -88,9 +90,9 @@ pub struct LastValues {
     pub set: SetCounters,
 }
 
-/// Where a transaction has left the counters that it has set or drawn from directly, by [`Demand::key`].
+/// Where a transaction has left the counters that it has set or drawn from directly, by [`set_key`].
 #[derive(Clone, Debug, Default, PartialEq, Eq, Encode, Decode)]
-pub struct SetCounters(#[n(0)] BTreeMap<u32, Counter>);
+pub struct SetCounters(#[n(0)] BTreeMap<(u32, Option<i64>), Counter>);
 
 /// What one statement has lacked.
 #[derive(Debug, Default, Encode, Decode)]
@@ -195,6 +197,11 @@ impl LastValues {
         self.by_serial.is_empty() && self.set.is_empty()
     }
 
+    /// `DISCARD SEQUENCES`.
+    pub fn discard(&mut self) {
+        (self.by_serial, self.latest) = Default::default();
+    }
+
     pub fn update(&mut self, later: &Self) {
         self.by_serial.extend(&later.by_serial);
         self.latest = later.latest.or(self.latest);
@@ -215,7 +222,7 @@ impl SetCounters {
     pub fn advance(&self, access: &mut dyn Access) -> Result {
         let site = access.site();
         for sequence in Catalog::new(access).sequences()? {
-            let Some(&wanted) = self.0.get(&sequence.counters.serial) else { continue };
+            let Some(&wanted) = self.0.get(&set_key(&sequence, access)) else { continue };
             let own = counter(&sequence, access)?.or(sequence.restored_counter(site));
             let mut reached = own.filter(|_| sequence.belongs_to(site, wanted)).into_iter().chain([sequence.floor]);
             let is_within = (sequence.min..=sequence.max).contains(&wanted.value);
@@ -369,8 +376,8 @@ impl Draws {
     }
 
     /// Notes where the transaction itself has put a counter.
-    pub(crate) fn note_set(&mut self, sequence: &Sequence, counter: Counter) {
-        self.current.set.0.insert(sequence.counters.serial, counter);
+    pub(crate) fn note_set(&mut self, sequence: &Sequence, counter: Counter, access: &mut dyn Access) {
+        self.current.set.0.insert(set_key(sequence, access), counter);
     }
 
     /// `currval`, or without a serial `lastval`.
@@ -481,7 +488,7 @@ pub(crate) fn next_value(sequence: &Arc<Sequence>, draws: Option<&mut Draws>, ac
     if let Some(draws) = draws {
         draws.note(sequence, value, true);
         if is_own {
-            draws.note_set(sequence, Counter { value, is_called: true });
+            draws.note_set(sequence, Counter { value, is_called: true }, access);
         }
     }
     Ok(value)
@@ -506,7 +513,15 @@ pub(crate) fn restart(sequence: &Sequence, wanted: Counter, access: &mut dyn Acc
         restarts.push((sequence.clone(), wanted, counter(sequence, access)?));
         access.scratch().set(Bytes::from_static(RESTARTS), Some(encoding::encode(&restarts).into()));
     }
+    let value = wanted.value.to_be_bytes().to_vec().into();
+    access.scratch().set(scratch_key(RESTARTED_AT, sequence.counters.serial), Some(value));
     set_value(sequence, wanted, access)
+}
+
+/// A RESTART can be rolled back, with all that has been drawn since. So a counter is another after each.
+fn set_key(sequence: &Sequence, access: &mut dyn Access) -> (u32, Option<i64>) {
+    let restart = access.scratch().get(&scratch_key(RESTARTED_AT, sequence.counters.serial));
+    (sequence.counters.serial, restart.and_then(|bytes| Some(i64::from_be_bytes(*bytes.first_chunk()?))))
 }
 
 fn take_restarts(access: &mut dyn Access) -> Result<Restarts> {

@@ -186,12 +186,12 @@ impl<H: Host> Session<H> {
                 self.statements.remove_named();
                 self.cursors.close_all(false);
                 self.runner.locks.release_for_session();
-                self.runner.last_values = Default::default();
+                self.runner.last_values.discard();
                 "DISCARD ALL"
             }
             Discard::Plans => "DISCARD PLANS",
             Discard::Sequences => {
-                self.runner.last_values = Default::default();
+                self.runner.last_values.discard();
                 "DISCARD SEQUENCES"
             }
             Discard::Temp => "DISCARD TEMP",

@@ -137,7 +137,7 @@ impl<'run> Machine<'run> {
         }
         drawing::set_value(sequence, counter, self.access)?;
         if let Some(draws) = self.draws.as_mut() {
-            draws.note_set(sequence, counter);
+            draws.note_set(sequence, counter, self.access);
             if counter.is_called {
                 draws.note(sequence, value, false);
             }
