@@ -12,7 +12,8 @@ PostgreSQL would go back. A transaction that is refused as a whole has no effect
 one piece with its ROLLBACK TO, is made again only when the transaction ends.
 
 The first version of this fix also kept what was drawn after a RESTART that was rolled back, and let an earlier `setval` outweigh
-a RESTART that stood. Counters are now noted together with the RESTART that they follow.
+a RESTART that stood. Counters are now noted together with the RESTART that they follow. It also waited for the commit after
+its client had left, which at times cancelled it.
 
 **Test.** `no_rollback_takes_a_sequence_back` in `crates/tidemark/tests/sessions/sequences.rs`, and the end of
 `tests/sql/sessions/sequences.slt`, which also runs on PostgreSQL.

@@ -138,7 +138,7 @@ impl<H: Host> Session<H> {
             }
         };
         self.forget_transaction(false, BlockStatus::None);
-        self.keep_counters().await;
+        self.leave_counters();
         self.runner.abandon_locks();
         (hangup, self.replies.take_complete())
     }

@@ -1,16 +1,16 @@
 //! What a rollback means for the two things that are not rows. As in PostgreSQL, it releases the transaction's advisory locks that
 //! were taken since its savepoint, and it does not take a sequence back.
 
-use tidemark_executor::{Call, Input, Statement};
+use tidemark_executor::{Call, Input, Program, Statement};
 use tidemark_sql::SetCounters;
 use tidemark_value::{Result, SqlError, sqlstate};
 
 use super::Session;
-use crate::Host;
 use crate::job::TimeLimit;
 use crate::replies::Style;
 use crate::settings::Settings;
 use crate::transaction::{Conclusion, Ending};
+use crate::{Host, request_for};
 
 impl<H: Host> Session<H> {
     /// It waits until every call is answered, since a ROLLBACK TO never happened if a call that was sent before it fails.
@@ -38,6 +38,15 @@ impl<H: Host> Session<H> {
         if !counters.is_empty() && !Box::pin(self.commit_alone(advance(counters))).await {
             let warning = SqlError::new(sqlstate::WARNING, "setval may have been rolled back with its transaction");
             self.replies.warn(&warning.with_hint("Call it again."), self.settings.notice_level);
+        }
+    }
+
+    /// The same for a connection that ends. It must not wait, since a client that has left cancels whatever it waits for.
+    pub(super) fn leave_counters(&mut self) {
+        let counters = std::mem::take(&mut self.runner.last_values.set);
+        if !counters.is_empty() {
+            let program = Program { identity: self.runner.identity.clone(), ..Program::of(advance(counters)) };
+            self.host().submit_and_forget(request_for(&program));
         }
     }
 
