@@ -130,6 +130,7 @@ pub struct Consensus {
     stop: Option<Stop>,
     /// Once another process has taken this one's seat: whether that is known to be running.
     superseded: Option<bool>,
+    started_at: Moment,
     syncs: Syncs,
     tick_at: Moment,
     /// When to stand for election without waiting for the timeout, because the leader is known to be gone.
@@ -184,6 +185,7 @@ impl Consensus {
             loss_suspected_at: None,
             stop: None,
             superseded: None,
+            started_at: now,
             random,
             syncs,
             tick_at: now,

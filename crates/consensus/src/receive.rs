@@ -112,7 +112,9 @@ impl Consensus {
         let (claim, seats) = report.state.seats.split_off(member, envelope.from);
         // A hello from before this process started may name a holder that has died, and that every member has forgotten.
         if is_kin && envelope.to == Some(self.incarnation()) {
-            self.learn_seats(seats.given(), hello.reaches_seat_holder);
+            // A holder that died before this process started stays within the sender's reach for one silence longer.
+            let has_outlived_predecessors = hello.echo.since(self.started_at) > 2 * self.config.silence;
+            self.learn_seats(seats.given(), hello.reaches_seat_holder && has_outlived_predecessors);
         }
         let is_superseded = is_kin
             && hello.has_joined

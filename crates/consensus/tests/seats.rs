@@ -199,6 +199,25 @@ fn a_log_that_is_behind_what_its_node_knew_to_be_committed_is_not_kept_in_memory
     assert!(group.processes[again].consensus.is_replaying(LogIndex(0)));
 }
 
+/// A holder that died just before this process started counts as within reach for a little longer.
+#[test]
+fn a_process_stops_for_good_only_if_its_rival_has_run_since_it_started() {
+    for (age, is_rival_running) in [(80, false), (1000, true)] {
+        let mut group = Group::new(3);
+        let member = (group.leader_among(&[0, 1, 2]).unwrap() + 1) % 3;
+        let with = |process| [process, (member + 1) % 3, (member + 2) % 3];
+        let [first, second] = [age, 80].map(|steps| {
+            let process = group.start(member as u8);
+            group.run_for(steps, &with(process));
+            assert!(group.processes[process].consensus.is_voter());
+            process
+        });
+        group.run_for(20, &with(first));
+        assert_eq!(group.processes[first].ended, Some(DiskError::Superseded { is_rival_running }));
+        assert_eq!(group.processes[second].ended, None);
+    }
+}
+
 #[test]
 fn a_process_that_has_not_been_admitted_takes_nobodys_place() {
     let mut group = Group::new(3);
