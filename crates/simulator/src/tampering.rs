@@ -142,7 +142,8 @@ impl Simulation {
             let state = machine.disk.log_state().recovery;
             machine.is_at_fault() || is_beside_damaged_log && !state.is_complete || is_mixed && state.log_id.is_none()
         };
-        let is_minority = others().filter(is_suspect).count() < members.len() / 2;
+        // An even site bears faults in half of its disks. But these files name no cluster, so only a majority tells whose it is.
+        let is_minority = others().filter(is_suspect).count() < (members.len() - usize::from(is_mixed)) / 2;
         if is_minority && !self.majority_at_fault.contains(&node.site) {
             return true;
         }
