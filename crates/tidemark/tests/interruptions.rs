@@ -14,7 +14,8 @@ use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
-use support::{Cluster, PATIENCE, eventually};
+use serde_json::Value;
+use support::{Cluster, NOTES, PATIENCE, eventually};
 use tidemark_base::Stage;
 use tidemark_server::{AdminClient, Secrets};
 
@@ -74,6 +75,10 @@ fn booking(owner: &str, number: usize) -> String {
 }
 
 impl Trial {
+    fn new(cluster: Cluster) -> Self {
+        Self { cluster, outcomes: Mutex::default(), columns: Mutex::default(), told: Mutex::default() }
+    }
+
     /// Runs `operate` while the clients book. It returns the site that it has lost for good, if any.
     fn run(operate: impl FnOnce(&Self) -> Option<&'static str>) {
         struct StopOnDrop<'a>(&'a AtomicBool);
@@ -87,10 +92,7 @@ impl Trial {
         let made = || cluster.try_sql("B", TABLES).or_else(|_| cluster.try_sql("B", "SELECT 'drafts'::regclass"));
         let _ = eventually(made, Result::is_ok);
         cluster.await_rows("B", "INSERT INTO rates VALUES (1) ON CONFLICT DO NOTHING", "");
-        let (trial, is_over) = (
-            &Self { cluster, outcomes: Mutex::default(), columns: Mutex::default(), told: Mutex::default() },
-            &AtomicBool::new(false),
-        );
+        let (trial, is_over) = (&Self::new(cluster), &AtomicBool::new(false));
         let dsns = &["A", "B", "C"].map(|site| (site, trial.cluster.dsn(site)));
         let (lost, copied) = std::thread::scope(|scope| {
             let _stop = StopOnDrop(is_over);
@@ -199,6 +201,9 @@ impl Trial {
         for stage in STAGES {
             self.interrupt(words, site, (number, stage));
             self.cluster.report(&format!("fault start {site}"));
+            // Or else `retire` might take it for lost.
+            let is_back = |status: &Value| status["sites"].get(site).is_none_or(|it| it["leader"].is_string());
+            eventually(|| self.cluster.status(), is_back);
         }
     }
 
@@ -395,4 +400,23 @@ fn a_retirement_ends_although_a_site_is_restarted_at_each_step() {
             Some("B")
         });
     });
+}
+
+/// The coordinator cannot tell whether the only other site has taken up its proposal.
+#[test]
+fn one_of_two_sites_that_is_lost_as_the_switch_is_proposed_can_be_retired() {
+    let old = "sites = { A = 1, B = 1 }\nlinks = { A = { B = 500 } }\ngroups = { POOL = [\"A\"] }";
+    let trial = Trial::new(Cluster::start(old, NOTES));
+    let Trial { cluster, .. } = &trial;
+    cluster.await_rows("A", "INSERT INTO notes VALUES ('POOL', 1) ON CONFLICT DO NOTHING", "");
+    cluster.write("new.toml", &(old.replace("[\"A\"]", "[\"B\"]") + "\ncopies.notes.A = [\"B\"]"));
+    let mut apply = cluster.command(APPLY).stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap();
+    eventually(|| std::fs::read_to_string(cluster.path("data/logs/A-1.log")).unwrap(), |log| log.contains("Proposed"));
+    cluster.run("fault kill B");
+    apply.kill().and_then(|()| apply.wait()).unwrap();
+    trial.give_up("B", "A");
+    cluster.await_rows("A", "INSERT INTO notes VALUES ('POOL', 2) ON CONFLICT DO NOTHING", "");
+    if !trial.told.lock().unwrap().contains("notes, rows of POOL: no site") {
+        cluster.await_notes("A", "POOL", &[1, 2]);
+    }
 }
