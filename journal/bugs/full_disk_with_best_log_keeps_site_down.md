@@ -10,6 +10,10 @@ copy-on-write file system can. That node stayed a candidate, and the site had no
 (`stands_without_sync` in `consensus/src/ready.rs`, which says why that is safe). It passes its entries on, and hands over. Votes for
 others, and acknowledgements, wait for the disk as before.
 
-**Test.** `a_restarted_site_goes_on_although_the_disk_with_the_best_log_takes_no_write`.
+A full disk also counted towards the majority of voters for whose admission a restarted node waited, though it could save no vote and no
+entry. So one full disk and one restart stopped a site of three. Such voters no longer count there, and the node takes a census instead.
+
+**Test.** `a_restarted_site_goes_on_although_the_disk_with_the_best_log_takes_no_write` and
+`a_restarted_node_does_not_wait_for_a_majority_that_needs_a_full_disk`.
 
 **Cost.** Such a restart takes two more elections. If that node loses office before the others have its entries, the site still waits for room.

@@ -131,6 +131,8 @@ pub struct Consensus {
     /// Once another process has taken this one's seat: whether that is known to be running.
     superseded: Option<bool>,
     started_at: Moment,
+    /// Whether a census has let this process go on, and it has claimed its seat.
+    has_claimed: bool,
     syncs: Syncs,
     tick_at: Moment,
     /// When to stand for election without waiting for the timeout, because the leader is known to be gone.
@@ -186,6 +188,7 @@ impl Consensus {
             stop: None,
             superseded: None,
             started_at: now,
+            has_claimed: false,
             random,
             syncs,
             tick_at: now,

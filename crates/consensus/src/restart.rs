@@ -247,8 +247,11 @@ impl Consensus {
     fn take_census(&mut self, now: Moment) {
         let (reports, suspected_at) = (self.reports(), self.loss_suspected_at.take());
         let expected = 1 + self.members.others().filter(|member| !self.config.lost_members.contains(member)).count();
-        let voters = reports.iter().filter(|(_, report)| report.is_voter).count();
-        if reports.len() < expected || voters >= self.members.majority() {
+        // A census is safe beside any number of voters, and needless only if they can admit this node. A full disk may save nothing.
+        let has_room = |member| self.members.condition(member).is_some_and(|it| !it.is_disk_full);
+        let voters = reports.iter().filter(|&&(member, report)| report.is_voter && has_room(member)).count();
+        let is_claiming = self.has_claimed && !self.recovery.has_joined();
+        if reports.len() < expected || voters >= self.members.majority() && !is_claiming {
             return;
         }
         let Ok(resumption) = census::decide(&reports, self.members.size()) else { return };
@@ -291,6 +294,7 @@ impl Consensus {
         let (own, incarnation) = (self.config.member, self.incarnation());
         if !self.recovery.seats().of(own).is_held_by(incarnation) {
             self.recovery.seats_mut().give(own, incarnation, term);
+            self.has_claimed = true;
             self.members.others().for_each(|member| self.send_hello(now, member, None));
         }
         let seat = self.recovery.seats().of(own);

@@ -138,6 +138,19 @@ fn a_restarted_site_goes_on_although_the_disk_with_the_best_log_takes_no_write()
 }
 
 #[test]
+fn a_restarted_node_does_not_wait_for_a_majority_that_needs_a_full_disk() -> Script {
+    for (full, restarted) in [(1, 2), (1, 0), (0, 1)] {
+        let (mut cluster, nodes) = start_with_size(3)?;
+        cluster.inject(Fault::Quota(nodes[full], WriteKind::Log, true))?;
+        cluster.run_for(millis(2000))?;
+        restart(&mut cluster, &[nodes[restarted]], Return::Intact)?;
+        assert!(can_write(&mut cluster, nodes[restarted])?, "full {full}, restarted {restarted}");
+        cluster.finish()?;
+    }
+    Ok(())
+}
+
+#[test]
 fn a_stale_member_beside_emptied_disks_waits_until_they_are_put_back() -> Script {
     for (size, stays_up) in [(3, false), (3, true), (5, false), (5, true)] {
         let (mut cluster, nodes) = start_with_size(size)?;
