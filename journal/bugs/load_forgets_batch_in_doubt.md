@@ -4,8 +4,8 @@
 then said that it had been refused. So a later run no longer made sure that those rows were unchanged, or that their request id
 was still known, and could load them again.
 
-**Cause.** Any error but a passing one counted as proof that the batch had no effect. A refused login or a missing column comes
-before the site looks at the request id.
+**Cause.** Any error but a passing one counted as proof that the batch had no effect. A refused login or a missing column says nothing
+of an earlier attempt that may yet commit.
 
 **Fix.** Once any attempt, in this run or an earlier one, has had an unknown outcome, only an error in the rows themselves marks
 the batch as refused.

@@ -94,20 +94,43 @@ fn a_batch_whose_request_id_has_run_out_is_not_sent_again_on_a_guess() {
     cluster.await_rows("A", "SELECT count(*), count(DISTINCT n) FROM events", "10001|10001");
 }
 
-#[test]
-fn a_batch_in_doubt_stays_so_if_its_repeat_is_refused_for_another_reason() {
-    let cluster = stopped_load();
+/// Cuts the progress file short before the first note of this `outcome`, and runs the load while a column has another name.
+fn repeat_in_doubt_after_rename(cluster: &Cluster, outcome: &str) {
     let progress = fs::read_to_string(cluster.path("rows.csv.progress")).unwrap();
-    let answer_lost = Vec::from_iter(progress.lines().take_while(|line| !line.contains("\"loaded\"")));
+    let answer_lost = Vec::from_iter(progress.lines().take_while(|line| !line.contains(&format!("\"{outcome}\""))));
     cluster.write("rows.csv.progress", &answer_lost.join("\n"));
     cluster.await_rows("A", "ALTER TABLE events RENAME n TO m", "");
     cluster.check_fails(LOAD, "42703");
     cluster.await_rows("A", "ALTER TABLE events RENAME m TO n", "");
+}
+
+#[test]
+fn a_batch_in_doubt_is_found_loaded_though_its_repeat_no_longer_fits_the_table() {
+    let cluster = stopped_load();
+    repeat_in_doubt_after_rename(&cluster, "loaded");
 
     let rows = fs::read_to_string(cluster.path("rows.csv")).unwrap();
     cluster.write("rows.csv", &rows.replace("A,7\n", "A,8\n"));
-    cluster.check_fails(LOAD, "may have been loaded");
+    let refusal = String::from_utf8(cluster.command(LOAD).output().unwrap().stderr).unwrap();
+    assert!(refusal.contains("have been loaded") && !refusal.contains("may have"), "{refusal}");
     cluster.write("rows.csv", &rows);
+    cluster.run(LOAD);
+    cluster.await_rows("A", "SELECT count(*), count(DISTINCT n) FROM events", "10001|10001");
+}
+
+#[test]
+fn a_batch_in_doubt_stays_so_if_its_repeat_is_refused_for_another_reason() {
+    let cluster = stopped_load();
+    let mended = fs::read_to_string(cluster.path("rows.csv")).unwrap();
+    let as_sent = mended.replace("A,10000\n", "A,bad\n");
+    cluster.write("rows.csv", &as_sent);
+    repeat_in_doubt_after_rename(&cluster, "refused");
+
+    cluster.write("rows.csv", &mended);
+    cluster.check_fails(LOAD, "may have been loaded");
+    cluster.write("rows.csv", &as_sent);
+    cluster.check_fails(LOAD, "22P02");
+    cluster.write("rows.csv", &mended);
     cluster.run(LOAD);
     cluster.await_rows("A", "SELECT count(*), count(DISTINCT n) FROM events", "10001|10001");
 }

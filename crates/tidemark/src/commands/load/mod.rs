@@ -40,6 +40,7 @@ use crate::output::say;
 /// A quote that is never closed must not take all memory.
 const RECORD_BYTES_MAX: usize = 32 << 20;
 const PROGRAM_LIMIT_EXCEEDED: &str = "54000";
+const ALREADY_COMMITTED: &str = "55T05";
 const REQUEST_ID_TAKEN: &str = "55T06";
 /// The classes of SQLSTATE for which one row can be to blame.
 const ROW_FAULTS: [&str; 4] = ["22", "23", "54", "P0"];
@@ -368,11 +369,14 @@ impl Load {
         let was_sent = self.progress.part(&self.name, &part.site, &part.rows).is_some_and(|it| it.may_be_loaded());
         self.progress.note_part(part)?;
         let written = writer.write(&self.progress.request_id_of(part), &statement, &data).await;
+        // The site says this in place of the first answer if the COPY no longer fits the table.
+        let written =
+            written.or_else(|failure| if failure.code() == ALREADY_COMMITTED { Ok(()) } else { Err(failure) });
         let outcome = match &written {
             Ok(()) => Outcome::Loaded,
             // An earlier attempt may have committed all the same.
             Err(failure) if Writer::may_pass(failure) || failure.code() == REQUEST_ID_TAKEN => return Ok(written),
-            // A refused login or a missing column comes before the site looks at the request id.
+            // A refused login or a missing column does not speak for an earlier attempt, which may yet commit.
             Err(failure) if (was_sent || writer.is_in_doubt()) && !is_row_fault(failure) => return Ok(written),
             Err(_) => Outcome::Refused,
         };
