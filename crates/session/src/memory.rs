@@ -11,7 +11,7 @@ use tidemark_value::{Result, SqlError, sqlstate};
 use crate::Login;
 
 /// A buffer smaller than this is never refused.
-const GRAIN_BYTES: usize = 16 << 10;
+pub const GRAIN_BYTES: usize = 16 << 10;
 
 pub struct ClientPools {
     /// Also for connections that have yet to log in.

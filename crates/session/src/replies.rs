@@ -20,7 +20,7 @@ use tidemark_value::{SqlError, Type, Value};
 use crate::Host;
 use crate::block::BlockStatus;
 use crate::cursors::Declared;
-use crate::memory::Reserve;
+use crate::memory::{GRAIN_BYTES, Reserve};
 use crate::protocol::reply::{self, Formats, Severity};
 use crate::protocol::{CopyWriter, Hangup};
 use crate::savepoints::Innermost;
@@ -37,6 +37,8 @@ pub struct Replies {
     /// In order, each with its offset in the output. The first is always for an answer.
     gaps: Vec<(usize, Gap)>,
     memory: Arc<MemoryPool>,
+    /// For all the answers that cursors and portals keep. Each by itself may be too small for the pool to count.
+    kept: Arc<Mutex<Reservation>>,
 }
 
 enum Gap {
@@ -106,7 +108,21 @@ pub struct Unfetched {
     /// None is a FETCH.
     tag: Option<Tag>,
     rows: std::vec::IntoIter<Vec<Value>>,
-    _memory: Reservation,
+    _memory: Kept,
+}
+
+/// One answer's part of [`Replies::kept`].
+struct Kept {
+    total: Arc<Mutex<Reservation>>,
+    bytes: usize,
+}
+
+impl Drop for Kept {
+    fn drop(&mut self) {
+        let mut total = self.total.lock();
+        let left = total.bytes() - self.bytes;
+        total.force(left);
+    }
 }
 
 impl Unfetched {
@@ -134,7 +150,21 @@ impl Style {
 
 impl Replies {
     pub fn new(memory: Arc<MemoryPool>) -> Self {
-        Self { output: Vec::new(), gaps: Vec::new(), memory }
+        Self { output: Vec::new(), gaps: Vec::new(), kept: Arc::new(Mutex::new(memory.reserve())), memory }
+    }
+
+    /// An answer that has come cannot be refused, so this is asked before the query of a cursor or a portal is called.
+    pub fn check_may_keep_more(&self) -> Result<(), SqlError> {
+        let mut kept = self.kept.lock();
+        if self.memory.is_negligible(kept.bytes()) { Ok(()) } else { kept.check_available(GRAIN_BYTES) }
+    }
+
+    fn keep(&self, columns: Option<Vec<Column>>, tag: Option<Tag>, rows: Vec<Vec<Value>>) -> Unfetched {
+        let bytes = footprint(&rows) + columns.iter().flatten().map(Column::footprint).sum::<usize>();
+        let mut total = self.kept.lock();
+        let grown = total.bytes() + bytes;
+        total.force(grown);
+        Unfetched { columns, tag, rows: rows.into_iter(), _memory: Kept { total: self.kept.clone(), bytes } }
     }
 
     pub fn has_gaps(&self) -> bool {
@@ -196,13 +226,13 @@ impl Replies {
         formats: &Formats,
         has_iso_intervals: bool,
     ) -> Result<Cursor, SqlError> {
-        let (mut rows, mut memory) = (cursor.advance(motion)?.0, self.memory.reserve());
+        self.check_may_keep_more()?;
+        let mut rows = cursor.advance(motion)?.0;
         if has_iso_intervals {
             show_rows_in_iso_8601(&mut rows, |column| !formats.is_binary(column));
         }
-        memory.grow(footprint(&rows))?;
-        let unfetched = Unfetched { columns: cursor.columns(), tag: None, rows: rows.into_iter(), _memory: memory };
-        Ok(Arc::new(Mutex::new(Some(unfetched))))
+        self.memory.reserve().grow(footprint(&rows))?;
+        Ok(Arc::new(Mutex::new(Some(self.keep(cursor.columns(), None, rows)))))
     }
 
     /// Writes more rows of a portal, or leaves a gap for them.
@@ -348,14 +378,7 @@ impl Replies {
                 return reply::command_complete(&mut self.output, Tag::Copy(answer.rows.len() as u64));
             }
             Style::Keep(ref cursor) | Style::Fetch(Fetch { ref cursor, .. }) => {
-                let (mut memory, rows) = (self.memory.reserve(), std::mem::take(&mut answer.rows));
-                memory.force(footprint(&rows));
-                *cursor.lock() = Some(Unfetched {
-                    columns: answer.columns,
-                    tag: Some(answer.tag),
-                    rows: rows.into_iter(),
-                    _memory: memory,
-                });
+                *cursor.lock() = Some(self.keep(answer.columns, Some(answer.tag), answer.rows));
                 if let Style::Fetch(fetch) = &gap.style {
                     Box::pin(self.write_fetch(fetch, host)).await;
                 }

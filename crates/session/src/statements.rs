@@ -144,9 +144,16 @@ impl Prepared {
             types: Mutex::new(TypesState::Untold),
         };
         // A short text can have many columns, as `SELECT *` does. The statement and its description both keep them.
-        prepared.bytes +=
-            2 * prepared.columns().iter().flat_map(|columns| columns.iter()).map(Column::footprint).sum::<usize>();
+        prepared.bytes += 2 * prepared.column_bytes();
         prepared
+    }
+
+    pub fn column_bytes(&self) -> usize {
+        let columns = match &self.kind {
+            Kind::Declare(_, query) => query.results.as_deref().map(Cow::from),
+            _ => self.columns(),
+        };
+        columns.iter().flat_map(|columns| columns.iter()).map(Column::footprint).sum()
     }
 
     /// None if it returns no rows.

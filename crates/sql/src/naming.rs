@@ -9,6 +9,8 @@ use tidemark_value::key;
 use crate::Grantee;
 use crate::catalog::{Catalog, Privilege, Table, describe_entry};
 
+const DROPPED: &str = "a table or index that has been dropped";
+
 /// A key, or the start of a span, in words for a message: `sailings (SGSIN, 7)`, or `table sailings` for a key of the
 /// catalog. It does the best it can, and never fails.
 pub fn describe_key(key: &[u8], access: &mut dyn Access) -> String {
@@ -26,6 +28,9 @@ pub fn describe_key(key: &[u8], access: &mut dyn Access) -> String {
     {
         values.push(value.to_string());
     }
+    if is_dropped(fragment, access) {
+        return DROPPED.to_owned();
+    }
     let table = find_table(fragment, access);
     match table.iter().flat_map(|table| &table.indexes).find(|index| index.id == fragment.table) {
         Some(index) => format!("{} (index {}: {})", table_name(fragment, access), index.name, values.join(", ")),
@@ -38,6 +43,7 @@ pub fn describe_key_to(grantee: &Grantee, key: &[u8], access: &mut dyn Access) -
     let fragment = (key.len() >= Fragment::BYTES).then(|| Fragment::of(key)).filter(|it| !it.is_schema());
     let may_read = |table: Arc<Table>| grantee.has(Privilege::Select, &table.grants);
     match fragment {
+        Some(fragment) if is_dropped(fragment, access) => DROPPED.to_owned(),
         Some(fragment) if !find_table(fragment, access).is_some_and(may_read) => table_name(fragment, access),
         _ => describe_key(key, access),
     }
@@ -72,8 +78,16 @@ pub fn table_homes(access: &mut dyn Access) -> Option<BTreeMap<String, String>> 
     Some(tables.iter().filter_map(|table| Some((table.name.clone(), table.home.clone()?))).collect())
 }
 
+/// For the fragment of a key that this node has read.
+fn is_dropped(fragment: Fragment, access: &mut dyn Access) -> bool {
+    let lacks = |tables: Vec<Arc<Table>>| !tables.iter().any(|table| has_fragment(table, fragment));
+    fragment.table.layout != LayoutId::REQUESTS && Catalog::new(access).tables().is_ok_and(lacks)
+}
+
+fn has_fragment(table: &Table, fragment: Fragment) -> bool {
+    table.id == fragment.table || table.indexes.iter().any(|index| index.id == fragment.table)
+}
+
 fn find_table(fragment: Fragment, access: &mut dyn Access) -> Option<Arc<Table>> {
-    let has =
-        |table: &Arc<Table>| table.id == fragment.table || table.indexes.iter().any(|index| index.id == fragment.table);
-    Catalog::new(access).tables().ok()?.into_iter().find(has)
+    Catalog::new(access).tables().ok()?.into_iter().find(|table| has_fragment(table, fragment))
 }

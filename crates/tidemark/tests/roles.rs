@@ -288,6 +288,8 @@ fn a_role_cannot_pass_its_limits_and_its_statements_end_with_it() {
     cluster.try_sql("A", "DROP ROLE auditor").unwrap();
     eventually(|| running.is_finished(), |is_finished| *is_finished);
     running.join().unwrap();
+    // A node that had died would have closed the connection too.
+    assert_eq!(cluster.try_sql("C", "SELECT 1").unwrap(), "1");
 }
 
 #[test]
@@ -360,7 +362,8 @@ fn ask(client: &mut Client, sql: &str) -> String {
 /// For a dropped role, whose connection may be closed before its client has read why.
 fn assert_refused_or_closed(client: &mut Client, sql: &str, codes: &[&str]) {
     let error = client.simple_query(sql).expect_err("the role has been dropped");
-    assert!(error.code().is_none_or(|code| codes.contains(&code.code())), "{error:?}");
+    let is_closed = error.is_closed() || std::error::Error::source(&error).is_some_and(|it| it.is::<std::io::Error>());
+    assert!(error.code().map_or(is_closed, |code| codes.contains(&code.code())), "{error:?}");
 }
 
 fn copy(client: &mut Client, id: u32) -> String {

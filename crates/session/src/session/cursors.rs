@@ -27,6 +27,7 @@ impl<H: Host> Session<H> {
         }
         // No row may ever be fetched, so none may have an effect.
         let call = Call { rows_max: Some(0), ..Call::new(query, Input::Parameters(values)) };
+        self.replies.check_may_keep_more()?;
         let answer = self.cursors.declare(declaration)?;
         self.add_call(call, Style::Keep(answer))?;
         reply::command_complete(&mut self.replies.output, "DECLARE CURSOR");

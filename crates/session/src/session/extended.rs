@@ -66,7 +66,10 @@ impl<H: Host> Session<H> {
             Some((_, command)) => (parameter_oids(&command, type_oids), Kind::Command(Box::new(command))),
         };
         let is_unnamed = name.is_empty();
-        self.statements.insert(name, Prepared::new(oids, kind, text_bytes))?;
+        let prepared = Prepared::new(oids, kind, text_bytes);
+        // The transaction's calls and portals keep its columns, even once it has been replaced or closed.
+        self.block.reserve(prepared.column_bytes())?;
+        self.statements.insert(name, prepared)?;
         reply::bare(&mut self.replies.output, reply::PARSE_COMPLETE);
         self.exchange.unsent = if is_unnamed { Unsent::Parsed } else { Unsent::Nothing };
         Ok(())
@@ -106,7 +109,11 @@ impl<H: Host> Session<H> {
                 return Err(Box::pin(self.unless_committed(statement.clone(), Some(digest), error)).await);
             }
         };
-        self.block.reserve(values.iter().map(Value::footprint).sum())?;
+        // Each portal has a copy. One that ends the block must not be refused for it.
+        let is_kept = !name.is_empty()
+            && !matches!(prepared.command(), Command::Commit | Command::Rollback | Command::RollbackTo(_));
+        let path_bytes = self.settings.search_path().filter(|_| is_kept).map_or(0, str::len);
+        self.block.reserve(path_bytes + values.iter().map(Value::footprint).sum::<usize>())?;
         let formats = match prepared.columns() {
             Some(columns) => formats(&bind.result_column_format_codes, columns.len(), "result")?,
             None => Formats::Text,
@@ -235,6 +242,7 @@ impl<H: Host> Session<H> {
                 };
                 let style = match unsent {
                     _ if rows_max.is_some() && description.columns.is_some() => {
+                        self.replies.check_may_keep_more()?;
                         let cursor = Cursor::default();
                         self.portals.get_mut(&name)?.progress = PortalProgress::Fetching(cursor.clone());
                         Style::Fetch(fetch(cursor, formats))

@@ -11,6 +11,9 @@ use super::{ALL, Held, Machine, Visit};
 use crate::error::Result;
 use crate::plan::{AggregateCall, Grouping, Select};
 
+/// What a `BTreeSet` of rows allocates for its first, which leaves room for ten more.
+const FIRST_SET_NODE_BYTES: usize = 320;
+
 type States = SmallVec<[State; 2]>;
 
 /// One aggregate in one group.
@@ -76,6 +79,7 @@ impl<'run> Machine<'run> {
                 self.spend(16)?;
                 if state.distinct.insert(arguments.to_vec()) {
                     held.add_row(&arguments)?;
+                    held.add(if state.distinct.len() == 1 { FIRST_SET_NODE_BYTES } else { 0 })?;
                 }
             } else if !call.sort.is_empty() {
                 held.add_row(&arguments)?;

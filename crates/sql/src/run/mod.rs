@@ -59,7 +59,8 @@ use crate::plan::{Action, Data, Expr, Plan, Slot, WriteKind};
 use crate::stack;
 use crate::system::Inspector;
 use crate::{
-    Answer, Caller, Description, Draws, Engine, Grantee, Group, Notice, RowVersion, Tag, Validation, ddl, role,
+    Answer, Caller, Description, Draws, Engine, Grantee, Group, Notice, RowVersion, Severity, Tag, Validation, ddl,
+    role,
 };
 
 /// Takes the rows of a statement, one by one, and may take the values out of them.
@@ -78,6 +79,7 @@ const BYTES_PER_EIGHTH: usize = 8;
 const NANOSECONDS_PER_EIGHTH: usize = 12;
 /// Work is reported to [`Access`] in batches of this much, which is about 12 microseconds.
 const OWED_EIGHTHS_MAX: usize = 1024;
+const ERROR_NOTICES_BYTES_MAX: usize = 64 << 10;
 
 struct Machine<'run> {
     plan: &'run Plan,
@@ -181,7 +183,8 @@ pub fn run(
     if let Err(Error::Sql(error)) = &mut ran
         && !machine.notices.is_empty()
     {
-        let earlier = machine.notices.drain(..).map(|notice| (notice.severity.as_str().to_owned(), notice.fields));
+        let earlier = last_notices(std::mem::take(&mut machine.notices));
+        let earlier = earlier.map(|notice| (notice.severity.as_str().to_owned(), notice.fields));
         error.notices.get_or_insert_default().splice(..0, earlier);
     }
     ran?;
@@ -197,6 +200,20 @@ fn blame_unfetched_row(error: &mut SqlError) {
         let what = format!("a cursor or portal that fails in a row that may never be fetched ({error})");
         *error = unsupported(what, "Keep that row out with WHERE or LIMIT, or fetch all the rows at once.");
     }
+}
+
+/// Those that go with an error. No memory is reserved for an error, so it must stay small.
+#[cold]
+fn last_notices(mut notices: Vec<Notice>) -> impl Iterator<Item = Notice> {
+    let mut bytes = 0;
+    let fits = |notice: &&Notice| {
+        bytes += notice.fields.footprint();
+        bytes <= ERROR_NOTICES_BYTES_MAX
+    };
+    let left_out = notices.len() - notices.iter().rev().take_while(fits).count();
+    let fields = fail(sqlstate::WARNING, format!("the first {left_out} notices of this statement are left out"));
+    let warning = (left_out > 0).then_some(Notice { severity: Severity::Warning, fields });
+    warning.into_iter().chain(notices.split_off(left_out))
 }
 
 /// The values of expressions that call no user's function.

@@ -141,4 +141,6 @@ fn ddl_writes_only_what_it_names_and_keys_can_be_put_in_words() {
     let words: Vec<_> = keys.iter().map(|key| describe_key(key, &mut database.memory)).collect();
     assert_eq!(words, ["index t_pkey", "the schema", "table t", "t (AE1, 5)"]);
     assert_eq!(table_name(Fragment::of(&keys[3]), &mut database.memory), "t");
+    database.execute("DROP TABLE t", &[]).unwrap();
+    assert_eq!(describe_key(&keys[3], &mut database.memory), "a table or index that has been dropped");
 }

@@ -113,3 +113,66 @@ fn settings_are_counted_at_each_savepoint_and_statement() {
         wire.query("ROLLBACK").replies();
     }
 }
+
+/// A view whose columns take about 150 KB to describe.
+fn make_wide_view(wire: &mut Wire) {
+    let columns = list(&format!("1 c#{}", "x".repeat(55)), ", ", 1500);
+    wire.check(&format!("CREATE VIEW wide AS SELECT {columns}"), "CREATE VIEW; idle");
+}
+
+/// Does `step` until one is refused for memory. The connection must then be of use again.
+#[track_caller]
+fn check_ends_in_refusal(wire: &mut Wire, count: usize, mut step: impl FnMut(&mut Wire, usize) -> String) {
+    let refusal = (0..count).map(|number| step(wire, number)).find(|errors| !errors.is_empty());
+    assert!(matches!(refusal.as_deref(), Some("!53200" | "!54000")), "{refusal:?}");
+    assert_eq!(wire.query("ROLLBACK").skim(), "");
+    assert_eq!(wire.query("CLOSE ALL").skim(), "");
+    assert_eq!(wire.query("BEGIN; DECLARE c CURSOR FOR SELECT 1; COMMIT").skim(), "");
+}
+
+#[test]
+fn the_columns_of_a_replaced_statement_count_while_its_portal_keeps_them() {
+    let (_cluster, mut wire) = start_patient();
+    make_wide_view(&mut wire);
+    wire.query("BEGIN").replies();
+    check_ends_in_refusal(&mut wire, 1200, |wire, number| {
+        wire.parse("", "TABLE wide").bind(&format!("p{number}"), "", &[], false).message(b'S', &[]).skim()
+    });
+}
+
+#[test]
+fn cursors_count_together_and_with_their_columns() {
+    let (_cluster, mut wire, mut other) = start();
+    let declare = |query: &'static str| {
+        move |wire: &mut Wire, number| wire.query(&format!("DECLARE c{number} CURSOR WITH HOLD FOR {query}")).skim()
+    };
+    make_wide_view(&mut wire);
+    check_ends_in_refusal(&mut wire, 1500, declare("TABLE wide LIMIT 0"));
+    // One connection cannot have enough of these to fill the pool.
+    let small = declare("SELECT repeat('x', 16000)");
+    (0..6000).for_each(|number| assert_eq!(small(&mut other, number), ""));
+    check_ends_in_refusal(&mut wire, 6000, small);
+}
+
+#[test]
+fn an_error_comes_with_only_the_last_of_many_notices() {
+    let (_cluster, mut wire) = start_patient();
+    let notices_before_error = |wire: &mut Wire, count: usize| {
+        let block = format!("DO 'BEGIN FOR i IN 1..{count} LOOP RAISE NOTICE ''%'', i; END LOOP; PERFORM 1 / 0; END'");
+        let replies = wire.query(&block).replies();
+        assert!(replies.ends_with("!22012; idle"), "{replies}");
+        replies.split("; ").count() - 2
+    };
+    assert_eq!(notices_before_error(&mut wire, 100), 100);
+    assert!((100..1000).contains(&notices_before_error(&mut wire, 20_000)));
+}
+
+#[test]
+fn the_sets_of_distinct_aggregates_are_counted() {
+    let (_cluster, mut wire) = start_patient();
+    let counts = list("count(DISTINCT i + #)", ", ", 100);
+    check_refused(
+        &mut wire,
+        &format!("SELECT count(*) FROM (SELECT {counts} FROM generate_series(1, 6000) i GROUP BY i) q"),
+    );
+}
