@@ -118,7 +118,7 @@ struct FinishedRun {
 impl State {
     pub(super) fn start(transaction: Box<Transaction>, ending: Ending, is_block: bool) -> Self {
         let has_answered = transaction.has_answered();
-        let repeats_answers = !is_block && !has_answered;
+        let repeats_answers = !is_block && !has_answered && ending != Ending::StayOpen;
         let (has_caught_up, has_refreshed, rights) = (false, false, Rights::READER);
         let mut execution = Execution {
             transaction,
