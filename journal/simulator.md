@@ -214,16 +214,36 @@ interrupted is refused at once. So we removed it, and doubled the time that a ru
 An independent reading of the changes to the checks found several that had been loosened along with the features: the time that DDL may take, how old a site's function may be, the bound
 on a block's tries, and ownership during a change. They were tightened again. The tighter bound on tries led to [five fixes](retries.md).
 
-**Seeds that still fail.** Of 102,000 fresh seeds at `9e64636`, a third of them with `--reshape`, seven fail. None lost a write or misplaced a user's row.
+## The seeds that failed at `a4fe59d`
 
-| what the seed shows | seeds |
-| --- | --- |
-| A site that `apply` had added ran a transaction under an older schema than the check allows, just after a restart in a cut. The cause is not known. | 60600525 with `--reshape` |
-| A read that demands nothing has to wait, during a change of placement or a retirement. | 60003911 and 60905782 with `--reshape`; 60504515, and one more between 60500000 and 60506000 |
-| A block loses more than twice. | 60102955 |
-| With no fault, an early write on a large network waits out its 15 s timeout. The mark that it needs stays 665 ms behind its clock, and it has no turn that would stop the clock. | 60405530 |
+| seeds | cause | now |
+| --- | --- | --- |
+| `--reshape` 60600525 | A site that had been added ran under too old a schema. | [Fixed](bugs/warning_omits_added_site.md) |
+| 60504515; `--reshape` 60003911, 720203505; `--retire` 730003365 | A new copy could not be read beside a slow one. | [Fixed](bugs/new_copy_unreadable_beside_slow_one.md) |
+| `--reshape` 720302592; `--retire` 600396 | Going by their traces, a reseed at the switch. | [Fixed](bugs/reseed_at_switch_spoils_new_copy.md) |
+| `--reshape` 60905782 | A reseed's gap began where no snapshot was kept. | [Fixed](bugs/reseed_gap_starts_at_no_snapshot.md) |
+| 60405530 | Relays made marks too late for the early lane. | [Fixed](bugs/far_port_cannot_write_with_two_lanes.md) |
+| 710007859; `--retire` 730003669, 730200501 | A follower of the retired site was still fetching a snapshot, so it could not know. | The check was wrong. It excuses only such a node, and demands that it too stops serving. |
+| 60102955 | A block lost three times. Its two retries came while the late lane was being ended, when `late/lane.rs` gives no lease. | **Open.** Leases at that time once held up the tides ([retries](retries.md)). |
+| 50102044 | An unknown outcome came 0.17 s late. The leader could not commit, and the follower, which still reached a majority, went on expecting an outcome from it. | **Open.** Giving up sooner would turn slow commits into `40003`. |
 
-Seed 50102044, just before that commit, had an unknown outcome 0.17 s past the limit on its time. It has not been looked into.
+Four checks were made stricter, and found nothing more:
+
+- A retirement that keeps a copy in mid-reseed used to skip the whole replay. Now only that copy's rows are left out.
+- A lost site's torn transaction is judged although it has deletions, or uses a table that DDL made. Only reclaimed tables are exempt.
+- Punctuality is judged under loss and straggling too.
+- `--sql --reshape` changes the order, relays and settings under SQL clients. They still never meet new copies or a retirement, and their first schema is made with no faults.
+
+**The last sweeps**, at four commits from `91e0bcd` to `b483f16`, ran 8,000 new plain seeds, 9,000 with `--reshape`, 7,000 with `--retire` and 1,700 with `--sql --reshape`.
+None lost a write, gave a wrong answer or panicked. Six failed:
+
+| seed | what it shows | now |
+| --- | --- | --- |
+| `--retire` 82020802 | A site lost most of its disks as it was being founded, and rightly waited for an operator. | The simulator's operator now attends to that. |
+| `--reshape` 83010716 | A change of the schema waited too long. | [Fixed](bugs/lost_change_queues_anew.md) |
+| `--sql --reshape` 83031490 | A sound node ended, taking its dead predecessor for a rival. | `84bc1b1` and `07541c1` address this. |
+| `--retire` 84010239 and 84090937, at `b483f16` | A fill was not done 60 s after the heal. The first took 53 s, in steps of four versions, and then ended. | **Open** |
+| `--reshape` 84080596, at `b483f16` | After many restarts, a change of placement stays in the Fence stage: one site waits for the other's stream to catch up. The cause is not known. | **Open** |
 
 ## What it cannot see
 
