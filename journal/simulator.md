@@ -243,7 +243,7 @@ None lost a write, gave a wrong answer or panicked. Six failed:
 | `--reshape` 83010716 | A change of the schema waited too long. | [Fixed](bugs/lost_change_queues_anew.md) |
 | `--sql --reshape` 83031490 | A sound node ended, taking its dead predecessor for a rival. | `84bc1b1` and `07541c1` address this. |
 | `--retire` 84010239 and 84090937, at `b483f16` | A fill was not done 60 s after the heal. The first took 53 s, in steps of four versions, and then ended. | **Open** |
-| `--reshape` 84080596, at `b483f16` | After many restarts, a change of placement stays in the Fence stage: one site waits for the other's stream to catch up. The cause is not known. | **Open** |
+| `--reshape` 84080596, at `b483f16` | A change of placement stayed in the Fence stage for good. | [Fixed](bugs/prepared_rows_outlast_dropped_copy.md) |
 
 ## What it cannot see
 

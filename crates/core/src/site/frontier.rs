@@ -276,6 +276,9 @@ impl Frontier {
                 inbox.stream_id = Some(*stream_id);
                 inbox.receive_through(*through, *tenure);
                 inbox.promises.marks = inbox.promises.marks.raised_to(*marks);
+                // A writer that has yet to hear that a copy is dropped tells of prepared rows, and later not of their outcome.
+                let is_received = |span: &Span| placement.receives(self.site, span.fragment());
+                inbox.promises.prepared.take_if(|rows| !rows.spans.iter().any(is_received));
                 let updates =
                     items.iter().filter_map(|it| if let Item::Update(it) = it { Some(it.position) } else { None });
                 inbox.settle_rows_due(placement.is_removed(*writer), updates);
@@ -548,10 +551,34 @@ fn is_kept_for_good(key: &[u8]) -> bool {
 mod tests {
     use tidemark_base::{LayoutId, PlacementSpec};
     use tidemark_consensus::Term;
-    use tidemark_wire::promises::{Fence, FenceKind};
+    use tidemark_wire::promises::{Fence, FenceKind, PreparedRows};
     use tidemark_wire::stream::{ReseedEnd, ReseedProgress, StreamNumber};
 
     use super::*;
+
+    #[test]
+    fn prepared_rows_are_remembered_only_if_their_outcome_will_come() {
+        let sites = ["A", "B"].map(|site| (site.into(), 1)).into();
+        let copies = [("berths".into(), [("B".into(), ["A".into()].into())].into())].into();
+        let placement = Placement::new(PlacementSpec { sites, copies, ..PlacementSpec::default() });
+        let [site, writer] = Vec::from_iter(placement.sites())[..] else { unreachable!() };
+        let rank = placement.rank(writer);
+        for (layout, is_kept) in [(placement.layout("berths"), true), (LayoutId::PRIVATE, false)] {
+            let fragment = Fragment { table: TableId { layout, serial: 1 }, owner: placement.owner_of(writer) };
+            let rows = PreparedRows { position: Position::start_of(Tick(5), rank), spans: [fragment.span()].into() };
+            let event = Event::Receive {
+                writer,
+                stream_id: StreamId::new(Tick(1), 1),
+                items: vec![Item::Notice { to: [site].into_iter().collect(), notice: Notice::Prepare(rows), rank }],
+                through: StreamNumber(1),
+                marks: Marks::default(),
+                tenure: None,
+            };
+            let mut frontier = Frontier::new(site, placement.rank(site));
+            frontier.apply(&placement, &event, &mut Vec::new());
+            assert_eq!(frontier.inbox(writer).promises.prepared.is_some(), is_kept);
+        }
+    }
 
     #[test]
     fn a_reseeds_gap_starts_where_reads_were_stopped_and_not_at_a_fence_on_rows_that_nobody_reads() {
