@@ -234,7 +234,7 @@ Four checks were made stricter, and found nothing more:
 - Punctuality is judged under loss and straggling too.
 - `--sql --reshape` changes the order, relays and settings under SQL clients. They still never meet new copies or a retirement, and their first schema is made with no faults.
 
-**The last sweeps**, at four commits from `91e0bcd` to `b483f16`, ran 8,000 new plain seeds, 9,000 with `--reshape`, 7,000 with `--retire` and 1,700 with `--sql --reshape`.
+**The last sweeps**, at four commits from `91e0bcd` to `b483f16`, ran 8,000 new plain seeds, 9,000 with `--reshape`, 8,000 with `--retire` and 1,700 with `--sql --reshape`.
 None lost a write, gave a wrong answer or panicked. Six failed:
 
 | seed | what it shows | now |
