@@ -5,11 +5,13 @@
 And all sites had one verifier (`Secrets::for_node`), with which one proof gives the key for every later login.
 The script stands in for B's node, with only the files in that node's folder, and tries each way at A, which is real.
 """
-import base64, hashlib, hmac, os, socket, ssl, struct, subprocess, tempfile, tomllib
-from common import BIN, not_staged, verdict
+import base64, hashlib, hmac, json, os, socket, ssl, struct, subprocess, sys, tempfile, tomllib
+from psycopg2.extensions import encrypt_password
+from common import BIN, connect, not_staged, sql, verdict
 
 HOST = socket.inet_ntoa(struct.pack("!I", 0x7F400000 | os.getpid()))
 A, B = (HOST, 21051), (HOST, 21052)
+IS_OTHER = "--other-administrator" in sys.argv
 PLAIN, BOUND = b"SCRAM-SHA-256", b"SCRAM-SHA-256-PLUS"
 
 
@@ -97,8 +99,19 @@ def repeats_later():
     return is_let_in(a)
 
 
+def make_administrator():
+    """Returns its verifier, which every site keeps."""
+    founder = connect(json.load(open(f"{tmp}/out/operator/endpoints.json"))["sites"]["A"], sslrootcert=authority)
+    verifier = encrypt_password("a long secret", "second", founder, "scram-sha-256")
+    sql(founder, f"CREATE ROLE second LOGIN SUPERUSER PASSWORD '{verifier}'")
+    return verifier
+
+
 def during_backup(attack):
-    backup = subprocess.Popen([BIN, "backup", tempfile.mkdtemp(dir=tmp), "--dir", f"{tmp}/out/operator"], stderr=subprocess.DEVNULL)
+    command = [BIN, "backup", tempfile.mkdtemp(dir=tmp), "--dir", f"{tmp}/out/operator"]
+    if IS_OTHER:
+        command = ["psql", f"host={HOST} port={B[1]} dbname=tidemark user=second password='a long secret' sslmode=require gssencmode=disable", "-c", "SELECT 1"]
+    backup = subprocess.Popen(command, stderr=subprocess.DEVNULL)
     try:
         return attack()
     finally:
@@ -120,6 +133,8 @@ with tempfile.TemporaryDirectory() as tmp:
         # The control: the real nodes take the program's login.
         if all(subprocess.run([BIN, "backup", tempfile.mkdtemp(dir=tmp), "--dir", f"{tmp}/out/operator"], capture_output=True).returncode for _ in range(10)):
             verdict(True, "no backup can be made of the sound cluster")
+        if IS_OTHER:
+            secrets["client_verifier"] = make_administrator()
         nodes[1].kill()
         nodes[1].wait()
         ways = {"passing it on": lambda: passes_on([BOUND, PLAIN]), "passing it on unbound": lambda: passes_on([PLAIN]), "repeating it later": repeats_later}
@@ -132,4 +147,4 @@ with tempfile.TemporaryDirectory() as tmp:
         for node in nodes:
             node.kill()
             node.wait()
-    verdict(bool(worked), f"B logged in at A as the founder by {worked}")
+    verdict(bool(worked), f"B logged in at A as {'another administrator' if IS_OTHER else 'the founder'} by {worked}")

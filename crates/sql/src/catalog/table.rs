@@ -69,7 +69,7 @@ pub struct Table {
     #[cbor(n(18), default)]
     pub grants: Grants,
     /// What is added to the stored version of a row, and to the numbers in each owner's feed, so that both go on from where they
-    /// were before TRUNCATE or a rewrite gave it new storage. A restore raises the first too.
+    /// were before TRUNCATE or a rewrite gave it new storage. A restore raises the first too, and so does `retire --backup`.
     #[cbor(n(19), default)]
     pub version_base: u64,
     #[cbor(n(20), default)]

@@ -302,6 +302,7 @@ fn set_options(mut table: Table, options: &TableOptions, statement: &mut Stateme
     if let Some(path) = &options.search_path {
         texts::pin_table(&mut table, Some(path.clone()).filter(|path| path != PUBLIC), catalog)?;
     }
+    table.version_base = table.version_base.max(options.version_base);
     let old = table.clone();
     table.accepts_ids = options.accepts_ids.unwrap_or(table.accepts_ids);
     let ownership = match Ownership::declared(&table, options, catalog)? {

@@ -227,6 +227,14 @@ impl Cluster {
         read(&self.runtime, &mut self.writer, query)
     }
 
+    /// Raises the `_version` of every row of the table that SQL calls `name`, and of all its later rows, by `step`.
+    pub fn raise_versions(&mut self, name: &str, step: u64) -> anyhow::Result<()> {
+        let state = State(self.read(STATE_QUERY)?);
+        let base = state.records("version base").find(|(table, _)| *table == name);
+        let base = base.context("there is no such table")?.1.parse::<u64>()? + step;
+        Ok(self.define(&format!("ALTER TABLE {name} SET (tidemark.version_base = {base})"))??)
+    }
+
     /// Fails unless the tables that this restore has made, in any run, are still the same ones. Notes any new ones.
     fn require_same_tables(&mut self) -> anyhow::Result<()> {
         let state = State(self.read(STATE_QUERY)?);

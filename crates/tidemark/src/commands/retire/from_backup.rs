@@ -16,6 +16,10 @@ use crate::commands::load::{Loaded, Progress};
 use crate::local::Folder;
 use crate::output::say;
 
+/// Loaded rows count their versions from 1 again. This is more than the lost site can have changed any one row, and small beside
+/// the step that a later restore takes.
+const VERSION_STEP: u64 = 1 << 34;
+
 pub struct Backup {
     path: PathBuf,
     manifest: Manifest,
@@ -48,6 +52,10 @@ impl Backup {
         };
         let mut waiting = self.parents_first();
         waiting.retain(|table| !owners_in(table).is_empty());
+        for table in &waiting {
+            let raised = cluster.raise_versions(&table.qualified_name(), VERSION_STEP);
+            raised.with_context(|| format!("cannot load {}", table.name))?;
+        }
         loop {
             let (mut unfinished, mut rejections, mut has_loaded) = (Vec::new(), Vec::new(), false);
             for table in waiting {
