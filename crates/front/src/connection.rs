@@ -32,6 +32,8 @@ struct Connection {
 
     workload: Workload,
     is_confined: bool,
+    /// Its role's share of the readers' threads. The founder has no limit.
+    read_threads: Option<Arc<tokio::sync::Semaphore>>,
     /// When the session last waited for something, and so gave up its thread.
     resumed: Instant,
 }
@@ -42,6 +44,7 @@ pub async fn run_session(front: Arc<Front>, mut socket: Socket, registration: Re
     let shared = front.sessions.clone();
     socket.move_to(&shared.memory.share_of(&login));
     let connection = Connection {
+        read_threads: login.identity.as_ref().map(|identity| front.read_threads_of(identity.serial)),
         front,
         socket,
         registration,
@@ -188,7 +191,10 @@ impl Host for Connection {
         let (front, stop) = (self.front.clone(), StopOnDrop::default());
         let is_stopped = stop.0.clone();
         let threads = front.background_threads[pool].clone();
-        let share = (self.is_confined && pool == Workload::Write).then(|| front.confined_threads.clone());
+        let share = match pool {
+            Workload::Read => self.read_threads.clone(),
+            Workload::Write => self.is_confined.then(|| front.confined_threads.clone()),
+        };
         let run = async move {
             let share = match share {
                 Some(share) => Some(share.acquire_owned().await),

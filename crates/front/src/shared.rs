@@ -1,6 +1,7 @@
 //! All that the sessions of one node share.
 
-use std::sync::Arc;
+use std::collections::BTreeMap;
+use std::sync::{Arc, Weak};
 
 use tidemark_session::Shared;
 use tokio::sync::Semaphore;
@@ -23,6 +24,10 @@ pub struct Front {
     pub background_threads: PerWorkload<Arc<Semaphore>>,
     /// Confined roles need one of these too, for a writer's thread, so that they cannot take all of those.
     pub confined_threads: Arc<Semaphore>,
+    /// For each role that is connected, the permits that it needs too for a reader's thread.
+    role_threads: parking_lot::Mutex<BTreeMap<u32, Weak<Semaphore>>>,
+    /// One fewer than there are, so that no role can take them all.
+    role_threads_max: usize,
     /// The queue for the client threads that readers join once they have had their turn. See `Connection::yield_now`.
     pub reader_queue: Semaphore,
     pub shedding: Arc<Shedding>,
@@ -35,6 +40,19 @@ pub struct Front {
 }
 
 impl Front {
+    pub fn read_threads_of(&self, role: u32) -> Arc<Semaphore> {
+        let mut roles = self.role_threads.lock();
+        roles.get(&role).and_then(Weak::upgrade).unwrap_or_else(|| {
+            // Roles that have gone are forgotten whenever their number has doubled, or so.
+            if roles.len().is_power_of_two() {
+                roles.retain(|_, threads| threads.strong_count() > 0);
+            }
+            let threads = Arc::new(Semaphore::new(self.role_threads_max));
+            roles.insert(role, Arc::downgrade(&threads));
+            threads
+        })
+    }
+
     pub fn new(backend: Arc<dyn Backend>, executor: Arc<SqlExecutor>, config: FrontConfig) -> Self {
         let (memory, threads) = (client_pools(config.limits.memory_bytes_max), config.limits.long_runs_max);
         Self {
@@ -48,6 +66,8 @@ impl Front {
             }),
             background_threads: PerWorkload { read: threads, write: threads }.map(Semaphore::new).map(Arc::new),
             confined_threads: Arc::new(Semaphore::new(threads.div_ceil(2))),
+            role_threads: Default::default(),
+            role_threads_max: (threads - 1).max(1),
             reader_queue: Semaphore::new(READERS_RELEASED_AT_ONCE),
             registry: config.connections.0.clone(),
             gate: Gate::new(&config),

@@ -221,3 +221,17 @@ fn no_function_empties_another_table_than_its_role_would_mean() {
     assert_eq!(wire.value("SELECT count(*) FROM stock"), "1");
     wire.check("DO 'BEGIN PERFORM as_caller(); END'", "DO; idle");
 }
+
+#[test]
+fn a_role_that_computes_for_ever_leaves_a_thread_for_the_long_reads_of_others() {
+    let (cluster, _, _) = start();
+    let mut honest = log_in_as(&cluster, "A", "honest", "tidemark_reader");
+    drop(log_in_as(&cluster, "A", "hostile", "tidemark_reader"));
+    let mut loops = Vec::from_iter((0..12).map(|_| connect_as(&cluster, "A", "hostile")));
+    for wire in &mut loops {
+        wire.query("SET statement_timeout = '100s'; DO 'BEGIN LOOP END LOOP; END'").send();
+    }
+    std::thread::sleep(std::time::Duration::from_millis(500));
+    honest.check("SET statement_timeout = '20s'", "SET; idle");
+    assert_eq!(honest.value("SELECT count(*) FROM generate_series(1, 1000000)"), "1000000");
+}

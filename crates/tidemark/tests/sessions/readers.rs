@@ -24,8 +24,9 @@ fn a_readers_statements_are_never_sent_to_the_leader() {
 fn endless_reads_leave_threads_for_large_writes() {
     let (cluster, mut wire, _) = start();
     let endless = "SET statement_timeout = '1d'; SET tidemark.request_id = 'r'; DO $$ BEGIN LOOP END LOOP; END $$";
-    log_in_as(&cluster, "A", "guest", "tidemark_reader");
-    let mut readers: Vec<_> = (0..4).map(|_| connect_as(&cluster, "A", "guest")).collect();
+    // One role cannot take all the threads.
+    let mut readers =
+        ["guest", "guest", "other", "other"].map(|name| log_in_as(&cluster, "A", name, "tidemark_reader"));
     readers.iter_mut().for_each(|reader| reader.query(endless).send());
     // A long read that gets no thread shows that they are all taken.
     let long_read = "SET LOCAL statement_timeout = '500ms'; SELECT count(*) FROM generate_series(1, 100000)";
