@@ -70,6 +70,14 @@ impl Placement {
         }
         Self::with_lineage(spec, lineage)
     }
+
+    /// This placement, when a change to `undone` is given up in which only `lost` can have switched. It may have committed
+    /// under its new rank, so all the new ranks count as its own.
+    pub fn with_ranks_spent_by(&self, lost: SiteId, undone: &Self) -> Self {
+        let mut lineage = self.lineage.clone();
+        lineage.ranks.resize(lineage.ranks.len().max(undone.lineage.ranks.len()), lost);
+        Self::with_lineage(self.spec().clone(), lineage)
+    }
 }
 
 #[cfg(test)]

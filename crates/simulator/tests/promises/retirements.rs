@@ -309,6 +309,75 @@ fn a_prepared_change_of_the_schema_keeps_no_site_from_undoing_a_change_and_retir
     Ok(())
 }
 
+/// A site that has yet to join cannot be retired, so no change may come to depend on what only that site knows.
+#[test]
+fn a_lone_founder_gets_rid_of_a_joining_site_that_is_lost_around_the_switch() -> Script {
+    let with_sites = |count| {
+        let mut spec = PlacementSpec { copies: BTreeMap::new(), ..plan().placement.spec().clone() };
+        spec.sites.truncate(count);
+        plan().with_placement(Placement::new(spec), &plan())
+    };
+    let (old, new) = (with_sites(1), with_sites(2));
+    let mut outcomes = BTreeSet::new();
+    for after_ms in (0..400).step_by(20) {
+        println!("{after_ms} ms after the fence");
+        let mut cluster = Simulation::new(Mix::quiet(new.clone()).founded_with(old.clone()), 0)?;
+        cluster.run_for(millis(3000))?;
+        cluster.change_plan(TOP, &new);
+        assert!(cluster.run_until(millis(20_000), |it| it.stage_at(TOP) == Some((1, Stage::Fence)))?);
+        cluster.run_for(millis(after_ms))?;
+        lose(&mut cluster, MIDDLE)?;
+        let has_switched = cluster.stage_at(TOP) >= Some((1, Stage::Switch));
+        if has_switched {
+            let from = cluster.plan_in_force(TOP);
+            retire(&mut cluster, &retirement_from(&from, "MIDDLE", "TOP"), &from, TOP)?;
+        } else {
+            let undone = Some((cluster.change_plan(TOP, &old), Stage::Settled));
+            assert!(cluster.run_until(millis(5000), |it| it.stage_at(TOP) == undone)?, "it is never undone");
+        }
+        outcomes.insert(has_switched);
+    }
+    assert_eq!(outcomes.len(), 2);
+    Ok(())
+}
+
+/// The new order gives TOP a new rank. It switches and writes, and MIDDLE gets the row but never the news of the switch.
+#[test]
+fn a_removal_that_undoes_a_switch_keeps_what_the_lost_site_wrote_under_its_new_rank() -> Script {
+    let mut spec = PlacementSpec { copies: BTreeMap::new(), ..plan().placement.spec().clone() };
+    spec.sites.pop();
+    spec.copies.insert("notes".into(), [("TOP".into(), ["MIDDLE".into()].into())].into());
+    let old = plan().with_placement(Placement::new(spec.clone()), &plan());
+    spec.sites.reverse();
+    let mut cluster = start_with(Mix::quiet(old.clone()))?;
+    let notes = cluster.place("notes", "TOP");
+    let mut last_pings = BTreeMap::new();
+    cluster.tap(move |from, to, message| match format!("{message:?}") {
+        shown if shown.contains("Ping(") && shown.contains("stage: Switch") => {
+            *message = last_pings.get(&(from.site, to.site)).cloned().expect("it has pinged that site before");
+        }
+        shown if shown.contains("Ping(") => drop(last_pings.insert((from.site, to.site), message.clone())),
+        _ => {}
+    });
+    cluster.change_plan(MIDDLE, &old.with_placement(Placement::new(spec), &old));
+    assert!(cluster.run_until(millis(20_000), |it| it.stage_at(TOP) == Some((1, Stage::Switch)))?);
+    let position = cluster.commit(cluster.roles(TOP)[0], notes, 1)?;
+    assert!(!old.placement.has_committer(position));
+    cluster.run_for(millis(200))?;
+    lose(&mut cluster, TOP)?;
+    assert_eq!(cluster.stage_at(MIDDLE), Some((1, Stage::Fence)));
+
+    retire(&mut cluster, &retirement_from(&old, "TOP", "MIDDLE"), &old, MIDDLE)?;
+    assert_eq!(keys(&cluster.scan(members(MIDDLE)[0], notes)), [1]);
+    assert_eq!(cluster.plan_in_force(MIDDLE).placement.committer(position), TOP);
+    Ok(())
+}
+
+fn retirement_from(from: &Plan, site: &str, heir: &str) -> Retirement {
+    let last = Placement::new(from.placement.spec().handed_over(site, heir).without(site));
+    Retirement { site: site.into(), heir: heir.into(), last: from.with_placement(last, from) }
+}
+
 fn with_one_more_copy(old: &Plan) -> Plan {
     let mut spec = PlacementSpec { number: 1, ..old.placement.spec().clone() };
     spec.copies.insert("slots".into(), [("LOW".into(), ["TOP".into(), "MIDDLE".into()].into())].into());

@@ -45,8 +45,14 @@ impl Adopter {
         if plan.placement.is_retired(site) {
             return Err(format!("{name} cannot coordinate its own retirement"));
         }
+        let mut old = Plan::clone(old);
+        if let Some(loss) = &plan.placement.spec().loss
+            && context.step().is_some_and(|step| step.vote == SwitchVote::Proposed)
+        {
+            old.placement = old.placement.with_ranks_spent_by(loss.site, context.placement());
+        }
         let placement = old.placement.followed_by(plan.placement.spec().clone());
-        let (old, new) = (PlanSpec::of(old), PlanSpec::of(&Plan { placement, ..plan.clone() }));
+        let (old, new) = (PlanSpec::of(&old), PlanSpec::of(&Plan { placement, ..plan.clone() }));
         let new = if new.is_same_as(&old) { old.renewed_as(&new) } else { new };
         let change = Change { old, new };
         if !change.is_well_formed() {
@@ -103,6 +109,7 @@ impl Adopter {
             SwitchVote::Open if is_from_coordinator && Some(step.stage) == own.stage.next() => step,
             SwitchVote::Proposed
                 if is_from_coordinator
+                    && !context.placement().is_joining(context.site)
                     && own.stage == Stage::Fence
                     && own == Step { vote: SwitchVote::Open, ..step } =>
             {

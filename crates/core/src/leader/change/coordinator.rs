@@ -78,11 +78,10 @@ impl Coordinator {
             }
         }
         let fall_back = Some(Verdict::Issue(step.followed_by(Stage::Fill)));
-        let others = || context.placement().sites().filter(|&site| site != context.site);
         if step.vote == SwitchVote::Proposed {
-            return fall_back.filter(|_| others().all(|site| self.has_refused(site, step)));
+            return fall_back.filter(|_| deciders(context, step).all(|site| self.has_refused(site, step)));
         }
-        if others().any(|site| self.has_refused(site, step)) {
+        if deciders(context, step).any(|site| self.has_refused(site, step)) {
             return fall_back;
         }
         let (limit, has_waited) = (clock_limit(host), self.has_waited(step, host));
@@ -92,7 +91,7 @@ impl Coordinator {
         match (clocks.and_then(|clocks| clocks.into_iter().max()), step.stage.next()) {
             (Some(_), None) => Some(Verdict::End),
             (Some(_), Some(Stage::Fence)) if is_hindered || self.lacking_schema(context).next().is_some() => None,
-            (Some(_), Some(Stage::Switch)) if others().next().is_some() => {
+            (Some(_), Some(Stage::Switch)) if deciders(context, step).next().is_some() => {
                 Some(Verdict::Issue(Step { vote: SwitchVote::Proposed, ..step }))
             }
             // Neither needs a later tick. Across the switch no site may wait for one, since clocks then wait for each other.
@@ -107,11 +106,14 @@ impl Coordinator {
     pub fn stand_in(&mut self, step: Step, host: &Host, contacts: &mut Contacts) -> Option<Step> {
         let (context, now, coordinator) = (&host.replica.context, host.now, step.change.coordinator);
         contacts.need(now, coordinator);
+        if context.placement().is_joining(context.site) {
+            return None;
+        }
         if step.vote == SwitchVote::Open {
             let gives_up = self.has_waited(step, host) && contacts.is_silent(now, coordinator);
             return gives_up.then_some(Step { vote: SwitchVote::Refused, ..step });
         }
-        let others = || context.placement().sites().filter(|&site| site != context.site && site != coordinator);
+        let others = || deciders(context, step).filter(|&site| site != context.site);
         others().for_each(|site| contacts.need(now, site));
         others().all(|site| self.has_refused(site, step)).then(|| step.followed_by(Stage::Fill))
     }
@@ -120,8 +122,12 @@ impl Coordinator {
     pub fn is_refused_without(&self, lost: SiteId, step: Step, host: &Host, contacts: &Contacts) -> bool {
         let context = &host.replica.context;
         let mut others = context.placement().sites().filter(|&site| site != lost && site != context.site);
-        // A site that has refused still takes the switch from one that has made it, so its report must be recent.
-        others.all(|site| self.has_refused(site, step) && !contacts.is_silent(host.now, site))
+        let stands_at_fence = |site| {
+            let vote = if context.placement().is_joining(site) { SwitchVote::Open } else { SwitchVote::Refused };
+            self.reports.get(&site).is_some_and(|report| report.step == Some(Step { vote, ..step }))
+        };
+        // Such a site still takes the switch from one that has made it, so its report must be recent.
+        others.all(|site| stands_at_fence(site) && !contacts.is_silent(host.now, site))
     }
 
     /// Once every site but `lost` has switched in the change of `step`: the tick after which they may give up the old
@@ -163,6 +169,12 @@ impl Coordinator {
     fn ready_at(&self, site: SiteId, step: Step) -> Option<Tick> {
         self.reports.get(&site).filter(|report| report.step == Some(step))?.ready_at
     }
+}
+
+/// The sites that may be the first to switch, or refuse to. One that is only joining could not be retired if it were lost.
+fn deciders(context: &Context, step: Step) -> impl Iterator<Item = SiteId> {
+    let placement = context.placement();
+    placement.sites().filter(move |&site| site != step.change.coordinator && !placement.is_joining(site))
 }
 
 /// A tick from far in the future would keep every site from ever adopting another step.
