@@ -21,6 +21,7 @@ Paxos still decides, and every site is now an eager peer of the catalog keys tha
 - **A holder that is not among the `admin_sites` pleads** with those that are. They may never have had the fence.
 - **No clock or turn waits for these fences.** A writer that meets one gives up its own fences and its turn, and a run that changes the catalog ignores them. So nothing deadlocks.
 - **Roles, privileges, the end of a constraint's trial and clean-up are not fenced.** The statement says so (`unfenced` in `sql/src/catalog/mod.rs`), since `GRANT` writes the table's own key.
+  A transaction that also writes rows is [fenced all the same](bugs/rows_beside_role_change_overtake_stream.md).
 - **A joining site is fenced too**, and a change of placement stays at `fill` until that site has every change made before the others knew of it.
 
 The simulator found one flaw in the first version. A long run that had the site to itself read behind a fence, the fence was lifted while it ran,

@@ -10,5 +10,4 @@ table had been made. In a query string the same block got `40001`.
 
 **Test.** `an_error_at_parse_must_hold_at_commit` in `crates/tidemark/tests/sessions/savepoints.rs`.
 
-**Cost.** A new kind of call in a program. A bad value at Bind is still not checked: it depends on the schema only through its
-type.
+**Cost.** A new kind of call in a program. For a bad value at Bind, see [error_at_bind_need_not_hold_at_commit](error_at_bind_need_not_hold_at_commit.md).

@@ -25,5 +25,5 @@ processes. `a_change_that_outlives_its_site_has_not_overtaken_the_writes_before_
 not, and stay in its record of the change on disk. A large one waits for one more round trip to its holders, during which it keeps
 the site to itself if it had it, and gets `55T01` if a holder is away. Any change that writes or holds copied rows waits for a
 round trip to their holders, with its fence standing. If a holder answers but stays behind, the change gets `57014` after two tries,
-or goes on trying until its `statement_timeout`. A transaction that changes only roles or privileges must need no one site, so it goes ahead after that
-second. If it has written rows too and its site is then lost, `retire` calls a copy incomplete that has those rows without the stream before them.
+or goes on trying until its `statement_timeout`. A transaction that changes only roles or privileges must need no one site, so it is not fenced.
+For one that writes rows too, see [rows_beside_role_change_overtake_stream](rows_beside_role_change_overtake_stream.md).

@@ -11,4 +11,4 @@ that asks for a new one has changed its answer, and gets `40001` before the call
 **Test.** `a_query_that_chooses_another_row_after_its_wait_keeps_only_that_lock` and `a_replay_takes_and_releases_no_lock` in
 `crates/tidemark/tests/sessions/locks.rs`.
 
-**Cost.** A new optional field in an answer. A statement that fails still keeps the session locks of all its runs.
+**Cost.** A new optional field in an answer. For a statement that fails, see [failed_statement_keeps_lock_of_another_row](failed_statement_keeps_lock_of_another_row.md).

@@ -37,6 +37,8 @@ pub struct Guard<'a> {
     rights: Rights,
     /// Set once it has stopped a write to the schema for lack of rights.
     has_denied_schema: bool,
+    /// Whether it has let through a write to anything but the schema.
+    pub has_written_rows: bool,
     notes: Option<Notes>,
     stopwatch: Option<Stopwatch>,
 }
@@ -67,7 +69,15 @@ impl<'a> Guard<'a> {
 
     /// It lets nothing be written.
     pub fn reading(inner: &'a mut dyn Access) -> Self {
-        Self { inner, read_only: true, rights: Rights::READER, has_denied_schema: false, notes: None, stopwatch: None }
+        Self {
+            inner,
+            read_only: true,
+            rights: Rights::READER,
+            has_denied_schema: false,
+            has_written_rows: false,
+            notes: None,
+            stopwatch: None,
+        }
     }
 
     pub fn keep_notes(&mut self) {
@@ -102,6 +112,7 @@ impl<'a> Guard<'a> {
             self.has_denied_schema = true;
             return Err(Stop::ReadOnly);
         }
+        self.has_written_rows |= !is_schema;
         Ok(self.inner)
     }
 }

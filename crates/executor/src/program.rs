@@ -141,7 +141,7 @@ pub enum Input {
     /// Takes, renews or gives up advisory locks, instead of a statement. Only the node itself makes such a call.
     #[n(5)]
     Claim(#[n(0)] Box<Claim>),
-    /// The statement is only compiled. That failed at Parse, under a savepoint, and the error must hold like any other.
+    /// The statement is only compiled. It failed at Parse or Bind, under a savepoint, and the error must hold like any other.
     #[n(6)]
     Compilation,
     /// Moves sequences forward again after a rollback, instead of a statement. Only the node itself makes such a call.
@@ -172,6 +172,9 @@ pub struct Report {
     /// What the call that failed had drawn from sequences.
     #[n(2)]
     pub last_values: Option<Box<LastValues>>,
+    /// [`Answer::unused_locks`], for the call that failed.
+    #[n(3)]
+    pub unused_locks: Option<Vec<LockCall>>,
 }
 
 #[derive(Debug, Encode, Decode)]
@@ -386,7 +389,7 @@ impl Call {
 
 impl Report {
     pub fn new(answers: Vec<Answer>, end: End) -> Self {
-        Self { answers, end, last_values: None }
+        Self { answers, end, last_values: None, unused_locks: None }
     }
 
     pub fn failed(error: SqlError) -> Self {

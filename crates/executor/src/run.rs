@@ -1,6 +1,6 @@
 //! Runs a program's calls in order, on any [`Access`].
 
-use tidemark_base::{Access, Stop};
+use tidemark_base::{Access, Fragment, Stop};
 use tidemark_sql::setting::{RESTORING, USE_UNACCEPTED_ROWS, changed};
 use tidemark_sql::{Caller, Draws, Engine, Error, Grantee, Group, Rights, Tag};
 use tidemark_value::{Context, SessionFacts, SqlError, Timestamp, Type, Value, wire};
@@ -29,6 +29,7 @@ impl Run<'_> {
     pub fn program(self, program: &Program, from: usize, access: &mut dyn Access) -> Result<Report, Stop> {
         let (mut answers, mut answer_bytes) = (Vec::new(), 0);
         let (mut draws, mut shortfalls) = (Draws::default(), Vec::new());
+        let mut has_written_rows = false;
         let grantee = match Error::apart(rights::grantee_of(program.identity.as_deref(), self.rights, access))? {
             Ok(grantee) => grantee,
             Err(error) => return Ok(Report::failed(error)),
@@ -59,6 +60,7 @@ impl Run<'_> {
                 guard.keep_notes();
             }
             let result = catch_panic(|| self.call(call, grantee.as_ref(), &mut draws, &mut context, &mut guard));
+            has_written_rows |= guard.has_written_rows;
             shortfalls.extend(draws.take_shortfall().map(|shortfall| (index, shortfall)));
             // Its client has been told which locks it took and released, and now it asks for another.
             if call.seen.is_some() && matches!(&shortfalls[..], [(at, it)] if *at == index && !it.lacks_values()) {
@@ -78,6 +80,7 @@ impl Run<'_> {
             if call.seen.is_none() {
                 answer_bytes += result.as_ref().map_or_else(SqlError::footprint, Answer::footprint);
             }
+            let unused_locks = result.as_ref().map_or_else(|_| draws.take_unused_locks(), |it| it.unused_locks.clone());
             let end = match (result, call.seen) {
                 (Ok(Answer { unvalidated: indexes, .. }), _) if !indexes.is_empty() => {
                     End::NeedsValidation { call: index, indexes }
@@ -95,13 +98,18 @@ impl Run<'_> {
                 }
             };
             let is_repeatable = matches!(&end, End::Failed(error) if !errors::is_accidental(error));
-            return Ok(Report { answers, end, last_values: drawn_in_vain.filter(|_| is_repeatable).map(Box::new) });
+            let last_values = drawn_in_vain.filter(|_| is_repeatable).map(Box::new);
+            let unused_locks = unused_locks.filter(|_| matches!(end, End::Failed(_)));
+            return Ok(Report { answers, end, last_values, unused_locks });
         }
         if !shortfalls.is_empty() {
             access.undo_from(from);
             return Ok(Report::new(Vec::new(), End::NeedsValues(shortfalls)));
         }
         roll_back_after(&program.calls, access);
+        if has_written_rows && program.commit && self.rights.may_administer() {
+            fence_change(access)?;
+        }
         Ok(Report::new(answers, End::Done))
     }
 
@@ -185,7 +193,16 @@ impl Run<'_> {
                 Err(errors::internal("a reservation or claim must be a program of its own").into())
             }
             Input::Validation(validation) => validation.0.take(validation.1, access).map(|()| empty_answer()),
-            Input::Compilation => self.engine.describe(text, types, access).map(|_| empty_answer()),
+            Input::Compilation => {
+                self.engine.describe(text, types, access)?;
+                // A value that was refused at Bind might fit even a wider integer.
+                if let Some(declared) = &call.statement.declared
+                    && self.engine.describe(text, declared, access)?.parameters != *types
+                {
+                    return Err(errors::parameter_types_changed().into());
+                }
+                Ok(empty_answer())
+            }
             Input::Advance(counters) => {
                 let mut counters = counters.clone();
                 caller.draws.inspect(|draws| counters.update(draws.set_counters()));
@@ -199,6 +216,17 @@ impl Run<'_> {
 /// Refuses what only an earlier release could store.
 fn new_row(row: Vec<Value>, types: &[Type]) -> Result<Vec<Value>, SqlError> {
     row.iter().zip(types).try_for_each(|(value, &of)| wire::require_ascii_char(value, of)).map(|()| row)
+}
+
+/// Has the transaction's change of the catalog fenced, if it makes one, even if that is only of roles. A change carries the rows of its
+/// transaction, and one without a fence may take them to a holder that lacks the transactions before it.
+fn fence_change(access: &mut dyn Access) -> Result<(), Stop> {
+    let Some(key) = access.keys_written(Fragment::SCHEMA).pop() else { return Ok(()) };
+    access.fence_catalog_writes(true);
+    match access.get(&key)? {
+        Some(row) => access.put(key, row.value).map(drop),
+        None => access.delete(key),
+    }
 }
 
 /// For a call whose answer no client sees.

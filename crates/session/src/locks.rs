@@ -174,6 +174,10 @@ impl<H: Host> Runner<H> {
         for (index, answer) in (answered..).zip(conclusion.answers()) {
             answer.unused_locks.iter().flatten().for_each(|&call| self.locks.undo(index, call));
         }
+        if let Conclusion::Failed(Some(results), _) | Conclusion::CallFailed(_, results, _) = conclusion {
+            let index = answered + results.answers.len();
+            results.unused_locks.iter().flatten().for_each(|&call| self.locks.undo(index, call));
+        }
         let first_unrun = answered + conclusion.calls_run();
         self.locks.release_if(|hold| hold.taken_by >= Some(first_unrun));
         for hold in &mut self.locks.holds {

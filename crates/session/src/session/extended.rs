@@ -105,8 +105,13 @@ impl<H: Host> Session<H> {
             Ok(values) => values,
             Err(error) => {
                 let error = Box::pin(self.explain_bad_parameter(&prepared, error)).await;
-                let Some((statement, digest)) = inferred.zip(digest) else { return Err(error) };
-                return Err(Box::pin(self.unless_committed(statement.clone(), Some(digest), error)).await);
+                let Some(statement) = inferred else { return Err(error) };
+                let error = match digest {
+                    Some(_) => Box::pin(self.unless_committed(statement.clone(), digest, error)).await,
+                    None => error,
+                };
+                self.keep_bad_parameter(statement, &error)?;
+                return Err(error);
             }
         };
         // Each portal has a copy. One that ends the block must not be refused for it.
@@ -148,6 +153,16 @@ impl<H: Host> Session<H> {
             Ok(_) => error,
             Err(refusal) => refusal,
         }
+    }
+
+    /// Under a savepoint a client can act on the refusal of a value, so COMMIT checks that the inferred types are still the same.
+    fn keep_bad_parameter(&mut self, statement: &Statement, error: &SqlError) -> Result<()> {
+        if !error.code.as_str().starts_with("22") || self.block.savepoints.innermost().is_none() {
+            return Ok(());
+        }
+        let (parameters, declared) = (statement.parameters.clone(), statement.declared.clone());
+        let statement = Arc::new(Statement { text: statement.text.clone(), parameters, results: None, declared });
+        self.add_call(Call { is_lookup: true, ..Call::new(statement, Input::Compilation) }, Style::Silent)
     }
 
     async fn read_in_background(&mut self, sent: SentParameters) -> Result<Vec<Value>> {

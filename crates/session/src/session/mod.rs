@@ -490,7 +490,7 @@ impl<H: Host> Session<H> {
 
     /// Fills the gaps. If there is an `error`, the session goes back to where it was at the first call without an answer.
     async fn reply(&mut self, results: Option<Results>, error: Option<&mut SqlError>, ending: Ending) {
-        let answers = results.map_or_else(Vec::new, |Results { answers, last_values, receipt, warning }| {
+        let answers = results.map_or_else(Vec::new, |Results { answers, last_values, receipt, warning, .. }| {
             self.history.note_seen(receipt.position);
             let drawn = answers.iter().flat_map(|answer| &answer.last_values).chain(&last_values);
             drawn.for_each(|it| self.runner.last_values.update(it));

@@ -8,6 +8,7 @@ use tidemark_base::{Position, SiteId};
 use tidemark_core::{Finished, Refusal};
 use tidemark_executor::{Answer, Statement};
 use tidemark_sql::LastValues;
+use tidemark_sql::advisory::LockCall;
 use tidemark_value::{SqlError, sqlstate};
 
 use super::{RetryHint, Transaction};
@@ -35,6 +36,8 @@ pub struct Results {
     pub answers: Vec<Answer>,
     /// What the call after those drew from sequences before it failed.
     pub last_values: Option<Box<LastValues>>,
+    /// [`Answer::unused_locks`], for that call.
+    pub unused_locks: Option<Vec<LockCall>>,
     pub receipt: Receipt,
     /// Tells the client that the answers come from an old view, or that some sites lack its change to the schema.
     pub warning: Option<SqlError>,

@@ -534,7 +534,7 @@ impl Execution {
 
     /// Acts on the report of a run, from this node or from the leader.
     fn conclude(mut self, FinishedRun { report, mut receipt }: FinishedRun) -> State {
-        let Report { mut answers, end, last_values } = report;
+        let Report { mut answers, end, last_values, unused_locks } = report;
         let transaction = &mut *self.transaction;
         let mut max_lag = transaction.demands.read.freshness.max_lag;
         if let End::Repeat(_, Some(lag_micros)) = end {
@@ -563,7 +563,7 @@ impl Execution {
                 let is_repeatable = !self.has_failed_validation && !is_accidental(&error);
                 let ran_on_snapshot = transaction.interactive.is_some() && !self.was_sent;
                 transaction.survive(&mut answers, &error, is_repeatable, ran_on_snapshot);
-                let results = Results { answers, last_values, receipt, warning };
+                let results = Results { answers, last_values, unused_locks, receipt, warning };
                 return State::Concluded(Conclusion::CallFailed(self.transaction, results, cause));
             }
             End::Failed(error) => Some(transaction.cause_of(error, answers.len())),
@@ -580,7 +580,7 @@ impl Execution {
             }
             End::RequestIdTaken(position) => Some(Cause::Error(errors::request_id_taken(position))),
         };
-        let mut results = Results { answers, last_values, receipt, warning };
+        let mut results = Results { answers, last_values, unused_locks, receipt, warning };
         State::Concluded(match (cause, self.ending) {
             (Some(cause), _) => Conclusion::Failed(Some(results), cause),
             (None, Ending::Commit) => Conclusion::Committed(results),

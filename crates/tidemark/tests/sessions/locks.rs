@@ -171,6 +171,24 @@ fn a_query_that_chooses_another_row_after_its_wait_keeps_only_that_lock() {
 }
 
 #[test]
+fn a_query_that_chooses_another_row_after_its_wait_and_then_fails_keeps_only_that_lock() {
+    let (_cluster, mut wire, mut other) = start();
+    let lock_first = "SELECT min(id) AS id, pg_advisory_lock(min(id)) FROM stock";
+    let take_first = format!("SELECT pg_advisory_lock(3); SELECT 1 / (id - 2) FROM ({lock_first}) AS first");
+    for (begin, end) in [("", "idle"), ("BEGIN;", "failed"), ("BEGIN; SAVEPOINT a;", "failed")] {
+        other.value("INSERT INTO stock VALUES ('A', 1, 0) ON CONFLICT DO NOTHING; SELECT pg_advisory_lock(1)");
+        wire.query(&format!("{begin} {take_first}")).send();
+        eventually(|| other.value("SELECT pg_try_advisory_xact_lock(3)"), |is_free| is_free == "f");
+        // It has most likely asked for the first row's lock by now. If not, the outcome must be the same.
+        std::thread::sleep(std::time::Duration::from_millis(100));
+        other.value("DELETE FROM stock WHERE id = 1; SELECT pg_advisory_unlock(1)");
+        assert!(wire.replies().ends_with(&format!("!22012; {end}")));
+        assert_eq!(other.value(&format!("{IS_FREE}, pg_try_advisory_xact_lock(2)")), "t,f", "{begin}");
+        assert!(!wire.query("ROLLBACK; SELECT pg_advisory_unlock_all()").replies().contains('!'));
+    }
+}
+
+#[test]
 fn a_replay_takes_and_releases_no_lock() {
     let (_cluster, mut wire, mut other) = start();
     let with_free = |function: &str| format!("BEGIN; SELECT {function}(free) FROM stock WHERE id = 1; {TAKE}");

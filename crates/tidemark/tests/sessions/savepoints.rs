@@ -95,6 +95,26 @@ fn a_block_cannot_commit_after_an_error_from_the_rows_of_another_site() {
 }
 
 #[test]
+fn an_error_at_bind_must_hold_at_commit() {
+    let (_cluster, mut wire, mut other) = start();
+    for text in ["INSERT INTO codes VALUES ($1) RETURNING code", "SELECT * FROM codes WHERE code = $1"] {
+        for (value, error, between, end) in [
+            ("x", "22P02", "SELECT 1", "COMMIT; idle"),
+            ("x", "22P02", "INSERT INTO codes VALUES (1)", "COMMIT; idle"),
+            ("x", "22P02", "ALTER TABLE codes ALTER code TYPE text", "!40001; idle"),
+            ("5000000000", "22003", "ALTER TABLE codes ALTER code TYPE bigint", "!40001; idle"),
+        ] {
+            assert!(!wire.query("DROP TABLE IF EXISTS codes; CREATE TABLE codes (code int)").replies().contains('!'));
+            wire.check("BEGIN; SAVEPOINT a", "BEGIN; SAVEPOINT; open");
+            wire.statement(text, &[value]).check_sync(&format!("parsed; !{error}; failed"));
+            wire.check(&format!("ROLLBACK TO a; {TAKE}"), "ROLLBACK; UPDATE 1; open");
+            assert!(!other.query(between).replies().contains('!'));
+            wire.check("COMMIT", end);
+        }
+    }
+}
+
+#[test]
 fn an_error_at_parse_must_hold_at_commit() {
     let (_cluster, mut wire, mut other) = start();
     for (between, end) in [("SELECT 1", "COMMIT; idle"), ("CREATE TABLE later (id int)", "!40001; idle")] {
