@@ -3,7 +3,8 @@
 
 Each case has PostgreSQL 15's answer, and passes with that or with 0A000 at any step.
 """
-from common import attempt, cluster, connect, verdict
+import threading
+from common import attempt, cluster, connect, sql, verdict
 
 CASES = [
     ("a constant that fails is not reached", "SELECT 1 / 0 FROM generate_series(1, 0)", "22012"),
@@ -26,4 +27,10 @@ with cluster("[sites]\nA = 1\n", "--memory", "256") as (folder, sites):
         if "0A000" not in answers and answers[-1] != due:
             wrong.append(name)
             print(f"{name}: {answers[-1]}, where PostgreSQL gives {due}")
-    verdict(bool(wrong), f"{len(wrong)} of {len(CASES)} cases differ silently")
+    holder, waiter = connect(sites["A"]), connect(sites["A"])
+    sql(holder, "SELECT pg_advisory_lock(1)")
+    threading.Timer(1, holder.close).start()
+    if attempt(waiter, "SELECT clock_timestamp() > statement_timestamp() + '0.1 s' FROM (SELECT pg_advisory_lock(1)) AS waited") == [(False,)]:
+        wrong.append("clock_timestamp() leaves out a wait")
+        print(wrong[-1])
+    verdict(bool(wrong), f"{len(wrong)} of {len(CASES) + 1} cases differ silently")
