@@ -415,9 +415,9 @@ pub fn error_digest(error: &SqlError) -> Digest {
     digest(&("error", error))
 }
 
-/// For [`Call::sent`], from whether each parameter is binary, and its bytes.
-pub fn sent_digest<'a>(parameters: impl Iterator<Item = (bool, Option<&'a [u8]>)>) -> Digest {
-    digest(&Vec::from_iter(parameters.map(|(is_binary, bytes)| (is_binary, bytes.map(<&ByteSlice>::from)))))
+/// For [`Call::sent`], from each parameter's declared type, whether it is binary, and its bytes.
+pub fn sent_digest<'a>(parameters: impl Iterator<Item = (u32, bool, Option<&'a [u8]>)>) -> Digest {
+    digest(&Vec::from_iter(parameters.map(|(oid, is_binary, bytes)| (oid, is_binary, bytes.map(<&ByteSlice>::from)))))
 }
 
 pub fn footprint(rows: &[Vec<Value>]) -> usize {

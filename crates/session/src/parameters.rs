@@ -38,8 +38,11 @@ impl SentParameters {
     }
 
     /// See [`tidemark_executor::Call::sent`].
-    pub fn digest(&self) -> Digest {
-        sent_digest(self.data.iter().enumerate().map(|(at, bytes)| (self.formats.is_binary(at), bytes.as_deref())))
+    pub fn digest(&self, declared: &[Type]) -> Digest {
+        let oid = |at: usize| declared.get(at).unwrap_or(&Type::Unknown).oid();
+        sent_digest(
+            self.data.iter().enumerate().map(|(at, bytes)| (oid(at), self.formats.is_binary(at), bytes.as_deref())),
+        )
     }
 
     /// Gives nothing if it would take too long.

@@ -27,8 +27,8 @@ use crate::error::{Result, SqlError, fail, sqlstate};
 /// In the transaction's scratch: that it has written a sequence's counter, and the last value that it was supplied with.
 const OWN_COUNTER: u8 = b'o';
 const LAST_SUPPLIED: u8 = b's';
-/// The value of its latest [`restart`] of a sequence.
-const RESTARTED_AT: u8 = b'a';
+/// Its latest [`note_start`] of a sequence.
+const STARTED: u8 = b'a';
 /// Also there, until the statement ends: each sequence that it has restarted further on, with the counter it wanted and found.
 const RESTARTS: &[u8] = b"restarts";
 type Restarts = Vec<(Sequence, Counter, Option<Counter>)>;
@@ -92,7 +92,10 @@ pub struct LastValues {
 
 /// Where a transaction has left the counters that it has set or drawn from directly, by [`set_key`].
 #[derive(Clone, Debug, Default, PartialEq, Eq, Encode, Decode)]
-pub struct SetCounters(#[n(0)] BTreeMap<(u32, Option<i64>), Counter>);
+pub struct SetCounters(#[n(0)] BTreeMap<SetKey, Counter>);
+
+/// The serial of a sequence's counters, and the seed and value of a [`note_start`].
+type SetKey = (u32, Option<(u64, i64)>);
 
 /// What one statement has lacked.
 #[derive(Debug, Default, Encode, Decode)]
@@ -513,15 +516,19 @@ pub(crate) fn restart(sequence: &Sequence, wanted: Counter, access: &mut dyn Acc
         restarts.push((sequence.clone(), wanted, counter(sequence, access)?));
         access.scratch().set(Bytes::from_static(RESTARTS), Some(encoding::encode(&restarts).into()));
     }
-    let value = wanted.value.to_be_bytes().to_vec().into();
-    access.scratch().set(scratch_key(RESTARTED_AT, sequence.counters.serial), Some(value));
     set_value(sequence, wanted, access)
 }
 
-/// A RESTART can be rolled back, with all that has been drawn since. So a counter is another after each.
-fn set_key(sequence: &Sequence, access: &mut dyn Access) -> (u32, Option<i64>) {
-    let restart = access.scratch().get(&scratch_key(RESTARTED_AT, sequence.counters.serial));
-    (sequence.counters.serial, restart.and_then(|bytes| Some(i64::from_be_bytes(*bytes.first_chunk()?))))
+/// A CREATE or a RESTART can be rolled back, with all that has been drawn since, and its serial may then go to another sequence.
+/// So a counter is another after each.
+pub(crate) fn note_start(sequence: &Sequence, value: i64, catalog: &mut Catalog) {
+    let start = encoding::encode(&(catalog.statement_seed, value)).into();
+    catalog.access.scratch().set(scratch_key(STARTED, sequence.counters.serial), Some(start));
+}
+
+fn set_key(sequence: &Sequence, access: &mut dyn Access) -> SetKey {
+    let start = access.scratch().get(&scratch_key(STARTED, sequence.counters.serial));
+    (sequence.counters.serial, start.and_then(|bytes| encoding::decode(bytes).ok()))
 }
 
 fn take_restarts(access: &mut dyn Access) -> Result<Restarts> {

@@ -46,6 +46,11 @@ impl Context {
         }
     }
 
+    /// It tells the statement from all others, and is the same in each of its runs.
+    pub fn seed(&self) -> u64 {
+        self.seed
+    }
+
     /// Moves `clock_timestamp()` on. The amount must be the same in every run that reads the same rows.
     #[inline]
     pub fn advance_clock(&mut self, nanoseconds: u64) {

@@ -96,7 +96,7 @@ impl<H: Host> Session<H> {
             return Err(tidemark_sql::setting::needs_utc(zone));
         }
         let inferred = if let Kind::Query(it, _) = &prepared.kind { it.declared.is_some().then_some(it) } else { None };
-        let digest = inferred.filter(|_| self.has_request_id()).map(|_| sent.digest());
+        let digest = inferred.filter(|_| self.has_request_id()).and_then(|it| Some(sent.digest(it.declared.as_ref()?)));
         let values = match sent.read_briefly().transpose() {
             Some(values) => values,
             None => Box::pin(self.read_in_background(sent)).await,

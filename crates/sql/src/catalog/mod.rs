@@ -70,6 +70,8 @@ pub struct Catalog<'run> {
     pub is_restoring: bool,
     /// In DDL, the session's [`crate::setting::LOGIN_TIME_ZONE`].
     pub login_time_zone: Option<String>,
+    /// In DDL, the statement's [`tidemark_value::Context::seed`].
+    pub statement_seed: u64,
 }
 
 /// What a row of the catalog holds.
@@ -111,6 +113,7 @@ impl<'run> Catalog<'run> {
             decoded_bytes: 0,
             is_restoring: false,
             login_time_zone: None,
+            statement_seed: 0,
         }
     }
 

@@ -52,6 +52,7 @@ pub fn run(written: &Schema, statement: &mut Statement, access: &mut dyn Access)
         catalog.is_restoring = changed(statement.context.session.settings.as_deref(), RESTORING) == Some("on");
         catalog.login_time_zone =
             changed(statement.context.session.settings.as_deref(), LOGIN_TIME_ZONE).map(Into::into);
+        catalog.statement_seed = statement.context.seed();
         if written.may_skip_what_is_missing() {
             catalog.require_newest()?;
         }

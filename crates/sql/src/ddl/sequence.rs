@@ -58,6 +58,7 @@ pub fn alter(mut sequence: Sequence, options: &SequenceOptions, catalog: &mut Ca
     if let Some(value) = restart {
         check_within(&sequence, "RESTART", value)?;
         require_forward(&sequence, Counter { value, is_called: false }, catalog)?;
+        drawing::note_start(&sequence, value, catalog);
         drawing::restart(&sequence, Counter { value, is_called: false }, catalog.access)?;
     }
     Ok(())
@@ -106,6 +107,7 @@ fn start_at(mut sequence: Sequence, value: i64, catalog: &mut Catalog) -> Result
     check_within(&sequence, "RESTART", value)?;
     sequence.floor = Counter { value, is_called: false };
     sequence.divide_anew(catalog.access.site(), catalog.access.placement());
+    drawing::note_start(&sequence, value, catalog);
     drawing::set_counter(&sequence, None, catalog.access)?;
     catalog.put_sequence(sequence.clone())?;
     Ok(sequence)

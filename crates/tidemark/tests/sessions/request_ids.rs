@@ -263,3 +263,16 @@ fn a_repeat_is_recognised_after_a_migration() {
         assert!(number > 1 || !send(&mut wire, "id, code", "x").contains("55T05"), "{change}");
     }
 }
+
+#[test]
+fn the_same_bytes_under_another_declared_type_are_another_request() {
+    let (_cluster, mut wire, _) = start();
+    wire.check("CREATE TABLE codes (code text, note text)", "CREATE TABLE; idle");
+    let (int4, text) = (23_u32, 25);
+    for (oid, end) in [(int4, "INSERT 0 1; idle"), (int4, "INSERT 0 1; idle"), (text, "!55T06; idle")] {
+        wire.check(NAME, "SET; idle");
+        wire.message(b'P', &[b"\0INSERT INTO codes VALUES ($1, $2)\0\0\x01", &oid.to_be_bytes()]);
+        wire.bind("", "", &["007", "open"], false).execute("", 0).check_sync(&format!("parsed; bound; {end}"));
+    }
+    assert_eq!(wire.value("SELECT string_agg(code, ',') FROM codes"), "7");
+}

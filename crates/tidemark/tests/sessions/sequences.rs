@@ -138,3 +138,27 @@ fn no_rollback_takes_a_sequence_back() {
     drop(wire);
     eventually(|| other.value("SELECT last_value FROM s"), |value| value == "700");
 }
+
+#[test]
+fn a_sequence_that_is_rolled_back_moves_none_that_takes_its_place() {
+    let (_cluster, mut wire, mut other) = start();
+    assert_eq!(wire.value("BEGIN; CREATE SEQUENCE undone; SELECT setval('undone', 500)"), "500");
+    other.check("CREATE SEQUENCE others", "CREATE SEQUENCE; idle");
+    wire.check("ROLLBACK", "ROLLBACK; idle");
+    assert_eq!(other.value("SELECT nextval('others')"), "1");
+
+    wire.check("BEGIN", "BEGIN; open");
+    for (start, first) in
+        [("CREATE SEQUENCE new", 1), ("ALTER SEQUENCE new RESTART", 1), ("ALTER SEQUENCE new RESTART WITH 1000", 1000)]
+    {
+        assert_eq!(wire.value(&format!("SAVEPOINT a; {start}; SELECT setval('new', 5000)")), "5000");
+        wire.query(&format!("ROLLBACK TO a; {start}; SAVEPOINT b")).replies();
+        wire.check("ROLLBACK TO b", "ROLLBACK; open");
+        assert_eq!(wire.value("SELECT nextval('new')"), first.to_string(), "{start}");
+        // What was drawn from one that stands is kept.
+        wire.check("ROLLBACK TO b", "ROLLBACK; open");
+        assert_eq!(wire.value("SELECT nextval('new')"), (first + 1).to_string(), "{start}");
+    }
+    wire.check("COMMIT", "COMMIT; idle");
+    assert_eq!(other.value("SELECT nextval('new')"), "1002");
+}
