@@ -79,11 +79,12 @@ pub struct CountersSeen {
     copies: Option<Vec<Vec<Value>>>,
 }
 
-/// What `currval` and `lastval` answer: each sequence's serial with its last value, and the serial that was last drawn from.
+/// What `currval` and `lastval` answer: each sequence's serial with its last value and [`Sequence::made_by`], and the serial
+/// that was last drawn from.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Encode, Decode)]
 pub struct LastValues {
     #[n(0)]
-    by_serial: BTreeMap<u32, i64>,
+    by_serial: BTreeMap<u32, (i64, Option<u64>)>,
     #[n(1)]
     latest: Option<u32>,
     #[cbor(n(2), default)]
@@ -374,7 +375,7 @@ impl Draws {
 
     /// Notes a value for `currval`, and for `lastval` too if it `was_drawn`.
     pub(crate) fn note(&mut self, sequence: &Sequence, value: i64, was_drawn: bool) {
-        self.current.by_serial.insert(sequence.serial, value);
+        self.current.by_serial.insert(sequence.serial, (value, sequence.made_by));
         self.current.latest = if was_drawn { Some(sequence.serial) } else { self.current.latest };
     }
 
@@ -383,13 +384,13 @@ impl Draws {
         self.current.set.0.insert(set_key(sequence, access), counter);
     }
 
-    /// `currval`, or without a serial `lastval`.
-    pub(crate) fn last_value(&mut self, serial: Option<u32>) -> Option<i64> {
+    /// `currval`, or without a sequence `lastval`.
+    pub(crate) fn last_value(&mut self, sequence: Option<&Sequence>) -> Option<i64> {
         let known = || [&self.current, &self.earlier].into_iter().chain(&self.supply.last_values);
-        let serial = serial.or_else(|| known().find_map(|values| values.latest));
+        let serial = sequence.map(|it| it.serial).or_else(|| known().find_map(|values| values.latest));
         let value = serial.and_then(|serial| known().find_map(|values| values.by_serial.get(&serial).copied()));
         self.shortfall.lacks_last_values |= value.is_none() && self.supply.last_values.is_none();
-        value
+        value.filter(|&(_, made_by)| sequence.is_none_or(|it| it.made_by == made_by)).map(|(value, _)| value)
     }
 
     /// None if the session has yet to make the call.

@@ -61,6 +61,9 @@ pub struct Sequence {
     /// Where sites' counters stood in the backup that it was restored from. Each counts until its site has one of its own.
     #[cbor(n(30), default)]
     pub restored_counters: Vec<(SiteId, Counter)>,
+    /// The seed of the statement that made it. It tells it from one that had its serial and was rolled back.
+    #[n(31)]
+    pub made_by: Option<u64>,
 }
 
 /// The values from `first` to `last`, in the sequence's direction.
@@ -379,6 +382,7 @@ mod tests {
             divided_through: start,
             comment: None,
             restored_counters: vec![],
+            made_by: None,
         };
         sequence.divide_anew(SiteId(2), &placement(14));
         sequence

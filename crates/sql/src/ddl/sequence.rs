@@ -31,6 +31,7 @@ pub fn create(name: String, options: &SequenceOptions, catalog: &mut Catalog) ->
         divided_through: 0,
         comment: None,
         restored_counters: vec![],
+        made_by: Some(catalog.statement_seed),
     };
     set_options(&mut sequence, options, catalog)?;
     sequence.start = options.start.unwrap_or(if is_rising { sequence.min } else { sequence.max });

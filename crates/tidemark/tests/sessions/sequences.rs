@@ -162,3 +162,16 @@ fn a_sequence_that_is_rolled_back_moves_none_that_takes_its_place() {
     wire.check("COMMIT", "COMMIT; idle");
     assert_eq!(other.value("SELECT nextval('new')"), "1002");
 }
+
+#[test]
+fn a_sequence_has_no_currval_from_one_that_was_rolled_back() {
+    let (_cluster, mut wire, mut other) = start();
+    assert_eq!(wire.value("BEGIN; CREATE SEQUENCE undone START 500; SELECT nextval('undone')"), "500");
+    wire.check("ROLLBACK", "ROLLBACK; idle");
+    other.check("CREATE SEQUENCE others", "CREATE SEQUENCE; idle");
+    let replies = wire.query("SELECT currval('others')").replies();
+    assert!(replies.ends_with("!55000; idle"), "{replies}");
+    assert_eq!(wire.value("SELECT nextval('others')"), "1");
+    other.check("ALTER SEQUENCE others RESTART", "ALTER SEQUENCE; idle");
+    assert_eq!(wire.value("SELECT currval('others')"), "1");
+}
