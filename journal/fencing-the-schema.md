@@ -60,3 +60,7 @@ These are single runs of a development build on a crowded machine, with `--recor
 | `lanes = "off"` | 0.6 to 0.7 s | 2.5 s | about 370 ms | 1,109 ms | 0 |
 
 The invariants held in both, and all copies agreed.
+
+**At peak**, in one run of a release build of `81ea197` on a quiet machine with 32 cores, with 6 million records and 25,000 transactions a second: each change took
+0.6 to 0.7 s, and the CHECK 4.5 s. Over the minute with all five, a booking's p99 was 114 ms and its p99.9 226 ms, where about 10 and 17 ms are usual.
+Nothing was refused, the invariants held, and all copies agreed.
