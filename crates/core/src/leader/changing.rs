@@ -117,7 +117,7 @@ impl Leader {
     /// The first move, if a step is due.
     pub(super) fn adopt_if_due(&mut self, host: &Host) -> Result<(), DiskError> {
         let due = self.adopter.take_due(&self.context, &self.pending.frontier, &host.replica.state);
-        self.clocks.early.upstream.lost = self.adopter.site_being_lost();
+        self.clocks.early.upstream.is_removing = self.adopter.has_loss_waiting();
         let Some((step, change)) = due else { return Ok(()) };
         tracing::info!(
             change = step.change.number,

@@ -23,8 +23,9 @@ pub(super) struct Following {
     checked_at: Moment,
     /// When this node began to lead, or last woke from a pause, unless it has since found out which marks are current.
     woke_at: Option<Moment>,
-    /// A site that is being retired as lost. It is left behind whatever the settings, since its removal may wait for a tick.
-    pub lost: Option<SiteId>,
+    /// Whether the removal of a lost site waits for a tick. Stalled sites are then left behind whatever the settings: the lost one,
+    /// and those that stand with it until they hear of its removal from here.
+    pub is_removing: bool,
 }
 
 struct Followed {
@@ -50,7 +51,7 @@ impl Following {
             (site, Followed { mark, moved_at, close_at: now, is_left_behind })
         };
         let sites = marks.map(follow).collect();
-        Self { context, sites, lag, slowed_by: Duration::ZERO, checked_at: now, woke_at: Some(now), lost: None }
+        Self { context, sites, lag, slowed_by: Duration::ZERO, checked_at: now, woke_at: Some(now), is_removing: false }
     }
 
     /// Takes over from the same clock under the last plan. The clock may be ahead of a site that it did not follow then. That
@@ -153,7 +154,7 @@ impl Following {
             };
             let has_stalled =
                 now.since(followed.moved_at) >= stall || now.since(followed.close_at) >= tuning.stall / 4 + allowance;
-            let may_leave = plan.settings.leave_behind || self.lost == Some(writer);
+            let may_leave = plan.settings.leave_behind || self.is_removing;
             let is_left_behind = may_leave && (has_stalled || followed.is_left_behind && mark < clock);
             if std::mem::replace(&mut followed.is_left_behind, is_left_behind) != is_left_behind {
                 let what = if is_left_behind { "leaving a site behind" } else { "taking a site back" };

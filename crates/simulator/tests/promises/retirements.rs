@@ -373,6 +373,25 @@ fn a_removal_that_undoes_a_switch_keeps_what_the_lost_site_wrote_under_its_new_r
     Ok(())
 }
 
+/// In the new order MIDDLE follows TOP, which follows LOW. TOP hears of the removal only once MIDDLE has adopted it.
+#[test]
+fn a_removal_at_the_switch_does_not_wait_for_a_clock_that_only_it_can_release() -> Script {
+    let mut old = plan();
+    old.settings.leave_behind = false;
+    let mut spec = old.placement.spec().clone();
+    spec.sites.rotate_right(1);
+    let new = old.with_placement(Placement::new(spec), &old);
+    for after_ms in (0..150).step_by(50) {
+        let mut cluster = start_with(Mix::quiet(old.clone()))?;
+        cluster.change_plan(MIDDLE, &new);
+        assert!(cluster.run_until(millis(20_000), |it| it.stage_at(MIDDLE) == Some((1, Stage::Switch)))?);
+        cluster.run_for(millis(after_ms))?;
+        lose(&mut cluster, LOW)?;
+        retire(&mut cluster, &retirement_from(&new, "LOW", "MIDDLE"), &new, MIDDLE)?;
+    }
+    Ok(())
+}
+
 fn retirement_from(from: &Plan, site: &str, heir: &str) -> Retirement {
     let last = Placement::new(from.placement.spec().handed_over(site, heir).without(site));
     Retirement { site: site.into(), heir: heir.into(), last: from.with_placement(last, from) }

@@ -171,9 +171,9 @@ impl Adopter {
         })
     }
 
-    /// The site that the waiting step removes as lost.
-    pub fn site_being_lost(&self) -> Option<SiteId> {
-        Some(self.offer.as_ref()?.1.as_ref()?.new.placement.loss.as_ref()?.site)
+    /// Whether the waiting step begins a change in the retirement of a lost site.
+    pub fn has_loss_waiting(&self) -> bool {
+        matches!(&self.offer, Some((_, Some(change))) if change.new.placement.loss.is_some())
     }
 
     pub fn is_waiting(&self) -> bool {
