@@ -8,4 +8,4 @@
 
 **Test.** `a_site_that_is_lost_at_any_step_of_its_handover_can_be_retired` and `a_coordinator_that_is_lost_at_the_switch_can_be_retired_from_another_site` in `crates/simulator/tests/promises/retirements.rs`; `crates/tidemark/tests/interruptions.rs` on real processes.
 
-**Cost.** A new field in pings. The change is completed, so a copy that it drops is gone even if it was of the lost site's rows; `retire` names those as lost beforehand.
+**Cost.** A new field in pings. The change is completed, which at first [erased last copies](site_lost_at_switch_takes_dropped_copies.md).

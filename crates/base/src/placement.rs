@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::changing::Stage;
 pub use self::lineage::Lineage;
-pub use self::retiring::{Loss, StreamEnd, Withheld};
+pub use self::retiring::{Copies, Loss, StreamEnd, Withheld};
 use crate::{Fragment, Ids, LayoutId, NodeId, OwnerId, Position, Rank, SiteId, TableId};
 
 /// A placement by name. All that the data on a node's disk depends on is here.
@@ -230,7 +230,7 @@ impl Placement {
             rank: ranks[index],
             node_count: spec.sites[index].1,
             holdings,
-            change: Default::default(),
+            change: changing::SiteChange::at_rest(&spec, ids[index]),
         };
         let sites = holdings.into_iter().enumerate().map(site).collect();
         Self { sites, owners, owners_by_name, tables, layouts, lineage, spec }
@@ -420,9 +420,12 @@ impl Placement {
 
     /// Where [`Holdings`] have `fragment`.
     fn key_of(&self, fragment: Fragment) -> (LayoutId, OwnerId) {
-        let layout = fragment.table.layout;
+        self.listed((fragment.table.layout, fragment.owner))
+    }
+
+    fn listed(&self, (layout, owner): (LayoutId, OwnerId)) -> (LayoutId, OwnerId) {
         let is_listed = layout <= LayoutId::PRIVATE || self.layouts.contains_key(&layout);
-        (if is_listed { layout } else { layout.unless_named() }, fragment.owner)
+        (if is_listed { layout } else { layout.unless_named() }, owner)
     }
 }
 

@@ -109,6 +109,9 @@ pub struct ChangeStatus {
     pub waiting_for: Vec<String>,
     /// Known only to the coordinator's leader: the sites that are not ready.
     pub sites_awaited: Vec<String>,
+    /// From the stage `fence` on: the layout and owner id of each copy that the site will drop when the change settles.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub dropping: Vec<(u16, u16)>,
 }
 
 /// How the site uses its lanes. The counts are of commits since the leader began to lead.
@@ -230,6 +233,10 @@ impl View {
             rows_filled: self.frontier.new_copies.rows_filled(),
             waiting_for: Vec::new(),
             sites_awaited: Vec::new(),
+            dropping: (self.context.placement().dropped_copies(self.context.site))
+                .filter(|_| step.stage >= Stage::Fence)
+                .map(|(layout, owner)| (layout.0, owner.0))
+                .collect(),
         });
         let inboxes = self.frontier.inboxes.by_writer();
         let stream_ends =

@@ -4,7 +4,7 @@
 
 use std::collections::BTreeMap;
 
-use tidemark_base::{Placement, PlacementSpec, Plan, SiteId, StreamEnd};
+use tidemark_base::{Copies, Placement, PlacementSpec, Plan, SiteId, StreamEnd};
 
 #[derive(Clone, Debug)]
 pub struct Retirement {
@@ -50,6 +50,18 @@ impl Retirement {
         ends: BTreeMap<SiteId, StreamEnd>,
         number: u32,
     ) -> Plan {
+        self.plan_amid_change(step, in_force, ends, Copies::new(), number)
+    }
+
+    /// The same while the survivors still have the `dropped` copies. Only [`RetirementStep::Seal`] uses those.
+    pub fn plan_amid_change(
+        &self,
+        step: RetirementStep,
+        in_force: &Plan,
+        ends: BTreeMap<SiteId, StreamEnd>,
+        dropped: Copies,
+        number: u32,
+    ) -> Plan {
         let (spec, last) = (in_force.placement.spec(), self.last.placement.spec());
         // Idle sites come last.
         let reordered = |mut next: PlacementSpec| {
@@ -60,7 +72,7 @@ impl Retirement {
         let (routes, next) = match step {
             RetirementStep::HandOver => reordered(spec.handed_over(&self.site, &self.heir)),
             RetirementStep::Remove => (in_force, spec.without(&self.site)),
-            RetirementStep::Seal => (in_force, in_force.placement.after_losing(&self.site, &self.heir)),
+            RetirementStep::Seal => (in_force, in_force.placement.after_losing(&self.site, &self.heir, dropped)),
             RetirementStep::Gather => reordered(spec.with_stream_ends(ends)),
             RetirementStep::Accept => (in_force, spec.with_loss_accepted()),
         };

@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 
-use super::{Holding, Holdings, Mode, Owner, Placement, Site, of_users};
+use super::{Holding, Holdings, Mode, Owner, Placement, PlacementSpec, Site, of_users};
 use crate::{Fragment, LayoutId, OwnerId, SiteId};
 
 /// How far a change of placement has got.
@@ -44,7 +44,7 @@ pub enum Stage {
     Settled,
 }
 
-/// What a change means for one site. The default is for no change.
+/// What a change means for one site.
 #[derive(Clone, Debug, Default)]
 pub(super) struct SiteChange {
     /// What it holds in the placement that its transactions do not go by.
@@ -55,6 +55,21 @@ pub(super) struct SiteChange {
     /// The owners whose rows it writes in only one of the two.
     pub changing_writer_of: BTreeSet<OwnerId>,
     is_joining: bool,
+    /// What it holds only in the old placement.
+    dropped: BTreeSet<(LayoutId, OwnerId)>,
+    /// Its [leftovers](super::Loss::leftovers), which it keeps until the gathering has settled.
+    leftovers: BTreeSet<(LayoutId, OwnerId)>,
+    /// Those of them that the gathering keeps.
+    kept: BTreeSet<(LayoutId, OwnerId)>,
+}
+
+impl SiteChange {
+    /// For no change.
+    pub fn at_rest(spec: &PlacementSpec, site: SiteId) -> Self {
+        let leftovers = spec.loss.iter().filter(|loss| loss.ends.is_none()).flat_map(|loss| &loss.leftovers);
+        let leftovers = leftovers.filter(|(_, sites)| sites.contains(&site)).map(|(&key, _)| key).collect();
+        Self { leftovers, ..Self::default() }
+    }
 }
 
 impl Stage {
@@ -102,7 +117,18 @@ impl Placement {
                 Some(loss) => (!loss.is_kept_at(site.id, key)).then(|| Vec::from_iter(loss.source(key))),
                 None => (!before.contains_key(&key)).then(|| old.sources_of(key)),
             };
-            let new_copies = after.keys().filter_map(|&key| Some((key, sources(key)?))).collect();
+            let mut new_copies = BTreeMap::from_iter(after.keys().filter_map(|&key| Some((key, sources(key)?))));
+            let (SiteChange { leftovers, .. }, mut kept) = (SiteChange::at_rest(&old.spec, site.id), BTreeSet::new());
+            // A leftover may be of just one of the tables that share a key in the holdings.
+            if let Some(loss) = old.loss_agreed_by(new) {
+                for &key in loss.leftovers.keys().filter(|&&key| after.contains_key(&new.listed(key))) {
+                    match loss.source(key).filter(|&source| source != site.id) {
+                        Some(source) => _ = new_copies.insert(key, vec![source]),
+                        None => _ = kept.insert(key),
+                    }
+                }
+            }
+            let dropped = before.keys().filter(|key| !after.contains_key(key)).copied().collect();
             let writes = |holdings: &Holdings, owner| {
                 holdings.get(&(LayoutId::PRIVATE, owner)).is_some_and(Holding::is_writable)
             };
@@ -122,8 +148,10 @@ impl Placement {
                     holding.mode = if has_writer_below { Mode::Eager } else { Mode::Lazy };
                 }
             }
-            (site.holdings, site.change) =
-                (holdings, SiteChange { standby, new_copies, changing_writer_of, is_joining });
+            (site.holdings, site.change) = (
+                holdings,
+                SiteChange { standby, new_copies, changing_writer_of, is_joining, dropped, leftovers, kept },
+            );
         }
         mixed
     }
@@ -133,10 +161,17 @@ impl Placement {
         self.site(site).change.is_joining
     }
 
-    /// Whether the updates to `fragment` go to `site`, whether or not it may read them.
+    /// Whether the updates to `fragment` go to `site`, whether or not it may read them. It keeps no other rows.
     pub fn receives(&self, site: SiteId, fragment: Fragment) -> bool {
         let (site, key) = (self.site(site), self.key_of(fragment));
-        site.holdings.contains_key(&key) || site.change.standby.contains_key(&key)
+        site.holdings.contains_key(&key)
+            || site.change.standby.contains_key(&key)
+            || [key, (fragment.table.layout, fragment.owner)].iter().any(|key| site.change.leftovers.contains(key))
+    }
+
+    /// All that `site` holds only in the old placement.
+    pub fn dropped_copies(&self, site: SiteId) -> impl Iterator<Item = (LayoutId, OwnerId)> {
+        self.site(site).change.dropped.iter().copied()
     }
 
     /// Whether `site` may be writing `fragment`, at this stage or at one next to it.
@@ -150,7 +185,13 @@ impl Placement {
 
     /// Whether `site` holds `fragment` only in the new placement.
     pub fn is_new_copy(&self, site: SiteId, fragment: Fragment) -> bool {
-        self.site(site).change.new_copies.contains_key(&self.key_of(fragment))
+        self.sources_of_copy(site, fragment).is_some()
+    }
+
+    fn sources_of_copy(&self, site: SiteId, fragment: Fragment) -> Option<&Vec<SiteId>> {
+        let (SiteChange { new_copies, kept, .. }, exact) =
+            (&self.site(site).change, (fragment.table.layout, fragment.owner));
+        new_copies.get(&exact).or_else(|| new_copies.get(&self.key_of(fragment))).filter(|_| !kept.contains(&exact))
     }
 
     /// All that `site` holds only in the new placement.
@@ -160,7 +201,7 @@ impl Placement {
 
     /// Whether `source` must send its earlier rows of `fragment` to `holder`.
     pub fn fills(&self, source: SiteId, holder: SiteId, fragment: Fragment) -> bool {
-        self.site(holder).change.new_copies.get(&self.key_of(fragment)).is_some_and(|it| it.contains(&source))
+        self.sources_of_copy(holder, fragment).is_some_and(|it| it.contains(&source))
     }
 
     /// The sites that must send earlier rows to `holder`.

@@ -7,6 +7,9 @@
 //! A site that is lost during its handover is retired as lost. An heir that it had filled counts as a holder of all that it
 //! inherits. If the handover had got to the switch, the site is idle already, and nothing has to be sealed.
 //!
+//! The removal of a site that is lost at the switch of any change completes that change. If a copy that the change drops is
+//! then the last, its holder keeps it as a [leftover](Loss::leftovers) until the heir has been filled from it.
+//!
 //! A site that is **lost** leaves in three:
 //!
 //! 1. It is [removed](Placement::after_losing) at once. Each survivor stops taking its stream, drops its fences, and *seals*
@@ -36,7 +39,14 @@ pub struct Loss {
     /// By survivor. Until these are agreed, the rows are sealed.
     #[n(2)]
     pub ends: Option<BTreeMap<SiteId, StreamEnd>>,
+    /// For rows that have no holder: the sites whose copies the change that was under way was dropping. The lost site may have
+    /// stopped sending to those, so they never count as whole. A key may have the layout of a table that is no longer listed.
+    #[cbor(n(3), default)]
+    pub leftovers: Copies,
 }
+
+/// By layout and owner: the sites that have a copy.
+pub type Copies = BTreeMap<(LayoutId, OwnerId), Vec<SiteId>>;
 
 /// How far a lost site's stream got at one survivor. A greater one is better.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, Encode, Decode)]
@@ -72,13 +82,14 @@ impl Loss {
     /// The holder whose copy is kept, once the ends are agreed.
     pub fn source(&self, key: (LayoutId, OwnerId)) -> Option<SiteId> {
         let ends = self.ends.as_ref()?;
-        self.holders.get(&key)?.iter().copied().max_by_key(|holder| ends.get(holder))
+        self.leftovers.get(&key).or(self.holders.get(&key))?.iter().copied().max_by_key(|holder| ends.get(holder))
     }
 
     /// Whether the copy that is kept has every write up to the furthest end.
     pub fn is_whole(&self, key: (LayoutId, OwnerId)) -> bool {
         let (Some(ends), Some(source)) = (&self.ends, self.source(key)) else { return false };
-        ends.get(&source).is_some_and(|kept| kept.is_clean && ends.values().all(|end| end.record <= kept.record))
+        let is_furthest = |kept: &StreamEnd| kept.is_clean && ends.values().all(|end| end.record <= kept.record);
+        ends.get(&source).is_some_and(is_furthest) && !self.leftovers.contains_key(&key)
     }
 
     /// Whether the copy at `site` is known to be the same as the one that is kept.
@@ -161,7 +172,7 @@ impl PlacementSpec {
                 && self.ids.owners.contains_key(name)
         };
         let is_sound_loss = |loss: &Loss| {
-            loss.holders.values().flatten().all(|holder| sites.contains(holder))
+            loss.holders.values().chain(loss.leftovers.values()).flatten().all(|holder| sites.contains(holder))
                 && loss.ends.as_ref().is_none_or(|ends| ends.keys().eq(sites))
         };
         self.heirs.iter().all(is_sound)
@@ -197,24 +208,28 @@ impl PlacementSpec {
         let Some(name) = self.site_removed_by(new) else {
             return ensure(new.loss.is_none(), "no site has been lost");
         };
+        let leftovers = new.loss.as_ref().map(|loss| loss.leftovers.clone()).unwrap_or_default();
         let expected = match self.heirs.contains_key(name) && new.loss.is_none() {
             true => self.without(name),
-            false => Placement::new(self.clone()).after_losing(name, &new.heirs[name]),
+            false => Placement::new(self.clone()).after_losing(name, &new.heirs[name], leftovers),
         };
         ensure(is_only(expected), "a site is removed by `tidemark retire`, in a change of its own")
     }
 }
 
 impl Placement {
-    /// This placement without the lost `site`, and with all that it could write sealed.
-    pub fn after_losing(&self, site: &str, heir: &str) -> PlacementSpec {
+    /// This placement without the lost `site`, and with all that it could write sealed. `dropped` are the copies that survivors
+    /// have only because the change to this placement has yet to settle.
+    pub fn after_losing(&self, site: &str, heir: &str, mut dropped: Copies) -> PlacementSpec {
         let lost = self.site_named(site).expect("only a site can be lost");
         let holdings = self.site(lost).holdings.iter();
         let written = holdings.filter(|((layout, _), holding)| *layout >= LayoutId::PRIVATE && holding.is_writable());
         // By id, so that the choice among equal copies does not depend on the order.
         let holders =
             written.map(|(&key, holding)| (key, Vec::from_iter(BTreeSet::from_iter(holding.audience.clone()))));
-        let loss = Loss { site: lost, holders: holders.collect(), ends: None };
+        let holders = Copies::from_iter(holders);
+        dropped.retain(|&key, sites| !sites.is_empty() && holders.get(&self.listed(key)).is_some_and(Vec::is_empty));
+        let loss = Loss { site: lost, holders, ends: None, leftovers: dropped };
         PlacementSpec { loss: Some(loss), ..self.spec.handed_over(site, heir).without(site) }
     }
 

@@ -4,7 +4,7 @@ use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
-use tidemark_base::{Loss, Placement, PlacementSpec, Plan, SiteId, Stage, StreamEnd};
+use tidemark_base::{Copies, LayoutId, Loss, OwnerId, Placement, PlacementSpec, Plan, SiteId, Stage, StreamEnd};
 use tidemark_plan::{Retirement, RetirementStep};
 use tidemark_simulator::{Fault, Mix, Op, Place, Simulation, Violation};
 
@@ -72,7 +72,14 @@ fn retire(cluster: &mut Simulation, retirement: &Retirement, from: &Plan, at: Si
             let status = cluster.status(cluster.leader(site).unwrap()).unwrap();
             (site, status.placement.stream_ends.get(&retirement.site).copied().unwrap_or(StreamEnd::NOTHING))
         };
-        in_force = retirement.plan_for(step, &in_force, survivors().map(end_at).collect(), 0);
+        let mut dropped = Copies::new();
+        for site in survivors() {
+            let change = cluster.status(cluster.leader(site).unwrap()).unwrap().placement.change;
+            for (layout, owner) in change.into_iter().flat_map(|change| change.dropping) {
+                dropped.entry((LayoutId(layout), OwnerId(owner))).or_default().push(site);
+            }
+        }
+        in_force = retirement.plan_amid_change(step, &in_force, survivors().map(end_at).collect(), dropped, 0);
         agreed = in_force.placement.spec().loss.clone().or(agreed);
         let number = cluster.change_plan(at, &in_force);
         let is_over = |it: &Simulation| survivors().all(|site| it.stage_at(site) == Some((number, Stage::Settled)));
@@ -153,6 +160,56 @@ fn a_coordinator_that_is_lost_at_the_switch_can_be_retired_from_another_site() -
     cluster.commit(members(TOP)[0], slots, 2)?;
     cluster.run_for(millis(1000))?;
     assert_eq!(keys(&cluster.scan(members(MIDDLE)[0], slots)), [1, 2]);
+    Ok(())
+}
+
+/// Loses TOP once `holder` has switched to `new`, and retires it. Returns the keys of `place` at the heir, which has added 2.
+fn lose_top_at_the_switch(
+    cluster: &mut Simulation,
+    new: &Plan,
+    (holder, heir): (SiteId, SiteId),
+    place: Place,
+) -> Result<Vec<u8>, Violation> {
+    assert!(cluster.run_until(millis(20_000), |it| it.stage_at(holder) == Some((1, Stage::Switch)))?);
+    lose(cluster, TOP)?;
+    cluster.inject(Fault::SlowSite(LOW, millis(0)))?;
+    assert_eq!(cluster.stage_at(holder), Some((1, Stage::Switch)));
+    let name = new.placement.site_name(heir);
+    let last = Placement::new(new.placement.spec().handed_over("TOP", name).without("TOP"));
+    let retirement = Retirement { site: "TOP".into(), heir: name.into(), last: new.with_placement(last, new) };
+    let loss = retire(cluster, &retirement, new, heir)?;
+    assert!(loss.leftovers.keys().all(|&key| !loss.is_whole(key)), "{loss:?}");
+    cluster.commit(members(heir)[0], place, 2)?;
+    cluster.run_for(millis(1000))?;
+    Ok(keys(&cluster.scan(members(heir)[0], place)))
+}
+
+#[test]
+fn a_port_whose_heir_is_lost_at_the_switch_gives_its_rows_to_the_next_heir() -> Script {
+    let Handover { mut cluster, new, .. } = Handover::begin(true)?;
+    let notes = cluster.place("notes", "MIDDLE");
+    assert_eq!(lose_top_at_the_switch(&mut cluster, &new, (MIDDLE, LOW), notes)?, [1, 2]);
+    Ok(())
+}
+
+#[test]
+fn the_last_copy_of_a_site_that_is_lost_at_the_switch_is_kept_though_the_change_drops_it() -> Script {
+    let with = |copies: Option<&[&str]>, number| {
+        let mut spec = PlacementSpec { number, ..plan().placement.spec().clone() };
+        spec.copies.remove("berths");
+        let holders = |sites: &[&str]| [("TOP".into(), sites.iter().map(|&site| site.into()).collect())].into();
+        spec.copies.extend(copies.map(|sites| ("berths".into(), holders(sites))));
+        Plan { placement: Placement::new(spec), relays: Default::default(), ..plan() }
+    };
+    // The table may stay in the file or leave it, and the holder may be the heir or not.
+    for (copies, heir) in [Some(&[][..]), None].into_iter().flat_map(|it| [(it, MIDDLE), (it, LOW)]) {
+        println!("{copies:?} {heir:?}");
+        let mut cluster = start_with(Mix::quiet(with(Some(&["MIDDLE"]), 0)))?;
+        let (berths, new) = (cluster.place("berths", "TOP"), with(copies, 1));
+        cluster.commit(members(TOP)[0], berths, 1)?;
+        cluster.change_plan(TOP, &new);
+        assert_eq!(lose_top_at_the_switch(&mut cluster, &new, (MIDDLE, heir), berths)?, [1, 2]);
+    }
     Ok(())
 }
 

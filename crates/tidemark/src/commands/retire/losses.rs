@@ -23,10 +23,11 @@ impl Losses {
         let (placement, mut losses) = (Placement::new(spec.clone()), Self::default());
         let Some(loss) = spec.loss.as_ref().filter(|loss| loss.ends.is_some()) else { return losses };
         let owners: BTreeSet<OwnerId> = loss.holders.keys().map(|&(_, owner)| owner).collect();
-        for (table, &layout) in &standing.layouts {
-            let layout = if placement.layout_name(layout).is_some() { layout } else { layout.unless_named() };
+        for (table, &own) in &standing.layouts {
+            let layout = if placement.layout_name(own).is_some() { own } else { own.unless_named() };
             for &owner in owners.iter().filter(|&&owner| loss.holders.contains_key(&(layout, owner))) {
-                let (key, name) = ((layout, owner), placement.owner_name(owner));
+                let key = if loss.leftovers.contains_key(&(own, owner)) { (own, owner) } else { (layout, owner) };
+                let name = placement.owner_name(owner);
                 if standing.homes.get(table).is_some_and(|home| home != name) {
                     continue;
                 }
@@ -35,6 +36,9 @@ impl Losses {
                     Some(source) if loss.is_whole(key) => {
                         losses.whole.push(format!("{rows}: from the copy at {source}"))
                     }
+                    Some(source) if loss.leftovers.contains_key(&key) => losses
+                        .incomplete
+                        .push(format!("{rows}: the best copy, at {source}, was being dropped, and may be older")),
                     Some(source) => losses.incomplete.push(format!("{rows}: the best copy, at {source}, is older")),
                     None if let Some(position) = backup.and_then(|backup| backup.position_of(table, name)) => {
                         losses.incomplete.push(format!("{rows}: from the backup, so all since {position} is lost"));

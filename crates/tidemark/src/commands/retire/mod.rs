@@ -15,7 +15,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
-use tidemark_base::{PlacementSpec, SiteId, Stage, StreamEnd};
+use tidemark_base::{Copies, LayoutId, OwnerId, PlacementSpec, SiteId, Stage, StreamEnd};
 use tidemark_plan::{Cluster, Retirement, RetirementStep};
 
 use self::from_backup::Backup;
@@ -132,13 +132,9 @@ impl Job {
                 if !leaders(roster.members_of(site)).await.is_empty() {
                     note!("warning: {site} is running, and only cut off. Mend the link, and it can hand over alive.");
                 }
-                let sealed = in_force.placement.after_losing(site, heir);
-                Losses::of(
-                    &sealed.with_stream_ends(job.stream_ends(&standing).await?),
-                    &standing,
-                    job.backup.as_deref(),
-                )
-                .show();
+                let (ends, dropped) = job.remains(&standing).await?;
+                let sealed = in_force.placement.after_losing(site, heir, dropped);
+                Losses::of(&sealed.with_stream_ends(ends), &standing, job.backup.as_deref()).show();
             }
             Some(RetirementStep::Gather) => say!("{site} has been removed, and its rows have yet to be gathered."),
             Some(RetirementStep::Accept) => {
@@ -210,9 +206,9 @@ impl Job {
         );
         self.settle_schema(step).await.context("the sites cannot agree on the schema")?;
         // Every survivor has removed the site before the ends are gathered, so they are final. Each checks its own again.
-        let ends = self.stream_ends(standing).await?;
+        let (ends, dropped) = self.remains(standing).await?;
         let number = standing.number().max(self.survivors.cluster.placement_number) + 1;
-        let plan = self.retirement.plan_for(step, &standing.in_force, ends, number);
+        let plan = self.retirement.plan_amid_change(step, &standing.in_force, ends, dropped, number);
         let coordinator = progress::begin_plan(&self.survivors, standing, &plan).await?;
         self.follow(&coordinator, number, Some(step)).await
     }
@@ -332,19 +328,23 @@ impl Job {
         false
     }
 
-    /// How far the site's stream has got at each of the others.
-    async fn stream_ends(&self, standing: &Standing) -> anyhow::Result<BTreeMap<SiteId, StreamEnd>> {
+    /// How far the site's stream has got at each of the others, and which copies those are about to drop.
+    async fn remains(&self, standing: &Standing) -> anyhow::Result<(BTreeMap<SiteId, StreamEnd>, Copies)> {
         let mut leaders = leaders(self.present.members.iter()).await;
         // A site that is joining or idle does not serve.
         let number = standing.in_force.placement.spec().number;
         leaders.retain(|(_, status)| status.core.serving || status.core.placement.number >= number);
-        let end_at = |site: &tidemark_plan::Site| {
+        let (mut ends, mut dropped) = (BTreeMap::new(), Copies::new());
+        for site in &self.present.cluster.sites {
             let status = leaders.iter().find(|(member, _)| member.site == site.name);
-            let ends = &status.with_context(|| format!("{} has no leader", site.name))?.1.core.placement.stream_ends;
+            let status = &status.with_context(|| format!("{} has no leader", site.name))?.1.core.placement;
             let id = standing.in_force.placement.site_named(&site.name).context("the placement has changed")?;
-            Ok((id, ends.get(&self.retirement.site).copied().unwrap_or(StreamEnd::NOTHING)))
-        };
-        self.present.cluster.sites.iter().map(end_at).collect()
+            ends.insert(id, status.stream_ends.get(&self.retirement.site).copied().unwrap_or(StreamEnd::NOTHING));
+            for &(layout, owner) in status.change.iter().flat_map(|change| &change.dropping) {
+                dropped.entry((LayoutId(layout), OwnerId(owner))).or_default().push(id);
+            }
+        }
+        Ok((ends, dropped))
     }
 
     /// Takes the site out of the folder, and stops its nodes if they are on this machine.
