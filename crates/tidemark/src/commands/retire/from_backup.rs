@@ -6,6 +6,7 @@ use std::io::{BufRead, BufReader, BufWriter, Write};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
+use tidemark_harness::Topology;
 use tidemark_sql::ConstraintParts;
 use tidemark_sql::setting::USE_UNACCEPTED_ROWS;
 
@@ -43,10 +44,16 @@ impl Backup {
     ///
     /// The constraints stay in force, as the other sites are using them. So parents come first, and rows that are rejected are
     /// tried again for as long as any is taken: a row's parent may be further down its own table.
-    pub fn load(&self, folder: &Folder, site: &str, wanted: &[(String, String)]) -> anyhow::Result<()> {
+    pub fn load(
+        &self,
+        folder: &Folder,
+        survivors: Topology,
+        site: &str,
+        wanted: &[(String, String)],
+    ) -> anyhow::Result<()> {
         let beside = |extension: &str| folder.endpoints_file().with_file_name(format!("retire-{site}.{extension}"));
         let progress = Progress::open(&beside("progress"), &self.manifest.position)?;
-        let mut cluster = Cluster::new(folder.endpoints()?, folder.topology()?, progress)?;
+        let mut cluster = Cluster::new(folder.endpoints()?, survivors, progress)?;
         let owners_in = |table: &Table| {
             Vec::from_iter(wanted.iter().filter(|(name, _)| is_named(&table.name, name)).map(|(_, it)| it.as_bytes()))
         };

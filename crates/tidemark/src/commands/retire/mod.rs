@@ -16,6 +16,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
 use tidemark_base::{Copies, LayoutId, OwnerId, PlacementSpec, SiteId, Stage, StreamEnd};
+use tidemark_harness::Topology;
 use tidemark_plan::{Cluster, Retirement, RetirementStep};
 
 use self::from_backup::Backup;
@@ -162,7 +163,9 @@ impl Job {
             let losses = Losses::of(standing.in_force.placement.spec(), &standing, self.backup.as_deref());
             if let Some(backup) = self.backup.clone().filter(|_| !losses.from_backup.is_empty()) {
                 let (folder, site, wanted) = (self.folder.clone(), site.clone(), losses.from_backup.clone());
-                tokio::task::spawn_blocking(move || backup.load(&folder, &site, &wanted)).await??;
+                // The folder still lists the site if another is idle.
+                let survivors = Topology::parse(&self.survivors.cluster.to_toml())?;
+                tokio::task::spawn_blocking(move || backup.load(&folder, survivors, &site, &wanted)).await??;
             }
             match step {
                 Some(RetirementStep::Accept) if !may_accept && !losses.is_empty() => break Some(losses),
