@@ -5,6 +5,9 @@
 **How it shows.** A port that is cut off changes a row, a client reads its `_version`, and the port is retired as lost. The heir's next change to
 the row gets the same number, and the client's compare-and-set succeeds on a row that it has never seen.
 
+The same happens to a row that had no copy and is entered again at the heir: it starts at version 1. That is so for every table that `--backup` does not
+load, such as one that has been renamed since the backup.
+
 **Cause.** The heir counts on from its copy, and cannot know how far the port got.
 
 **What was tried.** Raising the table's versions by a change of the schema [cures rows from a backup](versions_repeat_after_lost_port.md), which nobody
