@@ -245,6 +245,16 @@ None lost a write, gave a wrong answer or panicked. Six failed:
 | `--retire` 84010239 and 84090937, at `b483f16` | A fill was not done 60 s after the heal. The first took 53 s, in steps of four versions, and then ended. | **Open** |
 | `--reshape` 84080596, at `b483f16` | A change of placement stayed in the Fence stage for good. | [Fixed](bugs/prepared_rows_outlast_dropped_copy.md) |
 
+**Run again at `2153597`.** A change to the core can shift a seed, so one that passes does not show that its cause is gone. For that reason none has a test.
+
+| seed | result |
+| --- | --- |
+| `--retire` 84090937; 7013749 | **Both still fail**: a retirement is at `fill` 60 s after the heal. They are slow, not stuck. With the seeds' window of 4,000 bytes, 13 and 18 chunks a second go out until the run ends. |
+| 7020939 | **Still fails**: an unknown outcome comes after 4.1 s, just after another node of the client's site is killed. That site had lost its majority meanwhile. The cause was not traced. |
+| `--retire` 84010239; `--reshape` 9300280 | Pass. The first was a slow fill. The second refused a change of the schema late, after 3.5 s, and was never traced. No fix was aimed at either. |
+| 60102955, 50102044 | Pass, but their causes, above, are not fixed. |
+| `--sql --reshape` 83031490 | Passes. [Its cause](bugs/dead_predecessor_stops_sound_node.md) is fixed. |
+
 ## What it cannot see
 
 The server, RocksDB, SQL and request ids are outside it. Readers come between a batch and its view and use old views, but

@@ -1,6 +1,7 @@
 # Endless notices on many connections take a node far past its budget (open)
 
-**How it showed.** On 32 connections a reader ran `LOOP RAISE NOTICE 'x'; END LOOP` until each got `54000`. A node with a budget of 256 MiB reached 444 to 909 MiB in four runs. As many oversized queries reach 415 MiB. That breaks P64.
+**How it showed.** On many connections a reader ran `LOOP RAISE NOTICE 'x'; END LOOP` until each got `54000`. A node with a budget of 256 MiB reached about 310 MiB with 16 connections,
+443 to 909 with 32, and 966 to 1,137 with 64. As many oversized queries reach 415 MiB. That breaks P64.
 
 **Cause.** Not found. The notices are counted while the statement runs, at about their true size.
 

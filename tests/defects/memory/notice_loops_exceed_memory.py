@@ -6,7 +6,7 @@ Promise (P64): the node "neither crashes nor passes its memory budget by much". 
 import threading
 from common import attempt, cluster, connect, is_alive, sql, verdict
 
-BUDGET_MIB, CONNECTIONS = 256, 32
+BUDGET_MIB, CONNECTIONS = 256, 64
 
 with cluster("[sites]\nA = 1\n", "--memory", str(BUDGET_MIB)) as (_, sites):
     site, node, answers = sites["A"], sites["A"]["nodes"][0], set()
