@@ -5,7 +5,7 @@
 **Cause.** A statement that fails sends its notices along with its error. But no memory is reserved for an error, since errors were small, and it is copied on its way.
 
 **Fix.** An error keeps the last 64 KiB of notices, about 280 short ones, after a WARNING that says how many were left out (`sql/src/run/mod.rs`).
-Such loops still peak at 300 MiB on one connection, and at 525 to 800 MiB on 16 or 64. That is [still open](notice_loops_exceed_memory.md).
+Such loops still peaked at 300 MiB on one connection, and at 525 to 800 MiB on 16 or 64. That had [another cause](notice_loops_exceed_memory.md).
 
 **Test.** `an_error_comes_with_only_the_last_of_many_notices` in `crates/tidemark/tests/sessions/limits.rs`.
 

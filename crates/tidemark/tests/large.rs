@@ -162,6 +162,30 @@ fn large_statements_take_turns_with_the_memory_and_all_finish() {
 }
 
 #[test]
+fn notices_use_the_memory_that_large_values_have_just_freed() {
+    let cluster = Cluster::start("[sites]\nA = 1\n", NOTES);
+    cluster.await_notes("A", "A", &[]);
+    // Every other value is kept, so the 90 MB that are freed lie in ranges of 3 MB. The error keeps the answer small.
+    let value = "text := repeat('x', 3000000)";
+    let declare: String = (0..30).map(|i| format!("freed{i} {value}; kept{i} {value}; ")).collect();
+    let free: String = (0..30).map(|i| format!("freed{i} := NULL; ")).collect();
+    // A value is let go only at a sweep, which comes once enough new ones have been made.
+    let sweep = "FOR i IN 1..20 LOOP freed0 := repeat('x', 3000000); END LOOP;";
+    let peak_mib_with = |notices: u32| {
+        let raise = format!("FOR i IN 1..{notices} LOOP RAISE NOTICE 'x'; END LOOP;");
+        let block = format!("DO $$ DECLARE {declare} BEGIN {free} {sweep} {raise} PERFORM 1 / 0; END $$");
+        let error = cluster.try_sql("A", &format!("SET statement_timeout = '100s'; {block}")).unwrap_err();
+        assert!(error.starts_with("22012"), "{error}");
+        let status = std::fs::read_to_string(format!("/proc/{}/status", cluster.node("A-1")["pid"])).unwrap();
+        status.split("VmHWM:").nth(1).unwrap().split_whitespace().next().unwrap().parse::<u64>().unwrap() >> 10
+    };
+    // The notices take about 100 MiB.
+    let (without, with) = (peak_mib_with(0), peak_mib_with(400_000));
+    println!("{without} MiB, and then {with} MiB");
+    assert!(with < without + 64, "{without} MiB, and then {with} MiB");
+}
+
+#[test]
 fn the_promised_rows_fit_with_their_index_entries() {
     let indexes =
         ["body", "id, body", "body, id"].map(|columns| format!("CREATE INDEX ON notes ({columns});\n")).concat();
