@@ -62,6 +62,11 @@ pub struct StreamEnd {
     #[cbor(n(2), default)]
     #[serde(default)]
     pub is_filled: bool,
+    /// The tenure in which the last record was made, if the survivor knows it. A site that has gone back to old disks uses its
+    /// records' numbers again, but not this.
+    #[n(3)]
+    #[serde(default)]
+    pub tenure: Option<u64>,
 }
 
 /// Why rows that a lost site could write are not in full use.
@@ -75,7 +80,18 @@ pub enum Withheld {
 
 impl StreamEnd {
     /// At a site that has never had any of the stream.
-    pub const NOTHING: Self = Self { record: 0, is_clean: true, is_filled: false };
+    pub const NOTHING: Self = Self { record: 0, is_clean: true, is_filled: false, tenure: None };
+
+    /// Whether both survivors are known to have had all of the same records, and nothing else.
+    fn is_same_as(&self, other: &Self) -> bool {
+        let is_known = |end: &Self| end.is_clean && (end.tenure.is_some() || end.record == 0);
+        is_known(self) && is_known(other) && self.record == other.record && !self.is_fork_of(other)
+    }
+
+    /// Whether the two survivors have had different last records under one number.
+    fn is_fork_of(&self, other: &Self) -> bool {
+        self.record == other.record && self.tenure.zip(other.tenure).is_some_and(|(one, other)| one != other)
+    }
 }
 
 impl Loss {
@@ -88,15 +104,16 @@ impl Loss {
     /// Whether the copy that is kept has every write up to the furthest end.
     pub fn is_whole(&self, key: (LayoutId, OwnerId)) -> bool {
         let (Some(ends), Some(source)) = (&self.ends, self.source(key)) else { return false };
-        let is_furthest = |kept: &StreamEnd| kept.is_clean && ends.values().all(|end| end.record <= kept.record);
+        let is_furthest = |kept: &StreamEnd| {
+            kept.is_clean && ends.values().all(|end| end.record <= kept.record && !end.is_fork_of(kept))
+        };
         ends.get(&source).is_some_and(is_furthest) && !self.leftovers.contains_key(&key)
     }
 
     /// Whether the copy at `site` is known to be the same as the one that is kept.
     pub(super) fn is_kept_at(&self, site: SiteId, key: (LayoutId, OwnerId)) -> bool {
         let (Some(ends), Some(source)) = (&self.ends, self.source(key)) else { return false };
-        let clean_record = |site| ends.get(&site).filter(|end| end.is_clean).map(|end| end.record);
-        let is_alike = clean_record(site).is_some() && clean_record(site) == clean_record(source);
+        let is_alike = ends.get(&site).zip(ends.get(&source)).is_some_and(|(own, kept)| own.is_same_as(kept));
         site == source || is_alike && self.holders[&key].contains(&site)
     }
 }

@@ -97,7 +97,8 @@ impl Inbox {
         }
         let lacks_prepared = self.lacks_prepared || self.promises.prepared.is_some() || !self.rows_due.is_empty();
         let is_clean = self.reseed.is_none() && !lacks_prepared && inheritance.is_none_or(|it| it.is_clean);
-        StreamEnd { record: self.received.0, is_clean, is_filled: inheritance.is_some() }
+        let tenure = self.tenure.map(|tenure| tenure.0);
+        StreamEnd { record: self.received.0, is_clean, is_filled: inheritance.is_some(), tenure }
     }
 
     /// Forgets the rows that were due and have come with `updates`, or with anything else from a writer that is still there.
