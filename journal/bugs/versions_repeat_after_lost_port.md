@@ -12,4 +12,4 @@ succeeded at the heir, on a row that it had never seen.
 
 **Cost.** The versions of other owners' rows in those tables jump too, at each run with `--backup`, so a compare-and-set that spans the run fails once.
 Loading now always takes a change of the schema, and so every survivor. This does not cover a row that a survivor had a copy of: if the
-lost port's last changes to it never arrived, the heir [uses their version numbers again](heir_reuses_lost_versions.md).
+lost port's last changes to it never arrived, a [version floor](heir_reuses_lost_versions.md) keeps the heir from using their numbers again.

@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """A port is lost with a change that it never sent. Its heir gives that change's `_version` to another, and an old compare-and-set matches it.
 
-The loss of the change is what `retire --yes` agrees to. But the heir counts on from its own copy (crates/core/src/run/mod.rs).
+The loss of the change is what `retire --yes` agrees to. But the heir counted on from its own copy (crates/core/src/run/mod.rs).
 """
 from common import *
 

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use minicbor::{Decode, Encode};
 
 use super::{Placement, PlacementSpec};
-use crate::{OwnerId, Rank, SiteId};
+use crate::{Fragment, LayoutId, OwnerId, Rank, SiteId};
 
 /// The default is that of a new cluster.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Encode, Decode)]
@@ -19,9 +19,16 @@ pub struct Lineage {
     /// The sites of the first placement, unless this is the first.
     #[n(2)]
     founders: Vec<SiteId>,
+    /// For each owner, how many sites have been lost while they could write its rows. `None` until one has.
+    #[n(3)]
+    losses: Option<BTreeMap<OwnerId, u16>>,
 }
 
 impl Lineage {
+    /// What each loss adds to a [version floor](Placement::version_floor). It is more than one row can have been changed, and
+    /// small beside the step that a restore takes.
+    pub const VERSION_STEP: u64 = 1 << 34;
+
     pub(super) fn site_with(&self, rank: Rank) -> Option<SiteId> {
         self.ranks.get(usize::from(rank.0)).copied()
     }
@@ -68,7 +75,20 @@ impl Placement {
         for group in self.owners().filter(is_written_by_others) {
             lineage.earlier_members.entry(group).or_default().extend(self.writers(group));
         }
+        if let Some(loss) = spec.loss.as_ref().filter(|_| self.spec().loss.is_none()) {
+            for owner in BTreeSet::from_iter(loss.holders.keys().map(|&(_, owner)| owner)) {
+                let count = lineage.losses.get_or_insert_default().entry(owner).or_default();
+                *count = count.saturating_add(1);
+            }
+        }
         Self::with_lineage(spec, lineage)
+    }
+
+    /// Every write to `fragment` gives its row a higher version than this. A lost site may have shown clients versions that no
+    /// survivor has heard of, and those must not be given again.
+    pub fn version_floor(&self, fragment: Fragment) -> u64 {
+        let losses = self.lineage.losses.as_ref().filter(|_| fragment.table.layout >= LayoutId::PRIVATE);
+        losses.and_then(|it| it.get(&fragment.owner)).map_or(0, |&count| u64::from(count) * Lineage::VERSION_STEP)
     }
 
     /// This placement, when a change to `undone` is given up in which only `lost` can have switched. It may have committed

@@ -462,6 +462,7 @@ impl<'a> Run<'a> {
         };
         self.spend(SCANNED_ROW_UNITS + (value.as_ref().map_or(0, Bytes::len) / 256) as u32)?;
         let number = before.map_or_else(|| self.frontier.first_version_number(fragment), |number| number + 1);
+        let number = number.max(self.placement().version_floor(fragment) + 1);
         self.writes.insert(key, before, number, value);
         let tuning = &self.view.context.tuning;
         // The promised rows must fit with their index entries, as far as memory allows: a large update is held in several forms.

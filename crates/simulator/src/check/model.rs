@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use tidemark_base::{Fragment, Operation, Placement, Position, Span};
+use tidemark_base::{Fragment, Lineage, Operation, OwnerId, Placement, Position, Span};
 
 use super::feed::Feeds;
 use super::{Concern, Violation, ensure};
@@ -17,6 +17,8 @@ pub struct Model<'a> {
     highest: BTreeMap<Bytes, u64>,
     /// The fragments that anything is ever deleted from. In all others, a new row starts at 1.
     thinned: BTreeSet<Fragment>,
+    /// The owners whose rows a lost site could write. Their versions jump once.
+    pub bereaved: BTreeSet<OwnerId>,
     feeds: Feeds,
 }
 
@@ -25,7 +27,8 @@ pub type Writes = BTreeMap<Bytes, Option<Seen>>;
 
 impl<'a> Model<'a> {
     pub fn new(placement: &'a Placement, thinned: BTreeSet<Fragment>) -> Self {
-        Self { placement, rows: BTreeMap::new(), highest: BTreeMap::new(), thinned, feeds: Feeds::default() }
+        let (rows, highest, bereaved, feeds) = Default::default();
+        Self { placement, rows, highest, thinned, bereaved, feeds }
     }
 
     /// Checks that a run saw what it would have seen here, and returns what it wrote.
@@ -149,7 +152,8 @@ impl<'a> Model<'a> {
 
     /// A deletion takes the number after the row's last.
     fn check_past(&self, key: &Bytes, version: u64, row: Option<&Seen>) -> Result<(), Violation> {
-        let newest = row.map(|row| row.version).or(self.highest.get(key).map(|highest| highest + 1));
+        let floor = self.floor_after_loss(key);
+        let newest = row.map(|row| row.version).or(self.highest.get(key).map(|highest| highest.max(&floor) + 1));
         if newest > Some(version) {
             return Ok(());
         }
@@ -159,10 +163,15 @@ impl<'a> Model<'a> {
         Err(Violation::new(Concern::Serializability, words))
     }
 
+    fn floor_after_loss(&self, key: &Bytes) -> u64 {
+        if self.bereaved.contains(&Fragment::of(key).owner) { Lineage::VERSION_STEP } else { 0 }
+    }
+
     fn check_version(&self, key: &Bytes, version: u64) -> Result<(), Violation> {
         let highest = self.highest.get(key).copied().unwrap_or(0);
         let may_jump = !self.rows.contains_key(key) && self.thinned.contains(&Fragment::of(key));
-        if version == highest + 1 || (may_jump && version > highest) {
+        let is_next = version == highest + 1 || version == highest.max(self.floor_after_loss(key)) + 1;
+        if is_next || (may_jump && version > highest) {
             return Ok(());
         }
         let words =

@@ -50,6 +50,7 @@ pub fn check(
         .filter(|seen| matches!(seen, Observation::Deleted { .. }));
     let thinned: BTreeSet<_> = deletions.map(Observation::fragment).collect();
     let (mut model, mut schemas) = (Model::new(placement, thinned.clone()), Schemas::new(placement, thinned));
+    model.bereaved.extend(remains.iter().flat_map(|remains| remains.loss.holders.keys().map(|&(_, owner)| owner)));
 
     let has_model = |seen: &&Observation| !remains.is_some_and(|remains| remains.is_ragged(seen.fragment()));
     let observations = turns.iter().filter(|turn| turn.commits).flat_map(|turn| turn.transcript);

@@ -125,15 +125,21 @@ fn renew(old: &Table, new: &mut Table, layout: LayoutId, catalog: &mut Catalog) 
 
 /// New storage counts its changes and versions from 1, so `new` adds to them what the old one had reached.
 ///
-/// Each step of a `_version` is a change in its owner's feed, so no key has had a higher one than that feed is long. The change
-/// of storage takes one number itself. A reader that has seen all the others then asks for one that is gone, and learns of it.
+/// Each step of a `_version` is a change in its owner's feed, so no key has got further above its owner's floor than that feed is long.
+/// The change of storage takes one number itself. A reader that has seen all the others then asks for one that is gone, and learns of it.
 fn carry_numbers_over(old: &Table, new: &mut Table, catalog: &mut Catalog) -> Result {
     for owner in if old.is_new() { vec![] } else { proof::written_here(old, catalog) } {
-        let length = feed_length(Fragment { table: old.id, owner }, catalog.access)?;
+        let fragment = Fragment { table: old.id, owner };
+        let length = feed_length(fragment, catalog.access)?;
+        // The floor holds in the new storage too, but only for rows that keep their owner.
+        let keeps_owners = new.home == old.home && new.key.first() == old.key.first();
+        let floor = if keeps_owners { 0 } else { catalog.access.placement().version_floor(fragment) };
         if length > 0 {
             new.feed_bases.retain(|(other, _)| *other != owner);
             new.feed_bases.push((owner, old.feed_base(owner) + length + 1));
-            new.version_base = new.version_base.max(old.version_base + length + 1);
+        }
+        if floor + length > 0 {
+            new.version_base = new.version_base.max(old.version_base + floor + length + 1);
         }
     }
     Ok(())
