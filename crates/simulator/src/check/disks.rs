@@ -70,8 +70,8 @@ impl Simulation {
         // Of a disk that cannot be read at all, nobody can tell whose it was.
         for kept in disk.set_aside.iter().filter(|kept| kept.part() == part && (kept.is_readable || !kept.is_foreign)) {
             ensure!(!kept.is_foreign, Durability, "{} deletes another cluster's data", self.name(node));
-            // An heir gives up another site's receipts again if the handover is cut short.
-            let is_own = |key: &Bytes| Fragment::of(key).owner == self.placement().owner_of(node.site);
+            // An heir gives up another site's receipts again if the handover is cut short, so they count once it writes them.
+            let is_own = |key: &Bytes| self.placement().writers(Fragment::of(key).owner).contains(&node.site);
             for key in receipts_in(&kept.store).into_iter().filter(is_own) {
                 ensure!(
                     disk.store.get(&key, Position::MAX).expect("memory does not fail").is_some(),
