@@ -10,7 +10,7 @@ use tidemark_core::Freshness;
 pub use tidemark_sql::setting::{KNOWN, parse_bool, unrecognized};
 use tidemark_sql::setting::{
     Kind, Known, LOGIN_TIME_ZONE, RESTORING, TEXT_KEYS_NAME_OWNERS, TRUST_EXISTING_ROWS, USE_UNACCEPTED_ROWS, changed,
-    known, parse_duration, show_duration,
+    check_free, known, parse_duration, show_duration,
 };
 use tidemark_sql::{Column, SettingCall};
 use tidemark_value::{ChangedSettings, Result, SqlError, Type, sqlstate};
@@ -215,7 +215,10 @@ impl Settings {
 
     fn set_other(&mut self, name: &str, value: &str) -> Result<()> {
         let name: Cow<str> = match known(name) {
-            Some(Known { name, kind: Kind::Free(_), .. }) => (*name).into(),
+            Some(Known { name, kind: Kind::Free(default), .. }) => {
+                check_free(name, default, value)?;
+                (*name).into()
+            }
             Some(Known { name, kind: Kind::OneOf(accepted), .. }) => {
                 let is_accepted = |part: &str| {
                     accepted.iter().any(|accepted| accepted.eq_ignore_ascii_case(part.trim_matches([' ', '"', '\''])))

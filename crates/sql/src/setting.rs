@@ -27,7 +27,7 @@ pub enum Kind {
     Constant(&'static str),
     /// Always has the first value, but may be set to any of these, or a list of them.
     OneOf(&'static [&'static str]),
-    /// Any text, and this by default. Most of these tune parts of PostgreSQL that Tidemark does not have.
+    /// Any value that passes [`check_free`], and this by default. Most of these tune parts of PostgreSQL that Tidemark does not have.
     Free(&'static str),
 }
 
@@ -187,6 +187,29 @@ pub fn parse_bool(name: &str, value: &str) -> Result<bool, SqlError> {
         "off" | "false" | "f" | "no" | "n" | "0" => Ok(false),
         _ => Err(SqlError::invalid_parameter(format!("parameter \"{name}\" requires a Boolean value"))),
     }
+}
+
+/// Refuses what is not even of the setting's type, which its default shows. Ranges are not checked.
+pub fn check_free(name: &str, default: &str, value: &str) -> Result<(), SqlError> {
+    let is_one_of = |words: &[&str]| words.iter().any(|word| word.eq_ignore_ascii_case(value));
+    let is_number = |units: &[&str]| {
+        let number = units.iter().find_map(|unit| value.trim().strip_suffix(unit)).unwrap_or(value);
+        number.trim().parse().is_ok_and(f64::is_finite)
+    };
+    let is_valid = match name {
+        _ if matches!(default, "on" | "off") => return parse_bool(name, value).map(drop),
+        "work_mem" | "maintenance_work_mem" => is_number(&["kB", "MB", "GB", "TB", "B"]),
+        "lock_timeout" | "log_min_duration_statement" | "tcp_keepalives_idle" | "tcp_keepalives_interval" => {
+            is_number(&["us", "ms", "s", "min", "h", "d"])
+        }
+        _ if default.parse::<i32>().is_ok() => is_number(&[]),
+        "log_statement" => is_one_of(&["none", "ddl", "mod", "all"]),
+        "plan_cache_mode" => is_one_of(&["auto", "force_generic_plan", "force_custom_plan"]),
+        "xmloption" => is_one_of(&["content", "document"]),
+        _ => true,
+    };
+    let invalid = || SqlError::invalid_parameter(format!("invalid value for parameter \"{name}\": \"{value}\""));
+    is_valid.then_some(()).ok_or_else(invalid)
 }
 
 const UNITS: [(&str, u128); 5] = [("d", 86_400_000), ("h", 3_600_000), ("min", 60_000), ("s", 1000), ("ms", 1)];

@@ -21,6 +21,9 @@ pub enum Privilege {
     Delete,
     #[n(4)]
     Execute,
+    /// To draw from a sequence.
+    #[n(5)]
+    Usage,
 }
 
 /// Each privilege with the serial of a role that has it. Serials are never reused, so those of dropped roles do no harm.
@@ -32,7 +35,10 @@ impl Privilege {
     pub const ON_RELATIONS: [Self; 4] = [Self::Select, Self::Insert, Self::Update, Self::Delete];
 
     pub fn named(word: &str) -> Option<Self> {
-        Self::ON_RELATIONS.into_iter().chain([Self::Execute]).find(|it| it.name().eq_ignore_ascii_case(word))
+        Self::ON_RELATIONS
+            .into_iter()
+            .chain([Self::Execute, Self::Usage])
+            .find(|it| it.name().eq_ignore_ascii_case(word))
     }
 
     pub fn name(self) -> &'static str {
@@ -42,11 +48,13 @@ impl Privilege {
             Self::Update => "UPDATE",
             Self::Delete => "DELETE",
             Self::Execute => "EXECUTE",
+            Self::Usage => "USAGE",
         }
     }
 
+    /// A sequence's counter is a row too.
     pub fn changes_rows(self) -> bool {
-        matches!(self, Self::Insert | Self::Update | Self::Delete)
+        matches!(self, Self::Insert | Self::Update | Self::Delete | Self::Usage)
     }
 }
 

@@ -64,6 +64,8 @@ pub struct Sequence {
     /// The seed of the statement that made it. It tells it from one that had its serial and was rolled back.
     #[n(31)]
     pub made_by: Option<u64>,
+    #[cbor(n(32), default)]
+    pub grants: super::Grants,
 }
 
 /// The values from `first` to `last`, in the sequence's direction.
@@ -383,6 +385,7 @@ mod tests {
             comment: None,
             restored_counters: vec![],
             made_by: None,
+            grants: Default::default(),
         };
         sequence.divide_anew(SiteId(2), &placement(14));
         sequence

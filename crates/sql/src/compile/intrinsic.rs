@@ -66,7 +66,8 @@ impl Compiler<'_> {
         self.unit.writes |=
             matches!(operation, Operation::SetValue | Operation::RestoreSequence | Operation::RestoreCrossings);
         self.unit.sequences.extend(sequence.as_ref().map(|sequence| sequence.name.clone()));
-        Ok(Some(Typed::new(Expr::Intrinsic(Box::new(Intrinsic { operation, sequence, arguments })), result)))
+        let intrinsic = Intrinsic { operation, sequence, arguments, is_in_column_default: self.in_column_default };
+        Ok(Some(Typed::new(Expr::Intrinsic(Box::new(intrinsic)), result)))
     }
 }
 

@@ -115,6 +115,7 @@ struct Compiler<'run> {
     /// In a `CHECK` or a `DEFAULT`.
     refuses_subqueries: bool,
     in_argument_default: bool,
+    in_column_default: bool,
     /// Whether the latest statement of a SQL function is a query that calls users' functions.
     ends_in_query_with_calls: bool,
     nodes: usize,
@@ -223,6 +224,7 @@ impl<'run> Compiler<'run> {
             memos: None,
             refuses_subqueries: false,
             in_argument_default: false,
+            in_column_default: false,
             ends_in_query_with_calls: false,
             nodes: 0,
             copies: copies::Copies::default(),

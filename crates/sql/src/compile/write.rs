@@ -347,8 +347,10 @@ impl Compiler<'_> {
         let Some(source) = &column.default else { return Ok(Expr::NULL) };
         let written = parse_expression(source)?;
         self.isolated(vec![], "DEFAULT expressions", |compiler| {
-            let typed = compiler.under_search_path(table.search_path.clone(), |compiler| compiler.expr(&written))?;
-            compiler.store(typed, column)
+            let was_in_default = std::mem::replace(&mut compiler.in_column_default, true);
+            let typed = compiler.under_search_path(table.search_path.clone(), |compiler| compiler.expr(&written));
+            compiler.in_column_default = was_in_default;
+            compiler.store(typed?, column)
         })
     }
 

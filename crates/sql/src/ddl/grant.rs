@@ -1,4 +1,4 @@
-//! `GRANT` and `REVOKE` on tables, views and functions, and `ALTER FUNCTION`, which bears on what a grant allows.
+//! `GRANT` and `REVOKE` on tables, views, sequences and functions, and `ALTER FUNCTION`, which bears on what a grant allows.
 
 use std::collections::BTreeSet;
 
@@ -58,6 +58,23 @@ pub fn run(grant: &Grant, founder: &str, catalog: &mut Catalog) -> Result<Tag> {
                 catalog.change_function(&function.signature(), change_function)?;
             }
         }
+        GrantedOn::Sequences(names) => {
+            for name in names {
+                let found = catalog.locate(name)?;
+                let found = found.ok_or_else(|| missing(sqlstate::UNDEFINED_TABLE, "relation", &name.name))?;
+                let other = || fail(sqlstate::WRONG_OBJECT_TYPE, format!("\"{}\" is not a sequence", name.name));
+                let mut sequence = catalog.sequence(&found)?.ok_or_else(other)?;
+                change(&mut sequence.grants);
+                catalog.put_sequence(sequence)?;
+            }
+        }
+        GrantedOn::SequencesIn(schemas) => {
+            require_schemas(schemas, catalog)?;
+            for mut sequence in catalog.sequences()?.into_iter().filter(|sequence| is_in(&sequence.name, schemas)) {
+                change(&mut sequence.grants);
+                catalog.put_sequence(sequence)?;
+            }
+        }
         GrantedOn::Schemas(schemas) => require_schemas(schemas, catalog)?,
         GrantedOn::Unguarded => {}
     }
@@ -85,6 +102,9 @@ pub fn note_write_grants(catalog: &mut Catalog) -> Result {
     for table in catalog.tables()? {
         writers.extend(table.grants.iter().filter(|(privilege, _)| privilege.changes_rows()).map(|(_, role)| role));
     }
+    for sequence in catalog.sequences()? {
+        writers.extend(sequence.grants.iter().map(|(_, role)| role));
+    }
     for function in catalog.all_functions()?.iter().filter(|function| function.is_definer && function.volatile) {
         if function.grants.iter().any(|(_, role)| !writers.contains(&role)) && may_have_effects(function, catalog)? {
             writers.extend(function.grants.iter().map(|(_, role)| role));
@@ -108,7 +128,7 @@ pub fn existing_function(name: &Name, types: Option<&[TypeName]>, catalog: &mut 
 /// None for a name on which the statement has no effect, because it has every privilege already.
 fn serial_of(name: &str, grant: &Grant, founder: &str, catalog: &mut Catalog) -> Result<Option<u32>> {
     let group = if name == founder { Some(Group::Administrator) } else { Group::named(name) };
-    let adds_nothing = |group| group >= Group::Writer || grant.privileges == [Privilege::Select];
+    let adds_nothing = |group| group >= Group::Writer || grant.privileges.iter().all(|&it| it == Privilege::Select);
     match group {
         Some(group) if grant.is_grant && adds_nothing(group) => Ok(None),
         Some(_) => {
@@ -124,7 +144,7 @@ fn serial_of(name: &str, grant: &Grant, founder: &str, catalog: &mut Catalog) ->
     }
 }
 
-/// `GRANT ... ON TABLE` may name a sequence, which has no grants.
+/// `GRANT ... ON TABLE` may name a sequence, but only for `SELECT`, which every role has.
 fn change_relation(name: &str, change: impl Fn(&mut Grants), catalog: &mut Catalog) -> Result {
     if let Some(mut view) = catalog.view(name)? {
         change(&mut view.grants);

@@ -116,7 +116,8 @@ fn carry_out(written: &Schema, statement: &mut Statement, catalog: &mut Catalog)
         Schema::AlterFunction { name, types, change } => grant::alter_function(name, types.as_deref(), change, catalog),
         Schema::ChangeOwner { object, owner, tag } => owner::change(object, owner, statement, catalog).map(|()| *tag),
         Schema::CreateView(written) => view::create(written, catalog).map(|()| Tag::CreateView),
-        Schema::CreateNamespace { name, if_not_exists } => {
+        Schema::CreateNamespace { name, owner, if_not_exists } => {
+            owner::require_administrator(owner, statement, catalog)?;
             namespace::create(name, *if_not_exists, statement, catalog).map(|()| Tag::CreateSchema)
         }
         Schema::DropNamespaces { names, if_exists, cascade } => {

@@ -22,6 +22,10 @@ pub fn change(object: &Owned, owner: &Option<String>, statement: &mut Statement,
         Owned::Function(name, types) => drop(existing_function(name, types.as_deref(), catalog)?),
         Owned::Schema(name) => drop(catalog.existing_schema(name)?),
     }
+    require_administrator(owner, statement, catalog)
+}
+
+pub fn require_administrator(owner: &Option<String>, statement: &Statement, catalog: &mut Catalog) -> Result {
     let Some(owner) = owner.as_deref().filter(|&owner| owner != statement.engine.founder()) else { return Ok(()) };
     let level = match (Group::named(owner), Role::find(owner, catalog.access)?) {
         (Some(group), _) => group,

@@ -11,7 +11,7 @@ use super::{already_exists, alter, column};
 use crate::catalog::{Catalog, Commented, Table, View};
 use crate::catalog::{literal, name_beside, own_name, parse_name, quoted, shown_name, split_name};
 use crate::error::{Result, SqlError, fail, sqlstate};
-use crate::run::require_no_deferred_checks;
+use crate::run::{require_no_deferred_checks, require_no_mode};
 use crate::syntax::Word;
 
 /// Gives a table, an index, a view or a sequence another of the catalog's names.
@@ -67,6 +67,9 @@ pub fn constraint(mut table: Table, old: &str, new: &str, catalog: &mut Catalog)
     }
     if table.constraint_names().any(|name| name == new) {
         return Err(duplicate_constraint(&table, new).into());
+    }
+    for name in [old, new] {
+        require_no_mode(&name_beside(&table.name, name), catalog.access)?;
     }
     if table.stored_key_name().is_some() && table.key_name == old {
         if catalog.is_taken(&name_beside(&table.name, new))? {

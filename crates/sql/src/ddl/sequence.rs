@@ -32,6 +32,7 @@ pub fn create(name: String, options: &SequenceOptions, catalog: &mut Catalog) ->
         comment: None,
         restored_counters: vec![],
         made_by: Some(catalog.statement_seed),
+        grants: Default::default(),
     };
     set_options(&mut sequence, options, catalog)?;
     sequence.start = options.start.unwrap_or(if is_rising { sequence.min } else { sequence.max });

@@ -194,6 +194,7 @@ pub fn records(access: &mut dyn Access) -> Result<Vec<[Value; 3]>> {
         let name = written_name(&sequence.name);
         add("sequence", &name, create_sequence(&sequence, &tables, catalog.access)?);
         add("divided", &name, sequence.divided_through.to_string());
+        grants.push((format!("SEQUENCE {name}"), sequence.grants));
         comments.push((format!("SEQUENCE {name}"), sequence.comment));
     }
     for function in catalog.all_functions()? {

@@ -87,6 +87,8 @@ pub struct Intrinsic {
     /// The one that the first argument names, if that is a constant.
     pub sequence: Option<Arc<Sequence>>,
     pub arguments: Vec<Expr>,
+    /// A column's default draws for whoever may write the column.
+    pub is_in_column_default: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]

@@ -124,7 +124,7 @@ impl Grantee {
 }
 
 impl Requirement {
-    /// `kind` is `table`, `view` or `function`.
+    /// `kind` is `table`, `view`, `sequence` or `function`.
     pub fn new(privilege: Privilege, kind: &str, name: &str, grants: &Grants) -> Self {
         Self { privilege, object: format!("{kind} {name}"), grants: grants.clone() }
     }

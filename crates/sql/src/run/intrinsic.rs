@@ -8,10 +8,11 @@ use super::Machine;
 use super::expr::Values;
 use super::generator::Offer;
 use crate::advisory::LockCall;
-use crate::catalog::{Block, Catalog, Counter, Sequence, parse_name, written_name};
+use crate::catalog::{Block, Catalog, Counter, Privilege, Sequence, parse_name, written_name};
 use crate::compile::{identity_sequence, writable_column};
 use crate::error::{Result, fail, sqlstate, unsupported};
 use crate::plan::{Intrinsic, Operation};
+use crate::role::Requirement;
 use crate::{Group, Notice, Severity, drawing};
 
 impl<'run> Machine<'run> {
@@ -46,6 +47,14 @@ impl<'run> Machine<'run> {
                 Err(unsupported("nextval in a cursor, or beyond the row limit of a portal", hint).into())
             }
             (Operation::NextValue, _) => {
+                if let Some(grantee) = self.grantee.filter(|_| !intrinsic.is_in_column_default) {
+                    grantee.check([&Requirement::new(
+                        Privilege::Usage,
+                        "sequence",
+                        &sequence.name,
+                        &sequence.grants,
+                    )])?;
+                }
                 Ok(drawing::next_value(&sequence, self.draws.as_deref_mut(), self.access)?.into())
             }
             (Operation::SetValue, [Value::Int(value), rest @ ..]) => {

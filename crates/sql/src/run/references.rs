@@ -267,6 +267,15 @@ pub fn require_no_deferred_checks(table: &str, access: &mut dyn Access) -> Resul
     Ok(())
 }
 
+/// `SET CONSTRAINTS` goes by names, so a constraint that gave up or took this one, with its schema, would change its mode.
+pub fn require_no_mode(name: &str, access: &mut dyn Access) -> Result {
+    if access.scratch().get(&mode_key(name)).is_some() {
+        let hint = "Rename it first, or in a transaction of its own.";
+        return Err(crate::error::unsupported("renaming a constraint after SET CONSTRAINTS has named it", hint).into());
+    }
+    Ok(())
+}
+
 fn deferred_checks(access: &mut dyn Access) -> Result<Vec<(Bytes, DeferredCheck)>> {
     let keys: Vec<_> = access.scratch().with_prefix(&[DEFERRED]).map(|(key, _)| key.clone()).collect();
     access.spend(4 * keys.len() as u32)?;

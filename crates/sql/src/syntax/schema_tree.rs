@@ -57,6 +57,7 @@ pub enum Schema {
     },
     CreateNamespace {
         name: String,
+        owner: Option<String>,
         if_not_exists: bool,
     },
     DropNamespaces {
@@ -297,9 +298,11 @@ pub struct Grant {
 pub enum GrantedOn {
     Relations(Vec<Name>),
     Functions(Vec<(Name, Option<Vec<TypeName>>)>),
+    Sequences(Vec<Name>),
     /// All those that are in these schemas now.
     RelationsIn(Vec<String>),
     FunctionsIn(Vec<String>),
+    SequencesIn(Vec<String>),
     /// These two are open to every role, so the statement changes nothing.
     Schemas(Vec<String>),
     Unguarded,

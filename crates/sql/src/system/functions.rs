@@ -12,7 +12,7 @@ use super::objects::FIRST_USER_OID;
 use super::objects::{CATALOG_SCHEMA, DATABASE_NAME, Objects, Role, class};
 use super::{Caller, definitions};
 use crate::catalog::quoted;
-use crate::catalog::{Grants, Privilege};
+use crate::catalog::{EVERY_ROLE, Grants, Privilege};
 use crate::error::{Checked, SqlError, fail, sqlstate, unsupported};
 use crate::{Grantee, Group, setting};
 
@@ -269,7 +269,10 @@ impl Functions {
             has_privilege(objects, a, 1, None)
         });
         add("has_sequence_privilege", plain, |objects, a| {
-            named_or_numbered(objects, Regclass, &a[a.len() - 2]).and_then(|_| has_privilege(objects, a, 1, None))
+            let relation = objects.relation(named_or_numbered(objects, Regclass, &a[a.len() - 2])?);
+            let mut grants = relation.map(|relation| relation.grants.clone()).unwrap_or_default();
+            grants.set(Privilege::Select, EVERY_ROLE, true);
+            has_privilege(objects, a, 1, Some(&grants))
         });
         add("has_type_privilege", plain, |objects, a| {
             named_or_numbered(objects, Regtype, &a[a.len() - 2]).and_then(|_| has_privilege(objects, a, 1, None))
@@ -331,8 +334,8 @@ fn has_privilege(objects: &Objects, a: &[Value], object_arguments: usize, grants
         let word = upper.strip_suffix(" WITH GRANT OPTION").unwrap_or(&upper);
         let has = match (Privilege::named(word), grants, word) {
             (Some(privilege), Some(grants), _) => grantee.has(privilege, grants),
+            (_, None, "USAGE") | (_, _, "CONNECT") => true,
             (Some(privilege), None, _) => !privilege.changes_rows() || grantee.group() >= Some(Group::Writer),
-            (None, _, "USAGE" | "CONNECT") => true,
             (None, _, "TRUNCATE" | "REFERENCES" | "TRIGGER" | "CREATE" | "TEMP" | "TEMPORARY") => false,
             _ => return Err(SqlError::invalid_parameter(format!("unrecognized privilege type: \"{written}\""))),
         };

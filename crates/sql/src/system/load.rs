@@ -107,6 +107,7 @@ impl<'tables> Loader<'tables> {
         let relation = Relation {
             columns: columns.into_iter().zip(1..).map(column).collect(),
             sequence: Some(Sequence { of, start, increment, min, max, cache, owner }),
+            grants: sequence.grants,
             ..self.relation(serial_oid(sequence.serial), &sequence.name, 'S')
         };
         self.add_comment(class::RELATION, relation.oid, sequence.comment.as_ref());

@@ -235,3 +235,51 @@ fn a_role_that_computes_for_ever_leaves_a_thread_for_the_long_reads_of_others() 
     honest.check("SET statement_timeout = '20s'", "SET; idle");
     assert_eq!(honest.value("SELECT count(*) FROM generate_series(1, 1000000)"), "1000000");
 }
+
+#[test]
+fn drawing_from_a_sequence_takes_a_grant_on_it_except_in_a_default() {
+    let (cluster, mut wire, _) = start();
+    let schema = "CREATE SEQUENCE s; CREATE TABLE notes (id integer GENERATED ALWAYS AS IDENTITY, v bigint, n serial);
+        CREATE FUNCTION draw() RETURNS bigint LANGUAGE sql AS $$ SELECT nextval('s') $$;
+        CREATE ROLE clerks; GRANT INSERT ON notes TO clerks; CREATE ROLE drawers; GRANT USAGE, SELECT ON SEQUENCE s TO drawers";
+    cluster.try_sql("A", schema).unwrap();
+    let is_denied = |wire: &mut Wire, sql: &str| wire.query(sql).replies().contains("!42501");
+    let mut clerk = log_in_as(&cluster, "A", "clerk", "clerks");
+    let draws = [
+        "SELECT nextval('s')",
+        "SELECT nextval('s'::text)",
+        "SELECT draw()",
+        "INSERT INTO notes (v) VALUES (nextval('s'))",
+    ];
+    draws.iter().for_each(|sql| assert!(is_denied(&mut clerk, sql), "{sql}"));
+    clerk.check("INSERT INTO notes (v) VALUES (1)", "INSERT 0 1; idle");
+
+    let mut drawer = log_in_as(&cluster, "A", "drawer", "drawers");
+    assert_eq!(drawer.value("SELECT nextval('s')"), "1");
+    assert!(is_denied(&mut drawer, "SELECT nextval('notes_n_seq')") && is_denied(&mut drawer, "SELECT setval('s', 9)"));
+    assert!(is_denied(&mut drawer, "INSERT INTO notes (v) VALUES (1)"));
+    let has =
+        "SELECT concat(has_sequence_privilege('clerk', 's', 'usage'), has_sequence_privilege('drawer', 's', 'usage'))";
+    assert_eq!(wire.value(has), "ft");
+    let dumped =
+        "SELECT count(*) FROM tidemark.schema_dump WHERE statement LIKE 'GRANT USAGE ON SEQUENCE %s TO drawers'";
+    assert_eq!(wire.value(dumped), "1");
+
+    wire.check("ALTER SEQUENCE s RESTART 100", "ALTER SEQUENCE; idle");
+    assert_eq!(drawer.value("SELECT nextval('s')"), "100");
+    wire.check("GRANT USAGE ON ALL SEQUENCES IN SCHEMA public TO clerks", "GRANT; idle");
+    draws.iter().for_each(|sql| assert!(!is_denied(&mut clerk, sql), "{sql}"));
+    wire.check("REVOKE USAGE ON SEQUENCE s FROM clerks", "REVOKE; idle");
+    draws.iter().for_each(|sql| assert!(is_denied(&mut clerk, sql), "{sql}"));
+    wire.check("GRANT USAGE ON SEQUENCE notes TO clerks", "!42809; idle");
+    wire.check("GRANT ALL ON SEQUENCE s TO clerks", "!0A000; idle");
+}
+
+#[test]
+fn only_an_administrator_can_be_given_a_schema() {
+    let (_cluster, mut wire, _) = start();
+    wire.check("CREATE ROLE desk", "CREATE ROLE; idle");
+    wire.check("CREATE SCHEMA own AUTHORIZATION desk", "!0A000; idle");
+    wire.check("CREATE SCHEMA AUTHORIZATION nobody", "!42704; idle");
+    wire.check("CREATE SCHEMA own AUTHORIZATION CURRENT_USER", "CREATE SCHEMA; idle");
+}

@@ -115,3 +115,23 @@ fn an_error_in_a_row_that_may_never_be_fetched_is_a_refusal() {
     wire.check("ROLLBACK", "ROLLBACK; idle");
     wire.check(&declare("(0), (1)"), "BEGIN; !22012; failed");
 }
+
+#[test]
+fn a_setting_without_effect_takes_only_values_of_its_type() {
+    let (_cluster, mut wire, _) = start();
+    let good = [("work_mem", "64 MB"), ("jit", "off"), ("lock_timeout", "2ms"), ("random_page_cost", "1.1")];
+    for (name, value) in good.into_iter().chain([("extra_float_digits", "3"), ("xmloption", "content")]) {
+        wire.check(&format!("SET {name} = 'banana'"), "!22023; idle");
+        wire.check(&format!("SET {name} = '{value}'"), "SET; idle");
+    }
+}
+
+#[test]
+fn a_constraint_is_not_renamed_away_from_its_mode() {
+    let (_cluster, mut wire, _) = start();
+    wire.check("CREATE TABLE p (id integer PRIMARY KEY)", "CREATE TABLE; idle");
+    wire.check("CREATE TABLE c (id integer CONSTRAINT k REFERENCES p DEFERRABLE)", "CREATE TABLE; idle");
+    let rename = "ALTER TABLE c RENAME CONSTRAINT k TO l";
+    wire.check(&format!("SET CONSTRAINTS k DEFERRED; {rename}"), "SET CONSTRAINTS; !0A000; idle");
+    wire.check(&format!("SET CONSTRAINTS ALL DEFERRED; {rename}"), "SET CONSTRAINTS; ALTER TABLE; idle");
+}

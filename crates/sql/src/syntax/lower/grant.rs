@@ -26,6 +26,7 @@ pub fn grant(written: &pg::GrantStmt) -> Checked<Grant> {
             let functions = each!(objects, ObjectWithArgs).map(|written| function::signature(written?));
             (GrantedOn::Functions(functions.collect::<Checked<_>>()?), &[Privilege::Execute])
         }
+        ObjectType::ObjectSequence => return on_sequences(written, is_all),
         _ => (on_unguarded(written)?, &[]),
     };
     let named = each!(privileges, AccessPriv).filter(|_| !possible.is_empty());
@@ -44,19 +45,40 @@ fn privilege(pg::AccessPriv { priv_name, cols }: &pg::AccessPriv, possible: &[Pr
     })
 }
 
-/// Every role may use every schema, sequence and the database, and only administrators may create anything. A statement that
+/// Only `USAGE` is kept. Every role may read every sequence, and `setval` goes by groups.
+fn on_sequences(written: &pg::GrantStmt, is_all: bool) -> Checked<Grant> {
+    let pg::GrantStmt { is_grant, objects, privileges, grantees, .. } = written;
+    let asked = each!(privileges, AccessPriv).collect::<Checked<Vec<_>>>()?;
+    let is_usage = |asked: &&pg::AccessPriv| asked.priv_name == "usage";
+    let is_so_already = if *is_grant { "select" } else { "update" };
+    let is_possible =
+        |asked: &&pg::AccessPriv| asked.cols.is_empty() && (is_usage(asked) || asked.priv_name == is_so_already);
+    let hint = "USAGE can be granted and revoked. Every role may read every sequence, and setval takes a role in tidemark_writer.";
+    refuse(&[(asked.is_empty() || !asked.iter().all(is_possible), "changing this privilege on a sequence")], hint)?;
+    let on = match is_all {
+        true => GrantedOn::SequencesIn(identifiers(objects)?),
+        false => GrantedOn::Sequences(each!(objects, RangeVar).map(|name| table_name(name?)).collect::<Checked<_>>()?),
+    };
+    let privileges = Vec::from_iter(asked.iter().any(is_usage).then_some(Privilege::Usage));
+    Ok(Grant { is_grant: *is_grant, privileges, on, roles: role::role_names(grantees)? })
+}
+
+/// Every role may use every schema and the database, and only administrators may create anything. A statement that
 /// asks for just that is accepted, and one that asks for anything else is refused.
 fn on_unguarded(written: &pg::GrantStmt) -> Checked<GrantedOn> {
     let (on, held): (_, &[_]) = match written.objtype() {
         ObjectType::ObjectSchema => (GrantedOn::Schemas(identifiers(&written.objects)?), &["usage"]),
-        ObjectType::ObjectSequence => (GrantedOn::Unguarded, &["usage", "select"]),
         ObjectType::ObjectDatabase => (GrantedOn::Unguarded, &["connect"]),
-        _ => return Err(unsupported("a privilege on this kind of object", "Grant on tables, views and functions.")),
+        _ => {
+            return Err(unsupported(
+                "a privilege on this kind of object",
+                "Grant on tables, views, sequences and functions.",
+            ));
+        }
     };
     let asked = each!(&written.privileges, AccessPriv).collect::<Checked<Vec<_>>>()?;
     let is_so_already = |asked: &&pg::AccessPriv| held.contains(&asked.priv_name.as_str()) == written.is_grant;
-    let hint =
-        "Every role may use every schema and sequence, and only administrators may create objects or set sequences.";
+    let hint = "Every role may use every schema, and only administrators may create objects.";
     refuse(&[(asked.is_empty() || !asked.iter().all(is_so_already), "changing this privilege")], hint)?;
     Ok(on)
 }

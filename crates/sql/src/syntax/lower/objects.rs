@@ -121,14 +121,14 @@ pub fn truncate(written: &pg::TruncateStmt) -> Checked<Schema> {
     })
 }
 
-/// Every object belongs to the first administrator, so `AUTHORIZATION` serves only to name the schema.
 pub fn create_schema(written: &pg::CreateSchemaStmt) -> Checked<Schema> {
     let pg::CreateSchemaStmt { schemaname, authrole, schema_elts, if_not_exists } = written;
-    let name = given(schemaname).or_else(|| given(&authrole.as_ref()?.rolename));
+    let owner = authrole.as_ref().and_then(|role| given(&role.rolename));
+    let name = given(schemaname).or_else(|| owner.clone());
     let clauses =
         [(!schema_elts.is_empty(), "objects inside CREATE SCHEMA"), (name.is_none(), "a schema without a name")];
     refuse(&clauses, "Name the schema, and make each object by a statement of its own.")?;
-    Ok(Schema::CreateNamespace { name: name.unwrap_or_default(), if_not_exists: *if_not_exists })
+    Ok(Schema::CreateNamespace { name: name.unwrap_or_default(), owner, if_not_exists: *if_not_exists })
 }
 
 pub fn set_constraints(
