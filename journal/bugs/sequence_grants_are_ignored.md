@@ -1,9 +1,15 @@
-# Grants on sequences are ignored
+# Grants on sequences were ignored
 
-**Still open.** No fix has been tried. It can leave gaps in a sequence, or use a short one up, but never gives a value twice.
+**How it showed.** A role with only `USAGE` on a sequence got `42501` from `nextval`. A role that could write any one table could draw from every sequence.
 
-**How it shows.** A role with only `USAGE` on a sequence gets `42501` from `nextval`. A role that may write any one table can draw from every sequence.
+**Cause.** Sequences had no grants: drawing went by whether the role may write at all, and `GRANT USAGE` was accepted and dropped.
 
-**Cause.** Sequences have no grants: drawing goes by whether the role may write at all. A REVOKE gets `0A000`, but `GRANT USAGE` is accepted.
+**Fix.** A sequence keeps its grants of `USAGE`, and a backup carries them. `nextval` checks them for a role outside `tidemark_writer`.
+A column's default is exempt, so that roles which insert into a `serial` column today still can. PostgreSQL would ask for `USAGE` there:
+that is a case of [last_sql_differences](last_sql_differences.md).
 
-**Test.** `tests/defects/sql/sequence_grants_are_ignored.py`, which is expected to fail.
+**Test.** `drawing_from_a_sequence_takes_a_grant_on_it_except_in_a_default` in `crates/tidemark/tests/sessions/privileges.rs`, and
+`tests/defects/sql/sequence_grants_are_ignored.py`.
+
+**Cost.** A sequence's entry has a new field, which is empty in older ones, and there is a new privilege. Earlier grants were never stored, so a role outside
+`tidemark_writer` that calls `nextval` itself, or in a function that is no definer, must be granted `USAGE` again.

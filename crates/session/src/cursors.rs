@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
+use tidemark_executor::Statement;
 use tidemark_sql::{Column, Declaration, Motion, Way};
 use tidemark_value::{Result, SqlError, Value, sqlstate};
 
@@ -25,6 +26,8 @@ pub struct Cursors {
 #[derive(Clone)]
 pub struct Declared {
     answer: Cursor,
+    /// Its query, which has its columns before it has run if it was prepared.
+    query: Arc<Statement>,
     /// The number of the current row. It is 0 before the first, and one more than there are rows after the last.
     position: Arc<Mutex<i128>>,
     holds: bool,
@@ -39,7 +42,11 @@ impl Cursors {
     }
 
     /// Returns where the query's answer is to be kept.
-    pub fn declare(&mut self, Declaration { name, holds, scrolls, .. }: &Declaration) -> Result<Cursor> {
+    pub fn declare(
+        &mut self,
+        Declaration { name, holds, scrolls, .. }: &Declaration,
+        query: Arc<Statement>,
+    ) -> Result<Cursor> {
         if self.by_name.contains_key(name) {
             return Err(SqlError::new(sqlstate::DUPLICATE_CURSOR, format!("cursor \"{name}\" already exists")));
         }
@@ -49,6 +56,7 @@ impl Cursors {
         let answer = Cursor::default();
         let declared = Declared {
             answer: answer.clone(),
+            query,
             position: Arc::default(),
             holds: *holds,
             scrolls: *scrolls,
@@ -110,6 +118,11 @@ impl Declared {
     /// None if its query has not run.
     pub fn columns(&self) -> Option<Vec<Column>> {
         self.answer.lock().as_ref()?.columns().map(<[Column]>::to_vec)
+    }
+
+    /// The columns that its query must give, or fail.
+    pub fn promised_columns(&self) -> Option<&[Column]> {
+        self.query.results.as_deref()
     }
 
     /// Whether it can move that way, whatever rows its query gives.

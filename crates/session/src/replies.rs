@@ -47,8 +47,8 @@ enum Gap {
     Fetch(Fetch),
     /// A row of settings, some of which describe the transaction and are known once that has committed.
     Show(Vec<Shown>),
-    /// A FETCH or MOVE in a query string, which cannot fail. The flag is `has_iso_intervals`.
-    Motion(Declared, Motion, bool),
+    /// A FETCH or MOVE that cannot fail. A portal has formats. The flag is `has_iso_intervals`.
+    Motion(Declared, Motion, Option<Formats>, bool),
 }
 
 pub enum Shown {
@@ -188,9 +188,15 @@ impl Replies {
         self.gaps.push((self.output.len(), Gap::Show(row)));
     }
 
-    pub fn leave_gap_for_motion(&mut self, cursor: Declared, motion: Motion, has_iso_intervals: bool) {
+    pub fn leave_gap_for_motion(
+        &mut self,
+        cursor: Declared,
+        motion: Motion,
+        formats: Option<Formats>,
+        has_iso_intervals: bool,
+    ) {
         assert!(self.has_gaps(), "it waits for a call");
-        self.gaps.push((self.output.len(), Gap::Motion(cursor, motion, has_iso_intervals)));
+        self.gaps.push((self.output.len(), Gap::Motion(cursor, motion, formats, has_iso_intervals)));
     }
 
     /// Moves a cursor whose query has run, and answers. The extended protocol has `formats`, and has described the columns.
@@ -305,8 +311,9 @@ impl Replies {
                 }
                 Gap::Fetch(fetch) => self.write_fetch(&fetch, host).await,
                 Gap::Show(row) => self.write_settings(row, &show),
-                Gap::Motion(cursor, motion, has_iso_intervals) => {
-                    let moved = Box::pin(self.write_motion(&cursor, &motion, None, has_iso_intervals, host)).await;
+                Gap::Motion(cursor, motion, formats, has_iso_intervals) => {
+                    let moved =
+                        Box::pin(self.write_motion(&cursor, &motion, formats.as_ref(), has_iso_intervals, host)).await;
                     moved.expect("its query has run, and it can move that way");
                 }
             }

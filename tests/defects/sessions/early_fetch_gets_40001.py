@@ -1,7 +1,7 @@
 #!/usr/bin/python3
-"""A transaction that is sent in one pipeline gets 40001 if it has a FETCH in it.
+"""A transaction that is sent in one pipeline gets 40001 if it has a FETCH in it that could fail.
 
-The FETCH must be described, so `Session::cursor_columns` (crates/session/src/session/cursors.rs) runs the calls before it, and the transaction
+With NO SCROLL, FETCH ABSOLUTE fails if it goes backwards, so `Session::fetch_in_portal` (crates/session/src/session/cursors.rs) runs the calls before it, and the transaction
 becomes an interactive one. interface.md says of 40001: "Never for a transaction sent in one piece", so such a client has no retry loop.
 An advisory lock holds the transaction up after its FETCH, while another changes the row. A plain SELECT is the control.
 """
@@ -39,5 +39,5 @@ with cluster("[sites]\nA = 1\n", "--memory", "128") as (_, sites):
     sql(connect(sites["A"]), "CREATE TABLE t (port text PRIMARY KEY, v int); INSERT INTO t VALUES ('A', 0)")
     if (control := outcome(sites["A"], ["SELECT v FROM t"])) != "committed":
         not_staged(f"the control got {control}")
-    told = outcome(sites["A"], ["DECLARE c CURSOR FOR SELECT v FROM t", "FETCH ALL FROM c"])
-    verdict(told not in ("committed", "0A000"), f"with a cursor: {told}")
+    told = [outcome(sites["A"], ["DECLARE c NO SCROLL CURSOR FOR SELECT v FROM t", f"FETCH {way} FROM c"]) for way in ("ALL", "ABSOLUTE 1")]
+    verdict(any(one not in ("committed", "0A000") for one in told), f"with FETCH ALL: {told[0]}; with FETCH ABSOLUTE: {told[1]}")

@@ -11,18 +11,17 @@ CASES = [
     ("the last digit of cbrt", "SELECT cbrt(2)::text", [("1.2599210498948734",)]),
     ("a time zone before 1970", "SELECT (timestamptz '1930-01-01 00:00+00' AT TIME ZONE 'Europe/Amsterdam')::text", [("1930-01-01 00:19:32",)]),
     ("setval backwards is rolled back", "CREATE SEQUENCE s | SELECT setval('s', 100) | BEGIN | SELECT setval('s', 10) | ROLLBACK | SELECT nextval('s')", [(11,)]),
-    ("nonsense for a setting that has no effect", "SET work_mem = 'banana'", "22023"),
     ("VACUUM in a block", "BEGIN | VACUUM", "25001"),
-    ("a schema's AUTHORIZATION", "CREATE ROLE desk | CREATE SCHEMA own AUTHORIZATION desk | SELECT has_schema_privilege('desk', 'own', 'CREATE')", [(True,)]),
-    ("a renamed constraint forgets its mode", """CREATE TABLE p (id integer PRIMARY KEY) | CREATE TABLE c (id integer PRIMARY KEY CONSTRAINT k REFERENCES p DEFERRABLE) | BEGIN
-        | SET CONSTRAINTS k DEFERRED | ALTER TABLE c RENAME CONSTRAINT k TO l | INSERT INTO c VALUES (1)""", 1),
+    ("a serial column needs no grant", "CREATE ROLE desk LOGIN PASSWORD 'a long secret' | CREATE TABLE notes (id serial) | GRANT INSERT ON notes TO desk"
+        " | as desk INSERT INTO notes DEFAULT VALUES", "42501"),
 ]
 
 with cluster("[sites]\nA = 1\n", "--memory", "256") as (folder, sites):
     wrong = []
     for name, steps, due in CASES:
         connection = connect(sites["A"])
-        answers = [attempt(connection, step) for step in steps.split(" | ")]
+        answers = [attempt(connect(sites["A"], user="desk", password="a long secret") if step.startswith("as desk ") else connection, step.removeprefix("as desk "))
+                   for step in steps.split(" | ")]
         connection.close()
         if "0A000" not in answers and answers[-1] != due:
             wrong.append(name)

@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """GRANT USAGE on a sequence is accepted and does nothing, and a role that may write any one table can draw from every sequence.
 
-Sequences have no grants (`GrantedOn::Unguarded` in crates/sql/src/syntax/lower/grant.rs), as docs/sql.md admits.
+Sequences had no grants (`GrantedOn::Unguarded` in crates/sql/src/syntax/lower/grant.rs).
 Promise: what is accepted means what it means in PostgreSQL 15 (P92). Each case has that answer, and passes with it or if its GRANT gets 0A000.
 """
 from common import attempt, cluster, connect, sql, verdict

@@ -6,7 +6,7 @@ use tidemark_executor::{Call, Input, Statement};
 use tidemark_sql::{Column, Declaration, Motion};
 use tidemark_value::{Result, SqlError, Value, sqlstate};
 
-use super::Session;
+use super::{CALL_OVERHEAD_BYTES, Session};
 use crate::block::BlockStatus;
 use crate::cursors::Declared;
 use crate::protocol::reply::{self, Formats};
@@ -26,16 +26,21 @@ impl<H: Host> Session<H> {
             return Err(SqlError::new(sqlstate::NO_ACTIVE_SQL_TRANSACTION, message));
         }
         // No row may ever be fetched, so none may have an effect.
-        let call = Call { rows_max: Some(0), ..Call::new(query, Input::Parameters(values)) };
+        let call = Call { rows_max: Some(0), ..Call::new(query.clone(), Input::Parameters(values)) };
         self.replies.check_may_keep_more()?;
-        let answer = self.cursors.declare(declaration)?;
+        let answer = self.cursors.declare(declaration, query)?;
         self.add_call(call, Style::Keep(answer))?;
         reply::command_complete(&mut self.replies.output, "DECLARE CURSOR");
         Ok(())
     }
 
-    /// The columns of a cursor, if there is one. Its query, and any calls before it, are answered first.
+    /// The columns of a cursor, if there is one. Unless its query was prepared, the calls so far are answered first.
     pub(super) async fn cursor_columns(&mut self, name: &str) -> Result<Option<Vec<Column>>> {
+        if let Ok(cursor) = self.cursors.get(name)
+            && let Some(promised) = cursor.promised_columns()
+        {
+            return Ok(Some(cursor.columns().unwrap_or_else(|| promised.to_vec())));
+        }
         Box::pin(self.execute_calls(Ending::StayOpen)).await?;
         Ok(self.cursors.get(name).ok().and_then(Declared::columns))
     }
@@ -45,7 +50,7 @@ impl<H: Host> Session<H> {
         let has_iso_intervals = self.settings.has_iso_intervals;
         if self.replies.has_gaps() && self.cursor(&motion.cursor)?.always_allows(motion.way) {
             let cursor = self.cursor(&motion.cursor)?;
-            self.replies.leave_gap_for_motion(cursor, motion.clone(), has_iso_intervals);
+            self.replies.leave_gap_for_motion(cursor, motion.clone(), None, has_iso_intervals);
             return Ok(());
         }
         Box::pin(self.execute_calls(Ending::StayOpen)).await?;
@@ -62,7 +67,19 @@ impl<H: Host> Session<H> {
         in_parts: bool,
     ) -> Result<Option<Cursor>> {
         let columns = self.cursor_columns(&motion.cursor).await?.filter(|_| motion.returns_rows);
-        if columns.is_some() && told != columns.as_deref() {
+        let is_as_told = columns.is_none() || told == columns.as_deref();
+        let can_wait = is_as_told && !in_parts && self.replies.has_gaps();
+        if can_wait
+            && let Ok(cursor) = self.cursors.get(&motion.cursor)
+            && cursor.always_allows(motion.way)
+        {
+            self.block.reserve(CALL_OVERHEAD_BYTES + told.map_or(0, <[Column]>::len))?;
+            let (formats, has_iso_intervals) = (Some(formats.clone()), self.settings.has_iso_intervals);
+            self.replies.leave_gap_for_motion(cursor.clone(), motion.clone(), formats, has_iso_intervals);
+            return Ok(None);
+        }
+        Box::pin(self.execute_calls(Ending::StayOpen)).await?;
+        if !is_as_told {
             return Err(errors::result_type_changed());
         }
         let (cursor, has_iso_intervals) = (self.cursor(&motion.cursor)?, self.settings.has_iso_intervals);

@@ -73,6 +73,33 @@ fn a_query_string_with_a_cursor_is_one_piece() {
 }
 
 #[test]
+fn a_pipeline_with_a_cursor_is_one_piece() {
+    let (cluster, mut wire, _) = start();
+    wire.check("UPDATE stock SET free = 200", "UPDATE 2; idle");
+    let (dsn, declare) = (cluster.dsn("A"), format!("DECLARE c CURSOR FOR {FREE}"));
+    let send = |wire: &mut Wire, texts: &[&str]| {
+        texts.iter().for_each(|text| _ = wire.parse("", text).bind("", "", &[], false).execute("", 0));
+        wire.message(b'S', &[]).replies().replace("parsed; bound; ", "")
+    };
+    let client = || {
+        let (mut wire, _) = Wire::log_in(&dsn, &[]);
+        for _ in 0..50 {
+            let replies = send(&mut wire, &["BEGIN", &declare, "FETCH ALL FROM c", TAKE, "COMMIT"]);
+            assert!(replies.ends_with("FETCH 1; UPDATE 1; COMMIT; idle"), "{replies}");
+        }
+    };
+    std::thread::scope(|scope| (0..4).for_each(|_| _ = scope.spawn(client)));
+    assert_eq!(wire.value(FREE), "0");
+
+    // Motions that wait keep their order with those that do not, and none is answered after an error.
+    let declare = "DECLARE n CURSOR FOR SELECT generate_series(1, 9)";
+    let replies = send(&mut wire, &["BEGIN", declare, "FETCH n", "MOVE n", "FETCH ABSOLUTE 5 n", "FETCH n", "COMMIT"]);
+    assert_eq!(replies, "BEGIN; DECLARE CURSOR; [1]; FETCH 1; MOVE 1; [5]; FETCH 1; [6]; FETCH 1; COMMIT; idle");
+    let replies = send(&mut wire, &["BEGIN", declare, "SELECT 1 / (free - free) FROM stock", "FETCH n"]);
+    assert_eq!(replies, "BEGIN; DECLARE CURSOR; !22012; failed");
+}
+
+#[test]
 fn a_portal_does_what_it_was_bound_to_once_or_is_refused() {
     let (_cluster, mut wire, _) = start();
     wire.parse("", TAKE).bind("", "", &[], false).execute("", 1).execute("", 1);
