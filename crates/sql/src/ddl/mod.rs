@@ -117,8 +117,7 @@ fn carry_out(written: &Schema, statement: &mut Statement, catalog: &mut Catalog)
         Schema::ChangeOwner { object, owner, tag } => owner::change(object, owner, statement, catalog).map(|()| *tag),
         Schema::CreateView(written) => view::create(written, catalog).map(|()| Tag::CreateView),
         Schema::CreateNamespace { name, owner, if_not_exists } => {
-            owner::require_administrator(owner, statement, catalog)?;
-            namespace::create(name, *if_not_exists, statement, catalog).map(|()| Tag::CreateSchema)
+            namespace::create(name, owner, *if_not_exists, statement, catalog).map(|()| Tag::CreateSchema)
         }
         Schema::DropNamespaces { names, if_exists, cascade } => {
             names.iter().try_for_each(|name| namespace::drop(name, *if_exists, *cascade, statement, catalog))?;

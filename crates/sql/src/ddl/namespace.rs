@@ -5,7 +5,14 @@ use super::{Statement, excuse};
 use crate::catalog::{Catalog, Function, Namespace, split_name};
 use crate::error::{Error, Result, fail, sqlstate, unsupported};
 
-pub fn create(name: &str, if_not_exists: bool, statement: &mut Statement, catalog: &mut Catalog) -> Result {
+pub fn create(
+    name: &str,
+    owner: &Option<String>,
+    if_not_exists: bool,
+    statement: &mut Statement,
+    catalog: &mut Catalog,
+) -> Result {
+    super::owner::require_administrator(owner, statement, catalog)?;
     if name.starts_with("pg_") {
         return Err(fail(sqlstate::RESERVED_NAME, format!("unacceptable schema name \"{name}\"")).into());
     }

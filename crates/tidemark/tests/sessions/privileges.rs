@@ -261,8 +261,7 @@ fn drawing_from_a_sequence_takes_a_grant_on_it_except_in_a_default() {
     let has =
         "SELECT concat(has_sequence_privilege('clerk', 's', 'usage'), has_sequence_privilege('drawer', 's', 'usage'))";
     assert_eq!(wire.value(has), "ft");
-    let dumped =
-        "SELECT count(*) FROM tidemark.schema_dump WHERE statement LIKE 'GRANT USAGE ON SEQUENCE %s TO drawers'";
+    let dumped = "SELECT count(*) FROM tidemark.schema_dump WHERE text LIKE 'GRANT USAGE ON SEQUENCE %s TO drawers'";
     assert_eq!(wire.value(dumped), "1");
 
     wire.check("ALTER SEQUENCE s RESTART 100", "ALTER SEQUENCE; idle");
