@@ -91,6 +91,12 @@ impl Placement {
         losses.and_then(|it| it.get(&fragment.owner)).map_or(0, |&count| u64::from(count) * Lineage::VERSION_STEP)
     }
 
+    /// No lost site has given any row a higher version than this.
+    pub fn highest_version_floor(&self) -> u64 {
+        let most = self.lineage.losses.iter().flat_map(BTreeMap::values).max();
+        most.map_or(0, |&count| u64::from(count) * Lineage::VERSION_STEP)
+    }
+
     /// This placement, when a change to `undone` is given up in which only `lost` can have switched. It may have committed
     /// under its new rank, so all the new ranks count as its own.
     pub fn with_ranks_spent_by(&self, lost: SiteId, undone: &Self) -> Self {

@@ -17,10 +17,6 @@ use crate::commands::load::{Loaded, Progress};
 use crate::local::Folder;
 use crate::output::say;
 
-/// Loaded rows count their versions from 1 again. This is more than the lost site can have changed any one row, and small beside
-/// the step that a later restore takes.
-const VERSION_STEP: u64 = 1 << 34;
-
 pub struct Backup {
     path: PathBuf,
     manifest: Manifest,
@@ -44,12 +40,15 @@ impl Backup {
     ///
     /// The constraints stay in force, as the other sites are using them. So parents come first, and rows that are rejected are
     /// tried again for as long as any is taken: a row's parent may be further down its own table.
+    ///
+    /// Every version in those tables first rises by `version_step`, which must take it past all that the lost site can have given.
     pub fn load(
         &self,
         folder: &Folder,
         survivors: Topology,
         site: &str,
         wanted: &[(String, String)],
+        version_step: u64,
     ) -> anyhow::Result<()> {
         let beside = |extension: &str| folder.endpoints_file().with_file_name(format!("retire-{site}.{extension}"));
         let progress = Progress::open(&beside("progress"), &self.manifest.position)?;
@@ -60,7 +59,7 @@ impl Backup {
         let mut waiting = self.parents_first();
         waiting.retain(|table| !owners_in(table).is_empty());
         for table in &waiting {
-            let raised = cluster.raise_versions(&table.qualified_name(), VERSION_STEP);
+            let raised = cluster.raise_versions(&table.qualified_name(), version_step);
             raised.with_context(|| format!("cannot load {}", table.name))?;
         }
         loop {

@@ -15,7 +15,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
-use tidemark_base::{Copies, LayoutId, OwnerId, PlacementSpec, SiteId, Stage, StreamEnd};
+use tidemark_base::{Copies, LayoutId, Lineage, OwnerId, PlacementSpec, SiteId, Stage, StreamEnd};
 use tidemark_harness::Topology;
 use tidemark_plan::{Cluster, Retirement, RetirementStep};
 
@@ -165,7 +165,8 @@ impl Job {
                 let (folder, site, wanted) = (self.folder.clone(), site.clone(), losses.from_backup.clone());
                 // The folder still lists the site if another is idle.
                 let survivors = Topology::parse(&self.survivors.cluster.to_toml())?;
-                tokio::task::spawn_blocking(move || backup.load(&folder, survivors, &site, &wanted)).await??;
+                let rise = standing.in_force.placement.highest_version_floor().max(Lineage::VERSION_STEP);
+                tokio::task::spawn_blocking(move || backup.load(&folder, survivors, &site, &wanted, rise)).await??;
             }
             match step {
                 Some(RetirementStep::Accept) if !may_accept && !losses.is_empty() => break Some(losses),
