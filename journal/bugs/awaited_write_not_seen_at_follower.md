@@ -14,5 +14,5 @@ leader reports the lowest. A member or a copy is left out only when it is over 2
 **Cost.** One more field in the members' heartbeats, and up to 50 ms for an awaited write. For 2 s after one of a holder's nodes stops, or one of its copies stalls,
 awaited writes wait out the rest of those 2 s.
 
-**[Still open](awaited_write_skips_lagging_holder.md).** A node that was over 2 s behind when the write was answered passes through lesser lags as it catches up, and gives no WARNING then.
-`tidemark.after` and `tidemark.max_lag` hold there too.
+A node that was over 2 s behind when the write was answered passes through lesser lags as it catches up, and gives no WARNING then.
+So [the writer is now warned of it](awaited_write_skips_lagging_holder.md).

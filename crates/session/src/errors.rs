@@ -55,11 +55,11 @@ pub fn refused(refusal: &Refusal, placement: &Placement, here: SiteId, table: im
     }
 }
 
-/// The warning for a change to the schema that has committed without some sites.
+/// The warning for a change to the schema, or to a table under `await_holders`, that has committed without some sites.
 pub fn not_yet_everywhere(absent: &[SiteId], placement: &Placement) -> SqlError {
     let message = format!("the change is committed, but {} not known to have it yet", are(absent, placement));
     SqlError::new(sqlstate::WARNING, message).with_detail(
-        "A site that is away keeps its older schema and roles, and takes the change as soon as it is back.",
+        "A site that is away or behind keeps its older schema, roles and rows, and takes the change as soon as it can.",
     )
 }
 

@@ -125,7 +125,7 @@ pub struct Finished {
     pub lag: Duration,
     #[n(3)]
     pub waited_for: Vec<SiteId>,
-    /// If it wrote the schema, the sites that have not confirmed that.
+    /// If it wrote the schema or a table under `await_holders`, the sites that have not confirmed that.
     #[cbor(n(4), default)]
     pub absent: Vec<SiteId>,
 }

@@ -64,8 +64,8 @@ pub enum Event {
         #[n(2)]
         is_spreading: bool,
     },
-    /// The holders of what was committed at this position can now see it, or have had their time to. If it wrote the
-    /// schema, the list has the sites that have not confirmed it.
+    /// The holders of what was committed at this position can now see it, or have had their time to. The list has
+    /// the sites that have not confirmed it.
     #[n(9)]
     Spread(#[n(0)] Position, #[n(1)] Option<Vec<SiteId>>),
     /// The next stretch of another site's stream, cut down to what concerns this one.

@@ -28,6 +28,9 @@ pub enum Body {
         /// With it, if any table is under `await_holders`: the last tick that reads at the sender see.
         #[n(2)]
         readable_through: Option<Tick>,
+        /// Where the sender's furthest copy stands, if that is too far behind to count in `readable_through`.
+        #[n(3)]
+        straggler: Option<Tick>,
     },
     /// Between a gateway and its site's leader. It is dropped if either has restarted meanwhile.
     #[n(1)]
@@ -168,6 +171,9 @@ pub struct Progress {
     /// In which the record `accepted` was made, if the holder was told.
     #[n(7)]
     pub tenure: Option<Tenure>,
+    /// Where the holder's furthest node or copy stands, if that is too far behind to count in `visible_through`.
+    #[n(8)]
+    pub straggler: Option<Tick>,
 }
 
 /// One try at a request, as the log and the leader know it.

@@ -45,6 +45,7 @@ struct Contact {
     round_trip: Option<Duration>,
     clock_offset: ClockOffset,
     visible_through: Tick,
+    straggler: Option<Tick>,
     schema_in_force: ChangeNumber,
     /// The stamps of its latest packet that left a gap, and of its latest that came through relays.
     gap: (Term, Moment),
@@ -248,7 +249,12 @@ impl Contacts {
         self.sites.get(&site).is_some_and(|contact| contact.visible_through >= tick)
     }
 
-    /// The same for a change of the schema.
+    /// Whether `site` has a node or a copy that [`Self::can_see`] leaves out, and that has yet to reach `tick`.
+    pub fn has_straggler(&self, site: SiteId, tick: Tick) -> bool {
+        self.sites.get(&site).and_then(|contact| contact.straggler).is_some_and(|straggler| straggler < tick)
+    }
+
+    /// As [`Self::can_see`], for a change of the schema.
     pub fn has_in_force(&self, site: SiteId, number: ChangeNumber) -> bool {
         self.sites.get(&site).is_some_and(|contact| contact.schema_in_force >= number)
     }

@@ -3,10 +3,11 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use tidemark_base::{Moment, Tick};
+use tidemark_base::Moment;
 
 use crate::Output;
 use crate::network_time::NetworkTime;
+use crate::read::Sight;
 use crate::replica::Replica;
 
 /// The rest of the node, as the leader needs it for one call.
@@ -15,7 +16,7 @@ pub(crate) struct Host<'a> {
     pub time: NetworkTime,
     pub replica: &'a Replica,
     /// What each other member last said that its reads see.
-    pub members_readable_through: &'a BTreeMap<u8, Tick>,
+    pub members_sight: &'a BTreeMap<u8, Sight>,
     pub can_propose: bool,
     /// When a majority of the site last showed that it is there.
     pub majority_at: Moment,

@@ -2,8 +2,8 @@
 //!
 //! A client that has changed the schema expects to find the change at every site next. The `await_holders` setting promises
 //! the same of a table's rows, at the sites that hold a copy. A site that is out of reach is not waited for, and one that is
-//! merely slow gets as long as any other wait may take. A repeat under a request id may be the only answer that its client
-//! gets, so it waits in the same way.
+//! merely slow gets as long as any other wait may take. The answer names each site that was given up on. A repeat under a
+//! request id may be the only answer that its client gets, so it waits in the same way.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -32,8 +32,9 @@ struct Commit {
     tick: Tick,
     /// Those that cannot see it yet.
     holders: Sites,
-    /// Whether the client is told which of them were given up on.
-    names_absent: bool,
+    /// Those that can, but for a node or a copy that is too far behind to be waited for. `None` if it wrote the schema,
+    /// which concerns only the sites' leaders.
+    straggling: Option<Sites>,
     /// Set if it is a change of the schema, which does not travel in the stream.
     change: Option<ChangeNumber>,
     deadline: Moment,
@@ -60,22 +61,22 @@ impl Spreading {
         position: Position,
         fragments: impl Iterator<Item = Fragment>,
     ) -> Option<Vec<SiteId>> {
-        let mut names_absent = false;
+        let mut has_schema = false;
         let awaited = fragments
             .filter(|fragment| fragment.is_schema() || self.layouts.contains(&fragment.table.layout))
-            .inspect(|fragment| names_absent |= fragment.is_schema());
+            .inspect(|fragment| has_schema |= fragment.is_schema());
         let holdings = awaited.filter_map(|fragment| self.context.holding(fragment));
         let holders: BTreeSet<_> = holdings.flat_map(|holding| holding.audience.iter().copied()).collect();
         if holders.is_empty() {
             return None;
         }
-        let absent = holders.iter().copied().filter(|_| names_absent).collect();
+        let absent = holders.iter().copied().collect();
         let deadline = now + self.context.tuning.wait_max;
         self.commits.push(Commit {
             position,
             tick: position.tick,
             holders: holders.into_iter().collect(),
-            names_absent,
+            straggling: (!has_schema).then(Sites::new),
             change: None,
             deadline,
         });
@@ -105,10 +106,10 @@ impl Spreading {
         if holders.is_empty() {
             return None;
         }
-        let (names_absent, deadline) = (change.is_some(), now + self.context.tuning.wait_max);
-        let absent = holders.iter().copied().filter(|_| names_absent).collect();
+        let (straggling, deadline) = (change.is_none().then(Sites::new), now + self.context.tuning.wait_max);
+        let absent = holders.iter().copied().collect();
         let holders = holders.into_iter().collect();
-        self.commits.push(Commit { position, tick: first.tick, holders, names_absent, change, deadline });
+        self.commits.push(Commit { position, tick: first.tick, holders, straggling, change, deadline });
         Some(absent)
     }
 
@@ -118,7 +119,7 @@ impl Spreading {
             position: change.position(),
             tick: change.position().tick,
             holders: self.context.placement().sites().filter(|&site| site != self.context.site).collect(),
-            names_absent: true,
+            straggling: None,
             change: Some(change.number),
             deadline: now + self.context.tuning.wait_max,
         });
@@ -126,14 +127,22 @@ impl Spreading {
 
     /// Lets the answers go that have waited enough.
     pub fn poll(&mut self, now: Moment, contacts: &mut Contacts, pending: &mut Pending) {
-        self.commits.retain_mut(|Commit { position, tick, holders, names_absent, change, deadline }| {
+        self.commits.retain_mut(|Commit { position, tick, holders, straggling, change, deadline }| {
             holders.retain(|&mut holder| {
                 contacts.need(now, holder);
-                !change.map_or(contacts.can_see(holder, *tick), |number| contacts.has_in_force(holder, number))
+                let has_it =
+                    change.map_or(contacts.can_see(holder, *tick), |number| contacts.has_in_force(holder, number));
+                if let Some(straggling) =
+                    straggling.as_mut().filter(|_| has_it && contacts.has_straggler(holder, *tick))
+                {
+                    straggling.push(holder);
+                }
+                !has_it
             });
             let is_over = holders.iter().all(|&holder| contacts.is_silent(now, holder)) || now >= *deadline;
             if is_over {
-                pending.record(Event::Spread(*position, names_absent.then(|| holders.to_vec())));
+                let absent = holders.iter().chain(straggling.iter().flatten()).copied().collect();
+                pending.record(Event::Spread(*position, Some(absent)));
             }
             !is_over
         });

@@ -98,7 +98,7 @@ impl Node {
             now,
             time: self.time,
             replica: &self.replica,
-            members_readable_through: &self.members_readable_through,
+            members_sight: &self.members_sight,
             can_propose: self.consensus.can_propose()
                 && (now >= self.grace_until || self.consensus.reaches_majority(now)),
             majority_at: self.consensus.majority_at(now),

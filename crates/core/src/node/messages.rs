@@ -8,6 +8,7 @@ use tidemark_consensus::{Incarnation, Output as ConsensusOutput};
 use tidemark_wire::message::{Body, GatewayMessage};
 
 use super::Node;
+use crate::read::Sight;
 use crate::{DiskError, Output, Queueing, Request, RowRequest, Ticket};
 
 impl Node {
@@ -23,7 +24,7 @@ impl Node {
             return Ok(());
         }
         match body {
-            Body::Member { envelope, time, readable_through } => {
+            Body::Member { envelope, time, readable_through, straggler } => {
                 let (is_congested, (sender, to)) = (self.is_congested(), envelope.incarnations());
                 if let Some(restarted) = self.consensus.handle_message(now, from.member, envelope, is_congested) {
                     self.admit(from.member, restarted);
@@ -31,8 +32,8 @@ impl Node {
                 if let Some(time) = time.filter(|_| self.consensus.is_current(from.member, sender, to)) {
                     self.time.hear(now, time, Duration::ZERO);
                 }
-                if let Some(tick) = readable_through.filter(|_| self.consensus.is_current(from.member, sender, to)) {
-                    self.members_readable_through.insert(from.member, tick);
+                if let Some(through) = readable_through.filter(|_| self.consensus.is_current(from.member, sender, to)) {
+                    self.members_sight.insert(from.member, Sight { through, straggler });
                 }
             }
             Body::Gateway { from: sender, to, message } => {
@@ -133,8 +134,12 @@ impl Node {
         outputs.extend(self.consensus_outputs.drain(..).map(|output| match output {
             ConsensusOutput::Send { to, envelope } => {
                 let time = time.filter(|_| envelope.is_hello());
-                let readable_through = envelope.is_hello().then(|| self.replica.view.readable_through(now)).flatten();
-                Output::send(NodeId { member: to, ..self.id }, Body::Member { envelope, time, readable_through })
+                let sight = envelope.is_hello().then(|| self.replica.view.sight(now)).flatten();
+                let (readable_through, straggler) = (sight.map(|it| it.through), sight.and_then(|it| it.straggler));
+                Output::send(
+                    NodeId { member: to, ..self.id },
+                    Body::Member { envelope, time, readable_through, straggler },
+                )
             }
             ConsensusOutput::WriteLog(write) => Output::WriteLog(write),
         }));

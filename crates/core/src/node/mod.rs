@@ -27,6 +27,7 @@ use crate::gateway::{Gateway, Reach, refuse};
 use crate::leader::Leader;
 use crate::link_survey::LinkSurvey;
 use crate::network_time::NetworkTime;
+use crate::read::Sight;
 use crate::replica::{Replica, load_replica};
 use crate::site::PieceRecords;
 use crate::storage::Storage;
@@ -49,7 +50,7 @@ pub struct Node {
     survey: LinkSurvey,
     comparison: Comparison,
     /// What each other member last said that its reads see. A write under `await_holders` waits for all of them.
-    members_readable_through: BTreeMap<u8, Tick>,
+    members_sight: BTreeMap<u8, Sight>,
     /// Present once this node leads and its store holds all that earlier leaders committed.
     leader: Option<Leader>,
     /// The last term in which it began to lead. It does so once a term, since only that leader knows which requests it ran.
@@ -93,7 +94,7 @@ impl Node {
             context,
             time,
             replica,
-            members_readable_through: BTreeMap::new(),
+            members_sight: BTreeMap::new(),
             leader: None,
             led_term: Term(0),
             early_messages: Vec::new(),

@@ -14,6 +14,7 @@ pub use self::attempt::{Answer, Attempt};
 pub(crate) use self::readers::{Pin, Readers};
 pub use self::request::ReadRequest;
 pub use self::snapshot::{Snapshot, Step};
+pub(crate) use self::view::Sight;
 pub use self::view::{SchemaVersion, View};
 pub use self::wanted_rows::RowClaim;
 pub(crate) use self::wanted_rows::WantedRows;

@@ -32,6 +32,15 @@ pub struct View {
     pub(crate) purges: u64,
 }
 
+/// How far the reads at a node or a site see, for the writers of tables under `await_holders`.
+#[derive(Clone, Copy)]
+pub(crate) struct Sight {
+    /// The last tick that they all see, stragglers apart. A writer waits for this.
+    pub through: Tick,
+    /// The furthest of the copies and nodes that are too far behind to be waited for. A writer is warned of it.
+    pub straggler: Option<Tick>,
+}
+
 /// Identifies all that a node has of the schema at one moment. It changes whenever any part of that does.
 pub struct SchemaVersion(Weak<dyn Send + Sync>);
 
@@ -118,20 +127,25 @@ impl View {
         self.readers.is_purged_since(self.purges, fragment)
     }
 
-    /// If any table is under `await_holders`: the last tick that every read on this view sees, unless it is warned of its lag.
-    /// One that joins several sites' rows goes back to the copy that is furthest behind.
-    pub(crate) fn readable_through(&self, now: Moment) -> Option<Tick> {
+    /// If any table is under `await_holders`: how far the reads on this view see. One that joins several sites' rows goes back
+    /// to the copy that is furthest behind.
+    pub(crate) fn sight(&self, now: Moment) -> Option<Sight> {
         if self.plan().settings.await_holders.is_empty() {
             return None;
         }
         let last_tick = |at: Position| if at == Position::end_of(at.tick) { at.tick } else { at.tick.previous() };
         let ticks = limits(self.context.placement(), &self.frontier).into_iter().map(last_tick);
-        Some(ticks.filter(|&tick| self.is_awaited(now, tick)).fold(self.frontier.own.marks.late, Tick::min))
+        let own = Sight { through: self.frontier.own.marks.late, straggler: None };
+        Some(ticks.fold(own, |sight, tick| self.narrow(now, sight, tick)))
     }
 
-    /// Whether a writer waits for a copy or a node that stands at `tick`. One that is further behind warns its readers.
-    pub(crate) fn is_awaited(&self, now: Moment, tick: Tick) -> bool {
-        self.time.at(now).since(tick) <= self.context.tuning.wait_max
+    /// Takes in a copy or a node that stands at `tick`.
+    pub(crate) fn narrow(&self, now: Moment, sight: Sight, tick: Tick) -> Sight {
+        if self.time.at(now).since(tick) <= self.context.tuning.wait_max {
+            Sight { through: sight.through.min(tick), ..sight }
+        } else {
+            Sight { straggler: Some(sight.straggler.map_or(tick, |it| it.min(tick))), ..sight }
+        }
     }
 
     /// Keeps every snapshot to which a copy could send back a read that stands at `at`.

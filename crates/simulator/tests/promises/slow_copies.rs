@@ -1,8 +1,10 @@
 //! Reads go on, and are told their true lag, beside a copy that is further behind than the window of history.
 
-use tidemark_base::{Access, CopyState, NodeId, Placement, PlacementSpec, Plan, Position, Stage, Stop, Workload};
+use tidemark_base::{
+    Access, CopyState, NodeId, Placement, PlacementSpec, Plan, Position, SiteId, Stage, Stop, Workload,
+};
 use tidemark_core::{Attempt, Budget, Freshness, Outcome, ReadRequest, WriteKind};
-use tidemark_simulator::{Fault, Mix, Op, Place, Simulation, Violation};
+use tidemark_simulator::{Fault, Mix, Op, Place, Return, Simulation, Violation};
 
 use crate::cluster::{LOW, MIDDLE, Script, TOP, Words, everyone_but, keys, members, millis, plan, start_with};
 
@@ -156,6 +158,55 @@ fn an_awaited_write_waits_for_a_holders_slow_copy_that_is_not_old_enough_to_warn
         assert!(read.expect("reads go on").position >= position);
     }
     cluster.finish().map(drop)
+}
+
+#[test]
+fn an_awaited_write_names_a_holder_whose_copy_is_too_far_behind_to_wait_for() -> Script {
+    let mut cluster = start_with_awaited_berths()?;
+    let (awaited, slow) = (cluster.place("berths", "LOW"), cluster.place("berths", "TOP"));
+    assert_eq!(named_by_awaited_write(&mut cluster, 1)?, []);
+    cluster.inject(Fault::SlowSite(TOP, millis(2600)))?;
+    cluster.run_for(millis(8000))?;
+    let began = cluster.now();
+    assert_eq!(named_by_awaited_write(&mut cluster, 2)?, [MIDDLE]);
+    assert!(cluster.now() - began < millis(400), "it is not waited for");
+    let read = cluster.read(members(MIDDLE)[0], vec![Op::scan_all(awaited), Op::scan_all(slow)], Freshness::default());
+    assert!(read.expect("reads go on").lag > millis(2000));
+    cluster.inject(Fault::SlowSite(TOP, millis(0)))?;
+    cluster.run_for(millis(5000))?;
+    assert_eq!(named_by_awaited_write(&mut cluster, 3)?, []);
+    cluster.finish().map(drop)
+}
+
+#[test]
+fn an_awaited_write_names_a_holder_that_is_cut_off_in_part_or_whole() -> Script {
+    let mut cluster = start_with_awaited_berths()?;
+    let [leader, other, follower] = cluster.roles(MIDDLE);
+    cluster.separate(vec![follower], cluster.nodes())?;
+    cluster.run_for(millis(3000))?;
+    assert_eq!(named_by_awaited_write(&mut cluster, 1)?, [MIDDLE]);
+    // Whichever leads next has never heard from the follower.
+    for node in [leader, other] {
+        cluster.inject(Fault::Kill(node))?;
+        cluster.inject(Fault::Start(node, Return::Intact))?;
+        cluster.run_for(millis(5000))?;
+    }
+    assert_eq!(named_by_awaited_write(&mut cluster, 2)?, [MIDDLE]);
+    cluster.heal()?;
+    cluster.settle()?;
+    assert_eq!(named_by_awaited_write(&mut cluster, 3)?, []);
+    cluster.separate(members(MIDDLE), everyone_but(MIDDLE))?;
+    assert_eq!(named_by_awaited_write(&mut cluster, 4)?, [MIDDLE]);
+    cluster.heal()?;
+    cluster.finish().map(drop)
+}
+
+/// The sites that the WARNING of a write to LOW's `berths` names.
+fn named_by_awaited_write(cluster: &mut Simulation, key: u8) -> Result<Vec<SiteId>, Violation> {
+    let (writer, berths) = (cluster.roles(LOW)[0], cluster.place("berths", "LOW"));
+    let outcome = cluster.write(writer, vec![Op::put(berths, key)])?;
+    let Outcome::Finished(finished) = outcome else { panic!("the write gave {outcome:?}") };
+    Ok(finished.absent)
 }
 
 fn start_with_awaited_berths() -> Result<Simulation, Violation> {

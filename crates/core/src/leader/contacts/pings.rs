@@ -10,6 +10,7 @@ use tidemark_wire::promises::Sites;
 
 use super::{Contact, Contacts, Heard};
 use crate::leader::Host;
+use crate::read::Sight;
 use crate::site::Frontier;
 use crate::{Output, Term, Tuning};
 
@@ -53,7 +54,7 @@ impl Contacts {
             contact.round_trip = Some(round_trip);
             contact.clock_offset.note(now, round_trip, wall, ping.wall);
         }
-        contact.visible_through = reply.progress.visible_through;
+        (contact.visible_through, contact.straggler) = (reply.progress.visible_through, reply.progress.straggler);
         Some(&reply.progress)
     }
 
@@ -81,7 +82,10 @@ impl Contacts {
                 due.push(site);
             }
         }
-        let readable_through = if due.is_empty() { Tick(0) } else { readable_through(host) };
+        if due.is_empty() {
+            return;
+        }
+        let sight = sight(host);
         for site in due {
             let contact = &self.sites[&site];
             let (state, stored) = (&host.replica.state, &host.replica.view.frontier);
@@ -100,7 +104,7 @@ impl Contacts {
                 lanes: pending.choice.clone(),
                 interest: self.interest.in_writer(&self.context, site),
                 wants_reply: now < contact.needed_until,
-                reply: contact.reply(host, site, pending, readable_through),
+                reply: contact.reply(host, site, pending, sight),
                 placement: placement(self, site),
                 schema: state.frontier.changes.adopted,
                 schema_in_force: stored.changes.in_force_at(stored.present()),
@@ -131,7 +135,7 @@ impl Contact {
     }
 
     /// The answer to its latest ping.
-    fn reply(&self, host: &Host, site: SiteId, pending: &Frontier, readable_through: Tick) -> Option<Reply> {
+    fn reply(&self, host: &Host, site: SiteId, pending: &Frontier, sight: Sight) -> Option<Reply> {
         let (heard, stored) = (self.heard.as_ref()?, &host.replica.view.frontier);
         let inbox = stored.inbox(site);
         let for_leader = |(term, sent)| if term == heard.term { sent } else { Moment(0) };
@@ -139,20 +143,29 @@ impl Contact {
             stream_id: inbox.stream_id,
             confirmed: inbox.received,
             accepted: pending.inbox(site).received,
-            visible_through: inbox.promises.marks.late.min(readable_through),
+            visible_through: inbox.promises.marks.late.min(sight.through),
             reseed: inbox.reseed,
             gap: for_leader(self.gap),
             relayed: for_leader(self.relayed),
             tenure: pending.inbox(site).tenure,
+            straggler: sight.straggler,
         };
         let doubt = heard.at.since(host.majority_at);
         Some(Reply { term: heard.term, echo: (heard.sent, host.now.since(heard.at)), doubt, progress })
     }
 }
 
-/// The last tick that every read at this site sees. Other copies and other members matter only to the writers of awaited tables.
-fn readable_through(host: &Host) -> Tick {
+/// How far the reads at this site see. Other copies and other members matter only to the writers of awaited tables.
+fn sight(host: &Host) -> Sight {
     let view = &host.replica.view;
-    let Some(own) = view.readable_through(host.now) else { return view.frontier.own.marks.late };
-    host.members_readable_through.values().copied().filter(|&tick| view.is_awaited(host.now, tick)).fold(own, Tick::min)
+    let Some(own) = view.sight(host.now) else {
+        return Sight { through: view.frontier.own.marks.late, straggler: None };
+    };
+    let members = view.context.placement().nodes(view.site());
+    let other_count = members.len() - 1;
+    let heard: Vec<_> = members.filter_map(|node| host.members_sight.get(&node.member)).collect();
+    // A member that has said nothing since this node started may stand anywhere.
+    let unheard = (heard.len() < other_count).then_some(Tick(0));
+    let ticks = heard.iter().flat_map(|it| [Some(it.through), it.straggler]).chain([unheard]).flatten();
+    ticks.fold(own, |sight, tick| view.narrow(host.now, sight, tick))
 }
