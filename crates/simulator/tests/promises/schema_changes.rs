@@ -1,5 +1,6 @@
 //! Changes to the schema while sites are away, and what a cut costs when it lands in the middle of one.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use tidemark_base::{Fragment, Plan, SiteId, Stop};
@@ -351,6 +352,42 @@ fn own(cluster: &Simulation, site: SiteId, name: u8) -> Place {
 
 /// The sites without which a change has committed.
 #[track_caller]
+#[test]
+fn a_change_that_loses_its_number_to_another_site_gets_no_more_time_to_queue() -> Script {
+    let mut cluster = start()?;
+    let (mut open, mut longest, mut rival) = (Vec::new(), millis(0), None);
+    for step in 0..350 {
+        // TOP is asked for more than it can decide, so its queue moves but never empties.
+        for _ in (0..4).filter(|_| step < 250) {
+            open.push((cluster.submit(members(TOP)[0], vec![Op::CreateOrDropRole(1)])?, cluster.now()));
+        }
+        // After 10 s its proposals and votes go astray, until MIDDLE has taken the number of the one that is prepared.
+        if step == 100 {
+            let mut harmless = BTreeMap::new();
+            cluster.tap(move |from, to, message| {
+                let is_vote = |text: String| text.contains("Propose(") || text.contains("Report(");
+                match from.site == TOP && to.site != TOP && is_vote(format!("{message:?}")) {
+                    true => *message = harmless.get(&(from, to)).cloned().unwrap_or(message.clone()),
+                    false => drop(harmless.insert((from, to), message.clone())),
+                }
+            });
+        }
+        if step == 105 {
+            rival = Some(cluster.submit(members(MIDDLE)[0], vec![Op::CreateOrDropRole(2)])?);
+        }
+        if let Some(id) = rival.take_if(|id| cluster.outcome(*id).is_some()) {
+            assert_eq!(absent(cluster.await_outcome(id)?), []);
+            cluster.tap(|_, _, _| {});
+        }
+        cluster.run_for(millis(100))?;
+        open.retain(|&(id, _)| cluster.outcome(id).is_none());
+        longest = open.iter().map(|&(_, began)| cluster.now() - began).fold(longest, Ord::max);
+    }
+    // The last step of the queue within a change's 15 s gives it 2 s more, and it may be prepared at the end of those.
+    assert!((millis(15_000)..millis(18_000)).contains(&longest), "the longest was open for {longest:?}");
+    cluster.finish().map(drop)
+}
+
 fn absent(outcome: Outcome) -> Vec<SiteId> {
     let Outcome::Finished(finished) = outcome else { panic!("the change ended with {outcome:?}") };
     finished.absent
