@@ -12,7 +12,8 @@ row a version above the floor. The floor is in the placement's lineage (`base/sr
 unsealed, and so does one that joins later. It holds in every table, so TRUNCATE need not know of it. A rewrite that gives rows another owner adds
 it to the table's base (`sql/src/ddl/rewrite.rs`).
 
-**Test.** `tests/defects/placement/heir_reuses_lost_versions.py`. The simulator's model now admits this one jump, for those owners alone.
+**Test.** `tests/defects/placement/heir_reuses_lost_versions.py`. The simulator's model now admits this one jump, for those owners alone,
+and never at the lost site. Once one of an owner's rows has jumped, every later write to its rows must be above the floor.
 
 **Cost.** The first change to each such row raises `_version` by more than one, and those owners' new rows start above 2^34 for good. A row that
 nobody changes keeps its version. The lineage has one more optional field, so all nodes must run this program before a lost site is retired.

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use tidemark_base::{Fragment, Lineage, Operation, OwnerId, Placement, Position, Span};
+use tidemark_base::{Fragment, LayoutId, Lineage, Operation, OwnerId, Placement, Position, Span};
 
 use super::feed::Feeds;
 use super::{Concern, Violation, ensure};
@@ -19,6 +19,10 @@ pub struct Model<'a> {
     thinned: BTreeSet<Fragment>,
     /// The owners whose rows a lost site could write. Their versions jump once.
     pub bereaved: BTreeSet<OwnerId>,
+    /// Those of them that have had a row above the floor. No later write may stay under it.
+    lifted: BTreeSet<OwnerId>,
+    /// Whether the turn is the lost site's own, and so from before the floor.
+    pub is_before_loss: bool,
     feeds: Feeds,
 }
 
@@ -27,8 +31,8 @@ pub type Writes = BTreeMap<Bytes, Option<Seen>>;
 
 impl<'a> Model<'a> {
     pub fn new(placement: &'a Placement, thinned: BTreeSet<Fragment>) -> Self {
-        let (rows, highest, bereaved, feeds) = Default::default();
-        Self { placement, rows, highest, thinned, bereaved, feeds }
+        let (rows, highest, bereaved, lifted, feeds) = Default::default();
+        Self { placement, rows, highest, thinned, bereaved, lifted, is_before_loss: false, feeds }
     }
 
     /// Checks that a run saw what it would have seen here, and returns what it wrote.
@@ -88,6 +92,7 @@ impl<'a> Model<'a> {
             let operation = if self.rows.contains_key(&key) { Operation::Update } else { Operation::Insert };
             self.feeds.push(position, operation, key.clone(), row.value.clone());
             self.highest.insert(key.clone(), row.version);
+            self.lifted.extend((row.version > Lineage::VERSION_STEP).then(|| Fragment::of(&key).owner));
             self.rows.insert(key, Seen { position, ..row });
         }
     }
@@ -164,14 +169,17 @@ impl<'a> Model<'a> {
     }
 
     fn floor_after_loss(&self, key: &Bytes) -> u64 {
-        if self.bereaved.contains(&Fragment::of(key).owner) { Lineage::VERSION_STEP } else { 0 }
+        let Fragment { table, owner } = Fragment::of(key);
+        let has_floor = !self.is_before_loss && table.layout >= LayoutId::PRIVATE && self.bereaved.contains(&owner);
+        if has_floor { Lineage::VERSION_STEP } else { 0 }
     }
 
     fn check_version(&self, key: &Bytes, version: u64) -> Result<(), Violation> {
         let highest = self.highest.get(key).copied().unwrap_or(0);
         let may_jump = !self.rows.contains_key(key) && self.thinned.contains(&Fragment::of(key));
         let is_next = version == highest + 1 || version == highest.max(self.floor_after_loss(key)) + 1;
-        if is_next || (may_jump && version > highest) {
+        let is_too_low = version <= self.floor_after_loss(key) && self.lifted.contains(&Fragment::of(key).owner);
+        if !is_too_low && (is_next || (may_jump && version > highest)) {
             return Ok(());
         }
         let words =

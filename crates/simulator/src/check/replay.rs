@@ -62,6 +62,7 @@ pub fn check(
             let who = turn.id.map_or("a read".into(), |id| format!("T{id}"));
             Violation::new(concern, format!("{who} on {} at {} {words}", placement.node_name(turn.node), turn.position))
         };
+        model.is_before_loss = remains.is_some_and(|remains| remains.site == turn.node.site);
         if let Some(remains) = remains.filter(|remains| remains.site == turn.node.site) {
             let kept = kept_writes(turn, remains, &reclaimed, &model, coverage).map_err(blame)?;
             let writes = model.run(kept.into_iter().filter(has_model)).map_err(blame)?;
