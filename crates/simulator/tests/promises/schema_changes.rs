@@ -350,8 +350,6 @@ fn own(cluster: &Simulation, site: SiteId, name: u8) -> Place {
     Place::Named { name, owner: cluster.placement().owner_of(site) }
 }
 
-/// The sites without which a change has committed.
-#[track_caller]
 #[test]
 fn a_change_that_loses_its_number_to_another_site_gets_no_more_time_to_queue() -> Script {
     let mut cluster = start()?;
@@ -388,6 +386,8 @@ fn a_change_that_loses_its_number_to_another_site_gets_no_more_time_to_queue() -
     cluster.finish().map(drop)
 }
 
+/// The sites without which a change has committed.
+#[track_caller]
 fn absent(outcome: Outcome) -> Vec<SiteId> {
     let Outcome::Finished(finished) = outcome else { panic!("the change ended with {outcome:?}") };
     finished.absent
