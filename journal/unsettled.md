@@ -5,6 +5,7 @@ The reviews of the fixes since `a4fe59d` left these. None has a script yet. The 
 **Seen on real processes**
 
 - With two founding sites, one of them lost just after a third site has joined, changes of roles get `55T01` until `retire`. P129 promises that a majority is enough.
+- A pipeline with a cursor that is repeated under its request id gets `55T05`, and not its first answer. That may break P74.
 - If a second site is lost before the first one's rows are gathered, the sealed rows cannot be read until it returns. `backup --without` still saves the survivors' rows.
 - 20,000 calls of a function whose argument has a default of 100 KB take 619 MiB before they get `54001`. A row of a COPY is not reserved from the memory pool.
 - A client that logged in with a time zone other than UTC gets `0A000` for any ALTER of a table that has a default such as `timestamptz '2020-01-01'`.
@@ -28,3 +29,4 @@ The reviews of the fixes since `a4fe59d` left these. None has a script yet. The 
 - The simulator's SQL clients never meet new copies or a retirement, and make their first schema with no faults.
 - Three tests in `hot_rows.rs` repeat a round until one passes.
 - With `--beside`, `verify` silently skips the replay of tags and counters if no member has a group's whole feed.
+- For a lost site's owners, the simulator's model admits an early jump of `_version` by a group's member, or none, and is lenient on deleted rows.
