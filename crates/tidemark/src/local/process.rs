@@ -87,9 +87,8 @@ impl Process {
 
     /// Waits until it leads a session, or has exited.
     pub fn wait_until_detached(self) {
-        let pid = Pid::from_raw(self.pid as i32);
         wait_until(Duration::from_secs(10), || {
-            self.condition() == Condition::Stopped || rustix::process::getsid(pid).ok() == pid
+            self.condition() == Condition::Stopped || self.stat().is_some_and(|stat| stat.session == self.pid)
         });
     }
 
@@ -107,6 +106,8 @@ pub fn wait_until_gone(processes: &[Process], patience: Duration) -> bool {
 
 struct Stat {
     state: char,
+    /// 0 if it was inherited from the kernel, or from outside this container. `rustix`'s `getsid` cannot return that.
+    session: u32,
     threads: u32,
     started: u64,
 }
@@ -120,6 +121,7 @@ impl Stat {
         let field = |number: usize| fields.get(number - 3);
         Some(Self {
             state: field(3)?.parse().ok()?,
+            session: field(6)?.parse().ok()?,
             threads: field(20)?.parse().ok()?,
             started: field(22)?.parse().ok()?,
         })
