@@ -14,5 +14,5 @@ is damage at any node.
 `a_segment_that_is_shorter_than_it_was_made_is_no_torn_write` and `tests/defects/disks/lone_node_forgets_truncated_log.py`.
 
 **Cost.** Such a node stays down until its folder is put back or a backup is restored. That includes a copy that was made file by
-file while it ran, and a spare segment that was cut short, which cannot be told from one that had frames. A segment's header has
+file while it ran. A spare segment that was cut short [is made anew](lone_node_refuses_short_spare.md). A segment's header has
 16 more bytes.

@@ -39,6 +39,8 @@ pub struct DiskLog {
 /// Where the next frame goes.
 struct Tail {
     segment: Arc<Segment>,
+    /// The segment before it, until that has been sealed.
+    to_seal: Option<Arc<Segment>>,
     offset: u64,
     /// What the block at `offset` holds already.
     partial_block: Vec<u8>,
@@ -97,11 +99,14 @@ impl DiskLog {
             && tail.error.is_none()
             && let Some(next) = self.supply.take()?
         {
-            (tail.segment, tail.offset) = (Arc::new(next), BLOCK_BYTES as u64);
+            tail.to_seal = Some(std::mem::replace(&mut tail.segment, Arc::new(next)));
+            tail.offset = BLOCK_BYTES as u64;
             tail.partial_block.clear();
             tail.is_unreadable = false;
             self.index.write().segments.push_back(tail.segment.clone());
         }
+        tail.to_seal.as_deref().map_or(Ok(()), Segment::seal)?;
+        tail.to_seal = None;
         let is_first_in_segment = tail.offset == BLOCK_BYTES as u64;
         let frame = tail.append(outline, writes)?;
         if is_first_in_segment {
@@ -143,6 +148,7 @@ impl Tail {
         let partial_block = segment.read(offset - offset % BLOCK_BYTES as u64..offset)?.to_vec();
         Ok(Self {
             segment,
+            to_seal: None,
             offset,
             partial_block,
             checksum,

@@ -6,6 +6,8 @@
 //!
 //! Each frame records the whole state of the log before it, so reading can start again after any damage. The log is
 //! corrupt only if the frames after the last damage do not hold all of its entries.
+//!
+//! A segment is sealed before the next one gets a frame. So a damaged file after an unsealed one is only the spare.
 
 use std::path::Path;
 use std::sync::Arc;
@@ -52,6 +54,9 @@ pub fn recover(folder: &Path) -> Result<Recovered, DiskError> {
         }
         match Segment::open(folder, number).and_then(|segment| replay.read(segment)) {
             Ok(without_frames) => spare = without_frames,
+            Err(error @ DiskError::Corrupt(_)) if numbers.last() == Some(&number) && replay.is_unused(number) => {
+                tracing::warn!(%error, "the log's spare segment is damaged; it held nothing, and is made anew");
+            }
             Err(damage @ DiskError::Corrupt(_)) => replay.start_again(damage),
             Err(error) => return Err(error),
         }
@@ -74,6 +79,11 @@ pub fn recover(folder: &Path) -> Result<Recovered, DiskError> {
 impl Replay {
     fn start_again(&mut self, damage: DiskError) {
         *self = Self { damage: Some(damage), ..Self::default() };
+    }
+
+    /// Whether the segment before `number` shows that no frame was ever begun in that one.
+    fn is_unused(&self, number: u64) -> bool {
+        self.index.segments.back().is_some_and(|before| before.number + 1 == number && before.was_unsealed)
     }
 
     /// Takes in a segment's frames. Gives the segment back if it has none.

@@ -21,6 +21,8 @@ use crate::injected::Fault;
 use crate::uncached::{self, BLOCK_BYTES, Blocks};
 
 const MAGIC: &[u8; 8] = b"tidelog1";
+/// Ends the first block's contents until the segment is [sealed](Segment::seal). Earlier releases did not write it.
+const UNSEALED: &[u8; 8] = b"unsealed";
 
 pub struct Segment {
     pub number: u64,
@@ -31,6 +33,10 @@ pub struct Segment {
     pub capacity: u64,
     /// Whether the file is shorter than it was made. No crash does that, and frames may have gone with its end.
     pub is_cut_short: bool,
+    /// Whether, when it was opened, it showed that no frame had ever been begun in the segment after it.
+    pub was_unsealed: bool,
+    /// The length that it was made with, and the complement of that, as they were read.
+    made: [[u8; 8]; 2],
     /// Where its last durable frame ends.
     pub frames_end: AtomicU64,
     pub path: PathBuf,
@@ -58,7 +64,7 @@ impl Segment {
             file.write_all_at(blocks.take(STEP_BYTES.min(bytes - offset) as usize), offset)?;
         }
         let header = header(number, RandomState::new().hash_one(number) as u32);
-        let header = [&header[..], &bytes.to_le_bytes(), &(!bytes).to_le_bytes()].concat();
+        let header = [&header[..], &bytes.to_le_bytes(), &(!bytes).to_le_bytes(), UNSEALED].concat();
         let block = blocks.take(BLOCK_BYTES);
         block[..header.len()].copy_from_slice(&header);
         file.write_all_at(block, 0)?;
@@ -69,18 +75,29 @@ impl Segment {
         let path = Self::path(folder, number);
         let file = open_direct(&path).at(&path)?;
         let capacity = file.metadata().at(&path)?.len();
-        let mut segment =
-            Self { number, salt: 0, capacity, is_cut_short: false, frames_end: AtomicU64::new(0), path, file };
+        let (salt, is_cut_short, was_unsealed, made, frames_end) = Default::default();
+        let mut segment = Self { number, salt, capacity, is_cut_short, was_unsealed, made, frames_end, path, file };
         let block = segment.read(0..BLOCK_BYTES as u64)?;
         segment.salt = u32::from_le_bytes(*block.first_chunk().expect("a whole block was read"));
         // After the header comes the length that the file was made with, and then its complement.
         let (words, _) = block[header(number, 0).len()..].as_chunks();
-        let [made, complement] = [words[0], words[1]].map(u64::from_le_bytes);
+        (segment.made, segment.was_unsealed) = ([words[0], words[1]], words[2] == *UNSEALED);
+        let [made, complement] = segment.made.map(u64::from_le_bytes);
         segment.is_cut_short = made == !complement && capacity < made;
         match Self::has_header(&block, number, segment.salt) {
             true => Ok(segment),
             false => Err(corrupt(&segment.path, "has a damaged header")),
         }
+    }
+
+    /// Records that the next segment is about to get a frame. Until then, that one can be made anew if it is damaged.
+    pub fn seal(&self) -> Result<(), DiskError> {
+        let contents = [&header(self.number, self.salt), self.made.as_flattened()].concat();
+        let mut blocks = Blocks::default();
+        let block = blocks.take(BLOCK_BYTES);
+        block.fill(0);
+        block[..contents.len()].copy_from_slice(&contents);
+        self.write_durably(0, block)
     }
 
     pub fn has_header(contents: &[u8], number: u64, salt: u32) -> bool {

@@ -200,6 +200,27 @@ fn a_sites_only_node_does_not_open_a_log_that_is_behind_its_store() {
 }
 
 #[test]
+fn a_damaged_spare_is_made_anew_and_a_segment_that_has_been_used_is_not() {
+    let path = tempfile::tempdir().unwrap();
+    let folder = open(path.path());
+    let [used, spare] = [2, 3].map(|number| PathBuf::from(format!("raft-log/{number:012}.segment")));
+    let has_frame = || std::fs::read(path.path().join(&used)).is_ok_and(|it| it[4096..].iter().any(|&byte| byte != 0));
+    let last = (1..).find(|&index| folder.log().write(&[numbered_entry(index)]).map(|()| has_frame()).unwrap());
+    while !path.path().join(&spare).exists() {
+        std::thread::yield_now();
+    }
+    drop(folder);
+    for length in [0, 10, 4096, 5000] {
+        let mut files = read_files(path.path());
+        files.get_mut(&spare).unwrap().truncate(length);
+        assert_eq!(survey(&files), Some((0, last.unwrap())), "{length} bytes");
+        files.remove(&spare);
+        files.get_mut(&used).unwrap().truncate(length);
+        assert_eq!(survey(&files), None, "{length} bytes");
+    }
+}
+
+#[test]
 fn a_segment_that_is_shorter_than_it_was_made_is_no_torn_write() {
     let path = tempfile::tempdir().unwrap();
     let folder = open(path.path());
