@@ -16,4 +16,4 @@ entry. So one full disk and one restart stopped a site of three. Such voters no 
 **Test.** `a_restarted_site_goes_on_although_the_disk_with_the_best_log_takes_no_write` and
 `a_restarted_node_does_not_wait_for_a_majority_that_needs_a_full_disk`.
 
-**Cost.** Such a restart takes two more elections. If that node loses office before the others have its entries, the site still waits for room.
+**Cost.** Such a restart takes two more elections. If that node loses office before the others have its entries, it [now stands again](bad_disk_beside_restart_keeps_site_waiting.md).

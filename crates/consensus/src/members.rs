@@ -100,6 +100,9 @@ pub(crate) struct Condition {
     #[n(4)]
     #[cbor(default)]
     pub is_following: bool,
+    #[n(5)]
+    #[cbor(default)]
+    pub is_disk_hung: bool,
 }
 
 pub(crate) struct Members {

@@ -42,6 +42,8 @@ pub(crate) struct Syncs {
 struct Waiting {
     write: u64,
     ready: u64,
+    /// The last entry that this adds to the log.
+    last_entry: Option<EntryId>,
     messages: Vec<Output>,
 }
 
@@ -201,6 +203,10 @@ impl Consensus {
         while let Some(mut waiting) = self.syncs.waiting.pop_front_if(|waiting| waiting.write <= number) {
             self.syncs.stuck_heartbeats = 0;
             self.raft.on_persist_ready(waiting.ready);
+            // Raft knows that already, unless `step_with_unsynced_log` has had it forget the write.
+            if let Some(EntryId { term, index }) = waiting.last_entry {
+                self.raft.raft.on_persist_entries(index.0, term.0);
+            }
             self.outbox.append(&mut waiting.messages);
         }
     }
@@ -248,25 +254,53 @@ impl Consensus {
     /// for cut off, and an election on those same disks would silence the site for seconds. A disk that hangs still shows.
     fn need_not_wait(&self, message: &eraftpb::Message) -> bool {
         match message.get_msg_type() {
-            MessageType::MsgHeartbeatResponse => {
-                self.syncs.is_hard_state_synced() && self.config.heartbeat * self.syncs.stuck_heartbeats < SLOW_SYNC_MAX
-            }
+            MessageType::MsgHeartbeatResponse => self.syncs.is_hard_state_synced() && !self.is_log_hung(),
             MessageType::MsgRequestPreVote | MessageType::MsgRequestVote => self.stands_without_sync(),
             _ => false,
         }
     }
 
-    /// After a census only the best log can win, and it may be on a disk that has no room even for a vote. Its node then
-    /// stands without saving its vote for itself, passes its entries on, and hands over.
+    fn is_log_hung(&self) -> bool {
+        self.config.heartbeat * self.syncs.stuck_heartbeats >= SLOW_SYNC_MAX
+    }
+
+    /// Whether this node acknowledges no entries for now, since its log or its store finishes no write.
+    pub(crate) fn is_disk_hung(&self) -> bool {
+        self.is_log_hung() || self.store.stalled_for >= SLOW_SYNC_MAX
+    }
+
+    /// After a census only the best log can win, and it may be on a disk that is hung, or has no room even for a vote. Its node
+    /// then stands without saving its vote for itself, passes its entries on, and hands over.
     ///
     /// The restart rule never trusts a disk to remember a vote, so forgetting this one is safe. The leader's own copy of
-    /// an entry counts only once it is synced, and with it the term. Raft needs all earlier entries to be synced.
+    /// an entry counts only once it is synced, and with it the term. See also [`Self::step_with_unsynced_log`].
     pub(crate) fn stands_without_sync(&self) -> bool {
-        let log = &self.raft.raft.raft_log;
-        self.is_disk_full
-            && self.syncs.stuck_heartbeats > 2
-            && self.wants_admission()
-            && log.persisted == log.last_index()
+        let (log, stuck) = (&self.raft.raft.raft_log, self.syncs.stuck_heartbeats);
+        let is_stuck = self.is_disk_full && stuck > 2 || self.config.heartbeat * stuck > 2 * SLOW_SYNC_MAX;
+        let other_voters = || self.members.others().filter(|&member| self.members.is_voter(member)).count();
+        let has_unsynced_snapshot = log.persisted + 1 < log.first_index();
+        is_stuck
+            && !has_unsynced_snapshot
+            && match self.members.size() {
+                1 => self.wants_admission() && log.persisted == log.last_index(),
+                _ => self.wants_admission() || other_voters() < self.members.majority(),
+            }
+    }
+
+    /// Gives a vote to a candidate whose last entries are not synced, as after an earlier term that it led on the same bad disk.
+    ///
+    /// raft-rs asserts that a new leader has synced its whole log, so for this one step it is told so. That commits nothing, since
+    /// only an entry of the new term can be committed, and there is none yet. Afterwards its own copy again counts for what is synced.
+    pub(crate) fn step_with_unsynced_log(&mut self, vote: eraftpb::Message) -> raft::Result<()> {
+        let synced = self.raft.raft.raft_log.persisted;
+        self.raft.on_persist_ready(u64::MAX);
+        self.raft.raft.raft_log.persisted = self.raft.raft.raft_log.last_index();
+        let outcome = self.raft.step(vote);
+        let raft = &mut self.raft.raft;
+        let own = raft.id;
+        raft.raft_log.persisted = synced;
+        raft.mut_prs().get_mut(own).expect("it is a member").matched = synced;
+        outcome
     }
 
     fn write_then_send(
@@ -276,7 +310,7 @@ impl Consensus {
         mut messages: Vec<Output>,
         outputs: &mut Vec<Output>,
     ) {
-        let syncs = &mut self.syncs;
+        let (syncs, last_entry) = (&mut self.syncs, write.entries.last().map(|entry| entry.id));
         if write.reset.is_some() || write.trim.is_some() || write.hard_state.is_some() || !write.entries.is_empty() {
             write.recovery = self.recovery.take_change();
             syncs.last_number += 1;
@@ -286,7 +320,7 @@ impl Consensus {
             self.raft.on_persist_ready(ready);
             return outputs.append(&mut messages);
         }
-        syncs.waiting.push_back(Waiting { write: syncs.last_number, ready, messages });
+        syncs.waiting.push_back(Waiting { write: syncs.last_number, ready, last_entry, messages });
     }
 
     /// Followers answer their own clients, so they should not wait for the next entry to learn of a commit.

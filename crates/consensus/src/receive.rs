@@ -100,6 +100,7 @@ impl Consensus {
             report: self.report(),
             is_leaving: self.is_leaving,
             is_disk_full: self.is_disk_full,
+            is_disk_hung: self.is_disk_hung(),
             store: self.store,
             is_following: matches!(self.raft.raft.state, StateRole::Follower | StateRole::PreCandidate),
         }
@@ -173,7 +174,17 @@ impl Consensus {
             }
             _ => self.recovery.has_joined(),
         };
-        if is_allowed && let Err(error) = self.raft.step(message) {
+        if !is_allowed {
+            return;
+        }
+        let raft = &self.raft.raft;
+        let stands_unsynced =
+            raft.state == StateRole::Candidate && raft.raft_log.persisted < raft.raft_log.last_index();
+        let stepped = match message.get_msg_type() {
+            MessageType::MsgRequestVoteResponse if stands_unsynced => self.step_with_unsynced_log(message),
+            _ => self.raft.step(message),
+        };
+        if let Err(error) = stepped {
             tracing::debug!(%error, "Raft dropped a message");
         }
     }

@@ -247,9 +247,9 @@ impl Consensus {
     fn take_census(&mut self, now: Moment) {
         let (reports, suspected_at) = (self.reports(), self.loss_suspected_at.take());
         let expected = 1 + self.members.others().filter(|member| !self.config.lost_members.contains(member)).count();
-        // A census is safe beside any number of voters, and needless only if they can admit this node. A full disk may save nothing.
-        let has_room = |member| self.members.condition(member).is_some_and(|it| !it.is_disk_full);
-        let voters = reports.iter().filter(|&&(member, report)| report.is_voter && has_room(member)).count();
+        // A census is safe beside any number of voters, and needless only if they can admit this node. A full or hung disk may save nothing.
+        let can_save = |member| self.members.condition(member).is_some_and(|it| !it.is_disk_full && !it.is_disk_hung);
+        let voters = reports.iter().filter(|&&(member, report)| report.is_voter && can_save(member)).count();
         let is_claiming = self.has_claimed && !self.recovery.has_joined();
         if reports.len() < expected || voters >= self.members.majority() && !is_claiming {
             return;

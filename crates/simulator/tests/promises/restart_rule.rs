@@ -151,6 +151,45 @@ fn a_restarted_node_does_not_wait_for_a_majority_that_needs_a_full_disk() -> Scr
 }
 
 #[test]
+fn a_restarted_node_does_not_wait_for_a_majority_that_needs_a_hung_disk() -> Script {
+    for (hung, restarted, pause) in [(1, 2, 2000), (1, 0, 2000), (0, 1, 2000), (1, 2, 0), (1, 0, 0), (0, 1, 0)] {
+        let (mut cluster, nodes) = start_with_size(3)?;
+        cluster.inject(Fault::Hang(nodes[hung], WriteKind::Log, true))?;
+        cluster.run_for(millis(pause))?;
+        restart(&mut cluster, &[nodes[restarted]], Return::Intact)?;
+        cluster.run_for(millis(4000))?;
+        assert!(can_write(&mut cluster, nodes[restarted])?, "hung {hung}, restarted {restarted} after {pause} ms");
+        cluster.finish()?;
+    }
+    Ok(())
+}
+
+/// The leader has entries that nobody else has, and that it cannot sync, when all the others restart.
+#[test]
+fn a_node_with_the_best_log_leads_again_although_its_disk_takes_no_write() -> Script {
+    for (size, fault) in [3, 5].into_iter().flat_map(|size| [Fault::Quota, Fault::Hang].map(|fault| (size, fault))) {
+        let (mut cluster, nodes) = start_with_size(size)?;
+        let (notes, best, others) = (cluster.place("notes", "TOP"), nodes[0], &nodes[1..]);
+        cluster.commit(best, notes, 7)?;
+        others.iter().try_for_each(|&node| cluster.inject(Fault::Kill(node)))?;
+        cluster.inject(fault(best, WriteKind::Log, true))?;
+        cluster.run_for(millis(2000))?;
+        others.iter().try_for_each(|&node| cluster.inject(Fault::Start(node, Return::Intact)))?;
+        let last = |node| cluster.status(node).unwrap().log_last;
+        assert!(others.iter().all(|&node| last(node) < last(best)));
+        cluster.run_for(millis(2000))?;
+        assert!(can_write(&mut cluster, others[0])?, "{size} nodes, {:?}", fault(best, WriteKind::Log, true));
+        assert_eq!(keys(&cluster.scan(others[0], notes)), [7, 200]);
+        // Once its disk is well, its copy counts again.
+        cluster.inject(fault(best, WriteKind::Log, false))?;
+        others[1..].iter().take(others.len() / 2).try_for_each(|&node| cluster.inject(Fault::Kill(node)))?;
+        assert!(can_write(&mut cluster, best)?);
+        cluster.finish()?;
+    }
+    Ok(())
+}
+
+#[test]
 fn a_stale_member_beside_emptied_disks_waits_until_they_are_put_back() -> Script {
     for (size, stays_up) in [(3, false), (3, true), (5, false), (5, true)] {
         let (mut cluster, nodes) = start_with_size(size)?;
