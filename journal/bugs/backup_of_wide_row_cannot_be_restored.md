@@ -13,5 +13,5 @@ row that is within that much of the limit can still pass it. `backup` then names
 `a_backup_with_a_row_that_cannot_be_restored_is_kept_but_not_called_saved` in `crates/tidemark/tests/backup/exactness.rs`.
 
 **Cost.** Defaults of more than 1 MiB cannot be added to a table that other sites write (`0A000`), or to one whose rows then
-exceed a transaction (`54000`). A row over 64 MiB is in the backup's file, but cannot be restored. A row just under that, whose
+exceed a transaction (`54000`). A row over [72 MiB](widest_row_cannot_be_restored.md) is in the backup's file, but cannot be restored. A row just under that, whose
 index entries take it over, is named only by `restore`.

@@ -1,12 +1,15 @@
-# A row of nearly 64 MiB can outgrow any restore
+# A row of nearly 64 MiB could outgrow any restore
 
-**Still open.** It is not silent: `backup` names the row and fails, and the row is in the backup's file.
+**How it showed.** A row was within 1 MiB of the limit of a transaction, and ADD COLUMN gave it a default that took it over. `backup` named the row and
+failed, and `restore` left it out.
 
-**How it shows.** A row is within 1 MiB of the limit of a transaction, and ADD COLUMN gives it a default that takes it over. `restore` leaves it out.
+**Cause.** A restore loads each row whole, in one transaction. ADD COLUMN measures the rows only if the defaults come to over 1 MiB
+([backup_of_wide_row_cannot_be_restored](backup_of_wide_row_cannot_be_restored.md)).
 
-**Cause.** A restore loads each row whole, in one transaction. ADD COLUMN measures the rows only if the defaults come to over 1 MiB.
+**Fix.** An administrator's COPY under `tidemark.restoring` may write 72 MiB if it has only a few rows (`Access::allow_restored_row`). That is more than any
+row that a client has written can come to.
 
-**What was tried.** [backup_of_wide_row_cannot_be_restored](backup_of_wide_row_cannot_be_restored.md) narrowed it to that margin. Measuring for every
-default would make each ADD COLUMN a rewrite. Shorten the row that `backup` names, and back up again.
+**Test.** `tests/defects/backups/widest_row_cannot_be_restored.py`.
 
-**Test.** `tests/defects/backups/widest_row_cannot_be_restored.py`, which is expected to fail.
+**Cost.** A restored row can be over 64 MiB, and an UPDATE must then shorten it, as it had to before the backup. A row that gains another MiB of defaults
+after each of eight restores in turn would outgrow this too. `backup` names it, as `a_backup_with_a_row_that_cannot_be_restored_is_kept_but_not_called_saved` shows.

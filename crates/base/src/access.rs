@@ -106,6 +106,10 @@ pub trait Access {
     /// needs every site, and every later transaction at any site sees all that it wrote. One with none needs only a majority.
     fn fence_catalog_writes(&mut self, _are_fenced: bool) {}
 
+    /// Lets a transaction that writes just one row go an eighth over its limit in bytes. A restore writes into each row the defaults
+    /// of the columns that were added after it, and those were never counted.
+    fn allow_restored_row(&mut self) {}
+
     /// Each site adopts a change of the schema when it hears of it. If the change was not fenced, the site runs transactions
     /// without it until then, even at later positions. This lets the run commit only above all those that `barrier` names.
     fn follow_older_schemas(&mut self, barrier: SchemaBarrier);

@@ -216,6 +216,10 @@ impl Access for Guard<'_> {
         self.inner.fence_catalog_writes(are_fenced);
     }
 
+    fn allow_restored_row(&mut self) {
+        self.inner.allow_restored_row();
+    }
+
     fn follow_older_schemas(&mut self, barrier: SchemaBarrier) {
         in_storage(|| self.inner.follow_older_schemas(barrier));
     }

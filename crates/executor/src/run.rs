@@ -184,6 +184,9 @@ impl Run<'_> {
                 let mut bad_row = None;
                 let rows = CopyReader::new(&copy.table, &copy.options, types, &copy.data);
                 let is_restoring = changed(call.settings.as_deref(), RESTORING) == Some("on");
+                if is_restoring && access.may_see_verifiers() {
+                    access.allow_restored_row();
+                }
                 let rows = rows.map(|row| row.and_then(|row| if is_restoring { Ok(row) } else { new_row(row, types) }));
                 let rows = rows.map_while(|row| row.map_err(|error| bad_row = Some(error)).ok());
                 let answer = self.engine.execute_many(text, types, rows, caller, context, access)?;

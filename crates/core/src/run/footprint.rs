@@ -259,6 +259,8 @@ pub(crate) struct WriteSet {
     bytes: usize,
     index_entries: usize,
     index_bytes: usize,
+    /// See [`tidemark_base::Access::allow_restored_row`].
+    pub is_restoring: bool,
     /// The run's memory, which lasts as long as its writes do.
     pub reservation: Option<Box<Reservation>>,
     /// The last key read and its `_version`. Most writes follow a read of their key, and need not repeat it.

@@ -46,6 +46,8 @@ const UNITS_BETWEEN_CHECKS: u64 = 10_000;
 const UNITS_BEFORE_PINNING_LIMITS: u64 = 100_000;
 const SEEN_MAX: usize = 512;
 const DISCARDED_MAX: usize = 64;
+/// The row itself, and the records that go with it, such as its request id's.
+const RESTORED_ROW_WRITES_MAX: usize = 8;
 
 /// How much one run may do before it gets [`Stop::OutOfTime`].
 #[derive(Clone, Copy)]
@@ -465,11 +467,13 @@ impl<'a> Run<'a> {
         let number = number.max(self.placement().version_floor(fragment) + 1);
         self.writes.insert(key, before, number, value);
         let tuning = &self.view.context.tuning;
+        let is_restored_row = self.writes.is_restoring && self.writes.table_rows() <= RESTORED_ROW_WRITES_MAX;
+        let bytes_max = tuning.transaction_bytes_max + usize::from(is_restored_row) * tuning.transaction_bytes_max / 8;
         // The promised rows must fit with their index entries, as far as memory allows: a large update is held in several forms.
         let is_promised = self.writes.table_rows() <= tuning.promised_rows
-            && self.writes.table_bytes() <= tuning.transaction_bytes_max
+            && self.writes.table_bytes() <= bytes_max
             && self.writes.bytes() <= tuning.transaction_memory_max / 4;
-        let has_too_many_bytes = self.writes.bytes() > tuning.transaction_bytes_max && !is_promised;
+        let has_too_many_bytes = self.writes.bytes() > bytes_max && !is_promised;
         if self.writes.len() > tuning.transaction_rows_max || has_too_many_bytes {
             return Err(Stop::TooLarge);
         }
@@ -611,6 +615,10 @@ impl Access for Run<'_> {
 
     fn fence_catalog_writes(&mut self, are_fenced: bool) {
         self.fences_catalog_writes = are_fenced;
+    }
+
+    fn allow_restored_row(&mut self) {
+        self.writes.is_restoring = true;
     }
 
     fn hold_fragment(&mut self, fragment: Fragment) -> Result<(), Stop> {

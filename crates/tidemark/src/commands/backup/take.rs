@@ -28,8 +28,8 @@ const PAGE_ROWS_MAX: usize = 4096;
 /// What a page that is too large is refused with.
 const PROGRAM_LIMIT_EXCEEDED: &str = "54000";
 const OUT_OF_MEMORY: &str = "53200";
-/// What one transaction may write. A row can be read as more than that, if columns with defaults have been added to it.
-const ROW_BYTES_MAX: usize = 64 << 20;
+/// What a restore may write as one row. Clients may write 64 MiB, and the defaults of added columns bring at most 1 MiB more.
+const ROW_BYTES_MAX: usize = 72 << 20;
 
 #[derive(clap::Args)]
 pub struct Arguments {
