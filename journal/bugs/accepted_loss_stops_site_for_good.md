@@ -7,7 +7,16 @@ No numbered promise is broken: a majority of the disks is gone, and going on wou
 
 **Cause.** A site cannot take its own updates back from a holder, and a holder cannot go back.
 
-**What was tried.** No fix, since either would be a new protocol. [The runbook](../../docs/operating.md#a-site-waits-for-an-operator) retires the site, which keeps the holder's rows.
+**What was tried.** A build in which the site does not stop, and treats that holder as unreachable, so that `apply` could drop its copy and fill a new one.
+On the script's cluster the site took writes again. But the holder went on answering reads with the lost row and without the new one, its transactions that
+read the copy were refused, and `apply` made no progress in 25 s: a change waits for each holder to confirm the stream, which that one never can. So that trades a site
+that stops for copies that differ for good, and was undone.
+
+A reseed is no cure either. It merges versions by position, so it cannot take away a row that the writer has never heard of. Nor would emptying the copy be
+enough, since the holder may have committed transactions that read the lost row. The sound cure is to take the updates back from the furthest holder, as a retirement
+does, and that is a new protocol for a site that stays.
+
+[The runbook](../../docs/operating.md#a-site-waits-for-an-operator) retires the site, which keeps the holder's rows.
 Its tables that have no copy must then be exported or restored.
 
 **Test.** `tests/defects/disks/accepted_loss_stops_site_for_good.py`, expected to fail.
