@@ -10,5 +10,5 @@ b')`.
 
 **Test.** `tests/defects/backups/restore_changes_views.py`; `crates/tidemark/tests/backup/migrations.rs`.
 
-**Cost.** Backups of earlier releases do not have these numbers, so their views can still change. docs/operating.md says which to
-compare.
+**Cost.** Backups of earlier releases do not have these numbers, so their views can still change. `restore`
+[names those](older_backup_changes_answers.md).

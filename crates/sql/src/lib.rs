@@ -44,7 +44,8 @@ pub use command::{
 };
 pub use compile::spend_on_statement;
 pub use drawing::{CountersSeen, Demand, Draws, LastValues, Reserved, SetCounters, Shortfall, Supply};
-pub use dump::older::{mend_name, mend_sequences, mend_statement};
+pub use dump::doubts::views_in_doubt;
+pub use dump::older::{mend_argument_defaults, mend_name, mend_sequences, mend_statement};
 pub use dump::{ConstraintParts, TableParts, qualified_name};
 pub use engine::{Caller, Engine};
 pub use error::Error;

@@ -1,14 +1,16 @@
 //! Mends the statements that earlier releases wrote into their backups, and that cannot be run as they are.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use super::{column_default, identity_statement, search_path_list};
 use crate::Command;
-use crate::catalog::{NEWER_KEYWORDS, own_name, parse_name, resolve_type};
+use crate::catalog::{NEWER_KEYWORDS, PUBLIC, own_name, parse_name, quoted, resolve_type};
+use crate::ddl::is_builtin;
 use crate::syntax::scan::{Piece, pieces};
 use crate::syntax::schema_tree::Schema;
 use crate::syntax::tree::Statement;
-use crate::syntax::{parse_statement, split};
+use crate::syntax::{Word, parse_statement, split, words};
 
 const IDENTITY: &str = " AS IDENTITY (SEQUENCE NAME ";
 
@@ -40,7 +42,10 @@ pub fn mend_name(name: &str) -> String {
 
 /// The statements of all the sequences, given those of the tables. It was not written which type an identity's sequence has,
 /// nor which of two that one column owns is its identity's, and one could be owned by a column that had been dropped.
-pub fn mend_sequences(sequences: &mut [&mut String], tables: &[&str]) {
+///
+/// Returns a line for each identity whose sequence had to be guessed.
+pub fn mend_sequences(sequences: &mut [&mut String], tables: &[&str]) -> Vec<String> {
+    let mut doubts = Vec::new();
     let identities: Vec<_> = sequences.iter().map(|statement| Identity::of(statement)).collect();
     for (statement, identity) in sequences.iter_mut().zip(&identities) {
         let Some(identity) = identity else {
@@ -58,12 +63,66 @@ pub fn mend_sequences(sequences: &mut [&mut String], tables: &[&str]) {
         let of_column = identity.column_type(tables).unwrap_or_default();
         let wide_enough = types.iter().skip_while(|(of, _)| *of != of_column).find(|(_, max)| fits(*max));
         let of = wide_enough.map_or("bigint", |(of, _)| of);
-        if own.is_some_and(|own| own.name != *name) {
+        if let Some(own) = own.map(|own| &own.name).filter(|own| *own != name) {
+            doubts.push(format!("identity {table}.{column}: it now draws from {own}, and may have drawn from {name}"));
             **statement = format!("CREATE SEQUENCE {name} AS {of} {options} OWNED BY {table}.{column}");
         } else if of != of_column {
             **statement = identity_statement(&identity.head, name, Some(of), identity.option("INCREMENT"), options);
         }
     }
+    doubts
+}
+
+/// The default of a function's argument was looked up under each caller's search path, and so could name an object of any schema
+/// without saying which. This gives each statement a path under which those are found. `relations` names the tables and sequences.
+///
+/// Returns a line for each name that more than one schema has.
+pub fn mend_argument_defaults(functions: &mut [&mut String], relations: &[&str]) -> Vec<String> {
+    let parse = |statement: &str| match parse_statement(statement) {
+        Ok(Statement::Schema(Schema::CreateFunction(function))) => Some(function),
+        _ => None,
+    };
+    let parsed: Vec<_> = functions.iter().map(|statement| parse(statement)).collect();
+    let function_names: Vec<_> = parsed.iter().flatten().map(|function| function.name.clone()).collect();
+    let relation_names: Vec<_> = relations.iter().filter_map(|name| parse_name(name).ok()).collect();
+    let mut doubts = Vec::new();
+    for (statement, function) in functions.iter_mut().zip(&parsed) {
+        let Some(function) = function else { continue };
+        let (own_schema, mut path) = (function.name.qualifier.as_deref().unwrap_or(PUBLIC), Vec::new());
+        for (name, is_call) in function.arguments.iter().flat_map(|it| &it.default).flat_map(|it| bare_names(it)) {
+            let named = if is_call { &function_names } else { &relation_names }.iter().filter(|it| it.name == name);
+            let mut schemas = BTreeSet::from_iter(named.map(|it| it.qualifier.as_deref().unwrap_or(PUBLIC)));
+            schemas.extend((is_call && is_builtin(&name)).then_some("pg_catalog"));
+            let usual = ["pg_catalog", PUBLIC].into_iter().find(|schema| schemas.contains(schema));
+            let other = schemas.get(own_schema).or(schemas.first()).filter(|_| usual.is_none());
+            path.extend(other.map(|schema| quoted(schema)));
+            if schemas.iter().any(|schema| !["pg_catalog", PUBLIC].contains(schema)) && schemas.len() > 1 {
+                let (function, schemas) = (&function.name, Vec::from_iter(schemas).join(", "));
+                doubts.push(format!("function {function}: a default names {name}, which each of {schemas} has"));
+            }
+        }
+        if !path.is_empty() {
+            **statement = format!("SET LOCAL search_path = public, {}; {statement}", path.join(", "));
+        }
+    }
+    doubts
+}
+
+/// The functions and the relations that an expression names without a schema, each with whether it is a function.
+fn bare_names(source: &str) -> Vec<(String, bool)> {
+    let words = words(source).unwrap_or_default();
+    let takes_relation = |word: &Word| ["nextval", "currval", "setval", "regclass"].iter().any(|name| word.is(name));
+    let may_name_relation = words.iter().any(|(_, word)| takes_relation(word));
+    let bare_name = |(at, (_, word)): (usize, &(Range<usize>, Word))| match word {
+        Word::Name(name) if words.get(at.wrapping_sub(1)).is_none_or(|(_, before)| *before != Word::Dot) => {
+            words.get(at + 1).filter(|(next, _)| source[next.start..].starts_with('(')).map(|_| (name.clone(), true))
+        }
+        Word::String(text) if may_name_relation => {
+            parse_name(text).ok().filter(|name| name.qualifier.is_none()).map(|name| (name.name, false))
+        }
+        _ => None,
+    };
+    words.iter().enumerate().filter_map(bare_name).collect()
 }
 
 /// The parts of `ALTER TABLE table ALTER column ADD GENERATED ... AS IDENTITY (SEQUENCE NAME name options)`.

@@ -107,7 +107,10 @@ fn the_comments_on_all_that_is_still_there_come_back() {
 #[test]
 fn a_backup_that_its_own_release_could_not_restore_comes_back() {
     let new = Cluster::start("[sites]\nA = 1\nB = 1\n[links]\nA = { B = 2 }\n[retired]\nC = 'A'\n", "");
-    new.run(&format!("restore {}", fixture("a4fe59d")));
+    let restore = new.command(&format!("restore {}", fixture("a4fe59d"))).output().unwrap();
+    let said = String::from_utf8_lossy(&restore.stderr);
+    let doubt = "by hand:\nidentity public.twice.id: it now draws from public.twice_id_seq, and may have drawn from public.a_spare\n";
+    assert!(!restore.status.success() && said.contains("all is restored") && said.ends_with(doubt), "{said}");
     for (query, expected) in [
         ("SELECT count(*) FROM wide, twice, dropped, rates, s.long", "1"),
         ("SELECT count_them(), id FROM ids", "1|1"),
@@ -165,14 +168,20 @@ fn no_role_is_restored_with_a_right_that_it_did_not_have() {
 
 #[test]
 fn a_backup_with_a_row_that_cannot_be_restored_is_kept_but_not_called_saved() {
-    let old = Cluster::start(ONE_SITE, "CREATE TABLE t (port text, id int, a text, b text, PRIMARY KEY (port, id))");
+    let old =
+        Cluster::start(ONE_SITE, "CREATE TABLE t (port text, id int, a text, b text, d text, PRIMARY KEY (port, id))");
     write_once(&old, "A", "INSERT INTO t VALUES ('A', 1), ('A', 3)");
-    write_once(&old, "A", "INSERT INTO t SELECT 'A', 2, x, x FROM repeat('x', 33400000) x");
-    write_once(&old, "A", "ALTER TABLE t ADD c text DEFAULT repeat('z', 500000)");
-    old.check_fails("backup saved", "line 2 of table-1.txt");
-    old.check_fails("restore saved --check", "line 2 of table-1.txt");
+    old.run("backup small");
+    // Only restores can have made a row this wide.
+    let wide = vec!["x".repeat(25_100_000); 3].join("\t");
+    edit(&old.path("small"), "table-1.txt", "A\t3\t", &format!("A\t2\t{wide}\nA\t3\t"));
+    let restored = Cluster::start(ONE_SITE, "");
+    restored.run(&format!("restore {}", old.path("small").display()));
+    write_once(&restored, "A", "ALTER TABLE t ADD c text DEFAULT repeat('z', 500000)");
+    restored.check_fails("backup saved", "line 2 of table-1.txt");
+    restored.check_fails("restore saved --check", "line 2 of table-1.txt");
     let new = Cluster::start(ONE_SITE, "");
-    new.check_fails(&format!("restore {}", old.path("saved").display()), "rows of t");
+    new.check_fails(&format!("restore {}", restored.path("saved").display()), "rows of t");
     assert_eq!(ask(&new, "A", "SELECT id, length(c) FROM t"), "1|500000\n3|500000");
 }
 

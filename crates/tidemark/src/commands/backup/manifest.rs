@@ -11,7 +11,9 @@ use anyhow::{Context, bail, ensure};
 use ring::digest;
 use serde::{Deserialize, Serialize};
 use tidemark_harness::Row;
-use tidemark_sql::{TableParts, literal, mend_name, mend_sequences, mend_statement, qualified_name};
+use tidemark_sql::{
+    TableParts, literal, mend_argument_defaults, mend_name, mend_sequences, mend_statement, qualified_name,
+};
 
 /// A program that knows only format 1 would silently leave out what it has never heard of, and so must refuse this one.
 const FORMAT: u32 = 2;
@@ -45,6 +47,9 @@ pub struct Manifest {
     /// What a restore will not bring back as it was, as far as `backup` could tell.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub flaws: Vec<String>,
+    /// What had to be guessed, since an earlier release did not write it down.
+    #[serde(skip)]
+    pub guesses: Vec<String>,
 }
 
 /// How far one site had got in a sequence. A counter is a value, and whether that had been drawn.
@@ -145,8 +150,20 @@ impl Manifest {
                 _ => schema.push(Definition { kind, name, statement: text, crossings: Vec::new() }),
             }
         }
-        let (owners, blocks, lacking, incomplete, counters, flaws) = Default::default();
-        Ok(Self { format: FORMAT, position, owners, tables, schema, blocks, lacking, incomplete, counters, flaws })
+        let (owners, blocks, lacking, incomplete, counters, flaws, guesses) = Default::default();
+        Ok(Self {
+            format: FORMAT,
+            position,
+            owners,
+            tables,
+            schema,
+            blocks,
+            lacking,
+            incomplete,
+            counters,
+            flaws,
+            guesses,
+        })
     }
 
     /// Adds what is the same at all sites that have one catalog.
@@ -266,19 +283,25 @@ impl Manifest {
         for table in &mut self.tables {
             table.columns.iter_mut().chain([&mut table.name]).for_each(|name| *name = mend_name(name));
         }
-        let (mut sequences, mut tables) = (Vec::new(), Vec::new());
+        let (mut sequences, mut tables, mut functions, mut relations) = (vec![], vec![], vec![], vec![]);
         for Definition { kind, name, statement, .. } in &mut self.schema {
             *statement = mend_statement(kind, statement);
             match kind.as_str() {
-                "sequence" => sequences.push(statement),
+                "function" => functions.push(statement),
+                "sequence" => {
+                    sequences.push(statement);
+                    relations.push(name.as_str());
+                }
                 "table" => {
                     *name = mend_name(name);
                     tables.push(statement.as_str());
+                    relations.push(name.as_str());
                 }
                 _ => {}
             }
         }
-        mend_sequences(&mut sequences, &tables);
+        self.guesses = mend_sequences(&mut sequences, &tables);
+        self.guesses.extend(mend_argument_defaults(&mut functions, &relations));
     }
 
     pub fn definitions(&self, kind: &str) -> impl Iterator<Item = &Definition> {

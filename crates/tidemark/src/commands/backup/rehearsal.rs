@@ -36,13 +36,7 @@ struct Memory {
 
 /// What a restore would not bring back as it is. `names` are those of all the owners, and `founder` is the first administrator's.
 pub fn flaws(manifest: &Manifest, names: &BTreeSet<String>, founder: &str) -> anyhow::Result<Vec<String>> {
-    let heirs = names.iter().map(|name| (name.clone(), SITE.to_owned())).collect();
-    let placement = Placement::new(PlacementSpec { sites: vec![(SITE.to_owned(), 1)], heirs, ..Default::default() });
-    let memory = Memory { placement, rows: BTreeMap::new(), undo: Vec::new(), scratch: Scratch::default() };
-    let destination = Rehearsal { engine: Engine::with_founder(founder), memory };
-    let mut rebuild = Rebuild { manifest, destination, missing: Vec::new() };
-    let made = rebuild.before_rows(&[])?;
-    rebuild.after_rows(&made, &[])?;
+    let mut rebuild = rehearse(manifest, names, founder)?;
     if !rebuild.missing.is_empty() {
         return Ok(rebuild.missing);
     }
@@ -58,6 +52,37 @@ pub fn flaws(manifest: &Manifest, names: &BTreeSet<String>, founder: &str) -> an
     let comparable = manifest.schema.iter().filter(|it| !has_path(&it.statement));
     let changed = comparable.filter(|it| !again.contains(&(&it.kind, &it.name, essence(&it.statement))));
     Ok(changed.map(|it| format!("{} {}: it would come back with another definition", it.kind, it.name)).collect())
+}
+
+/// The views of an earlier release's backup that may not come back as they were.
+pub fn views_in_doubt(manifest: &Manifest) -> anyhow::Result<Vec<String>> {
+    if manifest.definitions("view").next().is_none() {
+        return Ok(Vec::new());
+    }
+    // There must be one owner at least. Roles have no bearing on what a view means.
+    let homes = manifest.tables.iter().flat_map(|table| table.home.clone());
+    let names = homes.chain(manifest.owners.clone()).chain(["an owner".to_owned()]).collect();
+    let Rebuild { mut destination, mut missing, .. } = rehearse(manifest, &names, "tidemark")?;
+    // One that could not be examined is in doubt too.
+    missing.retain(|object| object.starts_with("view "));
+    let doubts = tidemark_sql::views_in_doubt(&mut destination.memory);
+    Ok([missing, doubts.unwrap_or_else(|error| vec![format!("all views: they cannot be examined: {error:?}")])]
+        .concat())
+}
+
+fn rehearse<'backup>(
+    manifest: &'backup Manifest,
+    names: &BTreeSet<String>,
+    founder: &str,
+) -> anyhow::Result<Rebuild<'backup, Rehearsal>> {
+    let heirs = names.iter().map(|name| (name.clone(), SITE.to_owned())).collect();
+    let placement = Placement::new(PlacementSpec { sites: vec![(SITE.to_owned(), 1)], heirs, ..Default::default() });
+    let memory = Memory { placement, rows: BTreeMap::new(), undo: Vec::new(), scratch: Scratch::default() };
+    let destination = Rehearsal { engine: Engine::with_founder(founder), memory };
+    let mut rebuild = Rebuild { manifest, destination, missing: Vec::new() };
+    let made = rebuild.before_rows(&[])?;
+    rebuild.after_rows(&made, &[])?;
+    Ok(rebuild)
 }
 
 impl Rehearsal {

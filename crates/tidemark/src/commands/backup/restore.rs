@@ -1,6 +1,7 @@
 //! `tidemark restore`: checks all of a backup and the target, and only then makes the schema and loads the rows.
 //!
 //! If an object or a row is rejected, all the rest is restored, and the command then fails with a list of what is missing.
+//! It also fails, at the end, if it cannot be sure that something from an earlier release has come back as it was.
 //! Every statement and batch has a request id, as in `load`, so the same command resumes.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -16,7 +17,7 @@ use tokio::runtime::Runtime;
 
 use super::manifest::{Definition, Manifest, State, Table};
 use super::schema::{Destination, Rebuild};
-use super::{SCHEMA_QUERY, STATE_QUERY, crossings};
+use super::{SCHEMA_QUERY, STATE_QUERY, crossings, doubts};
 use crate::commands::load::{CannotResume, Format, Job, Loaded, Progress, send_file};
 use crate::local::FolderArgument;
 use crate::output::{note, say};
@@ -26,6 +27,7 @@ const REJECTIONS: [&str; 12] = ["0A", "0L", "22", "23", "2B", "3F", "42", "54", 
 /// The kinds of object that can be told by their names alone.
 const NAMED_KINDS: [&str; 6] = ["schema", "table", "sequence", "function", "view", "role"];
 const PLAIN_INDEX: &str = "CREATE INDEX ";
+const DOUBTS_HEADING: &str = "These may give wrong answers. Compare them with the old cluster, and mend them by hand:";
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -61,12 +63,15 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     let verified = Manifest::verify(&arguments.backup);
     let mut manifest =
         verified.with_context(|| format!("{shown} is damaged or unfinished, so nothing was restored"))?;
+    let doubts = doubts::find(&manifest, &arguments.backup)?.join("\n");
+    let advice = if doubts.is_empty() { String::new() } else { format!("\n{DOUBTS_HEADING}\n{doubts}") };
     if arguments.check {
         let unreadable = |table: &Table| Some(format!("table {}: {:#}", table.name, manifest.parts_of(table).err()?));
         let flaws =
             BTreeSet::from_iter(manifest.flaws.iter().cloned().chain(manifest.tables.iter().filter_map(unreadable)));
         let flaws = Vec::from_iter(flaws).join("\n");
-        ensure!(flaws.is_empty(), "{shown} is undamaged, but a restore would not bring back:\n{flaws}");
+        ensure!(flaws.is_empty(), "{shown} is undamaged, but a restore would not bring back:\n{flaws}{advice}");
+        ensure!(doubts.is_empty(), "{shown} is undamaged, and a restore would bring back all of it.{advice}");
         say!("{shown} is whole: {}.", manifest.summary());
         return Ok(());
     }
@@ -104,9 +109,10 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     let missing = if restore.missing.is_empty() { &manifest.flaws } else { &restore.missing };
     ensure!(
         missing.is_empty(),
-        "all the rest is restored, but these are not, and must be made by hand:\n{}",
+        "all the rest is restored, but these are not, and must be made by hand:\n{}{advice}",
         missing.join("\n")
     );
+    ensure!(doubts.is_empty(), "all is restored: {}.{advice}", manifest.summary());
     say!("Restored {}, in {:.1} s.", manifest.summary(), began.elapsed().as_secs_f64());
     Ok(())
 }
