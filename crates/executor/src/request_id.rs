@@ -112,11 +112,10 @@ impl RequestId {
         Self { read: Some(Box::new(FinishedRead { position, encoded_answers, lag_micros })), ..self }
     }
 
-    /// Each role has ids of its own. An id has no zero byte, so with one at its end no key is a prefix of another.
+    /// Each role has ids of its own.
     pub(crate) fn key(&self, identity: Option<&Identity>, access: &dyn Access) -> Bytes {
-        let role = identity.map_or(0, |identity| identity.serial).to_be_bytes();
-        let requests = Fragment::requests(access.placement().owner_of(access.site()));
-        requests.key(&[&role, self.name.as_bytes(), &[0]].concat())
+        let role = identity.map_or(0, |identity| identity.serial);
+        tidemark_sql::request_key(access.placement().owner_of(access.site()), role, &self.name)
     }
 
     /// Looks under `key`, and then among the ids that this site has inherited from retired ones.

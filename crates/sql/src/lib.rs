@@ -37,7 +37,7 @@ mod system;
 mod validation;
 
 pub use answer::{Answer, Column, Description, Notice, RowVersion, Severity, Tag};
-pub use catalog::{Series, literal, summarize, unfenced};
+pub use catalog::{Series, literal, quoted, summarize, unfenced};
 pub use cleanup::{clean_up, garbage};
 pub use command::{
     Argument, Command, CopyFormat, CopyOptions, Declaration, Discard, Modes, Motion, SettingCall, Statement, Way,
@@ -46,6 +46,7 @@ pub use compile::spend_on_statement;
 pub use drawing::{CountersSeen, Demand, Draws, LastValues, Reserved, SetCounters, Shortfall, Supply};
 pub use dump::doubts::views_in_doubt;
 pub use dump::older::{mend_argument_defaults, mend_name, mend_sequences, mend_statement};
+pub use dump::requests::request_key;
 pub use dump::{ConstraintParts, TableParts, qualified_name};
 pub use engine::{Caller, Engine};
 pub use error::Error;

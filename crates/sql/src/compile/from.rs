@@ -39,6 +39,8 @@ const BUILD_INDEX_ARGUMENTS: [Type; 4] = [Type::Text, Type::Text, Type::Int8, Ty
 const BUILD_INDEX: [(&str, Type); 2] = [("rows_built", Type::Int8), ("advanced", Type::Bool)];
 
 const SCHEMA_DUMP: [(&str, Type); 3] = [("kind", Type::Text), ("name", Type::Text), ("text", Type::Text)];
+const REQUEST_IDS: [(&str, Type); 4] =
+    [("place", Type::Bytea), ("role_name", Type::Text), ("request_id", Type::Text), ("record", Type::Bytea)];
 const KEYWORDS: [(&str, Type); 2] = [("word", Type::Text), ("catcode", Type::Char)];
 
 /// A generator, its arguments and its columns.
@@ -175,6 +177,10 @@ impl Compiler<'_> {
         if is_ours(name, "changes") {
             let arguments = self.convert_arguments(arguments, &CHANGES_ARGUMENTS, missing)?;
             return Ok((Generator::Changes { with_rows: true }, arguments, columns(&CHANGES)));
+        }
+        if is_ours(name, "request_ids") {
+            let arguments = self.convert_arguments(arguments, &[Type::Text, Type::Bytea], missing)?;
+            return Ok((Generator::RequestIds, arguments, columns(&REQUEST_IDS)));
         }
         if is_ours(name, "build_index") {
             self.unit.writes = true;

@@ -29,6 +29,9 @@ impl Compiler<'_> {
             ("restore_crossings", 4) if is_ours => {
                 (Operation::RestoreCrossings, &[Type::Text, Type::Text, names, names], Type::Void)
             }
+            ("restore_request_ids", 3) if is_ours => {
+                (Operation::RestoreRequestIds, &[Type::Text, names, Type::Bytea.array()?], Type::Void)
+            }
             _ if !is_builtin_schema(&call.name) => return Ok(None),
             ("nextval", 1) => (Operation::NextValue, &[Type::Text], Type::Int8),
             ("currval", 1) => (Operation::CurrentValue, &[Type::Text], Type::Int8),
@@ -63,8 +66,13 @@ impl Compiler<'_> {
         self.volatile_calls += usize::from(operation.is_volatile());
         self.unit.calls_advisory_locks |= matches!(operation, Operation::Lock(_));
         self.unit.draws |= operation == Operation::NextValue;
-        self.unit.writes |=
-            matches!(operation, Operation::SetValue | Operation::RestoreSequence | Operation::RestoreCrossings);
+        self.unit.writes |= matches!(
+            operation,
+            Operation::SetValue
+                | Operation::RestoreSequence
+                | Operation::RestoreCrossings
+                | Operation::RestoreRequestIds
+        );
         self.unit.sequences.extend(sequence.as_ref().map(|sequence| sequence.name.clone()));
         let intrinsic = Intrinsic { operation, sequence, arguments, is_in_column_default: self.in_column_default };
         Ok(Some(Typed::new(Expr::Intrinsic(Box::new(intrinsic)), result)))

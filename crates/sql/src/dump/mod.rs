@@ -10,6 +10,7 @@
 
 pub mod doubts;
 pub mod older;
+pub mod requests;
 pub mod state;
 
 use std::collections::{BTreeMap, BTreeSet};

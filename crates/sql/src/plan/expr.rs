@@ -100,6 +100,7 @@ pub enum Operation {
     SerialSequence,
     RestoreSequence,
     RestoreCrossings,
+    RestoreRequestIds,
     LocalSite,
     NewRowId,
     /// The arguments give its key.

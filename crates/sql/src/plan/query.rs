@@ -211,6 +211,7 @@ pub enum Generator {
     Indexes,
     SchemaDump,
     SchemaState,
+    RequestIds,
     /// A table of `pg_catalog` or `information_schema`.
     System(&'static SystemTable),
     BuildIndex,

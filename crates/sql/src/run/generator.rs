@@ -36,6 +36,14 @@ impl<'run> Machine<'run> {
             // The rest are strict.
             _ if values.iter().any(Value::is_null) => Ok(()),
             (Generator::Series(add), [first, last, step]) => self.series(add, first.clone(), last, step, offer),
+            (Generator::RequestIds, [owner, Value::Bytea(after)]) => {
+                for mut row in crate::dump::requests::page(self.owner_named(owner), after, self.access)? {
+                    if !offer(self, &mut row)? {
+                        break;
+                    }
+                }
+                Ok(())
+            }
             (Generator::BuildIndex, [Value::Text(index), owner, Value::Int(rows), Value::Int(pages)]) => {
                 self.require_group("build an index")?;
                 self.build_index(index, owner, *rows, *pages, offer)

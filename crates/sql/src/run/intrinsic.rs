@@ -38,6 +38,10 @@ impl<'run> Machine<'run> {
                 let owners = [2, 3].map(|index| values[index].as_array().unwrap_or_default());
                 return self.restore_crossings(text(0), text(1), owners);
             }
+            Operation::RestoreRequestIds => {
+                let [ids, records] = [1, 2].map(|index| values[index].as_array().unwrap_or_default());
+                return crate::dump::requests::restore(text(0), ids, records, self.access);
+            }
             _ if let Some(sequence) = &intrinsic.sequence => sequence.clone(),
             _ => Arc::new(Catalog::new(self.access).sequence_written_as(text(0))?),
         };

@@ -1,4 +1,4 @@
-//! A backup's folder: `manifest.json`, a file of rows for each table in COPY's text format, and `SHA256SUMS`.
+//! A backup's folder: `manifest.json`, a file of rows for each table in COPY's text format, the request ids, and `SHA256SUMS`.
 //!
 //! The checksums are written last, once all else is on disk, so a backup that was cut short is refused like a damaged one.
 
@@ -14,6 +14,8 @@ use tidemark_harness::Row;
 use tidemark_sql::{
     TableParts, literal, mend_argument_defaults, mend_name, mend_sequences, mend_statement, qualified_name,
 };
+
+use super::requests::RequestIds;
 
 /// A program that knows only format 1 would silently leave out what it has never heard of, and so must refuse this one.
 const FORMAT: u32 = 2;
@@ -50,6 +52,8 @@ pub struct Manifest {
     /// What had to be guessed, since an earlier release did not write it down.
     #[serde(skip)]
     pub guesses: Vec<String>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub request_ids: Vec<RequestIds>,
 }
 
 /// How far one site had got in a sequence. A counter is a value, and whether that had been drawn.
@@ -150,7 +154,7 @@ impl Manifest {
                 _ => schema.push(Definition { kind, name, statement: text, crossings: Vec::new() }),
             }
         }
-        let (owners, blocks, lacking, incomplete, counters, flaws, guesses) = Default::default();
+        let (owners, blocks, lacking, incomplete, counters, flaws, guesses, request_ids) = Default::default();
         Ok(Self {
             format: FORMAT,
             position,
@@ -163,6 +167,7 @@ impl Manifest {
             counters,
             flaws,
             guesses,
+            request_ids,
         })
     }
 
@@ -329,7 +334,8 @@ impl Manifest {
     }
 
     fn files(&self) -> impl Iterator<Item = &str> {
-        std::iter::once(MANIFEST).chain(self.tables.iter().map(|table| table.file.as_str()))
+        let request_ids = self.request_ids.iter().map(|it| it.file.as_str());
+        std::iter::once(MANIFEST).chain(self.tables.iter().map(|table| table.file.as_str())).chain(request_ids)
     }
 }
 

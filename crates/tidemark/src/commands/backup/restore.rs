@@ -17,7 +17,7 @@ use tokio::runtime::Runtime;
 
 use super::manifest::{Definition, Manifest, State, Table};
 use super::schema::{Destination, Rebuild};
-use super::{SCHEMA_QUERY, STATE_QUERY, crossings, doubts};
+use super::{SCHEMA_QUERY, STATE_QUERY, crossings, doubts, requests};
 use crate::commands::load::{CannotResume, Format, Job, Loaded, Progress, send_file};
 use crate::local::FolderArgument;
 use crate::output::{note, say};
@@ -98,9 +98,10 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
         bail!("the cluster already has tables, functions or roles; restore into a new one, started without --schema");
     }
     let progress = Progress::open(&progress_file, &format!("restore of {}", manifest.position))?;
+    let postponed_logins = requests::postpone_logins(&mut manifest);
     let mut restore =
         Restore { manifest: &manifest, destination: Cluster::new(endpoints, topology, progress)?, missing: vec![] };
-    restore.all(&arguments).map_err(|error| match error.is::<CannotResume>() {
+    restore.all(&arguments, &postponed_logins).map_err(|error| match error.is::<CannotResume>() {
         true => anyhow!("{error:#}\nRestore into a new cluster, started without --schema."),
         false => anyhow!("{error:#}\nRun the same command again to restore the rest."),
     })?;
@@ -118,7 +119,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
 }
 
 impl Restore<'_> {
-    fn all(&mut self, arguments: &Arguments) -> anyhow::Result<()> {
+    fn all(&mut self, arguments: &Arguments, postponed_logins: &[String]) -> anyhow::Result<()> {
         self.destination.require_same_tables()?;
         let made = self.before_rows(&arguments.without_index)?;
         self.destination.require_same_tables()?;
@@ -133,6 +134,7 @@ impl Restore<'_> {
         }
         self.postponed_indexes(&made.indexes)?;
         self.after_rows(&made, &Vec::from_iter(lacking_rows.iter().map(String::as_str)))?;
+        self.request_ids(&arguments.backup, postponed_logins)?;
         self.destination.require_same_tables()?;
         if self.missing.is_empty() && !self.manifest.is_older() {
             let present = names(&State(self.destination.read(SCHEMA_QUERY)?));

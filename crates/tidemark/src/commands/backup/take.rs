@@ -17,7 +17,7 @@ use super::owners::Owners;
 use super::pages::Pages;
 use super::reader::{Reader, too_early};
 use super::workspace::Workspace;
-use super::{SCHEMA_QUERY, STATE_QUERY, ask, rehearsal};
+use super::{SCHEMA_QUERY, STATE_QUERY, ask, rehearsal, requests};
 use crate::commands::load::binary;
 use crate::local::FolderArgument;
 use crate::output::{note, say};
@@ -145,8 +145,9 @@ async fn copy_all(
 
     manifest.tables.iter().try_for_each(|table| File::create_new(out.join(&table.file)).map(drop))?;
     let copied = Arc::new(Mutex::new(Copied { manifest, tables_to_measure: Vec::new() }));
-    let shares = sites.iter().map(|site| owners.read_at.get(&site.name).cloned().unwrap_or_default());
-    let copy = |(reader, owners)| copy_site(reader, owners, out.to_owned(), copied.clone(), page_rows_max);
+    let shares =
+        sites.iter().map(|site| (site.name.clone(), owners.read_at.get(&site.name).cloned().unwrap_or_default()));
+    let copy = |(reader, share)| copy_site(reader, share, out.to_owned(), copied.clone(), page_rows_max);
     at_each(sites, readers.into_iter().zip(shares).collect(), copy).await?;
     let copied = Arc::into_inner(copied).expect("every copy has ended");
     Ok((copied.into_inner().expect("nothing panics under this lock"), owners))
@@ -155,12 +156,16 @@ async fn copy_all(
 /// The sites' pages are mixed in each table's file, which lets a restore keep all sites busy.
 async fn copy_site(
     mut reader: Reader,
-    owners: Vec<String>,
+    (site, owners): (String, Vec<String>),
     out: PathBuf,
     copied: Arc<Mutex<Copied>>,
     page_rows_max: usize,
 ) -> anyhow::Result<()> {
     let lock = || copied.lock().expect("nothing panics under this lock");
+    for owner in &owners {
+        let saved = requests::save(&mut reader, &site, owner, &out).await?;
+        lock().manifest.request_ids.extend(saved);
+    }
     let tables = lock().manifest.tables.clone();
     for (number, table) in tables.iter().enumerate() {
         let path = out.join(&table.file);

@@ -1,0 +1,134 @@
+//! Carries used request ids through a backup, so that no request in it takes effect again at the restored cluster.
+//!
+//! An id commits with its transaction, so at the backup's position it is there exactly if that transaction's writes are.
+//! Each line of a file is a [`Batch`] in JSON.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs::File;
+use std::io::{BufRead, BufReader, Write};
+use std::path::Path;
+
+use anyhow::{Context, bail};
+use serde::{Deserialize, Serialize};
+use tidemark_harness::Writer;
+use tidemark_sql::literal;
+use tokio::runtime::Runtime;
+
+use super::SCHEMA_QUERY;
+use super::manifest::{Manifest, State, array};
+use super::reader::Reader;
+use super::restore::Cluster;
+use super::schema::Rebuild;
+use crate::output::note;
+
+/// The ids that `site` answered for in the name of `owner`, which is itself or a retired site whose heir it is.
+#[derive(Serialize, Deserialize)]
+pub struct RequestIds {
+    site: String,
+    owner: String,
+    pub file: String,
+    /// Those that have any. The founder's name is empty.
+    roles: BTreeSet<String>,
+}
+
+/// Some ids of one role, each with its record as the text of a `bytea`.
+#[derive(Serialize, Deserialize)]
+struct Batch {
+    role: String,
+    ids: Vec<(String, String)>,
+}
+
+/// Makes no file if there are no ids.
+pub async fn save(reader: &mut Reader, site: &str, owner: &str, out: &Path) -> anyhow::Result<Option<RequestIds>> {
+    let file = format!("requests-{}.txt", hex::encode(owner));
+    let mut saved = RequestIds { site: site.to_owned(), owner: owner.to_owned(), file, roles: BTreeSet::new() };
+    let (path, mut after) = (out.join(&saved.file), String::new());
+    loop {
+        let query = format!("SELECT * FROM tidemark.request_ids({}, {})", literal(owner), literal(&after));
+        let mut by_role = BTreeMap::<_, Vec<_>>::new();
+        for row in reader.rows(&query).await? {
+            let Ok([Some(place), Some(role), Some(id), Some(record)]) = <[_; 4]>::try_from(row) else {
+                bail!("the request ids came in an unknown form");
+            };
+            by_role.entry(role).or_default().push((id, record));
+            after = place;
+        }
+        if by_role.is_empty() {
+            return Ok((!saved.roles.is_empty()).then_some(saved));
+        }
+        let mut file = File::options().append(true).create(true).open(&path)?;
+        for (role, ids) in by_role {
+            saved.roles.insert(role.clone());
+            let line = serde_json::to_string(&Batch { role, ids })? + "\n";
+            file.write_all(line.as_bytes()).with_context(|| format!("cannot write {}", path.display()))?;
+        }
+    }
+}
+
+/// An id can be restored only after its role, and the role's clients must not repeat anything in between. So this has the roles
+/// with ids made without LOGIN, and returns the names of those that must get it back.
+pub fn postpone_logins(manifest: &mut Manifest) -> Vec<String> {
+    let mut postponed = Vec::new();
+    for role in manifest.schema.iter_mut().filter(|it| it.kind == "role") {
+        let create = format!("CREATE ROLE {}", tidemark_sql::quoted(&role.name));
+        if let Some(rest) = role.statement.strip_prefix(&format!("{create} LOGIN"))
+            && manifest.request_ids.iter().any(|it| it.roles.contains(&role.name))
+        {
+            role.statement = create + rest;
+            postponed.push(role.name.clone());
+        }
+    }
+    postponed
+}
+
+impl Rebuild<'_, Cluster> {
+    /// Comes after the roles. `postponed` is from [`postpone_logins`].
+    pub(super) fn request_ids(&mut self, backup: &Path, postponed: &[String]) -> anyhow::Result<()> {
+        if self.manifest.is_older() {
+            note!(
+                "warning: a backup of that release has no request ids, so a repeat of a request in it will run again"
+            );
+        }
+        let schema = State(self.destination.read(SCHEMA_QUERY)?);
+        // Any other role is listed as missing already.
+        let roles = BTreeSet::from_iter(schema.records("role").map(|(name, _)| name).chain([""]));
+        let mut all = Vec::from_iter(&self.manifest.request_ids);
+        // As in the old cluster, a site's own use of an id hides an inherited one.
+        all.sort_by_key(|it| it.site != it.owner);
+        for RequestIds { site, owner, file, .. } in all {
+            let topology = &self.destination.topology;
+            let mut targets = BTreeSet::from_iter([site, owner].into_iter().flat_map(|name| topology.writers(name)));
+            targets.retain(|target| topology.sites.contains(target));
+            if targets.is_empty() {
+                note!("warning: the request ids of {owner} are left out, since this cluster has no such site");
+            }
+            for target in targets {
+                let sent = send(&backup.join(file), &roles, &target, &self.destination);
+                sent.with_context(|| format!("cannot restore the request ids of {owner} at {target}"))?;
+            }
+        }
+        for role in postponed.iter().filter(|role| roles.contains(role.as_str())) {
+            self.define_or_list(&format!("role {role}"), &format!("ALTER ROLE {} LOGIN", tidemark_sql::quoted(role)))?;
+        }
+        Ok(())
+    }
+}
+
+fn send(path: &Path, roles: &BTreeSet<&str>, site: &str, cluster: &Cluster) -> anyhow::Result<()> {
+    let (runtime, mut writer) = (Runtime::new()?, Writer::new(cluster.endpoints.direct(site)?, 0));
+    for line in BufReader::new(File::open(path)?).lines() {
+        let Batch { role, ids } = serde_json::from_str(&line?)?;
+        let statement = format!(
+            "SELECT tidemark.restore_request_ids({}, {}, {})",
+            literal(&role),
+            array(ids.iter().map(|(id, _)| literal(id)), "text"),
+            array(ids.iter().map(|(_, record)| literal(record)), "bytea")
+        );
+        let id = cluster.progress.request_id(&format!("{site} {statement}"));
+        if roles.contains(role.as_str()) && !cluster.progress.is_done(&id) {
+            runtime.block_on(writer.write(&id, &statement, &[]))?;
+            cluster.progress.note_done(&id)?;
+        }
+    }
+    Ok(())
+}
