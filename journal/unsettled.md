@@ -19,7 +19,6 @@ The reviews of the fixes since `a4fe59d` left these. None has a script yet. The 
 - A change of the schema that is decided just as a removal begins may let a survivor switch, which then cannot follow the removal.
 - If the only site that may have switched is lost while a joining site is down, the removal waits for the joining one.
 - `retire` replaces a copy that ends in a shorter fork, but does not report that fork's updates as lost.
-- A pool's hidden `SELECT 1` between the SET and the write takes the request id.
 - A step of an index's builder that crashed the leader would be sent again after each start. No such step is known.
 
 **Checks that still do not look**

@@ -10,4 +10,4 @@ gave that as its error and left the batch in doubt.
 **Test.** `a_batch_in_doubt_is_found_loaded_though_its_repeat_no_longer_fits_the_table` in `crates/tidemark/tests/load.rs`. The test of
 `load_forgets_batch_in_doubt` now uses a batch that never committed, which still gets `42703`.
 
-**Cost.** None.
+**Cost.** None. Since [repeat_is_misjudged_after_migration](repeat_is_misjudged_after_migration.md), such a repeat gets its first answer.

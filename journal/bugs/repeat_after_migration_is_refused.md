@@ -15,4 +15,4 @@ If its transaction began with this statement, the client gets `55T05` and the po
 **Cost.** New optional fields in a used id's record: about 8 bytes, and 17 more for each of the first 16 calls if any has inferred
 types. Such an error takes a round trip to the leader. A repeat that fails at Parse is recognised by its text alone, and gets
 `55T05` instead of the first answer. A driver that encodes the values by their new types, as asyncpg does, sends other bytes, and
-still gets `55T06`.
+still gets `55T06`. [A later fix](repeat_is_misjudged_after_migration.md) cured both, and replaced `unless_committed`.

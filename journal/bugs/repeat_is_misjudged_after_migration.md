@@ -1,15 +1,21 @@
-# After a migration, a repeat and another request can be taken for each other
+# After a migration, a repeat and another request were taken for each other
 
-**Still open.** Nothing takes effect twice under one id, but a client that believes the answer may book again under a new id, or not at all.
+**How it showed.** asyncpg repeated a call after its column had gone from `integer` to `numeric`, and got `55T06`. After a rename, the same
+statement with *other* parameters or COPY data under a used id got `55T05`, and a true repeat got `55T05` instead of the first answer (P74, P75).
 
-**How it shows.** asyncpg repeats a call after its column has gone from `integer` to `numeric`, and gets `55T06`. After a rename, the same
-statement with *other* parameters or COPY data under a used id gets `55T05`, and a true repeat gets `55T05` instead of the first answer.
+**Cause.** An id's record had digests of the values and of their bytes, and asyncpg encodes a value by the type that it is told. A statement
+that failed at Parse or at the start of COPY had sent no values, so [the first fix](repeat_after_migration_is_refused.md) went by its text alone.
 
-**Cause.** An id's record has digests of the values and of their bytes, and asyncpg encodes a value by the type that it is told. A statement
-that fails at Parse or at the start of COPY has sent no values, so only its text can be compared.
+**Fix.** The record keeps the parameter types of the first 15 different statements. One that fails at Parse, Bind or the start of COPY under a used id is given
+those types and the first answer's columns, as if it had been prepared before the migration (`session/repeats.rs`). It then sends its values, and is judged
+like any other call. If the types differ from the first attempt's, values are also compared in one plain form: numbers by their digits, dates and
+timestamps by their time, and `uuid`, `json` and the like by their text.
 
-**What was tried.** [repeat_after_migration_is_refused](repeat_after_migration_is_refused.md) cured the case of equal bytes, and left these.
-The rest was not tried. The first case needs a comparison of values across types. For the others the node would have to let a statement that
-does not compile pass Parse and Describe, to see its values. Until then, settle unknown outcomes before a migration.
+**Tests.** `repeat_is_misjudged_after_migration.py` and `repeat_across_types.py` in `tests/defects/sessions`, and the check `repeat_after_migration`. In
+`crates/tidemark/tests/sessions/request_ids.rs`: `a_pipeline_is_repeated_although_a_later_statement_of_it_no_longer_compiles`, and
+`a_repeat_is_recognised_after_a_migration`, which now demands the first answer where it took `55T05`.
 
-**Test.** `tests/defects/sessions/repeat_is_misjudged_after_migration.py`, which is expected to fail.
+**Cost.** A record grows by a few bytes for each statement and parameter, and by 17 for each of the first 16 calls if any has a value that is not in the plain form. The leader has a new kind of answer.
+
+**What it does not cover.** A driver that sends another *value* under the new type, as when it turns the float 0.1 into a `numeric` of 55 digits, gets `55T06`:
+the node cannot tell that from other parameters. A repeat that was described with new columns cannot be given the old ones, and gets `55T05` with the position.

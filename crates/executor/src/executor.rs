@@ -68,7 +68,13 @@ impl SqlExecutor {
         }
         let report = replay(run, program, access)?;
         if program.commit && matches!(report.end, End::Done) {
-            request_id.record(key, &report.answers, access)?;
+            let record = request_id.record(&report.answers);
+            if let Some(identity) = program.identity.as_deref().filter(|_| rights.is_limited)
+                && let Err(error) = crate::quota::charge(identity, record.len(), program.now, access)?
+            {
+                return Ok(Report::failed(error));
+            }
+            access.put(key, record)?;
         }
         Ok(report)
     }

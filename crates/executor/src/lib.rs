@@ -9,6 +9,7 @@ mod executor;
 mod guard;
 mod panics;
 mod program;
+mod quota;
 mod request_id;
 mod rights;
 mod run;

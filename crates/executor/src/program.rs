@@ -216,6 +216,9 @@ pub enum End {
     /// The answer to an [`Input::Claim`], which commits.
     #[n(8)]
     Claimed(#[n(0)] ClaimResult),
+    /// The answer to [`RequestId::for_recall`]: the parameters and columns that the statement had.
+    #[n(9)]
+    Prepared(#[n(0)] Vec<Type>, #[n(1)] Option<Vec<Column>>),
 }
 
 #[derive(Debug, Encode, Decode)]
@@ -326,6 +329,21 @@ impl Statement {
 
     pub fn changes_schema(&self) -> bool {
         self.starts_with(&["CREATE", "DROP", "ALTER", "GRANT", "REVOKE", "TRUNCATE", "COMMENT"]).is_some()
+    }
+
+    /// Whether it selects one constant and nothing else, as a pool does to test a connection.
+    pub fn is_ping(&self) -> bool {
+        let is_word = |word: &str| word.chars().all(|character| character.is_ascii_alphanumeric() || character == '_');
+        let is_constant = |word: &str| {
+            let quoted = word.strip_prefix('\'').and_then(|rest| rest.strip_suffix('\''));
+            quoted.is_some_and(is_word) || word.parse::<u32>().is_ok() || word.eq_ignore_ascii_case("true")
+        };
+        match Vec::from_iter(self.text.split_whitespace().take(5))[..] {
+            [select, constant, ref rest @ ..] if select.eq_ignore_ascii_case("SELECT") && is_constant(constant) => {
+                rest.is_empty() || matches!(rest, [word, name] if word.eq_ignore_ascii_case("AS") && is_word(name))
+            }
+            _ => false,
+        }
     }
 
     /// Whether its first word shows that it writes. If not it still may, through a function or `FOR UPDATE`.

@@ -4,6 +4,9 @@
 //! when that transaction commits, it survives whatever the transaction survives, and two attempts that race are put in
 //! order like any two writers of one row. The row holds the answers, for a repeat, and a [`Fingerprint`] of the
 //! statements, so that another request under the same id is told so and does not get those answers.
+//!
+//! The schema may have changed by the time of a repeat, which may then have other values, or not compile at all. So the row also
+//! has fingerprints that depend less on types, and the [`Signature`]s by which a session can read a repeat as it read the first.
 
 use std::time::Duration;
 
@@ -11,9 +14,10 @@ use bytes::Bytes;
 use minicbor::{Decode, Encode};
 use tidemark_base::encoding::Encodable;
 use tidemark_base::{Access, Fragment, Position, Row, Stop, adapter, encoding};
+use tidemark_value::{Type, Value};
 
 use crate::program::{Digest, digest, encode};
-use crate::{Answer, Call, End, Identity, Report, errors};
+use crate::{Answer, Call, End, Identity, Input, Report, errors};
 
 /// This many calls have a digest each. Any later ones share one more, so that a used id stays small.
 const SEPARATE_DIGESTS_MAX: usize = 15;
@@ -34,8 +38,23 @@ pub struct RequestId {
     rollbacks: Option<Digest>,
     #[n(5)]
     as_sent: Option<Fingerprint>,
-    #[n(6)]
-    first_text: Option<u32>,
+    #[cbor(n(6), default)]
+    signatures: Vec<Signature>,
+    #[n(7)]
+    across_types: Option<Fingerprint>,
+}
+
+/// How one of a transaction's statements was prepared.
+#[derive(Clone, Debug, Encode, Decode)]
+struct Signature {
+    /// A short hash.
+    #[n(0)]
+    text: u32,
+    /// The first call that has it. That call's answer has its columns.
+    #[n(1)]
+    call: usize,
+    #[n(2)]
+    parameters: Vec<Type>,
 }
 
 /// Identifies the statements and parameters of a transaction, and the settings that decide what they mean.
@@ -67,12 +86,15 @@ struct Header {
     /// Of a transaction that only read.
     #[n(3)]
     lag_micros: Option<u64>,
-    /// The fingerprint with each [`Call::sent`] in place of the values, if there is any. A repeat must match one of the two.
+    /// The fingerprint with each [`Call::sent`] in place of the values, if there is any. A repeat must match one of the fingerprints.
     #[n(4)]
     as_sent: Option<Fingerprint>,
-    /// A short hash of the first statement, for a repeat that no longer gets past Parse.
-    #[n(5)]
-    first_text: Option<u32>,
+    /// Of its first few different statements.
+    #[cbor(n(5), default)]
+    signatures: Vec<Signature>,
+    /// The fingerprint with [`plain`] values, if that changes any. It counts only if the types have changed.
+    #[n(6)]
+    across_types: Option<Fingerprint>,
 }
 
 impl RequestId {
@@ -89,16 +111,18 @@ impl RequestId {
             name,
             fingerprint: Fingerprint::of(&calls),
             as_sent: Fingerprint::as_sent(&calls),
-            first_text: calls.first().map(|call| short_hash(&call.statement.text)),
+            signatures: Signature::all(&calls),
+            across_types: Fingerprint::across_types(&calls),
             repeats_answers,
             read: None,
             rollbacks: (!undone.is_empty()).then(|| digest(&undone)),
         }
     }
 
-    /// Asks whether the id's transaction began with this `call`, which has no values, since it failed at Parse or Bind.
-    pub fn for_early_failure(name: String, call: Call) -> Self {
-        Self { fingerprint: Fingerprint(Vec::new()), ..Self::new(name, &[call], &[true], false) }
+    /// Asks how the id's transaction prepared the statement with this `text`. The answer is [`End::Prepared`], if it had one.
+    pub fn for_recall(name: String, text: &str) -> Self {
+        let signature = Signature { text: short_hash(text), call: 0, parameters: Vec::new() };
+        Self { signatures: vec![signature], ..Self::new(name, &[], &[], false) }
     }
 
     /// A repeat will get `55T05`.
@@ -142,31 +166,43 @@ impl RequestId {
             return Ok(Some(Report::failed(errors::internal("the record of this request id cannot be read"))));
         };
         let position = first.read_at.unwrap_or(row.position);
-        let has_failed_early = self.fingerprint.0.is_empty() && self.first_text.is_some();
-        let by_values = (!has_failed_early).then_some((&self.fingerprint, &first.fingerprint));
-        let pairs = || by_values.into_iter().chain(self.as_sent.as_ref().zip(first.as_sent.as_ref()));
+        let in_first = |own: &Signature| first.signatures.iter().find(|it| it.text == own.text);
+        if let ([], [asked]) = (&self.fingerprint.0[..], &self.signatures[..]) {
+            let end = in_first(asked).map_or(End::RequestIdTaken(position), |it| it.recalled(answers));
+            return Ok(Some(Report::new(Vec::new(), end)));
+        }
+        let has_other_types =
+            self.signatures.iter().any(|own| in_first(own).is_some_and(|it| it.parameters != own.parameters));
+        let pairs = [
+            Some((&self.fingerprint, &first.fingerprint)),
+            self.as_sent.as_ref().zip(first.as_sent.as_ref()),
+            has_other_types.then_some((
+                self.across_types.as_ref().unwrap_or(&self.fingerprint),
+                first.across_types.as_ref().unwrap_or(&first.fingerprint),
+            )),
+        ];
+        let pairs = || pairs.iter().flatten();
         let is_identical = pairs().any(|(own, first)| own == first) && self.rollbacks == first.rollbacks;
-        let has_same_text = has_failed_early && self.as_sent.is_none() && self.first_text == first.first_text;
-        let is_repeat =
-            is_identical || !commits && (has_same_text || pairs().any(|(own, first)| own.is_prefix_of(first)));
+        let is_repeat = is_identical || !commits && pairs().any(|(own, first)| own.is_prefix_of(first));
         let answers = (is_identical && self.repeats_answers).then(|| encoding::decode(answers).ok()).flatten();
         let end = if is_repeat { End::Repeat(position, first.lag_micros) } else { End::RequestIdTaken(position) };
         Ok(Some(Report::new(answers.unwrap_or_default(), end)))
     }
 
-    /// Uses the id up, provided that the run commits.
-    pub(crate) fn record(&self, key: Bytes, answers: &[Answer], access: &mut dyn Access) -> Result<(), Stop> {
+    /// The row that uses the id up.
+    pub(crate) fn record(&self, answers: &[Answer]) -> Bytes {
         let read = self.read.as_deref();
         let header = Header {
             fingerprint: self.fingerprint.clone(),
             read_at: read.map(|read| read.position),
             rollbacks: self.rollbacks,
             as_sent: self.as_sent.clone(),
-            first_text: self.first_text,
+            signatures: self.signatures.clone(),
+            across_types: self.across_types.clone(),
             lag_micros: read.and_then(|read| read.lag_micros),
         };
         let answers = read.map_or_else(|| self.encode_kept(answers), |read| read.encoded_answers.clone());
-        access.put(key, [encode(&header), answers].concat().into()).map(drop)
+        [encode(&header), answers].concat().into()
     }
 
     fn encode_kept(&self, answers: &[Answer]) -> Bytes {
@@ -186,6 +222,11 @@ impl Fingerprint {
         calls.iter().any(|call| call.sent.is_some()).then(|| Self::by(calls, of_one))
     }
 
+    fn across_types(calls: &[&Call]) -> Option<Self> {
+        let of_one = |call: &&Call| digest_with(call, plain_input(call).as_ref().unwrap_or(&call.input));
+        calls.iter().any(|call| plain_input(call).is_some()).then(|| Self::by(calls, of_one))
+    }
+
     fn by(calls: &[&Call], of_one: impl Fn(&&Call) -> Digest + Copy) -> Self {
         let (first, rest) = calls.split_at(calls.len().min(SEPARATE_DIGESTS_MAX));
         let of_rest = (!rest.is_empty()).then(|| digest(&Vec::from_iter(rest.iter().map(of_one))));
@@ -196,6 +237,52 @@ impl Fingerprint {
     fn is_prefix_of(&self, whole: &Self) -> bool {
         self.0.len() <= whole.0.len() && self.0.iter().zip(&whole.0).take(SEPARATE_DIGESTS_MAX).all(|(a, b)| a == b)
     }
+}
+
+impl Signature {
+    fn all(calls: &[&Call]) -> Vec<Self> {
+        let mut all = Vec::<Self>::new();
+        for (call, Call { statement, .. }) in calls.iter().enumerate() {
+            let is_new = |it: &Self| calls[it.call].statement.text != statement.text;
+            if all.len() < SEPARATE_DIGESTS_MAX && all.iter().all(is_new) {
+                all.push(Self { text: short_hash(&statement.text), call, parameters: statement.parameters.clone() });
+            }
+        }
+        all
+    }
+
+    /// A block keeps no `answers`, and so has no columns. Its repeat fails before it needs any.
+    fn recalled(&self, answers: &[u8]) -> End {
+        let answers: Vec<Answer> = encoding::decode(answers).unwrap_or_default();
+        End::Prepared(self.parameters.clone(), answers.into_iter().nth(self.call).and_then(|answer| answer.columns))
+    }
+}
+
+/// Its parameters, with [`plain`] values for those whose types were inferred. None if that changes nothing.
+fn plain_input(call: &Call) -> Option<Input> {
+    let (Input::Parameters(values), Some(declared)) = (&call.input, &call.statement.declared) else { return None };
+    let is_inferred = |at: usize| declared.get(at).is_none_or(|&of| of == Type::Unknown);
+    let changed = || values.iter().enumerate().map(|(at, value)| is_inferred(at).then(|| plain(value)).flatten());
+    let merged = || changed().zip(values).map(|(plain, value)| plain.unwrap_or_else(|| value.clone())).collect();
+    changed().any(|it| it.is_some()).then(|| Input::Parameters(merged()))
+}
+
+/// One form for what a driver such as asyncpg sends for one value of its program under different types: 5 is the same as an
+/// `integer`, a `numeric` or a `real`. None if the value has that form already.
+fn plain(value: &Value) -> Option<Value> {
+    Some(match value {
+        Value::Numeric(_) | Value::Float(_) | Value::Real(_) => {
+            let text = value.to_string();
+            let has_fraction = text.contains('.') && !text.contains('e');
+            let text = if has_fraction { text.trim_end_matches('0').trim_end_matches('.') } else { &text };
+            text.parse().map_or_else(|_| Value::text(text), Value::Int)
+        }
+        Value::Uuid(_) | Value::Inet(_) => Value::text(value.to_string()),
+        Value::Padded(text) | Value::Json(text) => Value::text(text),
+        Value::Date(time) | Value::WallTime(time) => Value::Timestamp(*time),
+        Value::Array(all) => Value::Array(all.iter().map(|it| plain(it).unwrap_or_else(|| it.clone())).collect()),
+        _ => return None,
+    })
 }
 
 fn digest_with(call: &Call, input: &impl Encodable) -> Digest {
@@ -221,10 +308,8 @@ fn meaningful_settings(call: &Call) -> Vec<&(String, String)> {
 
 #[cfg(test)]
 mod tests {
-    use tidemark_value::Value;
-
     use super::*;
-    use crate::{Input, Statement};
+    use crate::Statement;
 
     fn fingerprint(parameters: impl IntoIterator<Item = i64>) -> Fingerprint {
         let call = |number| Call::new(Statement::plain("SELECT $1"), Input::Parameters(vec![Value::Int(number)]));

@@ -18,6 +18,7 @@ use crate::statements::Prepared;
 /// The most work to do on the thread that the session shares with other clients.
 const INLINE_NANOSECONDS_MAX: usize = 2_000_000;
 
+#[derive(Clone)]
 pub struct SentParameters {
     pub prepared: Arc<Prepared>,
     pub formats: Formats,
@@ -40,9 +41,12 @@ impl SentParameters {
     /// See [`tidemark_executor::Call::sent`].
     pub fn digest(&self, declared: &[Type]) -> Digest {
         let oid = |at: usize| declared.get(at).unwrap_or(&Type::Unknown).oid();
-        sent_digest(
-            self.data.iter().enumerate().map(|(at, bytes)| (oid(at), self.formats.is_binary(at), bytes.as_deref())),
-        )
+        sent_digest(self.data.iter().enumerate().map(|(at, bytes)| {
+            // Without the version that it begins with, a binary `jsonb` is what would be sent for `json` or `text`.
+            let is_binary = self.formats.is_binary(at);
+            let skipped = usize::from(is_binary && self.prepared.oids[at] == Type::Jsonb.oid());
+            (oid(at), is_binary, bytes.as_deref().map(|bytes| bytes.get(skipped..).unwrap_or_default()))
+        }))
     }
 
     /// Gives nothing if it would take too long.

@@ -18,7 +18,7 @@ use crate::describe::{Describe, Parts, Split, at_the_present};
 use crate::job::{Attempt, Job, Progress, TimeLimit};
 use crate::locks::Locks;
 use crate::retries::Retries;
-use crate::transaction::{self, Cause, Conclusion, Ending, Receipt, State, Transaction, is_missing_name};
+use crate::transaction::{self, Cause, Conclusion, Ending, State, Transaction, is_missing_name};
 use crate::validation::Validations;
 use crate::{Cancelled, Host, Interruption, Location, Metric, Shared, Submission, errors, request_for};
 
@@ -292,13 +292,13 @@ impl<H: Host> Runner<H> {
         Ok(self.ask(&Program::empty(), timeout).await?.position)
     }
 
-    /// The receipt of the transaction that has used this id, if it was the same one.
-    pub async fn look_up(&mut self, request_id: RequestId, timeout: Option<Duration>) -> Result<Option<Receipt>> {
+    /// For an id from [`RequestId::for_recall`].
+    pub async fn recall(&mut self, request_id: RequestId, timeout: Option<Duration>) -> Result<Option<Description>> {
         let program = Program { identity: self.identity.clone(), request_id: Some(request_id), ..Program::empty() };
         let finished = self.ask(&program, timeout).await?;
         Ok(match encoding::decode(&finished.answer) {
-            Ok(Report { end: End::Repeat(position, _), .. }) => {
-                Some(Receipt { position, ..Receipt::of_leader(finished) })
+            Ok(Report { end: End::Prepared(parameters, columns), .. }) => {
+                Some(Description { parameters, columns, can_write: true, ..Description::default() })
             }
             _ => None,
         })

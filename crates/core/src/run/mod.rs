@@ -366,7 +366,8 @@ impl<'a> Run<'a> {
         let version = version.map_err(|error| self.fail(error))?;
         self.check_still_held(fragment)?;
         let row = version.and_then(|version| self.note_version(key, version));
-        if is_request_id {
+        // The layout's other table has only counters.
+        if is_request_id && fragment == Fragment::requests(fragment.owner) {
             self.repeats = self.repeats.max(row.as_ref().map(|row| row.position));
         }
         self.spend(units_to_read(row.as_ref().map_or(0, |row| row.value.len())))?;

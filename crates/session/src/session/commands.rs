@@ -31,6 +31,7 @@ impl<H: Host> Session<H> {
         parameters: &[Value],
         protocol: Protocol,
     ) -> Result<(), Failure> {
+        self.exchange.has_run_command = true;
         // As in PostgreSQL, a transaction's mode is the default from when it began.
         self.block.fix_read_only(self.settings.default_read_only);
         let tag = match command {

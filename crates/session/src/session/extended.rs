@@ -5,7 +5,7 @@ use std::sync::Arc;
 use pgwire::messages::extendedquery::{Bind, Close, Describe, Execute, Parse};
 use tidemark_base::Workload;
 use tidemark_core::{Budget, Freshness, ReadRequest};
-use tidemark_executor::{Call, Digest, Input, RequestId, Statement};
+use tidemark_executor::{Call, Input, Statement};
 use tidemark_sql::{Command, Description};
 use tidemark_value::{Result, SqlError, Type, Value, sqlstate};
 
@@ -97,19 +97,15 @@ impl<H: Host> Session<H> {
         }
         let inferred = if let Kind::Query(it, _) = &prepared.kind { it.declared.is_some().then_some(it) } else { None };
         let digest = inferred.filter(|_| self.has_request_id()).and_then(|it| Some(sent.digest(it.declared.as_ref()?)));
-        let values = match sent.read_briefly().transpose() {
-            Some(values) => values,
-            None => Box::pin(self.read_in_background(sent)).await,
-        };
-        let values = match values {
+        let values = match self.read_parameters(&sent).await {
             Ok(values) => values,
+            Err(error) if let Some((earlier, values)) = Box::pin(self.read_as_first_attempt(&sent, &error)).await? => {
+                prepared = earlier;
+                values
+            }
             Err(error) => {
                 let error = Box::pin(self.explain_bad_parameter(&prepared, error)).await;
                 let Some(statement) = inferred else { return Err(error) };
-                let error = match digest {
-                    Some(_) => Box::pin(self.unless_committed(statement.clone(), digest, error)).await,
-                    None => error,
-                };
                 self.keep_bad_parameter(statement, &error)?;
                 return Err(error);
             }
@@ -163,6 +159,13 @@ impl<H: Host> Session<H> {
         let (parameters, declared) = (statement.parameters.clone(), statement.declared.clone());
         let statement = Arc::new(Statement { text: statement.text.clone(), parameters, results: None, declared });
         self.add_call(Call { is_lookup: true, ..Call::new(statement, Input::Compilation) }, Style::Silent)
+    }
+
+    pub(super) async fn read_parameters(&mut self, sent: &SentParameters) -> Result<Vec<Value>> {
+        match sent.read_briefly()? {
+            Some(values) => Ok(values),
+            None => Box::pin(self.read_in_background(sent.clone())).await,
+        }
     }
 
     async fn read_in_background(&mut self, sent: SentParameters) -> Result<Vec<Value>> {
@@ -315,41 +318,16 @@ impl<H: Host> Session<H> {
     /// The same for a statement that goes no further if this fails. Under a savepoint its client can act on what the error says
     /// of the schema, so the failure becomes a call, which COMMIT checks.
     pub(super) async fn describe_for_client(&mut self, statement: Arc<Statement>) -> Result<Arc<Description>> {
-        let error = match self.describe(statement.clone()).await {
+        let described = self.describe(statement.clone()).await;
+        let error = match self.or_as_first_attempt(&statement, described).await {
             Ok(description) => return Ok(description),
-            Err(error) => Box::pin(self.unless_committed(statement.clone(), None, error)).await,
+            Err(error) => error,
         };
         let is_about_schema = ["42", "3F"].iter().any(|class| error.code.as_str().starts_with(class));
         if is_about_schema && self.block.savepoints.innermost().is_some() {
             self.add_call(Call { is_lookup: true, ..Call::new(statement, Input::Compilation) }, Style::Silent)?;
         }
         Err(error)
-    }
-
-    /// A repeat may fail before it is a call, because the schema has changed since its first attempt. Such an `error` would tell
-    /// its client that nothing was written, so the leader is asked about the request id first.
-    pub(super) async fn unless_committed(
-        &mut self,
-        statement: Arc<Statement>,
-        sent: Option<Digest>,
-        error: SqlError,
-    ) -> SqlError {
-        let rerun = self.id_for_rerun.as_ref().filter(|(_, it)| it.text == statement.text).map(|(id, _)| id);
-        let request_id = self.settings.request_id.as_ref().or(self.block.request_id.as_ref()).or(rerun).cloned();
-        let may_be_new = ["22", "3F", "42"].iter().any(|class| error.code.as_str().starts_with(class));
-        let Some(request_id) = request_id.filter(|_| may_be_new && self.runner.may_write()) else { return error };
-        let call = Call { sent, settings: self.settings.changed.clone(), ..Call::new(statement, Input::Compilation) };
-        let request_id = RequestId::for_early_failure(request_id, call);
-        match self.runner.look_up(request_id, self.settings.statement_timeout).await {
-            Ok(Some(receipt)) => {
-                let error = errors::already_committed(receipt.position);
-                self.history.note_seen(receipt.position);
-                self.history.note_commit(receipt);
-                error
-            }
-            Ok(None) => error,
-            Err(refusal) => refusal,
-        }
     }
 
     pub(super) fn describe_job(&mut self, statement: Arc<Statement>) -> (describe::Describe, TimeLimit) {

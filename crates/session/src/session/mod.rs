@@ -7,6 +7,7 @@ mod commands;
 mod cursors;
 mod extended;
 mod parameter_types;
+mod repeats;
 mod rollback;
 mod simple;
 
@@ -95,6 +96,8 @@ struct Exchange {
     /// After an error in the extended protocol, all is ignored until the next Sync.
     is_skipping: bool,
     wants_flush: bool,
+    /// Such as a SET.
+    has_run_command: bool,
     unsent: Unsent,
     /// When the session began on the latest message.
     arrived: Moment,
@@ -296,6 +299,7 @@ impl<H: Host> Session<H> {
         let nesting = self.block.savepoints.innermost().map(|_| Nesting::default());
         let call = Call { read_only: self.block.fix_read_only(self.settings.default_read_only), nesting, ..call };
         let call = Call { settings: self.settings.changed.clone(), has_cursors: !self.cursors.is_empty(), ..call };
+        let call = Call { is_lookup: call.is_lookup || self.may_be_pools_ping(&call.statement), ..call };
         let transaction = self.block.transaction.take().unwrap_or_else(|| self.begin_transaction());
         self.block.transaction = Some(transaction);
         if !call.is_lookup {

@@ -59,14 +59,12 @@ impl<H: Host> Session<H> {
             (job.request.freshness.after, job.runs_at) = (after, None);
         }
         let asked = job.statement.clone();
-        match self.runner.describe(job, self.block.transaction.as_deref(), limit).await {
-            Ok((description, _)) => Ok(description),
-            Err(error) => Err(self.unless_committed(asked, None, error).await),
-        }
+        let described = self.runner.describe(job, self.block.transaction.as_deref(), limit).await;
+        self.or_as_first_attempt(&asked, described.map(|(description, _)| description)).await
     }
 }
 
-fn with_types(prepared: &Prepared, statement: &Statement, description: Arc<Description>) -> Prepared {
+pub(super) fn with_types(prepared: &Prepared, statement: &Statement, description: Arc<Description>) -> Prepared {
     let declared = statement.declared.as_ref().unwrap_or(&statement.parameters);
     let oid = |(index, inferred): (usize, &Type)| match declared.get(index) {
         None | Some(Type::Unknown) => inferred.oid(),

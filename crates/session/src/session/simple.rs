@@ -74,13 +74,12 @@ impl<H: Host> Session<H> {
         }
         // The client sends nothing until it has every earlier answer.
         self.execute_calls(Ending::StayOpen).await?;
-        let description = match self.describe(Statement::plain(insert)).await {
-            Ok(description) => description,
-            Err(mut error) => {
-                error.position = None;
-                return Err(self.unless_committed(Statement::plain(insert), None, error).await.into());
-            }
-        };
+        let asked = Statement::plain(insert);
+        let described = self.describe(asked.clone()).await;
+        let description = self.or_as_first_attempt(&asked, described).await.map_err(|mut error| {
+            error.position = None;
+            error
+        })?;
         let parameters = description.parameters.clone();
         let is_binary = options.format == CopyFormat::Binary;
         reply::copy_response(&mut self.replies.output, reply::COPY_IN, is_binary, parameters.len());

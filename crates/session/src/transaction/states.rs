@@ -547,7 +547,7 @@ impl Execution {
         let cause = match end {
             End::Done => None,
             End::NeedsValues(shortfalls) => return self.draw(shortfalls),
-            End::Reserved(_) | End::Claimed(_) => {
+            End::Reserved(_) | End::Claimed(_) | End::Prepared(..) => {
                 Some(Cause::Error(errors::internal("a statement was answered with a reservation")))
             }
             End::NeedsValidation { indexes, .. } => {

@@ -238,15 +238,13 @@ fn an_id_goes_with_a_copy_that_its_client_gives_up() {
 #[test]
 fn a_repeat_is_recognised_after_a_migration() {
     let (_cluster, mut wire, _) = start();
-    for (number, (change, answer)) in [
-        ("ALTER code TYPE int USING code::int", "parsed; bound; [1]; INSERT 0 1; idle"),
-        ("ALTER code TYPE uuid USING NULL", "parsed; !55T05; idle"),
-        ("RENAME code TO label", "!55T05; idle"),
-        ("RENAME TO other", "!55T05; idle"),
-    ]
-    .into_iter()
-    .enumerate()
-    {
+    let changes = [
+        "ALTER code TYPE int USING code::int",
+        "ALTER code TYPE uuid USING NULL",
+        "RENAME code TO label",
+        "RENAME TO other",
+    ];
+    for (number, change) in changes.into_iter().enumerate() {
         let send = |wire: &mut Wire, columns: &str, code: &str| {
             wire.check(&format!("SET tidemark.request_id = '{number}'"), "SET; idle");
             let insert = format!("INSERT INTO t{number} ({columns}) VALUES ($1, $2) RETURNING id");
@@ -256,11 +254,11 @@ fn a_repeat_is_recognised_after_a_migration() {
         assert_eq!(send(&mut wire, "id, code", "007"), "parsed; bound; [1]; INSERT 0 1; idle");
         let position = wire.value(POSITION);
         wire.check(&format!("ALTER TABLE t{number} {change}"), "ALTER TABLE; idle");
-        assert_eq!(send(&mut wire, "id, code", "007"), answer, "{change}");
+        assert_eq!(send(&mut wire, "id, code", "007"), "parsed; bound; [1]; INSERT 0 1; idle", "{change}");
         assert_eq!(wire.value(POSITION), position, "{change}");
         // Another request under that id is not told that it has committed.
         assert!(send(&mut wire, "id, missing", "007").starts_with("!42"), "{change}");
-        assert!(number > 1 || !send(&mut wire, "id, code", "x").contains("55T05"), "{change}");
+        assert_eq!(send(&mut wire, "id, code", "x"), "parsed; bound; !55T06; idle", "{change}");
     }
 }
 
@@ -275,4 +273,35 @@ fn the_same_bytes_under_another_declared_type_are_another_request() {
         wire.bind("", "", &["007", "open"], false).execute("", 0).check_sync(&format!("parsed; bound; {end}"));
     }
     assert_eq!(wire.value("SELECT string_agg(code, ',') FROM codes"), "7");
+}
+
+#[test]
+fn a_pipeline_is_repeated_although_a_later_statement_of_it_no_longer_compiles() {
+    let (_cluster, mut wire, _) = start();
+    wire.check("CREATE TABLE log (n int)", "CREATE TABLE; idle");
+    let send = |wire: &mut Wire, id: &str, value: &str| {
+        wire.check(&format!("SET tidemark.request_id = '{id}'"), "SET; idle");
+        let insert = "INSERT INTO log (n) VALUES ($1) RETURNING n";
+        wire.statement(TAKE, &[]).statement(insert, &[value]).message(b'S', &[]).replies()
+    };
+    let first = send(&mut wire, "r", "1");
+    wire.check("ALTER TABLE log RENAME n TO m", "ALTER TABLE; idle");
+    assert_eq!(send(&mut wire, "r", "1"), first);
+    assert!(send(&mut wire, "r", "2").ends_with("!55T06; idle"));
+    assert!(send(&mut wire, "unused", "1").ends_with("!42703; idle"));
+    assert_eq!(wire.value(FREE), "9");
+}
+
+#[test]
+fn a_pools_test_of_the_connection_leaves_the_id_for_the_write() {
+    let (_cluster, mut wire, _) = start();
+    for ping in ["SELECT 1", "select 'x';", "/* ping */ SELECT 1 AS ok"] {
+        wire.check(NAME, "SET; idle");
+        wire.value(ping);
+        assert!(wire.statement(ping, &[]).message(b'S', &[]).replies().ends_with("SELECT 1; idle"), "{ping}");
+        wire.check(TAKE, "UPDATE 1; idle");
+        assert_eq!(wire.value(FREE), "9", "{ping}");
+    }
+    // One that comes with the SET is the client's own.
+    wire.check(&format!("{NAME}; SELECT 1"), "SET; !55T06; idle");
 }

@@ -1,0 +1,80 @@
+//! Gets a request to the leader under its id, although a pool or a change of the schema has come in between.
+//!
+//! After a migration a repeat may fail at Parse or Bind, before it has shown its values. That error would tell its client that
+//! nothing was written. So the statement is given the types that it had at the first attempt, as if it had been prepared then,
+//! and becomes a call like any other. That cannot do harm: every run checks a statement against the schema, after the id.
+
+use std::sync::Arc;
+
+use tidemark_executor::{RequestId, Statement};
+use tidemark_sql::Description;
+use tidemark_value::{Result, SqlError, Type, Value};
+
+use super::Session;
+use super::parameter_types::with_types;
+use crate::Host;
+use crate::parameters::SentParameters;
+use crate::statements::{Kind, Prepared};
+
+impl<H: Host> Session<H> {
+    /// A pool may test the connection between the SET of an id and the query that it is for. It sends that test by itself.
+    pub(super) fn may_be_pools_ping(&self, statement: &Statement) -> bool {
+        let is_apart = !self.exchange.has_run_command && !self.block.has_begun();
+        self.settings.request_id.is_some() && is_apart && statement.is_ping()
+    }
+
+    /// `described` is what came of describing the statement under the present schema.
+    pub(super) async fn or_as_first_attempt(
+        &mut self,
+        asked: &Statement,
+        described: Result<Arc<Description>>,
+    ) -> Result<Arc<Description>> {
+        let Err(error) = described else { return described };
+        Box::pin(self.recall(&asked.text, &asked.parameters, &error)).await?.map(Arc::new).ok_or(error)
+    }
+
+    /// For parameters that gave this `error` under the types that are inferred now. The statement is only for their portal.
+    pub(super) async fn read_as_first_attempt(
+        &mut self,
+        sent: &SentParameters,
+        error: &SqlError,
+    ) -> Result<Option<(Arc<Prepared>, Vec<Value>)>> {
+        let Kind::Query(statement, present) = &sent.prepared.kind else { return Ok(None) };
+        let Some(declared) = &statement.declared else { return Ok(None) };
+        let first = self.recall(&statement.text, declared, error).await?;
+        let Some(Description { parameters, .. }) = first.filter(|it| it.parameters.len() == sent.data.len()) else {
+            return Ok(None);
+        };
+        let description = Description { parameters, ..Description::clone(present) };
+        let prepared = Arc::new(with_types(&sent.prepared, statement, Arc::new(description)));
+        match self.read_parameters(&SentParameters { prepared: prepared.clone(), ..sent.clone() }).await {
+            Ok(values) => Ok(Some((prepared, values))),
+            Err(error) if may_come_from_migration(&error) => Ok(None),
+            Err(refusal) => Err(refusal),
+        }
+    }
+
+    /// How the statement was described at the first attempt, if the request id is used and its transaction had one with this `text`.
+    async fn recall(&mut self, text: &str, declared: &[Type], error: &SqlError) -> Result<Option<Description>> {
+        let rerun = self.id_for_rerun.as_ref().filter(|(_, it)| it.text == text).map(|(id, _)| id);
+        // A transaction that has been answered under its id has found it unused.
+        let unchecked = self.block.transaction.as_ref().filter(|it| !it.has_answered()).and_then(|it| it.request());
+        let request_id = self.settings.request_id.as_ref().or(self.block.request_id.as_ref()).or(rerun).cloned();
+        let request_id = request_id.or(unchecked.map(|(id, _)| id));
+        let Some(request_id) = request_id.filter(|_| may_come_from_migration(error) && self.runner.may_write()) else {
+            return Ok(None);
+        };
+        let first =
+            self.runner.recall(RequestId::for_recall(request_id, text), self.settings.statement_timeout).await?;
+        Ok(first.filter(|first| first.parameters.len() >= declared.len()).map(|mut first| {
+            let pairs = first.parameters.iter_mut().zip(declared);
+            pairs.filter(|(_, of)| **of != Type::Unknown).for_each(|(recalled, of)| *recalled = *of);
+            first
+        }))
+    }
+}
+
+/// The class 08 is for a binary value of the wrong length.
+fn may_come_from_migration(error: &SqlError) -> bool {
+    ["08", "0A", "22", "3F", "42", "55000"].iter().any(|class| error.code.as_str().starts_with(class))
+}
