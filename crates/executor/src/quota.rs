@@ -37,5 +37,5 @@ pub(crate) fn charge(
         );
         return Ok(Err(SqlError::new(sqlstate::PROGRAM_LIMIT_EXCEEDED, message).with_hint(hint)));
     }
-    access.put(key, encode(&total).into()).map(|_| Ok(()))
+    access.put(key, encode(&total)).map(|_| Ok(()))
 }

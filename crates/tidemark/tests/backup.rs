@@ -153,7 +153,7 @@ fn a_block_at_a_position_stays_there_and_a_position_that_is_gone_is_refused() {
 
 fn check_damage_is_refused(old: &Cluster, new: &Cluster, restore: &str) {
     let files: Vec<_> = fs::read_dir(old.path("saved")).unwrap().map(|entry| entry.unwrap().path()).collect();
-    assert_eq!(files.len(), 6);
+    assert_eq!(files.len(), 8);
     for path in files {
         let whole = fs::read(&path).unwrap();
         let mut damaged = vec![[&whole[..], b"\n"].concat()];
@@ -175,7 +175,7 @@ fn check_damage_is_refused(old: &Cluster, new: &Cluster, restore: &str) {
 
 #[track_caller]
 fn write_once(cluster: &Cluster, site: &str, sql: &str) {
-    let sql = format!("SET tidemark.request_id = '{}'; {sql}", crc32fast::hash(sql.as_bytes()));
+    let sql = format!("SET tidemark.request_id = '{}'; {sql}", rand::random::<u64>());
     let may_pass = |error: &String| ["55T", "53T", "57", "40"].iter().any(|class| error.starts_with(class));
     eventually(|| cluster.try_sql(site, &sql), |answer| !answer.as_ref().is_err_and(may_pass)).unwrap();
 }

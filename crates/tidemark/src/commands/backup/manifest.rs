@@ -245,7 +245,11 @@ impl Manifest {
     }
 
     /// Makes the backup whole, and its files durable. The tables' files must have been written.
-    pub fn seal(&self, folder: &Path) -> anyhow::Result<()> {
+    pub fn seal(&mut self, folder: &Path) -> anyhow::Result<()> {
+        for RequestIds { file, sum, .. } in &mut self.request_ids {
+            File::open(folder.join(&file))?.sync_all()?;
+            *sum = sum_line(folder, file)?;
+        }
         fs::write(folder.join(MANIFEST), format!("{}\n", serde_json::to_string_pretty(self)?))?;
         let mut sums = String::new();
         for name in self.files() {
@@ -273,6 +277,9 @@ impl Manifest {
         );
         manifest.files().skip(1).try_for_each(check)?;
         ensure!(lines.next().is_none(), "{SUMS} has lines too many");
+        for RequestIds { file, sum, .. } in &manifest.request_ids {
+            ensure!(*sum == sum_line(folder, file)?, "{file} does not match its sum in {MANIFEST}");
+        }
         if manifest.is_older() {
             manifest.mend();
         }
@@ -334,8 +341,7 @@ impl Manifest {
     }
 
     fn files(&self) -> impl Iterator<Item = &str> {
-        let request_ids = self.request_ids.iter().map(|it| it.file.as_str());
-        std::iter::once(MANIFEST).chain(self.tables.iter().map(|table| table.file.as_str())).chain(request_ids)
+        std::iter::once(MANIFEST).chain(self.tables.iter().map(|table| table.file.as_str()))
     }
 }
 

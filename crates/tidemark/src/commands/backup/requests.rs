@@ -27,6 +27,8 @@ pub struct RequestIds {
     site: String,
     owner: String,
     pub file: String,
+    /// The file's checksum, once the backup is sealed.
+    pub sum: String,
     /// Those that have any. The founder's name is empty.
     roles: BTreeSet<String>,
 }
@@ -41,7 +43,8 @@ struct Batch {
 /// Makes no file if there are no ids.
 pub async fn save(reader: &mut Reader, site: &str, owner: &str, out: &Path) -> anyhow::Result<Option<RequestIds>> {
     let file = format!("requests-{}.txt", hex::encode(owner));
-    let mut saved = RequestIds { site: site.to_owned(), owner: owner.to_owned(), file, roles: BTreeSet::new() };
+    let (sum, roles) = Default::default();
+    let mut saved = RequestIds { site: site.to_owned(), owner: owner.to_owned(), file, sum, roles };
     let (path, mut after) = (out.join(&saved.file), String::new());
     loop {
         let query = format!("SELECT * FROM tidemark.request_ids({}, {})", literal(owner), literal(&after));
