@@ -37,7 +37,7 @@ pub struct Program {
     #[n(3)]
     pub calls: Vec<Call>,
     #[n(4)]
-    pub request_id: Option<RequestId>,
+    pub request_id: Option<Box<RequestId>>,
     /// False if the client wants the answers but not the effects.
     #[n(5)]
     pub commit: bool,

@@ -294,7 +294,8 @@ impl<H: Host> Runner<H> {
 
     /// For an id from [`RequestId::for_recall`].
     pub async fn recall(&mut self, request_id: RequestId, timeout: Option<Duration>) -> Result<Option<Description>> {
-        let program = Program { identity: self.identity.clone(), request_id: Some(request_id), ..Program::empty() };
+        let program =
+            Program { identity: self.identity.clone(), request_id: Some(Box::new(request_id)), ..Program::empty() };
         let finished = self.ask(&program, timeout).await?;
         Ok(match encoding::decode(&finished.answer) {
             Ok(Report { end: End::Prepared(parameters, columns), .. }) => {

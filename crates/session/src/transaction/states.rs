@@ -423,7 +423,7 @@ impl Execution {
         }
         let request_id = self.request_id();
         let Transaction { program, interactive, location, demands, .. } = &mut *self.transaction;
-        (program.commit, program.request_id) = (self.ending == Ending::Commit, request_id);
+        (program.commit, program.request_id) = (self.ending == Ending::Commit, request_id.map(Box::new));
         // With an eager peer out of reach the commit is refused before it is replayed, because a `40001` would invite a
         // retry that cannot succeed. But a compare-and-set that has lost is told so, whatever other sites are doing.
         let written = interactive.as_ref().filter(|_| program.calls.iter().all(|call| call.won.is_none()));
@@ -447,10 +447,10 @@ impl Execution {
         let answers = &run.report.answers;
         let mut program = self.transaction.program.with_calls(Vec::new());
         program.commit = commits && answers.iter().map(Answer::footprint).sum::<usize>() <= RECORDED_READ_BYTES_MAX;
-        program.request_id = Some(match program.commit {
+        program.request_id = Some(Box::new(match program.commit {
             true => request_id.for_read(run.receipt.position, run.receipt.lag, answers),
             false => request_id,
-        });
+        }));
         State::CheckingRequestId(Box::new(CheckingRequestId { execution: self, run }), Box::new(request_for(&program)))
     }
 
