@@ -39,6 +39,8 @@ pub enum LocalResult {
     NeedsValues(super::drawing::Shortfalls),
     /// A table, function, column or right is missing, and may only have been made a moment ago through another node.
     MayBeOutOfDate,
+    /// It was stopped, as for a copy that this site no longer has. That must not hide that its request id has been used.
+    StoppedUnlessRepeat(Stop),
     Failed(Cause),
 }
 
@@ -142,6 +144,11 @@ impl Transaction {
             // At the older position that it moved back to, one of its functions writes.
             Progress::Refused(Refusal::Stopped(Stop::ReadOnly)) if may_leave => {
                 return Progress::Done(LocalResult::NeedsLeader);
+            }
+            Progress::Refused(Refusal::Stopped(
+                stop @ (Stop::NotHeld(_) | Stop::NotOwned(_) | Stop::Withheld(_) | Stop::TooLarge),
+            )) if rights.may_write() && !self.has_checked_request_id && self.has_request_id() => {
+                return Progress::Done(LocalResult::StoppedUnlessRepeat(stop));
             }
             ran => done!(ran),
         };

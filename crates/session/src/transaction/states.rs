@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use tidemark_base::{Fragment, Moment, Position, encoding};
+use tidemark_base::{Fragment, Moment, Position, Stop, encoding};
 use tidemark_core::{Freshness, Outcome, ReadRequest, Refusal, Request};
 use tidemark_executor::{Answer, End, Program, Report, RequestId, Statement, errors::is_accidental};
 use tidemark_sql::advisory::{Lock, LockCall};
@@ -55,7 +55,7 @@ pub struct Confirming(Execution);
 /// It has run on this node. Only the leader knows whether its request id has been used, and only it can use the id up.
 pub struct CheckingRequestId {
     execution: Execution,
-    run: FinishedRun,
+    run: Result<FinishedRun, Stop>,
 }
 
 /// It has selected rows FOR UPDATE and stays open, or it retries a transaction that lost. So it waits at the leader behind
@@ -180,6 +180,12 @@ impl Running {
             LocalResult::NeedsLeader => self.0.send_to_leader(),
             LocalResult::NeedsValues(shortfalls) => self.0.draw(shortfalls),
             LocalResult::MayBeOutOfDate => State::CatchingUp(CatchingUp(self.0)),
+            LocalResult::StoppedUnlessRepeat(stop) => {
+                let mut program = self.0.transaction.program.with_calls(Vec::new());
+                program.request_id = self.0.request_id().map(Box::new);
+                let checking = CheckingRequestId { execution: self.0, run: Err(stop) };
+                State::CheckingRequestId(Box::new(checking), Box::new(request_for(&program)))
+            }
             LocalResult::Failed(cause) => State::Concluded(Conclusion::Failed(None, cause)),
         }
     }
@@ -231,12 +237,16 @@ impl CheckingRequestId {
     /// The request had no calls, so whatever became of it, the transaction has written nothing.
     pub fn resume(self, submission: Submission) -> State {
         let Self { execution, run } = self;
+        let proceed = |execution: Execution| match run {
+            Ok(run) => execution.proceed(run),
+            Err(stop) => State::refused(Refusal::Stopped(stop)),
+        };
         let refusal = match submission.outcome {
             Outcome::Finished(finished) => match encoding::decode(&finished.answer) {
                 Ok(report @ Report { end: End::Repeat(..) | End::RequestIdTaken(_), .. }) => {
                     return execution.conclude(FinishedRun { report, receipt: Receipt::of_leader(finished) });
                 }
-                _ => return execution.proceed(run),
+                _ => return proceed(execution),
             },
             _ if submission.was_cancelled => return State::failed(errors::cancelled()),
             Outcome::Refused(refusal) => refusal,
@@ -246,7 +256,7 @@ impl CheckingRequestId {
         // another's. A transaction that only reads has no effects, and reads go on while the leader is out of reach.
         match execution.ending == Ending::StayOpen && !execution.transaction.is_read_only() {
             true => State::refused(refusal),
-            false => execution.proceed(run),
+            false => proceed(execution),
         }
     }
 }
@@ -451,7 +461,10 @@ impl Execution {
             true => request_id.for_read(run.receipt.position, run.receipt.lag, answers),
             false => request_id,
         }));
-        State::CheckingRequestId(Box::new(CheckingRequestId { execution: self, run }), Box::new(request_for(&program)))
+        State::CheckingRequestId(
+            Box::new(CheckingRequestId { execution: self, run: Ok(run) }),
+            Box::new(request_for(&program)),
+        )
     }
 
     fn draw(self, shortfalls: Shortfalls) -> State {
