@@ -12,3 +12,4 @@ makes its own faults still accepts no gap. With `leave_behind = false`, only rea
 `a_site_that_stays_with_a_lost_one_may_grow_old_but_must_commit_its_local_writes`.
 
 **Cost.** If every member of a group was reseeded, no node has that group's whole feed, and the tags and the counters are not run again.
+That once passed with "no anomaly". They now show as `SKIPPED`, and `--judge` exits non-zero (`a_replay_that_lacks_a_whole_feed_is_reported_as_skipped`).

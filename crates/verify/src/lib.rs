@@ -142,6 +142,10 @@ fn judge_file(path: &Path, fault_log: Option<&Path>) -> Result<()> {
     println!("the timeline is in {}", picture.display());
     let count = verdict.anomalies.len();
     ensure!(count == 0, "{count} anomalies; `tidemark verify --judge {}` judges this record again", path.display());
+    ensure!(
+        verdict.not_replayed.is_empty(),
+        "no anomaly in what was judged, but some promises were skipped: no node has the whole of some feed"
+    );
     println!("no anomaly");
     Ok(())
 }

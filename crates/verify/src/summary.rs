@@ -41,6 +41,9 @@ impl fmt::Display for Summary<'_> {
         let broken = |promise| verdict.anomalies.iter().filter(move |anomaly| anomaly.promise == promise);
         for promise in Promise::ALL {
             let (state, checked) = match (broken(promise).count(), verdict.checked[promise as usize]) {
+                (0, _) if verdict.not_replayed.contains(&promise) => {
+                    ("SKIPPED", "(no node has the whole of some feed)".into())
+                }
                 (0, 0) => ("untested", String::new()),
                 (0, checked) => ("kept", format!("({checked} checks)")),
                 (count, checked) => ("BROKEN", format!("({count} of {checked} checks)")),

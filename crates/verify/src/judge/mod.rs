@@ -60,6 +60,8 @@ pub struct Verdict {
     pub anomalies: Vec<Anomaly>,
     /// How many observations each promise was held to, so that a check with nothing to look at shows.
     pub checked: [u64; Promise::ALL.len()],
+    /// The promises whose answers could not be worked out again, because no node had the whole of some feed.
+    pub not_replayed: Vec<Promise>,
 }
 
 pub fn judge(record: &Record) -> Verdict {

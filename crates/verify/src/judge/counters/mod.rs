@@ -41,7 +41,7 @@ pub fn check(history: &History, verdict: &mut Verdict) {
     }
     let feeds = agreed_feeds(history, verdict);
     if !record.layout.has_whole_feeds(&record.layout.counters, feeds.iter().map(|feed| feed.fragment)) {
-        return;
+        return verdict.not_replayed.push(Promise::Counters);
     }
     let mut turns: BTreeMap<&str, Turn> = BTreeMap::new();
     for CounterFeed { fragment, changes, .. } in feeds {

@@ -42,6 +42,15 @@ fn a_sound_record_passes() {
 }
 
 #[test]
+fn a_replay_that_lacks_a_whole_feed_is_reported_as_skipped() {
+    let mut record = sound();
+    record.layout.may_reseed = true;
+    assert_eq!(judge(&record).not_replayed, []);
+    record.counter_feeds.retain(|feed| feed.fragment == 0);
+    assert_eq!(judge(&record).not_replayed, [Promise::Counters]);
+}
+
+#[test]
 fn a_missed_sell_out_is_found() {
     plant(Promise::Counters, "T4", |record| record.counter_attempts[3].results[0] = vec![vec![0]]);
 }

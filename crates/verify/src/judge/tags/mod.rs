@@ -40,8 +40,11 @@ pub fn check(history: &History, verdict: &mut Verdict) {
     // A probe that had to start again may have recorded a feed twice.
     let feeds: BTreeMap<_, _> = record.tag_feeds.iter().map(|feed| (feed.fragment, &feed.changes)).collect();
     check_refusals(history, feeds.values().copied().flatten(), verdict);
-    if !record.complete || !record.layout.has_whole_feeds(&record.layout.tags, feeds.keys().copied()) {
+    if !record.complete {
         return;
+    }
+    if !record.layout.has_whole_feeds(&record.layout.tags, feeds.keys().copied()) {
+        return verdict.not_replayed.extend([Promise::Indexes, Promise::Unique]);
     }
     let mut turns: BTreeMap<&str, Turn> = BTreeMap::new();
     for (&fragment, changes) in &feeds {
