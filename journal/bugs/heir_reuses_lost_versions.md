@@ -7,14 +7,16 @@ The same happened to a row that had no copy and was entered again at the heir: i
 
 **Cause.** The heir counted on from its copy, and cannot know how far the port got.
 
-**Fix.** The removal of a lost site raises a *version floor* by 2^34 for each owner whose rows that site could write, and every write gives its
-row a version above the floor. The floor is in the placement's lineage (`base/src/placement/lineage.rs`), so every site has it before the rows are
+**Fix.** The removal of a lost site raises a *version floor* by 2^34 for each owner whose rows that site could write, and that is added to
+each row's stored version ([at first](version_jumps_after_lost_port.md), only when the row was written). The floor is in the placement's lineage (`base/src/placement/lineage.rs`), so every site has it before the rows are
 unsealed, and so does one that joins later. It holds in every table, so TRUNCATE need not know of it. A rewrite that gives rows another owner adds
 it to the table's base (`sql/src/ddl/rewrite.rs`).
 
-**Test.** `tests/defects/placement/heir_reuses_lost_versions.py`. The simulator's model now admits this one jump, for those owners alone,
-and never at the lost site. Once one of an owner's rows has jumped, every later write to its rows must be above the floor.
+**Test.** `tests/defects/placement/heir_reuses_lost_versions.py`.
 
-**Cost.** The first change to each such row raises `_version` by more than one, and those owners' new rows start above 2^34 for good. A row that
-nobody changes keeps its version. The lineage has one more optional field, so all nodes must run this program before a lost site is retired.
-A site that was retired as lost by an earlier program has left no floor.
+**A site that alone had switched**, in a change that its removal undoes, needs no floor of its own. At the switch a site writes only what it writes in both
+placements (`a_site_that_has_switched_does_not_yet_write_the_group_that_it_joins`). It writes more once the change has settled there, and by then every site
+has switched, so the removal follows on from the new placement.
+
+**Cost.** Those owners' versions are above 2^34 for good, new rows' too. The lineage has one more optional field, so all nodes must run this program
+before a lost site is retired. A site that was retired as lost by an earlier program has left no floor.

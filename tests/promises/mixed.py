@@ -253,9 +253,10 @@ def place(owners):
     """Gives marked transactions their fate and position, and returns all that committed, in order."""
     marks = {}
     for owner in owners.replace("G", ""):
-        holders = "AB" if owner == "C" else owner  # One that was filled when C retired lacks the feed from before.
+        holders = "AB" if owner == "C" else owner
+        first = 1 + 2**34 * (owner == "C" and options.lose)  # Retiring a lost port moves its feeds above the numbers that it may have given.
         feed = patiently(lambda: once(random.choice(holders), f"SET tidemark.max_lag = 0; SELECT seq, position, key::text FROM tidemark.changes('marks', '{owner}', 0, 1000000)"))
-        wrong.extend([f"P29: the feed of {owner} has gaps"] * ([int(row[0]) for row in feed] != list(range(1, len(feed) + 1))))
+        wrong.extend([f"P29: the feed of {owner} has gaps"] * ([int(row[0]) for row in feed] != list(range(first, first + len(feed)))))
         marks |= {json.loads(key)["id"]: position for _, position, key in feed}
     for entry in (entry for entry in history if entry["marked"]):
         position = marks.get(entry["id"])

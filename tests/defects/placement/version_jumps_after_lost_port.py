@@ -1,7 +1,7 @@
 #!/usr/bin/python3
-"""After a port is retired as lost, the heir's first change to one of its rows raises `_version` by about 2^34.
+"""After a port is retired as lost, the heir's first change to one of its rows raised `_version` by about 2^34.
 
-That keeps the lost port's versions from being given again: heir_reuses_lost_versions.py must go on passing.
+That kept the lost port's versions from being given again: heir_reuses_lost_versions.py must go on passing.
 Promise (P22): `_version` rises by one with each transaction that changes a row.
 """
 from common import *

@@ -25,7 +25,7 @@ pub struct Lineage {
 }
 
 impl Lineage {
-    /// What each loss adds to a [version floor](Placement::version_floor). It is more than one row can have been changed, and
+    /// What each loss adds to a [version floor](Placement::version_floor). It is more than a feed can be long, and
     /// small beside the step that a restore takes.
     pub const VERSION_STEP: u64 = 1 << 34;
 
@@ -84,11 +84,15 @@ impl Placement {
         Self::with_lineage(spec, lineage)
     }
 
-    /// Every write to `fragment` gives its row a higher version than this. A lost site may have shown clients versions that no
-    /// survivor has heard of, and those must not be given again.
+    /// What is added to the stored version of each row of `fragment`, and to the numbers of its feed, wherever a client sees
+    /// them. A lost site may have shown clients numbers that no survivor has heard of, and those must not be given again.
     pub fn version_floor(&self, fragment: Fragment) -> u64 {
         let losses = self.lineage.losses.as_ref().filter(|_| fragment.table.layout >= LayoutId::PRIVATE);
         losses.and_then(|it| it.get(&fragment.owner)).map_or(0, |&count| u64::from(count) * Lineage::VERSION_STEP)
+    }
+
+    pub fn has_version_floors_of(&self, other: &Self) -> bool {
+        self.lineage.losses == other.lineage.losses
     }
 
     /// No lost site has given any row a higher version than this.

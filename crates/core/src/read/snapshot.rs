@@ -45,10 +45,12 @@ struct Anchor {
 }
 
 impl Anchor {
-    /// Whether the site has gained or lost a copy since the last statement.
+    /// Whether the site has gained or lost a copy since the last statement, or a lost site's removal has raised versions.
     fn has_other_copies_than(&self, view: &View) -> bool {
         self.plan.as_ref().is_some_and(|plan| {
-            !Arc::ptr_eq(plan, view.plan()) && !plan.placement.holds_the_same(&view.plan().placement, view.site())
+            let (then, now) = (&plan.placement, &view.plan().placement);
+            let is_alike = || then.holds_the_same(now, view.site()) && then.has_version_floors_of(now);
+            !Arc::ptr_eq(plan, view.plan()) && !is_alike()
         })
     }
 }

@@ -465,7 +465,6 @@ impl<'a> Run<'a> {
         };
         self.spend(SCANNED_ROW_UNITS + (value.as_ref().map_or(0, Bytes::len) / 256) as u32)?;
         let number = before.map_or_else(|| self.frontier.first_version_number(fragment), |number| number + 1);
-        let number = number.max(self.placement().version_floor(fragment) + 1);
         self.writes.insert(key, before, number, value);
         let tuning = &self.view.context.tuning;
         let is_restored_row = self.writes.is_restoring && self.writes.table_rows() <= RESTORED_ROW_WRITES_MAX;

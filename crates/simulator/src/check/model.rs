@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use tidemark_base::{Fragment, LayoutId, Lineage, Operation, OwnerId, Placement, Position, Span};
+use tidemark_base::{Fragment, Operation, Placement, Position, Span};
 
 use super::feed::Feeds;
 use super::{Concern, Violation, ensure};
@@ -17,12 +17,6 @@ pub struct Model<'a> {
     highest: BTreeMap<Bytes, u64>,
     /// The fragments that anything is ever deleted from. In all others, a new row starts at 1.
     thinned: BTreeSet<Fragment>,
-    /// The owners whose rows a lost site could write. Their versions jump once.
-    pub bereaved: BTreeSet<OwnerId>,
-    /// Those of them that have had a row above the floor. No later write may stay under it.
-    lifted: BTreeSet<OwnerId>,
-    /// Whether the turn is the lost site's own, and so from before the floor.
-    pub is_before_loss: bool,
     feeds: Feeds,
 }
 
@@ -31,8 +25,8 @@ pub type Writes = BTreeMap<Bytes, Option<Seen>>;
 
 impl<'a> Model<'a> {
     pub fn new(placement: &'a Placement, thinned: BTreeSet<Fragment>) -> Self {
-        let (rows, highest, bereaved, lifted, feeds) = Default::default();
-        Self { placement, rows, highest, thinned, bereaved, lifted, is_before_loss: false, feeds }
+        let (rows, highest, feeds) = Default::default();
+        Self { placement, rows, highest, thinned, feeds }
     }
 
     /// Checks that a run saw what it would have seen here, and returns what it wrote.
@@ -92,7 +86,6 @@ impl<'a> Model<'a> {
             let operation = if self.rows.contains_key(&key) { Operation::Update } else { Operation::Insert };
             self.feeds.push(position, operation, key.clone(), row.value.clone());
             self.highest.insert(key.clone(), row.version);
-            self.lifted.extend((row.version > Lineage::VERSION_STEP).then(|| Fragment::of(&key).owner));
             self.rows.insert(key, Seen { position, ..row });
         }
     }
@@ -157,8 +150,7 @@ impl<'a> Model<'a> {
 
     /// A deletion takes the number after the row's last.
     fn check_past(&self, key: &Bytes, version: u64, row: Option<&Seen>) -> Result<(), Violation> {
-        let floor = self.floor_after_loss(key);
-        let newest = row.map(|row| row.version).or(self.highest.get(key).map(|highest| highest.max(&floor) + 1));
+        let newest = row.map(|row| row.version).or(self.highest.get(key).map(|highest| highest + 1));
         if newest > Some(version) {
             return Ok(());
         }
@@ -168,18 +160,10 @@ impl<'a> Model<'a> {
         Err(Violation::new(Concern::Serializability, words))
     }
 
-    fn floor_after_loss(&self, key: &Bytes) -> u64 {
-        let Fragment { table, owner } = Fragment::of(key);
-        let has_floor = !self.is_before_loss && table.layout >= LayoutId::PRIVATE && self.bereaved.contains(&owner);
-        if has_floor { Lineage::VERSION_STEP } else { 0 }
-    }
-
     fn check_version(&self, key: &Bytes, version: u64) -> Result<(), Violation> {
         let highest = self.highest.get(key).copied().unwrap_or(0);
         let may_jump = !self.rows.contains_key(key) && self.thinned.contains(&Fragment::of(key));
-        let is_next = version == highest + 1 || version == highest.max(self.floor_after_loss(key)) + 1;
-        let is_too_low = version <= self.floor_after_loss(key) && self.lifted.contains(&Fragment::of(key).owner);
-        if !is_too_low && (is_next || (may_jump && version > highest)) {
+        if version == highest + 1 || (may_jump && version > highest) {
             return Ok(());
         }
         let words =

@@ -50,7 +50,6 @@ pub fn check(
         .filter(|seen| matches!(seen, Observation::Deleted { .. }));
     let thinned: BTreeSet<_> = deletions.map(Observation::fragment).collect();
     let (mut model, mut schemas) = (Model::new(placement, thinned.clone()), Schemas::new(placement, thinned));
-    model.bereaved.extend(remains.iter().flat_map(|remains| remains.loss.holders.keys().map(|&(_, owner)| owner)));
 
     let has_model = |seen: &&Observation| !remains.is_some_and(|remains| remains.is_ragged(seen.fragment()));
     let observations = turns.iter().filter(|turn| turn.commits).flat_map(|turn| turn.transcript);
@@ -62,7 +61,6 @@ pub fn check(
             let who = turn.id.map_or("a read".into(), |id| format!("T{id}"));
             Violation::new(concern, format!("{who} on {} at {} {words}", placement.node_name(turn.node), turn.position))
         };
-        model.is_before_loss = remains.is_some_and(|remains| remains.site == turn.node.site);
         if let Some(remains) = remains.filter(|remains| remains.site == turn.node.site) {
             let kept = kept_writes(turn, remains, &reclaimed, &model, coverage).map_err(blame)?;
             let writes = model.run(kept.into_iter().filter(has_model)).map_err(blame)?;

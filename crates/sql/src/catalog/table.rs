@@ -1,7 +1,7 @@
 //! A table's definition. It is stored as it is, so its fields are a disk format.
 
 use minicbor::{Decode, Encode};
-use tidemark_base::{OwnerId, Placement, TableId};
+use tidemark_base::{Fragment, OwnerId, Placement, TableId};
 use tidemark_value::{Element, Modifier, Type, Value};
 
 use super::{ForeignKey, Grants, Index, own_name};
@@ -201,10 +201,10 @@ impl Table {
         self.first_serial.unwrap_or(self.id.serial)
     }
 
-    /// The `_version` of a row that is `stored` with this one.
+    /// What is added to the stored version of the row with `key` to make its `_version`.
     #[inline]
-    pub fn version(&self, stored: u64) -> i64 {
-        (self.version_base + stored).cast_signed()
+    pub fn version_offset(&self, key: &[u8], placement: &Placement) -> u64 {
+        self.version_base + placement.version_floor(Fragment::of(key))
     }
 
     /// The last `seq` of an owner's feed that is from before its present storage.

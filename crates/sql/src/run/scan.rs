@@ -79,9 +79,8 @@ impl<'run> Machine<'run> {
             Err(Error::Sql(_)) => None,
             value => value?.as_int().and_then(|version| u64::try_from(version).ok()),
         };
-        let Some(version) = version.and_then(|version| version.checked_sub(scan.table.version_base)) else {
-            return Ok(false);
-        };
+        let offset = scan.table.version_offset(key, self.access.placement());
+        let Some(version) = version.and_then(|version| version.checked_sub(offset)) else { return Ok(false) };
         if scan.compares_fixed_version() && self.call_depth == 0 {
             self.compared = Some(RowVersion { key: Bytes::copy_from_slice(key), version });
         }
@@ -179,7 +178,8 @@ impl<'run> Machine<'run> {
             table.decode_key(key, self.access.placement(), slots)?;
         }
         table.decode_value(&row.value, decodes.iter().copied(), slots)?;
-        slots[table.columns.len()] = table.version(row.version).into();
+        slots[table.columns.len()] =
+            (table.version_offset(key, self.access.placement()) + row.version).cast_signed().into();
         if row.value.len() > LARGE_ROW_BYTES {
             slots[..table.columns.len()].iter().try_for_each(|value| self.large_values.add(value))?;
         }

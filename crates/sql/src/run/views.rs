@@ -56,7 +56,11 @@ impl<'run> Machine<'run> {
         with_rows: bool,
         offer: Offer<'_, 'run>,
     ) -> Result {
-        let base = table.feed_base(fragment.owner);
+        // A lost site may have shown numbers that no survivor has heard of, so its removal has moved the whole feed above them.
+        // A reader that has seen no change has seen none of those.
+        let floor = self.access.placement().version_floor(fragment);
+        let base = table.feed_base(fragment.owner) + floor;
+        after = if after == 0 { floor } else { after };
         let gone = |through_seq: u64| {
             fail(sqlstate::CHANGES_TRIMMED, format!("changes up to seq {through_seq} are no longer kept"))
                 .with_hint("Read the table afresh, and follow its changes from there.")

@@ -201,7 +201,8 @@ impl<'run> Machine<'run> {
                     self.slots.swap(self.frame + write.row + column, self.frame + excluded + column);
                 }
                 self.load(write, &key, &old.value)?;
-                self.set(write.row + write.table.columns.len(), write.table.version(old.version));
+                let version = write.table.version_offset(&key, self.access.placement()) + old.version;
+                self.set(write.row + write.table.columns.len(), version.cast_signed());
                 if !self.passes(change.filter.as_ref())? {
                     return Ok(0);
                 }
@@ -329,11 +330,11 @@ impl<'run> Machine<'run> {
             return Err(self.duplicate(write, &write.table.key_name, write.table.key_columns()));
         }
         let indexed = (!entries.is_empty()).then(|| (key.clone(), entries));
-        let version = self.put_key(key, value)?;
+        let version = write.table.version_offset(&key, self.access.placement()) + self.put_key(key, value)?;
         if let Some((key, entries)) = &indexed {
             self.add_entries(write, key, entries)?;
         }
-        self.set(write.row + write.table.columns.len(), write.table.version(version));
+        self.set(write.row + write.table.columns.len(), version.cast_signed());
         Ok(indexed)
     }
 
