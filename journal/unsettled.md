@@ -15,7 +15,6 @@ The reviews of the fixes since `a4fe59d` left these. None has a script yet. The 
 **From reading**
 
 - A site is lost at a change's `switch`: an idle port's request ids are not kept, and a new holder's copy wins over a dropped one that has later writes.
-- A lost site that alone had switched, in a change that is then undone, may have written a group's rows whose versions are then used again.
 - A change of the schema that is decided just as a removal begins may let a survivor switch, which then cannot follow the removal.
 - If the only site that may have switched is lost while a joining site is down, the removal waits for the joining one.
 - `retire` replaces a copy that ends in a shorter fork, but does not report that fork's updates as lost.
@@ -25,5 +24,3 @@ The reviews of the fixes since `a4fe59d` left these. None has a script yet. The 
 
 - The simulator's SQL clients never meet new copies or a retirement, and make their first schema with no faults.
 - Three tests in `hot_rows.rs` repeat a round until one passes.
-- With `--beside`, `verify` silently skips the replay of tags and counters if no member has a group's whole feed.
-- For a lost site's owners, the simulator's model admits an early jump of `_version` by a group's member, or none, and is lenient on deleted rows.

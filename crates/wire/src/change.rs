@@ -5,11 +5,11 @@
 use std::sync::Arc;
 
 use minicbor::{Decode, Encode};
-use tidemark_base::{Fragment, Placement, PlanSpec, Sequence, SiteId, Stage, TableId, Tick, adapter};
+use tidemark_base::{Fragment, Placement, PlanSpec, Position, Sequence, SiteId, Stage, TableId, Tick, adapter};
 
-use crate::piece::COUNT_MAX;
+use crate::piece::{COUNT_MAX, StageId};
 use crate::schema::ChangeNumber;
-use crate::stream::{FeedEnd, Item, ReseedProgress};
+use crate::stream::{FeedEnd, Item, ReseedProgress, Write};
 
 /// Of two changes, the one with the greater id replaces the other.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Encode, Decode)]
@@ -132,6 +132,27 @@ pub struct FillChunk {
     /// The rows were written under this change of the schema, or earlier ones.
     #[n(4)]
     pub schema: ChangeNumber,
+    /// Only after the chunk that has the `end` of the rows.
+    #[cbor(n(5), default)]
+    pub feed: Vec<EarlierChanges>,
+    /// Whether the feeds have yet to end. An earlier release sends none.
+    #[cbor(n(6), default)]
+    pub is_feed_due: bool,
+}
+
+/// Consecutive changes that one sequence of one writer has made to a fragment. A fill sends the latest first.
+#[derive(Clone, Debug, Encode, Decode)]
+pub struct EarlierChanges {
+    #[n(0)]
+    pub strand: (Fragment, SiteId, Sequence),
+    /// Where the strand stood before them.
+    #[n(1)]
+    pub before: FeedEnd,
+    #[n(2)]
+    pub changes: Vec<(Position, Write)>,
+    /// Whether it is one change whose value is left out, because earlier chunks have brought that in pieces.
+    #[n(3)]
+    pub is_staged: bool,
 }
 
 /// What a copy needs beside its rows.
@@ -183,11 +204,26 @@ impl Change {
     }
 }
 
+impl EarlierChanges {
+    pub fn bytes(&self) -> usize {
+        64 + self.changes.iter().map(|(_, write)| Position::BYTES + write.bytes()).sum::<usize>()
+    }
+
+    fn is_well_formed(&self) -> bool {
+        let positions = [self.before.position].into_iter().chain(self.changes.iter().map(|&(position, _)| position));
+        positions.is_sorted()
+            && self.before.count <= COUNT_MAX
+            && self.changes.iter().all(|(_, write)| write.key.starts_with(&self.strand.0.prefix()))
+    }
+}
+
 impl FillChunk {
     /// Whether `source` could have sent this to `holder`.
     pub fn is_from(&self, source: SiteId, holder: SiteId, placement: &Placement) -> bool {
         let is_due = |fragment: Fragment| !fragment.is_catalog() && placement.fills(source, holder, fragment);
+        let is_fed = |fragment: Fragment| !fragment.is_schema() && placement.sends_feed(source, holder, fragment);
         let is_possible = |item: &Item| match item {
+            Item::Piece { stage: StageId::FILLED_CHANGE, piece } => is_fed(piece.fragment()),
             Item::Update(update) => {
                 placement.has_committer(update.position)
                     && update.writes.iter().all(|write| {
@@ -201,6 +237,7 @@ impl FillChunk {
             Item::Notice { .. } | Item::Discard { .. } => false,
         };
         self.items.iter().all(is_possible)
+            && self.feed.iter().all(|it| it.is_well_formed() && is_fed(it.strand.0))
             && self.end.iter().all(|end| {
                 end.feeds.iter().all(|&((fragment, ..), end)| is_due(fragment) && end.count <= COUNT_MAX)
                     && end.deleted.iter().all(|&(fragment, number)| is_due(fragment) && number <= COUNT_MAX)

@@ -6,6 +6,7 @@ use bytes::Bytes;
 use minicbor::{Decode, Encode};
 use tidemark_base::{Fragment, Position, Span, TableId, adapter};
 
+use crate::piece::COUNT_MAX;
 use crate::schema::ChangeNumber;
 
 /// Whoever asks, a node does not read more than this many rows for one question.
@@ -59,6 +60,18 @@ pub struct Question {
     /// A change of the schema arrives after its position has passed, so only nodes with this one can compare catalogs.
     #[cbor(n(5), default)]
     pub schema: ChangeNumber,
+    /// With this, the digest is of the change feed of the span's fragment, and not of its rows.
+    #[n(6)]
+    pub feed: Option<FeedRange>,
+}
+
+/// The changes after number `after_seq`, up to and including those at `through`.
+#[derive(Clone, Copy, Debug, Encode, Decode)]
+pub struct FeedRange {
+    #[n(0)]
+    pub after_seq: u64,
+    #[n(1)]
+    pub through: Position,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
@@ -67,7 +80,7 @@ pub enum Answer {
     Digest {
         #[n(0)]
         digest: Digest,
-        /// If the digest reaches the end of its fragment: the next table that has rows here, of any owner.
+        /// If the digest reaches the end of its fragment: the next table that has rows or a change feed here, of any owner.
         #[n(2)]
         next_table: Option<TableId>,
     },
@@ -80,6 +93,12 @@ pub enum Answer {
     /// The node does not serve, is too busy, or cannot read at that position.
     #[n(3)]
     Unavailable,
+    /// Of the first changes of a [`FeedRange`]. An older release takes the question for one about rows, and never answers this.
+    #[n(4)]
+    Feed(#[n(0)] Digest),
+    /// The node no longer has the changes up to this number, or has never had them.
+    #[n(5)]
+    FeedGone(#[n(0)] u64),
 }
 
 /// Sums up the rows from the start of a question's span up to but not including `end`.
@@ -91,9 +110,18 @@ pub struct Digest {
     pub rows: u32,
     #[n(2)]
     pub bytes: u64,
-    /// SHA-256 of each row's key, position, `_version` and value.
+    /// SHA-256 of each row's key, position, `_version` and value, or of each change as a client sees it.
     #[cbor(n(3), with = "minicbor::bytes")]
     pub hash: [u8; 32],
+}
+
+impl Answer {
+    pub fn digest(&self) -> Option<&Digest> {
+        match self {
+            Self::Digest { digest, .. } | Self::Feed(digest) => Some(digest),
+            _ => None,
+        }
+    }
 }
 
 impl Question {
@@ -103,12 +131,18 @@ impl Question {
 
     /// Nothing else may be called on a peer's question until this holds, and its fragment is known to be held.
     pub fn is_well_formed(&self) -> bool {
-        self.span.start.len() >= Fragment::BYTES && !self.span.is_empty() && (1..=ROWS_MAX).contains(&self.rows_max)
+        self.span.start.len() >= Fragment::BYTES
+            && !self.span.is_empty()
+            && (1..=ROWS_MAX).contains(&self.rows_max)
+            && self.feed.is_none_or(|feed| feed.after_seq <= COUNT_MAX && feed.through <= self.at)
     }
 
     /// Whether a peer's answer could be one to this question. Following it then always makes progress.
     pub fn admits(&self, answer: &Answer) -> bool {
         match answer {
+            Answer::Digest { .. } | Answer::Shorten(_) if self.feed.is_some() => false,
+            Answer::Feed(_) => self.feed.is_some(),
+            Answer::FeedGone(seq) => self.feed.is_some_and(|feed| feed.after_seq < *seq && *seq <= COUNT_MAX),
             Answer::Digest { digest, next_table } => {
                 let is_later = next_table.is_none_or(|table| table > self.fragment().table);
                 self.span.start < digest.end && digest.end <= self.span.end && is_later

@@ -187,6 +187,7 @@ impl Event {
             Self::Conclude { outcome: Outcome::Finished(finished), .. } => finished.answer.len(),
             Self::AnswerPart { part, .. } => part.len(),
             Self::Reseed { chunk, .. } => chunk.fences.iter().flatten().map(Fence::bytes).sum(),
+            Self::Fill { chunk, .. } => chunk.feed.iter().map(|it| it.bytes()).sum(),
             Self::Schema(event) => event.bytes(),
             _ => 0,
         };

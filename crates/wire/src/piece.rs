@@ -100,6 +100,8 @@ pub struct Packer {
 impl StageId {
     /// For a single version that is too large for a reseed's chunk. A reseed sends one of those at a time.
     pub const RESEEDED_VERSION: Self = Self { term: Term(0), serial: 0 };
+    /// The same for a change in the feed that a fill sends.
+    pub const FILLED_CHANGE: Self = Self { term: Term(0), serial: 1 };
 }
 
 impl Piece {

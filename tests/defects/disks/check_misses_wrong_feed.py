@@ -2,7 +2,7 @@
 """A holder whose change feed differs from its owner's goes on answering with it, and `check` passes.
 
 A fault in memory is staged by changing one value in the holder's process. The row has been written again since, so only the feed shows that value.
-Comparing digests rows, indexes, the schema and request ids, but no feed (docs/operating.md says so).
+Comparing used to digest rows, indexes, the schema and request ids, but no feed.
 Promises: the feed "is the same at every copy" (P29), and `check` fails if a copy differs (P72). It passes if `check` fails, or the feed is mended.
 """
 import contextlib, os, re, time

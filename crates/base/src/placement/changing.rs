@@ -204,6 +204,18 @@ impl Placement {
         self.sources_of_copy(holder, fragment).is_some_and(|it| it.contains(&source))
     }
 
+    /// Whether `source` must send its earlier changes of `fragment` to `holder`. A new writer gets them even if it has a copy,
+    /// whose feed may begin later than that of the writer which it replaces.
+    pub fn sends_feed(&self, source: SiteId, holder: SiteId, fragment: Fragment) -> bool {
+        let changes_role = |site| self.site(site).change.changing_writer_of.contains(&fragment.owner);
+        self.fills(source, holder, fragment)
+            || changes_role(source)
+                && changes_role(holder)
+                && self.writers(fragment.owner).contains(&source)
+                && !self.writers(fragment.owner).contains(&holder)
+                && self.receives(holder, fragment)
+    }
+
     /// The sites that must send earlier rows to `holder`.
     pub fn sources(&self, holder: SiteId) -> BTreeSet<SiteId> {
         self.site(holder).change.new_copies.values().flatten().copied().collect()

@@ -1,4 +1,4 @@
-//! Reads one key range and hashes it. This runs on another thread than the node's own.
+//! Reads one key range, or one stretch of a change feed, and hashes it. This runs on another thread than the node's own.
 //!
 //! It reads through [`crate::Store::versions`], which is meant for bulk work: it neither fills the store's cache nor
 //! counts as a transaction waiting for the disk.
@@ -8,10 +8,11 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use sha2::{Digest as _, Sha256};
-use tidemark_base::{Fragment, NodeId, OwnerId, Span, TableId};
-use tidemark_wire::compare::{Answer, Digest, Question};
+use tidemark_base::{Changes, Fragment, NodeId, OwnerId, Span, TableId};
+use tidemark_wire::compare::{Answer, Digest, FeedRange, Question};
 
 use crate::read::Pin;
+use crate::site::{FeedRequest, UnstoredChanges, next_table_with_feed, read_feed};
 use crate::{DiskError, Store, Version, View};
 
 /// For limits and pacing, a row of more than this many bytes counts as several.
@@ -43,7 +44,10 @@ pub(super) struct Task {
 impl DigestJob {
     pub fn run(self) -> DigestResult {
         let Self { task, view, pin } = self;
-        let answer = answer(&*view.store, &task.question);
+        let answer = match task.question.feed {
+            None => answer(&*view.store, &task.question),
+            Some(range) => answer_about_feed(&view, &task.question, range),
+        };
         drop(pin);
         DigestResult { task, view, answer }
     }
@@ -94,6 +98,44 @@ fn answer(store: &dyn Store, question: &Question) -> Result<Answer, DiskError> {
     Ok(Answer::Digest { digest, next_table })
 }
 
+/// It reads the feed as a client does, since equal feeds need not be cut into equal pages.
+fn answer_about_feed(view: &View, question: &Question, range: FeedRange) -> Result<Answer, DiskError> {
+    let (placement, fragment) = (view.context.placement(), question.fragment());
+    let request = FeedRequest {
+        placement,
+        writers: placement.authors(fragment.owner),
+        unstored: &UnstoredChanges::new(placement, fragment, Vec::new()),
+        large_updates: &view.large_updates,
+        through: range.through,
+        after_seq: range.after_seq,
+        after_position: None,
+        limit: question.rows_max as usize,
+        bytes_max: question.rows_max as usize * BYTES_PER_ROW as usize,
+    };
+    let changes = match read_feed(&*view.store, &request, &mut |_| Ok(()))?.expect("nothing stops the read") {
+        Changes::Gone { through_seq } => return Ok(Answer::FeedGone(through_seq)),
+        Changes::Found(page) => page.rows,
+    };
+    let (mut hasher, mut bytes) = (Sha256::new(), 0);
+    for change in &changes {
+        for part in [&change.key, &change.value] {
+            hasher.update((part.len() as u64).to_le_bytes());
+            hasher.update(part);
+            bytes += part.len() as u64;
+        }
+        hasher.update(change.seq.to_le_bytes());
+        hasher.update(change.position.to_bytes());
+        hasher.update([change.operation as u8]);
+    }
+    let (end, rows) = (question.span.end.clone(), changes.len() as u32);
+    Ok(Answer::Feed(Digest { end, rows, bytes, hash: hasher.finalize().into() }))
+}
+
+/// Whether a digest of a feed has stopped at the question's limits, so that more changes may follow.
+pub(super) fn is_full(question: &Question, digest: &Digest) -> bool {
+    digest.rows >= question.rows_max || digest.bytes >= u64::from(question.rows_max) * BYTES_PER_ROW
+}
+
 impl Scan<'_> {
     fn visit(&mut self, key: &[u8], version: &Version) -> ControlFlow<()> {
         if key != self.key {
@@ -129,7 +171,7 @@ impl Scan<'_> {
     }
 }
 
-/// The first table after `table` of which the store has any version.
+/// The first table after `table` of which the store has any version, or any change in a feed.
 fn next_table(store: &dyn Store, table: TableId) -> Result<Option<TableId>, DiskError> {
     let end_of = |table| Fragment { table, owner: OwnerId(u16::MAX) }.span().end;
     let rest = Span { start: end_of(table), end: Bytes::from_static(&[u8::MAX; Fragment::BYTES]) };
@@ -138,7 +180,7 @@ fn next_table(store: &dyn Store, table: TableId) -> Result<Option<TableId>, Disk
         next = Some(Fragment::of(key).table);
         ControlFlow::Break(())
     })?;
-    Ok(next)
+    Ok(next.into_iter().chain(next_table_with_feed(store, table)?).min())
 }
 
 #[cfg(test)]
@@ -168,6 +210,7 @@ mod tests {
                 written_from: Position::MIN,
                 rows_max,
                 schema: Default::default(),
+                feed: None,
             },
         )
         .unwrap()

@@ -4,7 +4,7 @@
 //! a time ([`walk`]). For each range it picks a position through which its own copy is complete, and asks for a
 //! [`digest`] of the rows at that position: from every member of the site, and from the owner's site if that is another.
 //! Every node is a [`responder`]. It waits until its own copy is complete through the position too, and keeps the
-//! position's versions only while it reads that one range.
+//! position's versions only while it reads that one range. Each fragment's change feed is compared in the same way.
 //!
 //! The read rule makes every correct copy give the same rows at one position. So two digests differ only if a copy is
 //! wrong, however far apart the nodes are in their logs, and whatever they have collected. What follows is:

@@ -72,8 +72,8 @@ impl Responder {
             _ if task.question.written_from < written_from(node, fragment) => Answer::Unavailable,
             answer => answer,
         };
-        if let Answer::Digest { digest, .. } = &answer {
-            self.rows_read += u64::from(digest.rows);
+        if let Some(digest) = answer.digest() {
+            self.rows_read += if task.question.feed.is_none() { digest.rows.into() } else { 0 };
             if task.majority.as_ref().is_some_and(|majority| majority != digest) {
                 self.accept_being_outvoted(node, fragment, effects);
             }

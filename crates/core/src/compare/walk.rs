@@ -6,18 +6,23 @@
 //! All members are asked about each range, but at first only one node of the owner's site, which may have many holders.
 //! If it agrees, that is enough: its own site compares it with the other members. Otherwise the range is asked about
 //! again, and of all that site's nodes.
+//!
+//! After a fragment's rows comes its change feed, by `seq`. Each site trims its feed in its own time, so a node may answer that the
+//! first changes are gone. The others are then compared without it, and the next range begins no later than its feed does.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
 use tidemark_base::{Fragment, LayoutId, Moment, NodeId, OwnerId, Placement, Position, SiteId, Span, TableId};
-use tidemark_wire::compare::{Answer, CompareMessage, Digest, Question};
+use tidemark_wire::compare::{Answer, CompareMessage, Digest, FeedRange, Question};
 
-use super::digest::BYTES_PER_ROW;
+use super::digest::{BYTES_PER_ROW, is_full};
+use super::report::table_name;
 use super::responder::written_from;
 use super::{Effect, NodeState};
 use crate::context::Context;
+use crate::site::has_feed;
 
 /// How often a range is asked about before the walk goes on without those who give no digest.
 const TRIES_MAX: u32 = 3;
@@ -29,6 +34,10 @@ pub(super) struct Walk {
     writer: Option<SiteId>,
     /// What is left of the current fragment. `None` once the walk has ended.
     span: Option<Span>,
+    /// Once the current fragment's rows are done: what is left of its feed. The end is fixed, so that writers cannot outrun the walk.
+    feed: Option<FeedRange>,
+    /// The table after the current one, once that is known.
+    next_table: Option<TableId>,
     layouts_left: VecDeque<LayoutId>,
     /// Those of the listed layouts that stand for tables which the file does not name.
     kinds: Vec<LayoutId>,
@@ -92,6 +101,8 @@ impl Walk {
             owner,
             writer,
             span: None,
+            feed: None,
+            next_table: None,
             layouts_left,
             kinds,
             tries: 0,
@@ -128,7 +139,8 @@ impl Walk {
         let at = if fragment.is_catalog() { view.frontier.changes.last_position() } else { at };
         let schema = view.frontier.changes.adopted;
         let rows_max = context.tuning.compare_step_rows;
-        let question = Question { id, span, at, written_from: written_from(node, fragment), rows_max, schema };
+        let feed = self.feed.map(|feed| FeedRange { through: feed.through.min(at), ..feed });
+        let question = Question { id, span, at, written_from: written_from(node, fragment), rows_max, schema, feed };
 
         let asked = context.placement().nodes(node.id.site).chain(self.nodes_to_ask_at_writer(context.placement(), id));
         let answers: BTreeMap<_, _> = asked.map(|asked| (asked, None)).collect();
@@ -141,7 +153,7 @@ impl Walk {
     }
 
     pub fn handle_answer(&mut self, now: Moment, from: NodeId, question: u64, answer: &Answer) {
-        if matches!(answer, Answer::Digest { .. }) {
+        if is_informative(answer) {
             self.unresponsive.remove(&from);
         }
         let Some(round) = self.round.as_mut().filter(|round| round.question.id == question) else { return };
@@ -170,7 +182,15 @@ impl Walk {
 
         let placement = node.context().placement();
         let mut findings = judge(placement, node.id.site, self.writer, &round);
+        findings.retain(|finding| !round.is_explained_by_trimming(finding));
         let agreed = round.majority(placement, node.id.site);
+        if let Some(FeedRange { after_seq, .. }) = round.question.feed
+            && findings
+                .iter()
+                .any(|it| matches!(it, Finding::Outvoted(_) | Finding::Disputed | Finding::Differs { .. }))
+        {
+            tracing::error!(table = table_name(node, fragment), after_seq, "change feeds differ");
+        }
         for finding in &findings {
             if let (Finding::Outvoted(member), Some(agreed)) = (finding, agreed) {
                 effects.push(Effect::Send(*member, CompareMessage::Outvoted(round.question.clone(), agreed.clone())));
@@ -184,8 +204,15 @@ impl Walk {
             findings.retain(|finding| matches!(finding, Finding::Outvoted(_) | Finding::Differs { .. }));
             self.due_at = node.now + RETRY_DELAY;
         } else {
-            rows_compared = digest.map_or(0, |digest| digest.rows.into());
-            self.go_past(node.context(), &round, digest.map(|digest| digest.end.clone()));
+            let failed = round.answers.iter().filter(|(_, answer)| !answer.as_ref().is_some_and(is_informative));
+            self.unresponsive.extend(failed.map(|(&node, _)| node));
+            match self.feed {
+                Some(feed) => self.go_past_changes(&round, feed, digest),
+                None => {
+                    rows_compared = digest.map_or(0, |digest| digest.rows.into());
+                    self.go_past(node.context(), &round, digest.map(|digest| digest.end.clone()));
+                }
+            }
         }
         RoundOutcome { rows_compared, cost, findings: findings.into_iter().map(|found| (fragment, found)).collect() }
     }
@@ -213,10 +240,8 @@ impl Walk {
 
     /// `end` is how far the round got. Without any digest, there is no telling what else the layout holds.
     fn go_past(&mut self, context: &Context, round: &Round, end: Option<Bytes>) {
-        let has_no_digest = |answer: &Option<Answer>| !matches!(answer, Some(Answer::Digest { .. }));
-        let failed = round.answers.iter().filter(|(_, answer)| has_no_digest(answer));
-        self.unresponsive.extend(failed.map(|(&node, _)| node));
-        let fragment_end = round.question.fragment().span().end;
+        let (fragment, has_digest) = (round.question.fragment(), end.is_some());
+        let fragment_end = fragment.span().end;
         match end {
             Some(start) if start < fragment_end => {
                 (self.span, self.tries) = (Some(Span { start, end: fragment_end }), 0)
@@ -226,8 +251,21 @@ impl Walk {
                     Some(Answer::Digest { next_table, .. }) => *next_table,
                     _ => None,
                 });
-                self.go_to_table(next_tables.min().and_then(|table| self.first_held_from(context, table)));
+                self.next_table = next_tables.min().and_then(|table| self.first_held_from(context, table));
+                if has_digest && has_feed(fragment) {
+                    (self.feed, self.tries) = (Some(FeedRange { after_seq: 0, through: round.question.at }), 0);
+                } else {
+                    self.go_to_table(self.next_table);
+                }
             }
+        }
+    }
+
+    fn go_past_changes(&mut self, round: &Round, feed: FeedRange, digest: Option<&Digest>) {
+        let reached = digest.filter(|it| is_full(&round.question, it)).map(|it| feed.after_seq + u64::from(it.rows));
+        match round.feeds_gone().map(|(_, through_seq)| through_seq).chain(reached).min() {
+            Some(after_seq) => (self.feed, self.tries) = (Some(FeedRange { after_seq, ..feed }), 0),
+            None => self.go_to_table(self.next_table),
         }
     }
 
@@ -253,16 +291,29 @@ impl Walk {
             self.layouts_left.pop_front();
         }
         self.span = table.map(|table| Fragment { table, owner: self.owner }.span());
-        self.tries = 0;
+        (self.feed, self.tries) = (None, 0);
     }
 }
 
 impl Round {
     fn digests(&self) -> impl Iterator<Item = (NodeId, &Digest)> {
+        self.answers.iter().filter_map(|(&node, answer)| Some((node, answer.as_ref()?.digest()?)))
+    }
+
+    fn feeds_gone(&self) -> impl Iterator<Item = (NodeId, u64)> {
         self.answers.iter().filter_map(|(&node, answer)| match answer {
-            Some(Answer::Digest { digest, .. }) => Some((node, digest)),
+            Some(Answer::FeedGone(through_seq)) => Some((node, *through_seq)),
             _ => None,
         })
+    }
+
+    /// Changes that a node does not have are no changes that it could give wrongly.
+    fn is_explained_by_trimming(&self, finding: &Finding) -> bool {
+        match *finding {
+            Finding::MemberNotCompared(member) => self.feeds_gone().any(|(node, _)| node == member),
+            Finding::WriterNotCompared(_) => self.feeds_gone().next().is_some(),
+            Finding::Outvoted(_) | Finding::Disputed | Finding::Differs { .. } => false,
+        }
     }
 
     fn digests_from(&self, site: SiteId) -> impl Iterator<Item = &Digest> {
@@ -274,6 +325,10 @@ impl Round {
         let votes_for = |digest: &Digest| self.digests_from(site).filter(|&other| other == digest).count();
         self.digests_from(site).find(|digest| votes_for(digest) > placement.nodes(site).len() / 2)
     }
+}
+
+fn is_informative(answer: &Answer) -> bool {
+    matches!(answer, Answer::Digest { .. } | Answer::Feed(_) | Answer::FeedGone(_))
 }
 
 /// All that keeps a round from showing that every copy is the same.

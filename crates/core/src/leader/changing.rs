@@ -81,7 +81,8 @@ impl Leader {
         let is_due = self.context.step().is_some_and(|step| step.change == chunk.change && step.stage == Stage::Fill);
         let is_genuine = || chunk.is_from(source, self.context.site, self.context.placement());
         let is_due = is_due && !self.lacks_schema(chunk.schema);
-        if is_due && follows_on && !fill.is_done && is_genuine() && !self.must_drop(host, &chunk.items) {
+        let must_drop = self.must_drop(host, &chunk.items) || !chunk.feed.is_empty() && self.takes_nothing(host);
+        if is_due && follows_on && !fill.is_over() && is_genuine() && !must_drop {
             self.pending.record(Event::Fill { source, chunk });
         }
     }

@@ -406,7 +406,8 @@ impl Leader {
         }
         self.sender.settle_doubt(host.replica.state.applied.index, self.pending.next_index())?;
         let has_more = self.sender.send(host, &self.contacts, &self.clocks, is_beat)?;
-        self.wake_at = self.wake_at.min(self.fills.poll(host, &self.contacts, self.scheduler.has_work())?);
+        self.wake_at =
+            self.wake_at.min(self.fills.poll(host, &self.contacts, &self.sender, self.scheduler.has_work())?);
         self.wake_at =
             self.wake_at.min(if has_more { host.now + self.context.tuning.entry_interval } else { self.beat_at });
         Ok(())

@@ -122,10 +122,14 @@ impl Leader {
     /// Whether the site has too much to do to take `items` now. They will be sent again. An entry stays full only while
     /// the leader cannot propose.
     pub(super) fn must_drop<'a>(&self, host: &Host, items: impl IntoIterator<Item = &'a Item>) -> bool {
-        let takes_nothing = host.is_congested || host.is_disk_full || self.has_full_entry();
+        let takes_nothing = self.takes_nothing(host);
         let takes_no_pieces =
             host.replica.state.installs.backlog_bytes() > 2 * self.context.tuning.uninstalled_bytes_max;
         items.into_iter().any(|item| takes_nothing || takes_no_pieces && matches!(item, Item::Piece { .. }))
+    }
+
+    pub(super) fn takes_nothing(&self, host: &Host) -> bool {
+        host.is_congested || host.is_disk_full || self.has_full_entry()
     }
 
     /// Chooses when a fence that a site below asks for should start, and times the rounds of those that it has.

@@ -6,20 +6,24 @@
 //!
 //! A large update's changes are counted when it commits, but their pages are written only as it is installed. Meanwhile
 //! a *placeholder* page stands under the key of the last of them, and sends a reader to the update in memory.
+//!
+//! A new copy first learns where each strand stands, and takes all before that as gone. A fill then sends those changes, the
+//! latest first. The copy takes only changes that end just where its own begin, so no order of events can leave a hole in its feed.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::ops::Range;
+use std::ops::{ControlFlow, Range};
 use std::time::Duration;
 
 use bytes::Bytes;
 use minicbor::{Decode, Encode};
 use smallvec::SmallVec;
-use tidemark_base::{Fragment, LayoutId, Placement, Position, Sequence, SiteId, Span};
+use tidemark_base::{Direction, Fragment, LayoutId, OwnerId, Placement, Position, Sequence, SiteId, Span, TableId};
+use tidemark_wire::change::EarlierChanges;
 use tidemark_wire::event::{Event, GarbageCollection};
 use tidemark_wire::stream::{FeedEnd, Item, Notice, Update, Write};
 
-use crate::RecordWrite;
-use crate::codec::encode;
+use crate::codec::{decode, encode};
+use crate::{DiskError, RecordWrite, Store};
 
 /// Keeps pages small enough to decode many times in a search.
 const PAGE_CHANGES_MAX: usize = 256;
@@ -29,7 +33,7 @@ const PAGE_BYTES_MAX: usize = 32 << 10;
 const SEGMENTS: u32 = 8;
 
 /// The changes that one sequence of one writer makes to one fragment.
-pub(super) type Strand = (Fragment, SiteId, Sequence);
+pub(crate) type Strand = (Fragment, SiteId, Sequence);
 
 /// Consecutive changes of a strand, stored under the end that they reach.
 #[derive(Encode, Decode)]
@@ -81,14 +85,11 @@ impl Feed {
     /// the feed skips to where their writer says that it stands before it counts what follows.
     pub fn apply(&mut self, placement: &Placement, site: SiteId, events: &[Event], writes: &mut Vec<RecordWrite>) {
         let mut updates = Vec::new();
-        let mut skip = |this: &mut Self, updates: &mut Vec<&Update>, strand: Strand, end| {
+        let mut skip = |this: &mut Self, updates: &mut Vec<&Update>, strand: Strand, end, is_streamed: bool| {
             this.append(placement, updates.drain(..), writes);
             // A new copy may have counted a large update of which it lacks pieces.
-            if this
-                .ends
-                .get(&strand)
-                .is_none_or(|&known| known < end || known == end && placement.is_new_copy(site, strand.0))
-            {
+            let may_lack_pieces = is_streamed && placement.is_new_copy(site, strand.0);
+            if this.ends.get(&strand).is_none_or(|&known| known < end || known == end && may_lack_pieces) {
                 this.ends.insert(strand, end);
                 this.trim(strand, end, writes);
             }
@@ -97,12 +98,12 @@ impl Feed {
             match event {
                 Event::Reseed { writer, chunk, .. } => {
                     for &(fragment, sequence, end) in chunk.end.iter().flat_map(|end| &end.feeds) {
-                        skip(self, &mut updates, (fragment, *writer, sequence), end);
+                        skip(self, &mut updates, (fragment, *writer, sequence), end, true);
                     }
                 }
                 Event::Fill { chunk, .. } => {
                     for &(strand, end) in chunk.end.iter().flat_map(|end| &end.feeds) {
-                        skip(self, &mut updates, strand, end);
+                        skip(self, &mut updates, strand, end, false);
                     }
                 }
                 Event::Receive { writer, items, .. } => {
@@ -113,7 +114,7 @@ impl Feed {
                                 for &(fragment, sequence, end) in
                                     ends.iter().filter(|it| placement.is_new_copy(site, it.0))
                                 {
-                                    skip(self, &mut updates, (fragment, *writer, sequence), end);
+                                    skip(self, &mut updates, (fragment, *writer, sequence), end, true);
                                 }
                             }
                             _ => {}
@@ -157,6 +158,29 @@ impl Feed {
         if filled < left.end {
             self.reserved.insert((position, fragment), filled..left.end);
         }
+    }
+
+    /// Puts back those of `earlier` that are gone here, if the changes that are kept follow on from them.
+    pub fn prepend(&mut self, placement: &Placement, earlier: &EarlierChanges, writes: &mut Vec<RecordWrite>) {
+        let EarlierChanges { strand, before, ref changes, .. } = *earlier;
+        let Some(&gone) = self.gone.get(&strand) else { return };
+        let Some(changes) = gone.count.checked_sub(before.count).and_then(|count| changes.get(..count as usize)) else {
+            return;
+        };
+        if changes.last().is_none_or(|&(position, _)| position != gone.position) {
+            return;
+        }
+        // What a new copy counted before it knew where the strand stood is wrong, and only `gone` has kept it from being used.
+        self.reserved.retain(|&(position, fragment), _| {
+            position > gone.position || (fragment, placement.committer(position), position.sequence()) != strand
+        });
+        for segment in &mut self.closed {
+            segment.ends.retain(|&other, end| other != strand || *end >= gone);
+        }
+        let changes: Vec<_> = changes.iter().map(|(position, write)| (*position, write)).collect();
+        self.put_pages(strand, before.count, &changes, writes);
+        self.gone.insert(strand, before);
+        writes.push(RecordWrite::Put { key: gone_key(strand), value: encode(&before) });
     }
 
     /// Where the strands of `writer` stand.
@@ -256,8 +280,51 @@ impl Feed {
     }
 }
 
-fn has_feed(fragment: Fragment) -> bool {
+pub(crate) fn has_feed(fragment: Fragment) -> bool {
     fragment.table.layout >= LayoutId::PRIVATE && !fragment.table.is_index()
+}
+
+/// Shows `visit` the stored pages of `strand` that end at or before `through`, the latest first, until it breaks. Returns where
+/// to go on, if there may be more.
+pub(crate) fn read_pages_backward(
+    store: &dyn Store,
+    strand: Strand,
+    through: FeedEnd,
+    visit: &mut dyn FnMut(EarlierChanges) -> ControlFlow<()>,
+) -> Result<Option<FeedEnd>, DiskError> {
+    // A page does not have the position of the change before it. That is in the key of the next one that is read.
+    let mut finish = |value: Bytes, before: FeedEnd| -> Result<_, DiskError> {
+        let Page { count_before, changes, reserved } = decode::<Page<Write>>(&value)?;
+        Ok(match reserved.is_none() && count_before == before.count {
+            true => visit(EarlierChanges { strand, before, changes, is_staged: false }),
+            false => ControlFlow::Continue(()),
+        })
+    };
+    let (mut unfinished, mut outcome, end) = (None, Ok(None), Span::after(&page_key(strand, through)));
+    store.records(&pages(strand).start, &end, Direction::Backward, &mut |key, value| {
+        let before = end_of_page(key);
+        match unfinished.replace(value).map(|later| finish(later, before)) {
+            None | Some(Ok(ControlFlow::Continue(()))) => return ControlFlow::Continue(()),
+            Some(stopped) => (unfinished, outcome) = (None, stopped.map(|_| Some(before))),
+        }
+        ControlFlow::Break(())
+    })?;
+    if let Some(first) = unfinished {
+        let gone = store.record(&gone_key(strand))?.map_or(Ok(FeedEnd::default()), |bytes| decode(&bytes))?;
+        let _ = finish(first, gone)?;
+    }
+    outcome
+}
+
+/// The first table after `table` of whose feed `store` has a page.
+pub(crate) fn next_table_with_feed(store: &dyn Store, table: TableId) -> Result<Option<TableId>, DiskError> {
+    let start = [b"f", &Fragment { table, owner: OwnerId(u16::MAX) }.span().end[..]].concat();
+    let mut next = None;
+    store.records(&start, b"g", Direction::Forward, &mut |key, _| {
+        next = Some(Fragment::of(&key[1..]).table);
+        ControlFlow::Break(())
+    })?;
+    Ok(next)
 }
 
 /// As many of a large update's `changes` as a stored page would have.
@@ -294,6 +361,12 @@ pub(super) fn pages(strand: Strand) -> Span {
 
 pub(super) fn page_key(strand: Strand, end: FeedEnd) -> Bytes {
     [&strand_key(b'f', strand)[..], &end.position.to_bytes(), &end.count.to_be_bytes()].concat().into()
+}
+
+fn end_of_page(key: &[u8]) -> FeedEnd {
+    let (rest, count) = key.split_last_chunk().expect("a page's key ends with a count");
+    let position = rest.last_chunk().expect("a page's key has a position");
+    FeedEnd { count: u64::from_be_bytes(*count), position: Position::from_bytes(*position) }
 }
 
 /// The record that says how much of a strand is gone. It changes in the same batch as the pages go.

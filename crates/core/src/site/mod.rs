@@ -22,12 +22,13 @@ use std::sync::Arc;
 use bytes::Bytes;
 use minicbor::{Decode, Encode};
 use tidemark_base::{Fragment, LayoutId, Loss, OwnerId, Placement, Position, SiteId, Span, Stage, TableId};
-use tidemark_wire::change::Adoption;
+use tidemark_wire::change::{Adoption, FillChunk};
 use tidemark_wire::event::{Event, GarbageCollection};
 use tidemark_wire::schema::SchemaEvent;
 use tidemark_wire::stream::{Item, Notice, Record};
 
 use self::feed::Feed;
+pub(crate) use self::feed::{Strand, has_feed, next_table_with_feed, read_pages_backward};
 pub(crate) use self::feed_reader::{FeedRequest, UnstoredChanges, read_feed};
 pub(crate) use self::frontier::{Frontier, Limit};
 use self::history::History;
@@ -115,6 +116,9 @@ impl SiteState {
         let (mut items, mut collection, mut is_founded_now) = (Vec::new(), None, false);
         for event in events {
             self.frontier.apply(placement, &event, &mut items);
+            if let Event::Fill { source, chunk } = &event {
+                self.take_earlier_changes(placement, *source, chunk, &mut batch.records);
+            }
             let mut changes = Vec::new();
             self.stages.apply(site, &event, &mut changes);
             changes.into_iter().for_each(|change| self.installs.note(change, &mut batch.records));
@@ -141,6 +145,22 @@ impl SiteState {
             self.save(batch);
         }
         record
+    }
+
+    fn take_earlier_changes(
+        &mut self,
+        placement: &Placement,
+        source: SiteId,
+        chunk: &FillChunk,
+        writes: &mut Vec<RecordWrite>,
+    ) {
+        for earlier in &chunk.feed {
+            if !earlier.is_staged {
+                self.feed.prepend(placement, earlier, writes);
+            } else if let Some(whole) = self.stages.with_staged_value(source, earlier) {
+                self.feed.prepend(placement, &whole, writes);
+            }
+        }
     }
 
     /// Applies an entry with which the placement goes from `old` to `next`. Returns the record that it adds to the stream,
@@ -186,7 +206,8 @@ impl SiteState {
         }
 
         let filled = next.filled_by(site).filter(|_| stage == Stage::Fill);
-        let items = filled.flat_map(|holder| self.introduce_copies(next, holder)).collect();
+        let is_repeat = self.placing.has_reached_fill(adoption.step.change);
+        let items = filled.flat_map(|holder| self.introduce_copies(next, holder, is_repeat)).collect();
         let (since, marks) = (self.frontier.present(), self.frontier.own.marks);
         let record = self.outbox.append(next, site, since, items, marks, &mut batch.records);
         self.placing.adopt(adoption, self.outbox.last, &mut batch.records);
@@ -195,11 +216,12 @@ impl SiteState {
     }
 
     /// What `holder` must know of its new copies to go on from this point of the stream: where their feeds stand, and
-    /// which of them this site writes in its late lane.
-    fn introduce_copies(&self, placement: &Placement, holder: SiteId) -> Vec<Item> {
+    /// which of them this site writes in its late lane. After a fall back from the fence it has the feeds, and would give them up if told again.
+    fn introduce_copies(&self, placement: &Placement, holder: SiteId, is_repeat: bool) -> Vec<Item> {
         let site = self.frontier.site();
         let is_new = |fragment| placement.fills(site, holder, fragment) && !placement.is_sealed(fragment);
-        let feeds = Notice::FeedEnds(self.feed.ends_of(site).filter(|&(fragment, ..)| is_new(fragment)).collect());
+        let feeds = self.feed.ends_of(site).filter(|&(fragment, ..)| is_new(fragment) && !is_repeat);
+        let feeds = Notice::FeedEnds(feeds.collect());
         let late = self.frontier.own.late.iter().filter(|&(&fragment, _)| is_new(fragment));
         #[cfg(debug_assertions)]
         let late = late.filter(|_| !crate::Mistake::NewCopyMissesLateTerms.is_planted());

@@ -29,6 +29,7 @@ pub(crate) struct NewCopies {
 pub(crate) struct Fill {
     #[n(0)]
     pub last_chunk: Option<ReseedProgress>,
+    /// Whether all the rows have come.
     #[n(1)]
     pub is_done: bool,
     /// For the operator.
@@ -39,6 +40,15 @@ pub(crate) struct Fill {
     /// By lane: the newest version that it has brought.
     #[cbor(n(4), default)]
     pub newest: [Position; 2],
+    #[cbor(n(5), default)]
+    is_feed_due: bool,
+}
+
+impl Fill {
+    /// Whether the change feeds have come too.
+    pub fn is_over(&self) -> bool {
+        self.is_done && !self.is_feed_due
+    }
 }
 
 impl NewCopies {
@@ -106,7 +116,8 @@ impl NewCopies {
             exact_from,
             newest,
             last_chunk: Some(chunk.progress),
-            is_done: chunk.end.is_some(),
+            is_done: fill.is_done || chunk.end.is_some(),
+            is_feed_due: chunk.is_feed_due,
             rows: earlier_rows + rows,
         };
     }

@@ -40,6 +40,10 @@ impl Placing {
         Ok(configured.at_step(step, Some(Arc::new(change))))
     }
 
+    pub(super) fn has_reached_fill(&self, change: ChangeId) -> bool {
+        self.step.is_some_and(|step| step.change == change && step.stage >= Stage::Fill)
+    }
+
     pub(super) fn begin_with(placement: &PlacementSpec) -> RecordWrite {
         RecordWrite::Put { key: Bytes::from_static(FIRST_PLACEMENT_KEY), value: encode(placement) }
     }

@@ -24,11 +24,13 @@ use std::ops::ControlFlow;
 use bytes::Bytes;
 use minicbor::{Decode, Encode};
 use tidemark_base::{Direction, Fragment, Placement, Position, SiteId};
+use tidemark_wire::change::EarlierChanges;
 use tidemark_wire::event::Event;
 use tidemark_wire::piece::{Piece, StageId};
 use tidemark_wire::stream::{Item, StreamNumber, Update};
 
 use crate::codec::{decode, encode};
+use crate::large_update::LargeUpdate;
 use crate::{DiskError, RecordWrite, Store};
 
 #[derive(Clone, Debug, Default, Encode, Decode)]
@@ -121,6 +123,14 @@ impl Stages {
         self.streamed.get(&writer).into_iter().flatten().map(|(&id, stage)| (id, stage))
     }
 
+    /// `earlier` with the value that the fill from `source` has brought ahead of it.
+    pub fn with_staged_value(&self, source: SiteId, earlier: &EarlierChanges) -> Option<EarlierChanges> {
+        let stage = self.filled.get(&source)?.get(&StageId::FILLED_CHANGE)?;
+        let &(position, _) = earlier.changes.first()?;
+        let write = LargeUpdate::new(position, false, stage.pieces.clone()).changes(earlier.strand.0, 0).next()?;
+        Some(EarlierChanges { changes: vec![(position, write)], ..*earlier })
+    }
+
     /// Takes in an event of the log of `site`.
     pub fn apply<'a>(&mut self, site: SiteId, event: &'a Event, changes: &mut Vec<StageChange<'a>>) {
         let discard = |open: Open| open.into_values().map(StageChange::Discarded);
@@ -148,6 +158,10 @@ impl Stages {
             Event::Fill { source, chunk } => {
                 if chunk.progress.chunk == 0 {
                     changes.extend(self.filled.remove(source).into_iter().flat_map(discard));
+                }
+                if chunk.feed.iter().any(|it| it.is_staged) {
+                    let used = self.filled.get_mut(source).and_then(|open| open.remove(&StageId::FILLED_CHANGE));
+                    changes.extend(used.map(StageChange::Discarded));
                 }
                 chunk.items.iter().for_each(|item| self.apply_item(*source, Carrier::Fill, item, changes));
             }

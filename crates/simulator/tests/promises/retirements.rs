@@ -6,7 +6,7 @@ use std::rc::Rc;
 
 use tidemark_base::{Copies, LayoutId, Loss, OwnerId, Placement, PlacementSpec, Plan, SiteId, Stage, StreamEnd};
 use tidemark_plan::{Retirement, RetirementStep};
-use tidemark_simulator::{Fault, Mix, Op, Place, Simulation, Violation};
+use tidemark_simulator::{Fault, Mix, Observation, Op, Place, Simulation, Violation};
 
 use crate::cluster::{LOW, MIDDLE, Script, TOP, Words, everyone_but, keys, members, millis, plan, start_with};
 
@@ -286,6 +286,35 @@ fn sites_that_lose_the_coordinator_at_the_fence_agree_on_a_way_out_and_it_follow
     }
     assert!(outcomes.contains(&Stage::Fill) && outcomes.contains(&Stage::Switch), "{outcomes:?}");
     Ok(())
+}
+
+#[test]
+fn a_groups_feed_passes_whole_to_its_next_member_although_the_change_falls_back() -> Script {
+    let (mut cluster, pool) = fence_moving_group(true, 0)?;
+    cluster.separate(members(TOP), everyone_but(TOP))?;
+    assert!(cluster.run_until(millis(5000), |it| it.stage_at(TOP) == Some((1, Stage::Fill)))?);
+    cluster.commit(members(MIDDLE)[0], pool, 2)?;
+    cluster.heal()?;
+    assert!(cluster.run_until(millis(20_000), |it| it.stage_at(LOW) == Some((1, Stage::Settled)))?);
+    cluster.commit(members(LOW)[0], pool, 3)?;
+    let read = vec![Op::Changes { place: pool, after_seq: 0, limit: 10 }];
+    let read = cluster.read(members(LOW)[0], read, Default::default()).expect("reads go on");
+    let [Observation::Fed { changes, .. }] = &read.transcript[..] else { panic!("{:?}", read.transcript) };
+    assert_eq!(Vec::from_iter(changes.iter().map(|change| change.seq)), [1, 2, 3]);
+    Ok(())
+}
+
+/// A removal that undoes a switch raises the version floors of what the lost site could write in the old placement.
+#[test]
+fn a_site_that_has_switched_does_not_yet_write_the_group_that_it_joins() {
+    let old = with_pool_at("MIDDLE").placement;
+    let new = old.followed_by(with_pool_at("LOW").placement.spec().clone());
+    let written = |placement: &Placement| {
+        let writable = placement.holdings(LOW).filter(|(.., holding)| holding.is_writable());
+        BTreeSet::from_iter(writable.map(|(_, owner, _)| owner))
+    };
+    assert_ne!(written(&new), written(&old));
+    assert_eq!(written(&Placement::between(&old, &new, Stage::Switch)), written(&old));
 }
 
 #[test]

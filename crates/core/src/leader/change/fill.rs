@@ -5,21 +5,28 @@
 //! runs beside the stream, so the holder's other copies stay fresh. It sends the versions of every site, since a group's rows
 //! may have been written last by a former member.
 //!
+//! The change feeds follow the rows, which matter more if this site is lost. They wait until the holder has the stream up to this
+//! step, which tells it where they end.
+//!
 //! The scan runs on the node's own thread, a fraction of a millisecond at a time, and only while no transaction is waiting to
 //! run. A new leader starts it again.
 
 use std::collections::BTreeMap;
+use std::ops::ControlFlow;
 use std::time::Duration;
 
-use tidemark_base::{Fragment, Moment, Position, SiteId, Stage};
-use tidemark_wire::change::{ChangeId, FillChunk, FillEnd, PlacementReport};
+use tidemark_base::{Fragment, Moment, Placement, Position, SiteId, Stage};
+use tidemark_wire::change::{ChangeId, EarlierChanges, FillChunk, FillEnd, PlacementReport};
 use tidemark_wire::message::Body;
-use tidemark_wire::stream::ReseedProgress;
+use tidemark_wire::piece::StageId;
+use tidemark_wire::stream::{FeedEnd, Item, ReseedProgress, Write};
 
 use crate::leader::contacts::Contacts;
 use crate::leader::host::Host;
 use crate::leader::reseed::{Scan, StepSize, Window, carry_version};
+use crate::leader::sender::Sender;
 use crate::replica::Replica;
+use crate::site::{Strand, read_pages_backward};
 use crate::{DiskError, Output, Term, Tuning};
 
 /// For the pace, a row of more than this many bytes counts as several.
@@ -41,6 +48,9 @@ struct Pass {
     /// The scan waits until these large updates are in the store.
     uninstalled: Vec<Position>,
     scan: Scan,
+    /// The strands that are left to send, each with the last change that is. `None` until the holder has the stream.
+    feeds: Option<Vec<(Strand, FeedEnd)>>,
+    has_sent_all: bool,
     scanned_at: Moment,
     window: Window<FillChunk>,
 }
@@ -56,6 +66,8 @@ impl Fills {
                 is_wanted,
                 progress: ReseedProgress { term, base: state.placing.adopted_at, chunk: 0 },
                 uninstalled: view.large_updates.iter().map(|update| update.position).collect(),
+                feeds: None,
+                has_sent_all: false,
                 scan: Scan::new(None, Position::MIN),
                 scanned_at: Moment(0),
                 window: Window::default(),
@@ -68,20 +80,31 @@ impl Fills {
     }
 
     /// Does a little of the work, and returns when more could be done. `is_busy` if transactions are waiting to run.
-    pub fn poll(&mut self, host: &mut Host, contacts: &Contacts, is_busy: bool) -> Result<Moment, DiskError> {
+    pub fn poll(
+        &mut self,
+        host: &mut Host,
+        contacts: &Contacts,
+        sender: &Sender,
+        is_busy: bool,
+    ) -> Result<Moment, DiskError> {
         let (now, replica) = (host.now, host.replica);
         let Some(step) = replica.context.step().filter(|_| !self.passes.is_empty()) else { return Ok(Moment::MAX) };
         let tuning = &replica.context.tuning;
         let is_served = |holder, pass: &Pass| pass.is_wanted && !contacts.is_silent(now, holder);
+        for (&holder, pass) in &mut self.passes {
+            if sender.confirmed_by(holder) >= Some(replica.state.placing.adopted_at) {
+                pass.feeds.get_or_insert_with(|| strands_to_send(holder, replica));
+            }
+        }
         let ready = self.passes.iter_mut().filter(|(holder, pass)| is_served(**holder, pass) && pass.may_scan(replica));
         let next = ready.min_by_key(|(_, pass)| pass.scanned_at);
         let has_more = next.is_some();
         if let Some((&holder, pass)) = next.filter(|_| now >= self.rest_until) {
             self.rest_until = now + tuning.entry_interval;
             if !is_busy && !host.is_congested {
-                pass.scan(step.change, holder, replica)?;
+                let read = pass.step(step.change, holder, replica)?;
                 pass.scanned_at = now;
-                let rows = pass.scan.read.versions.max(pass.scan.read.bytes / BYTES_PER_ROW) as u32;
+                let rows = read.versions.max(read.bytes / BYTES_PER_ROW) as u32;
                 self.rest_until = now + Duration::from_secs(1) * rows / tuning.fill_rows_per_second.max(1);
             }
         }
@@ -97,9 +120,63 @@ impl Fills {
 impl Pass {
     /// The window is small, since the stream shares the link.
     fn may_scan(&self, Replica { context, view, .. }: &Replica) -> bool {
-        !self.scan.is_finished()
+        !self.has_sent_all
+            && (!self.scan.is_finished() || self.feeds.is_some())
             && self.window.bytes() < context.tuning.in_flight_bytes_max / 8
             && !view.large_updates.iter().any(|update| self.uninstalled.contains(&update.position))
+    }
+
+    /// Returns how much it has read.
+    fn step(&mut self, change: ChangeId, holder: SiteId, replica: &Replica) -> Result<StepSize, DiskError> {
+        let (size, mut read, mut found) =
+            (step_size(&replica.context.tuning), StepSize { versions: 0, bytes: 0 }, Vec::new());
+        let Some(feeds) = self.feeds.as_mut().filter(|_| self.scan.is_finished()) else {
+            return self.scan(change, holder, replica).map(|()| self.scan.read);
+        };
+        let is_spent = |read: &StepSize| read.versions >= size.versions || read.bytes >= size.bytes;
+        while !is_spent(&read)
+            && let Some((strand, through)) = feeds.pop()
+        {
+            read.versions += 1;
+            let rest = read_pages_backward(&*replica.view.store, strand, through, &mut |earlier| {
+                (read.versions, read.bytes) = (read.versions + 1, read.bytes + earlier.bytes());
+                found.push(earlier);
+                if is_spent(&read) { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+            })?;
+            feeds.extend(rest.map(|through| (strand, through)));
+        }
+        self.has_sent_all = feeds.is_empty();
+        self.send_changes(change, found, replica);
+        Ok(read)
+    }
+
+    fn send_changes(&mut self, change: ChangeId, found: Vec<EarlierChanges>, replica: &Replica) {
+        let (schema, piece_bytes) = (replica.state.frontier.changes.adopted, replica.context.tuning.piece_bytes);
+        let mut send = |items: Vec<Item>, feed: Vec<EarlierChanges>, is_feed_due: bool| {
+            let bytes = items.iter().map(Item::bytes).chain(feed.iter().map(EarlierChanges::bytes)).sum();
+            if bytes > 0 || !is_feed_due {
+                let chunk = FillChunk { change, progress: self.progress, items, end: None, schema, feed, is_feed_due };
+                self.window.push(self.progress, chunk, bytes);
+                self.progress.chunk += 1;
+            }
+        };
+        let mut feed = Vec::new();
+        for mut earlier in found {
+            if let [(position, write)] = &mut earlier.changes[..]
+                && write.value.len() > piece_bytes
+            {
+                send(Vec::new(), std::mem::take(&mut feed), true);
+                let whole = Write { value: std::mem::take(&mut write.value), ..write.clone() };
+                for item in carry_version(*position, whole, piece_bytes) {
+                    if let Item::Piece { piece, .. } = item {
+                        send(vec![Item::Piece { stage: StageId::FILLED_CHANGE, piece }], Vec::new(), true);
+                    }
+                }
+                earlier.is_staged = true;
+            }
+            feed.push(earlier);
+        }
+        send(Vec::new(), feed, !self.has_sent_all);
     }
 
     fn scan(&mut self, change: ChangeId, holder: SiteId, replica: &Replica) -> Result<(), DiskError> {
@@ -118,7 +195,8 @@ impl Pass {
         let (mut items, mut bytes) = (Vec::new(), 0);
         let mut close = |items, bytes, end| {
             let (progress, schema) = (self.progress, state.frontier.changes.adopted);
-            self.window.push(progress, FillChunk { change, progress, items, end, schema }, bytes);
+            let chunk = FillChunk { change, progress, items, end, schema, feed: Vec::new(), is_feed_due: true };
+            self.window.push(progress, chunk, bytes);
             self.progress.chunk += 1;
         };
         for item in found.into_iter().flat_map(|(position, write)| carry_version(position, write, tuning.piece_bytes)) {
@@ -129,11 +207,7 @@ impl Pass {
             }
         }
         let end = self.scan.is_finished().then(|| {
-            let is_by_former = |fragment: Fragment, site| {
-                !placement.writers(fragment.owner).contains(&site) || placement.is_sealed(fragment)
-            };
-            let feeds =
-                state.feed.ends().filter(|&((fragment, site, _), _)| is_due(fragment) && is_by_former(fragment, site));
+            let feeds = state.feed.ends().filter(|&(strand, _)| is_due(strand.0) && has_ended(placement, strand));
             let deleted = state.frontier.deletions().filter(|&(fragment, _)| is_due(fragment));
             FillEnd { feeds: feeds.collect(), deleted: deleted.collect(), exact_from: horizon.tick.next() }
         });
@@ -142,6 +216,22 @@ impl Pass {
         }
         Ok(())
     }
+}
+
+/// Each writer sends its own strands, and those that have ended.
+fn strands_to_send(holder: SiteId, Replica { context, state, .. }: &Replica) -> Vec<(Strand, FeedEnd)> {
+    let (placement, site) = (context.placement(), context.site);
+    let due = state.feed.ends().filter(|&(strand, _)| {
+        placement.sends_feed(site, holder, strand.0)
+            && (strand.1 == site || has_ended(placement, strand))
+            && !state.frontier.is_dropped_by(strand.0.table, state.history.retention.horizon)
+    });
+    due.collect()
+}
+
+/// Whether no stream has more of `strand`, or tells where it stands.
+fn has_ended(placement: &Placement, (fragment, writer, _): Strand) -> bool {
+    !placement.writers(fragment.owner).contains(&writer) || placement.is_sealed(fragment)
 }
 
 fn step_size(tuning: &Tuning) -> StepSize {

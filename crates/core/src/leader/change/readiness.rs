@@ -65,7 +65,7 @@ impl Readiness {
         }
         let is_silent = |site: &SiteId| contacts.is_silent(now, *site);
         let unfinished =
-            self.sources.iter().filter(|&source| !stored.new_copies.fill_from(*source).is_done && !is_silent(source));
+            self.sources.iter().filter(|&source| !stored.new_copies.fill_from(*source).is_over() && !is_silent(source));
         let wants_fill = context.stage() == Stage::Fill && unfinished.take(SOURCES_AT_ONCE).any(|&it| it == site);
         // The heir must write above every version of a lost site's, and that site's clock may have been ahead of all others.
         let loss = context.placement().spec().loss.as_ref();
@@ -122,7 +122,7 @@ impl Readiness {
         #[cfg(debug_assertions)]
         let behind = if crate::Mistake::StepAheadOfStream.is_planted() { BTreeSet::new() } else { behind };
 
-        let is_filled = |source| state.frontier.new_copies.fill_from(source).is_done;
+        let is_filled = |source| state.frontier.new_copies.fill_from(source).is_over();
         let sources = self.sources.iter().filter(|&&source| context.stage() == Stage::Fill && !is_filled(source));
         let is_written = |&fragment| context.holding(fragment).is_some_and(|holding| holding.is_writable());
         let lane = (!state.frontier.own.late.keys().all(is_written)).then_some(Wait::Lane);

@@ -120,8 +120,9 @@ impl Job {
         match job.retirement.next_step(in_force, job.is_lost) {
             Some(RetirementStep::HandOver) => {
                 say!("{site} is alive, and hands over all its rows to {heir}. No row will be lost.");
-                say!("It then serves no client, and can never rejoin. Its request ids are handed over too.");
-                say!("Where {heir} has no copy yet, the change feed begins anew: let its consumers catch up first.");
+                say!(
+                    "It then serves no client, and can never rejoin. Its request ids and change feeds are handed over too."
+                );
             }
             Some(RetirementStep::Remove) => say!("{site} has handed over its rows, and has yet to be removed."),
             Some(RetirementStep::Seal) if step == Some(RetirementStep::Remove) => {
