@@ -349,7 +349,10 @@ impl<'run> Compiler<'run> {
                     literal = self.fixed_relation(text)?.map_or(literal, Value::text);
                 }
                 let access = &mut *self.catalog.access;
-                Expr::Constant(work::metered(|| cast.apply(literal.clone()), |nanoseconds| pay(access, nanoseconds))?)
+                let value = work::metered(|| cast.apply(literal.clone()), |nanoseconds| pay(access, nanoseconds))?;
+                // Its text has been counted, but an array is many times as large, and jsonb can be hundreds of times.
+                self.count_nodes(value.footprint().saturating_sub(literal.footprint()) / NODE_BYTES)?;
+                Expr::Constant(value)
             }
             (Type::Unknown, Expr::Slot(index)) => {
                 let inferred = &mut self.parameters[index].1;

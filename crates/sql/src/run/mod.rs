@@ -161,6 +161,12 @@ pub fn run(
                     format!("{} parameters were supplied, but the statement requires {expected}", parameters.len());
                 return Err(fail(sqlstate::PROTOCOL_VIOLATION, message).into());
             }
+            // A session answers for other parameters, but a row of a COPY has only now been read from its text.
+            let mut held = Held::new(&memory);
+            if matches!(plan.action, Action::Copy(_)) {
+                held.add_row(parameters)?;
+                machine.reserve_memory()?;
+            }
             machine.slots[..expected].clone_from_slice(parameters);
             tag = stack::with_stack(|| machine.action(&mut count, &mut result))?;
         }
@@ -457,11 +463,13 @@ impl<'run> Machine<'run> {
         self.memory.get().max(self.large_values.bytes_in_use()) + self.slots.len() * LARGE_VALUE_BYTES
     }
 
-    fn settle(&mut self) -> Result<(), Stop> {
+    fn reserve_memory(&mut self) -> Result<(), Stop> {
         let bytes = self.held_bytes();
-        if bytes >= 1 << 20 {
-            self.access.hold(bytes)?;
-        }
+        if bytes >= 1 << 20 { self.access.hold(bytes) } else { Ok(()) }
+    }
+
+    fn settle(&mut self) -> Result<(), Stop> {
+        self.reserve_memory()?;
         self.owed += work::take() / NANOSECONDS_PER_EIGHTH;
         self.context.advance_clock((self.owed * NANOSECONDS_PER_EIGHTH) as u64);
         let units = std::mem::take(&mut self.owed) / 8;

@@ -103,6 +103,23 @@ fn a_plan_made_inside_one_transactions_ddl_is_not_used_in_anothers() {
 }
 
 #[test]
+fn a_row_of_a_copy_is_reserved_even_if_it_is_then_refused() {
+    let mut database = Database::new(TABLE);
+    let Ok(Command::CopyIn { insert, .. }) = command("COPY t (id, note, port) FROM STDIN") else {
+        panic!("not COPY FROM");
+    };
+    let rows = [[Value::Null, Value::text("x".repeat(5 << 20)), Value::text("SGSIN")]];
+    let mut held = 0;
+    let answer = database.transaction(|Database { engine, memory, .. }| {
+        let types = engine.describe(&insert, &[], memory)?.parameters.clone();
+        let answer = engine.execute_many(&insert, &types, rows, Default::default(), &mut context(), memory);
+        held = memory.bytes_held;
+        answer
+    });
+    assert!(answer.is_err() && held >= 5 << 20, "{held}");
+}
+
+#[test]
 fn copy_loads_a_hundred_thousand_rows_and_gives_them_back() {
     let mut database = Database::new(TABLE);
     let Ok(Command::CopyIn { insert, options, .. }) = command("COPY t (id, note, port) FROM STDIN WITH CSV HEADER")

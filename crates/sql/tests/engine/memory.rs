@@ -28,6 +28,8 @@ pub struct Memory {
     pub owners_read: Vec<OwnerId>,
     pub fragments_held: usize,
     pub time_left: u64,
+    /// The most memory that a statement has said that it holds.
+    pub bytes_held: usize,
     pub last_summary: Option<Summary>,
     /// By the serial number of the table. If there are none, the site has one lane.
     pub lanes: BTreeMap<u32, LaneTerms>,
@@ -62,6 +64,7 @@ impl Memory {
             owners_read: vec![],
             fragments_held: 0,
             time_left: u64::MAX,
+            bytes_held: 0,
             last_summary: None,
             lanes: BTreeMap::new(),
         }
@@ -207,6 +210,11 @@ impl Access for Memory {
 
     fn hold_fragment(&mut self, _: Fragment) -> Result<(), Stop> {
         self.fragments_held += 1;
+        Ok(())
+    }
+
+    fn hold(&mut self, bytes: usize) -> Result<(), Stop> {
+        self.bytes_held = self.bytes_held.max(bytes);
         Ok(())
     }
 
