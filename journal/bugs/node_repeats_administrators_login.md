@@ -1,16 +1,20 @@
 # A node can repeat the login of an administrator who calls it
 
-**Still open.**
+**Still open.** No fix is possible while a password alone lets an administrator in.
 
-**How it shows.** An administrator other than the founder logs in at a node that has been taken over, outside the `admin_sites`. That node then logs
-in at an admin site in their name.
+**How it shows.** An administrator logs in, with psql or a driver, at a node that has been taken over, outside the `admin_sites`. That node then logs in at an admin site in their name.
 
-**Cause.** A role has one SCRAM verifier at all sites. One proof and the verifier together give the key for any later login with that verifier.
+**Cause.** There are two. A role has one SCRAM verifier at all sites, and one proof with the verifier gives the key for any later login. And the client believes the server about how to log in: asked for the password
+in clear text, psql sends it. The second holds for the founder too. The program's own commands refuse that request, and [use a verifier for each site](node_repeats_founders_login.md).
 
-**What was tried.** The founder's verifier now [differs by site](node_repeats_founders_login.md), because `deploy` has the password. For other roles,
-clients such as psql's `\password` send only a finished verifier, from which no other can be derived. Keeping administrators' verifiers
-at the admin sites alone was not built, since it would not be a cure: a node that has been taken over can simply ask for the password in clear text. psql 15 gave it to a stand-in that asked,
-unless it had `channel_binding=require`. Nor does it help if real nodes refuse such logins, as the attacker's would not. A cure needs something that the other nodes never see, such as a
-client certificate at the admin sites, and that would stop every administrator's present login. Until then, administrators should log in nowhere else.
+**What was tried.** A build in which every role but the founder had to bind its proof to the certificate of the node that it calls. The script still got in both ways. Binding stops only a proof that is passed on, which fails
+already. With the key or the password, the attacker makes a new proof and binds that. The change would have shut out drivers that cannot bind, for nothing, so it was dropped.
 
-**Test.** `tests/defects/security/node_repeats_administrators_login.py`, which is expected to fail.
+A verifier for each site cannot be derived from the finished one that psql's `\password` sends. It would also have to be kept from the other sites, whose nodes could otherwise offer the admin site's salt. And it leaves the second cause.
+
+**Why no fix is possible.** The node that was taken over runs the attacker's code, so nothing that a real node does or keeps bears on what the client sends it. Once it has the password, it can send an admin site all that the administrator can.
+The admin site could tell them apart only by a secret that the client never sends, such as the key of a client certificate. That would refuse every present login of an administrator, the founder's included.
+
+**What protects an administrator now.** Log in at the admin sites alone. For work elsewhere, use another role with another password, confined by `ALTER ROLE ... SET tidemark.sites`.
+
+**Test.** `tests/defects/security/node_repeats_administrators_login.py`, which is expected to fail. It now also binds its own proof, and asks for the password.

@@ -57,14 +57,19 @@ def is_let_in(stream):
     return receive(stream)[0] == b"R" and receive(stream) == (b"R", bytes(4))
 
 
-def victim(mechanisms):
-    """The connection of a `backup`, its startup message, and its first message of SCRAM."""
+def caller():
+    """The connection of a `backup`, and its startup message."""
     stream, _ = listener.accept()
     stream.settimeout(30)
     receive(stream, False)
     stream.sendall(b"S")
     stream = as_b.wrap_socket(stream, server_side=True)
-    startup = receive(stream, False)[1]
+    return stream, receive(stream, False)[1]
+
+
+def victim(mechanisms):
+    """The same, and its first message of SCRAM."""
+    stream, startup = caller()
     send(stream, b"R", struct.pack("!I", 10) + b"".join(name + b"\0" for name in mechanisms) + b"\0")
     return stream, startup, receive(stream)[1]
 
@@ -91,17 +96,43 @@ def repeats_later():
     key = masked(base64.b64decode(proof), stored_key, b",".join([first, challenge, last]))
     if hashlib.sha256(key).digest() != stored_key:
         not_staged("the proof did not give the key for B's own verifier")
+    return any(logs_in(startup, key, is_bound) for is_bound in (False, True))
+
+
+def logs_in(startup, key, is_bound):
     a, first = call_a(startup), b"n=,r=thief"
-    send(a, b"p", PLAIN + b"\0" + struct.pack("!I", len(first) + 3) + b"n,," + first)
-    challenge = receive(a)[1][4:]
-    last = b"c=biws,r=" + fields(challenge)[b"r"]
-    send(a, b"p", last + b",p=" + base64.b64encode(masked(key, stored_key, b",".join([first, challenge, last]))))
+    header = b"p=tls-server-end-point,," if is_bound else b"n,,"
+    send(a, b"p", (BOUND if is_bound else PLAIN) + b"\0" + struct.pack("!I", len(header + first)) + header + first)
+    if (challenge := receive(a))[0] != b"R":
+        return False
+    binding = header + (hashlib.sha256(a.getpeercert(True)).digest() if is_bound else b"")
+    last = b"c=%s,r=%s" % (base64.b64encode(binding), fields(challenge[1][4:])[b"r"])
+    proof = masked(key, hashlib.sha256(key).digest(), b",".join([first, challenge[1][4:], last]))
+    send(a, b"p", last + b",p=" + base64.b64encode(proof))
     return is_let_in(a)
+
+
+def asks_for_password():
+    """Nothing that a real node does or keeps can stop this one. Only the client can, by refusing."""
+    client, startup = caller()
+    send(client, b"R", struct.pack("!I", 3))
+    try:
+        tag, password = receive(client)
+    except (EOFError, OSError):
+        return False
+    if tag != b"p":
+        return False
+    connect(site_a(), user="second" if IS_OTHER else "tidemark", password=password[:-1].decode(), sslrootcert=authority).close()
+    return True
+
+
+def site_a():
+    return json.load(open(f"{tmp}/out/operator/endpoints.json"))["sites"]["A"]
 
 
 def make_administrator():
     """Returns its verifier, which every site keeps."""
-    founder = connect(json.load(open(f"{tmp}/out/operator/endpoints.json"))["sites"]["A"], sslrootcert=authority)
+    founder = connect(site_a(), sslrootcert=authority)
     verifier = encrypt_password("a long secret", "second", founder, "scram-sha-256")
     sql(founder, f"CREATE ROLE second LOGIN SUPERUSER PASSWORD '{verifier}'")
     return verifier
@@ -137,7 +168,7 @@ with tempfile.TemporaryDirectory() as tmp:
             secrets["client_verifier"] = make_administrator()
         nodes[1].kill()
         nodes[1].wait()
-        ways = {"passing it on": lambda: passes_on([BOUND, PLAIN]), "passing it on unbound": lambda: passes_on([PLAIN]), "repeating it later": repeats_later}
+        ways = {"passing it on": lambda: passes_on([BOUND, PLAIN]), "passing it on unbound": lambda: passes_on([PLAIN]), "repeating it later": repeats_later, "asking for the password": asks_for_password}
         worked = []
         for name, attack in ways.items():
             with socket.create_server(B) as listener:
