@@ -11,7 +11,7 @@ views, windows, aggregates, deep JSON and regular expressions, wide COPY rows, a
 | [Columns and cursors that a connection keeps](bugs/kept_columns_and_cursors_go_uncounted.md) | without bound | No. Each statement was small, and had ended. |
 | [Notices on an error](bugs/notices_make_an_error_large.md) | with the connections | No. They were counted while the statement ran. |
 | [Aggregates with DISTINCT](bugs/distinct_aggregates_exceed_memory.md) | 2.4 times the limit | Only with a tight margin. |
-| 20,000 calls of a function whose argument has a default of 100 KB | 619 MiB, then `54001` | The same. It is not fixed, and takes an administrator's function. |
+| 20,000 calls of a function whose argument has a default of 100 KB | 619 MiB, then `54001` | The same. But its cause, [literals that grow](bugs/literals_grow_uncounted.md), later proved to have no bound, and a counter would have stopped that. |
 
 **Memory.** A thread's counter sees one run. It does not see what a connection keeps, which moves between threads and is freed on others, and that was the only growth without
 a bound. Within a run it would also be charged for the caches that the run happens to fill. So it needs a wide margin, or it refuses honest statements near the promised
@@ -20,8 +20,3 @@ count RocksDB's cache too. It would still be of use against another mistake like
 
 **Stack.** The passes that compile and run already measure the real stack, and add a segment when it is short (`sql/src/stack.rs`). What overflowed before was a tree that
 the planner had made too deep. Cloning or dropping one passes no check, so only a bound on its depth helps, and [there now is one](bugs/one_query_overflows_stack.md).
-
-## The election beside "update of many bytes"
-
-The hostile clients' test once saw an election during this attack, at a load of 150 on 32 cores. It was not reproduced. The likely cause: the attack writes one row of 30 MB, and
-[pieces](pieces.md) never split a row. Such a row holds up a site's writes for 290 ms on an idle machine, and an election takes 400 to 800 ms of silence.

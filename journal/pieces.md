@@ -84,7 +84,7 @@ caught in 300 seeds, so a script stages it.
 
 ## What is left
 
-- One value of tens of megabytes travels in pieces, but is still a single write to the store.
+- One value of tens of megabytes travels in pieces, but is still a single write to the store. [The store's thread joins it](bugs/long_value_silences_node.md).
 - A transaction whose reads keep being overwritten runs with the site to itself, and keeps it while its pieces are logged.
 - A request goes to the leader in one message, however large its COPY data is.
 - Writes to the schema stay in the commit record, so a transaction may make 16 MiB of them at most.

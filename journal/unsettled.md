@@ -7,10 +7,8 @@ The reviews of the fixes since `a4fe59d` left these. None has a script yet. The 
 - With two founding sites, one of them lost just after a third site has joined, changes of roles get `55T01` until `retire`. P129 promises that a majority is enough.
 - A pipeline with a cursor that is repeated under its request id gets `55T05`, and not its first answer. That may break P74.
 - If a second site is lost before the first one's rows are gathered, the sealed rows cannot be read until it returns. `backup --without` still saves the survivors' rows.
-- 20,000 calls of a function whose argument has a default of 100 KB take 619 MiB before they get `54001`. A row of a COPY is not reserved from the memory pool.
 - A client that logged in with a time zone other than UTC gets `0A000` for any ALTER of a table that has a default such as `timestamptz '2020-01-01'`.
 - In one of about 45 runs of `a_frozen_site_that_was_retired_as_lost_stops_when_it_wakes`, the node ended by a signal. 150 more runs passed. The test now prints the signal.
-- The hostile clients' test once saw an election on a very busy machine. [The likely cause](measuring-memory.md) is a row of 30 MB.
 
 **From reading**
 

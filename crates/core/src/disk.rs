@@ -104,6 +104,52 @@ pub struct Batch {
     pub records: Vec<RecordWrite>,
     /// Which versions are still needed, if that has changed.
     pub retention: Option<Retention>,
+    /// A store takes the batch only once [`Batch::join_long_values`] has emptied this.
+    pub long_values: Vec<LongValue>,
+}
+
+/// A value that came in several pieces, and that its [`Batch`] still lacks. Empty ones keep its places, since order matters there.
+///
+/// Joining one of 30 MB, and encoding it again for the change feed, takes tens of milliseconds, and ten times that on a busy
+/// machine. A node whose own thread did so could be silent for long enough to be deposed.
+pub struct LongValue {
+    pub(crate) parts: Vec<Bytes>,
+    /// Its place in [`Batch::versions`].
+    pub(crate) version: usize,
+    /// The place of its page of the feed in [`Batch::records`].
+    pub(crate) page: Option<(usize, EncodePage)>,
+}
+
+/// Makes the record, given the value.
+type EncodePage = Box<dyn FnOnce(Bytes) -> Bytes + Send + Sync>;
+
+impl Batch {
+    /// Must come before the batch is written, and not on the node's own thread.
+    pub fn join_long_values(&mut self) {
+        for LongValue { parts, version, page } in std::mem::take(&mut self.long_values) {
+            let value = Bytes::from(parts.concat());
+            if let Some((record, encode)) = page {
+                match &mut self.records[record] {
+                    RecordWrite::Put { value: kept, .. } if kept.is_empty() => *kept = encode(value.clone()),
+                    _ => panic!("a batch only grows at its end"),
+                }
+            }
+            let kept = self.versions[version].1.value.replace(value);
+            assert!(kept.is_some_and(|kept| kept.is_empty()), "a batch only grows at its end");
+        }
+    }
+}
+
+impl LongValue {
+    pub(crate) fn bytes(&self) -> usize {
+        self.parts.iter().map(Bytes::len).sum()
+    }
+}
+
+impl std::fmt::Debug for LongValue {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
+        write!(formatter, "a value of {} bytes", self.bytes())
+    }
 }
 
 #[derive(Debug)]

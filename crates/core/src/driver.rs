@@ -178,7 +178,7 @@ pub enum Replacement {
     Empty,
 }
 
-/// The effects of committed entries. Write the batch, then publish the view, then give out the outcomes.
+/// The effects of committed entries. Join the batch's long values, write it, then publish the view, then give out the outcomes.
 pub struct Apply {
     pub batch: Batch,
     /// `None` until the node has caught up: it must not answer reads before.

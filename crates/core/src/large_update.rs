@@ -1,7 +1,7 @@
 //! A committed large update, as it is read from memory until the store has its rows.
 
 use bytes::Bytes;
-use tidemark_base::{Direction, Fragment, Position, Span};
+use tidemark_base::{Direction, Fragment, Operation, Position, Span};
 use tidemark_wire::piece::{Block, Piece, RowRef};
 use tidemark_wire::stream::Write;
 
@@ -55,10 +55,19 @@ impl LargeUpdate {
         block.weight() + value_parts.iter().map(Bytes::len).sum::<usize>()
     }
 
-    /// The writes of one section, which are all to one fragment.
-    pub fn section_writes(&self, index: usize) -> Vec<Write> {
-        let section = &self.sections[index];
-        (0..section.block.row_count()).map(|row| section.write(row)).collect()
+    /// The writes of one section, which are all to one fragment. If the first value is in parts of more than `joined_bytes_max`
+    /// in all, it is left empty, and its parts are returned.
+    pub fn section_writes(&self, index: usize, joined_bytes_max: usize) -> (Vec<Write>, Option<Vec<Bytes>>) {
+        let section @ Section { value_parts, block, .. } = &self.sections[index];
+        let rest = (1..block.row_count()).map(|row| section.write(row));
+        let RowRef { key, operation, number, value } = block.row(0);
+        // Only a faulty peer would send a deletion with a value.
+        if value_parts.iter().map(Bytes::len).sum::<usize>() <= joined_bytes_max || operation == Operation::Delete {
+            return (std::iter::once(section.write(0)).chain(rest).collect(), None);
+        }
+        let first = Write { key: block.share(key), operation, number, value: Bytes::new() };
+        let parts = value_parts.iter().cloned().chain([block.share(value)]).collect();
+        (std::iter::once(first).chain(rest).collect(), Some(parts))
     }
 
     pub fn get(&self, key: &[u8]) -> Option<Version> {
@@ -114,5 +123,24 @@ impl Section {
             self.block.share(value)
         };
         Write { key: self.block.share(key), operation, number, value }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidemark_wire::piece::Packer;
+
+    use super::*;
+
+    #[test]
+    fn a_long_value_is_handed_on_in_its_parts() {
+        let (key, value) = ([0; Fragment::BYTES], Bytes::from_iter((0..100_000).map(|index| index as u8)));
+        let mut packer = Packer::new(1000);
+        packer.push(RowRef { key: &key, operation: Operation::Insert, number: 1, value: &value });
+        let update = LargeUpdate::new(Position::MIN, true, packer.finish().0);
+        let (writes, parts) = update.section_writes(0, 10_000);
+        assert!(writes[0].value.is_empty() && parts.unwrap().concat() == value);
+        let (writes, parts) = update.section_writes(0, value.len());
+        assert!(writes[0].value == value && parts.is_none());
     }
 }

@@ -32,7 +32,7 @@ mod tuning;
 
 pub use background::{BackgroundJob, BackgroundResult};
 pub use compare::{CheckReport, CheckRequest, ComparisonStatus, DigestJob, DigestResult, Mismatch, MismatchKind};
-pub use disk::{Batch, Damage, Part, RecordWrite, Remedy, Store, Visit, WriteKind};
+pub use disk::{Batch, Damage, LongValue, Part, RecordWrite, Remedy, Store, Visit, WriteKind};
 pub use driver::{Apply, Input, Load, Message, Output, Patience, Replacement, Setup};
 pub use memory::{MemoryLog, MemoryStore};
 #[cfg(debug_assertions)]

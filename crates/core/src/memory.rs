@@ -30,6 +30,7 @@ impl Clone for MemoryStore {
 impl MemoryStore {
     /// Writes everything in `batch` but its retention, which is for [`MemoryStore::collect`].
     pub fn write(&self, batch: &Batch) {
+        assert!(batch.long_values.is_empty(), "they have been joined");
         let mut contents = write(&self.0);
         for (key, version) in &batch.versions {
             let versions = contents.rows.entry(key.clone()).or_default();

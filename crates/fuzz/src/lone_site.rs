@@ -76,6 +76,7 @@ impl LoneSite {
                     self.handle(Input::LogSynced(write.number));
                 }
                 Output::Apply(mut apply) => {
+                    apply.batch.join_long_values();
                     self.store.write(&apply.batch);
                     self.view = apply.view;
                     answer = answer.or(apply.outcomes.pop().map(|(_, outcome)| outcome));

@@ -97,7 +97,8 @@ impl Simulation {
         Ok(())
     }
 
-    pub(crate) fn apply(&mut self, node: NodeId, apply: Apply) {
+    pub(crate) fn apply(&mut self, node: NodeId, mut apply: Apply) {
+        apply.batch.join_long_values();
         self.queue_for_store(node, StoreJob::Write(apply));
     }
 

@@ -85,7 +85,7 @@ impl Node {
     pub(super) fn note_stored(&mut self, index: LogIndex) {
         self.replica.note_stored(index);
         self.storage.space.note_written(WriteKind::Store);
-        self.storage.stall.length = Duration::ZERO;
+        self.storage.stall.note_stored(index);
     }
 
     pub(super) fn note_flushed(&mut self, now: Moment, number: u64) {
@@ -235,7 +235,7 @@ impl Node {
             offers: is_in_use.then_some(self.replica.saved),
             needs,
             is_behind_leader: self.consensus.missed_base().is_some(),
-            stalled_for: self.storage.stall.length,
+            stalled_for: self.storage.stall.unexcused(),
         }
     }
 

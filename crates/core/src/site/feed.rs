@@ -17,18 +17,20 @@ use std::time::Duration;
 use bytes::Bytes;
 use minicbor::{Decode, Encode};
 use smallvec::SmallVec;
-use tidemark_base::{Direction, Fragment, LayoutId, OwnerId, Placement, Position, Sequence, SiteId, Span, TableId};
+use tidemark_base::{
+    Direction, Fragment, LayoutId, OwnerId, Placement, Position, Sequence, SiteId, Span, TableId, encoding,
+};
 use tidemark_wire::change::EarlierChanges;
 use tidemark_wire::event::{Event, GarbageCollection};
 use tidemark_wire::stream::{FeedEnd, Item, Notice, Update, Write};
 
 use crate::codec::{decode, encode};
-use crate::{DiskError, RecordWrite, Store};
+use crate::{DiskError, LongValue, RecordWrite, Store};
 
 /// Keeps pages small enough to decode many times in a search.
 const PAGE_CHANGES_MAX: usize = 256;
 /// Only a page of a single change is larger than this.
-const PAGE_BYTES_MAX: usize = 32 << 10;
+pub(super) const PAGE_BYTES_MAX: usize = 32 << 10;
 /// The feed is trimmed in this many steps.
 const SEGMENTS: u32 = 8;
 
@@ -147,13 +149,34 @@ impl Feed {
     }
 
     /// Writes the pages for the next `changes`, all to one fragment, of the large update at `position`.
-    pub fn fill(&mut self, writer: SiteId, position: Position, changes: &[Write], writes: &mut Vec<RecordWrite>) {
+    /// With `long`, the first of them lacks its value, which is too long to share a page.
+    pub fn fill(
+        &mut self,
+        writer: SiteId,
+        position: Position,
+        changes: &[Write],
+        long: Option<&mut LongValue>,
+        writes: &mut Vec<RecordWrite>,
+    ) {
         let fragment = Fragment::of(&changes[0].key);
         let Some(left) = self.reserved.remove(&(position, fragment)) else { return };
         let (strand, filled) = ((fragment, writer, position.sequence()), left.start + changes.len() as u64);
         if self.gone.get(&strand).is_none_or(|gone| gone.count < left.end) {
-            let changes: Vec<_> = changes.iter().map(|write| (position, write)).collect();
-            self.put_pages(strand, left.start, &changes, writes);
+            let skipped = usize::from(long.is_some());
+            if let Some(long) = long {
+                let (count_before, write) = (left.start, changes[0].clone());
+                let page = move |value| {
+                    encode(&Page { count_before, changes: vec![(position, Write { value, ..write })], reserved: None })
+                };
+                // The head of a byte string is as long as its length would be as a number.
+                let longer_head = encoding::length(&(long.bytes() as u64)) - encoding::length(&0_u64);
+                let key = page_key(strand, FeedEnd { count: count_before + 1, position });
+                self.open_bytes += (key.len() + page.clone()(Bytes::new()).len() + longer_head + long.bytes()) as u64;
+                long.page = Some((writes.len(), Box::new(page)));
+                writes.push(RecordWrite::Put { key, value: Bytes::new() });
+            }
+            let changes: Vec<_> = changes[skipped..].iter().map(|write| (position, write)).collect();
+            self.put_pages(strand, left.start + skipped as u64, &changes, writes);
         }
         if filled < left.end {
             self.reserved.insert((position, fragment), filled..left.end);
@@ -376,4 +399,37 @@ pub(super) fn gone_key(strand: Strand) -> Bytes {
 
 fn strand_key(kind: u8, (fragment, writer, sequence): Strand) -> SmallVec<[u8; 16]> {
     [kind].into_iter().chain(fragment.prefix()).chain(writer.0.to_be_bytes()).chain([sequence as u8]).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use tidemark_base::Operation;
+
+    use super::*;
+    use crate::Batch;
+
+    /// Members that run different builds must agree on every page, and on when the feed is full.
+    #[test]
+    fn a_value_that_is_joined_later_gives_the_same_batch_and_feed() {
+        let write = |last: u8, value: Bytes| {
+            let key = Bytes::from([&[0; Fragment::BYTES][..], &[last]].concat());
+            Write { key, operation: Operation::Insert, number: 1, value }
+        };
+        let install = |value: &Bytes, parts: Option<Vec<Bytes>>| {
+            let changes = [write(1, value.clone()), write(2, "short".into())];
+            let (mut feed, mut batch, position) = (Feed::default(), Batch::default(), Position::MIN);
+            feed.reserved.insert((position, Fragment::of(&changes[0].key)), 7..10);
+            let mut long = parts.map(|parts| LongValue { parts, version: 0, page: None });
+            feed.fill(SiteId(0), position, &changes, long.as_mut(), &mut batch.records);
+            batch.versions.extend(changes.map(|write| write.into_version(position)));
+            batch.long_values.extend(long);
+            batch.join_long_values();
+            format!("{batch:?} {feed:?}")
+        };
+        for length in [PAGE_BYTES_MAX + 1, 65_535, 65_536, 300_000] {
+            let value = Bytes::from_iter((0..length).map(|index| index as u8));
+            let parts = vec![value.slice(..1000), value.slice(1000..)];
+            assert!(install(&value, None) == install(&Bytes::new(), Some(parts)), "{length}");
+        }
+    }
 }

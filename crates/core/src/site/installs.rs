@@ -11,10 +11,10 @@ use std::sync::Arc;
 use minicbor::{Decode, Encode};
 use tidemark_base::{Fragment, Placement, Position, SiteId};
 
-use super::feed::Feed;
+use super::feed::{Feed, PAGE_BYTES_MAX};
 use super::stages::{PieceRecords, StageChange};
 use crate::large_update::LargeUpdate;
-use crate::{Batch, DiskError, RecordWrite, Store};
+use crate::{Batch, DiskError, LongValue, RecordWrite, Store};
 
 #[derive(Clone, Debug, Default, Encode, Decode)]
 pub(crate) struct Installs {
@@ -101,13 +101,16 @@ impl Installs {
             if bytes > 0 && bytes + weight > bytes_max {
                 break;
             }
-            let mut writes = update.section_writes(install.sections_written);
+            let (mut writes, parts) = update.section_writes(install.sections_written, PAGE_BYTES_MAX);
+            let mut long = parts.map(|parts| LongValue { parts, version: batch.versions.len(), page: None });
             // A section is of one fragment, whose copy may have been dropped since the commit.
             if writes.first().is_some_and(|write| !placement.receives(site, Fragment::of(&write.key))) {
-                writes.clear();
+                (writes, long) = Default::default();
             } else if update.is_in_feed {
-                feed.fill(placement.committer(update.position), update.position, &writes, &mut batch.records);
+                let writer = placement.committer(update.position);
+                feed.fill(writer, update.position, &writes, long.as_mut(), &mut batch.records);
             }
+            batch.long_values.extend(long);
             batch.versions.extend(writes.into_iter().map(|write| write.into_version(update.position)));
             install.sections_written += 1;
             self.backlog_bytes -= weight;

@@ -64,6 +64,8 @@ pub(crate) enum StoreState {
 pub(crate) struct Stall {
     pub length: Duration,
     next_sample: Moment,
+    /// How much of `length` is put down to long values, until a batch after this one has been written.
+    excuse: Option<(Duration, LogIndex)>,
 }
 
 impl Storage {
@@ -96,6 +98,29 @@ impl Storage {
 }
 
 impl Stall {
+    /// On a busy machine, healthy members differ by seconds over a long value, and over the write-back that the next batch waits for.
+    pub fn allow_for(&mut self, long_value_bytes: usize, batch: LogIndex) {
+        const BYTES_PER_MILLISECOND: usize = 16 << 10;
+        const EXCUSE_MAX: Duration = Duration::from_secs(4);
+        let more = Duration::from_millis((long_value_bytes / BYTES_PER_MILLISECOND) as u64);
+        if !more.is_zero() {
+            self.excuse = Some((EXCUSE_MAX.min(self.excused() + more), batch));
+        }
+    }
+
+    pub fn note_stored(&mut self, index: LogIndex) {
+        self.length = Duration::ZERO;
+        self.excuse.take_if(|(_, batch)| index > *batch);
+    }
+
+    pub fn unexcused(&self) -> Duration {
+        self.length.saturating_sub(self.excused())
+    }
+
+    fn excused(&self) -> Duration {
+        self.excuse.map_or(Duration::ZERO, |(time, _)| time)
+    }
+
     /// Counts in steps of `interval`, so that time in which the whole process was paused is not blamed on the store.
     pub fn sample(&mut self, now: Moment, interval: Duration, is_behind: impl FnOnce() -> bool) {
         if now >= self.next_sample {
@@ -104,5 +129,23 @@ impl Stall {
                 self.length += interval;
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_stall_is_excused_for_a_long_value_until_a_later_batch_has_been_written() {
+        let (second, mut stall) = (Duration::from_secs(1), Stall::default());
+        let mut stall_after = |stored, long_value_bytes| {
+            stall.note_stored(LogIndex(stored));
+            stall.allow_for(long_value_bytes, LogIndex(stored + 1));
+            stall.length = 5 * second;
+            stall.unexcused().as_secs()
+        };
+        assert_eq!([stall_after(1, 0), stall_after(2, 30 << 20), stall_after(3, 0), stall_after(4, 0)], [5, 3, 3, 5]);
+        assert_eq!(stall_after(5, 1 << 30), 1);
     }
 }

@@ -148,7 +148,8 @@ impl Writers {
     }
 
     /// Says whether the batch was written.
-    fn write(&self, batch: Batch, disk: &Disk, mailbox: &Mailbox) -> bool {
+    fn write(&self, mut batch: Batch, disk: &Disk, mailbox: &Mailbox) -> bool {
+        batch.join_long_values();
         let store = disk.folder.store();
         if let Err(error) = disk.insist(WriteKind::Store, || self.recorder.store_write.time(|| store.write(&batch))) {
             disk.store_failed(&store, &error);

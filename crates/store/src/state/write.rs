@@ -100,6 +100,7 @@ impl WriteBack {
 
 impl Database {
     pub fn write(&self, batch: &Batch) -> Result<(), DiskError> {
+        assert!(batch.long_values.is_empty(), "they have been joined");
         Fault::Full.strike(self.rocks.path())?;
         Fault::StoreHangs.hang();
         if !batch.dropped.is_empty() || !self.write_back.has_room(&self.written.lock()) {
@@ -129,7 +130,7 @@ impl Database {
 
     pub fn try_write(&self, batch: &Batch) -> bool {
         let needs_disk = Fault::Full.is_in_force() || Fault::StoreHangs.is_in_force() || !batch.dropped.is_empty();
-        if needs_disk || by_transaction(batch).any(is_bulk) {
+        if needs_disk || !batch.long_values.is_empty() || by_transaction(batch).any(is_bulk) {
             return false;
         }
         let written = self.written.try_lock().filter(|written| self.write_back.has_room(written));

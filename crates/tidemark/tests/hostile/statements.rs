@@ -111,6 +111,14 @@ fn compiling() -> Vec<(&'static str, String)> {
         ("shared literal", format!("WITH q AS (SELECT '{}') SELECT ARRAY[{}]", "x".repeat(900_000), uses(9000))),
         ("folding", format!("SELECT {}", list("length(repeat('x', 30000000 + #))", ",", 1000))),
         ("long literal", format!("SELECT length('[{}1]'::jsonb::text)", "1e1999,".repeat(3000))),
+        (
+            "growing literals",
+            format!("SELECT coalesce({})", list(&format!("'{{{}#}}'::text[]", "a,".repeat(5000)), ",", 200)),
+        ),
+        (
+            "many mentions of a table",
+            format!("SELECT coalesce({})", list("(SELECT # FROM keyed LIMIT 1)", ",", 10_000)),
+        ),
         ("backtracking", nested("position(", " IN 'a')::text")),
         ("long sum", format!("SELECT {}", list("#", "+", 4900))),
         ("copied assignment", format!("UPDATE small SET ({}) = ({})", list("a#", ",", 20_000), list("#", ",", 20_000))),
