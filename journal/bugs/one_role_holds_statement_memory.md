@@ -1,16 +1,16 @@
-# One role's statement keeps others' large statements waiting for memory
+# One role's statement kept others' large statements waiting for memory
 
-**Still open.** It costs time. Statements that need under 256 KiB go on.
+**How it showed.** On a budget of 256 MiB, a terminal's endless loop held 60 MB. Another role's update of 5,000 rows got `57014`. A role with no rights did the same to large reads, which got `53200`.
 
-**How it shows.** On a budget of 256 MiB, a terminal's endless loop holds 60 MB. Another role's update of 5,000 rows gets `57014`. A role with no rights does the same to large reads, which get `53200`.
+**Cause.** The pools for running statements had no shares. So that a large statement can always finish, the oldest may overdraw its pool, and then nothing else fitted until it ended.
 
-**Cause.** The pools for running statements have no shares. So that a large statement can always finish, the oldest may overdraw its pool, and then nothing else fits until it ends.
+**Fix.** A run knows its role (`Budget::sender`). Other roles use the pool as if the role of the oldest large statement held nothing, and one of them may overdraw it too, as long as the total stays within
+the pool and one statement's limit (`base/src/memory.rs`). That much could be held before, if the pool was full when the oldest began to grow. If the oldest now grows past that total, the younger one starts again.
+A reserve of half the pool was tried first. It left no room for the promised 100,000 rows.
 
-**What was tried.** A reserve: a long write knew its role, and was granted memory while all roles but the largest other holder had no more than half the pool. With it the script's update of
-20,000 rows committed ten times in ten. But one of 100,000 rows, the promised size, still got `57014`, and reads were not helped, since a `ReadRequest` names no role. It would have made
-the script pass and left the bug, so it was dropped.
+**What is left.** The memory is still finite. Beside a statement at its very limit, others have just the pool, and two roles together can take all. To do more, one would have to stop the oldest
+statement, and then a promised one might never finish. `ALTER ROLE ... SET statement_timeout` shortens such waits, and DROP ROLE ends them.
 
-**Why it stays.** A role's share must not take away the promised size of its transactions, which is more than the whole pool, and two overdrafts at once would break the budget. A cure probably has to
-stop the statement that overdraws, once another role has waited for long. `ALTER ROLE ... SET statement_timeout` shortens each wait, and DROP ROLE ends it.
+**Test.** `tests/defects/security/one_role_holds_statement_memory.py`, and two tests in `memory.rs`. The script now has the promised size, a read, and loops that outlast it. It allows 30 s and not 3, so as to hold on a busy machine.
 
-**Test.** `tests/defects/security/one_role_holds_statement_memory.py`, which is expected to fail.
+**Cost.** With several roles, a node comes near that total more often. A statement that is refused for the total may run again and again until its time to wait is up. No format changes.

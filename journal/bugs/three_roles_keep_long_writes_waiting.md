@@ -1,13 +1,14 @@
-# Three roles together keep others' long writes waiting
+# Three roles together kept others' long writes waiting
 
-**Still open.** It costs time, and only writes that compute for more than a few milliseconds.
+**How it showed.** Three terminals each ran an endless loop that names a function which writes. A fourth terminal's update of 5,000 rows got `57014`. In open blocks, which run on the
+node's own background threads, it was the same.
 
-**How it shows.** Three terminals each run an endless loop that names a function which writes. A fourth terminal's update of 5,000 rows gets `57014`. Roles in
-`tidemark_writer` still have a place. By the same rule, three of those can take all four.
+**Cause.** [Places are shared among roles](till_stops_long_writes.md), but any fixed share yields to enough roles, and a run keeps its place for 30 s or its own `statement_timeout`.
 
-**Cause.** [Places are shared among roles](till_stops_long_writes.md), but a run is never taken off its place, and may keep it for 30 s or its own `statement_timeout`.
+**Fix.** Each role has one spare place. At the leader it gets that if it has no run, and the runs on the usual places have lasted 250 ms (`core/src/leader/long.rs`). In a session it gets it after waiting that long
+(`front/src/connection.rs`). Such a run has a thread of its own, and all of them together slow themselves down to about one core (`front/src/spare_core.rs`). Cancelling the oldest run was not chosen:
+honest long writes would lose their work to each other.
 
-**Why it stays.** Any fixed share yields to enough roles. The cure is to cancel the oldest run when another role waits, and to run it again later. Honest long writes
-would then lose their work to each other, and might never end. That was not tried. `ALTER ROLE ... SET statement_timeout` shortens each wait, and DROP ROLE ends it.
+**Test.** `tests/defects/security/three_roles_keep_long_writes_waiting.py`. It now has five hostile roles, open blocks too, and loops that outlast it. It allows 30 s and not 3, so as to hold on a busy machine.
 
-**Test.** `tests/defects/security/three_roles_keep_long_writes_waiting.py`, which is expected to fail.
+**Cost.** Up to two more cores, one for the leader's spare runs and one for the sessions', and two threads for each role that has one. Beside N roles on spare places, a spare run takes N + 1 times as long. No format changes.

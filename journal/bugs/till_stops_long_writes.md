@@ -7,7 +7,7 @@ timed out.
 
 **Fix.** A request says which role sent it. A role gets a place only while more are free than it has, and roles outside `tidemark_writer`
 never get the last (`core/src/leader/long.rs`). There are four threads by default, so that a place is a thread. Such roles also get only
-half of a node's threads for open blocks. Three terminals together can still keep other terminals' long writes waiting.
+half of a node's threads for open blocks. What [several terminals together](three_roles_keep_long_writes_waiting.md) could do was mended later.
 
 **Test.** `terminals_that_compute_for_ever_leave_room_for_a_long_write` in `crates/tidemark/tests/sessions/privileges.rs`.
 

@@ -4,10 +4,10 @@
 //! full. Amounts are rounded down to whole grains. An ordinary transaction stays under one grain, so it never takes the
 //! pool's lock, and is never refused because of what others hold.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
-/// A user's [share](MemoryPool::share) is at most this many times what it leaves free.
+/// In a strict pool, a user's [share](MemoryPool::share) is at most this many times what it leaves free.
 pub const SHARE_PER_FREE: usize = 8;
 
 /// What a statement is run for. Each workload has pools of its own, so nothing that readers can use up is needed by a write.
@@ -28,7 +28,8 @@ pub struct PerWorkload<T> {
 pub struct MemoryPool {
     grain_bytes: usize,
     grains_max: usize,
-    allows_overdraft: bool,
+    /// The most that one statement may hold, unless the pool is strict.
+    overdraft_grains: Option<usize>,
     /// Set if this is one user's share.
     user: Option<u64>,
     ledger: Arc<Mutex<Ledger>>,
@@ -45,8 +46,8 @@ pub struct Reservation {
 #[derive(Default)]
 struct Ledger {
     grains: usize,
-    /// The reservations that hold an eighth of the pool or more, in the order in which they came to.
-    large: BTreeSet<u64>,
+    /// The reservations that hold an eighth of the pool or more, in the order in which they came to, each with its user.
+    large: BTreeMap<u64, Option<u64>>,
     /// The grains of each user that holds any through a share.
     shares: BTreeMap<u64, usize>,
 }
@@ -72,13 +73,17 @@ impl MemoryPool {
     /// A pool that grants no more than `bytes` in all. It suits buffers, whose owners can pass a refusal on to a client.
     pub fn strict(bytes: usize, grain_bytes: usize) -> Arc<Self> {
         let grains_max = bytes / grain_bytes;
-        Arc::new(Self { grain_bytes, grains_max, allows_overdraft: false, user: None, ledger: Arc::default() })
+        Arc::new(Self { grain_bytes, grains_max, overdraft_grains: None, user: None, ledger: Arc::default() })
     }
 
     /// A pool for statements, which find out only as they run how much they need. One that is refused gives back what it
     /// has, and starts again once the pool [is mostly free](Self::is_mostly_free). So that one of them always finishes, the
-    /// oldest of the large ones may overdraw the pool, as may one that finds it mostly free. The caller must bound those.
-    pub fn with_overdraft(bytes: usize) -> Arc<Self> {
+    /// oldest of the large ones may overdraw the pool, as may one that finds it mostly free. The caller must bound those
+    /// by `overdraft_bytes`.
+    ///
+    /// That statement may never end. So the other [users](Self::share) go by the same rules as if its user held nothing, as long as
+    /// the total stays within the pool and one overdraft. If the oldest then grows, they [give way](Reservation::must_give_way).
+    pub fn with_overdraft(bytes: usize, overdraft_bytes: usize) -> Arc<Self> {
         const GRAINS: usize = 128;
         // A result of this size waits in memory to be staged, and thousands may do so at once.
         const GRAIN_BYTES_MAX: usize = 256 << 10;
@@ -86,13 +91,13 @@ impl MemoryPool {
         Arc::new(Self {
             grain_bytes,
             grains_max: GRAINS.max(bytes / grain_bytes),
-            allows_overdraft: true,
+            overdraft_grains: Some(overdraft_bytes / grain_bytes),
             user: None,
             ledger: Arc::default(),
         })
     }
 
-    /// The same pool, for one of its users. All the reservations of that user together cannot fill it: see [`SHARE_PER_FREE`].
+    /// The same pool, for one of its users. All the reservations of that user together cannot keep the others out.
     pub fn share(&self, user: u64) -> Arc<Self> {
         Arc::new(Self { user: Some(user), ledger: self.ledger.clone(), ..*self })
     }
@@ -108,11 +113,30 @@ impl MemoryPool {
     }
 
     pub fn is_mostly_free(&self) -> bool {
-        self.ledger().grains <= self.grains_max / 4
+        let ledger = self.ledger();
+        let set_apart = self.senior_rival(&ledger).map_or(0, |rival| ledger.share_of(rival));
+        ledger.grains - set_apart <= self.grains_max / 4 && ledger.grains <= self.ceiling()
+    }
+
+    /// The user of the oldest large reservation, or if none is large, the one that holds most. None if that is this user.
+    fn senior_rival(&self, ledger: &Ledger) -> Option<u64> {
+        let largest = || ledger.shares.iter().max_by_key(|(_, grains)| **grains).map(|(user, _)| *user);
+        let senior = ledger.large.values().next().copied().unwrap_or_else(largest);
+        senior.filter(|_| senior != self.user)
+    }
+
+    fn ceiling(&self) -> usize {
+        self.grains_max + self.overdraft_grains.unwrap_or(0)
     }
 
     fn ledger(&self) -> MutexGuard<'_, Ledger> {
         self.ledger.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+impl Ledger {
+    fn share_of(&self, user: u64) -> usize {
+        self.shares.get(&user).copied().unwrap_or(0)
     }
 }
 
@@ -132,31 +156,52 @@ impl Reservation {
         self.change(bytes, true);
     }
 
+    /// Whether it is large, and an older one has grown so far that both no longer fit. Its statement must then start again.
+    pub fn must_give_way(&self) -> bool {
+        let (pool, Some(ticket), Some(overdraft)) = (&*self.pool, self.ticket, self.pool.overdraft_grains) else {
+            return false;
+        };
+        let ledger = pool.ledger();
+        match ledger.large.first_key_value() {
+            Some((&oldest, _)) if oldest == ticket => false,
+            // The pool itself is left to the other users.
+            Some((_, &Some(user))) if pool.user == Some(user) => ledger.share_of(user) > overdraft,
+            _ => ledger.grains > pool.ceiling(),
+        }
+    }
+
+    fn may_grow(&self, ledger: &Ledger, had: usize, wanted: usize) -> bool {
+        let (pool, others) = (&*self.pool, ledger.grains - had);
+        if pool.overdraft_grains.is_none() {
+            let Some(free) = pool.grains_max.checked_sub(others + wanted) else { return false };
+            return pool.user.is_none_or(|user| ledger.share_of(user) - had + wanted <= SHARE_PER_FREE * free);
+        }
+        let rival = pool.senior_rival(ledger);
+        let counted = others - rival.map_or(0, |rival| ledger.share_of(rival));
+        let oldest = ledger.large.iter().find(|(_, user)| rival.is_none() || **user != rival);
+        let is_oldest = oldest.is_some_and(|(&ticket, _)| self.ticket == Some(ticket));
+        let fits = counted + wanted <= pool.grains_max || is_oldest || counted <= pool.grains_max / 4;
+        fits && (rival.is_none() || others + wanted <= pool.ceiling())
+    }
+
     fn change(&mut self, bytes: usize, is_forced: bool) -> bool {
         let pool = &*self.pool;
         let (had, wanted) = (self.bytes / pool.grain_bytes, bytes / pool.grain_bytes);
         if wanted != had {
             let mut ledger = pool.ledger();
-            let others = ledger.grains - had;
-            let is_oldest = self.ticket.is_some() && self.ticket == ledger.large.first().copied();
-            let may_overdraw = pool.allows_overdraft && (is_oldest || others <= pool.grains_max / 4);
-            if wanted > had && others + wanted > pool.grains_max && !may_overdraw && !is_forced {
+            if wanted > had && !is_forced && !self.may_grow(&ledger, had, wanted) {
                 return false;
             }
             if let Some(user) = pool.user {
-                let share = ledger.shares.get(&user).unwrap_or(&0) - had + wanted;
-                let free = pool.grains_max.saturating_sub(others + wanted);
-                if wanted > had && share > SHARE_PER_FREE * free && !is_forced {
-                    return false;
-                }
+                let share = ledger.share_of(user) - had + wanted;
                 let _ = if share == 0 { ledger.shares.remove(&user) } else { ledger.shares.insert(user, share) };
             }
-            ledger.grains = others + wanted;
+            ledger.grains = ledger.grains - had + wanted;
             // A small one is never the oldest, or one that is small and slow would keep that place from the rest.
             match (self.ticket, wanted >= (pool.grains_max / 8).max(1)) {
                 (None, true) => {
-                    let ticket = ledger.large.last().map_or(0, |last| last + 1);
-                    ledger.large.insert(*self.ticket.insert(ticket));
+                    let ticket = ledger.large.last_key_value().map_or(0, |(last, _)| last + 1);
+                    ledger.large.insert(*self.ticket.insert(ticket), pool.user);
                 }
                 (Some(ticket), false) => {
                     ledger.large.remove(&ticket);
@@ -203,14 +248,14 @@ mod tests {
 
     #[test]
     fn a_large_pool_is_filled_by_many_results_of_under_a_mebibyte() {
-        let pool = MemoryPool::with_overdraft(512 << 20);
+        let pool = MemoryPool::with_overdraft(512 << 20, 1 << 30);
         let mut results = Vec::from_iter((0..4000).map(|_| pool.reserve()));
         assert!(results.iter_mut().map(|it| it.try_resize(750_000)).filter(|&has| has).count() <= 1024);
     }
 
     #[test]
     fn the_oldest_large_statement_may_overdraw() {
-        let pool = MemoryPool::with_overdraft(1280);
+        let pool = MemoryPool::with_overdraft(1280, 5000);
         let (mut slow, mut first, mut second) = (pool.reserve(), pool.reserve(), pool.reserve());
         assert!(slow.try_resize(20) && first.try_resize(500) && second.try_resize(700));
         assert!(!second.try_resize(800) && !pool.is_mostly_free());
@@ -218,5 +263,25 @@ mod tests {
         assert!(second.try_resize(9) && !second.try_resize(10));
         drop(first);
         assert!(pool.is_mostly_free() && second.try_resize(5000));
+    }
+
+    #[test]
+    fn an_overdraft_leaves_other_users_the_pool_and_what_it_has_not_used() {
+        let pool = MemoryPool::with_overdraft(1280, 5000);
+        let (mut hog, mut other) = (pool.share(1).reserve(), pool.share(2).reserve());
+        assert!(hog.try_resize(2000) && !pool.share(1).reserve().try_resize(10));
+        assert!(!pool.share(1).is_mostly_free() && pool.share(2).is_mostly_free());
+        assert!(other.try_resize(4280) && !other.try_resize(4290) && !other.must_give_way());
+        assert!(!pool.share(3).reserve().try_resize(10));
+        assert!(hog.try_resize(5000) && !hog.must_give_way() && other.must_give_way());
+        assert!(other.try_resize(1280) && !other.must_give_way());
+    }
+
+    #[test]
+    fn several_statements_of_one_user_get_no_more_than_one_overdraft() {
+        let pool = MemoryPool::with_overdraft(1280, 5000).share(1);
+        let (mut first, mut second) = (pool.reserve(), pool.reserve());
+        assert!(first.try_resize(200) && second.try_resize(4000) && !second.must_give_way());
+        assert!(first.try_resize(4000) && second.must_give_way());
     }
 }

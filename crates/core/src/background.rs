@@ -9,7 +9,7 @@ use tidemark_base::{Lane, Moment, Position, Stop};
 
 use crate::run::{Discipline, Overlay, Ran, ReadIndex, Run};
 use crate::site::Frontier;
-use crate::{Budget, DiskError, Term, Ticket, View};
+use crate::{Budget, DiskError, Sender, Term, Ticket, View};
 
 /// Work for another thread.
 pub struct BackgroundJob {
@@ -37,6 +37,9 @@ pub(crate) enum Done {
 pub(crate) struct LongJob {
     pub id: u64,
     pub program: Bytes,
+    pub sender: Option<Sender>,
+    /// Whether it is on its role's spare place.
+    pub is_spare: bool,
     pub view: Arc<View>,
     pub frontier: Frontier,
     /// With the overlay, it has the site to itself and runs at the next position of `lane`. Without, it runs optimistically.
@@ -78,6 +81,16 @@ impl BackgroundJob {
         matches!(self.job, Job::Prefetch(_) | Job::Probe(_))
     }
 
+    /// Whether the usual threads may all be taken for long. Such a job should get one of its own, though not a core of its own.
+    pub fn is_spare(&self) -> bool {
+        matches!(&self.job, Job::Long(job) if job.is_spare)
+    }
+
+    /// Whether all the site's writes wait for it.
+    pub fn has_site(&self) -> bool {
+        matches!(&self.job, Job::Long(job) if job.overlay.is_some())
+    }
+
     /// Runs it to its end or its deadline. `clock` gives the time on the clock that drives the node.
     pub fn run(self, clock: &dyn Fn() -> Moment) -> BackgroundResult {
         let done = match self.job {
@@ -106,7 +119,7 @@ impl LongJob {
             Some(_) => (Discipline::Serial, self.frontier.next_position(self.lane)),
             None => (Discipline::Optimistic, Position::MAX),
         };
-        let budget = Budget { units, interrupted: &interrupted };
+        let budget = Budget { units, interrupted: &interrupted, sender: self.sender };
         let run = Run::new(&self.view, &self.frontier, self.overlay.as_ref(), discipline, began, budget);
         let mut ran = run.execute(&self.program)?;
         let (context, reads) = (&self.view.context, ReadIndex::new(&ran.reads));
@@ -120,7 +133,7 @@ impl LongJob {
 
 impl PrefetchJob {
     fn run(self, now: Moment) -> Result<Vec<u64>, DiskError> {
-        let budget = Budget { units: self.view.context.tuning.serial_units_max, interrupted: &|| false };
+        let budget = Budget { units: self.view.context.tuning.serial_units_max, interrupted: &|| false, sender: None };
         let warm = |(id, program): &(u64, Bytes)| {
             Run::new(&self.view, &self.view.frontier, None, (Discipline::Optimistic, Position::MAX), now, budget)
                 .execute(program)?;
@@ -133,7 +146,7 @@ impl PrefetchJob {
 impl ProbeJob {
     fn run(self, clock: &dyn Fn() -> Moment) -> ProbeResult {
         let began = clock();
-        let budget = Budget { units: self.view.context.tuning.serial_units_max, interrupted: &|| false };
+        let budget = Budget { units: self.view.context.tuning.serial_units_max, interrupted: &|| false, sender: None };
         let ran =
             Run::new(&self.view, &self.view.frontier, None, (Discipline::Optimistic, Position::MAX), began, budget)
                 .execute(&self.program);

@@ -6,10 +6,11 @@ use std::sync::{Arc, Mutex};
 
 use tidemark_base::{
     Executor, Fragment, Holding, MemoryPool, NodeId, PerWorkload, Placement, PlacementSpec, Plan, Rank, SiteId, Stage,
+    Workload,
 };
 use tidemark_wire::change::{Change, Step};
 
-use crate::{Notary, Tuning};
+use crate::{Notary, Sender, Tuning};
 
 #[derive(Clone)]
 pub(crate) struct Context {
@@ -43,7 +44,8 @@ struct StagePlans {
 
 impl Context {
     pub fn new(plan: Arc<Plan>, site: SiteId, tuning: Tuning, executor: Arc<dyn Executor>) -> Self {
-        let memory = tuning.memory_pool_bytes.map(MemoryPool::with_overdraft);
+        let memory = PerWorkload { read: Workload::Read, write: Workload::Write }
+            .map(|it| MemoryPool::with_overdraft(tuning.memory_pool_bytes[it], tuning.statement_memory_max[it]));
         Self {
             base_plan: plan.clone(),
             configured: plan.clone(),
@@ -56,6 +58,11 @@ impl Context {
             notary: None,
             memory,
         }
+    }
+
+    /// The pool for large statements, as one role sees it.
+    pub fn memory_of(&self, sender: Option<Sender>, workload: Workload) -> Arc<MemoryPool> {
+        self.memory[workload].share(sender.map_or(u64::MAX, |sender| sender.role.into()))
     }
 
     /// The context of a site whose log begins with `placement`, or that has no log yet. If this node was started with a

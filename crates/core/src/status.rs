@@ -285,7 +285,7 @@ impl View {
             previous: Position::MIN,
             workload: Workload::Read,
         };
-        let budget = Budget { units: u64::MAX, interrupted: &|| false };
+        let budget = Budget { units: u64::MAX, interrupted: &|| false, sender: None };
         match self.read(now, request, budget, &mut |access| Ok(look(access))) {
             Attempt::Answered(answer) => Some(answer.value),
             Attempt::Wait(_) | Attempt::Refused(_) => None,

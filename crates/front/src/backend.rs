@@ -40,7 +40,7 @@ impl dyn Backend {
         request: ReadRequest,
         read: impl Fn(&mut dyn Access) -> Result<T, Error>,
     ) -> Option<Attempt<Result<T, SqlError>>> {
-        let unlimited = Budget { units: u64::MAX, interrupted: &|| false };
+        let unlimited = Budget { units: u64::MAX, interrupted: &|| false, sender: None };
         Some(self.view()?.read(self.now(), request, unlimited, &mut |access| Error::apart(read(access))))
     }
 

@@ -17,13 +17,15 @@ use tokio::time::sleep;
 use crate::Submitted;
 use crate::protocol::{Frame, Hangup, Socket, reply};
 use crate::registry::Registration;
-use crate::shared::Front;
+use crate::shared::{Front, RoleThreads};
 use crate::validation_lease::Lease;
 
 /// How long a session may keep a client thread before it lets the others have a turn.
 const TURN: Duration = Duration::from_micros(500);
 /// How long a connection that has been asked to close may take to finish its transaction.
 const CLOSING_GRACE: Duration = Duration::from_secs(2);
+/// How long a statement waits for a background thread before it may use its role's spare one.
+const SPARE_AFTER: Duration = Duration::from_millis(250);
 
 struct Connection {
     front: Arc<Front>,
@@ -32,8 +34,7 @@ struct Connection {
 
     workload: Workload,
     is_confined: bool,
-    /// Its role's share of the readers' threads. The founder has no limit.
-    read_threads: Option<Arc<tokio::sync::Semaphore>>,
+    role_threads: Arc<RoleThreads>,
     /// When the session last waited for something, and so gave up its thread.
     resumed: Instant,
 }
@@ -44,7 +45,7 @@ pub async fn run_session(front: Arc<Front>, mut socket: Socket, registration: Re
     let shared = front.sessions.clone();
     socket.move_to(&shared.memory.share_of(&login));
     let connection = Connection {
-        read_threads: login.identity.as_ref().map(|identity| front.read_threads_of(identity.serial)),
+        role_threads: front.threads_of(login.identity.as_ref().map(|identity| identity.serial)),
         front,
         socket,
         registration,
@@ -191,19 +192,31 @@ impl Host for Connection {
         let (front, stop) = (self.front.clone(), StopOnDrop::default());
         let is_stopped = stop.0.clone();
         let threads = front.background_threads[pool].clone();
-        let share = match pool {
-            Workload::Read => self.read_threads.clone(),
-            Workload::Write => self.is_confined.then(|| front.confined_threads.clone()),
+        let (own_share, common_share) = match pool {
+            Workload::Read => (self.role_threads.read.clone(), None),
+            Workload::Write => (None, self.is_confined.then(|| front.confined_threads.clone())),
+        };
+        let acquire = async |share: Option<Arc<tokio::sync::Semaphore>>| Some(share?.acquire_owned().await);
+        let usual = async move { (acquire(common_share).await, threads.acquire_owned().await) };
+        let spare = self.role_threads.spare.clone();
+        let spare = async move {
+            sleep(SPARE_AFTER).await;
+            spare.acquire_owned().await
         };
         let run = async move {
-            let share = match share {
-                Some(share) => Some(share.acquire_owned().await),
-                None => None,
+            let own_share = acquire(own_share).await;
+            let (permits, is_spare) = tokio::select! {
+                biased;
+                permits = usual => (permits, false),
+                permit = spare => ((None, permit), true),
             };
-            let permit = threads.acquire_owned().await.expect("the semaphore is never closed");
             let work = move || {
-                let _permits = (share, permit);
-                let budget = Budget { units: u64::MAX, interrupted: &|| is_stopped.load(Ordering::Relaxed) };
+                let (_permits, spare_run) = ((own_share, permits), is_spare.then(|| front.spare_core.enter()));
+                let interrupted = || {
+                    spare_run.iter().for_each(|run| run.pace());
+                    is_stopped.load(Ordering::Relaxed)
+                };
+                let budget = Budget { units: u64::MAX, interrupted: &interrupted, sender: None };
                 work(front.backend.view(), front.backend.now(), budget)
             };
             tokio::task::spawn_blocking(work).await.map_err(|_| Interruption::Panicked)

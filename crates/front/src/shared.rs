@@ -11,7 +11,7 @@ use crate::memory::client_pools;
 use crate::protocol::login::Gate;
 use crate::registry::Registry;
 use crate::shedding::Shedding;
-use crate::{Backend, FrontConfig, Limits, LogThrottle, SqlExecutor, Tally};
+use crate::{Backend, FrontConfig, Limits, LogThrottle, SpareCore, SqlExecutor, Tally};
 use tidemark_base::PerWorkload;
 
 const READERS_RELEASED_AT_ONCE: usize = 2;
@@ -24,8 +24,9 @@ pub struct Front {
     pub background_threads: PerWorkload<Arc<Semaphore>>,
     /// Confined roles need one of these too, for a writer's thread, so that they cannot take all of those.
     pub confined_threads: Arc<Semaphore>,
-    /// For each role that is connected, the permits that it needs too for a reader's thread.
-    role_threads: parking_lot::Mutex<BTreeMap<u32, Weak<Semaphore>>>,
+    /// For each role that is connected. None is the founder.
+    role_threads: parking_lot::Mutex<BTreeMap<Option<u32>, Weak<RoleThreads>>>,
+    pub spare_core: SpareCore,
     /// One fewer than there are, so that no role can take them all.
     role_threads_max: usize,
     /// The queue for the client threads that readers join once they have had their turn. See `Connection::yield_now`.
@@ -39,15 +40,24 @@ pub struct Front {
     pub full_warning: LogThrottle,
 }
 
+/// One role's shares of the background threads.
+pub struct RoleThreads {
+    /// The permits that it needs too for a reader's thread. The founder has no limit.
+    pub read: Option<Arc<Semaphore>>,
+    /// One permit, for a run on the [`SpareCore`] when it has waited long for a thread.
+    pub spare: Arc<Semaphore>,
+}
+
 impl Front {
-    pub fn read_threads_of(&self, role: u32) -> Arc<Semaphore> {
+    pub fn threads_of(&self, role: Option<u32>) -> Arc<RoleThreads> {
         let mut roles = self.role_threads.lock();
         roles.get(&role).and_then(Weak::upgrade).unwrap_or_else(|| {
             // Roles that have gone are forgotten whenever their number has doubled, or so.
             if roles.len().is_power_of_two() {
                 roles.retain(|_, threads| threads.strong_count() > 0);
             }
-            let threads = Arc::new(Semaphore::new(self.role_threads_max));
+            let read = role.map(|_| Arc::new(Semaphore::new(self.role_threads_max)));
+            let threads = Arc::new(RoleThreads { read, spare: Arc::new(Semaphore::new(1)) });
             roles.insert(role, Arc::downgrade(&threads));
             threads
         })
@@ -67,6 +77,7 @@ impl Front {
             background_threads: PerWorkload { read: threads, write: threads }.map(Semaphore::new).map(Arc::new),
             confined_threads: Arc::new(Semaphore::new(threads.div_ceil(2))),
             role_threads: Default::default(),
+            spare_core: SpareCore::default(),
             role_threads_max: (threads - 1).max(1),
             reader_queue: Semaphore::new(READERS_RELEASED_AT_ONCE),
             registry: config.connections.0.clone(),

@@ -54,7 +54,7 @@ fn transaction(engine: &Engine, text: &str) -> Option<Result<Vec<String>, String
     let (view, now) = &*LOADED;
     let request =
         ReadRequest { began: *now, freshness: Freshness::default(), previous: Position::MIN, workload: Workload::Read };
-    let budget = Budget { units: UNITS_MAX, interrupted: &|| false };
+    let budget = Budget { units: UNITS_MAX, interrupted: &|| false, sender: None };
     let step = Snapshot::new(request, true).run(view, *now, budget, &mut |access| match run(engine, text, access) {
         Ok(rows) => Ok(Ok(rows)),
         Err(Error::Stop(stop)) => Err(stop),

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use tidemark_core::{BackgroundJob, DigestJob, Input};
+use tidemark_front::SpareCore;
 
 use crate::mailbox::{Event, Mailbox};
 use crate::queue::Queue;
@@ -16,6 +17,8 @@ pub struct BackgroundPool {
     long: Arc<Queue<BackgroundJob>>,
     brief: Arc<Queue<BackgroundJob>>,
     digests: Arc<Queue<DigestJob>>,
+    spare_core: Arc<SpareCore>,
+    mailbox: Arc<Mailbox>,
 }
 
 impl BackgroundPool {
@@ -24,15 +27,39 @@ impl BackgroundPool {
             long: spawn("background", threads, mailbox)?,
             brief: spawn("warming", PREFETCH_THREADS, mailbox)?,
             digests: spawn_digests(mailbox.clone())?,
+            spare_core: Arc::default(),
+            mailbox: mailbox.clone(),
         })
     }
 
     pub fn run(&self, job: BackgroundJob) {
+        if job.is_spare() {
+            return self.run_on_new_thread(job);
+        }
         if job.is_brief() { &self.brief } else { &self.long }.push(job);
     }
 
     pub fn digest(&self, job: DigestJob) {
         self.digests.push(job);
+    }
+
+    fn run_on_new_thread(&self, job: BackgroundJob) {
+        // Handed over like this so that it is not lost if no thread can be had.
+        let waiting = Arc::<Queue<BackgroundJob>>::default();
+        waiting.push(job);
+        let (handed, core, mailbox) = (waiting.clone(), self.spare_core.clone(), self.mailbox.clone());
+        let spawned = process::spawn("background", move || {
+            let job = handed.take_one();
+            let run = (!job.has_site()).then(|| core.enter());
+            let clock = || {
+                run.iter().for_each(|run| run.pace());
+                clock::now()
+            };
+            mailbox.post(Event::Input(Input::BackgroundFinished(job.run(&clock))));
+        });
+        if spawned.is_err() {
+            self.long.push(waiting.take_one());
+        }
     }
 }
 

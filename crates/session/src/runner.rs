@@ -23,7 +23,7 @@ use crate::validation::Validations;
 use crate::{Cancelled, Host, Interruption, Location, Metric, Shared, Submission, errors, request_for};
 
 /// About two milliseconds: enough for any ordinary transaction, which then costs no change of thread.
-const INLINE_BUDGET: Budget = Budget { units: 20_000, interrupted: &|| false };
+const INLINE_BUDGET: Budget = Budget { units: 20_000, interrupted: &|| false, sender: None };
 /// Time alone can end a wait, as when a copy comes to count as stalled.
 const RETRY_INTERVAL: Duration = Duration::from_millis(20);
 /// How long to wait for the present, before saying that a table, a function or a right does not exist.
@@ -260,7 +260,8 @@ impl<H: Host> Runner<H> {
                 }
                 None => {
                     let (shared, now) = (&*self.shared, self.host.now());
-                    let attempt = Attempt { shared, view: &view, now, budget: INLINE_BUDGET, pool, time_limit: limit };
+                    let budget = Budget { sender: self.sender, ..INLINE_BUDGET };
+                    let attempt = Attempt { shared, view: &view, now, budget, pool, time_limit: limit };
                     let progress = job.attempt(&attempt);
                     (job, progress)
                 }
@@ -427,6 +428,8 @@ impl<H: Host> Runner<H> {
         work: impl FnOnce(Option<Arc<View>>, Moment, Budget) -> T + Send + 'static,
     ) -> Result<T> {
         let time_max = time_limit.left_or(self.shared.limits.run_time_max, self.host.now());
+        let sender = self.sender;
+        let work = move |view, now, budget: Budget| work(view, now, Budget { sender, ..budget });
         self.host.run_in_background(pool, time_max, work).await.map_err(|interruption| match interruption {
             Interruption::Cancelled => errors::cancelled(),
             Interruption::TimedOut if time_limit.timeout.is_some() => errors::timed_out(),
@@ -455,7 +458,7 @@ impl<H: Host> Runner<H> {
     async fn await_memory(&mut self, pool: Workload, limit: TimeLimit) -> Result<()> {
         while !limit.left_or(self.shared.limits.run_time_max, self.host.now()).is_zero() {
             self.host.sleep(RETRY_INTERVAL).await.map_err(|Cancelled| errors::cancelled())?;
-            if self.host.view().is_none_or(|view| view.has_free_memory(pool)) {
+            if self.host.view().is_none_or(|view| view.has_free_memory(self.sender, pool)) {
                 return Ok(());
             }
         }

@@ -29,7 +29,7 @@ pub struct Reader {
     waits: u32,
 }
 
-const BUDGET: Budget = Budget { units: u64::MAX, interrupted: &|| false };
+const BUDGET: Budget = Budget { units: u64::MAX, interrupted: &|| false, sender: None };
 /// As in a session, such a read is tried again. A write never gets this: the leader tries it again itself.
 const OUT_OF_MEMORY: Refusal = Refusal::Stopped(Stop::OutOfMemory);
 const WAIT: Duration = Duration::from_millis(25);
@@ -188,7 +188,7 @@ impl Simulation {
     /// Only other runs' memory excuses a read that is turned away for want of it.
     fn check_crowded(&self, node: NodeId, view: &View) -> Result<(), Violation> {
         ensure!(
-            !view.has_free_memory(Workload::Write),
+            !view.has_free_memory(None, Workload::Write),
             Availability,
             "{} turned a read away, though its memory is free",
             self.name(node)

@@ -117,7 +117,7 @@ impl Simulation {
         self.eventually(|simulation| {
             let nodes = simulation.nodes();
             let is_crowded = |&node: &NodeId| {
-                simulation.process(node).view.as_ref().is_some_and(|view| !view.has_free_memory(Workload::Write))
+                simulation.process(node).view.as_ref().is_some_and(|view| !view.has_free_memory(None, Workload::Write))
             };
             let crowded = nodes.into_iter().find(is_crowded);
             Ok(crowded.map(|node| format!("{} has no memory for a large run", simulation.name(node))))

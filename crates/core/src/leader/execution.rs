@@ -89,7 +89,8 @@ impl Execution {
             Resumed::Same(ran) => return Ok(Ran { limit, ..*ran }),
             Resumed::Again(memo) => memo,
         };
-        let budget = Budget { units: self.context.tuning.serial_units_max, interrupted: &|| false };
+        let budget =
+            Budget { units: self.context.tuning.serial_units_max, interrupted: &|| false, sender: transaction.sender };
         let mut run = Run::new(view, frontier, Some(overlay), (Discipline::Serial, at), now, budget).with_memo(memo);
         if let Some((_, keys)) = transaction.joining() {
             keys.iter().for_each(|key| run.reads.push(Read::whole(Keys::One(key))));

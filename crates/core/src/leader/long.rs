@@ -19,6 +19,8 @@
 //! wait for a run that is well overdue: it refuses the transaction, takes the site back, and discards the result.
 //!
 //! The places for such runs are shared among roles, so that one role's endless functions leave room for the others' writes.
+//! Enough roles can still take them all. So once those runs have lasted a while, a role that has none gets a spare place. No run is
+//! ever taken off its place, since honest ones would then lose their work to each other.
 //!
 //! A large result must be staged before it commits (see [`super::pacing`]). An optimistic run goes on being checked
 //! meanwhile. One that had the site to itself keeps the site.
@@ -28,7 +30,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use tidemark_base::{Lane, Moment, Position, Stop};
+use tidemark_base::{Lane, Moment, Position, Stop, Workload};
 
 use super::pending::{Pending, Written};
 use super::transaction::Transaction;
@@ -40,6 +42,7 @@ use crate::site::Limit;
 use crate::{BackgroundJob, Refusal, Sender, Term, View};
 
 const RUNNING_MAX: usize = 4;
+const SPARE_AFTER: Duration = Duration::from_millis(250);
 /// The first may have been slow only because its rows were not in memory.
 const OVERLONG_RUNS_MAX: u32 = 2;
 /// A run during which more keys than this are written is taken to conflict.
@@ -49,8 +52,8 @@ pub(super) struct LongRuns {
     context: Arc<Context>,
     term: Term,
     transactions: BTreeMap<TransactionId, Long>,
-    /// The runs that have a thread, and who sent each.
-    running: Vec<(TransactionId, Option<Sender>)>,
+    /// The runs that have a thread. Each role has one spare place at most.
+    running: Vec<Running>,
     /// The transaction that has the site to itself.
     alone: Option<TransactionId>,
     /// When one may next have it. The others get four fifths of the time at least.
@@ -63,6 +66,13 @@ pub(super) struct LongRuns {
     alone_oldest: Position,
     /// Its run, if that has ended and is being staged.
     alone_staging: Option<Ran>,
+}
+
+struct Running {
+    id: TransactionId,
+    sender: Option<Sender>,
+    since: Moment,
+    is_spare: bool,
 }
 
 #[derive(Default)]
@@ -255,7 +265,8 @@ impl LongRuns {
         let goes_first = transaction.has_retry_lease && !is_site_far_off && !long.has_failed_alone;
         let is_alone =
             goes_first || matches!(long.stage, Stage::Conflicted) && long.overlong_runs == 0 && !does_without_site;
-        let lacks_memory = long.is_crowded_out && !self.context.memory.write.is_mostly_free();
+        let lacks_memory =
+            long.is_crowded_out && !self.context.memory_of(transaction.sender, Workload::Write).is_mostly_free();
         let first_run = match long.rerun {
             Rerun::Due(took) if is_alone && limit.is_none() => Some(took),
             _ => None,
@@ -263,7 +274,8 @@ impl LongRuns {
         let asks_for_lease = transaction.is_retry && transaction.joining().is_some();
         let is_too_soon = (is_alone || asks_for_lease) && now < self.alone_from && first_run.is_none();
         let has_place = has_place(&self.running, transaction.sender);
-        if lacks_memory || !goes_first && (is_too_soon || !has_place) || self.alone.is_some() {
+        let is_spare = !has_place && has_spare_place(&self.running, transaction.sender, now);
+        if lacks_memory || !goes_first && (is_too_soon || !has_place && !is_spare) || self.alone.is_some() {
             if long.is_crowded_out {
                 (long.waiting_since, transaction.may_wait_for_room_until) = (Some(now), now + (allowance - waited));
             }
@@ -281,13 +293,15 @@ impl LongRuns {
             long.stage = Stage::Optimistic(Some(Written { keys, large_updates }));
             client_deadline.unwrap_or(now + tuning.background_time_max)
         };
-        self.running.push((id, transaction.sender));
+        self.running.push(Running { id, sender: transaction.sender, since: now, is_spare });
         (long.started_at, long.has_gone_first) = (now, goes_first);
         // A run that has noticed its deadline may still take a while to come back, on a busy machine.
         long.abandon_at = Some(deadline + tuning.exclusive_time_max);
         let job = Job::Long(Box::new(LongJob {
             id: id.0,
             program: transaction.program.clone(),
+            sender: transaction.sender,
+            is_spare,
             view: view.clone(),
             frontier: pending.frontier.clone(),
             overlay: is_alone.then(|| pending.overlay.clone()),
@@ -308,7 +322,7 @@ impl LongRuns {
         transaction: Option<&mut Transaction>,
     ) -> Option<Ran> {
         let (id, LongResult { ran, reads, took, .. }) = (TransactionId(result.id), result);
-        let place = self.running.iter().position(|&(running, _)| running == id);
+        let place = self.running.iter().position(|running| running.id == id);
         self.running.remove(place.expect("only a run that was started finishes"));
         self.follow_writes(pending);
         let (transaction, long) = transaction.zip(self.transactions.get_mut(&id))?;
@@ -388,12 +402,19 @@ impl LongRuns {
 }
 
 /// A role gets a place only while more are free than it has, and confined roles together never get the last one.
-fn has_place(running: &[(TransactionId, Option<Sender>)], sender: Option<Sender>) -> bool {
-    let free = RUNNING_MAX.saturating_sub(running.len());
+fn has_place(running: &[Running], sender: Option<Sender>) -> bool {
+    let placed = || running.iter().filter(|run| !run.is_spare);
+    let free = RUNNING_MAX.saturating_sub(placed().count());
     let Some(Sender { role, is_confined }) = sender else { return free > 0 };
-    let others = || running.iter().filter_map(|(_, other)| *other);
+    let others = || placed().filter_map(|run| run.sender);
     let has_confined_most = others().filter(|other| other.is_confined).count() + 1 >= RUNNING_MAX;
     others().filter(|other| other.role == role).count() < free && !(is_confined && has_confined_most)
+}
+
+/// A role that has no run gets one if all the others' have lasted. While places are changing hands, it waits for one of those.
+fn has_spare_place(running: &[Running], sender: Option<Sender>, now: Moment) -> bool {
+    let role = |sender: Option<Sender>| sender.map(|it| it.role);
+    running.iter().all(|run| role(run.sender) != role(sender) && (run.is_spare || now.since(run.since) >= SPARE_AFTER))
 }
 
 impl Written {

@@ -12,7 +12,7 @@ use crate::large_update::LargeUpdate;
 use crate::network_time::NetworkTime;
 use crate::rules::Read;
 use crate::site::{Frontier, limits};
-use crate::{Retention, Store};
+use crate::{Retention, Sender, Store};
 
 /// A node's committed state at one log entry, with its store. Any thread may read from it.
 ///
@@ -89,8 +89,8 @@ impl View {
     }
 
     /// Whether a run that got `Stop::OutOfMemory` should be tried again now.
-    pub fn has_free_memory(&self, workload: Workload) -> bool {
-        self.context.memory[workload].is_mostly_free()
+    pub fn has_free_memory(&self, sender: Option<Sender>, workload: Workload) -> bool {
+        self.context.memory_of(sender, workload).is_mostly_free()
     }
 
     /// Adds `keys` to the rows that a block wants, and says whether all the new ones are free, so that the block need not queue

@@ -33,7 +33,7 @@ use crate::context::Context;
 use crate::read::{Pin, ReadRequest, View};
 use crate::rules::Read;
 use crate::site::{FeedRequest, Frontier, Limit, UnstoredChanges, read_feed};
-use crate::{DiskError, Version};
+use crate::{DiskError, Sender, Version};
 
 /// What reads and writes cost, in units of [`Access::spend`].
 const GET_UNITS: u32 = 20;
@@ -56,6 +56,8 @@ pub struct Budget<'a> {
     pub units: u64,
     /// Asked now and then; true ends the run.
     pub interrupted: &'a dyn Fn() -> bool,
+    /// Whose share of the memory pool it draws on. None is the founder, or the node itself.
+    pub sender: Option<Sender>,
 }
 
 /// How a run keeps the read rule.
@@ -489,13 +491,14 @@ impl<'a> Run<'a> {
             return Err(Stop::TooLarge);
         }
         let bytes = for_reads + for_writes + self.held_bytes;
-        let pool = &memory[self.workload];
-        if pool.is_negligible(bytes) {
+        if memory[self.workload].is_negligible(bytes) {
             return Ok(());
         }
-        // It never shrinks, so a statement that has once been granted its peak is not refused later for less.
-        let reservation = self.writes.reservation.get_or_insert_with(|| Box::new(pool.reserve()));
-        if reservation.try_resize(bytes.max(reservation.bytes())) { Ok(()) } else { Err(Stop::OutOfMemory) }
+        // It never shrinks, so a statement that has once been granted its peak is refused later only to let an older one finish.
+        let reserve = || Box::new(self.view.context.memory_of(self.budget.sender, self.workload).reserve());
+        let reservation = self.writes.reservation.get_or_insert_with(reserve);
+        let is_granted = reservation.try_resize(bytes.max(reservation.bytes())) && !reservation.must_give_way();
+        if is_granted { Ok(()) } else { Err(Stop::OutOfMemory) }
     }
 
     fn fail(&mut self, error: DiskError) -> Stop {

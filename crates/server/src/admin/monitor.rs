@@ -94,7 +94,9 @@ pub(super) fn read_catalog<T>(view: &View, mut read: impl FnMut(&mut dyn Access)
         previous: tidemark_base::Position::MIN,
         workload: Workload::Read,
     };
-    match view.read(now, request, Budget { units: u64::MAX, interrupted: &|| false }, &mut |access| Ok(read(access))) {
+    match view.read(now, request, Budget { units: u64::MAX, interrupted: &|| false, sender: None }, &mut |access| {
+        Ok(read(access))
+    }) {
         Attempt::Answered(answer) => Some(answer.value),
         Attempt::Wait(_) | Attempt::Refused(_) => None,
     }

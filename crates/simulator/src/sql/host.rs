@@ -166,7 +166,7 @@ impl Host for SimulatedHost {
             return Err(Interruption::TimedOut);
         }
         self.ask(Effect::RanInBackground);
-        Ok(work(self.view(), self.now(), Budget { units: u64::MAX, interrupted: &|| false }))
+        Ok(work(self.view(), self.now(), Budget { units: u64::MAX, interrupted: &|| false, sender: None }))
     }
 
     fn admits(&mut self, _: Moment) -> bool {

@@ -247,6 +247,6 @@ fn read<T>(
 ) -> Attempt<T> {
     let (view, began) = cluster.view(node).expect("the node serves");
     let request = ReadRequest { began, freshness, previous: Position::MIN, workload: Workload::Read };
-    let budget = Budget { units: u64::MAX, interrupted: &|| false };
+    let budget = Budget { units: u64::MAX, interrupted: &|| false, sender: None };
     view.read(began, request, budget, &mut |access| statements(cluster, access))
 }

@@ -28,6 +28,10 @@ fn endless_reads_leave_threads_for_large_writes() {
     let mut readers =
         ["guest", "guest", "other", "other"].map(|name| log_in_as(&cluster, "A", name, "tidemark_reader"));
     readers.iter_mut().for_each(|reader| reader.query(endless).send());
+    // Enough more to take the prober's spare thread too, so that the writes below cannot use that.
+    let mut own = [(); 5].map(|()| Wire::connect(&cluster.dsn("A")));
+    let endless_read = "SET statement_timeout = '1d'; SELECT count(*) FROM generate_series(1, 1000000000000)";
+    own.iter_mut().for_each(|reader| reader.query(endless_read).send());
     // A long read that gets no thread shows that they are all taken.
     let long_read = "SET LOCAL statement_timeout = '500ms'; SELECT count(*) FROM generate_series(1, 100000)";
     eventually(|| wire.query(long_read).replies(), |replies| replies.contains("!57014"));
