@@ -11,5 +11,5 @@ needs no local run. After 16 such statements it gets `54000`, or `53200` if its 
 
 **Test.** `the_promised_rows_fit_in_an_open_block_under_the_default_limits` in `crates/tidemark/tests/large.rs`.
 
-**Cost.** Each later statement of such a block takes as long as all before it. What is left is
-`many_statements_outgrow_open_block`.
+**Cost.** Each later statement of such a block takes as long as all before it. For many small statements, see
+[many_statements_outgrow_open_block](many_statements_outgrow_open_block.md).

@@ -185,6 +185,7 @@ impl Snapshot {
                 self.may_miss_commit = run.may_miss_commit && run.at.tick < view.time.at(self.request.began);
                 (self.writes, self.newest_seen, self.seen) =
                     (run.writes, run.newest_seen, run.seen.unwrap_or_default());
+                self.writes.shelve_if_large();
                 Step::Done(value)
             }
         }

@@ -11,6 +11,7 @@ use tidemark_base::{
 use tidemark_wire::stream::Write;
 
 use super::rows::merge_by_key;
+use super::shelf::{Pending, Shelf};
 use crate::context::Context;
 use crate::large_update::LargeUpdate;
 use crate::memory::range;
@@ -21,6 +22,9 @@ use crate::site::{Frontier, Limit};
 const PENDING_ROW_BYTES: usize = 240;
 
 const UNDO_ENTRY_BYTES: usize = 160;
+
+/// An open block shelves its index entries once they take this much. That takes about 10 ms.
+const UNSHELVED_BYTES_MAX: usize = 8 << 20;
 
 /// How many different summaries one run's reads may name.
 const SUMMARIES_MAX: usize = 32;
@@ -256,6 +260,11 @@ impl ReadIndex {
 #[derive(Default)]
 pub(crate) struct WriteSet {
     rows: BTreeMap<Bytes, Pending>,
+    /// Only a snapshot has any. A key is on one of them or in `rows`, and the counts below include them. Whatever lists keys
+    /// or fragments leaves them out, since the rows that they belong to tell the same owners and peers.
+    shelves: Vec<Shelf>,
+    shelved_entries: usize,
+    shelved_bytes: usize,
     bytes: usize,
     index_entries: usize,
     index_bytes: usize,
@@ -276,26 +285,21 @@ struct Revocable {
     step: Option<usize>,
     /// Each write's step and key, with what it replaced.
     undo_log: Vec<(usize, Bytes, Option<Pending>)>,
+    /// For each step whose log has been shelved: the index entries that replaced nothing.
+    shelved_log: BTreeMap<usize, Vec<Shelf>>,
     undo_bytes: usize,
     /// The keys that the current step has logged. Only its first write to each need be.
     logged: BTreeSet<Bytes>,
     scratch: Scratch,
 }
 
-struct Pending {
-    /// The row's `_version` before this transaction, if it existed.
-    before: Option<u64>,
-    number: u64,
-    value: Option<Bytes>,
-}
-
 impl WriteSet {
     pub fn len(&self) -> usize {
-        self.rows.len()
+        self.rows.len() + self.shelved_entries
     }
 
     pub fn is_empty(&self) -> bool {
-        self.rows.is_empty()
+        self.len() == 0
     }
 
     pub fn bytes(&self) -> usize {
@@ -313,7 +317,36 @@ impl WriteSet {
 
     pub fn memory(&self) -> usize {
         let revocable = self.revocable.as_ref().map_or(0, |it| it.undo_bytes + it.scratch.memory());
-        self.len() * PENDING_ROW_BYTES + self.bytes + revocable
+        let shelves = self.shelves.iter().map(Shelf::memory).sum::<usize>();
+        self.rows.len() * PENDING_ROW_BYTES + self.bytes - self.shelved_bytes + shelves + revocable
+    }
+
+    /// Moves its index entries to a [`Shelf`], if there are many. It can then be read and written, but no longer committed.
+    pub fn shelve_if_large(&mut self) {
+        let entries = self.index_entries - self.shelved_entries;
+        if entries * PENDING_ROW_BYTES + self.index_bytes - self.shelved_bytes > UNSHELVED_BYTES_MAX {
+            self.shelve();
+        }
+    }
+
+    fn shelve(&mut self) {
+        for shelf in self.shelves.extract_if(.., |shelf| shelf.is_mostly_taken()) {
+            self.rows.extend(shelf.all());
+        }
+        self.shelves.push(Shelf::of(self.rows.extract_if(.., |key, _| is_index_entry(key))));
+        (self.shelved_entries, self.shelved_bytes) = (self.index_entries, self.index_bytes);
+        let Some(revocable) = &mut self.revocable else { return };
+        let mut added = BTreeMap::<_, BTreeSet<_>>::new();
+        for (step, key, _) in revocable.undo_log.extract_if(.., |(_, key, old)| old.is_none() && is_index_entry(key)) {
+            revocable.undo_bytes -= undo_bytes(None);
+            added.entry(step).or_default().insert(key);
+        }
+        revocable.undo_log.shrink_to_fit();
+        for (step, keys) in added {
+            let shelf = Shelf::of(keys.into_iter().map(|key| (key, Pending::default())));
+            revocable.undo_bytes += UNDO_ENTRY_BYTES + shelf.memory();
+            revocable.shelved_log.entry(step).or_default().push(shelf);
+        }
     }
 
     pub(super) fn has_scratch(&self) -> bool {
@@ -335,6 +368,7 @@ impl WriteSet {
         revocable.scratch.begin_step(step);
         if step.is_none() {
             revocable.undo_log.clear();
+            revocable.shelved_log.clear();
             revocable.undo_bytes = 0;
         }
     }
@@ -342,9 +376,16 @@ impl WriteSet {
     /// See [`tidemark_base::Access::undo_from`].
     pub(super) fn undo_from(&mut self, first: usize) {
         let Some(mut revocable) = self.revocable.take() else { return };
-        while let Some((_, key, replaced)) = revocable.undo_log.pop_if(|(step, ..)| *step >= first) {
-            revocable.undo_bytes -= undo_bytes(replaced.as_ref());
-            self.replace(key, replaced);
+        // The latest step is undone first.
+        for (from, shelves) in revocable.shelved_log.split_off(&first).into_iter().rev().chain([(first, vec![])]) {
+            while let Some((_, key, replaced)) = revocable.undo_log.pop_if(|(step, ..)| *step >= from) {
+                revocable.undo_bytes -= undo_bytes(replaced.as_ref());
+                self.replace(key, replaced);
+            }
+            for shelf in shelves {
+                revocable.undo_bytes -= UNDO_ENTRY_BYTES + shelf.memory();
+                shelf.all().for_each(|(key, _)| drop(self.replace(key, None)));
+            }
         }
         revocable.logged.clear();
         revocable.scratch.undo_from(first);
@@ -375,6 +416,7 @@ impl WriteSet {
     }
 
     pub fn into_writes(self) -> Vec<Write> {
+        assert!(self.shelves.is_empty(), "a snapshot's writes are never committed");
         self.rows.into_iter().map(|(key, pending)| pending.into_write(key)).collect()
     }
 
@@ -388,7 +430,12 @@ impl WriteSet {
 
     /// The row as this transaction has left it, if it has touched it.
     pub(super) fn get(&self, key: &[u8]) -> Option<Option<Row>> {
-        self.rows.get(key).map(Pending::row)
+        self.rows.get(key).map(Pending::row).or_else(|| Some(self.shelved(key)?.row()))
+    }
+
+    #[inline]
+    fn shelved(&self, key: &[u8]) -> Option<Pending> {
+        self.shelves.iter().take_while(|_| is_index_entry(key)).find_map(|shelf| shelf.get(key))
     }
 
     pub(super) fn note_read(&mut self, key: &[u8], version: Option<u64>) {
@@ -398,7 +445,7 @@ impl WriteSet {
 
     /// The row's `_version` before this transaction, if it is known without reading.
     pub(super) fn version_before(&self, key: &[u8]) -> Option<Option<u64>> {
-        let written = self.rows.get(key).map(|pending| pending.before);
+        let written = self.rows.get(key).map(|pending| pending.before).or_else(|| Some(self.shelved(key)?.before));
         written.or((self.last_read.0 == key).then_some(self.last_read.1))
     }
 
@@ -419,9 +466,14 @@ impl WriteSet {
 
     #[inline]
     fn replace(&mut self, key: Bytes, pending: Option<Pending>) -> Option<Pending> {
-        let (key_bytes, is_entry, rows_before) = (key.len(), Fragment::of(&key).table.is_index(), self.len());
+        let (key_bytes, is_entry, rows_before) = (key.len(), is_index_entry(&key), self.len());
         let size = |pending: &Pending| key_bytes + pending.value.as_ref().map_or(0, Bytes::len);
         let bytes_before = self.bytes;
+        if let Some(shelved) = self.shelves.iter_mut().take_while(|_| is_entry).find_map(|shelf| shelf.take(&key)) {
+            (self.shelved_entries, self.shelved_bytes) =
+                (self.shelved_entries - 1, self.shelved_bytes - size(&shelved));
+            self.rows.insert(key.clone(), shelved);
+        }
         let replaced = match pending {
             None => self.rows.remove(&key),
             Some(pending) => {
@@ -446,9 +498,18 @@ impl WriteSet {
     ) -> impl Iterator<Item = (Bytes, Row)> {
         let own =
             range(&self.rows, &span.start, &span.end, direction).map(|(key, pending)| (key.clone(), pending.row()));
+        let mut shelved: Box<dyn Iterator<Item = _>> = Box::new(std::iter::empty());
+        for shelf in self.shelves.iter().take_while(|_| is_index_entry(&span.start)) {
+            shelved = Box::new(merge_by_key(shelved, shelf.within(span, direction), direction, |one, _| one));
+        }
+        let own = merge_by_key(own, shelved.map(|(key, pending)| (key, pending.row())), direction, |own, _| own);
         let committed = committed.into_iter().map(|(key, row)| (key, Some(row)));
         merge_by_key(committed, own, direction, |_, own| own).filter_map(|(key, row)| Some((key, row?)))
     }
+}
+
+fn is_index_entry(key: &[u8]) -> bool {
+    Fragment::of(key).table.is_index()
 }
 
 /// What an entry of the undo log takes. Its key shares its bytes with the write's.
@@ -468,5 +529,50 @@ impl Pending {
 
     fn row(&self) -> Option<Row> {
         Some(Row { value: self.value.clone()?, version: self.number, position: Position::MAX })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidemark_base::{LayoutId, OwnerId, TableId};
+
+    use super::*;
+
+    #[test]
+    fn shelving_changes_nothing_that_can_be_read_or_undone() {
+        let table = TableId { layout: LayoutId::PRIVATE, serial: 1 | TableId::INDEX };
+        let fragment = Fragment { table, owner: OwnerId(0) };
+        let shown = |set: &WriteSet, span: &Span, direction| {
+            let rows = set.merge(vec![], span, direction).map(|(key, row)| (key, row.value, row.version));
+            (Vec::from_iter(rows), set.len(), set.bytes(), set.table_rows())
+        };
+        let (mut sets, mut random) = ([WriteSet::default(), WriteSet::default()], 1_u64);
+        let mut below = |bound: u64| {
+            random = random.wrapping_mul(6_364_136_223_846_793_005).wrapping_add(1);
+            (random >> 33) % bound
+        };
+        for step in 0..3000 {
+            let is_revocable = below(20) > 0;
+            sets.iter_mut().for_each(|set| set.begin_step(is_revocable.then_some(step)));
+            for _ in 0..below(12) {
+                let number = below(100);
+                let (key, before) = (fragment.key(&[number as u8]), (number % 3 == 0).then_some(number));
+                let value = (below(3) > 0).then(|| Bytes::from(vec![step as u8; below(3) as usize]));
+                assert_eq!(sets[0].version_before(&key), sets[1].version_before(&key));
+                assert_eq!(sets[0].get(&key), sets[1].get(&key));
+                sets.iter_mut().for_each(|set| set.insert(key.clone(), before, number << 30, value.clone()));
+            }
+            if below(3) == 0 {
+                sets[1].shelve();
+            }
+            if below(4) == 0 {
+                let first = step.saturating_sub(below(6) as usize);
+                sets.iter_mut().for_each(|set| set.undo_from(first));
+            }
+            let span = Span { start: fragment.key(&[below(50) as u8]), end: fragment.key(&[50 + below(60) as u8]) };
+            for direction in [Direction::Forward, Direction::Backward] {
+                assert_eq!(shown(&sets[0], &span, direction), shown(&sets[1], &span, direction));
+            }
+        }
     }
 }

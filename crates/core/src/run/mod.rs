@@ -11,6 +11,7 @@ mod memo;
 mod overlay;
 mod ran;
 mod rows;
+mod shelf;
 mod summary_changes;
 
 use std::collections::BTreeSet;
