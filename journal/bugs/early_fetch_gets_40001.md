@@ -1,16 +1,16 @@
-# A pipeline with a FETCH in it can get 40001
+# A pipeline with a FETCH in it could get 40001
 
-**Still open** for unusual kinds of FETCH. The refusal has no effect, but P19 promises that such a client needs no retry.
+**How it showed.** A transaction was sent in one pipeline, with DECLARE and FETCH. Another changed the row that it had fetched, and it got `40001`, against P19.
 
-**How it shows.** A transaction is sent in one pipeline, with DECLARE and FETCH. Another changes the row that it fetched, and it gets `40001`.
+**Cause.** The session ran the calls before the FETCH, and from then on the transaction was an interactive one. It did so to describe the FETCH,
+to execute it with a row limit, and whenever the motion could fail.
 
-**Cause.** The session runs the calls before the FETCH, and from then on the transaction is an interactive one.
+**Fix.** The columns come from the prepared DECLARE, or from the cursor's answer if it has one. A motion that cannot fail leaves a gap,
+[as in a query string](one_piece_with_cursor_gets_40001.md). With a row limit it does too, and its portal then refers to the cursor's rows.
+A NO SCROLL cursor keeps the furthest position that it can have reached, so an absolute motion beyond that cannot fail either. Any other must fail before
+the commit, so the calls still run first. It nearly always does fail, with `55000`. If the cursor had run out of rows and it would not, it gets `0A000`.
 
-**What is fixed.** That was so for every FETCH in a pipeline, which had to be described. Now the columns come from the prepared DECLARE, whose call fails
-if it gives others, and a motion that cannot fail leaves a gap, [as in a query string](one_piece_with_cursor_gets_40001.md).
-The test is `a_pipeline_with_a_cursor_is_one_piece` in `crates/tidemark/tests/sessions/messages.rs`.
+**Test.** `a_pipeline_with_a_cursor_is_one_piece` and `no_kind_of_fetch_splits_a_pipeline` in `crates/tidemark/tests/sessions/messages.rs`, and
+`tests/defects/sessions/early_fetch_gets_40001.py`.
 
-**What is left.** A motion that could fail, which is one that is absolute or not forwards on a NO SCROLL cursor, and a FETCH that is executed with a row limit.
-The first must fail before the commit, and a gap is filled after it. Neither was tried.
-
-**Test.** `tests/defects/sessions/early_fetch_gets_40001.py`, which is expected to fail.
+**Cost.** That refusal, of a motion that would have given no row.

@@ -2,6 +2,7 @@
 //! only step through memory. The answer must hold at COMMIT like any other.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
@@ -30,10 +31,19 @@ pub struct Declared {
     query: Arc<Statement>,
     /// The number of the current row. It is 0 before the first, and one more than there are rows after the last.
     position: Arc<Mutex<i128>>,
+    /// The furthest that it can be once the motions that wait for a call have been made, however many rows there are.
+    reach: Arc<Mutex<i128>>,
     holds: bool,
     scrolls: bool,
     /// How many were declared before it.
     number: u64,
+}
+
+/// The rows of a cursor that a motion has passed.
+pub struct Passed {
+    pub answer: Cursor,
+    pub places: Range<usize>,
+    pub is_backward: bool,
 }
 
 impl Cursors {
@@ -58,6 +68,7 @@ impl Cursors {
             answer: answer.clone(),
             query,
             position: Arc::default(),
+            reach: Arc::default(),
             holds: *holds,
             scrolls: *scrolls,
             number: self.declared,
@@ -125,13 +136,30 @@ impl Declared {
         self.query.results.as_deref()
     }
 
-    /// Whether it can move that way, whatever rows its query gives.
-    pub fn always_allows(&self, way: Way) -> bool {
-        self.scrolls || matches!(way, Way::Over(1..) | Way::Relative(1..))
+    /// Whether it can make this `motion` later, whatever rows its query gives. If so, it expects to.
+    pub fn admit(&self, motion: &Motion) -> bool {
+        let mut reach = self.reach.lock();
+        let from = (*reach).max(*self.position.lock());
+        *reach = match motion.way {
+            _ if self.scrolls => return true,
+            Way::Over(distance @ 1..) | Way::Relative(distance @ 1..) => from + i128::from(distance),
+            Way::Absolute(number) if i128::from(number) > from => number.into(),
+            Way::Over(0) | Way::Relative(0) if from == 0 || !motion.returns_rows => from,
+            Way::Absolute(0) if from == 0 => from,
+            _ => return false,
+        };
+        true
     }
 
-    /// Moves a cursor whose query has run. Returns the rows that it has come to, if they are wanted, and their number.
-    pub fn advance(&self, motion: &Motion) -> Result<(Vec<Vec<Value>>, usize)> {
+    /// Moves a cursor whose query has run.
+    pub fn advance(&self, motion: &Motion) -> Result<Passed> {
+        let (position, passed) = self.check(motion)?;
+        *self.position.lock() = position;
+        Ok(passed)
+    }
+
+    /// The same without moving it. Also returns where it would be.
+    pub fn check(&self, motion: &Motion) -> Result<(i128, Passed)> {
         let answer = self.answer.lock();
         let rows = answer.as_ref().ok_or_else(|| missing(&motion.cursor))?.rows();
         let (from, count) = (*self.position.lock(), rows.len() as i128);
@@ -142,18 +170,26 @@ impl Declared {
             Way::Absolute(number) => [i128::from(number) + if number < 0 { count + 1 } else { 0 }; 2].into(),
         };
         let rereads = motion.returns_rows && last == from && (1..=count).contains(&from);
-        if !self.scrolls && (last < from || rereads) {
+        // PostgreSQL finds a row from the end by going there and back, and any other by its number if that lies ahead.
+        let turns = matches!(motion.way, Way::Absolute(number) if number < 0 || from > 0 && last == from);
+        let rewinds_at_start = from == 0 && !motion.returns_rows && motion.way == Way::Over(-i64::MAX);
+        if !self.scrolls && (last < from || rereads || turns) && !rewinds_at_start {
             return Err(SqlError::new(sqlstate::OBJECT_NOT_IN_PREREQUISITE_STATE, "cursor can only scan forward")
                 .with_hint("Declare it with SCROLL option to enable backward scan."));
         }
-        *self.position.lock() = last.clamp(0, count + 1);
         let (low, high) = (first.min(last).max(1), first.max(last).min(count));
-        let passed = if low <= high { &rows[low as usize - 1..high as usize] } else { &[] };
-        let mut returned = if motion.returns_rows { passed.to_vec() } else { Vec::new() };
-        if last < first {
-            returned.reverse();
-        }
-        Ok((returned, passed.len()))
+        let places = if low <= high { low as usize - 1..high as usize } else { 0..0 };
+        Ok((last.clamp(0, count + 1), Passed { answer: self.answer.clone(), places, is_backward: last < first }))
+    }
+}
+
+impl Passed {
+    /// Copies the next rows, up to `count`.
+    pub fn take(&mut self, count: usize) -> Vec<Vec<Value>> {
+        let answer = self.answer.lock();
+        let rows = answer.as_ref().expect("its query has run").rows();
+        let next = || if self.is_backward { self.places.next_back() } else { self.places.next() };
+        std::iter::from_fn(next).take(count).map(|at| rows[at].clone()).collect()
     }
 }
 

@@ -19,7 +19,7 @@ use tidemark_value::{SqlError, Type, Value};
 
 use crate::Host;
 use crate::block::BlockStatus;
-use crate::cursors::Declared;
+use crate::cursors::{Declared, Passed};
 use crate::memory::{GRAIN_BYTES, Reserve};
 use crate::protocol::reply::{self, Formats, Severity};
 use crate::protocol::{CopyWriter, Hangup};
@@ -49,6 +49,8 @@ enum Gap {
     Show(Vec<Shown>),
     /// A FETCH or MOVE that cannot fail. A portal has formats. The flag is `has_iso_intervals`.
     Motion(Declared, Motion, Option<Formats>, bool),
+    /// The same for a portal that is read in parts, through the last.
+    KeptMotion(Declared, Motion, bool, Cursor),
 }
 
 pub enum Shown {
@@ -108,6 +110,8 @@ pub struct Unfetched {
     /// None is a FETCH.
     tag: Option<Tag>,
     rows: std::vec::IntoIter<Vec<Value>>,
+    /// A FETCH has no rows of its own, but those of its cursor. The flag is `has_iso_intervals`.
+    passed: Option<(Passed, bool)>,
     _memory: Kept,
 }
 
@@ -164,7 +168,13 @@ impl Replies {
         let mut total = self.kept.lock();
         let grown = total.bytes() + bytes;
         total.force(grown);
-        Unfetched { columns, tag, rows: rows.into_iter(), _memory: Kept { total: self.kept.clone(), bytes } }
+        Unfetched {
+            columns,
+            tag,
+            rows: rows.into_iter(),
+            passed: None,
+            _memory: Kept { total: self.kept.clone(), bytes },
+        }
     }
 
     pub fn has_gaps(&self) -> bool {
@@ -208,8 +218,10 @@ impl Replies {
         has_iso_intervals: bool,
         host: &mut impl Host,
     ) -> Result<(), SqlError> {
-        let (mut rows, count) = cursor.advance(motion)?;
+        let mut passed = cursor.advance(motion)?;
+        let count = passed.places.len();
         if let Some(columns) = cursor.columns().filter(|_| motion.returns_rows) {
+            let mut rows = passed.take(count);
             if formats.is_none() {
                 reply::row_description(&mut self.output, &columns, &Formats::Text);
             }
@@ -224,21 +236,27 @@ impl Replies {
         Ok(())
     }
 
-    /// Does a FETCH, and keeps its rows for a portal that is read in parts.
+    /// Does a FETCH for a portal that is read in parts. If there are gaps it waits for them, and must be one that cannot fail.
     pub fn keep_motion(
-        &self,
-        cursor: &Declared,
+        &mut self,
+        cursor: Declared,
         motion: &Motion,
-        formats: &Formats,
         has_iso_intervals: bool,
     ) -> Result<Cursor, SqlError> {
         self.check_may_keep_more()?;
-        let mut rows = cursor.advance(motion)?.0;
-        if has_iso_intervals {
-            show_rows_in_iso_8601(&mut rows, |column| !formats.is_binary(column));
+        let kept = Cursor::default();
+        match self.has_gaps() {
+            true => {
+                let gap = Gap::KeptMotion(cursor, motion.clone(), has_iso_intervals, kept.clone());
+                self.gaps.push((self.output.len(), gap));
+            }
+            false => *kept.lock() = Some(self.keep_passed(&cursor, cursor.advance(motion)?, has_iso_intervals)),
         }
-        self.memory.reserve().grow(footprint(&rows))?;
-        Ok(Arc::new(Mutex::new(Some(self.keep(cursor.columns(), None, rows)))))
+        Ok(kept)
+    }
+
+    fn keep_passed(&self, cursor: &Declared, passed: Passed, has_iso_intervals: bool) -> Unfetched {
+        Unfetched { passed: Some((passed, has_iso_intervals)), ..self.keep(cursor.columns(), None, Vec::new()) }
     }
 
     /// Writes more rows of a portal, or leaves a gap for them.
@@ -310,6 +328,10 @@ impl Replies {
                     self.write_answer(answer, gap, has_tag, host).await;
                 }
                 Gap::Fetch(fetch) => self.write_fetch(&fetch, host).await,
+                Gap::KeptMotion(cursor, motion, has_iso_intervals, kept) => {
+                    let passed = cursor.advance(&motion).expect("its query has run, and it can move that way");
+                    *kept.lock() = Some(self.keep_passed(&cursor, passed, has_iso_intervals));
+                }
                 Gap::Show(row) => self.write_settings(row, &show),
                 Gap::Motion(cursor, motion, formats, has_iso_intervals) => {
                     let moved =
@@ -400,7 +422,13 @@ impl Replies {
 
     async fn write_fetch(&mut self, fetch: &Fetch, host: &mut impl Host) {
         let mut unfetched = fetch.cursor.lock().take().expect("a portal's call is answered before its later fetches");
-        let rows: Vec<_> = unfetched.rows.by_ref().take(fetch.rows_max).collect();
+        let mut rows: Vec<_> = unfetched.rows.by_ref().take(fetch.rows_max).collect();
+        if let Some((passed, has_iso_intervals)) = &mut unfetched.passed {
+            rows = passed.take(fetch.rows_max);
+            if *has_iso_intervals {
+                show_rows_in_iso_8601(&mut rows, |column| !fetch.formats.is_binary(column));
+            }
+        }
         let columns = unfetched.columns.as_deref().unwrap_or_default();
         self.write_rows(&rows, |out, row| reply::data_row(out, row, columns, &fetch.formats), host).await;
         match unfetched.tag {

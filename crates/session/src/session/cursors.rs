@@ -34,28 +34,20 @@ impl<H: Host> Session<H> {
         Ok(())
     }
 
-    /// The columns of a cursor, if there is one. Unless its query was prepared, the calls so far are answered first.
+    /// The columns of a cursor, if there is one. Unless its query was prepared or has run, the calls so far are answered first.
     pub(super) async fn cursor_columns(&mut self, name: &str) -> Result<Option<Vec<Column>>> {
-        if let Ok(cursor) = self.cursors.get(name)
-            && let Some(promised) = cursor.promised_columns()
-        {
-            return Ok(Some(cursor.columns().unwrap_or_else(|| promised.to_vec())));
+        let Ok(cursor) = self.cursors.get(name) else { return Ok(None) };
+        if let Some(columns) = cursor.columns().or_else(|| cursor.promised_columns().map(<[Column]>::to_vec)) {
+            return Ok(Some(columns));
         }
         Box::pin(self.execute_calls(Ending::StayOpen)).await?;
         Ok(self.cursors.get(name).ok().and_then(Declared::columns))
     }
 
-    /// FETCH or MOVE in a query string. Its client is not waiting yet, so if it can, this leaves the transaction in one piece.
+    /// FETCH or MOVE in a query string.
     pub(super) async fn fetch_in_string(&mut self, motion: &Motion) -> Result<()> {
-        let has_iso_intervals = self.settings.has_iso_intervals;
-        if self.replies.has_gaps() && self.cursor(&motion.cursor)?.always_allows(motion.way) {
-            let cursor = self.cursor(&motion.cursor)?;
-            self.replies.leave_gap_for_motion(cursor, motion.clone(), None, has_iso_intervals);
-            return Ok(());
-        }
-        Box::pin(self.execute_calls(Ending::StayOpen)).await?;
-        let cursor = self.cursor(&motion.cursor)?;
-        self.replies.write_motion(&cursor, motion, None, has_iso_intervals, &mut self.runner.host).await
+        let cursor = self.cursor_for(motion).await?;
+        self.answer_motion(cursor, motion, None).await
     }
 
     /// FETCH or MOVE as a portal, whose client has been `told` of these columns. If it is read `in_parts`, this returns its rows.
@@ -67,27 +59,44 @@ impl<H: Host> Session<H> {
         in_parts: bool,
     ) -> Result<Option<Cursor>> {
         let columns = self.cursor_columns(&motion.cursor).await?.filter(|_| motion.returns_rows);
-        let is_as_told = columns.is_none() || told == columns.as_deref();
-        let can_wait = is_as_told && !in_parts && self.replies.has_gaps();
-        if can_wait
-            && let Ok(cursor) = self.cursors.get(&motion.cursor)
-            && cursor.always_allows(motion.way)
-        {
-            self.block.reserve(CALL_OVERHEAD_BYTES + told.map_or(0, <[Column]>::len))?;
-            let (formats, has_iso_intervals) = (Some(formats.clone()), self.settings.has_iso_intervals);
-            self.replies.leave_gap_for_motion(cursor.clone(), motion.clone(), formats, has_iso_intervals);
-            return Ok(None);
-        }
-        Box::pin(self.execute_calls(Ending::StayOpen)).await?;
-        if !is_as_told {
+        if columns.is_some() && told != columns.as_deref() {
             return Err(errors::result_type_changed());
         }
-        let (cursor, has_iso_intervals) = (self.cursor(&motion.cursor)?, self.settings.has_iso_intervals);
-        if in_parts && columns.is_some() {
-            return self.replies.keep_motion(&cursor, motion, formats, has_iso_intervals).map(Some);
+        let cursor = self.cursor_for(motion).await?;
+        if self.replies.has_gaps() {
+            self.block.reserve(CALL_OVERHEAD_BYTES + told.map_or(0, <[Column]>::len))?;
         }
-        self.replies.write_motion(&cursor, motion, Some(formats), has_iso_intervals, &mut self.runner.host).await?;
-        Ok(None)
+        if in_parts && columns.is_some() {
+            return self.replies.keep_motion(cursor, motion, self.settings.has_iso_intervals).map(Some);
+        }
+        self.answer_motion(cursor, motion, Some(formats)).await.map(|()| None)
+    }
+
+    /// The client is not waiting yet, so a motion that cannot fail leaves the transaction in one piece. Any other must fail
+    /// before the commit, so the calls so far are answered first. After that the transaction could get `40001`, which one that is
+    /// sent in one piece must not, so it does not go on.
+    async fn cursor_for(&mut self, motion: &Motion) -> Result<Declared> {
+        let cursor = self.cursor(&motion.cursor)?;
+        if !self.replies.has_gaps() || cursor.admit(motion) {
+            return Ok(cursor);
+        }
+        let is_in_one_piece = self.block.transaction.as_ref().is_some_and(|transaction| !transaction.has_answered());
+        Box::pin(self.execute_calls(Ending::StayOpen)).await?;
+        if !is_in_one_piece {
+            return Ok(cursor);
+        }
+        cursor.check(motion)?;
+        let what = "a motion that might go back in a NO SCROLL cursor, in a transaction that is sent in one piece";
+        Err(SqlError::unsupported(what, "Declare the cursor with SCROLL."))
+    }
+
+    async fn answer_motion(&mut self, cursor: Declared, motion: &Motion, formats: Option<&Formats>) -> Result<()> {
+        let has_iso_intervals = self.settings.has_iso_intervals;
+        if self.replies.has_gaps() {
+            self.replies.leave_gap_for_motion(cursor, motion.clone(), formats.cloned(), has_iso_intervals);
+            return Ok(());
+        }
+        self.replies.write_motion(&cursor, motion, formats, has_iso_intervals, &mut self.runner.host).await
     }
 
     /// In PostgreSQL a portal is a cursor too.

@@ -100,6 +100,50 @@ fn a_pipeline_with_a_cursor_is_one_piece() {
 }
 
 #[test]
+fn no_kind_of_fetch_splits_a_pipeline() {
+    let (cluster, mut wire, mut other) = start();
+    wire.check("DECLARE held CURSOR WITH HOLD FOR SELECT 1", "DECLARE CURSOR; idle");
+    let declare = "DECLARE c NO SCROLL CURSOR FOR SELECT generate_series(1, 5)";
+    let send =
+        |wire: &mut Wire, text: &str, rows_max| _ = wire.parse("", text).bind("", "", &[], false).execute("", rows_max);
+    for (fetch, rows_max, expected) in [
+        ("FETCH ABSOLUTE 2 c", 0, "[2]; FETCH 1"),
+        ("FETCH 3 c", 2, "[1]; [2]; suspended; [3]; FETCH 1"),
+        ("FETCH 0 c", 0, "FETCH 0"),
+        ("FETCH held", 0, "[1]; FETCH 1"),
+    ] {
+        other.value("SELECT pg_try_advisory_lock(1)");
+        ["BEGIN", FREE, declare].iter().for_each(|text| send(&mut wire, text, 0));
+        send(&mut wire, fetch, rows_max);
+        if rows_max > 0 {
+            wire.execute("", rows_max);
+        }
+        let locks = "SELECT pg_advisory_xact_lock(2), pg_advisory_xact_lock(1)";
+        [locks, TAKE, "COMMIT"].iter().for_each(|text| send(&mut wire, text, 0));
+        wire.message(b'S', &[]).send();
+        eventually(|| other.value("SELECT pg_try_advisory_xact_lock(2)"), |is_free| is_free == "f");
+        other.check(TAKE, "UPDATE 1; idle");
+        other.value("SELECT pg_advisory_unlock(1)");
+        let replies = wire.replies();
+        assert!(replies.contains(expected) && replies.ends_with("COMMIT; idle"), "{fetch}: {replies}");
+    }
+
+    // One that goes back fails before the commit, and one that only might is refused.
+    let mut wire = Wire::connect(&cluster.dsn("A"));
+    for (motions, code) in [
+        ("MOVE 2 c; FETCH ABSOLUTE 2 c", "55000"),
+        ("FETCH LAST c", "55000"),
+        ("MOVE 2 c; FETCH 0 c", "55000"),
+        ("MOVE ALL c; FETCH 0 c", "0A000"),
+    ] {
+        let replies = wire.query(&format!("BEGIN; {TAKE}; {declare}; {motions}; COMMIT")).replies();
+        assert!(replies.ends_with(&format!("!{code}; failed")), "{motions}: {replies}");
+        wire.check("ROLLBACK", "ROLLBACK; idle");
+    }
+    assert_eq!(wire.value(FREE), "2");
+}
+
+#[test]
 fn a_portal_does_what_it_was_bound_to_once_or_is_refused() {
     let (_cluster, mut wire, _) = start();
     wire.parse("", TAKE).bind("", "", &[], false).execute("", 1).execute("", 1);
