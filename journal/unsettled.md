@@ -7,7 +7,6 @@ The reviews of the fixes since `a4fe59d` left these. None has a script yet. The 
 - With two founding sites, one of them lost just after a third site has joined, changes of roles get `55T01` until `retire`. P129 promises that a majority is enough.
 - A pipeline with a cursor that is repeated under its request id gets `55T05`, and not its first answer. That may break P74.
 - If a second site is lost before the first one's rows are gathered, the sealed rows cannot be read until it returns. `backup --without` still saves the survivors' rows.
-- A client that logged in with a time zone other than UTC gets `0A000` for any ALTER of a table that has a default such as `timestamptz '2020-01-01'`.
 - In one of about 45 runs of `a_frozen_site_that_was_retired_as_lost_stops_when_it_wakes`, the node ended by a signal. 150 more runs passed. The test now prints the signal.
 
 **From reading**

@@ -51,3 +51,9 @@ pub fn result_type_changed() -> SqlError {
     SqlError::new(sqlstate::FEATURE_NOT_SUPPORTED, "cached plan must not change result type")
         .with_hint("The schema has changed. Prepare the statement again.")
 }
+
+/// A warning.
+pub fn setval_rolled_back() -> SqlError {
+    SqlError::new(sqlstate::WARNING, "setval may have been rolled back with its transaction")
+        .with_hint("Call it again.")
+}

@@ -63,6 +63,9 @@ pub struct Call {
     /// How long after the program's `now` its statement arrived.
     #[n(3)]
     pub delay_micros: u64,
+    /// When its turn came, if it has waited in a queue for rows.
+    #[n(15)]
+    pub waited_until: Option<Timestamp>,
     /// How many rows the client fetches at first, if it has set a limit. No later row may have side effects.
     #[n(4)]
     pub rows_max: Option<u32>,
@@ -144,7 +147,7 @@ pub enum Input {
     /// The statement is only compiled. It failed at Parse or Bind, under a savepoint, and the error must hold like any other.
     #[n(6)]
     Compilation,
-    /// Moves sequences forward again after a rollback, instead of a statement. Only the node itself makes such a call.
+    /// Sets sequences again after a rollback, instead of a statement. Only the node itself makes such a call.
     #[n(7)]
     Advance(#[n(0)] SetCounters),
 }
@@ -364,6 +367,7 @@ impl Call {
             input,
             read_only: false,
             delay_micros: 0,
+            waited_until: None,
             rows_max: None,
             allows_other_columns: false,
             seen: None,
@@ -424,7 +428,8 @@ impl Answer {
 
     /// A cryptographic hash, because a collision would commit a transaction on an answer that no longer holds.
     pub fn digest(&self) -> Digest {
-        digest(self)
+        let last_values = self.last_values.as_ref().map(|values| values.lasting());
+        digest(&(&self.columns, &self.rows, &self.tag, &self.notices, last_values, &self.unused_locks))
     }
 }
 

@@ -1,8 +1,9 @@
 //! Runs a program's calls in order, on any [`Access`].
 
+use bytes::Bytes;
 use tidemark_base::{Access, Fragment, Stop};
 use tidemark_sql::setting::{RESTORING, USE_UNACCEPTED_ROWS, changed};
-use tidemark_sql::{Caller, Draws, Engine, Error, Grantee, Group, Rights, Tag};
+use tidemark_sql::{Caller, Draws, Engine, Error, Grantee, Group, Notice, Rights, Severity, Tag};
 use tidemark_value::{Context, SessionFacts, SqlError, Timestamp, Type, Value, wire};
 
 use super::guard::{Guard, Notes};
@@ -12,6 +13,8 @@ use crate::{CopyReader, errors};
 
 /// Compiling cannot be interrupted, so it is paid for beforehand: a unit for this many bytes of a call.
 const BYTES_PER_UNIT: usize = 4;
+/// In the transaction's scratch: the last call's [`Context::clock_reached`].
+const CLOCK: &[u8] = b"clock";
 
 #[derive(Clone, Copy)]
 pub struct Run<'a> {
@@ -45,6 +48,7 @@ impl Run<'_> {
             // Each call has its own random numbers, so that it draws the same whether or not the run began with it.
             let mut context = Context::new(program.now, program.seed.wrapping_add(index as u64));
             context.statement_began = Timestamp(program.now.0.saturating_add_unsigned(call.delay_micros));
+            call.waited_until.into_iter().chain(earlier_clock(access)).for_each(|moment| context.wait_until(moment));
             context.session = SessionFacts {
                 user: program.identity.as_ref().map(|identity| identity.name.as_str().into()),
                 process_id: program.process_id,
@@ -142,6 +146,9 @@ impl Run<'_> {
         let tidemark_sql::Answer { description, rows, tag, notices, won, unvalidated } =
             self.execute(call, caller, context, access)?;
         let last_values = draws.end_statement(access).map(Box::new);
+        if let Some(clock) = context.clock_reached {
+            access.scratch().set(Bytes::from_static(CLOCK), Some(clock.0.to_be_bytes().to_vec().into()));
+        }
         let (columns, locks_rows) = (description.columns.clone(), description.locks_rows);
         if locks_rows && call.read_only {
             return Err(errors::read_only("SELECT FOR UPDATE").into());
@@ -209,11 +216,18 @@ impl Run<'_> {
             Input::Advance(counters) => {
                 let mut counters = counters.clone();
                 caller.draws.inspect(|draws| counters.update(draws.set_counters()));
-                counters.advance(access).map(|()| empty_answer())
+                let warning = Notice { severity: Severity::Warning, fields: errors::setval_rolled_back() };
+                let notices = Vec::from_iter((!counters.advance(access)?).then_some(warning));
+                Ok(tidemark_sql::Answer { notices, ..empty_answer() })
             }
             Input::CleanUp => tidemark_sql::clean_up(access).map(|()| empty_answer()),
         }
     }
+}
+
+fn earlier_clock(access: &mut dyn Access) -> Option<Timestamp> {
+    let bytes = access.has_scratch().then(|| access.scratch().get(CLOCK)).flatten()?;
+    Some(Timestamp(i64::from_be_bytes(*bytes.first_chunk()?)))
 }
 
 /// Refuses what only an earlier release could store.

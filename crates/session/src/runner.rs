@@ -131,7 +131,7 @@ impl<H: Host> Runner<H> {
                 }
                 State::Queueing(queueing) if self.take_free_rows(&queueing) => queueing.resume_without_queue(),
                 State::Queueing(queueing) => match Box::pin(self.queue(&queueing, &mut limit)).await {
-                    Ok(turn) => queueing.resume(turn),
+                    Ok(turn) => queueing.resume(turn, self.host.now()),
                     Err(error) => State::failed(error),
                 },
                 // No COMMIT may come to check its answer, so it waits as any write does, and is refused if that is in vain.
@@ -151,7 +151,7 @@ impl<H: Host> Runner<H> {
                 }
                 State::Drawing(drawing) if let Some((index, call)) = drawing.lock_call() => {
                     match Box::pin(self.call_lock(index, call, drawing.lock_timeout(index), &mut limit)).await {
-                        Ok(result) => drawing.resume_after_lock(call, result, self.locks.held()),
+                        Ok(result) => drawing.resume_after_lock(call, result, self.locks.held(), self.host.now()),
                         Err(error) => State::failed(error),
                     }
                 }

@@ -70,7 +70,9 @@ impl<H: Host> Runner<H> {
                 self.shared.stocks.take(&total, statements, counter, now);
             epochs.insert(key, stock_epoch);
             drawn.insert(key, VecDeque::from(values));
-            orders.extend((lacking > 0).then(|| (total.with_count(lacking.saturating_add(extra)), lacking)));
+            let mut order = total.with_count(lacking.saturating_add(extra));
+            order.fills_stock = extra > 0;
+            orders.extend((lacking > 0).then_some((order, lacking)));
         }
         if !orders.is_empty() {
             let reserved = self.reserve(orders.iter().map(|(order, _)| order.clone()).collect(), limit).await?;

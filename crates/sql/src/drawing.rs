@@ -10,7 +10,7 @@
 //! The exception is a transaction that has made the sequence or set its counter. Nobody else can see that counter yet, so
 //! the transaction draws from it directly. Others meanwhile draw from the counter that they see, so it must not commit if they
 //! have reached the value that it set. In PostgreSQL no rollback takes a sequence back. So the session keeps the [`SetCounters`], and
-//! after a rollback it [advances](SetCounters::advance) the counters to there again.
+//! after a rollback it [moves](SetCounters::advance) the counters to there again.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -18,11 +18,12 @@ use std::sync::Arc;
 use bytes::Bytes;
 use minicbor::{Decode, Encode};
 use tidemark_base::{Access, Fragment, adapter, encoding};
-use tidemark_value::Value;
+use tidemark_value::{Timestamp, Value};
 
 use crate::advisory::LockCall;
 use crate::catalog::{self, Catalog, Counter, Sequence, Series};
-use crate::error::{Result, SqlError, fail, sqlstate};
+use crate::ddl::require_forward;
+use crate::error::{Error, Result, SqlError, fail, sqlstate};
 
 /// In the transaction's scratch: that it has written a sequence's counter, and the last value that it was supplied with.
 const OWN_COUNTER: u8 = b'o';
@@ -43,9 +44,9 @@ pub struct Supply {
     /// Its session's, if it has asked for them.
     #[n(2)]
     pub last_values: Option<LastValues>,
-    /// The calls of advisory locks that its session has made for it, and whether each succeeded.
+    /// The calls of advisory locks that its session has made for it, whether each succeeded, and when it ended.
     #[cbor(n(3), default)]
-    pub locks: Vec<(LockCall, bool)>,
+    pub locks: Vec<(LockCall, bool, Timestamp)>,
     #[cbor(n(4), default)]
     origins: Vec<Origin>,
     /// Set once the statement has been answered from a snapshot.
@@ -93,7 +94,13 @@ pub struct LastValues {
 
 /// Where a transaction has left the counters that it has set or drawn from directly, by [`set_key`].
 #[derive(Clone, Debug, Default, PartialEq, Eq, Encode, Decode)]
-pub struct SetCounters(#[n(0)] BTreeMap<SetKey, Counter>);
+pub struct SetCounters {
+    #[n(0)]
+    wanted: BTreeMap<SetKey, Counter>,
+    /// What its first `setval` of each replaced, with the epoch. That may differ between runs.
+    #[n(1)]
+    replaced: BTreeMap<SetKey, (Option<Counter>, u32)>,
+}
 
 /// The serial of a sequence's counters, and the seed and value of a [`note_start`].
 type SetKey = (u32, Option<(u64, i64)>);
@@ -119,6 +126,9 @@ pub struct Demand {
     /// The values that the statement has are from before a `setval`. These replace them, and must not come from a stock.
     #[cbor(n(2), default)]
     pub replaces: bool,
+    /// Some of the values are for a node's stock.
+    #[cbor(n(3), default)]
+    pub fills_stock: bool,
 }
 
 /// A site's counter. This is a disk format.
@@ -129,6 +139,9 @@ struct Stored {
     /// How often it has been set. A node drops the values that it has in stock when this changes.
     #[n(1)]
     epoch: u32,
+    /// Whether values have gone to a stock in this epoch. They can be drawn without moving the counter.
+    #[cbor(n(2), default)]
+    has_stocks: bool,
 }
 
 /// What came of reserving values.
@@ -201,6 +214,11 @@ impl LastValues {
         self.by_serial.is_empty() && self.set.is_empty()
     }
 
+    /// The part that a replay must give again.
+    pub fn lasting(&self) -> Self {
+        Self { set: SetCounters { replaced: BTreeMap::new(), ..self.set.clone() }, ..self.clone() }
+    }
+
     /// `DISCARD SEQUENCES`.
     pub fn discard(&mut self) {
         (self.by_serial, self.latest) = Default::default();
@@ -215,26 +233,46 @@ impl LastValues {
 
 impl SetCounters {
     pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
+        self.wanted.is_empty()
     }
 
     pub fn update(&mut self, later: &Self) {
-        self.0.extend(&later.0);
+        self.wanted.extend(&later.wanted);
+        later.replaced.iter().for_each(|(&key, &replaced)| _ = self.replaced.entry(key).or_insert(replaced));
     }
 
-    /// Does as `setval` for each sequence that still exists, unless that would move it back: others may have drawn meanwhile.
-    pub fn advance(&self, access: &mut dyn Access) -> Result {
-        let site = access.site();
+    /// Does as `setval` for each sequence that still exists. It moves one back only if nobody can have drawn since the `setval`,
+    /// whose values would then be given again. Returns false if that has left one further on than it was set back to.
+    pub fn advance(&self, access: &mut dyn Access) -> Result<bool> {
+        let (site, mut has_kept_all) = (access.site(), true);
         for sequence in Catalog::new(access).sequences()? {
-            let Some(&wanted) = self.0.get(&set_key(&sequence, access)) else { continue };
-            let own = counter(&sequence, access)?.or(sequence.restored_counter(site));
+            let key = set_key(&sequence, access);
+            let Some(&wanted) = self.wanted.get(&key) else { continue };
+            if !(sequence.min..=sequence.max).contains(&wanted.value) {
+                continue;
+            }
+            let own = counter(&sequence, access)?;
             let mut reached = own.filter(|_| sequence.belongs_to(site, wanted)).into_iter().chain([sequence.floor]);
-            let is_within = (sequence.min..=sequence.max).contains(&wanted.value);
-            if is_within && reached.all(|reached| sequence.is_behind(reached, wanted)) {
+            if reached.all(|reached| sequence.is_behind(reached, wanted)) {
                 set_value(&sequence, wanted, access)?;
+                continue;
+            }
+            let Some(&(replaced, epoch)) = self.replaced.get(&key) else { continue };
+            let (stored, is_own) = (read(&sequence, access)?, is_own(&sequence, access));
+            let before = if is_own { own } else { replaced };
+            let went_back = before.into_iter().chain([sequence.floor]).any(|it| sequence.is_behind(wanted, it));
+            // In another epoch it has been set since, and that stands.
+            if !went_back || !is_own && stored.epoch != epoch {
+                continue;
+            }
+            let is_unused = is_own || own == replaced && !stored.has_stocks;
+            let mut may_go_back = || Error::apart(require_forward(&sequence, wanted, &mut Catalog::new(access)));
+            match is_unused && sequence.is_local_to(site, wanted) && may_go_back()?.is_ok() {
+                true => set_value(&sequence, wanted, access)?,
+                false => has_kept_all = false,
             }
         }
-        Ok(())
+        Ok(has_kept_all)
     }
 }
 
@@ -262,6 +300,7 @@ impl Demand {
     pub fn reserve(&self, access: &mut dyn Access) -> Result<Reserved> {
         let mut stored = read(&self.sequence, access)?;
         let values = self.sequence.draw(access.site(), &mut stored.counter, self.count);
+        stored.has_stocks |= self.fills_stock;
         write(&self.sequence, &stored, access)?;
         Ok(Reserved { values, epoch: stored.epoch })
     }
@@ -379,9 +418,17 @@ impl Draws {
         self.current.latest = if was_drawn { Some(sequence.serial) } else { self.current.latest };
     }
 
+    /// Notes what a `setval` is about to replace. A snapshot may be from before the transaction's own values were reserved.
+    pub(crate) fn note_replaced(&mut self, sequence: &Sequence, access: &mut dyn Access) -> Result {
+        let replaced = moved_to(sequence, counter(sequence, access)?, self.last_drawn(sequence, access));
+        let epoch = read(sequence, access)?.epoch;
+        self.current.set.replaced.entry(set_key(sequence, access)).or_insert((replaced, epoch));
+        Ok(())
+    }
+
     /// Notes where the transaction itself has put a counter.
     pub(crate) fn note_set(&mut self, sequence: &Sequence, counter: Counter, access: &mut dyn Access) {
-        self.current.set.0.insert(set_key(sequence, access), counter);
+        self.current.set.wanted.insert(set_key(sequence, access), counter);
     }
 
     /// `currval`, or without a sequence `lastval`.
@@ -394,15 +441,15 @@ impl Draws {
     }
 
     /// None if the session has yet to make the call.
-    pub(crate) fn lock_result(&mut self, call: LockCall) -> Option<bool> {
-        let made = self.supply.locks.iter().position(|&(made, _)| made == call);
+    pub(crate) fn lock_result(&mut self, call: LockCall) -> Option<(bool, Timestamp)> {
+        let made = self.supply.locks.iter().position(|&(made, ..)| made == call);
         self.shortfall.lock = self.shortfall.lock.or(made.is_none().then_some(call));
-        made.map(|at| self.supply.locks.remove(at).1)
+        made.map(|at| self.supply.locks.remove(at)).map(|(_, has_succeeded, ended)| (has_succeeded, ended))
     }
 
     /// The calls that succeeded for an earlier run of the statement, and that this run has not made. None if there are none.
     pub fn take_unused_locks(&mut self) -> Option<Vec<LockCall>> {
-        let unused = self.supply.locks.drain(..).filter_map(|(call, has_succeeded)| has_succeeded.then_some(call));
+        let unused = self.supply.locks.drain(..).filter_map(|(call, has_succeeded, _)| has_succeeded.then_some(call));
         Some(Vec::from_iter(unused)).filter(|unused| !unused.is_empty())
     }
 
@@ -410,7 +457,12 @@ impl Draws {
         let key = sequence.counters.serial;
         if self.is_outdated(sequence, access)? {
             self.supply.discard(key);
-            self.shortfall.demands.push(Demand { sequence: sequence.clone(), count: 0, replaces: true });
+            self.shortfall.demands.push(Demand {
+                sequence: sequence.clone(),
+                count: 0,
+                replaces: true,
+                fills_stock: false,
+            });
         }
         if let Some((_, series)) = self.supply.values.iter_mut().find(|(of, series)| *of == key && series.count > 0) {
             let value = series.split_off_front(1).first;
@@ -422,7 +474,12 @@ impl Draws {
         }
         match self.shortfall.demands.iter_mut().find(|demand| demand.key() == key) {
             Some(demand) => demand.count += 1,
-            None => self.shortfall.demands.push(Demand { sequence: sequence.clone(), count: 1, replaces: false }),
+            None => self.shortfall.demands.push(Demand {
+                sequence: sequence.clone(),
+                count: 1,
+                replaces: false,
+                fills_stock: false,
+            }),
         }
         let mut counter = match self.guesses.get(&key) {
             Some(&counter) => counter,
@@ -485,7 +542,8 @@ pub(crate) fn next_value(sequence: &Arc<Sequence>, draws: Option<&mut Draws>, ac
     let value = match draws.as_deref_mut().filter(|_| !is_own) {
         Some(draws) => draws.take(sequence, access)?,
         None => {
-            let reserved = Demand { sequence: sequence.clone(), count: 1, replaces: false }.reserve(access)?;
+            let reserved =
+                Demand { sequence: sequence.clone(), count: 1, replaces: false, fills_stock: false }.reserve(access)?;
             reserved.values.first().ok_or_else(|| exhausted(sequence, access))?.first
         }
     };
@@ -543,7 +601,7 @@ fn take_restarts(access: &mut dyn Access) -> Result<Restarts> {
 pub(crate) fn set_counter(sequence: &Sequence, counter: Option<Counter>, access: &mut dyn Access) -> Result {
     let epoch = read(sequence, access)?.epoch.wrapping_add(1);
     access.scratch().set(scratch_key(OWN_COUNTER, sequence.counters.serial), Some(Bytes::new()));
-    write(sequence, &Stored { counter, epoch }, access)
+    write(sequence, &Stored { counter, epoch, has_stocks: false }, access)
 }
 
 /// This site's counter, if it has been moved, here or in the cluster that a backup came from.

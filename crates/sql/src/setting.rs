@@ -189,20 +189,29 @@ pub fn parse_bool(name: &str, value: &str) -> Result<bool, SqlError> {
     }
 }
 
-/// Refuses what is not even of the setting's type, which its default shows. Ranges are not checked.
+/// Refuses what is outside the type or the range that the setting has in PostgreSQL.
 pub fn check_free(name: &str, default: &str, value: &str) -> Result<(), SqlError> {
     let is_one_of = |words: &[&str]| words.iter().any(|word| word.eq_ignore_ascii_case(value));
-    let is_number = |units: &[&str]| {
-        let number = units.iter().find_map(|unit| value.trim().strip_suffix(unit)).unwrap_or(value);
-        number.trim().parse().is_ok_and(f64::is_finite)
+    let is_within = |min: i32, max: i32, units: &[(&str, f64)]| {
+        let with_unit = units.iter().find_map(|&(unit, scale)| Some((value.trim().strip_suffix(unit)?, scale)));
+        let (number, scale) = with_unit.unwrap_or((value, 1.0));
+        let range = f64::from(min)..=f64::from(max);
+        number.trim().parse::<f64>().is_ok_and(|number| range.contains(&(number * scale).round_ties_even()))
     };
+    let kilobytes = [("kB", 1.0), ("MB", 1024.0), ("GB", 1_048_576.0), ("TB", 1_073_741_824.0), ("B", 1.0 / 1024.0)];
+    let milliseconds = [("us", 1e-3), ("ms", 1.0), ("s", 1e3), ("min", 6e4), ("h", 3.6e6), ("d", 8.64e7)];
+    let seconds = milliseconds.map(|(unit, scale)| (unit, scale / 1e3));
     let is_valid = match name {
         _ if matches!(default, "on" | "off") => return parse_bool(name, value).map(drop),
-        "work_mem" | "maintenance_work_mem" => is_number(&["kB", "MB", "GB", "TB", "B"]),
-        "lock_timeout" | "log_min_duration_statement" | "tcp_keepalives_idle" | "tcp_keepalives_interval" => {
-            is_number(&["us", "ms", "s", "min", "h", "d"])
-        }
-        _ if default.parse::<i32>().is_ok() => is_number(&[]),
+        "work_mem" => is_within(64, i32::MAX, &kilobytes),
+        "maintenance_work_mem" => is_within(1024, i32::MAX, &kilobytes),
+        "lock_timeout" => is_within(0, i32::MAX, &milliseconds),
+        "log_min_duration_statement" => is_within(-1, i32::MAX, &milliseconds),
+        "tcp_keepalives_idle" | "tcp_keepalives_interval" => is_within(0, i32::MAX, &seconds),
+        "tcp_keepalives_count" => is_within(0, i32::MAX, &[]),
+        "extra_float_digits" => is_within(-15, 3, &[]),
+        "max_parallel_workers_per_gather" => is_within(0, 1024, &[]),
+        "random_page_cost" => value.trim().parse().is_ok_and(|cost| (0.0..=f64::MAX).contains(&cost)),
         "log_statement" => is_one_of(&["none", "ddl", "mod", "all"]),
         "plan_cache_mode" => is_one_of(&["auto", "force_generic_plan", "force_custom_plan"]),
         "xmloption" => is_one_of(&["content", "document"]),

@@ -40,7 +40,7 @@ const SAMPLES: &str = "NULL;'';'2';'a%';true;0;1;(-3);7;2147483647;(-2147483647 
 const OPERATORS: &str = "= <> < >= + - * / % ^ & | # << >> || ~~ !~~* @> <@ && -> ->> #> #>> #- ^@ ~ !~*";
 const TYPES: &str = "bool int2 int4 int8 numeric numeric(5,2) float8 text varchar(3) uuid timestamptz timestamptz(0) \
     real char(3) name time oid inet date timestamp timestamp(0) interval bytea json jsonb int4[] text[] numeric(2,0)[]";
-const UNARY: &str = "abs sign round trunc floor ceil sqrt cbrt exp ln log scale min_scale trim_scale to_hex length \
+const UNARY: &str = "abs sign round trunc floor ceil sqrt exp ln log scale min_scale trim_scale to_hex length \
     octet_length bit_length lower upper initcap reverse ascii chr btrim md5 sha256 concat format quote_literal \
     quote_nullable quote_ident cardinality array_ndims array_dims isfinite to_timestamp justify_days justify_hours \
     justify_interval date make_interval radians degrees sin acos json_typeof jsonb_typeof num_nulls";

@@ -26,8 +26,10 @@ pub struct Context {
     /// When the statement arrived, which is what `statement_timestamp()` returns. At first it is `now`.
     pub statement_began: Timestamp,
     pub session: SessionFacts,
-    /// How long the statement has computed, by the engine's own count of its work.
+    /// How long the statement has waited, and computed by the engine's own count of its work.
     computed_nanoseconds: u64,
+    /// The clock's latest reading, or the end of the latest wait. The transaction's next statement goes on from there.
+    pub clock_reached: Option<Timestamp>,
     seed: u64,
     draws: u64,
     row_ids: u64,
@@ -40,6 +42,7 @@ impl Context {
             statement_began: now,
             session: SessionFacts::default(),
             computed_nanoseconds: 0,
+            clock_reached: None,
             seed,
             draws: 0,
             row_ids: 0,
@@ -57,10 +60,20 @@ impl Context {
         self.computed_nanoseconds += nanoseconds;
     }
 
-    /// `clock_timestamp()`. A real clock would make two runs of one transaction differ, so this one counts work. Each
-    /// reading is later than the last.
+    /// `clock_timestamp()`. A real clock would make two runs of one transaction differ, so this one counts work and waits.
+    /// Each reading is later than the last.
     pub(crate) fn read_clock(&mut self) -> Timestamp {
         self.advance_clock(1000);
+        *self.clock_reached.insert(self.clock())
+    }
+
+    /// Moves `clock_timestamp()` on to `moment`, at which a wait ended. It too must be the same in every run.
+    pub fn wait_until(&mut self, moment: Timestamp) {
+        self.advance_clock(u64::try_from(moment.0.saturating_sub(self.clock().0)).unwrap_or(0).saturating_mul(1000));
+        self.clock_reached = self.clock_reached.max(Some(moment));
+    }
+
+    fn clock(&self) -> Timestamp {
         Timestamp(self.statement_began.0 + (self.computed_nanoseconds / 1000).cast_signed())
     }
 

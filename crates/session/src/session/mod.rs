@@ -286,6 +286,15 @@ impl<H: Host> Session<H> {
 
     /// Adds a call to the transaction, and leaves a gap for its answer.
     fn add_call(&mut self, call: Call, style: Style) -> Result<()> {
+        // A request id must be sent together with its statement, and that is no reason to refuse one.
+        if (self.block.status != BlockStatus::None || self.block.transaction.is_some())
+            && !self.has_request_id()
+            && let Some(what) = tidemark_sql::barred_from_blocks(&call.statement.text)
+            && !matches!(call.input, Input::Compilation)
+        {
+            let message = format!("{what} cannot run inside a transaction block");
+            return Err(SqlError::new(sqlstate::ACTIVE_SQL_TRANSACTION, message));
+        }
         if self.portals.has_bound_queries() && self.may_write(&call) {
             for EarlyCall { statement, parameters, cursor } in
                 self.portals.start_before_write(self.settings.search_path())

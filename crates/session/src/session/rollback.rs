@@ -1,9 +1,9 @@
 //! What a rollback means for the two things that are not rows. As in PostgreSQL, it releases the transaction's advisory locks that
 //! were taken since its savepoint, and it does not take a sequence back.
 
-use tidemark_executor::{Call, Input, Program, Statement};
+use tidemark_executor::{Call, Input, Program, Statement, errors};
 use tidemark_sql::SetCounters;
-use tidemark_value::{Result, SqlError, sqlstate};
+use tidemark_value::Result;
 
 use super::Session;
 use crate::job::TimeLimit;
@@ -36,8 +36,7 @@ impl<H: Host> Session<H> {
     pub(super) async fn keep_counters(&mut self) {
         let counters = std::mem::take(&mut self.runner.last_values.set);
         if !counters.is_empty() && !Box::pin(self.commit_alone(advance(counters))).await {
-            let warning = SqlError::new(sqlstate::WARNING, "setval may have been rolled back with its transaction");
-            self.replies.warn(&warning.with_hint("Call it again."), self.settings.notice_level);
+            self.replies.warn(&errors::setval_rolled_back(), self.settings.notice_level);
         }
     }
 
@@ -50,7 +49,7 @@ impl<H: Host> Session<H> {
         }
     }
 
-    /// Returns whether the `call` is known to have committed.
+    /// Returns whether the `call` is known to have committed, and with no warning.
     async fn commit_alone(&mut self, call: Call) -> bool {
         let (mut transaction, began) = (self.begin_transaction(), self.host().now());
         if transaction.add(call, began, &Settings::default()).is_err() {
@@ -61,7 +60,7 @@ impl<H: Host> Session<H> {
         self.runner.release(None);
         let Conclusion::Committed(results) = conclusion else { return false };
         self.history.note_seen(results.receipt.position);
-        true
+        results.answers.iter().all(|answer| answer.notices.is_empty())
     }
 }
 

@@ -43,7 +43,7 @@ use tidemark_base::{Moment, Position, Workload};
 use tidemark_core::{Freshness, ReadRequest};
 use tidemark_executor::{Answer, Call, Program, Read, Statement, errors};
 use tidemark_sql::advisory::Lock;
-use tidemark_value::{Result, SqlError, sqlstate};
+use tidemark_value::{Result, SqlError, Timestamp, sqlstate};
 
 pub use self::conclusion::{Cause, Conclusion, Receipt, Results};
 use self::interactive::Interactive;
@@ -293,6 +293,10 @@ impl Transaction {
     /// The position of its snapshot, if it has one.
     pub fn position(&self) -> Option<Position> {
         self.interactive.as_ref()?.position()
+    }
+
+    fn wall_clock_at(&self, now: Moment) -> Timestamp {
+        Timestamp(self.program.now.0.saturating_add_unsigned(now.since(self.began).as_micros() as u64))
     }
 
     fn unanswered(&self) -> &[Call] {

@@ -295,10 +295,12 @@ impl Queueing {
     }
 
     /// `turn` is the position at which the transaction came to the front of the queue, if it did.
-    pub fn resume(mut self, turn: Option<Position>) -> State {
+    pub fn resume(mut self, turn: Option<Position>, now: Moment) -> State {
         let transaction = &mut *self.execution.transaction;
         match (turn, self.run) {
             (Some(position), _) => {
+                let (ended, answered) = (transaction.wall_clock_at(now), transaction.answered);
+                transaction.program.calls[answered..].iter_mut().for_each(|call| call.waited_until = Some(ended));
                 transaction.restart_from(position);
                 transaction.interactive.iter_mut().for_each(|interactive| interactive.has_had_turn = true);
             }
@@ -365,11 +367,18 @@ impl Drawing {
         parse_duration("lock_timeout", changed(settings, "lock_timeout")?).ok()
     }
 
-    pub fn resume_after_lock(mut self, call: LockCall, result: LockResult, held: (Option<u64>, Vec<Lock>)) -> State {
+    pub fn resume_after_lock(
+        mut self,
+        call: LockCall,
+        result: LockResult,
+        held: (Option<u64>, Vec<Lock>),
+        now: Moment,
+    ) -> State {
         let transaction = &mut self.execution.transaction;
+        let ended = transaction.wall_clock_at(now);
         self.shortfalls.truncate(1);
         if let Some(asking) = transaction.program.calls.get_mut(self.shortfalls[0].0) {
-            asking.supply.get_or_insert_default().locks.push((call, result.has_succeeded));
+            asking.supply.get_or_insert_default().locks.push((call, result.has_succeeded, ended));
         }
         transaction.set_locks(held);
         result.taken_at.inspect(|&position| transaction.restart_from(position));
@@ -477,7 +486,8 @@ impl Execution {
         let request_id = request_id.clone()?;
         // A repeat takes and releases no lock, so it must not be told that it has.
         let mut locks = program.calls.iter().flat_map(|call| &call.supply).flat_map(|supply| &supply.locks);
-        let has_session_locks = locks.any(|(call, _)| !matches!(call, LockCall::Take { is_for_transaction: true, .. }));
+        let has_session_locks =
+            locks.any(|(call, ..)| !matches!(call, LockCall::Take { is_for_transaction: true, .. }));
         let id = RequestId::new(request_id, &program.calls, &self.transaction.calls_in_force(), self.repeats_answers);
         Some(if has_session_locks { id.without_answers() } else { id })
     }

@@ -20,7 +20,8 @@ impl Compiler<'_> {
             (Type::Unknown, Some(Value::Text(literal))) => {
                 let is_local =
                     scalar(to) == Type::Timestamptz && (to != scalar(to) || Timestamp::is_local_time(literal));
-                self.unit.assumes.utc |= is_local;
+                // A default or a check can only have been made in UTC, and PostgreSQL would have read it then.
+                self.unit.assumes.utc |= is_local && !self.refuses_subqueries;
                 self.unit.literals.has_local_time |= is_local;
                 self.unit.literals.has_loose_name |=
                     matches!(scalar(to), Type::Regproc | Type::Regprocedure) || to.element() == Some(Type::Regclass);

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use tidemark_value::{Cast, CastContext, Type, Value, common_type, wire};
 
+use super::narrowing::Outside;
 use super::operator::simplified;
 use super::summary::Compared;
 use super::{Binding, Compiler, NODE_BYTES, Typed, types_of};
@@ -70,6 +71,10 @@ impl Compiler<'_> {
         body: impl FnOnce(&mut Self, &dyn Fn() -> Typed) -> Result<Typed>,
     ) -> Result<Typed> {
         let (value, slot) = (self.settle(value, None)?, self.allocate(1));
+        if let Some(constant) = value.expr.known_value() {
+            let body = body(self, &|| Typed::constant(constant.clone(), value.of))?;
+            return Ok(Typed::new(body.expr, body.of));
+        }
         let body = body(self, &|| Typed::new(Expr::Slot(slot), value.of))?;
         Ok(Typed::new(Expr::Let(slot, Box::new([value.expr, body.expr])), body.of))
     }
@@ -95,7 +100,9 @@ impl Compiler<'_> {
         let lists_all = written.from.is_some() && matches!(written.items[..], [tree::Item::All(None)]);
         let bare = (kind == SubqueryKind::Exists && is_plain && lists_all)
             .then(|| tree::Select { items: vec![], ..written.clone() });
-        let (mut select, columns) = self.select(bare.as_ref().unwrap_or(written), &[])?;
+        let drops_outputs = kind == SubqueryKind::Exists && written.having.is_none() && written.offset.is_none();
+        let outside = Outside { drops_outputs, ..Outside::default() };
+        let (mut select, columns) = self.query(bare.as_ref().unwrap_or(written), &[], &outside)?;
         if kind == SubqueryKind::Exists && !select.distinct {
             (select.outputs, select.sort, select.width, select.stops_early) = (vec![], vec![], 0, true);
             select.late = None;
@@ -130,8 +137,8 @@ impl Compiler<'_> {
             Written::Default => return Err(syntax_error("DEFAULT is not allowed in this context").into()),
             Written::Row(_) => return Err(unsupported("a row as a value", "Rows can only be compared.").into()),
             Written::Not(operand) => Typed::boolean(Expr::Not(Box::new(self.expr_as(operand, Type::Bool, "NOT")?))),
-            Written::And(operands) => Typed::boolean(simplified(Expr::And(self.conditions(operands, "AND")?))),
-            Written::Or(operands) => Typed::boolean(simplified(Expr::Or(self.conditions(operands, "OR")?))),
+            Written::And(operands) => Typed::boolean(simplified(Expr::And(self.conditions(operands, "AND", false)?))),
+            Written::Or(operands) => Typed::boolean(simplified(Expr::Or(self.conditions(operands, "OR", true)?))),
             Written::IsNull(operand) => Typed::boolean(self.null_test(operand, true)?),
             Written::IsNotNull(operand) => Typed::boolean(self.null_test(operand, false)?),
             Written::Is(operand, truth) => {
@@ -172,10 +179,6 @@ impl Compiler<'_> {
             Written::Scalar(select) => self.subquery_value(select, SubqueryKind::Scalar)?,
             Written::ArrayOf(select) => self.subquery_value(select, SubqueryKind::Array)?,
         })
-    }
-
-    fn conditions(&mut self, written: &[Written], construct: &str) -> Result<Vec<Expr>> {
-        written.iter().map(|written| self.expr_as(written, Type::Bool, construct)).collect()
     }
 
     /// A row or a record is NULL if all its fields are, and NOT NULL if none is.
@@ -220,20 +223,25 @@ impl Compiler<'_> {
         otherwise: Option<&Written>,
     ) -> Result<Typed> {
         let build = |compiler: &mut Self, operand: Option<&dyn Fn() -> Typed>| {
-            let mut conditions = Vec::new();
+            let (mut conditions, mut are_dropped, mut is_decided) = (Vec::new(), Vec::new(), false);
             for (condition, _) in arms {
-                conditions.push(match operand {
-                    None => compiler.expr_as(condition, Type::Bool, "CASE/WHEN")?,
+                let condition = compiler.part(is_decided, |compiler| match operand {
+                    None => compiler.expr_as(condition, Type::Bool, "CASE/WHEN"),
                     Some(operand) => {
                         let choice = compiler.expr(condition)?;
-                        compiler.operator("=", vec![operand(), choice])?.expr
+                        Ok(compiler.operator("=", vec![operand(), choice])?.expr)
                     }
-                });
+                })?;
+                let holds = condition.known_value().map(|value| value.as_bool() == Some(true));
+                are_dropped.push(is_decided || holds == Some(false));
+                is_decided |= holds == Some(true);
+                conditions.push(condition);
             }
             // PostgreSQL looks at the ELSE first when it chooses the type.
-            let results =
-                [otherwise.unwrap_or(&Written::Null)].into_iter().chain(arms.iter().map(|(_, result)| result));
-            let results = compiler.exprs(results)?;
+            let results = [(otherwise.unwrap_or(&Written::Null), is_decided)].into_iter();
+            let results = results.chain(arms.iter().map(|(_, result)| result).zip(are_dropped));
+            let results = results.map(|(result, is_dropped)| compiler.part(is_dropped, |it| it.expr(result)));
+            let results = results.collect::<Result<_>>()?;
             let (mut results, of) = compiler.unify("CASE", results)?;
             let otherwise = results.remove(0);
             let parts = conditions.into_iter().zip(results).flat_map(<[Expr; 2]>::from).chain([otherwise]);

@@ -89,7 +89,12 @@ impl Compiler<'_> {
             tree::Source::Join(_) => unreachable!("the caller takes joins apart"),
             tree::Source::Select(select) => {
                 let terms = &self.narrowings(around, None, alias.as_deref().unwrap_or_default())?;
-                let outside = Outside { column_names: column_aliases, terms, spreads_rows: column_aliases.is_empty() };
+                let outside = Outside {
+                    column_names: column_aliases,
+                    terms,
+                    spreads_rows: column_aliases.is_empty(),
+                    drops_outputs: false,
+                };
                 let (select, columns) = self.query(select, &[], &outside)?;
                 (Source::Select(Box::new(select)), self.relation("", columns))
             }

@@ -74,7 +74,7 @@ impl Compiler<'_> {
                 | Operation::RestoreRequestIds
         );
         self.unit.sequences.extend(sequence.as_ref().map(|sequence| sequence.name.clone()));
-        let intrinsic = Intrinsic { operation, sequence, arguments, is_in_column_default: self.in_column_default };
+        let intrinsic = Intrinsic { operation, sequence, arguments, is_for_identity: self.in_identity_default };
         Ok(Some(Typed::new(Expr::Intrinsic(Box::new(intrinsic)), result)))
     }
 }

@@ -6,7 +6,7 @@
 //! One [`Compiler`] has a part in each module:
 //!
 //! - Names: `scope` for columns, `variable` for a function's variables, `with` for named queries.
-//! - Expressions: `expr`, `operator`, `row`, `call`, `aggregate`, `window` and `sets`.
+//! - Expressions: `expr`, `operator`, `row`, `call`, `aggregate`, `window`, `sets` and `constants`.
 //! - Statements: `select` with `output`, `from`, `join`, `narrowing` and `combination`; `write` with `arbiter` and `joined_write`.
 //! - Functions: `routine`, and `step` for PL/pgSQL.
 //!
@@ -18,6 +18,7 @@ mod arbiter;
 mod assumptions;
 mod call;
 mod combination;
+mod constants;
 mod copies;
 mod expr;
 mod from;
@@ -60,7 +61,7 @@ pub use view::compile_view;
 pub use write::{check_table, compile_check_when_absent, compile_rule, compile_steady_default, writable_column};
 
 use crate::catalog::{Catalog, Privilege, Table};
-use crate::error::{Error, Result, fail, sqlstate, too_complex};
+use crate::error::{Error, Result, SqlError, fail, sqlstate, too_complex};
 use crate::plan::{Action, Data, Expr, Slot, Unit};
 use crate::role::Requirement;
 use crate::run::{evaluate_constant, pay};
@@ -115,7 +116,7 @@ struct Compiler<'run> {
     /// In a `CHECK` or a `DEFAULT`.
     refuses_subqueries: bool,
     in_argument_default: bool,
-    in_column_default: bool,
+    in_identity_default: bool,
     /// Whether the latest statement of a SQL function is a query that calls users' functions.
     ends_in_query_with_calls: bool,
     nodes: usize,
@@ -127,6 +128,8 @@ struct Compiler<'run> {
     /// Whether the statement has several parts that write.
     shares_statement: bool,
     folding_cost: usize,
+    /// Set once an operation on [`constants`] has failed.
+    constant_refusal: Option<SqlError>,
     /// Those of the view whose query is being compiled.
     view_widths: Vec<(String, usize)>,
     /// Set while the meaning of a stored text is being written down.
@@ -167,10 +170,10 @@ pub fn compile_statement(text: &str, declared: &[Type], access: &mut dyn Access)
     }
     let (action, columns) = match statement {
         Statement::Explain(data) => {
-            (Action::Explain(compiler.data(&data, &[])?.0), Some(vec![Column::new("QUERY PLAN", Type::Text)]))
+            (Action::Explain(compiler.statement(&data, &[])?.0), Some(vec![Column::new("QUERY PLAN", Type::Text)]))
         }
         Statement::Data(data) => {
-            let (plan, columns) = compiler.data(&data, &[])?;
+            let (plan, columns) = compiler.statement(&data, &[])?;
             match data {
                 tree::Data::Insert(insert) if insert.rows == InsertRows::Parameters => {
                     let is_moment = |&(_, of): &(Slot, Type)| of.element().unwrap_or(of) == Type::Timestamptz;
@@ -224,7 +227,7 @@ impl<'run> Compiler<'run> {
             memos: None,
             refuses_subqueries: false,
             in_argument_default: false,
-            in_column_default: false,
+            in_identity_default: false,
             ends_in_query_with_calls: false,
             nodes: 0,
             copies: copies::Copies::default(),
@@ -233,6 +236,7 @@ impl<'run> Compiler<'run> {
             in_named_query: false,
             shares_statement: false,
             folding_cost: 0,
+            constant_refusal: None,
             view_widths: vec![],
             bindings: None,
         }
@@ -277,6 +281,7 @@ impl<'run> Compiler<'run> {
                 Data::Select(select) => &mut select.memos,
                 Data::Write(write) => &mut write.memos,
                 Data::With(statement) => &mut statement.memos,
+                Data::Refused(..) => unreachable!("only a finished statement is refused"),
             } = self.memos.take().unwrap_or_default();
         }
         Ok((plan, columns))
@@ -393,7 +398,7 @@ impl<'run> Compiler<'run> {
         if modifier == Modifier::None { Ok(expr) } else { self.fold(Expr::Fit(modifier, context, Box::new(expr))) }
     }
 
-    /// An operation that fails is left for run time, which may never reach it.
+    /// An operation that fails is left for run time. See [`constants`].
     fn fold(&mut self, expr: Expr) -> Result<Expr> {
         let (access, cost) = (&mut *self.catalog.access, &mut self.folding_cost);
         if *cost >= FOLDING_COST_MAX {
@@ -412,7 +417,8 @@ impl<'run> Compiler<'run> {
         *cost += nanoseconds;
         self.unit.bytes += bytes;
         pay(access, nanoseconds)?;
-        Ok(Error::apart(outcome)?.ok().flatten().map_or(expr, Expr::Constant))
+        let value = Error::apart(outcome)?.inspect_err(|error| self.note_failed_constant(error));
+        Ok(value.ok().flatten().map_or(expr, Expr::Constant))
     }
 }
 

@@ -25,7 +25,7 @@ pub struct Where<'tree> {
     pub is_alone: bool,
 }
 
-/// What the query around a subquery in `FROM` asks of it.
+/// What the query around a subquery asks of it.
 #[derive(Default)]
 pub struct Outside<'outside> {
     /// What it calls the first columns, if not by their own names.
@@ -33,6 +33,8 @@ pub struct Outside<'outside> {
     pub terms: &'outside [Narrowing],
     /// See [`Compiler::spread_rows`].
     pub spreads_rows: bool,
+    /// As `EXISTS` does, unless they have aggregates.
+    pub drops_outputs: bool,
 }
 
 /// `column operator value`, for at least one of the values.

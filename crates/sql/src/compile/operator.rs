@@ -206,7 +206,7 @@ pub fn simplified(expr: Expr) -> Expr {
     let has = |truth: Option<bool>| {
         expr.children()
             .iter()
-            .filter_map(Expr::as_constant)
+            .filter_map(Expr::known_value)
             .any(|value| truth.map_or(value.is_null(), |truth| value.as_bool() == Some(truth)))
     };
     match (&expr, expr.children()) {

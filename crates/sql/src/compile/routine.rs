@@ -132,7 +132,7 @@ impl Compiler<'_> {
                 return Err(unsupported("DDL or DO in a function", "Run it as a statement of its own.").into());
             };
             let calls = self.uses.calls;
-            let (statement, columns) = self.data(&data, if index + 1 == texts.len() { &types } else { &[] })?;
+            let (statement, columns) = self.statement(&data, if index + 1 == texts.len() { &types } else { &[] })?;
             self.ends_in_query_with_calls = matches!(statement, Data::Select(_)) && self.uses.calls > calls;
             all.push(Rows { statement, targets: vec![], shape: None, found: unused, row_count: unused });
             last_columns = columns;

@@ -19,6 +19,9 @@ impl Compiler<'_> {
     /// The `written` arguments of `call`, and the name of the built-in function to give them to.
     pub fn arguments<'call>(&mut self, call: &'call Call, written: &[Written]) -> Result<(&'call str, Vec<Typed>)> {
         let mut name = call.name.name.as_str();
+        if name == "coalesce" {
+            return Ok((name, self.alternatives(written)?));
+        }
         if !name.contains("json") || !is_builtin_schema(&call.name) || !TAKE_ROWS.split(' ').any(|known| known == name)
         {
             return Ok((name, self.exprs(written)?));

@@ -34,7 +34,7 @@ impl Compiler<'_> {
         self.query(written, hints, &Outside::default())
     }
 
-    /// The same for a subquery in `FROM`.
+    /// The same for a subquery.
     pub fn query(
         &mut self,
         written: &tree::Select,
@@ -78,7 +78,10 @@ impl Compiler<'_> {
         let keys = self.group_keys(&written.group_by, &listed)?;
         let key_sets = self.scope().sets.take();
         self.scope().clause = None;
-        let (exprs, columns) = self.outputs(&listed, hints)?;
+        let ((exprs, columns), refusal) = self.with_own_constants(|compiler| compiler.outputs(&listed, hints))?;
+        if !outside.drops_outputs || !self.scope().aggregates.is_empty() {
+            self.constant_refusal = self.constant_refusal.take().or(refusal);
+        }
         let mut outputs = Outputs { exprs, unlisted: vec![] };
         let having = self.having(written.having.as_ref())?;
         let sort = self.order_by(written, &listed, &columns, &mut outputs)?;

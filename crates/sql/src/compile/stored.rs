@@ -4,6 +4,7 @@
 //! each choice that it makes for a name or a literal. Two compilations with the same [`Binding`]s give the same plan, whatever
 //! the objects are called by then.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use tidemark_base::Access;
@@ -62,12 +63,19 @@ pub fn meaning(source: &str, setting: &Setting, search_path: Option<&str>, acces
     Ok(Meaning { bindings: compiler.bindings.unwrap_or_default(), error })
 }
 
-/// Those of a table's defaults and checks.
-pub fn literals_of_table(table: &Arc<Table>, access: &mut dyn Access) -> Result<Literals> {
+/// Those of a table's defaults and checks. A text that it had `before` was read when it was stored.
+pub fn literals_of_table(table: &Arc<Table>, before: Option<&Table>, access: &mut dyn Access) -> Result<Literals> {
+    let (old_columns, old_checks) = before.map_or((&[][..], &[][..]), |it| (&it.columns, &it.checks));
+    let old_checks = BTreeSet::from_iter(old_checks.iter().map(|check| (&check.name, &check.source)));
     literals(access, |compiler| {
-        table.columns.iter().try_for_each(|column| compiler.default(table, column).map(drop))?;
+        for (at, column) in table.columns.iter().enumerate() {
+            if old_columns.get(at).is_none_or(|old| (&old.default, old.of) != (&column.default, column.of)) {
+                compiler.default(table, column)?;
+            }
+        }
         let relation = compiler.table_relation(table, None)?;
-        table.checks.iter().try_for_each(|check| compiler.check(&relation, check).map(drop))
+        let mut new = table.checks.iter().filter(|it| !old_checks.contains(&(&it.name, &it.source)));
+        new.try_for_each(|check| compiler.check(&relation, check).map(drop))
     })
 }
 

@@ -54,7 +54,7 @@ impl Compiler<'_> {
                     from.column_aliases.iter().chain(own_names).cloned().collect()
                 };
                 terms.retain(|term| column_names.contains(&term.column));
-                let outside = Outside { column_names: &column_names, terms: &terms, spreads_rows: false };
+                let outside = Outside { column_names: &column_names, terms: &terms, ..Outside::default() };
                 let (mut select, _) = self.unbound(|compiler| compiler.view_query(&view, &outside))?;
                 // It may have gained columns since the view that reads it was made.
                 select.width = view.columns.len();

@@ -67,7 +67,7 @@ impl Compiler<'_> {
             // One that nothing uses never runs, but its mistakes count. It may use those before it.
             for index in (first..first + queries.len()).rev() {
                 if !self.named_queries[index].is_compiled {
-                    self.compile_named(index)?;
+                    self.part(true, |compiler| compiler.compile_named(index))?;
                 }
             }
             Ok(compiled)

@@ -347,9 +347,9 @@ impl Compiler<'_> {
         let Some(source) = &column.default else { return Ok(Expr::NULL) };
         let written = parse_expression(source)?;
         self.isolated(vec![], "DEFAULT expressions", |compiler| {
-            let was_in_default = std::mem::replace(&mut compiler.in_column_default, true);
+            let was_in_default = std::mem::replace(&mut compiler.in_identity_default, column.identity.is_some());
             let typed = compiler.under_search_path(table.search_path.clone(), |compiler| compiler.expr(&written));
-            compiler.in_column_default = was_in_default;
+            compiler.in_identity_default = was_in_default;
             compiler.store(typed?, column)
         })
     }

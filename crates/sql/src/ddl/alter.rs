@@ -81,7 +81,7 @@ pub fn alter(name: &str, alterations: &[Alteration], statement: &mut Statement, 
             Alteration::SetOptions(options) => set_options(table, options, statement, catalog)?,
         }
     }
-    texts::require_lasting_in_table(name, catalog)?;
+    texts::require_lasting_in_table(name, Some(&kept_texts(&before, &alterations)), catalog)?;
     let table = catalog.named_table(name)?;
     if !before.has_owner_outside_key() {
         require_drawn_ids(&table, statement, catalog)?;
@@ -92,6 +92,21 @@ pub fn alter(name: &str, alterations: &[Alteration], statement: &mut Statement, 
         true => require_generated_id(&table, table.key_columns(), table.key[0], catalog),
         false => Ok(()),
     }
+}
+
+/// The table without the defaults and checks that `alterations` drop or set, even if they give the same words again.
+fn kept_texts(before: &Table, alterations: &[&Alteration]) -> Table {
+    let mut kept = before.clone();
+    for alteration in alterations {
+        match alteration {
+            Alteration::Column(name, ColumnChange::SetDefault(_)) => {
+                before.column(name).into_iter().for_each(|at| kept.columns[at].default = None);
+            }
+            Alteration::DropConstraint { name, .. } => kept.checks.retain(|check| check.name != *name),
+            _ => {}
+        }
+    }
+    kept
 }
 
 /// Takes a backup's defaults and checks out of `alterations`, and adds them all at once. One by one, each would compile all those

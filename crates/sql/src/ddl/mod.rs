@@ -69,7 +69,7 @@ fn carry_out(written: &Schema, statement: &mut Statement, catalog: &mut Catalog)
         Schema::CreateTable(written) => {
             if let Some(name) = free_name(&written.name, written.if_not_exists, statement, catalog)? {
                 table::create(name.clone(), written, statement, catalog)?;
-                texts::require_lasting_in_table(&name, catalog)?;
+                texts::require_lasting_in_table(&name, None, catalog)?;
             }
             Ok(Tag::CreateTable)
         }

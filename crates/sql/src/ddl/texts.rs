@@ -143,12 +143,12 @@ pub fn require_lasting(literals: Literals, catalog: &Catalog) -> Result {
     Ok(())
 }
 
-/// The same for the defaults and checks of a table.
-pub fn require_lasting_in_table(name: &str, catalog: &mut Catalog) -> Result {
+/// The same for the defaults and checks of a table, apart from those that it has `kept` from before the statement.
+pub fn require_lasting_in_table(name: &str, kept: Option<&Table>, catalog: &mut Catalog) -> Result {
     if catalog.is_restoring {
         return Ok(());
     }
-    require_lasting(literals_of_table(&catalog.named_table(name)?, catalog.access)?, catalog)
+    require_lasting(literals_of_table(&catalog.named_table(name)?, kept, catalog.access)?, catalog)
 }
 
 impl Watch {

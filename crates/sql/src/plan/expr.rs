@@ -87,8 +87,8 @@ pub struct Intrinsic {
     /// The one that the first argument names, if that is a constant.
     pub sequence: Option<Arc<Sequence>>,
     pub arguments: Vec<Expr>,
-    /// A column's default draws for whoever may write the column.
-    pub is_in_column_default: bool,
+    /// An identity column draws for whoever may write it.
+    pub is_for_identity: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -224,6 +224,53 @@ impl Expr {
 
     pub fn as_slot(&self) -> Option<Slot> {
         if let Self::Slot(slot) = self { Some(*slot) } else { None }
+    }
+
+    /// Its value, if constants decide that without any function. What it leaves out would never be evaluated.
+    pub fn known_value(&self) -> Option<Value> {
+        let both = |[left, right]: &[Self; 2]| Some((left.known_value()?, right.known_value()?));
+        Some(match self {
+            Self::Constant(value) => value.clone(),
+            Self::Not(operand) => operand.known_value()?.as_bool().map(|truth| !truth).into(),
+            Self::Same(operands) => both(operands).map(|(left, right)| left == right)?.into(),
+            Self::Compare(comparison, operands) => {
+                let (left, right) = both(operands)?;
+                (!left.is_null() && !right.is_null()).then(|| comparison.holds(left.cmp(&right))).into()
+            }
+            Self::Member { operands, .. } => {
+                let (needle, array) = both(operands)?;
+                let elements = array.as_array().filter(|all| !needle.is_null() && !all.iter().any(Value::is_null))?;
+                elements.contains(&needle).into()
+            }
+            Self::And(operands) | Self::Or(operands) => {
+                let decisive = matches!(self, Self::Or(_));
+                let mut result = Some(!decisive);
+                for operand in operands {
+                    match operand.known_value()?.as_bool() {
+                        Some(truth) if truth == decisive => return Some(decisive.into()),
+                        Some(_) => {}
+                        None => result = None,
+                    }
+                }
+                result.into()
+            }
+            Self::Coalesce(operands) => {
+                let mut values = operands.iter().map(Self::known_value);
+                values.find(|value| !matches!(value, Some(Value::Null))).unwrap_or(Some(Value::Null))?
+            }
+            Self::Extreme(wins, operands) => operands.iter().try_fold(Value::Null, |best, operand| {
+                let value = operand.known_value()?;
+                Some(if best.is_null() || !value.is_null() && value.cmp(&best) == *wins { value } else { best })
+            })?,
+            Self::Case(parts) => {
+                let mut rest = &parts[..];
+                while rest.len() > 1 && rest[0].known_value()?.as_bool() != Some(true) {
+                    rest = &rest[2..];
+                }
+                rest.get(1).unwrap_or(&rest[0]).known_value()?
+            }
+            _ => return None,
+        })
     }
 
     pub fn as_constant(&self) -> Option<&Value> {

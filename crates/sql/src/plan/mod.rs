@@ -26,7 +26,7 @@ pub use window::{WindowCall, WindowFunction, WindowPass, Windows};
 pub use write::{Arbiters, Change, Conflict, Insert, JoinedWrite, Write, WriteKind};
 
 use crate::catalog::Dependency;
-use crate::error::{Checked, unsupported};
+use crate::error::{Checked, SqlError, unsupported};
 use crate::role::{Requirement, RoleStatement};
 use crate::setting::{LOGIN_TIME_ZONE, changed, needs_utc};
 use crate::syntax::schema_tree::Schema;
@@ -78,6 +78,8 @@ pub enum Data {
     Select(Select),
     Write(Write),
     With(Box<WithWrites>),
+    /// One that PostgreSQL would fail to plan. It ends in this error, unless it comes upon another.
+    Refused(Box<Data>, SqlError),
 }
 
 /// A statement with named queries that write.
@@ -96,6 +98,7 @@ impl Data {
             Self::Select(select) => select.keeps_snapshot,
             Self::Write(write) => write.keeps_snapshot,
             Self::With(_) => true,
+            Self::Refused(..) => false,
         }
     }
 

@@ -258,7 +258,7 @@ impl Machine<'_> {
 
 /// The outcome of an expression that is one operation on constants, if it may be computed ahead of time.
 pub fn evaluate_constant(expr: &Expr, context: &mut Context) -> Option<Checked<Value>> {
-    let operands = expr.children().iter().map(|child| child.as_constant().cloned()).collect::<Option<Values>>()?;
+    let operands = expr.children().iter().map(Expr::known_value).collect::<Option<Values>>()?;
     Some(match (expr, &operands[..]) {
         (Expr::Cast(cast, _), [value]) => cast.apply(value.clone()),
         (Expr::Fit(modifier, context, _), [value]) => modifier.apply(value.clone(), *context),

@@ -51,7 +51,7 @@ impl<'run> Machine<'run> {
                 Err(unsupported("nextval in a cursor, or beyond the row limit of a portal", hint).into())
             }
             (Operation::NextValue, _) => {
-                if let Some(grantee) = self.grantee.filter(|_| !intrinsic.is_in_column_default) {
+                if let Some(grantee) = self.grantee.filter(|_| !intrinsic.is_for_identity) {
                     grantee.check([&Requirement::new(
                         Privilege::Usage,
                         "sequence",
@@ -110,8 +110,10 @@ impl<'run> Machine<'run> {
             return Err(unsupported("an advisory lock in a row that may never be fetched", hint).into());
         }
         // If it has yet to be made, the error only ends this run.
-        let has_succeeded = self.draws.as_mut().and_then(|draws| draws.lock_result(call));
-        let has_succeeded = has_succeeded.ok_or_else(|| unsupported("an advisory lock here", "Take it in a query."))?;
+        let result = self.draws.as_mut().and_then(|draws| draws.lock_result(call));
+        let (has_succeeded, ended) =
+            result.ok_or_else(|| unsupported("an advisory lock here", "Take it in a query."))?;
+        self.context.wait_until(ended);
         if let LockCall::Release(lock) = call
             && !has_succeeded
         {
@@ -147,6 +149,7 @@ impl<'run> Machine<'run> {
         crate::ddl::require_forward(sequence, counter, &mut Catalog::new(self.access))?;
         if let Some(draws) = self.draws.as_mut() {
             draws.check_not_overtaken(sequence, counter, self.access)?;
+            draws.note_replaced(sequence, self.access)?;
         }
         drawing::set_value(sequence, counter, self.access)?;
         if let Some(draws) = self.draws.as_mut() {

@@ -307,7 +307,7 @@ impl<'run> Machine<'run> {
                 })?;
                 Ok(match data.main() {
                     _ if matches!(action, Action::Copy(_)) => Tag::Copy(*count),
-                    Data::Select(_) | Data::With(_) => Tag::Select(*count),
+                    Data::Select(_) | Data::With(_) | Data::Refused(..) => Tag::Select(*count),
                     Data::Write(write) => match write.kind {
                         WriteKind::Insert(_) => Tag::Insert(*count),
                         _ if write.kind.deletes() => Tag::Delete(*count),
@@ -394,6 +394,9 @@ impl<'run> Machine<'run> {
                 machine.write(write, sink)
             }
             Data::With(statement) => machine.with_writes(statement, wanted, sink),
+            Data::Refused(data, refusal) => {
+                machine.data_unchecked(data, wanted, sink).and_then(|_| Err(refusal.clone().into()))
+            }
         };
         if data.keeps_snapshot() { self.with_snapshot(run) } else { run(self) }
     }

@@ -31,7 +31,7 @@ pub use keywords::keywords;
 pub use long_insert::LongInsert;
 pub use lower::{COLUMNS_MAX, NAME_BYTES_MAX, parse_data, parse_expression, parse_statement, parse_type_name};
 pub use procedure::parse_block;
-pub use split::{split, split_paying};
+pub use split::{barred_from_blocks, split, split_paying};
 pub use words::{Word, words};
 
 pub const DEPTH_MAX: usize = 256;

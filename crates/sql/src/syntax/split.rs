@@ -77,3 +77,15 @@ pub fn split_paying<E: From<SqlError>>(
     };
     texts.into_iter().map(classify).collect()
 }
+
+/// What a statement is called, if PostgreSQL runs it only as a transaction of its own.
+pub fn barred_from_blocks(text: &str) -> Option<&'static str> {
+    // Most statements are told apart by their first letter.
+    text.get(..1).filter(|first| "cdvCDV".contains(first))?;
+    let starts_with = |name: &&str| {
+        let words = scan::pieces(text).filter(|(piece, _)| *piece != scan::Piece::Blank).map(|(_, range)| &text[range]);
+        let mut words = words.filter(|word| !word.eq_ignore_ascii_case("unique"));
+        name.split(' ').all(|wanted| words.next().is_some_and(|word| word.eq_ignore_ascii_case(wanted)))
+    };
+    ["VACUUM", "CREATE INDEX CONCURRENTLY", "DROP INDEX CONCURRENTLY"].into_iter().find(starts_with)
+}

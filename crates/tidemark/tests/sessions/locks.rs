@@ -227,3 +227,20 @@ fn a_rollback_to_a_savepoint_releases_the_transactions_later_locks() {
     wire.check(&format!("{TAKE}; COMMIT"), "UPDATE 1; COMMIT; idle");
     assert_eq!(other.value(free), "1 2 4");
 }
+
+#[test]
+fn the_clock_counts_waits_and_goes_on_from_one_statement_to_the_next() {
+    let (_cluster, mut wire, mut holder) = start();
+    wire.check("CREATE TABLE stamps (n integer, at timestamptz DEFAULT clock_timestamp())", "CREATE TABLE; idle");
+    let stamp = |number: u32| format!("INSERT INTO stamps VALUES ({number})");
+    holder.value("SELECT pg_try_advisory_lock(1)");
+    let (first, last) = (stamp(1), format!("{}; {}", stamp(4), stamp(5)));
+    let locks = "SELECT pg_advisory_lock(2), pg_advisory_lock(1)";
+    wire.query(&format!("BEGIN; {first}; INSERT INTO stamps SELECT 3 FROM ({locks}) AS waited; {last}")).send();
+    eventually(|| holder.value("SELECT pg_try_advisory_xact_lock(2)"), |is_free| is_free == "f");
+    holder.check(&stamp(2), "INSERT 0 1; idle");
+    holder.value("SELECT pg_advisory_unlock(1)");
+    assert!(wire.replies().ends_with("INSERT 0 1; open"));
+    wire.check("COMMIT", "COMMIT; idle");
+    assert_eq!(wire.value("SELECT array_agg(n ORDER BY at, n DESC) FROM stamps"), "{1,2,3,4,5}");
+}

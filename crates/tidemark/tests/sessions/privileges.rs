@@ -237,7 +237,7 @@ fn a_role_that_computes_for_ever_leaves_a_thread_for_the_long_reads_of_others() 
 }
 
 #[test]
-fn drawing_from_a_sequence_takes_a_grant_on_it_except_in_a_default() {
+fn drawing_from_a_sequence_takes_a_grant_on_it_except_for_an_identity_column() {
     let (cluster, mut wire, _) = start();
     let schema = "CREATE SEQUENCE s; CREATE TABLE notes (id integer GENERATED ALWAYS AS IDENTITY, v bigint, n serial);
         CREATE FUNCTION draw() RETURNS bigint LANGUAGE sql AS $$ SELECT nextval('s') $$;
@@ -250,9 +250,10 @@ fn drawing_from_a_sequence_takes_a_grant_on_it_except_in_a_default() {
         "SELECT nextval('s'::text)",
         "SELECT draw()",
         "INSERT INTO notes (v) VALUES (nextval('s'))",
+        "INSERT INTO notes (v) VALUES (1)",
     ];
     draws.iter().for_each(|sql| assert!(is_denied(&mut clerk, sql), "{sql}"));
-    clerk.check("INSERT INTO notes (v) VALUES (1)", "INSERT 0 1; idle");
+    clerk.check("INSERT INTO notes (v, n) VALUES (1, 1)", "INSERT 0 1; idle");
 
     let mut drawer = log_in_as(&cluster, "A", "drawer", "drawers");
     assert_eq!(drawer.value("SELECT nextval('s')"), "1");
@@ -268,7 +269,7 @@ fn drawing_from_a_sequence_takes_a_grant_on_it_except_in_a_default() {
     assert_eq!(drawer.value("SELECT nextval('s')"), "100");
     wire.check("GRANT USAGE ON ALL SEQUENCES IN SCHEMA public TO clerks", "GRANT; idle");
     draws.iter().for_each(|sql| assert!(!is_denied(&mut clerk, sql), "{sql}"));
-    wire.check("REVOKE USAGE ON SEQUENCE s FROM clerks", "REVOKE; idle");
+    wire.check("REVOKE USAGE ON SEQUENCE s, notes_n_seq FROM clerks", "REVOKE; idle");
     draws.iter().for_each(|sql| assert!(is_denied(&mut clerk, sql), "{sql}"));
     wire.check("GRANT USAGE ON SEQUENCE notes TO clerks", "!42809; idle");
     wire.check("GRANT ALL ON SEQUENCE s TO clerks", "!0A000; idle");

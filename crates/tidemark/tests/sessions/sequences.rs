@@ -119,8 +119,8 @@ fn no_rollback_takes_a_sequence_back() {
         (&["BEGIN; SELECT setval('s', 200)", "SELECT nextval('s')", "SELECT 1 / 0", "ROLLBACK"], "202"),
         (&["SELECT setval('s', 300) / 0"], "301"),
         (&["BEGIN; SAVEPOINT a; SELECT skip(400); ROLLBACK TO a; COMMIT"], "401"),
-        (&["BEGIN; SELECT setval('s', 5)", "ROLLBACK"], "402"),
-        (&["BEGIN; ALTER SEQUENCE s RESTART; SELECT setval('s', 500)", "ROLLBACK"], "403"),
+        (&["BEGIN; SELECT setval('s', 5)", "ROLLBACK"], "6"),
+        (&["BEGIN; ALTER SEQUENCE s RESTART; SELECT setval('s', 500)", "ROLLBACK"], "7"),
     ] {
         steps.iter().for_each(|sql| drop(wire.query(sql).replies()));
         assert_eq!(other.value("SELECT nextval('s')"), next, "{steps:?}");
@@ -174,4 +174,29 @@ fn a_sequence_has_no_currval_from_one_that_was_rolled_back() {
     assert_eq!(wire.value("SELECT nextval('others')"), "1");
     other.check("ALTER SEQUENCE others RESTART", "ALTER SEQUENCE; idle");
     assert_eq!(wire.value("SELECT currval('others')"), "1");
+}
+
+#[test]
+fn a_setval_backwards_outlasts_a_rollback_unless_others_may_have_drawn() {
+    let (cluster, mut wire, mut other) = start();
+    wire.check("CREATE SEQUENCE s", "CREATE SEQUENCE; idle");
+    wire.value("SELECT setval('s', 100)");
+    wire.value("BEGIN; SELECT setval('s', 10)");
+    assert_eq!(other.value("SELECT nextval('s')"), "101");
+    wire.check("ROLLBACK", "?01000; ROLLBACK; idle");
+    assert_eq!(other.value("SELECT nextval('s')"), "102");
+
+    wire.value("BEGIN; SAVEPOINT a; SELECT setval('s', 10)");
+    wire.check("ROLLBACK TO a", "ROLLBACK; open");
+    assert_eq!(other.value("SELECT nextval('s')"), "103");
+    wire.check("COMMIT", "!40001; idle");
+    assert_eq!(other.value("SELECT nextval('s')"), "104");
+
+    // A value from a stock is drawn without moving the counter.
+    let last = || Wire::connect(&cluster.dsn("A")).value("SELECT last_value FROM s");
+    let draw_many = "SELECT nextval('s');".repeat(100);
+    let draw = |wire: &mut Wire| (wire.query(&draw_many).replies(), wire.value("SELECT nextval('s')")).1;
+    eventually(|| draw(&mut other), |drawn| *drawn != last());
+    wire.value("BEGIN; SELECT setval('s', 10)");
+    wire.check("ROLLBACK", "?01000; ROLLBACK; idle");
 }

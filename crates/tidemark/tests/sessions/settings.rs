@@ -135,3 +135,34 @@ fn a_constraint_is_not_renamed_away_from_its_mode() {
     wire.check(&format!("SET CONSTRAINTS k DEFERRED; {rename}"), "SET CONSTRAINTS; !0A000; idle");
     wire.check(&format!("SET CONSTRAINTS ALL DEFERRED; {rename}"), "SET CONSTRAINTS; ALTER TABLE; idle");
 }
+
+#[test]
+fn a_local_time_that_a_table_already_has_stops_no_login_in_another_zone() {
+    let (cluster, mut utc, _) = start();
+    let (default, check) = ("DEFAULT timestamptz '2020-01-01'", "CONSTRAINT recent CHECK (at > '2019-01-01')");
+    utc.check(&format!("CREATE TABLE events (id integer, at timestamptz {default}, {check})"), "CREATE TABLE; idle");
+    let (mut wire, _) = Wire::log_in(&cluster.dsn("A"), &[("TimeZone", "Asia/Singapore")]);
+    wire.check("INSERT INTO events VALUES (1)", "INSERT 0 1; idle");
+    for change in ["ADD note text", "ALTER id TYPE numeric", "ALTER at SET NOT NULL", "ADD CHECK (id > 0)"] {
+        wire.check(&format!("ALTER TABLE events {change}"), "ALTER TABLE; idle");
+    }
+    assert_eq!(utc.value("SELECT at FROM events"), "2020-01-01 00:00:00+00");
+    // The same words would now mean another moment.
+    for change in [format!("ALTER at SET {default}"), format!("DROP CONSTRAINT recent, ADD {check} NOT VALID")] {
+        wire.check(&format!("ALTER TABLE events {change}"), "!0A000; idle");
+    }
+}
+
+#[test]
+fn what_must_be_a_transaction_of_its_own_fails_in_a_block() {
+    let (_cluster, mut wire, _) = start();
+    let index = "create unique /* ? */ index concurrently i ON stock (owner, free, id)";
+    for (sql, tag) in [("VACUUM stock", "VACUUM"), (index, "CREATE INDEX"), ("DROP INDEX CONCURRENTLY i", "DROP INDEX")]
+    {
+        wire.check(&format!("BEGIN; {sql}"), "BEGIN; !25001; failed");
+        wire.check("ROLLBACK", "ROLLBACK; idle");
+        wire.check(&format!("{sql}; SELECT 1"), "!25001; idle");
+        wire.check(sql, &format!("{tag}; idle"));
+    }
+    wire.check("BEGIN; ANALYZE stock; COMMIT", "BEGIN; ANALYZE; COMMIT; idle");
+}

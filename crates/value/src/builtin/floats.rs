@@ -27,7 +27,10 @@ pub(super) fn register(catalog: &mut Catalog) {
     catalog.add("ceil ceiling", one, FLOAT, |_, a| plain(a, f64::ceil));
     catalog.add("sign", one, FLOAT, |_, a| plain(a, |number| if number.abs() > 0.0 { number.signum() } else { 0.0 }));
     catalog.add("|/ sqrt", one, FLOAT, |_, a| checked(a, check_root, f64::sqrt));
-    catalog.add("||/ cbrt", one, FLOAT, |_, a| plain(a, f64::cbrt));
+    // PostgreSQL gives what its C library does, whose last digit is often wrong. Views in older backups may name it.
+    catalog.add("||/ cbrt", one, FLOAT, |_, _| {
+        Err(SqlError::unsupported("the cube root", "Write sign(x) * power(abs(x), 1 / 3::float8)."))
+    });
     catalog.add("exp", one, FLOAT, |_, a| in_range(a[0].float()?.exp(), [a[0].float()?, 1.0]));
     catalog.add("ln", one, FLOAT, |_, a| checked(a, check_logarithm, f64::ln));
     catalog.add("log log10", one, FLOAT, |_, a| checked(a, check_logarithm, f64::log10));

@@ -70,6 +70,12 @@ impl Timestamp {
             zone.ok_or_else(|| SqlError::invalid_parameter(format!("time zone \"{name:.63}\" not recognized")))?;
         let instant = jiff::Timestamp::from_second(self.unix_micros().div_euclid(SECOND))
             .map_err(|_| SqlError::unsupported("a time zone after the year 9999", "Leave the time in UTC."))?;
+        // The database is kept exact only from then on, and its builds differ on what came before.
+        let is_fixed =
+            name.eq_ignore_ascii_case("utc") || name.get(..4).is_some_and(|it| it.eq_ignore_ascii_case("etc/"));
+        if self.unix_micros() < -DAY && !is_fixed {
+            return Err(SqlError::unsupported("a time zone before 1970", "Leave the time in UTC, or add the offset."));
+        }
         Self::checked((self.0 + i64::from(offset(&zone, instant).seconds()) * SECOND).into())
     }
 

@@ -198,7 +198,7 @@ impl<'body, 'run> Body<'body, 'run> {
 
     /// A statement whose rows go to the variables `names`, and its columns.
     fn rows(&mut self, statement: &Data, names: &[Name]) -> Result<(Rows, Option<Vec<Column>>)> {
-        let (statement, columns) = self.compiler.data(statement, &[])?;
+        let (statement, columns) = self.compiler.statement(statement, &[])?;
         let mut rows = Rows { statement, targets: vec![], shape: None, found: self.found, row_count: self.row_count };
         if !names.is_empty() {
             let columns =
@@ -265,6 +265,7 @@ impl<'body, 'run> Body<'body, 'run> {
 
     fn lazy_expr(&mut self, compile: impl FnOnce(&mut Self) -> Result<Expr>) -> Result<Expr> {
         let earlier = self.compiler.uses;
+        self.compiler.constant_refusal = None;
         let expr = self.lazily(compile)?.unwrap_or_else(Expr::Fail);
         Ok(self.as_statement(expr, earlier))
     }
@@ -272,12 +273,17 @@ impl<'body, 'run> Body<'body, 'run> {
     /// An expression whose context gives it no type.
     fn settled(&mut self, written: &Written) -> Result<Typed> {
         let earlier = self.compiler.uses;
+        self.compiler.constant_refusal = None;
         let typed = self.compiler.settled(written)?;
         Ok(Typed { expr: self.as_statement(typed.expr, earlier), ..typed })
     }
 
     /// Each expression is a statement of its own. `earlier` are the uses from before it was compiled.
-    fn as_statement(&self, expr: Expr, earlier: Uses) -> Expr {
+    fn as_statement(&mut self, expr: Expr, earlier: Uses) -> Expr {
+        let expr = match self.compiler.constant_refusal.take() {
+            Some(refusal) => Expr::Let(self.compiler.allocate(1), Box::new([expr, Expr::Fail(refusal)])),
+            None => expr,
+        };
         if self.compiler.uses.may_read_after_call(earlier) { Expr::Statement(Box::new(expr)) } else { expr }
     }
 

@@ -47,6 +47,7 @@ impl Explainer<'_, '_, '_> {
             }
             Data::Select(select) => self.select(select),
             Data::Write(write) => self.write(write),
+            Data::Refused(_, refusal) => Err(refusal.clone().into()),
             Data::With(statement) => {
                 for write in &statement.writes {
                     self.node(&format!("WITH {}", write.name), |this| this.data(&write.statement))?;

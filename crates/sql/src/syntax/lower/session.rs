@@ -30,6 +30,9 @@ impl Lowering<'_> {
                 returns_rows: !fetch.ismove,
                 way: match fetch.direction() {
                     FetchDirection::FetchForward | FetchDirection::Undefined => Way::Over(fetch.how_many),
+                    FetchDirection::FetchBackward if fetch.how_many == 0 && !fetch.ismove => {
+                        return Err(unsupported("FETCH BACKWARD 0", "Write FETCH 0."));
+                    }
                     FetchDirection::FetchBackward => Way::Over(fetch.how_many.saturating_neg()),
                     FetchDirection::FetchAbsolute => Way::Absolute(fetch.how_many),
                     FetchDirection::FetchRelative => Way::Relative(fetch.how_many),

@@ -7,7 +7,7 @@ use pg_query::NodeEnum;
 use pg_query::protobuf::{self as pg, AlterTableType, ObjectType, RoleSpecType};
 
 use super::names::table_name;
-use super::{each, function, inner, required};
+use super::{each, function, inner, refuse, required};
 use crate::Tag;
 use crate::error::Checked;
 use crate::syntax::schema_tree::{Owned, Schema};
@@ -16,7 +16,16 @@ use crate::syntax::tree::Statement;
 /// None if it is any other statement.
 pub fn statement(written: &NodeEnum) -> Checked<Option<Statement>> {
     let (tag, object, owner) = match written {
-        NodeEnum::VacuumStmt(pg::VacuumStmt { rels, is_vacuumcmd, options: _ }) => {
+        NodeEnum::VacuumStmt(pg::VacuumStmt { rels, is_vacuumcmd, options }) => {
+            let is_known = |option: &pg::DefElem| {
+                let words =
+                    if *is_vacuumcmd { "analyze freeze full skip_locked verbose" } else { "skip_locked verbose" };
+                option.arg.is_none() && words.split(' ').any(|word| word == option.defname)
+            };
+            let has_other_option = each!(options, DefElem).any(|option| !option.is_ok_and(|it| is_known(it)));
+            let has_columns = each!(rels, VacuumRelation).any(|table| table.is_ok_and(|it| !it.va_cols.is_empty()));
+            let parts = [(has_other_option, "this option"), (has_columns, "a list of columns")];
+            refuse(&parts, "Leave it out. VACUUM and ANALYZE have nothing to do here.")?;
             let tables = each!(rels, VacuumRelation).map(|table| table_name(required(&table?.relation)?));
             let tag = if *is_vacuumcmd { Tag::Vacuum } else { Tag::Analyze };
             return Ok(Some(Statement::Nothing { tag, tables: tables.collect::<Checked<_>>()? }));
