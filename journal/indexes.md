@@ -91,3 +91,10 @@ for all owners at once would be simpler, but would make a join on `port` wait fo
   and no UNIQUE check for a group (242). Its first run also showed that `INSERT ... SELECT 1 ON CONFLICT` did not parse.
 - Found by reading: a function called by an UPDATE could change the same row after its old entries had been worked out, and
   leave a stale one for good. Writing an indexed table from inside such a statement is now refused.
+
+## Can the builder keep a site down?
+
+Every node sends an unfinished step again after each start, so a step that crashed the leader would do so for ever. But a step has no way to that which a client's statement lacks. It is
+one statement, under the same bounds on work, memory and stack. A panic in SQL ends as `XX000` (`executor/src/panics.rs`). It runs no user's function, since a CHECK that calls one, and
+an index on an expression, are refused. We tried rules that divide by zero, that make 900 MB of text, and that run a nested pattern over rows of 3 MB, and indexes on those rows. Each statement
+ended, and no node did. What is left is a broken invariant of the core or the store, which is meant to stop the node, as it would at each replay of a log entry.

@@ -17,4 +17,4 @@ Waiting for stragglers instead would make every awaited write take 2 s while one
 **Cost.** One optional field in the members' heartbeats and one in the leaders' pings. No write waits longer. For as long as a holder has a node down or any copy stalled, every awaited write to it has the
 WARNING, even if no query joins that copy. So may the repeat of any write under a request id, since nothing says which tables its first try wrote.
 
-**Not covered.** A transaction that also changes the schema is answered as such a change is, by the sites' leaders alone.
+A transaction that also changes the schema was [mended later](awaited_write_beside_schema_change_not_seen.md).

@@ -15,5 +15,4 @@ rows count as incomplete, and the operator must accept them.
 **Cost.** One more optional field in the agreed ends and in a node's status, so do not change the program in the middle of a retirement. A holder
 that has had nothing since a reseed does not know the tenure, and is filled again although it may have been the same.
 
-**Limit.** A shorter fork cannot be told from a copy that is only behind. It is replaced, so the copies agree, but `retire` does not say that
-its updates are lost.
+A shorter fork was at first [replaced in silence](retire_hides_shorter_fork.md).

@@ -11,5 +11,4 @@ remove a live site while the others would have no majority: it renews the voters
 
 **Test.** `tests/defects/schema/retirement_ends_all_ddl.py`.
 
-**Cost.** None known. Still open: if a majority of the named voters is *lost* in the seconds between a change of placement and its
-renewal, DDL ends as before.
+**Cost.** None known. A site that joins now [has its vote before it serves](joined_site_serves_without_vote.md).

@@ -8,4 +8,4 @@
 
 **Test.** `the_last_survivor_can_be_backed_up_if_a_second_site_is_lost_while_rows_are_sealed` in `crates/tidemark/tests/sessions/retirement.rs`.
 
-**Cost.** The sealed rows cannot be read until the second site returns.
+**Cost.** The sealed rows must be [exported by hand](second_loss_locks_sealed_rows_away.md).

@@ -12,4 +12,4 @@
 
 **Cost.** A new field in a plan's loss, and one in `status --json`.
 
-**Not covered.** A site that has adopted `settled` has dropped its copy, which it does only after the new holders had every row. The idle port's request ids are not kept. Where the new placement has a holder, that one's copy is kept even if a dropped one has a few more of the last writes; `retire` then calls it older.
+**Not covered.** A site that has adopted `settled` has dropped its copy, which it does only after the new holders had every row. [The idle port's request ids](idle_ports_request_ids_are_lost.md), and [a dropped copy that is further than the new one](new_copy_wins_over_later_dropped_one.md), were mended later.

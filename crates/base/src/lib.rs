@@ -26,7 +26,9 @@ pub use address::{Address, NodeAddresses};
 pub use key::{Fragment, Keys, Span, TableId};
 pub use memory::{MemoryPool, PerWorkload, Reservation, SHARE_PER_FREE, Workload};
 pub use names::{Ids, LayoutId, NodeId, OwnerId, Rank, SiteId};
-pub use placement::{Copies, Holding, Lineage, Loss, Mode, Placement, PlacementSpec, Stage, StreamEnd, Withheld};
+pub use placement::{
+    Copies, EarlierTenures, Holding, Lineage, Loss, Mode, Placement, PlacementSpec, Stage, StreamEnd, Withheld,
+};
 pub use plan::{FencePolicy, LanePolicy, Plan, Settings};
 pub use plan_spec::PlanSpec;
 pub use position::{Lane, Position, Sequence};

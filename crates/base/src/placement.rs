@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::changing::Stage;
 pub use self::lineage::Lineage;
-pub use self::retiring::{Copies, Loss, StreamEnd, Withheld};
+pub use self::retiring::{Copies, EarlierTenures, Loss, StreamEnd, Withheld};
 use crate::{Fragment, Ids, LayoutId, NodeId, OwnerId, Position, Rank, SiteId, TableId};
 
 /// A placement by name. All that the data on a node's disk depends on is here.

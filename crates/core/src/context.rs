@@ -108,6 +108,12 @@ impl Context {
         self.step().map_or(Stage::Settled, |step| step.stage)
     }
 
+    /// Whether this site may name the joining sites as voters on the schema. Their joining must be beyond undoing, whichever one
+    /// site is lost. That holds once the coordinator has switched, since it is never the first.
+    pub fn admits_joining(&self) -> bool {
+        self.step().is_some_and(|step| step.stage == Stage::Switch && step.change.coordinator == self.site)
+    }
+
     /// Only the placement bears on safety. So a node whose file has the placement in force takes all else from the file,
     /// and an operator can still change a setting by restarting with it.
     fn prefer_configured(&self, settled: Arc<Plan>) -> Arc<Plan> {

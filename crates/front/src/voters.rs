@@ -1,7 +1,8 @@
 //! Keeps the sites that decide changes of the schema in step with the placement.
 //!
-//! Each change names the sites that decide the next. So once a site has joined or left, a change must follow, even if nobody
-//! wants one. `apply` and `retire` make it, but they can be cut short, and so any node that may change the schema does too.
+//! Each change names the sites that decide the next. So once a site has left, a change must follow, even if nobody wants one.
+//! `retire` makes it, but can be cut short, and so any node that may change the schema does too. That also mends a cluster that
+//! an earlier release has grown. A site that joins now has its vote before it serves.
 
 use std::sync::Arc;
 use std::time::Duration;

@@ -61,6 +61,9 @@ pub enum SwitchVote {
     /// Another site has lost touch with the coordinator, and will not be the first to switch.
     #[n(2)]
     Refused,
+    /// As `Refused`, and it will take the switch from the coordinator alone, who may then undo the change by removing a lost site.
+    #[n(3)]
+    Deferred,
 }
 
 /// A site goes by `step` from the next log entry on.
@@ -104,6 +107,9 @@ pub struct PlacementReport {
     /// At [`Stage::Switch`], once it is ready or waits for just one site.
     #[n(10)]
     pub switched: Option<Switched>,
+    /// Whether it is waiting to remove a lost site. With a step that proposes the switch, that asks for [`SwitchVote::Deferred`].
+    #[cbor(n(11), default)]
+    pub wants_deferral: bool,
 }
 
 /// What the other sites must know of one at the switch, to end a change without a site that has been lost.

@@ -17,7 +17,7 @@ use crate::stream::{StreamId, Update};
 /// What one transaction wrote to the catalog. Its position identifies it.
 ///
 /// One that writes nothing is *void*. It is no transaction, and only uses up its number, so that the fences for that number are
-/// lifted. It repeats the position and the voters of the change before.
+/// lifted. It repeats the position of the change before, and its voters too unless it is made to give joining sites a vote.
 #[derive(Clone, Debug, Encode, Decode)]
 pub struct SchemaChange {
     /// The transaction ran under all the changes before this number, so it is valid under no other.

@@ -418,6 +418,11 @@ impl Update {
         self.manifest.as_ref().map_or(&[], |manifest| &manifest.fragments)
     }
 
+    /// All that it has written to, with repeats.
+    pub fn fragments(&self) -> impl Iterator<Item = Fragment> {
+        self.writes.iter().map(|write| Fragment::of(&write.key)).chain(self.staged().iter().map(|it| it.fragment))
+    }
+
     /// The part of it that is in the fragments for which `is_kept` holds, unless that is nothing.
     pub fn part_in(&self, is_kept: impl Fn(Fragment) -> bool) -> Option<Self> {
         let writes = self.writes.iter().filter(|write| is_kept(Fragment::of(&write.key))).cloned().collect();

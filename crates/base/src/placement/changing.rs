@@ -174,6 +174,11 @@ impl Placement {
         self.site(site).change.dropped.iter().copied()
     }
 
+    /// Whether `site` holds `fragment` only in the old placement.
+    pub fn is_dropped_copy(&self, site: SiteId, fragment: Fragment) -> bool {
+        self.site(site).change.dropped.contains(&self.key_of(fragment))
+    }
+
     /// Whether `site` may be writing `fragment`, at this stage or at one next to it.
     pub fn may_write(&self, site: SiteId, fragment: Fragment) -> bool {
         let (site, key) = (self.site(site), self.key_of(fragment));

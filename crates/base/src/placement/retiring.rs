@@ -7,8 +7,8 @@
 //! A site that is lost during its handover is retired as lost. An heir that it had filled counts as a holder of all that it
 //! inherits. If the handover had got to the switch, the site is idle already, and nothing has to be sealed.
 //!
-//! The removal of a site that is lost at the switch of any change completes that change. If a copy that the change drops is
-//! then the last, its holder keeps it as a [leftover](Loss::leftovers) until the heir has been filled from it.
+//! The removal of a site that is lost at the switch of any change completes that change. A copy that the change drops may
+//! then be the last or the furthest, so its holder keeps it as a [leftover](Loss::leftovers) until the rows have been gathered.
 //!
 //! A site that is **lost** leaves in three:
 //!
@@ -39,8 +39,9 @@ pub struct Loss {
     /// By survivor. Until these are agreed, the rows are sealed.
     #[n(2)]
     pub ends: Option<BTreeMap<SiteId, StreamEnd>>,
-    /// For rows that have no holder: the sites whose copies the change that was under way was dropping. The lost site may have
-    /// stopped sending to those, so they never count as whole. A key may have the layout of a table that is no longer listed.
+    /// The sites whose copies the change that was under way was dropping. The lost site may have stopped sending to those, so they
+    /// never count as whole. Once the ends are agreed, only one that has more than every holder is left. A key may have the layout
+    /// of a table that is no longer listed, or be that of the request ids which go with an idle site's rows.
     #[cbor(n(3), default)]
     pub leftovers: Copies,
 }
@@ -67,7 +68,18 @@ pub struct StreamEnd {
     #[n(3)]
     #[serde(default)]
     pub tenure: Option<u64>,
+    /// The last tenures before that of which the survivor has had records, newest first, each with the last of those.
+    #[cbor(n(4), default)]
+    #[serde(default)]
+    pub earlier_tenures: EarlierTenures,
+    /// How far the copies got that the survivor was dropping, if it stood at the switch of a change.
+    #[cbor(n(5), default)]
+    #[serde(default)]
+    pub record_of_dropped: u64,
 }
+
+/// See [`StreamEnd::earlier_tenures`].
+pub type EarlierTenures = [Option<(u64, u64)>; 8];
 
 /// Why rows that a lost site could write are not in full use.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -80,7 +92,14 @@ pub enum Withheld {
 
 impl StreamEnd {
     /// At a site that has never had any of the stream.
-    pub const NOTHING: Self = Self { record: 0, is_clean: true, is_filled: false, tenure: None };
+    pub const NOTHING: Self = Self {
+        record: 0,
+        is_clean: true,
+        is_filled: false,
+        tenure: None,
+        earlier_tenures: [None; 8],
+        record_of_dropped: 0,
+    };
 
     /// Whether both survivors are known to have had all of the same records, and nothing else.
     fn is_same_as(&self, other: &Self) -> bool {
@@ -91,6 +110,13 @@ impl StreamEnd {
     /// Whether the two survivors have had different last records under one number.
     fn is_fork_of(&self, other: &Self) -> bool {
         self.record == other.record && self.tenure.zip(other.tenure).is_some_and(|(one, other)| one != other)
+    }
+
+    /// Whether this survivor has had records that `further` may lack, although that one's numbers go on beyond them.
+    fn may_be_shorter_fork_of(&self, further: &Self) -> bool {
+        let Some(own) = self.tenure.filter(|_| (1..further.record).contains(&self.record)) else { return false };
+        let mut had = further.earlier_tenures.into_iter().chain([further.tenure.zip(Some(further.record))]).flatten();
+        !had.any(|(tenure, last)| tenure == own && last >= self.record)
     }
 }
 
@@ -107,7 +133,19 @@ impl Loss {
         let is_furthest = |kept: &StreamEnd| {
             kept.is_clean && ends.values().all(|end| end.record <= kept.record && !end.is_fork_of(kept))
         };
-        ends.get(&source).is_some_and(is_furthest) && !self.leftovers.contains_key(&key)
+        ends.get(&source).is_some_and(is_furthest)
+            && !self.leftovers.contains_key(&key)
+            && self.fork_beside(key).is_none()
+    }
+
+    /// A holder that may have had another history of the lost site than the copy that is kept.
+    pub fn fork_beside(&self, key: (LayoutId, OwnerId)) -> Option<SiteId> {
+        let ends = self.ends.as_ref()?;
+        let kept = ends.get(&self.source(key)?)?;
+        // The stream stopped long ago at a site that holds nothing any more.
+        let is_holder = |site| self.holders.values().any(|holders| holders.contains(site));
+        let mut forks = ends.iter().filter(|(_, end)| end.is_fork_of(kept) || end.may_be_shorter_fork_of(kept));
+        forks.find(|&(site, _)| is_holder(site)).map(|(&site, _)| site)
     }
 
     /// Whether the copy at `site` is known to be the same as the one that is kept.
@@ -154,6 +192,14 @@ impl PlacementSpec {
                 }
             }
         }
+        let record_of = |site: &SiteId| ends.get(site).map_or(0, |end| end.record);
+        let record_of_dropped = |site: &SiteId| ends.get(site).map_or(0, |end| end.record_of_dropped);
+        loss.leftovers.retain(|key, sites| {
+            let best = sites.iter().copied().max_by_key(|site| (record_of_dropped(site), ends.get(site)));
+            let of_holders = loss.holders.get(key).into_iter().flatten().map(record_of).max();
+            *sites = Vec::from_iter(best.filter(|site| Some(record_of_dropped(site)) > of_holders));
+            !sites.is_empty()
+        });
         Self { loss: Some(Loss { ends: Some(ends), ..loss }), ..self.clone() }
     }
 
@@ -245,7 +291,18 @@ impl Placement {
         let holders =
             written.map(|(&key, holding)| (key, Vec::from_iter(BTreeSet::from_iter(holding.audience.clone()))));
         let holders = Copies::from_iter(holders);
-        dropped.retain(|&key, sites| !sites.is_empty() && holders.get(&self.listed(key)).is_some_and(Vec::is_empty));
+        dropped.retain(|&key, sites| {
+            let Some(held_by) = holders.get(&self.listed(key)) else { return false };
+            // A dropped copy may lack what a group's other members have written.
+            let may_be_best = held_by.is_empty() || key == self.listed(key) && self.writers(key.1) == [lost];
+            sites.retain(|site| !held_by.contains(site));
+            may_be_best && !sites.is_empty()
+        });
+        // A site that was handing over to the lost one still has all its rows, so its request ids hold good.
+        let handed_over =
+            dropped.iter().filter(|(key, _)| key.0 == LayoutId::PRIVATE && self.is_retired(SiteId(key.1.0)));
+        let ids = Vec::from_iter(handed_over.map(|(key, sites)| ((LayoutId::REQUESTS, key.1), sites.clone())));
+        dropped.extend(ids);
         let loss = Loss { site: lost, holders, ends: None, leftovers: dropped };
         PlacementSpec { loss: Some(loss), ..self.spec.handed_over(site, heir).without(site) }
     }

@@ -50,7 +50,7 @@ impl Leader {
         self.coordinator.hear(site, self.readiness.report(host.now, site, host.replica, &self.sender, &self.contacts));
         let agreed = match step.stage {
             Stage::Switch => self.coordinator.switched_without(lost, step, host, &mut self.contacts),
-            _ => self.coordinator.is_refused_without(lost, step, host, &self.contacts).then_some(Tick(0)),
+            _ => self.coordinator.is_deferred_without(lost, step, &host.replica.context).then_some(Tick(0)),
         };
         match agreed {
             Some(after) => self.begin_now(&plan, Some(after)),
@@ -67,7 +67,10 @@ impl Leader {
     }
 
     pub fn handle_change(&mut self, from: SiteId, step: Step, change: Arc<Change>) {
-        let is_joining = self.context.placement().is_joining(self.context.site) && self.context.stage() < Stage::Switch;
+        // A removal may have undone its joining without it, although it had switched.
+        let is_undone = change.old.placement.sites.iter().all(|(site, _)| site != self.context.name(self.context.site));
+        let is_joining = self.context.placement().is_joining(self.context.site)
+            && (self.context.stage() < Stage::Switch || is_undone);
         let is_new_site = is_joining || self.recognition.is_waiting() && self.context.step().is_none();
         self.adopter.hear_change(&self.context, from, step, change, is_new_site);
     }
@@ -101,7 +104,13 @@ impl Leader {
         if self.context.step().is_none() {
             return;
         }
-        report.step.into_iter().for_each(|step| self.adopter.hear_step(&self.context, from, step));
+        match report.step {
+            Some(step) if report.wants_deferral && step.vote == SwitchVote::Proposed => {
+                self.adopter.defer(&self.context, from, step)
+            }
+            Some(step) => self.adopter.hear_step(&self.context, from, step),
+            None => {}
+        }
         self.coordinator.hear(from, report.clone());
         self.fills.hear(self.term, from, report, host.replica);
     }

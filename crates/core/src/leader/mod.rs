@@ -52,7 +52,7 @@ use std::time::Duration;
 
 use tidemark_base::{Lane, Moment, NodeId, Position, SiteId, Summary, TableId, Tick};
 use tidemark_consensus::Incarnation;
-use tidemark_wire::change::Step;
+use tidemark_wire::change::{PlacementReport, Step};
 use tidemark_wire::event::{Event, GarbageCollection};
 use tidemark_wire::message::{Body, GatewayMessage, Origin, Ping};
 use tidemark_wire::promises::Sites;
@@ -399,7 +399,10 @@ impl Leader {
         // Under load that is more recent than what the members' heartbeats show.
         host.majority_at = host.majority_at.max(self.pending.backed_at);
         let (now, replica) = (host.now, host.replica);
-        let report = |contacts: &Contacts, site| self.readiness.report(now, site, replica, &self.sender, contacts);
+        let report = |contacts: &Contacts, site| PlacementReport {
+            wants_deferral: self.awaited_removal.is_some(),
+            ..self.readiness.report(now, site, replica, &self.sender, contacts)
+        };
         self.contacts.ping(host, &self.pending.frontier, self.clocks.tides.timetable.news(), report, is_beat);
         for holder in self.sender.begin_reseeds(host, self.pending.next_index()) {
             self.with_scheduler(host, |scheduler, env| scheduler.give_up_on(env, holder));

@@ -12,6 +12,7 @@ use tidemark_base::{Fragment, LayoutId, Moment, Position, SiteId, Tick};
 use tidemark_wire::event::Event;
 use tidemark_wire::promises::Sites;
 use tidemark_wire::schema::{ChangeNumber, SchemaChange};
+use tidemark_wire::stream::Update;
 
 use super::contacts::Contacts;
 use super::pending::Pending;
@@ -32,9 +33,10 @@ struct Commit {
     tick: Tick,
     /// Those that cannot see it yet.
     holders: Sites,
-    /// Those that can, but for a node or a copy that is too far behind to be waited for. `None` if it wrote the schema,
-    /// which concerns only the sites' leaders.
-    straggling: Option<Sites>,
+    /// Those that hold its awaited rows, which every node must show. The schema concerns only the sites' leaders.
+    of_rows: Sites,
+    /// Those of them that can see it, but for a node or a copy that is too far behind to be waited for.
+    straggling: Sites,
     /// Set if it is a change of the schema, which does not travel in the stream.
     change: Option<ChangeNumber>,
     deadline: Moment,
@@ -61,12 +63,11 @@ impl Spreading {
         position: Position,
         fragments: impl Iterator<Item = Fragment>,
     ) -> Option<Vec<SiteId>> {
-        let mut has_schema = false;
-        let awaited = fragments
-            .filter(|fragment| fragment.is_schema() || self.layouts.contains(&fragment.table.layout))
-            .inspect(|fragment| has_schema |= fragment.is_schema());
-        let holdings = awaited.filter_map(|fragment| self.context.holding(fragment));
-        let holders: BTreeSet<_> = holdings.flat_map(|holding| holding.audience.iter().copied()).collect();
+        let (mut holders, mut of_rows) = (BTreeSet::new(), BTreeSet::new());
+        for fragment in fragments.filter(|it| it.is_schema() || self.layouts.contains(&it.table.layout)) {
+            holders.extend(self.context.holding(fragment).iter().flat_map(|holding| holding.audience.iter().copied()));
+            of_rows.extend(self.context.holders_of_rows(fragment).iter().copied());
+        }
         if holders.is_empty() {
             return None;
         }
@@ -76,7 +77,8 @@ impl Spreading {
             position,
             tick: position.tick,
             holders: holders.into_iter().collect(),
-            straggling: (!has_schema).then(Sites::new),
+            of_rows: of_rows.into_iter().collect(),
+            straggling: Sites::new(),
             change: None,
             deadline,
         });
@@ -94,32 +96,37 @@ impl Spreading {
     ) -> Option<Vec<SiteId>> {
         let (placement, site) = (self.context.placement(), self.context.site);
         let change = first.is_prepared().then(|| changes.in_force_at(first));
-        let holders: BTreeSet<_> = match change {
+        if change.is_none() && self.layouts.is_empty() {
+            return None;
+        }
+        // Nothing says what the first try wrote, so it may have been any of these tables.
+        let awaited = placement.holdings(site).filter(|it| self.layouts.contains(&it.0) && it.2.is_writable());
+        let of_rows: BTreeSet<_> = awaited.flat_map(|(.., holding)| holding.audience.iter().copied()).collect();
+        let holders = match change {
             Some(_) => placement.sites().filter(|&other| other != site).collect(),
-            None if self.layouts.is_empty() => return None,
-            // Nothing says what the first try wrote, so it may have been any of these tables.
-            None => {
-                let awaited = placement.holdings(site).filter(|it| self.layouts.contains(&it.0) && it.2.is_writable());
-                awaited.flat_map(|(.., holding)| holding.audience.iter().copied()).collect()
-            }
+            None => of_rows.clone(),
         };
         if holders.is_empty() {
             return None;
         }
-        let (straggling, deadline) = (change.is_none().then(Sites::new), now + self.context.tuning.wait_max);
+        let (straggling, deadline) = (Sites::new(), now + self.context.tuning.wait_max);
         let absent = holders.iter().copied().collect();
-        let holders = holders.into_iter().collect();
-        self.commits.push(Commit { position, tick: first.tick, holders, straggling, change, deadline });
+        let (holders, of_rows) = (holders.into_iter().collect(), of_rows.into_iter().collect());
+        self.commits.push(Commit { position, tick: first.tick, holders, of_rows, straggling, change, deadline });
         Some(absent)
     }
 
     /// A change of the schema that this site ran has been decided.
     pub fn note_change(&mut self, now: Moment, change: &SchemaChange) {
+        let awaited =
+            change.rows.iter().flat_map(Update::fragments).filter(|it| self.layouts.contains(&it.table.layout));
+        let of_rows: BTreeSet<_> = awaited.flat_map(|it| self.context.holders_of_rows(it)).copied().collect();
         self.commits.push(Commit {
             position: change.position(),
             tick: change.position().tick,
             holders: self.context.placement().sites().filter(|&site| site != self.context.site).collect(),
-            straggling: None,
+            of_rows: of_rows.into_iter().collect(),
+            straggling: Sites::new(),
             change: Some(change.number),
             deadline: now + self.context.tuning.wait_max,
         });
@@ -127,21 +134,20 @@ impl Spreading {
 
     /// Lets the answers go that have waited enough.
     pub fn poll(&mut self, now: Moment, contacts: &mut Contacts, pending: &mut Pending) {
-        self.commits.retain_mut(|Commit { position, tick, holders, straggling, change, deadline }| {
+        self.commits.retain_mut(|Commit { position, tick, holders, of_rows, straggling, change, deadline }| {
             holders.retain(|&mut holder| {
                 contacts.need(now, holder);
-                let has_it =
-                    change.map_or(contacts.can_see(holder, *tick), |number| contacts.has_in_force(holder, number));
-                if let Some(straggling) =
-                    straggling.as_mut().filter(|_| has_it && contacts.has_straggler(holder, *tick))
-                {
+                let holds_rows = of_rows.contains(&holder);
+                let has_it = change.is_none_or(|number| contacts.has_in_force(holder, number))
+                    && (change.is_some() && !holds_rows || contacts.can_see(holder, *tick));
+                if has_it && holds_rows && contacts.has_straggler(holder, *tick) {
                     straggling.push(holder);
                 }
                 !has_it
             });
             let is_over = holders.iter().all(|&holder| contacts.is_silent(now, holder)) || now >= *deadline;
             if is_over {
-                let absent = holders.iter().chain(straggling.iter().flatten()).copied().collect();
+                let absent = holders.iter().chain(straggling.iter()).copied().collect();
                 pending.record(Event::Spread(*position, Some(absent)));
             }
             !is_over

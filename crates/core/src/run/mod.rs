@@ -19,7 +19,7 @@ use std::collections::BTreeSet;
 use bytes::Bytes;
 use tidemark_base::{
     Access, Changes, CopyState, Direction, Fragment, Holding, Keys, LaneTerms, LayoutId, Mode, Moment, OwnerId, Page,
-    Placement, Position, Row, SchemaBarrier, Scratch, SiteId, Span, Stop, Summary, TableId, Withheld, Workload,
+    Placement, Position, Row, SchemaBarrier, Scratch, SiteId, Span, Stage, Stop, Summary, TableId, Withheld, Workload,
 };
 
 pub(crate) use self::changed::Changed;
@@ -257,12 +257,26 @@ impl<'a> Run<'a> {
         let withheld = withheld.filter(|&it| it == Withheld::Sealed || !crate::Mistake::UseUnacceptedRows.is_planted());
         if holding.mode == Mode::Report || withheld.is_some() {
             let may_write = self.discipline != Discipline::Snapshot || self.usage == Usage::Writes;
-            if may_write || withheld == Some(Withheld::Sealed) {
+            if may_write || withheld == Some(Withheld::Sealed) && !self.may_salvage(fragment) {
                 return Err(self.refusal_to_read(fragment));
             }
             self.usage = Usage::ReadsReportCopy(fragment);
         }
         Ok(holding)
+    }
+
+    /// Whether `fragment` is sealed, and an administrator has asked to see this site's copy as it is. That is the only way to
+    /// the rows if a second site is lost before they have been gathered.
+    fn may_salvage(&self, fragment: Fragment) -> bool {
+        let (context, placement) = (&self.view.context, self.view.context.placement());
+        if !self.may_use_unaccepted || !placement.is_sealed(fragment) {
+            return false;
+        }
+        if context.stage() < Stage::Clear || !placement.is_new_copy(context.site, fragment) {
+            return placement.held_before_loss(context.site, fragment);
+        }
+        let is_filled = |source| self.frontier.new_copies.fill_from(source).is_done;
+        placement.sites().any(|source| placement.fills(source, context.site, fragment) && is_filled(source))
     }
 
     fn withheld(&self, fragment: Fragment) -> Option<Withheld> {
@@ -299,6 +313,7 @@ impl<'a> Run<'a> {
                     return self.move_back(limit);
                 }
             }
+            Discipline::Snapshot if self.may_salvage(read.keys.fragment()) => {}
             Discipline::Snapshot => {
                 let (fragment, limit) =
                     (read.keys.fragment(), self.frontier.limit(self.rows.placement, holding, read, self.at));

@@ -275,6 +275,12 @@ impl Frontier {
                 let inbox = self.inboxes.get_mut(*writer);
                 inbox.stream_id = Some(*stream_id);
                 inbox.receive_through(*through, *tenure);
+                let is_dropped = |fragment| placement.is_dropped_copy(self.site, fragment);
+                if placement.dropped_copies(self.site).next().is_some()
+                    && event.updates().flat_map(Update::fragments).any(is_dropped)
+                {
+                    inbox.received_of_dropped = inbox.received;
+                }
                 inbox.promises.marks = inbox.promises.marks.raised_to(*marks);
                 // A writer that has yet to hear that a copy is dropped tells of prepared rows, and later not of their outcome.
                 let is_received = |span: &Span| placement.receives(self.site, span.fragment());
@@ -317,7 +323,7 @@ impl Frontier {
         self.forget_late_terms(is_gone);
         self.keep_inheritance(next);
         Arc::make_mut(&mut self.new_copies).adopt(next, step, site);
-        self.inboxes.adopt(next, site);
+        self.inboxes.adopt(next, step.stage, site);
         // A writer that no longer streams any of a fence's rows to this site may never tell it of the lift.
         let starts_afresh = starts_joining(next, step.stage, site);
         let is_received =

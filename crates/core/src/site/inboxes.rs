@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, LazyLock};
 
 use minicbor::{Decode, Encode};
-use tidemark_base::{Fragment, Placement, Position, SiteId, StreamEnd, adapter};
+use tidemark_base::{EarlierTenures, Fragment, Placement, Position, SiteId, Stage, StreamEnd, adapter};
 use tidemark_wire::promises::{Fence, Promises};
 use tidemark_wire::schema::SchemaChange;
 use tidemark_wire::stream::{ReseedProgress, StreamId, StreamNumber, Tenure, Update};
@@ -53,6 +53,12 @@ pub(crate) struct Inbox {
     /// In which the record `received` was made, unless a reseed stood in for that.
     #[n(11)]
     pub tenure: Option<Tenure>,
+    #[cbor(n(15), default)]
+    earlier_tenures: EarlierTenures,
+    /// The last record that is known to have brought all that it had for the copies which a change drops here. The writer leaves
+    /// those out once it has settled, which may be before this site does.
+    #[cbor(n(16), default)]
+    pub(super) received_of_dropped: StreamNumber,
     /// What this site had of the writer's rows as its heir, if the writer was lost during its handover.
     #[n(20)]
     pub(super) inheritance: Option<Inheritance>,
@@ -74,6 +80,10 @@ static UNUSED: LazyLock<Inbox> = LazyLock::new(Inbox::default);
 impl Inbox {
     pub(super) fn receive_through(&mut self, through: StreamNumber, tenure: Option<Tenure>) {
         if through > self.received || through == self.received && self.tenure.is_none() {
+            if let Some(ended) = self.tenure.filter(|&ended| Some(ended) != tenure) {
+                self.earlier_tenures.rotate_right(1);
+                self.earlier_tenures[0] = Some((ended.0, self.received.0));
+            }
             (self.received, self.tenure) = (through, tenure);
         }
     }
@@ -98,7 +108,9 @@ impl Inbox {
         let lacks_prepared = self.lacks_prepared || self.promises.prepared.is_some() || !self.rows_due.is_empty();
         let is_clean = self.reseed.is_none() && !lacks_prepared && inheritance.is_none_or(|it| it.is_clean);
         let tenure = self.tenure.map(|tenure| tenure.0);
-        StreamEnd { record: self.received.0, is_clean, is_filled: inheritance.is_some(), tenure }
+        let (earlier_tenures, record_of_dropped) = (self.earlier_tenures, self.received_of_dropped.0);
+        let is_filled = inheritance.is_some();
+        StreamEnd { record: self.received.0, is_clean, is_filled, tenure, earlier_tenures, record_of_dropped }
     }
 
     /// Forgets the rows that were due and have come with `updates`, or with anything else from a writer that is still there.
@@ -151,7 +163,11 @@ impl Inboxes {
     }
 
     /// Closes those of the sites that have been removed, and forgets those of the sites whose joining has been undone.
-    pub(super) fn adopt(&mut self, next: &Placement, site: SiteId) {
+    pub(super) fn adopt(&mut self, next: &Placement, stage: Stage, site: SiteId) {
+        // No writer can have settled yet.
+        for (_, inbox) in self.used.iter_mut().filter(|(writer, _)| stage == Stage::Switch && next.has_site(**writer)) {
+            inbox.received_of_dropped = inbox.received;
+        }
         for (&writer, inbox) in self.used.iter_mut().filter(|(_, inbox)| !inbox.rows_due.is_empty()) {
             let is_due = |fragment| is_due(next, writer, site, fragment, inbox);
             let parts = inbox.rows_due.iter().filter_map(|rows| rows.part_in(is_due));

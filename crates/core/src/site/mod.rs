@@ -183,6 +183,9 @@ impl SiteState {
         let is_void_id = |fragment: Fragment| {
             fragment == Fragment::requests(fragment.owner)
                 && loss.is_some_and(|loss| loss.holders.contains_key(&(LayoutId::PRIVATE, fragment.owner)))
+                && loss
+                    .and_then(|it| it.leftovers.get(&(LayoutId::REQUESTS, fragment.owner)))
+                    .is_none_or(|it| !it.contains(&site))
                 && fragment.owner != next.owner_of(site)
         };
         let is_gone = |fragment| is_purged(next, stage, site, fragment) || is_void_id(fragment);

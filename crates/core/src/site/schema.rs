@@ -127,10 +127,26 @@ impl SchemaState {
         self.demoted.contains_key(&site)
     }
 
-    /// What uses up the next number and changes nothing.
-    pub fn void(&self, origin: SiteId, placement: &Placement) -> SchemaChange {
+    /// What uses up the next number and changes nothing, but for giving the joining sites a vote if `admits_joining`.
+    pub fn void(&self, origin: SiteId, placement: &Placement, admits_joining: bool) -> SchemaChange {
         let catalog = Update::whole(self.last_position(), Vec::new());
-        SchemaChange { number: self.adopted.next(), origin, catalog, voters: self.named_voters(placement), rows: None }
+        let voters = if admits_joining { self.next_voters(placement, true) } else { self.named_voters(placement) };
+        SchemaChange { number: self.adopted.next(), origin, catalog, voters, rows: None }
+    }
+
+    /// The voters for a new change to name. A joining site that has been given a vote keeps it.
+    pub fn next_voters(&self, placement: &Placement, admits_joining: bool) -> Vec<SiteId> {
+        let named = self.named_voters(placement);
+        let has_vote = |site| admits_joining || !placement.is_joining(site) || named.contains(&site);
+        placement.sites().filter(|&site| has_vote(site) && !placement.is_retired(site)).collect()
+    }
+
+    /// Whether a joining site has no vote yet, and enough voters are left to give it one.
+    pub fn owes_vote(&self, placement: &Placement) -> bool {
+        let mut joining = placement.sites().filter(|&site| placement.is_joining(site));
+        let voters = self.voters(placement);
+        joining.any(|site| !voters.contains(&site))
+            && voters.iter().filter(|&&site| placement.has_site(site)).count() > voters.len() / 2
     }
 
     pub fn last(&self) -> Option<&SchemaChange> {

@@ -126,8 +126,10 @@ fn a_node_that_loses_its_leader_names_a_site_that_has_joined_since_it_started() 
 
     // The node is cut off once it has adopted the change, and before the leader can say who else has.
     let (node, layout) = (cluster.roles(TOP)[1], cluster.placement().layout("notes"));
+    let adopted = |it: &Simulation| it.status(node).map(|it| it.placement.schema_change);
+    let before = adopted(&cluster);
     let id = cluster.submit(node, vec![Op::CreateOrDrop { name: 1, layout }])?;
-    assert!(cluster.run_until(millis(2000), |it| it.status(node).is_some_and(|it| it.placement.schema_change > 0))?);
+    assert!(cluster.run_until(millis(2000), |it| adopted(it) > before)?);
     cluster.separate(vec![node], cluster.nodes().into_iter().filter(|&other| other != node).collect())?;
     let Outcome::Finished(finished) = cluster.await_outcome(id)? else { panic!("the change has committed") };
     assert_eq!(finished.absent, [MIDDLE, LOW]);
@@ -195,6 +197,44 @@ fn the_schema_can_change_again_after_the_only_founder_is_lost_just_as_others_hav
     let outcome = cluster.write(members(LOW)[0], vec![Op::CreateOrDrop { name: 1, layout }])?;
     assert!(matches!(outcome, Outcome::Finished(_)), "{outcome:?}");
     assert!(has_change(&mut cluster, MIDDLE));
+    Ok(())
+}
+
+#[test]
+fn any_two_of_three_sites_can_change_a_role_as_soon_as_the_third_has_joined() -> Script {
+    for (lost, left) in [(TOP, MIDDLE), (MIDDLE, TOP), (TOP, LOW), (MIDDLE, LOW)] {
+        let (last, mut spec) = (plan(), plan().placement.spec().clone());
+        spec.sites.pop();
+        spec.copies.clear();
+        let mut cluster = Simulation::new(mix().founded_with(last.with_placement(Placement::new(spec), &last)), 0)?;
+        cluster.run_for(millis(3000))?;
+        let joined = Some((cluster.change_plan(TOP, &last), Stage::Settled));
+        assert!(cluster.run_until(millis(30_000), |it| it.stage_at(LOW) == joined)?);
+        members(lost).into_iter().try_for_each(|node| cluster.inject(Fault::Crash(node)))?;
+        cluster.run_for(millis(3000))?;
+        let outcome = cluster.write(members(left)[0], vec![Op::CreateOrDropRole(1)])?;
+        assert!(matches!(outcome, Outcome::Finished(_)), "at {left:?}, without {lost:?}: {outcome:?}");
+    }
+    Ok(())
+}
+
+#[test]
+fn roles_can_be_changed_once_a_founder_is_retired_that_was_lost_while_another_site_was_getting_its_vote() -> Script {
+    for (founders, delay) in [1, 2].into_iter().flat_map(|count| (0..600).step_by(50).map(move |ms| (count, ms))) {
+        let (last, mut spec) = (plan(), plan().placement.spec().clone());
+        spec.sites.truncate(founders);
+        spec.copies.clear();
+        let mut cluster = Simulation::new(mix().founded_with(last.with_placement(Placement::new(spec), &last)), 0)?;
+        cluster.run_for(millis(3000))?;
+        let number = cluster.change_plan(TOP, &last);
+        // A joining site cannot begin a removal.
+        let stage = if founders == 1 { Stage::Settled } else { Stage::Switch };
+        assert!(cluster.run_until(millis(30_000), |it| it.stage_at(MIDDLE) == Some((number, stage)))?);
+        cluster.run_for(millis(delay))?;
+        members(TOP).into_iter().try_for_each(|node| cluster.inject(Fault::Crash(node)))?;
+        cluster.run_for(millis(3000))?;
+        retire_top(&mut cluster, &last)?;
+    }
     Ok(())
 }
 

@@ -4,9 +4,11 @@ use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
-use tidemark_base::{Copies, LayoutId, Loss, OwnerId, Placement, PlacementSpec, Plan, SiteId, Stage, StreamEnd};
+use tidemark_base::{
+    Copies, Fragment, LayoutId, Loss, OwnerId, Placement, PlacementSpec, Plan, SiteId, Stage, StreamEnd,
+};
 use tidemark_plan::{Retirement, RetirementStep};
-use tidemark_simulator::{Fault, Mix, Observation, Op, Place, Simulation, Violation};
+use tidemark_simulator::{Fault, Mix, Observation, Op, Place, Return, Simulation, Violation};
 
 use crate::cluster::{LOW, MIDDLE, Script, TOP, Words, everyone_but, keys, members, millis, plan, start_with};
 
@@ -474,6 +476,165 @@ fn a_removal_at_the_switch_does_not_wait_for_a_clock_that_only_it_can_release() 
         cluster.run_for(millis(after_ms))?;
         lose(&mut cluster, LOW)?;
         retire(&mut cluster, &retirement_from(&new, "LOW", "MIDDLE"), &new, MIDDLE)?;
+    }
+    Ok(())
+}
+
+/// Until the next tap, each ping for which `is_hidden` holds is swapped for the last one that was let through.
+fn hide_pings(cluster: &mut Simulation, is_hidden: impl Fn(SiteId, &str) -> bool + 'static) {
+    let mut last_pings = BTreeMap::new();
+    cluster.tap(move |from, to, message| match format!("{message:?}") {
+        shown if !shown.contains("Ping(") => {}
+        shown if is_hidden(to.site, &shown) => {
+            *message = last_pings.get(&(from.site, to.site)).cloned().expect("it has pinged that site before");
+        }
+        _ => drop(last_pings.insert((from.site, to.site), message.clone())),
+    });
+}
+
+fn mend(cluster: &mut Simulation, one: SiteId, other: SiteId) -> Script {
+    cluster.inject(Fault::Mend(members(one), members(other)))?;
+    cluster.inject(Fault::Mend(members(other), members(one)))
+}
+
+/// Only LOW has switched. MIDDLE, which has refused to be the first, hears of that just as TOP sets about removing LOW.
+#[test]
+fn no_survivor_switches_beside_a_removal_that_undoes_the_change() -> Script {
+    let mut outcomes = BTreeSet::new();
+    for (news_at, removal_at) in (0..900).step_by(50).map(|news_at| (news_at, 450)) {
+        println!("the news gets through after {news_at} ms");
+        let (mut cluster, pool) = fence_moving_group(true, 0)?;
+        hide_pings(&mut cluster, |to, shown| to == MIDDLE && shown.contains("vote: Proposed"));
+        assert!(cluster.run_until(millis(2000), |it| it.stage_at(LOW) == Some((1, Stage::Switch)))?);
+        cluster.separate(members(LOW), everyone_but(LOW))?;
+        cluster.separate(members(TOP), members(MIDDLE))?;
+        cluster.run_for(millis(3000))?;
+        cluster.tap(|_, _, _| {});
+        mend(&mut cluster, TOP, MIDDLE)?;
+        cluster.run_for(millis(1000))?;
+        assert_eq!([TOP, MIDDLE].map(|site| cluster.stage_at(site)), [Some((1, Stage::Fence)); 2]);
+
+        let old = with_pool_at("MIDDLE");
+        let removal = retirement_from(&old, "LOW", "TOP").plan_for(RetirementStep::Seal, &old, BTreeMap::new(), 0);
+        for now in (0..1500).step_by(50) {
+            if now == news_at {
+                mend(&mut cluster, LOW, MIDDLE)?;
+            }
+            if now == removal_at {
+                cluster.change_plan(TOP, &removal);
+            }
+            cluster.run_for(millis(50))?;
+        }
+        lose(&mut cluster, LOW)?;
+        let stage = cluster.stage_at(TOP).expect("it has a change");
+        assert_eq!(cluster.stage_at(MIDDLE), Some(stage));
+        outcomes.insert(stage.1);
+        let from = cluster.plan_in_force(TOP);
+        let last = Placement::new(from.placement.spec().handed_over("LOW", "TOP").without("LOW").with_loss_accepted());
+        let retirement = Retirement { site: "LOW".into(), heir: "TOP".into(), last: from.with_placement(last, &from) };
+        retire(&mut cluster, &retirement, &from, TOP)?;
+        let writer = if stage.1 == Stage::Switch { TOP } else { MIDDLE };
+        assert_eq!(keys(&cluster.scan(members(writer)[0], pool)), [1]);
+    }
+    assert_eq!(outcomes, [Stage::Switch, Stage::Settled].into());
+    Ok(())
+}
+
+/// TOP never hears that MIDDLE has switched. LOW is only joining, and is down when MIDDLE is retired.
+#[test]
+fn a_removal_that_undoes_a_change_needs_no_joining_site_and_that_site_can_join_later() -> Script {
+    let with_sites = |count| {
+        let mut spec = PlacementSpec { copies: BTreeMap::new(), ..plan().placement.spec().clone() };
+        spec.copies.insert("notes".into(), [("MIDDLE".into(), ["TOP".into()].into())].into());
+        if count == 3 {
+            spec.copies.get_mut("notes").unwrap().get_mut("MIDDLE").unwrap().insert("LOW".into());
+        }
+        spec.sites.truncate(count);
+        plan().with_placement(Placement::new(spec), &plan())
+    };
+    let (old, new) = (with_sites(2), with_sites(3));
+    for switched in [MIDDLE, LOW] {
+        let mut cluster = Simulation::new(Mix::quiet(new.clone()).founded_with(old.clone()), 0)?;
+        cluster.run_for(millis(3000))?;
+        let notes = cluster.place("notes", "MIDDLE");
+        cluster.commit(members(MIDDLE)[0], notes, 1)?;
+        hide_pings(&mut cluster, |to, shown| to == TOP && shown.contains("stage: Switch"));
+        cluster.change_plan(TOP, &new);
+        assert!(cluster.run_until(millis(20_000), |it| it.stage_at(switched) == Some((1, Stage::Switch)))?);
+        members(LOW).into_iter().try_for_each(|node| cluster.inject(Fault::Kill(node)))?;
+        lose(&mut cluster, MIDDLE)?;
+        cluster.tap(|_, _, _| {});
+        assert_eq!(cluster.stage_at(TOP), Some((1, Stage::Fence)));
+        retire(&mut cluster, &retirement_from(&old, "MIDDLE", "TOP"), &old, TOP)?;
+        cluster.commit(members(TOP)[0], notes, 2)?;
+
+        let mut spec = new.placement.spec().handed_over("MIDDLE", "TOP").without("MIDDLE");
+        spec.number = 0;
+        let joined = Some((cluster.change_plan(TOP, &new.with_placement(Placement::new(spec), &new)), Stage::Settled));
+        members(LOW).into_iter().try_for_each(|node| cluster.inject(Fault::Start(node, Return::Intact)))?;
+        assert!(cluster.run_until(millis(30_000), |it| it.stage_at(LOW) == joined)?, "{:?}", cluster.stage_at(LOW));
+        cluster.run_for(millis(1000))?;
+        assert_eq!(keys(&cluster.scan(members(LOW)[0], notes)), [1, 2]);
+    }
+    Ok(())
+}
+
+#[test]
+fn a_port_whose_heir_is_lost_at_the_switch_gives_its_request_ids_to_the_next_heir() -> Script {
+    let Handover { mut cluster, new, .. } = Handover::begin(true)?;
+    let requests = Place::Fixed(Fragment::requests(cluster.placement().owner_of(MIDDLE)));
+    let (notes, count) = (cluster.place("notes", "MIDDLE"), cluster.count_versions(members(MIDDLE)[0], requests));
+    lose_top_at_the_switch(&mut cluster, &new, (MIDDLE, LOW), notes)?;
+    assert!(count > 0);
+    assert_eq!(cluster.count_versions(members(LOW)[0], requests), count);
+    Ok(())
+}
+
+/// The copy of TOP's berths moves from MIDDLE to LOW, and both have copies of its notes. Returns when both have switched.
+fn switch_moving_copy() -> Result<(Simulation, Plan), Violation> {
+    let [old, new] = [("MIDDLE", 0), ("LOW", 1)].map(|(holder, number)| {
+        let holders = |sites: &[&str]| [("TOP".into(), sites.iter().map(|&site| site.into()).collect())].into();
+        let copies = [("berths".into(), holders(&[holder])), ("notes".into(), holders(&["MIDDLE", "LOW"]))].into();
+        let spec = PlacementSpec { number, copies, ..plan().placement.spec().clone() };
+        Plan { placement: Placement::new(spec), relays: Default::default(), ..plan() }
+    });
+    let mut cluster = start_with(Mix::quiet(old))?;
+    cluster.commit(members(TOP)[0], cluster.place("berths", "TOP"), 1)?;
+    hide_pings(&mut cluster, |_, shown| shown.contains("stage: Settled"));
+    cluster.change_plan(TOP, &new);
+    assert!(cluster.run_until(millis(20_000), |it| it.stage_at(LOW) == Some((1, Stage::Switch)))?);
+    Ok((cluster, new))
+}
+
+#[test]
+fn a_dropped_copy_that_has_later_writes_of_a_lost_site_is_kept_rather_than_the_new_one() -> Script {
+    for heir in [MIDDLE, LOW] {
+        let (mut cluster, new) = switch_moving_copy()?;
+        let berths = cluster.place("berths", "TOP");
+        cluster.separate(members(TOP), members(LOW))?;
+        cluster.commit(members(TOP)[0], berths, 3)?;
+        cluster.run_for(millis(200))?;
+        cluster.tap(|_, _, _| {});
+        assert_eq!(lose_top_at_the_switch(&mut cluster, &new, (MIDDLE, heir), berths)?, [1, 2, 3]);
+        assert_eq!(keys(&cluster.scan(members(LOW)[0], berths)), [1, 2, 3]);
+    }
+    Ok(())
+}
+
+#[test]
+fn a_dropped_copy_that_a_lost_site_had_stopped_sending_to_is_not_kept_though_its_stream_got_further() -> Script {
+    for heir in [MIDDLE, LOW] {
+        let (mut cluster, new) = switch_moving_copy()?;
+        let berths = cluster.place("berths", "TOP");
+        assert!(cluster.run_until(millis(5000), |it| it.stage_at(TOP) == Some((1, Stage::Settled)))?);
+        cluster.commit(members(TOP)[0], berths, 3)?;
+        cluster.run_for(millis(200))?;
+        cluster.separate(members(TOP), members(LOW))?;
+        cluster.commit(members(TOP)[0], cluster.place("notes", "TOP"), 1)?;
+        cluster.run_for(millis(200))?;
+        lose(&mut cluster, TOP)?;
+        cluster.tap(|_, _, _| {});
+        assert_eq!(lose_top_at_the_switch(&mut cluster, &new, (MIDDLE, heir), berths)?, [1, 2, 3]);
     }
     Ok(())
 }

@@ -147,6 +147,28 @@ fn an_awaited_write_waits_for_a_holders_follower_until_that_is_old_enough_to_war
 }
 
 #[test]
+fn an_awaited_write_that_changes_the_schema_too_waits_for_a_holders_follower_or_names_the_holder() -> Script {
+    let mut cluster = start_with_awaited_berths()?;
+    let (writer, follower, berths) = (cluster.roles(LOW)[0], cluster.roles(MIDDLE)[1], cluster.place("berths", "LOW"));
+    let layout = cluster.placement().layout("notes");
+    let ops = |key| vec![Op::put(berths, key), Op::CreateOrDrop { name: 1, layout }];
+    cluster.inject(Fault::Hang(follower, WriteKind::Store, true))?;
+    let id = cluster.submit(writer, ops(1))?;
+    cluster.run_for(millis(1500))?;
+    assert!(cluster.outcome(id).is_none(), "the follower still shows the old row");
+    cluster.inject(Fault::Hang(follower, WriteKind::Store, false))?;
+    assert!(matches!(cluster.await_outcome(id)?, Outcome::Finished(it) if it.absent.is_empty()));
+    assert_eq!(keys(&cluster.scan(follower, berths)), [1]);
+
+    cluster.separate(vec![follower], cluster.nodes())?;
+    cluster.run_for(millis(3000))?;
+    assert!(matches!(cluster.write(writer, ops(2))?, Outcome::Finished(it) if it.absent == [MIDDLE]));
+    let only_schema = vec![Op::CreateOrDrop { name: 1, layout }];
+    assert!(matches!(cluster.write(writer, only_schema)?, Outcome::Finished(it) if it.absent.is_empty()));
+    cluster.finish().map(drop)
+}
+
+#[test]
 fn an_awaited_write_waits_for_a_holders_slow_copy_that_is_not_old_enough_to_warn() -> Script {
     let mut cluster = start_with_awaited_berths()?;
     let (awaited, slow) = (cluster.place("berths", "LOW"), cluster.place("berths", "TOP"));

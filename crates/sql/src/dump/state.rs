@@ -6,6 +6,7 @@
 //! - `site`: nothing but the name. `writer`: an owner, and one site that writes its rows.
 //! - `incomplete`: an owner of rows that a lost site has left, and that have yet to be accepted. `sealed`: or even gathered.
 //! - `identity`, `owner column`, `version base`: of the table with that name, which has its schema.
+//! - `shape`: of a table too. It grows at its end when a column is added, and changes when one is dropped or the rows are rewritten.
 //! - `crossing`: a foreign key's statement in the dump, and a pair of owners as in [`crate::catalog::ForeignKey::crossings`].
 //! - `counter`: a sequence, and in JSON its floor and this site's counter and whole blocks.
 
@@ -44,6 +45,8 @@ pub fn records(access: &mut dyn Access) -> Result<Vec<[Value; 3]>> {
     for table in &tables {
         let name = written_name(&table.name);
         add("identity", &name, format!("{} {}", table.oid_serial(), table.rows_since.unwrap_or_default()));
+        let places = table.visible_columns().map(|(place, _)| format!("{place} "));
+        add("shape", &name, format!("{} {}", table.id.serial, String::from_iter(places)));
         add("version base", &name, table.version_base.to_string());
         if table.home.is_none() {
             add("owner column", &name, quoted(&table.columns[table.key[0]].name));

@@ -102,8 +102,9 @@ impl Adopter {
         let Some(own) = context.step().filter(|own| own.change == step.change) else { return };
         let is_from_coordinator = from == step.change.coordinator;
         let has_skipped_fence = own.stage == Stage::Fill && step.stage == Stage::Fill && step.serial == own.serial + 2;
+        let may_switch = is_from_coordinator || own.vote != SwitchVote::Deferred;
         let has_left_fence = own.stage == Stage::Fence
-            && [Stage::Fill, Stage::Switch].into_iter().any(|stage| step == own.followed_by(stage));
+            && (step == own.followed_by(Stage::Fill) || may_switch && step == own.followed_by(Stage::Switch));
         let next = match step.vote {
             SwitchVote::Open if has_left_fence || has_skipped_fence => step,
             SwitchVote::Open if is_from_coordinator && Some(step.stage) == own.stage.next() => step,
@@ -122,6 +123,15 @@ impl Adopter {
             _ => return,
         };
         self.issue(context, next);
+    }
+
+    /// `from`, which has proposed the switch in `step`, wants to be the only site that this one takes the switch from.
+    pub fn defer(&mut self, context: &Context, from: SiteId, step: Step) {
+        let deferred = Step { vote: SwitchVote::Deferred, ..step };
+        let is_due = context.step().is_some_and(|own| own < deferred && Step { vote: step.vote, ..own } == step);
+        if is_due && from == step.change.coordinator && !context.placement().is_joining(context.site) {
+            self.refuse(context, deferred);
+        }
     }
 
     /// Goes on to a step of the change that the site knows, unless a later one is waiting.
@@ -150,7 +160,7 @@ impl Adopter {
             Some(it) => {
                 it.is_undoing() || context.base_plan.placement.spec().site_removed_by(&it.new.placement).is_some()
             }
-            None => step.vote == SwitchVote::Refused || step.stage == Stage::Fill && context.stage() >= Stage::Fill,
+            None => step.vote >= SwitchVote::Refused || step.stage == Stage::Fill && context.stage() >= Stage::Fill,
         };
         if pending.changes.prepared.is_some() && !self.offer.as_ref().is_some_and(leads_back) {
             return None;

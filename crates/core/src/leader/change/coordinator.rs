@@ -118,16 +118,12 @@ impl Coordinator {
         others().all(|site| self.has_refused(site, step)).then(|| step.followed_by(Stage::Fill))
     }
 
-    /// Whether no site but `lost` can have taken up the switch that this one has proposed in `step`.
-    pub fn is_refused_without(&self, lost: SiteId, step: Step, host: &Host, contacts: &Contacts) -> bool {
-        let context = &host.replica.context;
-        let mut others = context.placement().sites().filter(|&site| site != lost && site != context.site);
-        let stands_at_fence = |site| {
-            let vote = if context.placement().is_joining(site) { SwitchVote::Open } else { SwitchVote::Refused };
-            self.reports.get(&site).is_some_and(|report| report.step == Some(Step { vote, ..step }))
-        };
-        // Such a site still takes the switch from one that has made it, so its report must be recent.
-        others.all(|site| stands_at_fence(site) && !contacts.is_silent(host.now, site))
+    /// Whether no site but `lost` has taken up the switch that this one has proposed in `step`, and none will unless this one does.
+    /// A joining site may have, but it serves nobody.
+    pub fn is_deferred_without(&self, lost: SiteId, step: Step, context: &Context) -> bool {
+        let deferred = Some(Step { vote: SwitchVote::Deferred, ..step });
+        let mut others = deciders(context, step).filter(|&site| site != lost);
+        others.all(|site| self.reports.get(&site).is_some_and(|report| report.step == deferred))
     }
 
     /// Once every site but `lost` has switched in the change of `step`: the tick after which they may give up the old
@@ -163,7 +159,8 @@ impl Coordinator {
     }
 
     fn has_refused(&self, site: SiteId, step: Step) -> bool {
-        self.reports.get(&site).is_some_and(|report| report.step == Some(Step { vote: SwitchVote::Refused, ..step }))
+        let its_step = self.reports.get(&site).and_then(|report| report.step);
+        [SwitchVote::Refused, SwitchVote::Deferred].into_iter().any(|vote| its_step == Some(Step { vote, ..step }))
     }
 
     fn ready_at(&self, site: SiteId, step: Step) -> Option<Tick> {

@@ -36,7 +36,8 @@
 //!
 //! At `Switch` there is no way back. If a site is lost there, the change that removes it takes the place of `Settled`. It is
 //! begun only when all the other sites have switched and told their clocks, which is all that `Settled` needs of them. If
-//! the lost site is the only one that can have taken up a proposal, its removal undoes the change instead.
+//! the lost site is the only one that can have taken up a proposal, its removal undoes the change instead. News of its
+//! switch may still be on its way, so the others first **defer** to the coordinator: they will take the switch from no other site.
 
 pub(super) mod adopter;
 pub(super) mod coordinator;

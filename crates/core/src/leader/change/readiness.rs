@@ -36,6 +36,8 @@ enum Wait {
     Lane,
     /// The change misstates how far a lost site's stream got here, and so might keep the wrong copy.
     StreamEnd,
+    /// It has yet to adopt a change of the schema that makes the joining sites voters. They count toward a majority once they serve.
+    Voters,
 }
 
 impl Readiness {
@@ -82,14 +84,15 @@ impl Readiness {
             step,
             switched: match waits[..] {
                 _ if context.stage() != Stage::Switch => None,
-                [] => Some(switched(None)),
-                [Wait::Stream(holder)] => Some(switched(Some(holder))),
+                [] | [Wait::Voters] => Some(switched(None)),
+                [Wait::Stream(holder)] | [Wait::Stream(holder), Wait::Voters] => Some(switched(Some(holder))),
                 _ => None,
             },
             ready_at: waits.is_empty().then(|| stored.clock(Lane::Early).max(last_of_lost)),
             schema: if is_fenced { stored.changes.adopted.next() } else { stored.changes.adopted },
             is_hindered: self.holders.iter().chain(&self.sources).any(is_silent),
             wants_fill,
+            wants_deferral: false,
             filled: stored.new_copies.fill_from(site).last_chunk.filter(|_| wants_fill),
         }
     }
@@ -103,6 +106,7 @@ impl Readiness {
             Wait::SlowCopy => "its slowest copy to catch up".to_owned(),
             Wait::Lane => "its late lane to let go of a group's rows".to_owned(),
             Wait::StreamEnd => "a change that is right about how much it has of the lost site's stream".to_owned(),
+            Wait::Voters => "the new sites to get a vote on the schema".to_owned(),
         };
         self.waits(replica, sender).into_iter().map(words).collect()
     }
@@ -136,7 +140,9 @@ impl Readiness {
         };
         let loss = context.change.as_ref().and_then(|(change, _)| change.new.placement.loss.as_ref());
         let end = loss.is_some_and(is_misstated).then_some(Wait::StreamEnd);
-        behind.into_iter().map(Wait::Stream).chain(of_sources).chain(lane).chain(end).collect()
+        let owes_vote = context.stage() == Stage::Switch && state.frontier.changes.owes_vote(context.placement());
+        let own = [lane, end, owes_vote.then_some(Wait::Voters)].into_iter().flatten();
+        behind.into_iter().map(Wait::Stream).chain(of_sources).chain(own).collect()
     }
 }
 

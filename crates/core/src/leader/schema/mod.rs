@@ -127,10 +127,12 @@ impl SchemaAgreement {
         let state = &pending.frontier.changes;
         let findings = self.watch.poll(&self.context, host.now, state);
         findings.to_remind.into_iter().for_each(|site| self.acceptor.owe_report(site));
+        let placement = self.context.placement();
+        let gives_vote = self.context.admits_joining() && state.owes_vote(placement);
         let void =
-            || self.trust.attest(Arc::new(state.void(self.context.site, self.context.placement())), Claim::Proposed);
+            || self.trust.attest(Arc::new(state.void(self.context.site, placement, gives_vote)), Claim::Proposed);
         self.proposer.clearance = self.delivery.clear(host.now, host.replica, sender, contacts);
-        let must_settle = findings.must_settle || self.proposer.clearance == Clearance::GiveUp;
+        let must_settle = findings.must_settle || gives_vote || self.proposer.clearance == Clearance::GiveUp;
         let void = must_settle.then_some(&void as &dyn Fn() -> Attested);
         let mut messages = self.proposer.poll(host.now, (&demand, void), committed, state, contacts);
         messages.extend(findings.to_plead_with.into_iter().map(|site| (site, Content::Plead)));

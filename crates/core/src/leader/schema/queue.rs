@@ -178,10 +178,7 @@ impl SchemaQueue {
             number: env.pending.frontier.changes.adopted.next(),
             origin: self.context.site,
             catalog: Update::whole(rows.position, rows.writes.drain(..count).collect()),
-            voters: placement
-                .sites()
-                .filter(|&site| !placement.is_joining(site) && !placement.is_retired(site))
-                .collect(),
+            voters: env.pending.frontier.changes.next_voters(placement, self.context.admits_joining()),
             rows: rows.part_in(|fragment| !self.context.holders_of_rows(fragment).is_empty()),
         };
         let (position, change) = (rows.position, Arc::new(change));

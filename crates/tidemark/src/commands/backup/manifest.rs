@@ -103,6 +103,11 @@ pub struct Table {
     /// What the old cluster added to each stored `_version`.
     #[serde(default)]
     version_base: u64,
+    /// As in `tidemark.schema_state`, unless an earlier release made the backup. Only the old cluster can make sense of them.
+    #[serde(default)]
+    pub identity: Option<String>,
+    #[serde(default)]
+    pub shape: Option<String>,
 }
 
 impl Table {
@@ -145,6 +150,8 @@ impl Manifest {
                     rows: 0,
                     home: None,
                     version_base: 0,
+                    identity: None,
+                    shape: None,
                 });
             }
             match (kind.as_str(), tables.last_mut()) {
@@ -174,7 +181,10 @@ impl Manifest {
     /// Adds what is the same at all sites that have one catalog.
     pub fn add_shared_state(&mut self, state: &State) -> anyhow::Result<()> {
         let bases: BTreeMap<_, _> = state.records("version base").collect();
+        let [identities, shapes] = ["identity", "shape"].map(|kind| BTreeMap::from_iter(state.records(kind)));
         for table in &mut self.tables {
+            [table.identity, table.shape] =
+                [&identities, &shapes].map(|all| all.get(&*table.qualified_name()).map(|&it| it.to_owned()));
             table.version_base = bases.get(&*table.qualified_name()).context("a table has no versions")?.parse()?;
         }
         let mut keys = BTreeMap::from_iter(self.schema.iter_mut().map(|it| (it.statement.as_str(), &mut it.crossings)));

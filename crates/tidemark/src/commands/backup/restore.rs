@@ -235,6 +235,13 @@ impl Cluster {
         read(&self.runtime, &mut self.writer, query)
     }
 
+    /// The tables, as a backup would describe them now.
+    pub fn tables(&mut self) -> anyhow::Result<Vec<Table>> {
+        let mut present = Manifest::new(String::new(), self.read(SCHEMA_QUERY)?)?;
+        present.add_shared_state(&State(self.read(STATE_QUERY)?))?;
+        Ok(present.tables)
+    }
+
     /// Raises the `_version` of every row of the table that SQL calls `name`, and of all its later rows, by `step`.
     pub fn raise_versions(&mut self, name: &str, step: u64) -> anyhow::Result<()> {
         let state = State(self.read(STATE_QUERY)?);

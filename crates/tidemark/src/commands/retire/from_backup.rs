@@ -58,6 +58,16 @@ impl Backup {
         };
         let mut waiting = self.parents_first();
         waiting.retain(|table| !owners_in(table).is_empty());
+        let present = cluster.tables()?;
+        let misfit =
+            |table: &&Table| Some(format!("  {}, in {}: {}", table.name, table.file, self.misfit(table, &present)?));
+        let misfits = Vec::from_iter(waiting.iter().filter_map(misfit));
+        ensure!(
+            misfits.is_empty(),
+            "nothing is loaded, since these tables have changed after the backup:\n{}\nAfter `SET {USE_UNACCEPTED_ROWS} = on`, \
+             give them their earlier names and columns, or else COPY their rows at the heir and leave out --backup",
+            misfits.join("\n")
+        );
         for table in &waiting {
             let raised = cluster.raise_versions(&table.qualified_name(), version_step);
             raised.with_context(|| format!("cannot load {}", table.name))?;
@@ -82,6 +92,28 @@ impl Backup {
             ensure!(has_loaded, "all the other rows are loaded, but not these. {advice}.\n{}", rejections.join("\n"));
             waiting = unfinished;
         }
+    }
+
+    /// Why the values of `saved` might not mean the same in the table that has its name among the `present` ones.
+    fn misfit(&self, saved: &Table, present: &[Table]) -> Option<String> {
+        let is_same = |one: &Table, other: &Table| one.identity.is_some() && one.identity == other.identity;
+        let Some(now) = present.iter().find(|it| it.qualified_name() == saved.qualified_name()) else {
+            return Some("there is no such table".into());
+        };
+        if is_same(saved, now) {
+            if !now.shape.as_ref().zip(saved.shape.as_ref()).is_some_and(|(now, saved)| now.starts_with(saved)) {
+                return Some("a column has been dropped, or the rows have been rewritten".into());
+            }
+        } else if let Some(renamed) = present.iter().find(|it| is_same(saved, it)) {
+            return Some(format!("it is now called {}", renamed.name));
+        } else if let Some(other) = self.manifest.tables.iter().find(|it| is_same(it, now)) {
+            return Some(format!("the table with that name was called {}", other.name));
+        }
+        // Added columns come after the others, but before the internal ones of the key.
+        let alike = saved.columns.iter().zip(&now.columns).take_while(|(saved, now)| saved == now).count();
+        let are_internal = (alike..saved.columns.len()).all(|place| saved.key.contains(&place));
+        let fits = are_internal && now.columns.ends_with(&saved.columns[alike..]);
+        (!fits).then(|| format!("its columns were {}", saved.columns.join(", ")))
     }
 
     fn load_table(&self, table: &Table, rows: File, cluster: &mut Cluster) -> anyhow::Result<Loaded> {

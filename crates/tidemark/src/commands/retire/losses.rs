@@ -36,6 +36,11 @@ impl Losses {
                     Some(source) if loss.is_whole(key) => {
                         losses.whole.push(format!("{rows}: from the copy at {source}"))
                     }
+                    Some(source) if let Some(other) = loss.fork_beside(key) => losses.incomplete.push(format!(
+                        "{rows}: from the copy at {source}. {} may have had other updates, from before or after the site went \
+                         back to an older disk, and those to these rows are LOST",
+                        placement.site_name(other)
+                    )),
                     Some(source) if loss.leftovers.contains_key(&key) => losses
                         .incomplete
                         .push(format!("{rows}: the best copy, at {source}, was being dropped, and may be older")),

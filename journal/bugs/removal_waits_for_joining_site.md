@@ -1,0 +1,12 @@
+# A removal waited for a site that had never joined
+
+**How it showed.** From reading, and then in the simulator. The only site that may have switched was lost while a joining site was down. The removal never began.
+
+**Cause.** It wanted word from every other site that it had not switched, since a survivor would have taken the switch from the joining one.
+
+**Fix.** Survivors now [defer to the coordinator](survivor_switches_beside_removal.md), so a joining site is not asked. If it has switched, it has served nobody. It takes
+a later change that adds it as a new site does.
+
+**Test.** `a_removal_that_undoes_a_change_needs_no_joining_site_and_that_site_can_join_later` in `crates/simulator/tests/promises/retirements.rs`.
+
+**Cost.** None known.
