@@ -15,7 +15,6 @@ last of 30 `CREATE TABLE`s that were sent at once 17.4 s. All of them succeeded.
 the 30 tables were made. So the bound would not make these statements quicker: it would make them impossible at that distance, for every tool that sets no timeout.
 We kept the progress. A client that needs the bound sets `statement_timeout`.
 
-That run showed one more excess. The index's `57014` came after 4.2 s, because the error is held until the provisional index has been cleared away
-(`Runner::discard_validations`), which is another change of the schema. Otherwise the client's next write could get `55000` from an index that it was told does not exist.
+That run also showed an index that overran its `statement_timeout`, which [is fixed](unique_index_overruns_timeout.md).
 
 **Test.** `tests/defects/reads/waits_outlast_two_seconds.py`, which is expected to fail.

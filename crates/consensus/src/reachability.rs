@@ -13,6 +13,12 @@ impl Consensus {
         is_reachable.then_some(leader)
     }
 
+    /// The first entry in this node's log that it does not know to be committed.
+    pub fn first_uncommitted(&self) -> Option<LogIndex> {
+        let log = &self.raft.raft.raft_log;
+        (log.committed < log.last_index()).then_some(LogIndex(log.committed + 1))
+    }
+
     /// When the latest of this node's hellos that `member` has answered was sent.
     pub fn answered_at(&self, member: u8) -> Option<Moment> {
         self.members.answered_at(member)

@@ -26,7 +26,7 @@ use self::answers::Answers;
 pub(crate) use self::reach::Reach;
 use crate::background::{Job, ProbeJob, ProbeResult};
 use crate::context::Context;
-use crate::{BackgroundJob, Finished, Outcome, Output, Queueing, Refusal, Request, Term, Ticket, View};
+use crate::{BackgroundJob, Finished, LogIndex, Outcome, Output, Queueing, Refusal, Request, Term, Ticket, View};
 
 /// Only a larger request is repeated less and less often: backing off lets a few short cuts hold one up for seconds.
 const CHEAP_REPEAT_BYTES_MAX: usize = 64 << 10;
@@ -48,6 +48,8 @@ pub(crate) struct Gateway {
     /// Nothing is sent before this, after a leader has returned requests.
     resume_at: Moment,
     sweep_at: Moment,
+    /// The entry that the site must commit next, and since when this node has waited for that.
+    awaited_entry: Option<(LogIndex, Moment)>,
 }
 
 struct Open {
@@ -98,6 +100,7 @@ impl Gateway {
             answers: Answers::new(&context.tuning),
             resume_at: Moment(0),
             sweep_at: Moment(0),
+            awaited_entry: None,
             context,
         }
     }
@@ -213,7 +216,11 @@ impl Gateway {
         if finished.position == position {
             // Until the leader says otherwise.
             finished.absent = self.context.placement().sites().filter(|&site| site != self.context.site).collect();
-            return self.answers.push(now, open.deadline, open.ticket, Outcome::Finished(finished), true);
+            self.answers.push(now, open.deadline, open.ticket, Outcome::Finished(finished), true);
+            if open.request.timeout.is_some() {
+                self.answers.spread_last_only_until_due();
+            }
+            return;
         }
         if open.request.timeout.is_none() {
             open.deadline = open.deadline.max(now + self.context.tuning.wait_max);
@@ -326,11 +333,20 @@ impl Gateway {
 
     fn sweep(&mut self, now: Moment, reach: Reach, repeats: &mut Vec<Forwarded>, outputs: &mut Vec<Output>) {
         let tuning = &self.context.tuning;
+        let earlier = self.awaited_entry.filter(|&(entry, _)| Some(entry) == reach.first_uncommitted);
+        self.awaited_entry = earlier.or(reach.first_uncommitted.map(|entry| (entry, now)));
+        // A leader can answer, and yet commit nothing. A slow commit gets this long, so that it is not taken for that.
+        let patience = tuning.wait_max * 3 / 4;
+        let is_log_stuck = self.awaited_entry.is_some_and(|(_, since)| now >= since + patience);
         self.sent.retain(|&sequence, sent| {
             // A leader that is there ends every request itself, though a long one may compute past its deadline.
             let is_with_leader = reach.leader == Some(sent.term);
             let expects_outcome = is_with_leader && !reach.is_disk_full;
-            let grace = if expects_outcome { tuning.wait_max + 2 * tuning.background_time_max } else { Duration::ZERO };
+            let grace = match expects_outcome {
+                true if is_log_stuck => patience,
+                true => tuning.wait_max + 2 * tuning.background_time_max,
+                false => Duration::ZERO,
+            };
             if now >= sent.open.deadline + grace {
                 outputs.push(Output::Answer { ticket: sent.open.ticket, outcome: Outcome::Unknown });
                 return false;

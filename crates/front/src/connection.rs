@@ -12,7 +12,7 @@ use tidemark_session::{Cancelled, Host, Interruption, Login, Metric, Session, Su
 use tidemark_sql::Validation;
 use tidemark_value::{SqlError, Timestamp, sqlstate};
 use tokio::task::JoinSet;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use crate::Submitted;
 use crate::protocol::{Frame, Hangup, Socket, reply};
@@ -246,6 +246,10 @@ impl Host for Connection {
         Submission { outcome: outcome.await.unwrap_or(Outcome::Unknown), was_cancelled: true }
     }
 
+    async fn submit_within_timeout(&mut self, request: Request) -> Option<Submission> {
+        timeout(request.timeout.unwrap_or(Duration::MAX), self.submit(request)).await.ok()
+    }
+
     fn submit_and_forget(&mut self, request: Request) {
         self.front.backend.submit(request);
     }
@@ -272,8 +276,9 @@ impl Host for Connection {
         lease.refusal()
     }
 
-    async fn end_lease(&mut self, lease: Lease) {
-        lease.end().await;
+    async fn end_lease(&mut self, mut lease: Lease, time_max: Option<Duration>) -> Option<Lease> {
+        let has_ended = timeout(time_max.unwrap_or(Duration::MAX), lease.end()).await.is_ok();
+        (!has_ended).then_some(lease)
     }
 
     fn record(&self, metric: Metric) {

@@ -28,7 +28,7 @@ const REFUSALS_MAX: usize = 4;
 pub struct Lease {
     /// Those since the last renewal that reached every site.
     refusals: Arc<Mutex<Vec<Refusal>>>,
-    held: oneshot::Sender<()>,
+    held: Option<oneshot::Sender<()>>,
     keeper: JoinHandle<()>,
 }
 
@@ -52,7 +52,7 @@ impl Lease {
             }
             backend.run(&validation_step(&index, ValidationStep::End)).await;
         });
-        Self { refusals, held, keeper }
+        Self { refusals, held: Some(held), keeper }
     }
 
     /// Why it cannot be renewed, or which sites are away, whose verdicts will not come either.
@@ -61,9 +61,9 @@ impl Lease {
     }
 
     /// As dropping it, but waits until the validation has ended or must be left to run out.
-    pub async fn end(self) {
-        drop(self.held);
-        let _ = self.keeper.await;
+    pub async fn end(&mut self) {
+        self.held = None;
+        let _ = (&mut self.keeper).await;
     }
 }
 

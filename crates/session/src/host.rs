@@ -80,6 +80,9 @@ pub trait Host {
     /// client cancels or leaves, the host asks the node to refuse the request if it still can, and goes on waiting.
     async fn submit(&mut self, request: Request) -> Submission;
 
+    /// The same for a request that may take effect unknown to the session, which gives it up after its timeout.
+    async fn submit_within_timeout(&mut self, request: Request) -> Option<Submission>;
+
     /// Sends a request whose outcome is of no interest.
     fn submit_and_forget(&mut self, request: Request);
 
@@ -94,8 +97,9 @@ pub trait Host {
     /// Why the lease cannot be renewed, or does not reach every site, if that has gone on for a while.
     fn lease_refusal(&self, lease: &Self::Lease) -> Option<Refusal>;
 
-    /// As dropping the lease, but waits until the validation has been cleared away.
-    async fn end_lease(&mut self, lease: Self::Lease);
+    /// As dropping the lease, but waits until the validation has been cleared away. If that takes longer than `time_max`, it
+    /// returns the lease, which can be waited for again.
+    async fn end_lease(&mut self, lease: Self::Lease, time_max: Option<Duration>) -> Option<Self::Lease>;
 
     /// Counts something for operators.
     fn record(&self, metric: Metric);

@@ -51,6 +51,10 @@ pub struct Runner<H: Host> {
     retries: Retries,
     /// Of the unique indexes that the open transaction makes.
     validations: Validations<H::Lease>,
+    /// The limit of the last statement, if that has failed.
+    failed_under: Option<TimeLimit>,
+    /// Of earlier transactions' indexes that were not yet cleared away when their statements' time ran out.
+    ending_leases: Vec<H::Lease>,
 }
 
 impl<H: Host> Runner<H> {
@@ -75,6 +79,8 @@ impl<H: Host> Runner<H> {
             claim,
             retries,
             validations,
+            failed_under: None,
+            ending_leases: Vec::new(),
         }
     }
 
@@ -85,8 +91,13 @@ impl<H: Host> Runner<H> {
         ending: Ending,
         is_block: bool,
         newest_seen: Position,
-        limit: TimeLimit,
+        mut limit: TimeLimit,
     ) -> (Conclusion, bool) {
+        if !self.ending_leases.is_empty() {
+            let half = TimeLimit { timeout: limit.timeout.map(|timeout| timeout / 2), ..limit };
+            Box::pin(self.end_leases(half)).await;
+            limit.restart_defaults(self.host.now());
+        }
         if !transaction.has_answered() {
             self.keeps_place = false;
             self.retries.begin(&mut transaction, ending, &self.shared.forecast, limit.began);
@@ -100,6 +111,7 @@ impl<H: Host> Runner<H> {
         {
             claim.end(results.receipt.position);
         }
+        self.failed_under = matches!(conclusion, Conclusion::Failed(..)).then_some(limit);
         if self.locks.has_unsettled_calls() {
             Box::pin(self.conclude_lock_calls(&conclusion, answered)).await;
         }
@@ -175,9 +187,19 @@ impl<H: Host> Runner<H> {
     }
 
     /// Clears away the unique indexes of a transaction that has not committed, so that its client finds no trace of them.
-    pub async fn discard_validations(&mut self) {
-        for lease in self.validations.take_leases() {
-            Box::pin(self.host.end_lease(lease)).await;
+    /// If that takes longer than the statement may, its next statement waits instead.
+    pub async fn discard_validations(&mut self, timeout: Option<Duration>) {
+        let (limit, leases) = (self.failed_under.take(), Vec::from_iter(self.validations.take_leases()));
+        if !leases.is_empty() {
+            self.ending_leases.extend(leases);
+            Box::pin(self.end_leases(limit.unwrap_or(TimeLimit { began: self.host.now(), timeout }))).await;
+        }
+    }
+
+    async fn end_leases(&mut self, limit: TimeLimit) {
+        for lease in std::mem::take(&mut self.ending_leases) {
+            let unended = self.host.end_lease(lease, limit.left(self.host.now())).await;
+            self.ending_leases.extend(unended);
         }
     }
 

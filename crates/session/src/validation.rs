@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use tidemark_base::{Access, Position, Workload, encoding};
-use tidemark_core::{Freshness, Outcome, ReadRequest, Refusal};
+use tidemark_core::{Freshness, Outcome, ReadRequest, Refusal, Request};
 use tidemark_executor::{Call, End, Input, Program, Report, Statement};
 use tidemark_sql::{Error, Finding, Validation, ValidationStep};
 use tidemark_value::{Result, SqlError, sqlstate};
@@ -104,7 +104,9 @@ impl<Lease> Validations<Lease> {
                 return Err(SqlError::new(sqlstate::OBJECT_NOT_IN_PREREQUISITE_STATE, message));
             }
         }
-        let submission = runner.submit(request_for(&validation_step(index, ValidationStep::Begin)), limit).await;
+        let request = request_for(&validation_step(index, ValidationStep::Begin));
+        let request = Request { timeout: limit.left(runner.host.now()), sender: runner.sender, ..request };
+        let submission = runner.host.submit_within_timeout(request).await.ok_or_else(errors::timed_out)?;
         match submission.outcome {
             _ if submission.was_cancelled => Err(errors::cancelled()),
             Outcome::Finished(finished) => match encoding::decode(&finished.answer) {

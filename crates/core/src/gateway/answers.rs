@@ -31,6 +31,7 @@ struct Held {
     /// What the present must reach.
     awaited: Position,
     is_spreading: bool,
+    spreads_until: Moment,
     /// When it stops waiting for the holders and for the margin.
     deadline: Moment,
     /// The request's own deadline, before which its outcome is not given up as unknown.
@@ -56,7 +57,23 @@ impl Answers {
         let latest = now + self.wait_max;
         let deadline =
             if is_spreading { latest + self.wait_max / 8 } else { due.clamp(now + self.wait_max / 2, latest) };
-        self.new.push(Held { ticket, outcome, position, awaited: position, is_spreading, deadline, due });
+        self.new.push(Held {
+            ticket,
+            outcome,
+            position,
+            awaited: position,
+            is_spreading,
+            spreads_until: deadline,
+            deadline,
+            due,
+        });
+    }
+
+    /// The answer that was just pushed has a client with a timeout of its own, and names the sites that may lack it.
+    pub fn spread_last_only_until_due(&mut self) {
+        if let Some(held) = self.new.last_mut() {
+            held.spreads_until = held.spreads_until.min(held.due);
+        }
     }
 
     pub fn note_spread(&mut self, position: Position, absent: Option<&[SiteId]>) {
@@ -101,7 +118,7 @@ impl Answers {
 
 impl Held {
     fn is_ready(&self, now: Moment, present: Position) -> bool {
-        self.awaited <= present && (!self.is_spreading || now >= self.deadline)
+        self.awaited <= present && (!self.is_spreading || now >= self.spreads_until)
     }
 
     fn answer(self) -> (Ticket, Outcome) {

@@ -2,7 +2,7 @@
 
 use tidemark_base::Position;
 
-use crate::Term;
+use crate::{LogIndex, Term};
 
 /// How this node stands with its site.
 #[derive(Clone, Copy)]
@@ -11,6 +11,8 @@ pub(crate) struct Reach {
     pub leader: Option<Term>,
     /// Counting only members that could help to commit.
     pub has_majority: bool,
+    /// The entry that the site must commit next, if this node has it.
+    pub first_uncommitted: Option<LogIndex>,
     /// Then the log may not get here, nor the outcomes in it.
     pub is_disk_full: bool,
     /// The store is hung, out of room or damaged, so the published view will not move for a long time.

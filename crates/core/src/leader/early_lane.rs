@@ -68,7 +68,10 @@ impl EarlyLane {
     ) -> Result<Covered, Decision> {
         let ranges = ran.ranges();
         let needs = match it.joining() {
-            Some((_, keys)) if ran.writes.is_empty() && ranges.is_empty() => Needs::of(&self.context, keys.iter(), &[]),
+            Some((_, keys)) if ran.writes.is_empty() && ranges.is_empty() => {
+                let indexes = Vec::from_iter(it.leased_indexes(&ran.discarded).into_iter().map(|index| index.span()));
+                Needs::of(&self.context, keys.iter(), &indexes)
+            }
             _ => Needs::of(&self.context, ran.writes.keys(), ranges),
         };
         // With one client at each site, a group's row has no queue anywhere, and yet is wanted by all.

@@ -16,7 +16,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use tidemark_base::{Fragment, Keys, Lane, Mode, Moment, Position, Tick};
+use tidemark_base::{Fragment, Keys, Lane, Mode, Moment, Position, Span, Tick};
 
 use super::fences::Claim;
 use super::late::fences::LateClaim;
@@ -82,7 +82,7 @@ impl Leases {
             has_standing_fence: join.claim.is_sharing(),
             claims: (std::mem::take(&mut join.claim), std::mem::take(&mut join.late_claim)),
             is_retry: join.is_retry,
-            is_last_try: join.is_retry && join.lease == Duration::MAX,
+            is_last_try: join.is_last_try(),
             has_commit_arrived: false,
             stops_clock: join.is_retry && depends_on_clock,
             is_awaited: false,
@@ -181,7 +181,11 @@ impl Leases {
         let conflicts = |lease: &Lease| match it.joining() {
             _ if own.is_some() && !lease.is_retry => false,
             Some((_, rows)) => lease.protects(rows.iter()) || it.is_retry && has_any(&ran.reads, lease.rows.iter()),
-            None => lease.is_respected_by(now, it) && lease.protects(ran.writes.keys()),
+            None => {
+                lease.is_respected_by(now, it)
+                    && (lease.protects(ran.writes.keys())
+                        || ran.ranges().iter().any(|span| lease.protects_part_of(span)))
+            }
         };
         let is_in_way = |lease: &Lease| lease.lane == it.lane && lease.until < it.deadline && conflicts(lease);
         let (&locker, lease) = self.leases.iter_mut().find(|(_, lease)| is_in_way(lease))?;
@@ -279,6 +283,14 @@ impl Lease {
     /// A block that has not lost yet may well have read other columns than writers change, so only its own rows count.
     fn protects<'a>(&self, mut keys: impl Iterator<Item = &'a Bytes>) -> bool {
         if self.is_retry { has_any(&self.reads, keys) } else { keys.any(|key| self.rows.contains(key)) }
+    }
+
+    /// The same for a large update, of whose keys only the ranges are at hand.
+    fn protects_part_of(&self, span: &Span) -> bool {
+        match self.is_retry {
+            true => self.reads.iter().any(|read| read.keys.overlaps(span)),
+            false => self.rows.iter().any(|row| span.contains(row)),
+        }
     }
 }
 

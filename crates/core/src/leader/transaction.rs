@@ -9,6 +9,7 @@
 //!
 //! It can be refused in any state. It has no effect until the run that commits.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -183,5 +184,18 @@ impl Transaction {
     /// The block and its rows, if this is a request to queue for rows that were selected `FOR UPDATE`.
     pub fn joining(&self) -> Option<(LockerId, &[Bytes])> {
         if let Some(Queueing::Join(locker, keys)) = &self.queueing { Some((*locker, keys)) } else { None }
+    }
+
+    /// If it asks for the lease of a last try: the indexes that it must fence whole. The keys of their entries depend on
+    /// values that the block has yet to read or send. `discarded` is what its rehearsal wrote.
+    pub fn leased_indexes(&self, discarded: &[Bytes]) -> Vec<Fragment> {
+        let Some((_, rows)) = self.joining().filter(|_| self.is_last_try()) else { return Vec::new() };
+        let fragments = rows.iter().chain(discarded).map(|key| Fragment::of(key));
+        BTreeSet::from_iter(fragments.filter(|fragment| fragment.table.is_index())).into_iter().collect()
+    }
+
+    /// Whether its block has lost twice, and so asks for a lease of any length.
+    pub fn is_last_try(&self) -> bool {
+        self.is_retry && self.lease == Duration::MAX
     }
 }

@@ -318,6 +318,7 @@ impl Node {
         Reach {
             leader: (has_leader && !is_stuck).then(|| self.consensus.term()),
             has_majority: (self.consensus.reaches_quorum(now) || now < self.grace_until) && !is_stuck,
+            first_uncommitted: self.consensus.first_uncommitted(),
             is_disk_full: self.consensus.is_disk_full,
             is_store_blocked: self.is_store_blocked(),
             published: self.replica.published,

@@ -393,7 +393,7 @@ impl<H: Host> Session<H> {
         }
         self.execute_calls(ending).await?;
         if ending == Ending::Rollback {
-            self.runner.discard_validations().await;
+            self.runner.discard_validations(self.settings.statement_timeout).await;
         }
         if ending == Ending::Commit && !self.block.savepoints.may_have_undone_setval {
             self.runner.last_values.set = SetCounters::default();
@@ -414,7 +414,7 @@ impl<H: Host> Session<H> {
             self.roll_back_to_savepoint();
             self.block.status = BlockStatus::Failed;
         } else {
-            self.runner.discard_validations().await;
+            self.runner.discard_validations(self.settings.statement_timeout).await;
             self.forget_transaction(
                 false,
                 if self.block.has_begun() { BlockStatus::Failed } else { BlockStatus::None },

@@ -71,6 +71,8 @@ pub struct Transaction {
     request_id: Option<String>,
     /// Whether the leader has been asked if the id is used.
     has_checked_request_id: bool,
+    /// Whether the client has been warned that it reads an older prefix than its connection has seen.
+    has_gone_back: bool,
     /// Whether its `demands` keep it at or after all that its site had acknowledged when it began.
     has_seen_present: bool,
     /// Whether it has gone on after an error that came from other sites' rows, which no replay here can check.
@@ -147,6 +149,7 @@ impl Transaction {
             program,
             request_id: None,
             has_checked_request_id: false,
+            has_gone_back: false,
             has_seen_present: false,
             has_unchecked_error: false,
             began: now,

@@ -564,9 +564,11 @@ impl Execution {
             receipt.lag = Duration::from_micros(lag_micros);
             max_lag = max_lag.filter(|&max_lag| receipt.lag <= max_lag);
         }
+        // A lone COMMIT can move the snapshot too, if it must run the calls again.
+        let goes_back = receipt.went_back_for.is_some() && !std::mem::replace(&mut transaction.has_gone_back, true);
         let warning = receipt
             .warning(max_lag.is_some(), &transaction.location)
-            .filter(|_| transaction.has_unanswered() || !receipt.absent.is_empty());
+            .filter(|_| transaction.has_unanswered() || goes_back || !receipt.absent.is_empty());
         let cause = match end {
             End::Done => None,
             End::NeedsValues(shortfalls) => return self.draw(shortfalls),

@@ -37,6 +37,8 @@ pub struct Port {
     pub outcome: Option<Outcome>,
     pub to_client: Vec<u8>,
     pub effects: Vec<Effect>,
+    /// The chance that a transaction is refused as overload.
+    pub shedding: f64,
     dice: Dice,
 }
 
@@ -67,6 +69,7 @@ impl SimulatedSession {
             outcome: None,
             to_client: Vec::new(),
             effects: Vec::new(),
+            shedding: 0.005,
             dice: Dice::new(seed),
         }));
         let mut session = Session::new(SimulatedHost(port.clone()), shared, login);
@@ -170,7 +173,8 @@ impl Host for SimulatedHost {
     }
 
     fn admits(&mut self, _: Moment) -> bool {
-        !self.0.borrow_mut().dice.chance(0.005)
+        let Port { dice, shedding, .. } = &mut *self.0.borrow_mut();
+        !dice.chance(*shedding)
     }
 
     async fn submit(&mut self, request: Request) -> Submission {
@@ -184,6 +188,10 @@ impl Host for SimulatedHost {
             port.outcome.take()
         });
         Submission { outcome: outcome.await, was_cancelled }
+    }
+
+    async fn submit_within_timeout(&mut self, request: Request) -> Option<Submission> {
+        Some(self.submit(request).await)
     }
 
     fn submit_and_forget(&mut self, request: Request) {
@@ -202,7 +210,9 @@ impl Host for SimulatedHost {
         None
     }
 
-    async fn end_lease(&mut self, (): ()) {}
+    async fn end_lease(&mut self, (): (), _: Option<Duration>) -> Option<()> {
+        None
+    }
 
     fn record(&self, _: Metric) {}
 }

@@ -11,7 +11,7 @@
 //! The scan runs on the node's own thread, a fraction of a millisecond at a time, and only while no transaction is waiting to
 //! run. A new leader starts it again.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::ControlFlow;
 use std::time::Duration;
 
@@ -53,6 +53,8 @@ struct Pass {
     has_sent_all: bool,
     scanned_at: Moment,
     window: Window<FillChunk>,
+    /// When each chunk in the window was made.
+    made_at: VecDeque<Moment>,
 }
 
 impl Fills {
@@ -71,11 +73,13 @@ impl Fills {
                 scan: Scan::new(None, Position::MIN),
                 scanned_at: Moment(0),
                 window: Window::default(),
+                made_at: VecDeque::new(),
             });
         }
         if let Some(pass) = self.passes.get_mut(&holder) {
             pass.is_wanted = is_wanted;
             report.filled.into_iter().for_each(|progress| pass.window.confirm(progress));
+            pass.made_at.drain(..pass.made_at.len() - pass.window.chunk_count());
         }
     }
 
@@ -96,7 +100,10 @@ impl Fills {
                 pass.feeds.get_or_insert_with(|| strands_to_send(holder, replica));
             }
         }
-        let ready = self.passes.iter_mut().filter(|(holder, pass)| is_served(**holder, pass) && pass.may_scan(replica));
+        let ready = self
+            .passes
+            .iter_mut()
+            .filter(|(holder, pass)| is_served(**holder, pass) && pass.may_scan(now, **holder, replica));
         let next = ready.min_by_key(|(_, pass)| pass.scanned_at);
         let has_more = next.is_some();
         if let Some((&holder, pass)) = next.filter(|_| now >= self.rest_until) {
@@ -104,6 +111,7 @@ impl Fills {
             if !is_busy && !host.is_congested {
                 let read = pass.step(step.change, holder, replica)?;
                 pass.scanned_at = now;
+                pass.made_at.resize(pass.window.chunk_count(), now);
                 let rows = read.versions.max(read.bytes / BYTES_PER_ROW) as u32;
                 self.rest_until = now + Duration::from_secs(1) * rows / tuning.fill_rows_per_second.max(1);
             }
@@ -118,11 +126,13 @@ impl Fills {
 }
 
 impl Pass {
-    /// The window is small, since the stream shares the link.
-    fn may_scan(&self, Replica { context, view, .. }: &Replica) -> bool {
+    /// The window is small, since the stream shares the link. It is a whole one while no chunk can have queued on that.
+    fn may_scan(&self, now: Moment, holder: SiteId, Replica { context, view, .. }: &Replica) -> bool {
+        let prompt = context.plan.round_trip(context.site, holder) + context.tuning.heartbeat;
+        let is_link_free = self.made_at.front().is_none_or(|&oldest| now.since(oldest) <= prompt);
         !self.has_sent_all
             && (!self.scan.is_finished() || self.feeds.is_some())
-            && self.window.bytes() < context.tuning.in_flight_bytes_max / 8
+            && self.window.bytes() < context.tuning.in_flight_bytes_max / if is_link_free { 1 } else { 8 }
             && !view.large_updates.iter().any(|update| self.uninstalled.contains(&update.position))
     }
 

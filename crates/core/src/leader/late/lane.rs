@@ -60,8 +60,10 @@ impl LateLane {
             written.dedup();
         }
         let queued = it.joining().filter(|_| written.is_empty()).map_or(&[][..], |(_, keys)| keys);
+        let indexes = it.leased_indexes(&ran.discarded);
         if !queued.is_empty() {
-            written.extend(queued.iter().map(|key| Fragment::of(key)));
+            written.extend(queued.iter().map(|key| Fragment::of(key)).chain(indexes.iter().copied()));
+            written.sort_unstable();
             written.dedup();
         }
         self.terms.note_writes(&written, env.pending);
@@ -72,9 +74,16 @@ impl LateLane {
         }
         // A client reads at the present, so its early rows can be leased only behind a late fence. That holds up their
         // readers and the tides. Only rows that others want too come here. It is not for rows that are leaving this lane in bulk.
-        let fences_queued = it.joining().is_some() && self.terms.wants_late_lane(frontier);
-        let needs =
-            LateNeeds::of(&self.context, &frontier.own, &written, ran, if fences_queued { queued } else { &[] });
+        // A block's last try is the exception: it must win, and few blocks get that far.
+        let fences_queued = it.joining().is_some() && (self.terms.wants_late_lane(frontier) || it.is_last_try());
+        let needs = LateNeeds::of(
+            &self.context,
+            &frontier.own,
+            &written,
+            ran,
+            if fences_queued { queued } else { &[] },
+            &indexes,
+        );
         if needs.writes_early
             && !needs.writes_late
             && !it.has_left_early

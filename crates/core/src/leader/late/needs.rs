@@ -26,12 +26,14 @@ pub(in crate::leader) struct LateNeeds {
 
 impl LateNeeds {
     /// `queued` has those rows of a request to queue that count as written although its run wrote nothing.
+    /// So does all of each of its `indexes`.
     pub fn of(
         context: &Context,
         own: &Promises,
         written: &SmallVec<[Fragment; 4]>,
         ran: &Ran,
         queued: &[Bytes],
+        indexes: &[Fragment],
     ) -> Self {
         let mut needs =
             Self { fenced: Needs { all_fragments: written.clone(), ..Needs::default() }, ..Self::default() };
@@ -52,7 +54,8 @@ impl LateNeeds {
                 }
             };
             let keys_before = needs.fenced.keys.len();
-            let range = ran.ranges().iter().find(|range| range.fragment() == fragment);
+            let whole = indexes.contains(&fragment).then(|| fragment.span());
+            let range = ran.ranges().iter().find(|range| range.fragment() == fragment).or(whole.as_ref());
             match (some, range) {
                 (Some([]), _) => continue,
                 (_, Some(range)) => needs.fenced.ranges.push(range.clone()),

@@ -33,6 +33,10 @@ impl<Chunk: Clone> Window<Chunk> {
         self.bytes
     }
 
+    pub fn chunk_count(&self) -> usize {
+        self.chunks.len()
+    }
+
     /// The pieces of one large update may be far more than can be on their way at once.
     pub fn can_send(&self, tuning: &Tuning) -> bool {
         let sent_bytes: usize = self.chunks.range(..self.sent_count).map(|(.., bytes)| bytes).sum();
