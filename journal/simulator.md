@@ -224,15 +224,15 @@ on a block's tries, and ownership during a change. They were tightened again. Th
 | `--reshape` 60905782 | A reseed's gap began where no snapshot was kept. | [Fixed](bugs/reseed_gap_starts_at_no_snapshot.md) |
 | 60405530 | Relays made marks too late for the early lane. | [Fixed](bugs/far_port_cannot_write_with_two_lanes.md) |
 | 710007859; `--retire` 730003669, 730200501 | A follower of the retired site was still fetching a snapshot, so it could not know. | The check was wrong. It excuses only such a node, and demands that it too stops serving. |
-| 60102955 | A block lost three times. Its two retries came while the late lane was being ended, when `late/lane.rs` gives no lease. | **Open.** Leases at that time once held up the tides ([retries](retries.md)). |
-| 50102044 | An unknown outcome came 0.17 s late. The leader could not commit, and the follower, which still reached a majority, went on expecting an outcome from it. | **Open.** Giving up sooner would turn slow commits into `40003`. |
+| 60102955 | A block lost three times. Its two retries came while the late lane was being ended, when `late/lane.rs` gives no lease. | [Fixed](bugs/last_try_loses_as_lane_ends.md) |
+| 50102044 | An unknown outcome came 0.17 s late. The leader could not commit, and the follower, which still reached a majority, went on expecting an outcome from it. | [Fixed](bugs/outcome_awaited_from_stuck_leader.md) |
 
 Four checks were made stricter, and found nothing more:
 
 - A retirement that keeps a copy in mid-reseed used to skip the whole replay. Now only that copy's rows are left out.
 - A lost site's torn transaction is judged although it has deletions, or uses a table that DDL made. Only reclaimed tables are exempt.
 - Punctuality is judged under loss and straggling too.
-- `--sql --reshape` changes the order, relays and settings under SQL clients. They still never meet new copies or a retirement, and their first schema is made with no faults.
+- `--sql --reshape` changes the order, relays and settings under SQL clients. `--mixed`, below, goes further.
 
 **The last sweeps**, at four commits from `91e0bcd` to `b483f16`, ran 8,000 new plain seeds, 9,000 with `--reshape`, 8,000 with `--retire` and 1,700 with `--sql --reshape`.
 None lost a write, gave a wrong answer or panicked. Six failed:
@@ -242,18 +242,28 @@ None lost a write, gave a wrong answer or panicked. Six failed:
 | `--retire` 82020802 | A site lost most of its disks as it was being founded, and rightly waited for an operator. | The simulator's operator now attends to that. |
 | `--reshape` 83010716 | A change of the schema waited too long. | [Fixed](bugs/lost_change_queues_anew.md) |
 | `--sql --reshape` 83031490 | A sound node ended, taking its dead predecessor for a rival. | `84bc1b1` and `07541c1` address this. |
-| `--retire` 84010239 and 84090937, at `b483f16` | A fill was not done 60 s after the heal. The first took 53 s, in steps of four versions, and then ended. | **Open** |
+| `--retire` 84010239 and 84090937, at `b483f16` | A fill was not done 60 s after the heal. The first took 53 s, in steps of four versions, and then ended. | [Fixed](bugs/fill_held_to_small_window.md) |
 | `--reshape` 84080596, at `b483f16` | A change of placement stayed in the Fence stage for good. | [Fixed](bugs/prepared_rows_outlast_dropped_copy.md) |
 
-**Run again at `2153597`.** A change to the core can shift a seed, so one that passes does not show that its cause is gone. For that reason none has a test.
+**Three more failed at `2153597`.** 7013749 and `--retire` 84090937 were [slow fills](bugs/fill_held_to_small_window.md), and 7020939 was
+[a leader that could not commit](bugs/outcome_awaited_from_stuck_leader.md). Each passed once its cause was fixed, and each cause has a script.
+`--reshape` 9300280 once refused a change of the schema after 3.5 s. It passed at `2153597`, and was never traced.
 
-| seed | result |
-| --- | --- |
-| `--retire` 84090937; 7013749 | **Both still fail**: a retirement is at `fill` 60 s after the heal. They are slow, not stuck. With the seeds' window of 4,000 bytes, 13 and 18 chunks a second go out until the run ends. |
-| 7020939 | **Still fails**: an unknown outcome comes after 4.1 s, just after another node of the client's site is killed. That site had lost its majority meanwhile. The cause was not traced. |
-| `--retire` 84010239; `--reshape` 9300280 | Pass. The first was a slow fill. The second refused a change of the schema late, after 3.5 s, and was never traced. No fix was aimed at either. |
-| 60102955, 50102044 | Pass, but their causes, above, are not fixed. |
-| `--sql --reshape` 83031490 | Passes. [Its cause](bugs/dead_predecessor_stops_sound_node.md) is fixed. |
+## Everything at once
+
+`--mixed` has SQL clients meet all the rest. They make their first schema under faults, replace a function, make and drop indexes, and drop tables and make them anew. Disks
+misbehave. An operator adds and drops copies, members and sites, and in four seeds of five then retires a site. The clients of a site that is handed over
+go on at its heir, and repeat there what they had no outcome for.
+
+- **Each transaction must have gone by one placement** of the run from beginning to end, and that one must allow all that it read and wrote.
+- **A lost site's transactions are not run on the model.** Their rows are taken from its disks, as far as they reached a survivor's (`sql/loss.rs`). Its clients do not change the schema. If the copy that was kept has
+  part of a reseed, the replay ends at the first write that it may lack.
+
+It found two reasons for a block to keep losing, [an index](bugs/indexed_column_keeps_block_losing.md) and [a large writer](bugs/large_writer_ignores_lease.md), and
+[a missing warning](bugs/commit_goes_back_unwarned.md). It also showed that a node whose store takes no writes refuses (`55T03`) a statement that
+names no owner, if a copy that its old view has is being dropped. That is allowed.
+
+Scripts can drive real sessions too (`sql/script.rs`). `hot_sessions.rs` does, for what `tidemark/tests/hot_rows.rs` could show only by repeating a round until one passed.
 
 ## What it cannot see
 

@@ -9,5 +9,4 @@ The reviews of the fixes since `a4fe59d` left these. None has a script yet. The 
 
 **Checks that still do not look**
 
-- The simulator's SQL clients never meet new copies or a retirement, and make their first schema with no faults.
-- Three tests in `hot_rows.rs` repeat a round until one passes.
+- The simulator's `--mixed` runs lose a site only when no change of placement is under way, and have no unique index, since their nodes build none.

@@ -4,8 +4,8 @@ use std::process::ExitCode;
 
 use clap::Parser;
 use tidemark_simulator::{
-    Mix, run_even_seed, run_reshaping_seed, run_retiring_seed, run_seed, run_seeds_with, run_sql_reshaping_seed,
-    with_trace,
+    Mix, run_even_seed, run_mixed_seed, run_reshaping_seed, run_retiring_seed, run_seed, run_seeds_with,
+    run_sql_reshaping_seed, with_trace,
 };
 
 /// Runs the core through seeded faults, and checks every answer.
@@ -38,6 +38,9 @@ struct Arguments {
     /// Give every seed a run in which each site has two nodes or four, and no other.
     #[arg(long, conflicts_with_all = ["sql", "reshape", "retire"])]
     even: bool,
+    /// Give every seed a run with SQL clients, changes of placement, faults of disks and usually a retirement, and no other.
+    #[arg(long, conflicts_with_all = ["sql", "reshape", "retire", "even"])]
+    mixed: bool,
     /// The default is one for each core.
     #[arg(long)]
     threads: Option<usize>,
@@ -47,13 +50,14 @@ struct Arguments {
 }
 
 fn main() -> ExitCode {
-    let Arguments { seed, seeds, trace, disks, sql, schema, reshape, retire, even, threads, failures_max } =
+    let Arguments { seed, seeds, trace, disks, sql, schema, reshape, retire, even, mixed, threads, failures_max } =
         Arguments::parse();
     let run_seed = match () {
         () if reshape && sql => run_sql_reshaping_seed,
         () if reshape => run_reshaping_seed,
         () if retire => run_retiring_seed,
         () if even => run_even_seed,
+        () if mixed => run_mixed_seed,
         () => run_seed,
     };
     let has_passed = match trace {

@@ -23,6 +23,8 @@ pub struct Terms {
     pub timeout: Option<Duration>,
     pub queueing: Option<Queueing>,
     pub is_retry: bool,
+    /// Whether it asks for the lease of a block that has lost twice.
+    pub is_last_try: bool,
 }
 
 impl Terms {
@@ -80,7 +82,7 @@ impl Simulation {
         if self.mix.departure.as_ref().is_some_and(|it| it.is_lost && it.site == node.site) {
             ops.retain(|op| !op.is_part_of_schema_change());
         }
-        let Terms { freshness, timeout, queueing, is_retry } = terms;
+        let Terms { freshness, timeout, queueing, is_retry, is_last_try } = terms;
         let id = self.workload.next_id();
         let program = Program { id, ops };
         tracing::debug!("T{id} goes to {}: {:?} {freshness:?} {timeout:?} {queueing:?}", self.name(node), program.ops);
@@ -91,7 +93,7 @@ impl Simulation {
             timeout,
             queueing: queueing.clone(),
             is_retry,
-            lease: None,
+            lease: is_last_try.then_some(Duration::MAX),
             peers: Vec::new(),
         };
         let site_had_acknowledged = self.history.acknowledged.get(&node.site).copied().unwrap_or(Position::MIN);

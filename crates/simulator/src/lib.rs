@@ -68,8 +68,9 @@ pub use mix::Mix;
 pub use program::{COUNTER_START, Observation, Op, Place, counter_up_to, transcript_of};
 pub use rot::Harm;
 pub use runner::{
-    Failure, Summary, run_even_seed, run_reshaping_seed, run_retiring_seed, run_seed, run_seeds, run_seeds_with,
-    run_sql_reshaping_seed, run_sql_seed,
+    Failure, Summary, run_even_seed, run_mixed_seed, run_reshaping_seed, run_retiring_seed, run_seed, run_seeds,
+    run_seeds_with, run_sql_reshaping_seed, run_sql_seed,
 };
 pub use simulation::{Report, Simulation};
+pub use sql::ScriptedSession;
 pub use trace::with_trace;

@@ -34,6 +34,10 @@ pub struct Mix {
     pub(crate) habits: Habits,
     /// Whether the nodes run SQL, for clients with sessions.
     pub(crate) has_sql: bool,
+    /// Whether those clients meet everything else too: see [`Self::with_everything`].
+    pub(crate) has_everything: bool,
+    /// Whether there are no sessions but those that a script opens.
+    pub(crate) has_scripted_sql: bool,
     pub(crate) faults: Faults,
     pub weather: Weather,
     pub sync_time: Duration,
@@ -74,6 +78,8 @@ impl Mix {
             theme: Theme::Anything,
             habits: Habits::default(),
             has_sql: false,
+            has_everything: false,
+            has_scripted_sql: false,
             faults: Faults::default(),
             weather: Weather::default(),
             sync_time: Duration::from_millis(1),
@@ -114,6 +120,11 @@ impl Mix {
         Self { has_sql: true, habits: Habits::default(), tuning, ..self }
     }
 
+    /// For scripts that send SQL of their own. They judge the answers themselves, and do not [finish](crate::Simulation::finish).
+    pub fn with_scripted_sql(self) -> Self {
+        Self { has_scripted_sql: true, ..self.with_sql() }
+    }
+
     /// Whether this seed is run a second time, with changes of placement.
     pub fn has_reshaping_run(seed: u64) -> bool {
         seed % 7 == 5
@@ -132,8 +143,7 @@ impl Mix {
     pub fn with_reshaping(self, seed: u64) -> Self {
         let (dice, sites) = (&mut Dice::new(seed.rotate_left(32)), self.plan.placement.site_count());
         let mut draw = |may_lack_site: bool| {
-            // SQL clients are judged by the last plan's copies.
-            if self.has_sql {
+            if self.has_sql && !self.has_everything {
                 return topology::draw_reordered(dice, self.theme, &self.plan);
             }
             let lacks_site = may_lack_site && sites > 2 && dice.chance(0.4);
@@ -176,6 +186,25 @@ impl Mix {
         self
     }
 
+    /// SQL clients, who make their first schema under faults and go on changing it, while disks misbehave and an operator
+    /// changes the placement. In four seeds of five the operator then retires a site.
+    pub fn with_everything(self, seed: u64) -> Self {
+        use Kind::*;
+        let dice = &mut Dice::new(seed.rotate_left(16));
+        let mut mix = Self { has_everything: true, ..self.with_sql() }.with_reshaping(seed);
+        let of_disks =
+            [OldDisk, EmptyDisk, TornLog, DamagedStore, DamagedLog, UnreadableLog, DiskHang, DiskFull, WriteError];
+        mix.faults.kinds.extend([dice.pick(&of_disks), dice.pick(&of_disks)]);
+        // A change needs every site, so without lulls few would get anywhere before the heal.
+        mix.faults.gap_max = mix.faults.gap_max.max(Duration::from_millis(dice.pick(&[0, 2000, 4000])));
+        if dice.chance(0.2) {
+            return mix;
+        }
+        mix = mix.with_retirement(seed);
+        mix.length += Duration::from_secs(3);
+        mix
+    }
+
     /// First, one that has every name.
     pub(crate) fn plans(&self) -> impl Iterator<Item = &Arc<Plan>> {
         let (first, last) = self.departure.as_ref().map(|it| (&it.first, &it.last)).unzip();
@@ -211,6 +240,8 @@ impl Mix {
             theme,
             habits: Habits::draw(dice),
             has_sql: false,
+            has_everything: false,
+            has_scripted_sql: false,
             faults: draw_faults(dice),
             weather: draw_weather(dice),
             sync_time: Duration::from_micros(dice.pick(&[200, 1000, 4000, 15_000])),

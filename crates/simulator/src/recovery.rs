@@ -85,10 +85,18 @@ impl Simulation {
         // A member that has been down since its site was founded has an empty disk too, though nothing was done to it.
         sites.extend(self.placement().sites().filter(|&site| self.has_mostly_unfilled_logs(site)));
         self.attend(sites)?;
-        self.finish_reshaping()?;
+        if !self.has_retirement_begun() {
+            self.finish_reshaping()?;
+        }
         self.finish_retiring()?;
         if self.mix.has_sql {
-            return self.recover_sql();
+            self.recover_sql()?;
+            if self.mix.has_everything {
+                self.settle()?;
+                self.check_pieces_are_deleted()?;
+                self.check_dropped_copies_are_gone()?;
+            }
+            return Ok(());
         }
         self.settle()?;
         self.write_everywhere()?;

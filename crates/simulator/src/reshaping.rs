@@ -21,7 +21,9 @@ use crate::workload::Workload;
 #[derive(Default)]
 pub(crate) struct Reshaping {
     /// Of the last change that the operator has asked for.
-    number: u32,
+    pub number: u32,
+    /// That of the last change to the plan from which a site is then retired.
+    last_number: Option<u32>,
     /// The highest change and its stage that each site has been seen at.
     seen: BTreeMap<SiteId, (u32, Stage)>,
 }
@@ -64,16 +66,30 @@ impl Simulation {
     }
 
     pub(crate) fn draw_change(&mut self) {
-        if self.mix.change_gap_max.is_zero() {
+        if self.mix.change_gap_max.is_zero() || self.has_retirement_begun() {
             return;
         }
         let gap = self.dice.up_to(self.mix.change_gap_max);
         self.schedule(gap, Event::DrawChange);
         let is_under_way = self.reshaping.seen.values().any(|&(_, stage)| stage != Stage::Settled);
-        if !is_under_way || self.dice.chance(0.15) {
-            let (plan, site) = (self.dice.pick(&Vec::from_iter(self.mix.plans().cloned())), self.draw_site());
+        if self.mix.departure.as_ref().is_some_and(|departure| self.now >= departure.at) {
+            let number = self.reshaping.last_number;
+            if !self.reshaping.seen.values().any(|seen| Some(seen.0) == number) {
+                let (plan, site) = (self.mix.plan.clone(), self.draw_site());
+                self.reshaping.last_number = Some(self.change_plan(site, &plan));
+            }
+        } else if !is_under_way || self.dice.chance(0.15) {
+            let plans = Vec::from_iter([&self.mix.plan].into_iter().chain(&self.mix.earlier_plans).cloned());
+            let (plan, site) = (self.dice.pick(&plans), self.draw_site());
             self.change_plan(site, &plan);
         }
+    }
+
+    /// Whether every site has settled on the mix's own plan, and no other change can still be on its way.
+    pub(crate) fn has_reshaping_ended(&self) -> bool {
+        let end = self.reshaping.last_number.map(|number| (number, Stage::Settled));
+        self.mix.earlier_plans.is_empty()
+            || end.is_some() && self.placement().sites().all(|site| self.stage_at(site) == end)
     }
 
     /// Records and counts the stages that sites reach, and now and then has a fault meet a node that has just reached one.
@@ -129,6 +145,7 @@ impl Simulation {
             let stages: Vec<_> = leaders.map(|status| (status.node, status.placement)).collect();
             Ok(Some(format!("{} does not go by the last plan: {stages:?}", simulation.name(behind))))
         })?;
+        self.reshaping.last_number = asked;
         self.workload.holdings = Workload::new(&[self.placement()]).holdings;
         Ok(())
     }

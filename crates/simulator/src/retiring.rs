@@ -38,6 +38,8 @@ pub(crate) struct Retiring {
     newest: BTreeMap<(SiteId, Bytes), Position>,
     /// Once the stream ends have been agreed.
     loss: Option<Loss>,
+    /// The plans of the steps that have been asked for.
+    pub plans: Vec<Arc<Plan>>,
 }
 
 /// Which writes of a lost site must still be there, as the survivors' disks tell it.
@@ -51,6 +53,10 @@ impl Remains {
     /// Every write reads its key, so whoever wrote a later version had this one. A reseed may have left it out for that reason.
     pub fn has(&self, write: &Observation, position: Position) -> bool {
         let (Observation::Put { key, .. } | Observation::Deleted { key }) = write else { return false };
+        self.has_version(key, position)
+    }
+
+    pub fn has_version(&self, key: &[u8], position: Position) -> bool {
         self.newest.get(key).is_some_and(|&newest| position <= newest)
     }
 
@@ -63,6 +69,9 @@ impl Remains {
 
 impl Simulation {
     pub(crate) fn note_stored_versions(&mut self, node: NodeId, batch: &Batch) {
+        if self.mix.has_sql && self.mix.departure.as_ref().is_some_and(|it| it.is_lost && it.site == node.site) {
+            self.note_writes_of_lost_site(batch);
+        }
         let Some(departure) = self.mix.departure.as_ref().filter(|it| it.is_lost && it.site != node.site) else {
             return;
         };
@@ -100,6 +109,10 @@ impl Simulation {
         self.mix.departure.as_ref().is_some_and(|it| it.is_lost) && self.retiring.loss.is_none()
     }
 
+    pub(crate) fn has_retirement_begun(&self) -> bool {
+        self.retiring.number > 0 || self.network.lost.is_some()
+    }
+
     /// The cluster file without the site may be handed out as soon as its retirement has begun.
     pub(crate) fn later_file_for(&mut self, node: NodeId) -> Option<Arc<Plan>> {
         let departure = self.mix.departure.as_ref().filter(|it| it.site != node.site && self.retiring.number > 0)?;
@@ -123,7 +136,9 @@ impl Simulation {
             })
         };
         pursue(self, false)?;
-        self.check_unaccepted_rows_are_refused()?;
+        if !self.mix.has_sql {
+            self.check_unaccepted_rows_are_refused()?;
+        }
         pursue(self, true)?;
         self.coverage.reach(if departure.is_lost { Path::LostSiteRetired } else { Path::SiteHandedOver });
         // The receipts of its large updates are seen only once those are installed.
@@ -149,6 +164,9 @@ impl Simulation {
         let Departure { retirement, site, is_lost, .. } = self.mix.departure.clone().expect("the mix has one");
         // The site must have been founded, since the others would otherwise wait for it to confirm that they are new.
         if self.retiring.number == 0 && self.placement().sites().any(|site| !self.has_served(site)) {
+            return false;
+        }
+        if !self.has_retirement_begun() && !self.has_reshaping_ended() {
             return false;
         }
         if is_lost && self.retiring.number == 0 && self.network.lost.is_none() && self.dice.chance(0.8) {
@@ -187,9 +205,14 @@ impl Simulation {
             return false;
         }
         self.retiring.number += 1;
-        tracing::info!("{} is asked for change {}: {step:?} {ends:?}", self.name(leader), self.retiring.number);
-        let plan = retirement.plan_for(step, &in_force, ends, self.retiring.number);
-        self.assign(leader, Duration::ZERO, Task::Input(Input::ChangePlan(Arc::new(plan))));
+        let number = self.reshaping.number + self.retiring.number;
+        tracing::info!("{} is asked for change {number}: {step:?} {ends:?}", self.name(leader));
+        let plan = Arc::new(retirement.plan_for(step, &in_force, ends, number));
+        if step == RetirementStep::Gather && self.mix.has_sql {
+            self.note_gathering(&plan, &Vec::from_iter(survivors.iter().map(|(leader, _)| *leader)));
+        }
+        self.retiring.plans.push(plan.clone());
+        self.assign(leader, Duration::ZERO, Task::Input(Input::ChangePlan(plan)));
         if self.dice.chance(0.15) && !self.is_healed {
             self.tempt_fate(leader);
         }

@@ -53,6 +53,11 @@ pub fn run_sql_reshaping_seed(seed: u64) -> Result<Report, Failure> {
     run(seed, |seed| Mix::draw(seed).with_sql().with_reshaping(seed))
 }
 
+/// A run in which SQL clients, changes of the schema and of the placement, a retirement and faults of disks all meet.
+pub fn run_mixed_seed(seed: u64) -> Result<Report, Failure> {
+    run(seed, |seed| Mix::draw(seed).with_everything(seed))
+}
+
 /// Only the run with changes of placement, which any seed can have.
 pub fn run_reshaping_seed(seed: u64) -> Result<Report, Failure> {
     run(seed, |seed| Mix::draw(seed).with_reshaping(seed))

@@ -146,7 +146,10 @@ impl Simulation {
         if let Some(at) = simulation.mix.departure.as_ref().map(|departure| departure.at) {
             simulation.schedule(at, Event::DrawRetirement);
         }
-        if simulation.mix.has_sql {
+        if simulation.mix.has_everything {
+            simulation.start_sql_under_faults();
+        }
+        if simulation.mix.has_sql && !simulation.mix.has_everything && !simulation.mix.has_scripted_sql {
             // Making the schema needs every site, so the faults and the loss of packets begin only after that.
             let weather = std::mem::take(&mut simulation.network.weather);
             simulation.schedule(WATCH_INTERVAL, Event::Watch);
@@ -194,8 +197,8 @@ impl Simulation {
             let _ = std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| self.run_for(Duration::from_secs(2))));
         }
         match self.mix.has_sql {
+            _ if self.has_open_loss() => {}
             true => self.check_sql()?,
-            false if self.has_open_loss() => {}
             false => {
                 let (remains, clock_error) = (self.remains(), self.clock_error());
                 check::history(

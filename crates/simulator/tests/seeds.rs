@@ -1,6 +1,8 @@
 //! Random runs. `TIDEMARK_SEEDS` sets how many.
 
-use tidemark_simulator::{run_even_seed, run_seed, run_seeds, run_seeds_with, run_sql_reshaping_seed};
+use tidemark_simulator::{
+    Path, run_even_seed, run_mixed_seed, run_seed, run_seeds, run_seeds_with, run_sql_reshaping_seed,
+};
 
 const SEEDS: u64 = 1000;
 
@@ -31,5 +33,14 @@ fn a_seed_replays_exactly() {
     for (seed, report) in (0..).zip(&reports) {
         assert_eq!(run_seed(seed).unwrap(), *report, "seed {seed}");
         assert_eq!(reports.iter().filter(|other| other.trace_hash == report.trace_hash).count(), 1);
+    }
+}
+
+#[test]
+fn sql_clients_are_told_the_truth_while_schema_placement_sites_and_disks_all_change() {
+    let summary = run_seeds_with(run_mixed_seed, 0..40, std::thread::available_parallelism().map_or(1, usize::from), 3);
+    assert!(summary.failures.is_empty(), "{summary}");
+    for path in [Path::CopyFilled, Path::SiteHandedOver, Path::LostSiteRetired, Path::LostWriteDropped] {
+        assert!(summary.coverage.count(path) > 0, "{path:?} was not reached: {summary}");
     }
 }

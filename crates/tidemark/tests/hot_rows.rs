@@ -1,4 +1,7 @@
 //! Rows that many clients want at once: the queue behind `FOR UPDATE`, retries, and compare-and-set.
+//!
+//! A busy machine can make a client outlast its lease or its place, so these tests excuse a try that was too slow. The
+//! simulator's `hot_sessions.rs` has the same clients in simulated time, and excuses nothing.
 
 mod support;
 
@@ -52,9 +55,9 @@ fn set(id: u32, free: u32) -> String {
     format!("UPDATE pools SET free = {free} WHERE owner = 'A' AND id = {id}")
 }
 
-/// Tries three times at most, until the replies end in `success`, and returns whether each try won. Only a refusal, a try that is
+/// Tries three times at most, until the replies end in `success`. Only a refusal, a try that is
 /// too slow for its lease, or a client too slow to get one, excuses the loss of the third.
-fn try_thrice(success: &str, mut replies_to_try: impl FnMut() -> String) -> Vec<bool> {
+fn try_thrice(success: &str, mut replies_to_try: impl FnMut() -> String) {
     let (began, mut tries, mut is_excused) = (Instant::now(), Vec::new(), false);
     while tries.len() < 3 && tries.last() != Some(&true) {
         let (try_began, replies) = (Instant::now(), replies_to_try());
@@ -62,10 +65,9 @@ fn try_thrice(success: &str, mut replies_to_try: impl FnMut() -> String) -> Vec<
         tries.push(replies.ends_with(success));
     }
     assert!(tries.contains(&true) || is_excused, "three tries have lost, each within the time of a lease");
-    tries
 }
 
-/// All 200 turns of a round must commit. A turn that outlasts a place excuses a few, and the round is repeated.
+/// All 200 turns must commit. A turn that outlasts a place excuses its own loss and those of the clients beside it.
 #[test]
 fn clients_that_select_for_update_take_turns() {
     let cluster = one_site();
@@ -79,21 +81,14 @@ fn clients_that_select_for_update_take_turns() {
         };
         (0..25).map(|_| add_one()).collect::<Vec<_>>()
     };
-    let mut total = 0;
-    let round = || {
-        let turns: Vec<_> = std::thread::scope(|scope| {
-            let clients: Vec<_> = (0..8).map(|_| scope.spawn(client)).collect();
-            clients.into_iter().flat_map(|client| client.join().unwrap()).collect()
-        });
-        let commits = turns.iter().filter(|(has_committed, _)| *has_committed).count();
-        total += commits;
-        assert_eq!(cluster.try_sql("A", &lock(1)).unwrap(), total.to_string());
-        assert!(commits >= 190, "only {commits} of 200 committed");
-        let was_stalled = turns.iter().any(|(_, took)| *took >= PLACE_MAX);
-        assert!(commits == 200 || was_stalled, "only {commits} of 200 committed, though no place can have expired");
-        commits
-    };
-    eventually(round, |&commits| commits == 200);
+    let turns: Vec<_> = std::thread::scope(|scope| {
+        let clients: Vec<_> = (0..8).map(|_| scope.spawn(client)).collect();
+        clients.into_iter().flat_map(|client| client.join().unwrap()).collect()
+    });
+    let commits = turns.iter().filter(|(has_committed, _)| *has_committed).count();
+    assert_eq!(cluster.try_sql("A", &lock(1)).unwrap(), commits.to_string());
+    let stalls = turns.iter().filter(|(_, took)| *took >= PLACE_MAX).count();
+    assert!(commits + 8 * stalls >= 200, "only {commits} of 200 committed, and {stalls} turns outlasted a place");
 }
 
 /// Both sites keep changing a group's row, and B its own too. A block at B reads both, and writes back what it has computed.
@@ -110,7 +105,6 @@ fn the_retry_of_a_block_wins_however_hot_its_rows_are() {
     };
     let mut wire = Wire::connect(&cluster.dsn("B"));
     // Each block has a first statement of its own, or the node would soon spare them their first tries.
-    let mut blocks = 0..;
     let mut run = |block: u32| {
         let mut replies =
             wire.query(&format!("BEGIN; SELECT free, {block} FROM pools WHERE owner = 'B' AND id = 1")).replies();
@@ -120,42 +114,12 @@ fn the_retry_of_a_block_wins_however_hot_its_rows_are() {
         replies += &wire.query("UPDATE pools SET free = 0 WHERE owner = 'B' AND id = 1").replies();
         replies + &wire.query("COMMIT").replies()
     };
-    let mut retry_if_lost = |block| try_thrice("COMMIT; idle", || run(block)).get(1).copied();
-    let mut round = || blocks.by_ref().take(8).filter_map(&mut retry_if_lost).collect::<Vec<_>>();
+    let round = || (0..8).for_each(|block| try_thrice("COMMIT; idle", || run(block)));
     std::thread::scope(|scope| {
         for (site, owner) in [("A", "BOTH"), ("B", "BOTH"), ("B", "B"), ("B", "B")] {
             scope.spawn(move || keep_changing(site, owner));
         }
-        // A busy machine can make a retry outlast its lease, so a round may be repeated.
-        let has_all_won = |retries: &Vec<bool>| retries.len() >= 5 && !retries.contains(&false);
-        let outcome = std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| eventually(&mut round, has_all_won)));
-        is_over.store(true, Ordering::Relaxed);
-        outcome.unwrap();
-    });
-}
-
-/// A pool gives each try another connection, and the node recognises the block all the same.
-#[test]
-fn a_block_that_keeps_losing_is_spared_its_first_try() {
-    let cluster = one_site();
-    let is_over = AtomicBool::new(false);
-    let commits = || {
-        let mut wire = Wire::connect(&cluster.dsn("A"));
-        wire.value("BEGIN; SELECT free FROM pools WHERE owner = 'A' AND id = 1");
-        std::thread::sleep(RETRY_LEASE_MAX / 2);
-        wire.query(&set(1, 0)).replies();
-        wire.query("COMMIT").replies() == "COMMIT; idle"
-    };
-    std::thread::scope(|scope| {
-        scope.spawn(|| {
-            let mut wire = Wire::connect(&cluster.dsn("A"));
-            while !is_over.load(Ordering::Relaxed) {
-                wire.query("UPDATE pools SET free = free + 1 WHERE owner = 'A' AND id = 1").replies();
-            }
-        });
-        let round = || (0..12).map(|_| commits()).collect::<Vec<_>>();
-        let has_mostly_won = |tries: &Vec<bool>| tries.iter().filter(|&&has_won| has_won).count() >= 8;
-        let outcome = std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| eventually(round, has_mostly_won)));
+        let outcome = std::panic::catch_unwind(std::panic::AssertUnwindSafe(round));
         is_over.store(true, Ordering::Relaxed);
         outcome.unwrap();
     });
@@ -180,10 +144,8 @@ fn the_retry_of_a_compare_and_set_wins_at_the_lower_site() {
                 wire.query("UPDATE pools SET free = free + 1 WHERE owner = 'BOTH' AND id = 1").replies();
             }
         });
-        let round = || (0..20).flat_map(|_| try_thrice("UPDATE 1; idle", &mut compare_and_set)).collect::<Vec<_>>();
-        let has_won_retries =
-            |tries: &Vec<bool>| tries.contains(&false) && !tries.windows(2).any(|two| two == [false; 2]);
-        let outcome = std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| eventually(round, has_won_retries)));
+        let round = || (0..20).for_each(|_| try_thrice("UPDATE 1; idle", &mut compare_and_set));
+        let outcome = std::panic::catch_unwind(std::panic::AssertUnwindSafe(round));
         is_over.store(true, Ordering::Relaxed);
         outcome.unwrap();
     });
@@ -196,7 +158,7 @@ fn a_block_sees_the_change_to_a_groups_row_that_was_acknowledged_before_it_began
     let add_one = "UPDATE pools SET free = free + 1 WHERE owner = 'BOTH' AND id = 1 RETURNING free";
     // Each block has a first statement of its own, so that the node learns nothing from the earlier ones.
     let mut comment = String::new();
-    let mut sees_and_commits = |(writer, reader)| {
+    for (writer, reader) in [("A", "B"), ("A", "B"), ("B", "A"), ("B", "A")] {
         comment.push('x');
         // A connection that has been used starts from its own last position, or counts as a retry and gets a lease.
         let [mut writer, mut block] = [writer, reader].map(|site| Wire::connect(&cluster.dsn(site)));
@@ -210,16 +172,15 @@ fn a_block_sees_the_change_to_a_groups_row_that_was_acknowledged_before_it_began
             let took = began.elapsed();
             let lag = Duration::from_millis(block.value("COMMIT; SHOW tidemark.lag_ms").parse().unwrap());
             assert!(took.max(lag) >= REFRESH_TIME_MAX, "it missed the change after {took:?}, only {lag:?} behind");
-            return false;
+            continue;
         }
         block.query(add_one).replies();
-        block.query("COMMIT").replies() == "COMMIT; idle"
-    };
-    // A block waits only so long, which a busy machine may exceed.
-    let round = || [("A", "B"), ("A", "B"), ("B", "A"), ("B", "A")].map(&mut sees_and_commits);
-    eventually(round, |outcomes| *outcomes == [true; 4]);
+        let replies = block.query("COMMIT").replies();
+        assert!(replies == "COMMIT; idle" || replies.contains("!5"), "{replies}");
+    }
 }
 
+/// This shows only that the server passes the node's word on to its leader, which one prompt round is enough for.
 #[test]
 fn a_free_row_is_locked_without_waiting_and_a_block_at_another_node_queues_behind() {
     let cluster = Cluster::start(FAR_APART, SCHEMA);

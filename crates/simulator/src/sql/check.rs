@@ -1,13 +1,15 @@
 //! Judges what SQL clients were told, against what the disks show to have committed and against the [`Model`].
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use tidemark_base::{Mode, Placement, Position};
+use tidemark_base::{Mode, Placement, Position, SiteId};
 
+use super::loss::LostSite;
 use super::request::{Attempt, Request, Told, held};
 use super::statement::{Model, Statement};
-use crate::check::{Violation, ensure};
+use crate::check::{Concern, Violation, ensure};
 use crate::coverage::{Coverage, Path};
+use crate::retiring::Remains;
 
 /// The errors that any transaction may get while there are faults. None of them has any effect.
 const REFUSALS: [&str; 8] = ["53100", "53200", "53T01", "55T01", "55T02", "57014", "57P03", "58030"];
@@ -16,7 +18,13 @@ pub struct Check<'a> {
     pub requests: &'a [Request],
     /// By request: where it committed, if it wrote.
     pub receipts: &'a BTreeMap<usize, Position>,
-    pub placement: &'a Placement,
+    /// All that the cluster may have had. The first has every name.
+    pub placements: &'a [&'a Placement],
+    pub loss: Option<(&'a Remains, &'a LostSite)>,
+}
+
+pub fn is_of_faults(code: &str) -> bool {
+    code == "40003" || REFUSALS.contains(&code)
 }
 
 impl Check<'_> {
@@ -35,7 +43,7 @@ impl Check<'_> {
                 note_coverage(request, index, self.receipts.contains_key(&number), coverage);
             }
         }
-        self.replay()
+        self.replay(coverage)
     }
 
     /// What was acknowledged has taken effect, and what was refused or rolled back has not.
@@ -50,8 +58,6 @@ impl Check<'_> {
             Some(position) => {
                 let may_commit = (is_acknowledged || is_unknown) && !request.rolls_back && !is_misuse;
                 ensure!(may_commit, Effects, "Q{number} took effect at {position}: {request:#?}");
-                let reads_report = self.reads_report_copy(request);
-                ensure!(!reads_report, Ownership, "Q{number} wrote, and read a report copy: {request:#?}");
             }
         }
         Ok(())
@@ -79,7 +85,19 @@ impl Check<'_> {
             "40001" => request.style.is_interactive,
             "40003" => request.writes && !request.rolls_back,
             "22012" => request.statements.iter().any(|statement| matches!(statement, Statement::DivideByZero)),
-            "55T03" => request.writes && self.reads_report_copy(request),
+            "42501" if message.ends_with("has been retired") => {
+                self.placements.iter().any(|placement| placement.is_retired(attempt.node.site))
+            }
+            "42501" => {
+                let is_allowed =
+                    |placement| request.statements.iter().all(|it| may_write(placement, attempt.node.site, it));
+                !self.placements.iter().copied().all(is_allowed)
+            }
+            "55T03" => {
+                self.placements.iter().any(|placement| {
+                    !request.statements.iter().all(|it| may_read(placement, attempt.node.site, request, it))
+                }) || self.may_have_lost_summed_copy(attempt.node.site, request)
+            }
             "55T05" if request.writes => {
                 let receipt = self.receipts.get(&number);
                 is_repeat && request.style.is_block && receipt.is_some_and(|at| message.contains(&at.to_string()))
@@ -91,16 +109,18 @@ impl Check<'_> {
         }
     }
 
-    fn reads_report_copy(&self, request: &Request) -> bool {
-        let is_report = |table: &str, wanted: Option<&str>| {
-            let mut owners = held(self.placement, request.site, table);
-            owners.any(|(owner, mode)| mode == Mode::Report && wanted.is_none_or(|wanted| wanted == owner))
+    /// A block or an old view cannot go on reading all that its site held, once one of those copies has been dropped.
+    fn may_have_lost_summed_copy(&self, site: SiteId, request: &Request) -> bool {
+        let differs = |table| {
+            let owners = |placement| BTreeSet::from_iter(held(placement, site, table).map(|(owner, _)| owner));
+            self.placements.iter().any(|placement| owners(placement) != owners(self.placements[0]))
         };
-        request.statements.iter().any(|statement| statement.reads(is_report))
+        request.statements.iter().any(|statement| matches!(statement, Statement::Sum(table) if differs(table)))
     }
 
-    /// Runs all that committed on the model, in position order, and compares every answer of every commit.
-    fn replay(&self) -> Result<(), Violation> {
+    /// Runs all that committed on the model, in position order, and compares every answer of every commit. Each must
+    /// have gone by one placement from its beginning to its end.
+    fn replay(&self, coverage: &mut Coverage) -> Result<(), Violation> {
         // A read at the position of a write comes after it.
         let mut order: Vec<_> = self.receipts.iter().map(|(&number, &position)| (position, false, number)).collect();
         for (number, request) in self.requests.iter().enumerate().filter(|(_, request)| !request.writes) {
@@ -108,27 +128,96 @@ impl Check<'_> {
             order.extend(request.attempts.iter().filter_map(position).map(|position| (position, true, number)));
         }
         order.sort_unstable();
-        let (mut model, mut last_write) = (Model::default(), None);
+        let (mut model, mut last_write, mut has_dropped_orphans) = (Model::default(), None, false);
         for (position, is_read, number) in order {
             let request = &self.requests[number];
+            if let Some((remains, lost_site)) = self.loss {
+                lost_site.drop_orphans_by(position, &mut model, &mut has_dropped_orphans);
+                if request.site == remains.site {
+                    let is_modelled = is_read
+                        || lost_site.keep(remains, self.placements[0], (position, request), &mut model, coverage)?;
+                    if is_modelled { continue } else { return Ok(()) }
+                }
+            }
             ensure!(
                 is_read || last_write.replace(position) != Some(position),
                 Serializability,
                 "two writers share {position}"
             );
-            let is_held =
-                |table: &str, owner: &str| held(self.placement, request.site, table).any(|held| held.0 == owner);
-            let due: Vec<_> = request.statements.iter().map(|statement| model.run(statement, is_held)).collect();
-            for attempt in &request.attempts {
-                let is_here = matches!(attempt.told, Told::Committed(told) if !is_read || told == Some(position));
-                ensure!(
-                    !is_here || attempt.answers == due,
-                    Serializability,
-                    "Q{number} at {position} should have been told {due:?}: {request:#?}"
-                );
+            let is_here =
+                |it: &&Attempt| matches!(it.told, Told::Committed(told) if !is_read || told == Some(position));
+            let runs = self.runs(request, position, &model);
+            ensure!(!runs.is_empty(), Ownership, "Q{number} used rows that its site may not: {request:#?}");
+            let is_told = |due: &Vec<String>, attempt: &Attempt| attempt.answers == *due;
+            let mut told = request.attempts.iter().filter(is_here);
+            let run = match is_read {
+                true => told.all(|attempt| runs.iter().any(|(due, _)| is_told(due, attempt))).then_some(&runs[0]),
+                false => runs.iter().find(|(due, _)| told.clone().all(|attempt| is_told(due, attempt))),
+            };
+            let Some((_, after)) = run else {
+                let due = BTreeSet::from_iter(runs.iter().map(|(due, _)| due));
+                let words = format!("Q{number} at {position} should have been told one of {due:?}: {request:#?}");
+                return Err(Violation::new(Concern::Serializability, words));
+            };
+            if !is_read {
+                model = after.clone();
             }
         }
         Ok(())
+    }
+
+    /// The answers and the effects of `request` under each placement that allows it.
+    fn runs(&self, request: &Request, position: Position, model: &Model) -> Vec<(Vec<String>, Model)> {
+        let mut runs = Vec::new();
+        for site in BTreeSet::from_iter(request.attempts.iter().map(|attempt| attempt.node.site)) {
+            for placement in self.placements {
+                let mut model = model.clone();
+                // The heir may read at a position from before the loss, but not rows of which no copy was left.
+                if let Some((_, lost_site)) =
+                    self.loss.filter(|(it, _)| !request.writes && placement.is_removed(it.site))
+                {
+                    lost_site.hide_orphans_before(position, &mut model);
+                }
+                let is_held = |table: &str, owner: &str| held(placement, site, table).any(|held| held.0 == owner);
+                let due = Vec::from_iter(request.statements.iter().map(|statement| model.run(statement, is_held)));
+                let is_allowed = |(statement, due): (&Statement, &String)| match statement {
+                    // It has not come to its write.
+                    Statement::Book { berth_owner, .. } if due.starts_with("[-1]") => {
+                        !is_barred(placement, site, request, "berths", Some(berth_owner))
+                    }
+                    _ if due == "DELETE 0" || matches!(statement, Statement::GetForUpdate(_)) => {
+                        may_read(placement, site, request, statement)
+                    }
+                    _ => may_read(placement, site, request, statement) && may_write(placement, site, statement),
+                };
+                if request.statements.iter().zip(&due).all(is_allowed) {
+                    runs.push((due, model));
+                }
+            }
+        }
+        runs
+    }
+}
+
+/// Whether `site` lacks the rows of `owner` or, if `request` writes, has them as a report copy. No owner stands for all that it holds.
+fn is_barred(placement: &Placement, site: SiteId, request: &Request, table: &str, owner: Option<&str>) -> bool {
+    let modes = held(placement, site, table).filter(|(it, _)| owner.is_none_or(|owner| owner == *it));
+    let modes = Vec::from_iter(modes.map(|(_, mode)| mode));
+    // A site or group that has yet to be added has no rows.
+    let exists = owner.is_some_and(|owner| placement.owner_named(owner).is_some());
+    exists && modes.is_empty() || request.writes && modes.contains(&Mode::Report)
+}
+
+fn may_read(placement: &Placement, site: SiteId, request: &Request, statement: &Statement) -> bool {
+    let is_barred = |table: &str, owner: Option<&str>| is_barred(placement, site, request, table, owner);
+    !statement.reads(is_barred) && statement.written_key().is_none_or(|key| !is_barred(key.table, Some(&key.owner)))
+}
+
+fn may_write(placement: &Placement, site: SiteId, statement: &Statement) -> bool {
+    let writes = |table, owner: &str| held(placement, site, table).any(|held| held.0 == owner && held.1.is_writable());
+    match statement {
+        Statement::Receipt { site, .. } => writes("receipts", site),
+        other => other.written_key().is_none_or(|key| writes(key.table, &key.owner)),
     }
 }
 

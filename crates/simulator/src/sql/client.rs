@@ -64,6 +64,7 @@ impl Sending {
                 attempt.answers.push(self.rows.drain(..).chain([tag]).collect::<Vec<_>>().join(" "))
             }
             Reply::Error { code, message } => attempt.told = Told::Error { code, message },
+            Reply::Warning(message) if message.ends_with("skipping") => {}
             Reply::Warning(message) => attempt.warnings.push(message),
             Reply::Other => {}
             Reply::Ready(is_idle) => {

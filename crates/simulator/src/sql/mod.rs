@@ -8,7 +8,9 @@ mod check;
 mod client;
 mod contest;
 mod host;
+mod loss;
 mod request;
+mod script;
 mod statement;
 mod wire;
 
@@ -17,8 +19,8 @@ use std::sync::Arc;
 use std::task::Poll;
 use std::time::Duration;
 
-use tidemark_base::{Executor, NodeId, Position, SiteId, Workload};
-use tidemark_core::{Batch, Input, Outcome, Ticket};
+use tidemark_base::{Executor, NodeId, Plan, Position, SiteId, Workload};
+use tidemark_core::{Batch, Budget, Input, Outcome, ReadRequest, Ticket, View};
 use tidemark_executor::{Identity, SqlExecutor};
 use tidemark_session::memory::client_pools;
 use tidemark_session::settings::Settings;
@@ -27,7 +29,9 @@ use tidemark_session::{Limits, Location, Login, Shared};
 use self::check::Check;
 use self::client::{Client, Connection, Sending};
 use self::host::{Effect, SimulatedSession};
-use self::request::{Attempt, Drawing, Habits, Request, Told};
+use self::loss::LostSite;
+use self::request::{Attempt, Drawing, Habits, Request, Told, held};
+pub use self::script::ScriptedSession;
 use self::statement::{READER, RECEIPT_MARK, Statement, TABLES};
 use crate::check::{Concern, Violation, ensure};
 use crate::coverage::Path;
@@ -48,7 +52,12 @@ pub struct SqlClients {
     clients: Vec<Client>,
     /// None until the schema has been made.
     habits: Option<Habits>,
+    /// The same until then, if it is made under faults.
+    coming_habits: Option<Habits>,
     requests: Vec<Request>,
+    lost_site: LostSite,
+    /// By client, for those that a script drives: the replies so far to its last query.
+    scripted: BTreeMap<usize, Vec<wire::Reply>>,
     /// By request: where it committed, as the disks show it.
     receipts: BTreeMap<usize, Position>,
     /// The highest position of a write that each site has acknowledged.
@@ -75,68 +84,124 @@ impl Simulation {
     /// Makes the schema, and then starts the clients.
     pub(crate) fn start_sql(&mut self) -> Result<(), Violation> {
         self.settle()?;
+        let habits = self.draw_clients();
+        let request = making_schema(self.placement().site_at(0));
+        self.insist(request, None)?;
+        self.note_schema();
+        for node in self.nodes() {
+            self.read_all_rows(node)?;
+        }
+        self.start_clients(habits);
+        Ok(())
+    }
+
+    /// Has one client try to make the schema from now on, whatever happens. The others start when it has.
+    pub(crate) fn start_sql_under_faults(&mut self) {
+        let mut habits = self.draw_clients();
+        habits.has_everything = true;
+        let stays = |site| self.mix.plans().all(|plan| plan.placement.has_site(site));
+        // With two sites none joins, and with more at least two are there from the start.
+        let site = self.placement().sites().find(|&site| stays(site)).expect("some site is there throughout");
+        let (client, sql) = (self.rank_of(site), self.sql());
+        sql.requests.push(making_schema(site));
+        (sql.coming_habits, sql.clients[client].next) = (Some(habits), Some((0, None)));
+        self.schedule(Duration::ZERO, Event::SqlAttempt(client));
+    }
+
+    fn draw_clients(&mut self) -> Habits {
         let sites: Vec<_> = self.placement().sites().collect();
         let habits = Habits::draw(&mut self.dice, sites.len());
         for &site in sites.iter().cycle().take(sites.len() * habits.clients_per_site) {
             let is_reader = self.sql().clients.len() >= sites.len() && self.dice.chance(0.2);
             self.sql().clients.push(Client { site, is_reader, connection: None, sending: None, next: None });
         }
-        // Its fences must reach every site, and some seeds allow a write less time than a healthy plan takes for that.
-        let timeout = Some(Duration::from_secs(10));
-        let number = self.insist(
-            0,
-            Request {
-                request_id: Some(usize::MAX),
-                timeout,
-                ..Request::new(sites[0], vec![Statement::MakeSchema], false)
-            },
-            None,
-        )?;
+        habits
+    }
+
+    /// The only request so far has made the schema.
+    fn note_schema(&mut self) {
         let sql = self.sql();
-        let made = sql.requests.remove(number).attempts.pop().map(|attempt| attempt.told);
+        let made = sql.requests.remove(0).attempts.pop().map(|attempt| attempt.told);
         let Some(Told::Committed(Some(position))) = made else { unreachable!("it was sent until it committed") };
         sql.schema = position;
-        for node in self.nodes() {
-            self.read_all_rows(node)?;
-        }
+    }
+
+    fn start_clients(&mut self, habits: Habits) {
         self.sql().habits = Some(habits);
         (0..self.sql().clients.len()).for_each(|client| self.schedule(Duration::ZERO, Event::SqlAttempt(client)));
-        Ok(())
+    }
+
+    /// An attempt to make the schema under faults has ended. Since it has a request id, a repeat must not find its tables there.
+    fn go_on_making_schema(&mut self, client: usize) {
+        match &self.sql().requests[0].attempts.last().expect("it has been attempted").told {
+            Told::Committed(Some(_)) => {
+                self.note_schema();
+                // Its next connection will not read from before the schema.
+                self.sql().clients[client].connection = None;
+                let habits = self.sql().coming_habits.take().expect("the clients have yet to start");
+                return self.start_clients(habits);
+            }
+            Told::Error { code, message } => assert!(check::is_of_faults(code), "making the schema: {code} {message}"),
+            _ => {}
+        }
+        self.sql().clients[client].next = Some((0, None));
+        self.schedule(RECONNECT_PAUSE, Event::SqlAttempt(client));
+    }
+
+    /// Has the clients of a site that has been retired go on at its heir.
+    fn move_clients(&mut self) {
+        let Some(departure) = self.mix.departure.clone() else { return };
+        let heir = self.placement().site_named(&departure.retirement.heir).expect("the heir stays");
+        self.sql().clients.iter_mut().filter(|it| it.site == departure.site).for_each(|it| it.site = heir);
     }
 
     /// After the heal every client must get its answer, every site must commit, and every node must catch up.
     pub(crate) fn recover_sql(&mut self) -> Result<(), Violation> {
         self.await_clients()?;
+        self.move_clients();
         self.settle()?;
+        self.eventually(|simulation| {
+            let client = simulation.sql().clients.iter().position(|client| client.next.is_some());
+            let Some(client) = client.filter(|_| simulation.sql().habits.is_none()) else { return Ok(None) };
+            simulation.advance_client(client)?;
+            simulation.await_clients()?;
+            Ok(Some("the schema has not been made".into()))
+        })?;
         for site in self.placement().sites() {
             let request = self.sql().requests.len();
             let receipt = Statement::Receipt { site: self.placement().site_name(site).into(), request };
-            self.insist(
-                self.rank_of(site),
-                Request { request_id: Some(request), ..Request::new(site, vec![receipt], true) },
-                None,
-            )?;
+            self.insist(Request { request_id: Some(request), ..Request::new(site, vec![receipt], true) }, None)?;
         }
         self.hold_contest()?;
         self.nodes().into_iter().try_for_each(|node| self.read_all_rows(node))
     }
 
     pub(crate) fn check_sql(&mut self) -> Result<(), Violation> {
-        let SqlClients { requests, receipts, .. } = self.sql.as_deref().expect("this run has SQL clients");
-        Check { requests, receipts, placement: &self.mix.plan.placement }.all(&mut self.coverage)
+        let remains = self.remains();
+        let SqlClients { requests, receipts, lost_site, habits, .. } = self.sql.as_deref().expect("it has SQL clients");
+        if habits.is_none() {
+            return Ok(());
+        }
+        let plans = self.mix.plans().chain(&self.retiring.plans);
+        let placements = Vec::from_iter(plans.map(|plan| &plan.placement));
+        let loss = remains.as_ref().map(|remains| (remains, lost_site));
+        Check { requests, receipts, placements: &placements, loss }.all(&mut self.coverage)
     }
 
     fn read_all_rows(&mut self, node: NodeId) -> Result<(), Violation> {
-        let sql = self.sql();
-        let after = sql.receipts.values().copied().fold(sql.schema, Position::max);
+        // A lost site's clock may have gone anywhere.
+        let (lost, sql) = (self.remains().map(|remains| remains.site), self.sql());
+        let kept = sql.receipts.iter().filter(|&(&number, _)| Some(sql.requests[number].site) != lost);
+        let after = kept.map(|(_, &position)| position).fold(sql.schema, Position::max);
         let read =
             Request { after: Some((0, after)), ..Request::new(node.site, TABLES.map(Statement::Sum).into(), false) };
-        self.insist(self.rank_of(node.site), read, Some(node)).map(drop)
+        self.insist(read, Some(node))
     }
 
-    /// Has a client send `request` until it commits, and returns its number.
-    fn insist(&mut self, client: usize, request: Request, node: Option<NodeId>) -> Result<usize, Violation> {
+    /// Has a client of its site send `request` until it commits.
+    fn insist(&mut self, request: Request, node: Option<NodeId>) -> Result<(), Violation> {
         let (number, deadline) = (self.sql().requests.len(), self.now + STEP_TIME_MAX);
+        let client = self.sql().clients.iter().position(|it| it.site == request.site).expect("each site has one");
         self.sql().requests.push(request);
         loop {
             self.sql().clients[client].next = Some((number, node));
@@ -144,7 +209,7 @@ impl Simulation {
             self.await_clients()?;
             let (now, request) = (self.now, &self.sql().requests[number]);
             if request.attempts.last().is_some_and(|attempt| matches!(attempt.told, Told::Committed(Some(_)))) {
-                return Ok(number);
+                return Ok(());
             }
             ensure!(now < deadline, Progress, "with no fault, Q{number} never commits: {:?}", request.attempts.last());
             self.run_for(RECONNECT_PAUSE)?;
@@ -165,6 +230,16 @@ impl Simulation {
     fn sql(&mut self) -> &mut SqlClients {
         self.sql.as_mut().expect("this run has SQL clients")
     }
+}
+
+fn reader() -> Identity {
+    Identity { name: READER.into(), serial: 1 }
+}
+
+fn making_schema(site: SiteId) -> Request {
+    // Its fences must reach every site, and some seeds allow a write less time than a healthy plan takes for that.
+    let timeout = Some(Duration::from_secs(10));
+    Request { request_id: Some(usize::MAX), timeout, ..Request::new(site, vec![Statement::MakeSchema], false) }
 }
 
 /// What clients do.
@@ -197,7 +272,7 @@ impl Simulation {
             return false;
         };
         if !self.connect(index, node) {
-            if is_drawing {
+            if is_drawing || self.sql().coming_habits.is_some() {
                 self.sql().clients[index].next = Some((number, node));
                 self.schedule(RECONNECT_PAUSE, Event::SqlAttempt(index));
             }
@@ -223,14 +298,31 @@ impl Simulation {
         true
     }
 
+    /// What a client takes to be held at its site. That is usually so, or was a moment ago.
+    fn plan_known_to(&mut self, index: usize) -> Arc<Plan> {
+        let Client { site, ref connection, .. } = self.sql().clients[index];
+        let node = connection.as_ref().map(|it| it.node).filter(|_| self.mix.has_everything && self.dice.chance(0.9));
+        let view = node.and_then(|node| self.machine(node).process.as_ref()?.view.as_ref());
+        let may_write = |plan: &Arc<Plan>| held(&plan.placement, site, "receipts").any(|(_, mode)| mode.is_writable());
+        view.map(|view| view.plan().clone()).filter(may_write).unwrap_or_else(|| self.mix.plan.clone())
+    }
+
     fn draw_request(&mut self, index: usize) -> usize {
+        let plan = self.plan_known_to(index);
         let SqlClients { clients, habits, requests, acknowledged, schema, .. } =
             &mut **self.sql.as_mut().expect("it has clients");
         let (Client { site, is_reader, .. }, dice) = (&clients[index], &mut self.dice);
         let known = dice.pick(&acknowledged.values().copied().chain([*schema]).collect::<Vec<_>>());
         let habits = habits.as_ref().expect("the clients have started");
-        let mut drawing = Drawing { dice, habits, placement: &self.mix.plan.placement, site: *site };
+        // A node may not have had the schema when the clients started.
+        let known = if habits.has_everything { known.max(*schema) } else { known };
+        let mut drawing = Drawing { dice, habits, placement: &plan.placement, site: *site };
         let mut request = drawing.request(requests.len(), *is_reader, known);
+        // The others might decide a change of the schema whose receipt has been lost with its site, and nothing could check it.
+        if self.mix.departure.as_ref().is_some_and(|it| it.is_lost && it.site == *site) {
+            request.statements.retain(|statement| !statement.changes_schema());
+            request.after = request.after.filter(|&(index, _)| index < request.statements.len());
+        }
         // Now and then it goes under the id of an acknowledged write. Its own receipt comes first, so the two differ at once.
         let is_used = |used: &&Request| {
             used.site == *site && used.writes && used.attempts.iter().any(|it| matches!(it.told, Told::Committed(_)))
@@ -248,7 +340,9 @@ impl Simulation {
         let (repeats_commit, hangs_up) = (self.dice.chance(0.1), self.dice.chance(0.05));
         // After the heal, the contest decides what is retried, and needs the same connection for that.
         let (is_healed, hangs_up) = (self.is_healed, hangs_up && !self.is_healed);
-        let SqlClients { clients, requests, acknowledged, habits, .. } = self.sql();
+        let handed_over = self.mix.departure.as_ref().filter(|departure| !departure.is_lost);
+        let heir = handed_over.and_then(|departure| self.placement().site_named(&departure.retirement.heir));
+        let SqlClients { clients, requests, acknowledged, habits, coming_habits, .. } = self.sql();
         let client = &mut clients[index];
         let Some(Sending { request: number, .. }) = client.sending.take() else { return };
         let request = &requests[number];
@@ -276,6 +370,14 @@ impl Simulation {
             Told::Committed(_) => repeats_commit,
             _ => request.attempts[0].told.is_unknown() && !attempt.told.is_error("55T05"),
         };
+        if coming_habits.is_some() {
+            return self.go_on_making_schema(index);
+        }
+        if let (Some(heir), Told::Error { message, .. }) = (heir, &attempt.told)
+            && message.ends_with("has been retired")
+        {
+            (client.site, client.connection) = (heir, None);
+        }
         let (Some(pause_max), fact) = (habits.as_ref().map(|habits| habits.pause_max), format!("{attempt:?}")) else {
             return;
         };
@@ -302,6 +404,19 @@ impl Simulation {
         }
     }
 
+    fn has_reader_role(&self, node: NodeId, view: &View) -> bool {
+        let now = self.machine(node).process.as_ref().expect("it has a view").clock.read(self.now);
+        let request = ReadRequest {
+            began: now,
+            freshness: Default::default(),
+            previous: Position::MIN,
+            workload: Workload::Read,
+        };
+        let budget = Budget { units: u64::MAX, interrupted: &|| false, sender: None };
+        let found = view.read(now, request, budget, &mut |access| Ok(matches!(reader().role(access), Ok(Some(_)))));
+        matches!(found, tidemark_core::Attempt::Answered(answer) if answer.value)
+    }
+
     /// Connects a client to `node`, or else to any of its site, unless it is connected there. Says whether it is now.
     fn connect(&mut self, index: usize, node: Option<NodeId>) -> bool {
         let Client { site, is_reader, ref connection, .. } = self.sql().clients[index];
@@ -309,14 +424,19 @@ impl Simulation {
             return true;
         }
         let node = node.unwrap_or_else(|| self.dice.pick(&self.mix.plan.placement.nodes(site).collect::<Vec<_>>()));
-        if self.machine(node).process.as_ref().is_none_or(|process| process.view.is_none()) {
+        let Some(view) = self.machine(node).process.as_ref().and_then(|process| process.view.as_ref()) else {
+            return false;
+        };
+        // A node refuses the login of a role that it does not have yet.
+        if self.mix.has_everything && is_reader && !self.has_reader_role(node, view) {
             return false;
         }
-        let (number, seed, plan) = (self.workload.next_id(), self.dice.seed(), self.mix.plan.clone());
+        let plan = if self.mix.has_everything { view.plan().clone() } else { self.mix.plan.clone() };
+        let (number, seed) = (self.workload.next_id(), self.dice.seed());
         let sql = self.sql();
         let mut settings = Settings::default();
         settings.freshness.after = Some(sql.schema);
-        let identity = is_reader.then(|| Arc::new(Identity { name: READER.into(), serial: 1 }));
+        let identity = is_reader.then(|| Arc::new(reader()));
         let login = Login {
             user: String::new(),
             workload: if is_reader { Workload::Read } else { Workload::Write },
@@ -406,6 +526,9 @@ impl Simulation {
         address: Address,
         task: SessionTask,
     ) -> Result<(), Violation> {
+        if self.sql().scripted.contains_key(&address.0) {
+            return self.advance_scripted_session(node, address, task);
+        }
         let (now, process) = (self.now, self.process(node));
         let (clock, view) = (process.clock, process.view.clone());
         let SqlClients { clients, requests, .. } = self.sql();
@@ -442,6 +565,25 @@ impl Simulation {
         let (is_over, is_in_block) =
             (sending.unsent.is_empty(), !attempt.answers.is_empty() && attempt.told == Told::Nothing);
 
+        self.do_for_session(node, address, effects);
+        if is_ready && is_over {
+            self.end_attempt(address.0);
+        } else if is_ready {
+            let longest = if is_in_block && self.is_healed {
+                2
+            } else if is_in_block {
+                self.dice.pick(&[5, 50, 50, 700])
+            } else {
+                0
+            };
+            let pause = self.dice.millis(0..=longest);
+            self.schedule(pause, Event::SqlExchange(address));
+        }
+        Ok(())
+    }
+
+    fn do_for_session(&mut self, node: NodeId, address: Address, effects: Vec<Effect>) {
+        let (now, clock) = (self.now, self.process(node).clock);
         for effect in effects {
             match effect {
                 Effect::PollAt(moment) => {
@@ -468,20 +610,6 @@ impl Simulation {
                 }
             }
         }
-        if is_ready && is_over {
-            self.end_attempt(address.0);
-        } else if is_ready {
-            let longest = if is_in_block && self.is_healed {
-                2
-            } else if is_in_block {
-                self.dice.pick(&[5, 50, 50, 700])
-            } else {
-                0
-            };
-            let pause = self.dice.millis(0..=longest);
-            self.schedule(pause, Event::SqlExchange(address));
-        }
-        Ok(())
     }
 
     /// Has a client go on with its attempt, unless that has been ended meanwhile by the loss of its connection.

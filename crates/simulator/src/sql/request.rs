@@ -6,7 +6,7 @@ use std::time::Duration;
 use tidemark_base::{Mode, NodeId, Placement, Position, SiteId};
 use tidemark_session::protocol::Frame;
 
-use super::statement::{Key, Statement, TABLES};
+use super::statement::{FIRST_SLOT, Key, Statement, TABLES};
 use super::wire;
 use crate::dice::Dice;
 
@@ -87,6 +87,8 @@ pub struct Habits {
     ddl: f64,
     demanding: f64,
     pub impatient: f64,
+    /// Whether tables are made anew and indexed too, and a site may be lost.
+    pub has_everything: bool,
 }
 
 impl Habits {
@@ -101,6 +103,7 @@ impl Habits {
             ddl: dice.pick(&[0.0, 0.02]),
             demanding: dice.pick(&[0.02, 0.3]),
             impatient: dice.pick(&[0.0, 0.1]),
+            has_everything: false,
         }
     }
 }
@@ -123,6 +126,15 @@ impl Drawing<'_> {
             statements.insert(self.dice.below(statements.len() + 1), receipt);
         }
         let Self { dice, habits, site, .. } = self;
+        if habits.has_everything && writes && dice.chance(habits.ddl + 0.01) {
+            let table = dice.pick(&TABLES);
+            let change = match dice.below(4) {
+                0 => vec![Statement::DropTable(table), Statement::CreateTable(table)],
+                1 => vec![Statement::DropIndex(table)],
+                _ => vec![Statement::CreateIndex(table)],
+            };
+            statements.splice(..0, change);
+        }
         let is_interactive = dice.chance(habits.interactive);
         let style =
             Style { is_block: is_interactive || dice.chance(0.2), is_interactive, is_prepared: dice.chance(0.5) };
@@ -163,14 +175,16 @@ impl Drawing<'_> {
 
     fn key(&mut self, table: &'static str, is_fit: impl Fn(Mode) -> bool) -> Key {
         let owners: Vec<_> = held(self.placement, self.site, table).filter(|&(_, mode)| is_fit(mode)).collect();
-        Key { table, owner: self.dice.pick(&owners).0.into(), id: self.dice.below(self.habits.keys) as u8 }
+        let first = if self.habits.has_everything && table == "slots" { FIRST_SLOT } else { 0 };
+        Key { table, owner: self.dice.pick(&owners).0.into(), id: first + self.dice.below(self.habits.keys) as u8 }
     }
 }
 
 /// The owners whose rows of `table` a site holds, and how.
 pub fn held<'a>(placement: &'a Placement, site: SiteId, table: &str) -> impl Iterator<Item = (&'a str, Mode)> {
     let wanted = placement.layout(table);
-    let of_table = placement.holdings(site).filter(move |&(layout, ..)| layout == wanted);
+    let holdings = placement.has_site(site).then(|| placement.holdings(site));
+    let of_table = holdings.into_iter().flatten().filter(move |&(layout, ..)| layout == wanted);
     of_table.map(|(_, owner, holding)| (placement.owner_name(owner), holding.mode))
 }
 

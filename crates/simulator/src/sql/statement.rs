@@ -6,6 +6,8 @@ use std::collections::BTreeMap;
 pub const TABLES: [&str; 2] = ["berths", "slots"];
 /// Every transaction that writes leaves its number in a row, after this text. The disks then show what committed.
 pub const RECEIPT_MARK: &str = "receipt#";
+/// Where a site may be lost, the ids of `slots` begin here, so that a key on a disk shows which table it is of.
+pub const FIRST_SLOT: u8 = 100;
 pub const READER: &str = "auditor";
 
 /// The primary key of a row, with its table.
@@ -40,6 +42,12 @@ pub enum Statement {
     },
     /// Replaces that function by one that shows this number beside its result.
     SetBonus(i64),
+    /// Only first in a transaction, and with [`Self::CreateTable`] next.
+    DropTable(&'static str),
+    CreateTable(&'static str),
+    /// No node here builds an index, so it changes only what writes have to do.
+    CreateIndex(&'static str),
+    DropIndex(&'static str),
     /// Takes too long for a session's own thread, and for the leader's.
     Compute,
     DivideByZero,
@@ -52,13 +60,12 @@ pub enum Statement {
 /// The rows of both tables at all sites, and the function, after some prefix of the serial order.
 #[derive(Clone, Default)]
 pub struct Model {
-    rows: BTreeMap<Key, i64>,
+    pub rows: BTreeMap<Key, i64>,
     bonus: i64,
 }
 
 fn schema() -> String {
-    let table =
-        |name| format!("CREATE TABLE {name} (port text, id bigint, n bigint NOT NULL, PRIMARY KEY (port, id));");
+    let table = |name| Statement::CreateTable(name).sql().0 + ";";
     let receipts = "CREATE TABLE receipts (port text, id bigint, mark text, PRIMARY KEY (port, id));";
     let (tables, function) = (TABLES.map(table).concat(), Statement::SetBonus(0).sql().0);
     format!("{tables} {receipts} {function}; CREATE ROLE {READER} IN ROLE tidemark_reader")
@@ -99,6 +106,13 @@ impl Statement {
                 );
                 (text, Vec::new())
             }
+            Self::DropTable(table) => (format!("DROP TABLE {table}"), Vec::new()),
+            Self::CreateTable(table) => (
+                format!("CREATE TABLE {table} (port text, id bigint, n bigint NOT NULL, PRIMARY KEY (port, id))"),
+                Vec::new(),
+            ),
+            Self::CreateIndex(table) => (format!("CREATE INDEX IF NOT EXISTS {table}_n ON {table} (n)"), Vec::new()),
+            Self::DropIndex(table) => (format!("DROP INDEX IF EXISTS {table}_n"), Vec::new()),
             Self::Compute => ("SELECT count(*) FROM generate_series(1, 60000)".into(), Vec::new()),
             Self::DivideByZero => ("SELECT 1 / count(*) FROM generate_series(1, 0)".into(), Vec::new()),
             // An update, so that a request that took effect twice would show at two positions.
@@ -125,6 +139,23 @@ impl Statement {
             Self::Book { berth_owner, .. } => is_wanted("berths", Some(berth_owner)),
             _ => false,
         }
+    }
+
+    /// The row that it may write or lock.
+    pub fn written_key(&self) -> Option<&Key> {
+        match self {
+            Self::GetForUpdate(key) | Self::Add { key, .. } | Self::Delete(key) | Self::Book { slot: key, .. } => {
+                Some(key)
+            }
+            _ => None,
+        }
+    }
+
+    pub fn changes_schema(&self) -> bool {
+        matches!(
+            self,
+            Self::SetBonus(_) | Self::DropTable(_) | Self::CreateTable(_) | Self::CreateIndex(_) | Self::DropIndex(_)
+        )
     }
 }
 
@@ -159,6 +190,13 @@ impl Model {
                 self.bonus = *bonus;
                 "CREATE FUNCTION".into()
             }
+            Statement::DropTable(table) => {
+                self.rows.retain(|key, _| key.table != *table);
+                "DROP TABLE".into()
+            }
+            Statement::CreateTable(_) => "CREATE TABLE".into(),
+            Statement::CreateIndex(_) => "CREATE INDEX".into(),
+            Statement::DropIndex(_) => "DROP INDEX".into(),
             Statement::Compute => "[60000] SELECT 1".into(),
             Statement::MakeSchema | Statement::DivideByZero => "no commit".into(),
             Statement::Receipt { .. } => "INSERT 0 1".into(),

@@ -98,3 +98,36 @@ fn the_queue_for_an_early_row_serves_several_blocks_behind_one_fence() -> Script
     assert!(ticks[3].since(ticks[0]) < 2 * LOCAL, "{ticks:?}");
     cluster.finish().map(drop)
 }
+
+/// The row is early, so its writers are ahead of the present, and only a late fence keeps them off it.
+#[test]
+fn the_last_try_of_a_block_wins_while_the_late_lane_is_being_ended() -> Script {
+    let mut cluster = start()?;
+    let (node, berths) = (members(LOW)[0], place(&cluster, "berths", LOW));
+    let Place::Fixed(fragment) = berths else { unreachable!("it always exists") };
+    let has_late_lane =
+        |it: &Simulation| it.leader(LOW).and_then(|leader| it.status(leader)).is_some_and(|it| it.lanes.has_late_lane);
+    let amid_writers = |cluster: &mut Simulation, id| {
+        while cluster.outcome(id).is_none() {
+            cluster.submit(members(LOW)[1], vec![Op::put(berths, ROOMY)])?;
+            cluster.run_for(millis(5))?;
+        }
+        finished(cluster, id)
+    };
+    choose(&mut cluster, false);
+    let mut tries = 0;
+    while has_late_lane(&cluster) && tries < 8 {
+        let (locker, get) = (LockerId(tries), Op::Get(berths, ROOMY));
+        let queueing = Some(Queueing::Join(locker, vec![fragment.key(&[ROOMY])]));
+        let terms = Terms { queueing, is_retry: true, is_last_try: true, ..Terms::default() };
+        let join = cluster.submit_with(node, vec![get.clone()], terms)?;
+        let freshness = Freshness { after: Some(amid_writers(&mut cluster, join)?.position), max_lag: None };
+        let seen = cluster.read(node, vec![get.clone()], freshness).expect("the copies are complete").transcript;
+        let commit = cluster.submit_queueing(node, vec![get, Op::put(berths, ROOMY)], Some(Queueing::Leave(locker)))?;
+        assert_eq!(transcript_of(&amid_writers(&mut cluster, commit)?)[..1], seen[..], "try {tries} lost");
+        tries += 1;
+    }
+    assert!(tries >= 2, "the lane ended too soon to show anything");
+    assert!(cluster.run_until(millis(30_000), |it| !has_late_lane(it))?, "the lane does not end");
+    cluster.finish().map(drop)
+}

@@ -1,0 +1,142 @@
+//! What is left of the transactions of a site that is retired as lost.
+//!
+//! They may have read what was lost with it, so the model cannot run them. It takes their rows from the lost site's disks
+//! instead, as far as those have reached a survivor's.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use bytes::Bytes;
+use tidemark_base::{Fragment, LayoutId, NodeId, Placement, Plan, Position};
+use tidemark_core::{Batch, Store};
+use tidemark_value::{Value, key, row};
+
+use super::request::Request;
+use super::statement::{FIRST_SLOT, Key, Model, TABLES};
+use crate::check::{Violation, ensure};
+use crate::coverage::{Coverage, Path};
+use crate::retiring::Remains;
+use crate::simulation::Simulation;
+
+#[derive(Default)]
+pub struct LostSite {
+    /// What its stores have been given, by position and key: a row's `n`, or none for a deletion.
+    writes: BTreeMap<Position, BTreeMap<Bytes, Option<i64>>>,
+    /// The heir's present when the gathering was first asked for. All that the heir writes of the lost site's rows is later.
+    gathered_at: Option<Position>,
+    /// The tables and owners of which no survivor had a copy then.
+    orphans: BTreeSet<(&'static str, String)>,
+    /// The keys of which the copy that is kept had no version then. A new copy is not sent deletions that are old.
+    absent: BTreeSet<Bytes>,
+}
+
+impl Simulation {
+    pub(crate) fn note_writes_of_lost_site(&mut self, batch: &Batch) {
+        for (key, version) in &batch.versions {
+            let table = Fragment::of(key).table;
+            if table.layout < LayoutId::PRIVATE || table.is_index() {
+                continue;
+            }
+            let n = match version.value.as_deref().map(last_column) {
+                Some(Value::Int(n)) => Some(n),
+                Some(_) => continue,
+                None => None,
+            };
+            self.sql().lost_site.writes.entry(version.position).or_default().insert(Bytes::copy_from_slice(key), n);
+        }
+    }
+
+    /// `plan` is about to be asked for. It gathers the lost site's rows, which all `leaders` have sealed.
+    pub(crate) fn note_gathering(&mut self, plan: &Plan, leaders: &[NodeId]) {
+        let (placement, mut it) = (&plan.placement, std::mem::take(&mut self.sql().lost_site));
+        let (loss, departure) = (placement.spec().loss.as_ref(), self.mix.departure.as_ref());
+        if let (Some(loss), Some(departure), None) = (loss, departure, it.gathered_at) {
+            let leader_of = |site| self.machine(*leaders.iter().find(|it| it.site == site).expect("it survives"));
+            let heir = leader_of(placement.site_named(&departure.retirement.heir).expect("the heir stays"));
+            it.gathered_at = heir.process.as_ref().and_then(|process| Some(process.view.as_ref()?.position()));
+            for (table, owner) in TABLES.into_iter().flat_map(|table| placement.owners().map(move |it| (table, it))) {
+                if loss.holders.get(&(placement.layout(table), owner)).is_some_and(Vec::is_empty) {
+                    it.orphans.insert((table, placement.owner_name(owner).into()));
+                }
+            }
+            let is_absent = |key: &&Bytes| {
+                let source = loss.source((placement.layout(key_of(key, placement).table), Fragment::of(key).owner));
+                source.is_some_and(|site| matches!(leader_of(site).disk.store.get(key, Position::MAX), Ok(None)))
+            };
+            it.absent = it.writes.values().flat_map(BTreeMap::keys).filter(is_absent).cloned().collect();
+        }
+        self.sql().lost_site = it;
+    }
+}
+
+impl LostSite {
+    /// Rows that a survivor held under an earlier placement are gone too, if none held them at the loss.
+    pub fn drop_orphans_by(&self, position: Position, model: &mut Model, has_dropped: &mut bool) {
+        if self.is_gathered_by(position) && !std::mem::replace(has_dropped, true) {
+            model.rows.retain(|key, _| !self.is_orphan(key));
+        }
+    }
+
+    pub fn hide_orphans_before(&self, position: Position, model: &mut Model) {
+        model.rows.retain(|key, _| self.is_gathered_by(position) || !self.is_orphan(key));
+    }
+
+    /// Gives the model what is left of a transaction. Returns false if there can be no model from here on, because the copy
+    /// that was kept has part of a reseed.
+    pub fn keep(
+        &self,
+        remains: &Remains,
+        placement: &Placement,
+        (position, request): (Position, &Request),
+        model: &mut Model,
+        coverage: &mut Coverage,
+    ) -> Result<bool, Violation> {
+        let (mut has_left_some, mut lost_whole) = (false, None);
+        for (bytes, &n) in self.writes.get(&position).into_iter().flatten() {
+            let (key, mut fragment) = (key_of(bytes, placement), Fragment::of(bytes));
+            fragment.table.layout = placement.layout(key.table);
+            let has_arrived = remains.has_version(bytes, position);
+            let is_old_deletion = n.is_none() && self.absent.contains(bytes) && !self.is_gathered_by(position);
+            has_left_some |= has_arrived;
+            if has_arrived || is_old_deletion {
+                match n {
+                    Some(n) => model.rows.insert(key, n),
+                    None => model.rows.remove(&key),
+                };
+            } else if remains.is_ragged(fragment) {
+                return Ok(false);
+            } else {
+                coverage.reach(Path::LostWriteDropped);
+                // A row that has been deleted since need not have been sent to a copy that is newer than that.
+                let is_whole = remains.loss.is_whole((fragment.table.layout, fragment.owner));
+                lost_whole = lost_whole.or(Some(key).filter(|_| is_whole && !self.absent.contains(bytes)));
+            }
+        }
+        ensure!(
+            !has_left_some || lost_whole.is_none(),
+            Durability,
+            "the transaction at {position} lost its write to {lost_whole:?}, which is said to be whole: {request:#?}"
+        );
+        Ok(true)
+    }
+
+    fn is_gathered_by(&self, position: Position) -> bool {
+        self.gathered_at.is_some_and(|at| position > at)
+    }
+
+    fn is_orphan(&self, key: &Key) -> bool {
+        self.orphans.contains(&(key.table, key.owner.clone()))
+    }
+}
+
+fn key_of(bytes: &[u8], placement: &Placement) -> Key {
+    let Ok(Value::Int(id)) = key::decode(&mut &bytes[Fragment::BYTES..]) else { panic!("{bytes:?} is no row's key") };
+    let (table, id) = (TABLES[usize::from(id >= FIRST_SLOT.into())], id as u8);
+    Key { table, owner: placement.owner_name(Fragment::of(bytes).owner).into(), id }
+}
+
+fn last_column(bytes: &[u8]) -> Value {
+    let mut reader = row::Reader::new(bytes);
+    std::iter::from_fn(|| (!reader.is_empty()).then(|| reader.read().expect("the row is sound")))
+        .last()
+        .unwrap_or(Value::Null)
+}

@@ -1,0 +1,251 @@
+//! Real sessions on rows that many want at once. Leases and places last milliseconds, so only simulated time can show that
+//! they work every time. `tidemark/tests/hot_rows.rs` sends the same to real processes, and excuses what was too slow.
+
+use std::time::Duration;
+
+use tidemark_base::{NodeId, Plan};
+use tidemark_plan::{Cluster, Effort, plan_with};
+use tidemark_simulator::{Mix, ScriptedSession, Simulation};
+
+use crate::cluster::{millis, start_with};
+
+const ONE_SITE: &str = "sites = { A = 1 }";
+const TWO_IN_A_GROUP: &str = r#"
+sites = { A = 1, B = 1 }
+links = { A = { B = 20 } }
+groups = { BOTH = ["A", "B"] }
+settings = { order = ["A", "B"] }
+"#;
+/// A second lane or a standing fence would hide a wait for the other site.
+const FAR_APART: &str = r#"
+sites = { A = 1, B = 3 }
+links = { A = { B = 200 } }
+groups = { BOTH = ["A", "B"] }
+copies = { pools = { B = ["A"] } }
+settings = { order = ["A", "B"], lanes = "off", fences = "own" }
+"#;
+/// The time that a client takes to send its next query.
+const STEP: Duration = Duration::from_micros(200);
+
+/// Gives a client's next query, if it has one, from the replies to its last.
+type Client = Box<dyn FnMut(&str) -> Option<String>>;
+
+struct Sessions {
+    cluster: Simulation,
+    /// These go on whenever time passes.
+    others: Vec<(ScriptedSession, Client)>,
+}
+
+impl Sessions {
+    /// Each of the `owners` gets a row, which `site` writes.
+    fn start(file: &str, site: &str, owners: &[&str]) -> Self {
+        Self::start_on(Mix::quiet(plan_of(file)), site, owners)
+    }
+
+    fn start_on(mix: Mix, site: &str, owners: &[&str]) -> Self {
+        let mut it = Self { cluster: start_with(mix.with_scripted_sql()).unwrap(), others: Vec::new() };
+        let session = it.open(site, 0);
+        let schema = "CREATE TABLE pools (owner text, id integer, free integer, PRIMARY KEY (owner, id))";
+        assert_eq!(it.ask(session, schema), "CREATE TABLE");
+        for owner in owners {
+            assert_eq!(it.ask(session, &format!("INSERT INTO pools VALUES ('{owner}', 1, 0)")), "INSERT 0 1");
+        }
+        it.pass(millis(1000));
+        it
+    }
+
+    fn open(&mut self, site: &str, member: u8) -> ScriptedSession {
+        self.cluster.open_session(NodeId { site: self.cluster.placement().site_named(site).unwrap(), member })
+    }
+
+    fn add_client(&mut self, site: &str, mut client: impl FnMut(&str) -> Option<String> + 'static) {
+        let session = self.open(site, 0);
+        self.cluster.send_query(session, &client("").unwrap()).unwrap();
+        self.others.push((session, Box::new(client)));
+    }
+
+    fn keep_changing(&mut self, site: &str, owner: &'static str) {
+        self.add_client(site, move |_| Some(add_one(owner)));
+    }
+
+    fn pass(&mut self, time: Duration) {
+        for _ in 0..time.as_micros() / STEP.as_micros() {
+            self.cluster.run_for(STEP).unwrap();
+            self.others.retain_mut(|(session, client)| {
+                let Some(replies) = self.cluster.replies(*session) else { return true };
+                client(&replies).map(|query| self.cluster.send_query(*session, &query).unwrap()).is_some()
+            });
+        }
+    }
+
+    fn pass_until(&mut self, is_done: impl Fn(&Self) -> bool) {
+        let deadline = self.cluster.now() + millis(20_000);
+        while !is_done(self) {
+            assert!(self.cluster.now() < deadline, "a query has not been answered");
+            self.pass(STEP);
+        }
+    }
+
+    fn await_replies(&mut self, session: ScriptedSession) -> String {
+        self.pass_until(|it| it.cluster.replies(session).is_some());
+        self.pass(STEP);
+        self.cluster.replies(session).unwrap()
+    }
+
+    fn ask(&mut self, session: ScriptedSession, query: &str) -> String {
+        self.cluster.send_query(session, query).unwrap();
+        self.await_replies(session)
+    }
+}
+
+fn plan_of(file: &str) -> Plan {
+    plan_with(&Cluster::parse(file).unwrap(), Effort::Low).plan
+}
+
+fn row(owner: &str) -> String {
+    format!("WHERE owner = '{owner}' AND id = 1")
+}
+
+fn add_one(owner: &str) -> String {
+    format!("UPDATE pools SET free = free + 1 {} RETURNING free", row(owner))
+}
+
+/// The only value among some replies.
+fn value(replies: &str) -> u64 {
+    replies.split(['[', ']']).nth(1).and_then(|value| value.parse().ok()).unwrap_or_else(|| panic!("{replies}"))
+}
+
+#[test]
+fn clients_that_select_for_update_take_turns() {
+    let mut it = Sessions::start(ONE_SITE, "A", &["A"]);
+    for _ in 0..8 {
+        let mut turns = 0..25;
+        it.add_client("A", move |replies| match replies {
+            "" | "COMMIT" => turns.next().map(|_| format!("BEGIN; SELECT free FROM pools {} FOR UPDATE", row("A"))),
+            "UPDATE 1" => Some("COMMIT".into()),
+            locked => Some(format!("UPDATE pools SET free = {} {}", value(locked) + 1, row("A"))),
+        });
+    }
+    it.pass_until(|it| it.others.is_empty());
+    let session = it.open("A", 0);
+    assert_eq!(value(&it.ask(session, "SELECT free FROM pools")), 200);
+}
+
+/// Both sites keep changing a group's row, and B its own too. A block at B reads both, and writes back what it has computed.
+#[test]
+fn the_retry_of_a_block_wins_however_hot_its_rows_are() {
+    let mut it = Sessions::start(TWO_IN_A_GROUP, "B", &["BOTH", "B"]);
+    for (site, owner) in [("A", "BOTH"), ("B", "BOTH"), ("B", "B"), ("B", "B")] {
+        it.keep_changing(site, owner);
+    }
+    let session = it.open("B", 0);
+    // Each block has a first statement of its own, or the node would soon spare them their first tries.
+    let mut commits = |block: u32| {
+        it.ask(session, &format!("BEGIN; SELECT free, {block} FROM pools {}", row("B")));
+        it.ask(session, &format!("SELECT free FROM pools {}", row("BOTH")));
+        // Without a lease, a block that is this slow nearly always loses.
+        it.pass(millis(25));
+        it.ask(session, &format!("UPDATE pools SET free = 0 {}", row("B")));
+        it.ask(session, "COMMIT") == "COMMIT"
+    };
+    let mut retries = Vec::new();
+    for block in 0..8 {
+        if !commits(block) {
+            retries.push(commits(block));
+        }
+    }
+    assert!(retries.len() >= 5 && !retries.contains(&false), "{retries:?}");
+}
+
+/// A pool gives each try another connection, and the node recognises the block all the same.
+#[test]
+fn a_block_that_keeps_losing_is_spared_its_first_try() {
+    let mut it = Sessions::start(ONE_SITE, "A", &["A"]);
+    it.keep_changing("A", "A");
+    let tries = [(); 12].map(|()| {
+        let session = it.open("A", 0);
+        it.ask(session, &format!("BEGIN; SELECT free FROM pools {}", row("A")));
+        it.pass(millis(50));
+        it.ask(session, &format!("UPDATE pools SET free = 0 {}", row("A")));
+        it.ask(session, "COMMIT") == "COMMIT"
+    });
+    assert!(!tries[0] && tries.iter().filter(|&&has_won| has_won).count() >= 8, "{tries:?}");
+}
+
+/// A is first in the order, so whatever B has read is out of date by the time that B may write.
+#[test]
+fn the_retry_of_a_compare_and_set_wins_at_the_lower_site() {
+    let mut it = Sessions::start(TWO_IN_A_GROUP, "B", &["BOTH"]);
+    it.keep_changing("A", "BOTH");
+    let session = it.open("B", 0);
+    let tries = [(); 40].map(|()| {
+        let version = value(&it.ask(session, &format!("SELECT _version FROM pools {}", row("BOTH"))));
+        it.ask(session, &format!("UPDATE pools SET free = 0 {} AND _version = {version}", row("BOTH"))) == "UPDATE 1"
+    });
+    assert!(tries.contains(&false) && !tries.windows(2).any(|two| two == [false; 2]), "{tries:?}");
+}
+
+#[test]
+fn a_block_sees_the_change_to_a_groups_row_that_was_acknowledged_before_it_began() {
+    let mut it = Sessions::start(FAR_APART, "A", &["BOTH"]);
+    for (length, sites) in (1..).zip([["A", "B"], ["A", "B"], ["B", "A"], ["B", "A"]]) {
+        // A connection that has been used starts from its own last position, or counts as a retry and gets a lease.
+        let [writer, block] = sites.map(|site| it.open(site, 0));
+        it.pass(millis(200));
+        let written = value(&it.ask(writer, &add_one("BOTH")));
+        // Each block has a first statement of its own, so that the node learns nothing from the earlier ones.
+        let first = format!("BEGIN; SELECT free /* {} */ FROM pools {}", "x".repeat(length), row("BOTH"));
+        assert_eq!(value(&it.ask(block, &first)), written, "{sites:?}");
+        it.ask(block, &add_one("BOTH"));
+        assert_eq!(it.ask(block, "COMMIT"), "COMMIT");
+    }
+}
+
+#[test]
+fn a_free_row_is_locked_without_waiting_and_a_block_at_another_node_queues_behind() {
+    let mut it = Sessions::start(FAR_APART, "B", &["B"]);
+    let [first, second] = [0, 1].map(|member| it.open("B", member));
+    // A place from the leader would come with a fence from A, which takes a round trip.
+    let lock = format!("SELECT free FROM pools {} FOR UPDATE", row("B"));
+    assert_eq!(value(&it.ask(first, &format!("BEGIN; SET LOCAL statement_timeout = 100; {lock}"))), 0);
+    it.ask(first, &format!("SET LOCAL statement_timeout = 0; UPDATE pools SET free = 7 {}", row("B")));
+    it.pass(millis(50));
+    it.cluster.send_query(second, &format!("BEGIN; {lock}")).unwrap();
+    assert_eq!(it.ask(first, "COMMIT"), "COMMIT");
+    assert_eq!(value(&it.await_replies(second)), 7);
+}
+
+/// The entries that its COMMIT adds to the index are not those of the try before, and need a fence at A like the row.
+#[test]
+fn the_third_try_of_a_block_wins_though_it_changes_an_indexed_column() {
+    let mut it = Sessions::start(&FAR_APART.replace("200", "40"), "B", &["BOTH"]);
+    let session = it.open("B", 0);
+    assert_eq!(it.ask(session, "CREATE INDEX ON pools (free)"), "CREATE INDEX");
+    it.keep_changing("A", "BOTH");
+    it.pass(millis(500));
+    for block in 0..8 {
+        let mut commits = || {
+            let free = value(&it.ask(session, &format!("BEGIN; SELECT free /* {block} */ FROM pools {}", row("BOTH"))));
+            it.ask(session, &format!("UPDATE pools SET free = {} {}", free + 1, row("BOTH")));
+            it.ask(session, "COMMIT") == "COMMIT"
+        };
+        assert!((0..3).any(|_| commits()), "block {block} has lost three times");
+    }
+}
+
+#[test]
+fn a_writer_that_is_too_large_for_one_log_entry_gives_way_to_a_lease() {
+    let mut mix = Mix::quiet(plan_of(ONE_SITE));
+    mix.tuning.piece_bytes = 500;
+    let mut it = Sessions::start_on(mix, "A", &["A"]);
+    let rows = "INSERT INTO pools SELECT 'A', i, 0 FROM generate_series(2, 12) i ON CONFLICT (owner, id) DO UPDATE SET free = 1";
+    it.add_client("A", move |_| Some(format!("{}; {rows}", add_one("A"))));
+    let session = it.open("A", 0);
+    let tries = [(); 3].map(|()| {
+        it.ask(session, &format!("BEGIN; SELECT free FROM pools {}", row("A")));
+        it.pass(millis(50));
+        it.ask(session, &format!("UPDATE pools SET free = 0 {}", row("A")));
+        it.ask(session, "COMMIT") == "COMMIT"
+    });
+    assert!(!tries[0] && tries.contains(&true), "{tries:?}");
+}
