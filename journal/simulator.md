@@ -259,8 +259,8 @@ go on at its heir, and repeat there what they had no outcome for.
 - **A lost site's transactions are not run on the model.** Their rows are taken from its disks, as far as they reached a survivor's (`sql/loss.rs`). Its clients do not change the schema. If the copy that was kept has
   part of a reseed, the replay ends at the first write that it may lack.
 
-It found two reasons for a block to keep losing, [an index](bugs/indexed_column_keeps_block_losing.md) and [a large writer](bugs/large_writer_ignores_lease.md), and
-[a missing warning](bugs/commit_goes_back_unwarned.md). It also showed that a node whose store takes no writes refuses (`55T03`) a statement that
+It found two reasons for a block to keep losing, [an index](bugs/indexed_column_keeps_block_losing.md) and [a large writer](bugs/large_writer_ignores_lease.md), as well as
+[a missing warning](bugs/commit_goes_back_unwarned.md) and [a false alarm](bugs/handover_raises_false_alarm.md). It also showed that a node whose store takes no writes refuses (`55T03`) a statement that
 names no owner, if a copy that its old view has is being dropped. That is allowed.
 
 Scripts can drive real sessions too (`sql/script.rs`). `hot_sessions.rs` does, for what `tidemark/tests/hot_rows.rs` could show only by repeating a round until one passed.

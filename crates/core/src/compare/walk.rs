@@ -88,7 +88,10 @@ impl Walk {
                 layouts.entry(owner).or_default().push_back(LayoutId::HOME);
             }
         }
-        let of_owner = |(owner, layouts)| Self::new(owner, writer_to_compare_with(placement, site, owner), layouts);
+        // A site that is handing over has an heir, whose copy of its request ids is under no read rule.
+        let writer =
+            |owner| writer_to_compare_with(placement, site, owner).filter(|_| owner != placement.owner_of(site));
+        let of_owner = |(owner, layouts)| Self::new(owner, writer(owner), layouts);
         let schema = Self::new(Fragment::SCHEMA.owner, None, [LayoutId::SCHEMA].into());
         [schema].into_iter().chain(layouts.into_iter().map(of_owner)).collect()
     }

@@ -1,0 +1,12 @@
+# A site that was handing over said that its request ids differed from its heir's
+
+**How it showed.** Seed 13 with `--mixed`, on the day that those runs were added: `copies differ: table request ids`, at the switch of a handover. No copy was wrong.
+
+**Cause.** Request ids are meant to be compared only among a site's members. But from the switch on, the site's own rows have another writer, the heir, and the walk
+asked that too. The heir's copy of the ids is under no read rule, so it answered for a position that it did not have yet.
+
+**Fix.** A site compares what it has under its own name with no other site (`Walk::all`).
+
+**Test.** `sql_clients_are_told_the_truth_while_schema_placement_sites_and_disks_all_change` in `simulator/tests/seeds.rs` failed without it. Every seed is checked for false alarms.
+
+**Cost.** None.
