@@ -4,7 +4,6 @@ The reviews of the fixes since `a4fe59d` left these. None has a script yet. The 
 
 **Seen on real processes**
 
-- A pipeline with a cursor that is repeated under its request id gets `55T05`, and not its first answer. That may break P74.
 - In one of about 45 runs of `a_frozen_site_that_was_retired_as_lost_stops_when_it_wakes`, the node ended by a signal. 150 more runs passed. The test now prints the signal.
 
 **Checks that still do not look**
