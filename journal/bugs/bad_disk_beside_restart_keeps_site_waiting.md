@@ -14,5 +14,9 @@ of an entry still counts only once it is synced, and so do all votes for others 
 
 **Test.** `a_restarted_node_does_not_wait_for_a_majority_that_needs_a_hung_disk` and `a_node_with_the_best_log_leads_again_although_its_disk_takes_no_write`.
 
-**Cost.** A new field in each hello. The wait is still some seconds. It lasts until the disk is well if the bad disk has the best log and its node cannot vote yet,
-or has a snapshot that it has not synced.
+**Cost.** A new field in each hello. The wait is still some seconds. Two more such stalls are [fixed apart](hung_copier_keeps_site_waiting.md).
+
+**Review.** No fault was found in `step_with_unsynced_log`. Raft's rule for elections needs only that the candidate's log, as it is in memory, holds
+every committed entry. What it has not synced it has never acknowledged, and its own copy commits nothing. If it loses power, it is silent until
+a majority without it, or a census of all, has given it a term at least as late as the one that it forgot.
+`a_leader_that_won_with_an_unsynced_log_may_lose_power_at_any_moment` cuts its power at seven moments after it has won, at three nodes and at five.

@@ -17,7 +17,7 @@ impl Consensus {
     /// Runs the timers. A process that was paused does not make up for lost ticks: its peers are not at fault.
     pub fn tick(&mut self, now: Moment) -> Result<(), DiskError> {
         self.recover(now)?;
-        let may_campaign = self.is_voter() && !self.is_leaving;
+        let may_campaign = self.may_stand() && !self.is_leaving;
         #[cfg(debug_assertions)]
         let may_campaign =
             may_campaign && !(crate::Mistake::WaitForSuccessorWhenDamaged.is_planted() && self.store.offers.is_none());

@@ -42,7 +42,7 @@ pub(crate) struct Syncs {
 struct Waiting {
     write: u64,
     ready: u64,
-    /// The last entry that this adds to the log.
+    /// The last entry that this adds to the log, or else the snapshot's that it starts the log from.
     last_entry: Option<EntryId>,
     messages: Vec<Output>,
 }
@@ -278,13 +278,17 @@ impl Consensus {
         let (log, stuck) = (&self.raft.raft.raft_log, self.syncs.stuck_heartbeats);
         let is_stuck = self.is_disk_full && stuck > 2 || self.config.heartbeat * stuck > 2 * SLOW_SYNC_MAX;
         let other_voters = || self.members.others().filter(|&member| self.members.is_voter(member)).count();
-        let has_unsynced_snapshot = log.persisted + 1 < log.first_index();
         is_stuck
-            && !has_unsynced_snapshot
             && match self.members.size() {
                 1 => self.wants_admission() && log.persisted == log.last_index(),
                 _ => self.wants_admission() || other_voters() < self.members.majority(),
             }
+    }
+
+    /// A node that a census has let join is a voter once it has synced the best log. If it cannot sync that, and nobody else
+    /// has it, nobody could win. So it may stand, on the same terms on which it may already vote for another.
+    pub(crate) fn may_stand(&self) -> bool {
+        self.is_voter() || self.stands_without_sync() && self.recovery.may_vote_for(self.report().last)
     }
 
     /// Gives a vote to a candidate whose last entries are not synced, as after an earlier term that it led on the same bad disk.
@@ -310,7 +314,7 @@ impl Consensus {
         mut messages: Vec<Output>,
         outputs: &mut Vec<Output>,
     ) {
-        let (syncs, last_entry) = (&mut self.syncs, write.entries.last().map(|entry| entry.id));
+        let (syncs, last_entry) = (&mut self.syncs, write.entries.last().map(|entry| entry.id).or(write.reset));
         if write.reset.is_some() || write.trim.is_some() || write.hard_state.is_some() || !write.entries.is_empty() {
             write.recovery = self.recovery.take_change();
             syncs.last_number += 1;

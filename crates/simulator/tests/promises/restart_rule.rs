@@ -4,13 +4,16 @@ use std::sync::Arc;
 
 use tidemark_base::{NodeId, Placement, Plan};
 use tidemark_core::{Outcome, WriteKind};
-use tidemark_simulator::{Fault, Harm, Op, Return, Simulation, Violation};
+use tidemark_simulator::{Fault, Harm, Mix, Op, Return, Simulation, Violation};
 
 use crate::cluster::*;
 
 /// The usual cluster, with `size` nodes at TOP. Returns them too, the leader first.
 fn start_with_size(size: u8) -> Result<(Simulation, Vec<NodeId>), Violation> {
-    let mut mix = mix();
+    start_resized(mix(), size)
+}
+
+fn start_resized(mut mix: Mix, size: u8) -> Result<(Simulation, Vec<NodeId>), Violation> {
     let mut spec = mix.plan.placement.spec().clone();
     spec.sites[0].1 = size;
     let Plan { round_trips, relays, lags, settings, .. } = &*mix.plan;
@@ -187,6 +190,97 @@ fn a_node_with_the_best_log_leads_again_although_its_disk_takes_no_write() -> Sc
         cluster.finish()?;
     }
     Ok(())
+}
+
+/// Returns just as the first node has won an election, with entries that nobody else has and that it cannot sync.
+fn elect_with_unsynced_log(size: u8) -> Result<(Simulation, Vec<NodeId>), Violation> {
+    let (mut cluster, nodes) = start_with_size(size)?;
+    let (best, others) = (nodes[0], &nodes[1..]);
+    cluster.commit(best, cluster.place("notes", "TOP"), 7)?;
+    cluster.inject(Fault::BackUp(best))?;
+    others.iter().try_for_each(|&node| cluster.inject(Fault::Kill(node)))?;
+    cluster.inject(Fault::Hang(best, WriteKind::Log, true))?;
+    cluster.run_for(millis(4000))?;
+    others.iter().try_for_each(|&node| cluster.inject(Fault::Start(node, Return::Intact)))?;
+    assert!(cluster.leader(TOP).is_none() && cluster.run_until(millis(5000), |it| it.leader(TOP) == Some(best))?);
+    assert!(cluster.log_state(best).last.index.0 + 1 < cluster.status(best).unwrap().log_last);
+    Ok((cluster, nodes))
+}
+
+#[test]
+fn a_leader_that_won_with_an_unsynced_log_may_lose_power_at_any_moment() -> Script {
+    for (size, delay) in [3, 5].into_iter().flat_map(|size| [0, 1, 2, 5, 20, 100, 400].map(|delay| (size, delay))) {
+        let (mut cluster, nodes) = elect_with_unsynced_log(size)?;
+        let notes = cluster.place("notes", "TOP");
+        // Whom it still reaches are a majority only if it counts itself.
+        if delay % 2 == 0 {
+            cluster.separate(nodes[..=nodes.len() / 2].to_vec(), nodes[nodes.len() / 2 + 1..].to_vec())?;
+        }
+        let write = cluster.submit(nodes[0], vec![Op::put(notes, 8)])?;
+        cluster.run_for(millis(delay))?;
+        assert!(delay % 2 == 1 || !matches!(cluster.outcome(write), Some(Outcome::Finished(_))));
+        cluster.inject(Fault::Crash(nodes[0]))?;
+        cluster.inject(Fault::Hang(nodes[0], WriteKind::Log, false))?;
+        restart(&mut cluster, &nodes[..2], Return::Intact)?;
+        cluster.finish()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_node_that_hangs_while_it_copies_the_best_log_leads_when_nobody_else_has_that() -> Script {
+    let (mut cluster, nodes) = elect_with_unsynced_log(3)?;
+    let [first, copier, third] = [nodes[0], nodes[1], nodes[2]];
+    let last = |cluster: &Simulation, node| cluster.status(node).unwrap().log_last;
+    cluster.separate(vec![first], vec![third])?;
+    let before = last(&cluster, copier).max(last(&cluster, third));
+    assert!(cluster.run_until(millis(1000), |cluster| last(cluster, copier) > before)?);
+    cluster.inject(Fault::Hang(copier, WriteKind::Log, true))?;
+    cluster.inject(Fault::Crash(first))?;
+    cluster.inject(Fault::Hang(first, WriteKind::Log, false))?;
+    cluster.roll_back(first);
+    cluster.inject(Fault::Start(first, Return::Intact))?;
+    cluster.inject(Fault::Mend(vec![first], vec![third]))?;
+    cluster.inject(Fault::Mend(vec![third], vec![first]))?;
+    cluster.run_for(millis(1000))?;
+    assert!(last(&cluster, copier) > last(&cluster, first).max(last(&cluster, third)));
+    assert!(!cluster.status(copier).unwrap().voter);
+    cluster.run_for(millis(4000))?;
+    assert!(can_write(&mut cluster, third)?);
+    assert_eq!(keys(&cluster.scan(third, cluster.place("notes", "TOP"))), [7, 200]);
+    cluster.finish().map(drop)
+}
+
+#[test]
+fn a_node_whose_log_hangs_as_it_takes_a_snapshot_leads_when_nobody_else_has_that() -> Script {
+    let mut mix = mix();
+    (mix.tuning.flush_bytes, mix.tuning.log_bytes_max) = (1, 2000);
+    let (mut cluster, nodes) = start_resized(mix, 3)?;
+    let (notes, hung, others) = (cluster.place("notes", "TOP"), nodes[2], &nodes[..2]);
+    let last = |cluster: &Simulation, node| cluster.status(node).unwrap().log_last;
+    cluster.separate(members(TOP), everyone_but(TOP))?;
+    cluster.separate(vec![hung], others.to_vec())?;
+    others.iter().try_for_each(|&node| cluster.inject(Fault::BackUp(node)))?;
+    (0..100).try_for_each(|key| cluster.commit(nodes[0], notes, key).map(drop))?;
+    cluster.run_for(millis(1000))?;
+    // Nothing may be committed after the snapshot, or the site would rightly wait for that. A trim shows a save.
+    let first = cluster.status(nodes[0]).unwrap().log_first;
+    assert!(cluster.run_until(millis(5000), |cluster| cluster.status(nodes[0]).unwrap().log_first > first)?);
+    cluster.inject(Fault::Kill(nodes[1]))?;
+    let written = cluster.status(nodes[0]).unwrap().applied;
+    cluster.inject(Fault::Mend(vec![hung], others.to_vec()))?;
+    cluster.inject(Fault::Mend(others.to_vec(), vec![hung]))?;
+    let before = last(&cluster, hung);
+    assert!(cluster.run_until(millis(3000), |cluster| last(cluster, hung) > before)?);
+    cluster.inject(Fault::Hang(hung, WriteKind::Log, true))?;
+    cluster.run_for(millis(500))?;
+    assert_eq!(cluster.log_state(hung).last.index.0, before);
+    assert!(last(&cluster, hung) >= written && cluster.status(hung).unwrap().log_first > written);
+    put_disks_back(&mut cluster, others)?;
+    cluster.run_for(millis(5000))?;
+    assert!(can_write(&mut cluster, nodes[0])?);
+    assert_eq!(keys(&cluster.scan(nodes[0], notes)).len(), 101);
+    cluster.finish().map(drop)
 }
 
 #[test]
