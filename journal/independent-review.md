@@ -156,3 +156,14 @@ then someone else did. The node had caught up: it had already answered four read
 same position as at the site's other four nodes. The check excuses that only if the read has a WARNING, and none was due, at a lag of 1.6 s on a new connection. So the check was wrong. Without a WARNING it now
 asks that the node has already answered a read of its own site's rows past that write, and that a settled node stood at the same position. A third person found my first version of that too loose, and it
 was tightened as they said, with one more planted fault. The run was not repeated: its record, judged again, passes every safety check, and the read counts among the timing failures above.
+
+## Four late fixes: unsynced leaders, spare segments, wide rows and older backups
+
+- **A leader that wins with an unsynced log.** No fault found; the reasoning and the test are in [its entry](bugs/bad_disk_beside_restart_keeps_site_waiting.md). The two stalls that it left were real, and [are fixed](bugs/hung_copier_keeps_site_waiting.md).
+- **A damaged spare segment.** No fault found by reading each step of a roll. A loss of power before the seal leaves an unused spare, and one after it a refusal. Segments of earlier releases count as sealed.
+  The new test fails both without the remaking and without the seal.
+- **Rows of up to 72 MiB.** An ordinary role's COPY under `tidemark.restoring` gets `54000`. A restored row of 67.6 MB reached three nodes and a holder, and outlived a restart of all with one disk wiped.
+  [A row of arrays](bugs/row_of_arrays_cannot_be_restored.md) was saved but not restored, which is fixed. [One case stays open](bugs/restored_row_outgrows_restore.md).
+- **Doubts about older backups.** Of 20 ordinary views, three were named: two with a harmless inner `*`, and `x IN (SELECT x FROM b)`. Each view whose meaning did depend on a column's age was named.
+  `to_jsonb(t)` is not, since it now has all the columns whatever their age, as in PostgreSQL.
+- **The two changed tests of `backup/exactness.rs`** are as strict. One requires exactly one doubt, which is real, and all its old answers. The other makes its old assertions of a wider row.

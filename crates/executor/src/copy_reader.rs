@@ -11,6 +11,8 @@ pub const BINARY_SIGNATURE: &[u8] = b"PGCOPY\n\xff\r\n\0";
 
 /// More than a transaction may write. A field can grow three hundred times as it is converted, and nothing else counts it yet.
 const ROW_BYTES_MAX: usize = 80 << 20;
+/// As much as a backup can read. Earlier releases let a row of arrays grow to that.
+const RESTORED_ROW_BYTES_MAX: usize = 256 << 20;
 const END_MARKER: &[u8] = b"\\.";
 const LINE_ENDS: [&[u8]; 3] = [b"\r\n", b"\n", b"\r"];
 
@@ -25,11 +27,25 @@ pub struct CopyReader<'a> {
     line_end: Option<&'static [u8]>,
     /// The field last read, without its quotes and escapes.
     field: Vec<u8>,
+    row_bytes_max: usize,
 }
 
 impl<'a> CopyReader<'a> {
     pub fn new(table: &'a str, options: &'a CopyOptions, types: &'a [Type], data: &'a [u8]) -> Self {
-        Self { table, options, types, rest: data, line: 0, line_end: None, field: Vec::new() }
+        Self {
+            table,
+            options,
+            types,
+            rest: data,
+            line: 0,
+            line_end: None,
+            field: Vec::new(),
+            row_bytes_max: ROW_BYTES_MAX,
+        }
+    }
+
+    pub fn allow_restored_rows(&mut self) {
+        self.row_bytes_max = RESTORED_ROW_BYTES_MAX;
     }
 
     fn row(&mut self) -> Result<Option<Vec<Value>>> {
@@ -52,7 +68,7 @@ impl<'a> CopyReader<'a> {
             }
             let is_null = self.read_field()?;
             let value = if is_null { Value::Null } else { wire::read_text(of, wire::read_utf8(&self.field)?)? };
-            row.push(counted(value, &mut bytes)?);
+            row.push(counted(value, &mut bytes, self.row_bytes_max)?);
             more = self.take_delimiter()?;
         }
         if more { Err(bad_format("extra data after last expected column")) } else { Ok(Some(row)) }
@@ -177,7 +193,7 @@ impl<'a> CopyReader<'a> {
         let mut bytes = 0;
         let fields = self.types.iter().map(|&of| match self.take(4)?.get_u32() {
             u32::MAX => Ok(Value::Null),
-            length => counted(wire::read_binary(of, self.take(length as usize)?)?, &mut bytes),
+            length => counted(wire::read_binary(of, self.take(length as usize)?)?, &mut bytes, self.row_bytes_max),
         });
         fields.collect::<Result<_>>().map(Some)
     }
@@ -205,9 +221,9 @@ impl Iterator for CopyReader<'_> {
     }
 }
 
-fn counted(value: Value, row_bytes: &mut usize) -> Result<Value> {
+fn counted(value: Value, row_bytes: &mut usize, max: usize) -> Result<Value> {
     *row_bytes += value.footprint();
-    if *row_bytes > ROW_BYTES_MAX { Err(errors::too_large("the values of one row", ROW_BYTES_MAX)) } else { Ok(value) }
+    if *row_bytes > max { Err(errors::too_large("the values of one row", max)) } else { Ok(value) }
 }
 
 fn bad_format(message: impl Into<String>) -> SqlError {

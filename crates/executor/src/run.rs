@@ -189,10 +189,11 @@ impl Run<'_> {
             Input::Parameters(values) => self.engine.execute_portal(text, types, values, caller, context, access),
             Input::Copy(copy) => {
                 let mut bad_row = None;
-                let rows = CopyReader::new(&copy.table, &copy.options, types, &copy.data);
+                let mut rows = CopyReader::new(&copy.table, &copy.options, types, &copy.data);
                 let is_restoring = changed(call.settings.as_deref(), RESTORING) == Some("on");
                 if is_restoring && access.may_see_verifiers() {
                     access.allow_restored_row();
+                    rows.allow_restored_rows();
                 }
                 let rows = rows.map(|row| row.and_then(|row| if is_restoring { Ok(row) } else { new_row(row, types) }));
                 let rows = rows.map_while(|row| row.map_err(|error| bad_row = Some(error)).ok());

@@ -18,6 +18,11 @@ use super::{ALL, Buffer, Held, Machine, Sink};
 
 use crate::error::{Checked, Result, fail, sqlstate};
 use crate::plan::{Change, Conflict, Expr, Insert, Scan, Write, WriteKind};
+use crate::setting::{RESTORING, changed};
+
+/// An array is far larger in memory, and in COPY's formats, than it is in the store. A row within this, and the defaults of
+/// columns that are added later, fit in what a restore may send as one row.
+const ROW_FOOTPRINT_MAX: usize = 70 << 20;
 
 /// A changed row that is not yet written.
 pub struct Pending {
@@ -186,7 +191,7 @@ impl<'run> Machine<'run> {
         let pending = match (self.conflict(write, insert, &key, &mut entries)?, &insert.conflict) {
             (None, _) => {
                 self.note_written(write, None, &key)?;
-                Pending { value: self.encode_value(write), key, moved_from: None, stale: vec![], entries }
+                Pending { value: self.encode_value(write)?, key, moved_from: None, stale: vec![], entries }
             }
             (Some(_), Conflict::Fail | Conflict::Skip) => return Ok(0),
             (Some((key, _)), Conflict::Update(..))
@@ -309,7 +314,7 @@ impl<'run> Machine<'run> {
         }
         let moved_from = (key != old_key).then(|| Bytes::copy_from_slice(old_key));
         let (stale, entries) = differing(old_entries, self.entries(write, &key, change.indexes.iter().copied()));
-        Ok(Pending { key, value: self.encode_value(write), moved_from, stale, entries })
+        Ok(Pending { key, value: self.encode_value(write)?, moved_from, stale, entries })
     }
 
     /// Removes what a changed row leaves behind.
@@ -371,10 +376,22 @@ impl<'run> Machine<'run> {
         Ok(Bytes::copy_from_slice(&self.scratch))
     }
 
-    fn encode_value(&mut self, write: &Write) -> Bytes {
+    fn encode_value(&mut self, write: &Write) -> Result<Bytes> {
+        if self.row(write).iter().map(Value::footprint).sum::<usize>() > ROW_FOOTPRINT_MAX && !self.is_restoring() {
+            let message = format!("the values of one row exceed {} MiB", ROW_FOOTPRINT_MAX >> 20);
+            let hint = format!(
+                "Each element of an array counts as {} bytes or more. Spread them over rows.",
+                size_of::<Value>()
+            );
+            return Err(fail(sqlstate::PROGRAM_LIMIT_EXCEEDED, message).with_hint(hint).into());
+        }
         self.scratch.clear();
         write.table.encode_value(&self.slots[self.frame + write.row..], &mut self.scratch);
         self.owed += 8 + self.scratch.len() / 16;
-        Bytes::copy_from_slice(&self.scratch)
+        Ok(Bytes::copy_from_slice(&self.scratch))
+    }
+
+    fn is_restoring(&self) -> bool {
+        self.access.may_see_verifiers() && changed(self.context.session.settings.as_deref(), RESTORING) == Some("on")
     }
 }
