@@ -138,6 +138,17 @@ a hung disk answered `40003`. No silence is now excused for longer than the long
 The random seeds never write enough to warn. With the threshold at three rows, 2,965 of 3,000 passed. The other 35 each stopped at a write that took longer than its limit,
 5.5 s at most, which is the promptness that a large commit is documented to cost. So that setting is not among the seeds.
 
+## Request ids in backups and across migrations
+
+Someone who had not written these fixes attacked them on real processes, with psycopg 2 and 3, asyncpg, JDBC and node-postgres.
+
+- **Held.** Ids and rows were the same set in 6 backups under eager, lazy and group writes, and in 39 during a handover. They came back at the right sites, with and without the retired port.
+  No other role could read or make them, even through a view or a `SECURITY DEFINER` function. Three writers in both lanes got exactly the 134 large answers that the quota allows, and `check` found the nodes alike.
+- **Cursors.** 6,000 random transactions gave PostgreSQL's rows. They differed in the documented `0A000`, in the code for a missing portal in a failed block, and in that a cursor here still works after a motion has failed under a savepoint.
+- **Broken, and fixed:** [another request was told that it had committed](bugs/other_request_is_told_it_committed.md), [floats were misjudged](bugs/repeat_is_misjudged_after_migration.md), and `retire --backup`
+  [left out the ids](bugs/request_repeats_at_heir_after_backup.md) and [took another cluster's rows](bugs/retire_takes_other_clusters_backup.md). **Open:** [repeat_gets_no_answer](bugs/repeat_gets_no_answer.md).
+- **Changed tests.** `a_repeat_is_recognised_after_a_migration` is stricter. `tests/backup.rs` damages two more files, and its writes have random ids, since a restored cluster now knows the old ones. Both are sound.
+
 ## Once more, on the final code
 
 A third reviewer, again with only the documents and the program (`bf24fcf`), ran the second's audit at peak on two new seeds: 7.6 million attempts and 44 fault episodes.

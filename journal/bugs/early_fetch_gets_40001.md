@@ -13,4 +13,4 @@ the commit, so the calls still run first. It nearly always does fail, with `5500
 **Test.** `a_pipeline_with_a_cursor_is_one_piece` and `no_kind_of_fetch_splits_a_pipeline` in `crates/tidemark/tests/sessions/messages.rs`, and
 `tests/defects/sessions/early_fetch_gets_40001.py`.
 
-**Cost.** That refusal, of a motion that would have given no row.
+**Cost.** That refusal, of a motion that would have given no row. A review found that it also met `MOVE BACKWARD ALL` before the first row, which cannot fail and is now let through.

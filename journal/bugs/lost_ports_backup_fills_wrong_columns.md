@@ -12,4 +12,4 @@ or if the rows were rewritten (`misfit` in `retire/from_backup.rs`). It names th
 
 **Cost.** Two optional fields in the manifest. After a rewrite, even a harmless one, the rows must be loaded by hand.
 
-**Not covered.** A backup of an earlier release or another cluster has no identities that mean anything here, and neither has a table that was truncated or made anew. Only the names and order of the columns are compared then.
+**Not covered.** A backup of an earlier release or [another cluster](retire_takes_other_clusters_backup.md) has no identities that mean anything here, and neither has a table that was truncated or made anew. Only the names and order of the columns are compared then.

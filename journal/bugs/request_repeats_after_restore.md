@@ -14,4 +14,6 @@ Both functions are for administrators. A role with ids is made without LOGIN, an
 after another. The records are in the store's own encoding, which later releases must go on reading. An answer over 8 MiB is left out, and its repeat gets `55T05`.
 A restored id lasts for another 24 hours, and a write's repeat gets the position at which the id was restored.
 
-**What it does not cover.** A backup of `a4fe59d` has no ids, and `restore` warns of that. `retire --backup` takes only rows from a backup.
+**What it does not cover.** A backup of `a4fe59d` has no ids, and `restore` warns of that. `retire --backup` has [an entry of its own](request_repeats_at_heir_after_backup.md).
+A backup `--without` a site lacks its groups' rows, but has the other members' ids, which do not say what they wrote. Such a repeat hears that it had committed, although that row is left out.
+After a repeat at the restored cluster `lastval()` answers, but `currval` gets `55000`, since the sequence is another.

@@ -42,6 +42,9 @@ pub struct RequestId {
     signatures: Vec<Signature>,
     #[n(7)]
     across_types: Option<Fingerprint>,
+    /// Whether the client has asked to commit, so that no more calls will come, even if this program does not commit.
+    #[cbor(n(8), default)]
+    is_whole: bool,
 }
 
 /// How one of a transaction's statements was prepared.
@@ -115,14 +118,20 @@ impl RequestId {
             across_types: Fingerprint::across_types(&calls),
             repeats_answers,
             read: None,
+            is_whole: false,
             rollbacks: (!undone.is_empty()).then(|| digest(&undone)),
         }
     }
 
-    /// Asks how the id's transaction prepared the statement with this `text`. The answer is [`End::Prepared`], if it had one.
+    /// Asks how the id's transaction prepared the statement with this `text`. The answer is [`End::Prepared`] if it had one,
+    /// and [`End::RequestIdTaken`] if it surely had none.
     pub fn for_recall(name: String, text: &str) -> Self {
         let signature = Signature { text: short_hash(text), call: 0, parameters: Vec::new() };
         Self { signatures: vec![signature], ..Self::new(name, &[], &[], false) }
+    }
+
+    pub fn whole_if(self, is_whole: bool) -> Self {
+        Self { is_whole, ..self }
     }
 
     /// A repeat will get `55T05`.
@@ -158,7 +167,7 @@ impl RequestId {
 
     /// The report for an attempt whose id is used already, if it is.
     ///
-    /// An attempt that is about to commit must have the same calls as the first. Any other has shown only its first few
+    /// An attempt that has asked to commit must have the same calls as the first. Any other has shown only its first few
     /// calls, and counts as a repeat if the first attempt began with those.
     pub(crate) fn look_up(&self, key: &[u8], commits: bool, access: &mut dyn Access) -> Result<Option<Report>, Stop> {
         let Some(row) = Self::find(key, access)? else { return Ok(None) };
@@ -168,7 +177,10 @@ impl RequestId {
         let position = first.read_at.unwrap_or(row.position);
         let in_first = |own: &Signature| first.signatures.iter().find(|it| it.text == own.text);
         if let ([], [asked]) = (&self.fingerprint.0[..], &self.signatures[..]) {
-            let end = in_first(asked).map_or(End::RequestIdTaken(position), |it| it.recalled(answers));
+            // An earlier release kept no signatures.
+            let has_all = (1..SEPARATE_DIGESTS_MAX).contains(&first.signatures.len());
+            let otherwise = if has_all { End::RequestIdTaken(position) } else { End::Done };
+            let end = in_first(asked).map_or(otherwise, |it| it.recalled(answers));
             return Ok(Some(Report::new(Vec::new(), end)));
         }
         let has_other_types =
@@ -183,7 +195,8 @@ impl RequestId {
         ];
         let pairs = || pairs.iter().flatten();
         let is_identical = pairs().any(|(own, first)| own == first) && self.rollbacks == first.rollbacks;
-        let is_repeat = is_identical || !commits && pairs().any(|(own, first)| own.is_prefix_of(first));
+        let may_go_on = !commits && !self.is_whole;
+        let is_repeat = is_identical || may_go_on && pairs().any(|(own, first)| own.is_prefix_of(first));
         let answers = (is_identical && self.repeats_answers).then(|| encoding::decode(answers).ok()).flatten();
         let end = if is_repeat { End::Repeat(position, first.lag_micros) } else { End::RequestIdTaken(position) };
         Ok(Some(Report::new(answers.unwrap_or_default(), end)))
@@ -270,19 +283,31 @@ fn plain_input(call: &Call) -> Option<Input> {
 /// One form for what a driver such as asyncpg sends for one value of its program under different types: 5 is the same as an
 /// `integer`, a `numeric` or a `real`. None if the value has that form already.
 fn plain(value: &Value) -> Option<Value> {
+    let by_digits = |text: String| {
+        let text = if text.contains('.') { text.trim_end_matches('0').trim_end_matches('.') } else { &text };
+        text.parse().map_or_else(|_| Value::text(text), Value::Int)
+    };
     Some(match value {
-        Value::Numeric(_) | Value::Float(_) | Value::Real(_) => {
-            let text = value.to_string();
-            let has_fraction = text.contains('.') && !text.contains('e');
-            let text = if has_fraction { text.trim_end_matches('0').trim_end_matches('.') } else { &text };
-            text.parse().map_or_else(|_| Value::text(text), Value::Int)
-        }
+        // SQL would show a large or small one with an exponent, and Rust never does.
+        Value::Float(number) if number.is_finite() => by_digits(number.to_string()),
+        Value::Real(number) if number.is_finite() => by_digits(number.to_string()),
+        Value::Numeric(_) | Value::Float(_) | Value::Real(_) => by_digits(shortened(value.to_string())),
         Value::Uuid(_) | Value::Inet(_) => Value::text(value.to_string()),
         Value::Padded(text) | Value::Json(text) => Value::text(text),
         Value::Date(time) | Value::WallTime(time) => Value::Timestamp(*time),
         Value::Array(all) => Value::Array(all.iter().map(|it| plain(it).unwrap_or_else(|| it.clone())).collect()),
         _ => return None,
     })
+}
+
+/// The float 0.1 is exactly a `numeric` of 55 digits, and is sent as that. This gives it back its short form.
+fn shortened(digits: String) -> String {
+    // No float has more than 1,074 places, and up to 15 digits it has no shorter form.
+    let is_exact = |float: &f64| {
+        digits.len() > 15 && float.fract() != 0.0 && format!("{float:.1074}").trim_end_matches('0') == digits
+    };
+    let float = digits.parse::<f64>().ok().filter(is_exact);
+    float.map_or(digits, |float| float.to_string())
 }
 
 fn digest_with(call: &Call, input: &impl Encodable) -> Digest {

@@ -146,6 +146,7 @@ impl Declared {
             Way::Absolute(number) if i128::from(number) > from => number.into(),
             Way::Over(0) | Way::Relative(0) if from == 0 || !motion.returns_rows => from,
             Way::Absolute(0) if from == 0 => from,
+            Way::Over(distance) if distance == -i64::MAX && from == 0 && !motion.returns_rows => from,
             _ => return false,
         };
         true

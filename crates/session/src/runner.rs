@@ -316,16 +316,11 @@ impl<H: Host> Runner<H> {
     }
 
     /// For an id from [`RequestId::for_recall`].
-    pub async fn recall(&mut self, request_id: RequestId, timeout: Option<Duration>) -> Result<Option<Description>> {
+    pub async fn recall(&mut self, request_id: RequestId, timeout: Option<Duration>) -> Result<Option<End>> {
         let program =
             Program { identity: self.identity.clone(), request_id: Some(Box::new(request_id)), ..Program::empty() };
         let finished = self.ask(&program, timeout).await?;
-        Ok(match encoding::decode(&finished.answer) {
-            Ok(Report { end: End::Prepared(parameters, columns), .. }) => {
-                Some(Description { parameters, columns, can_write: true, ..Description::default() })
-            }
-            _ => None,
-        })
+        Ok(encoding::decode(&finished.answer).ok().map(|report: Report| report.end))
     }
 
     /// For a `program` that has no effect.

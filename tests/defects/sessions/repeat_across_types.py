@@ -19,6 +19,12 @@ CASES = [
     ("integer", "ALTER v TYPE float8", 50, 5),
     ("real", "ALTER v TYPE float8", 0.1, 0.2),
     ("numeric", "ALTER v TYPE float8", decimal.Decimal("1.50"), 15),
+    ("float8", "ALTER v TYPE numeric", 0.1, 0.11),
+    # SQL shows these with an exponent under one of their types.
+    ("integer", "ALTER v TYPE real", 2_500_000, 25),
+    ("real", "ALTER v TYPE float8", 2.5e6, 2.5e7),
+    ("bigint", "ALTER v TYPE float8", 10**15, 10**16),
+    ("numeric", "ALTER v TYPE float8", decimal.Decimal("0.00001"), decimal.Decimal("0.0001")),
     ("integer[]", "ALTER v TYPE numeric[]", [1, None], [1, 2]),
     ("text", "ALTER v TYPE uuid USING v::uuid", UUID + "1", UUID + "2"),
     ("json", "ALTER v TYPE jsonb USING v::jsonb", '{"b":1,"a":2}', "{}"),

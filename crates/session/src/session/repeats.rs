@@ -6,7 +6,7 @@
 
 use std::sync::Arc;
 
-use tidemark_executor::{RequestId, Statement};
+use tidemark_executor::{End, RequestId, Statement};
 use tidemark_sql::Description;
 use tidemark_value::{Result, SqlError, Type, Value};
 
@@ -49,7 +49,10 @@ impl<H: Host> Session<H> {
         let prepared = Arc::new(with_types(&sent.prepared, statement, Arc::new(description)));
         match self.read_parameters(&SentParameters { prepared: prepared.clone(), ..sent.clone() }).await {
             Ok(values) => Ok(Some((prepared, values))),
-            Err(error) if may_come_from_migration(&error) => Ok(None),
+            Err(error) if may_come_from_migration(&error) => {
+                self.note_other_request();
+                Ok(None)
+            }
             Err(refusal) => Err(refusal),
         }
     }
@@ -64,13 +67,23 @@ impl<H: Host> Session<H> {
         let Some(request_id) = request_id.filter(|_| may_come_from_migration(error) && self.runner.may_write()) else {
             return Ok(None);
         };
-        let first =
-            self.runner.recall(RequestId::for_recall(request_id, text), self.settings.statement_timeout).await?;
-        Ok(first.filter(|first| first.parameters.len() >= declared.len()).map(|mut first| {
-            let pairs = first.parameters.iter_mut().zip(declared);
-            pairs.filter(|(_, of)| **of != Type::Unknown).for_each(|(recalled, of)| *recalled = *of);
-            first
-        }))
+        match self.runner.recall(RequestId::for_recall(request_id, text), self.settings.statement_timeout).await? {
+            Some(End::Prepared(mut parameters, columns)) if parameters.len() >= declared.len() => {
+                let pairs = parameters.iter_mut().zip(declared);
+                pairs.filter(|(_, of)| **of != Type::Unknown).for_each(|(recalled, of)| *recalled = *of);
+                return Ok(Some(Description { parameters, columns, can_write: true, ..Description::default() }));
+            }
+            Some(End::RequestIdTaken(_)) => self.note_other_request(),
+            _ => {}
+        }
+        Ok(None)
+    }
+
+    /// The statement that is failing was not the first attempt's. The calls before it still run, and alone would pass for a repeat.
+    fn note_other_request(&mut self) {
+        if let Some(transaction) = &mut self.block.transaction {
+            transaction.has_failed_unlike_first = true;
+        }
     }
 }
 

@@ -71,6 +71,8 @@ pub struct Transaction {
     request_id: Option<String>,
     /// Whether the leader has been asked if the id is used.
     has_checked_request_id: bool,
+    /// Whether a statement has failed before it was a call, which the transaction that used the id did not have.
+    pub has_failed_unlike_first: bool,
     /// Whether the client has been warned that it reads an older prefix than its connection has seen.
     has_gone_back: bool,
     /// Whether its `demands` keep it at or after all that its site had acknowledged when it began.
@@ -149,6 +151,7 @@ impl Transaction {
             program,
             request_id: None,
             has_checked_request_id: false,
+            has_failed_unlike_first: false,
             has_gone_back: false,
             has_seen_present: false,
             has_unchecked_error: false,

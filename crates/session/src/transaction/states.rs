@@ -489,6 +489,7 @@ impl Execution {
         let has_session_locks =
             locks.any(|(call, ..)| !matches!(call, LockCall::Take { is_for_transaction: true, .. }));
         let id = RequestId::new(request_id, &program.calls, &self.transaction.calls_in_force(), self.repeats_answers);
+        let id = id.whole_if(self.ending == Ending::Commit);
         Some(if has_session_locks { id.without_answers() } else { id })
     }
 
@@ -595,6 +596,11 @@ impl Execution {
             End::Changed { call, reads } => {
                 answers.clear();
                 Some(transaction.answer_changed(call, &reads))
+            }
+            // Under a savepoint it stays open, and the first attempt may have gone on from the same failure.
+            End::Repeat(position, _) if self.ending == Ending::Rollback && transaction.has_failed_unlike_first => {
+                answers.clear();
+                Some(Cause::Error(errors::request_id_taken(position)))
             }
             End::Repeat(position, _) => {
                 receipt.position = position;

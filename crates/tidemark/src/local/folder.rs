@@ -133,6 +133,11 @@ impl Folder {
         Ok(roster)
     }
 
+    /// The folder of an earlier release has none.
+    pub fn cluster_id(&self) -> anyhow::Result<Option<String>> {
+        Ok(Source::read(&self.cluster_file())?.cluster()?.id)
+    }
+
     pub fn endpoints(&self) -> anyhow::Result<Endpoints> {
         Endpoints::read(&self.endpoints_file())
     }

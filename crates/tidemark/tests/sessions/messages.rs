@@ -128,6 +128,8 @@ fn no_kind_of_fetch_splits_a_pipeline() {
         assert!(replies.contains(expected) && replies.ends_with("COMMIT; idle"), "{fetch}: {replies}");
     }
 
+    wire.check(&format!("{declare}; MOVE BACKWARD ALL c; MOVE 2 c"), "DECLARE CURSOR; MOVE 0; MOVE 2; idle");
+
     // One that goes back fails before the commit, and one that only might is refused.
     let mut wire = Wire::connect(&cluster.dsn("A"));
     for (motions, code) in [

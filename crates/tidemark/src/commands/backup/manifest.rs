@@ -30,6 +30,9 @@ pub const SUMS: &str = "SHA256SUMS";
 pub struct Manifest {
     format: u32,
     pub position: String,
+    /// The id of the cluster that it was made of, if that has one.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub cluster: Option<String>,
     /// Those that have rows.
     pub owners: BTreeSet<String>,
     pub tables: Vec<Table>,
@@ -165,6 +168,7 @@ impl Manifest {
         Ok(Self {
             format: FORMAT,
             position,
+            cluster: None,
             owners,
             tables,
             schema,

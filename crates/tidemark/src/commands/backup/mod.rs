@@ -9,7 +9,7 @@ mod owners;
 mod pages;
 mod reader;
 mod rehearsal;
-mod requests;
+pub(super) mod requests;
 pub mod restore;
 pub(super) mod schema;
 pub mod take;

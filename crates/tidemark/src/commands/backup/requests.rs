@@ -92,24 +92,8 @@ impl Rebuild<'_, Cluster> {
                 "warning: a backup of that release has no request ids, so a repeat of a request in it will run again"
             );
         }
-        let schema = State(self.destination.read(SCHEMA_QUERY)?);
         // Any other role is listed as missing already.
-        let roles = BTreeSet::from_iter(schema.records("role").map(|(name, _)| name).chain([""]));
-        let mut all = Vec::from_iter(&self.manifest.request_ids);
-        // As in the old cluster, a site's own use of an id hides an inherited one.
-        all.sort_by_key(|it| it.site != it.owner);
-        for RequestIds { site, owner, file, .. } in all {
-            let topology = &self.destination.topology;
-            let mut targets = BTreeSet::from_iter([site, owner].into_iter().flat_map(|name| topology.writers(name)));
-            targets.retain(|target| topology.sites.contains(target));
-            if targets.is_empty() {
-                note!("warning: the request ids of {owner} are left out, since this cluster has no such site");
-            }
-            for target in targets {
-                let sent = send(&backup.join(file), &roles, &target, &self.destination);
-                sent.with_context(|| format!("cannot restore the request ids of {owner} at {target}"))?;
-            }
-        }
+        let roles = restore(self.manifest, backup, None, &mut self.destination)?;
         for role in postponed.iter().filter(|role| roles.contains(role.as_str())) {
             self.define_or_list(&format!("role {role}"), &format!("ALTER ROLE {} LOGIN", tidemark_sql::quoted(role)))?;
         }
@@ -117,7 +101,34 @@ impl Rebuild<'_, Cluster> {
     }
 }
 
-fn send(path: &Path, roles: &BTreeSet<&str>, site: &str, cluster: &Cluster) -> anyhow::Result<()> {
+/// Restores the ids that one site answered for, or else all. Returns the cluster's roles. The ids of any others are left out.
+pub fn restore(
+    manifest: &Manifest,
+    backup: &Path,
+    only_of: Option<&str>,
+    cluster: &mut Cluster,
+) -> anyhow::Result<BTreeSet<String>> {
+    let schema = State(cluster.read(SCHEMA_QUERY)?);
+    let roles = BTreeSet::from_iter(schema.records("role").map(|(name, _)| name).chain([""]).map(str::to_owned));
+    let mut all = Vec::from_iter(manifest.request_ids.iter().filter(|it| only_of.is_none_or(|site| site == it.site)));
+    // As in the old cluster, a site's own use of an id hides an inherited one.
+    all.sort_by_key(|it| it.site != it.owner);
+    for RequestIds { site, owner, file, .. } in all {
+        let topology = &cluster.topology;
+        let mut targets = BTreeSet::from_iter([site, owner].into_iter().flat_map(|name| topology.writers(name)));
+        targets.retain(|target| topology.sites.contains(target));
+        if targets.is_empty() {
+            note!("warning: the request ids of {owner} are left out, since this cluster has no such site");
+        }
+        for target in targets {
+            let sent = send(&backup.join(file), &roles, &target, cluster);
+            sent.with_context(|| format!("cannot restore the request ids of {owner} at {target}"))?;
+        }
+    }
+    Ok(roles)
+}
+
+fn send(path: &Path, roles: &BTreeSet<String>, site: &str, cluster: &Cluster) -> anyhow::Result<()> {
     let (runtime, mut writer) = (Runtime::new()?, Writer::new(cluster.endpoints.direct(site)?, 0));
     for line in BufReader::new(File::open(path)?).lines() {
         let Batch { role, ids } = serde_json::from_str(&line?)?;

@@ -63,6 +63,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let site = |name: &String| Ok(Site { name: name.clone(), target: endpoints.direct(name)? });
     let sites =
         in_folder.iter().filter(|name| !without.contains(name)).map(site).collect::<anyhow::Result<Vec<_>>>()?;
+    let cluster = folder.cluster_id()?;
     let workspace = Workspace::claim(out)?;
 
     let (mut attempt, mut page_rows_max) = (1, PAGE_ROWS_MAX);
@@ -81,6 +82,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
         attempt += 1;
         tokio::time::sleep(RETRY_PAUSE).await;
     };
+    manifest.cluster = cluster;
     manifest.flaws = rehearsal::flaws(&manifest, &owners.all, &sites[0].target.login.user)?;
     for number in tables_to_measure {
         manifest.flaws.extend(overlong_rows(&manifest, &manifest.tables[number], workspace.path())?);

@@ -136,7 +136,8 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     let statement = format!("COPY {} FROM STDIN WITH (FORMAT {})", arguments.table, format.name());
     let table = tidemark_sql::qualified_name(&arguments.table)?;
     let progress_file = arguments.progress.clone().unwrap_or_else(|| path.with_added_extension("progress"));
-    let progress = Arc::new(Progress::open(&progress_file, &statement)?);
+    let progress = Progress::open(&progress_file, &statement);
+    let progress = Arc::new(progress.map_err(|error| anyhow::anyhow!("{error:#}; see --progress"))?);
     let Arguments { header, connections, .. } = arguments;
     let job = Job {
         statement,

@@ -17,6 +17,8 @@ use ring::digest;
 use ring::rand::{SystemRandom, generate};
 use serde::{Deserialize, Serialize};
 
+use super::CannotResume;
+
 const START: &str = "tidemark load, format 3, ";
 const PURPOSE_START: &str = "for ";
 /// An hour less than a site keeps a request id.
@@ -94,13 +96,13 @@ impl Progress {
             let purpose = format!("{PURPOSE_START}{purpose:?}");
             if text.lines().rfind(|line| line.starts_with(PURPOSE_START)) != Some(&purpose) {
                 let is_unused = known.done.is_empty() && known.parts.values().all(|part| !part.may_be_loaded());
-                ensure!(is_unused, "it is from a load with another table or format");
+                ensure!(is_unused, CannotResume("it is from a load with another table or format".into()));
                 write!(file, "\n{purpose}")?;
                 file.sync_all()?;
             }
             anyhow::Ok(Self { path: path.into(), file: locked, first_line, known: known.into() })
         };
-        open().with_context(|| format!("cannot note the progress in {}; see --progress", path.display()))
+        open().with_context(|| format!("cannot note the progress in {}", path.display()))
     }
 
     pub fn path(&self) -> &Path {

@@ -5,15 +5,16 @@ use std::fs::File;
 use std::io::{BufRead, BufReader, BufWriter, Write};
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, anyhow, ensure};
 use tidemark_harness::Topology;
 use tidemark_sql::ConstraintParts;
 use tidemark_sql::setting::USE_UNACCEPTED_ROWS;
 
 use crate::commands::backup::manifest::{Manifest, Table};
+use crate::commands::backup::requests;
 use crate::commands::backup::restore::Cluster;
 use crate::commands::backup::schema::Destination;
-use crate::commands::load::{Loaded, Progress};
+use crate::commands::load::{CannotResume, Loaded, Progress};
 use crate::local::Folder;
 use crate::output::say;
 
@@ -28,6 +29,17 @@ impl Backup {
             Manifest::verify(path).with_context(|| format!("{} is damaged or unfinished", path.display()))?;
         ensure!(!manifest.lacking.contains(site), "{} was made without the rows of {site}", path.display());
         Ok(Self { path: path.into(), manifest })
+    }
+
+    /// Sites and tables are matched by name, and a test cluster has the same names as the real one.
+    pub fn require_same_cluster(&self, folder: &Folder) -> anyhow::Result<()> {
+        let ids = self.manifest.cluster.clone().zip(folder.cluster_id()?);
+        ensure!(
+            ids.is_none_or(|(saved, own)| saved == own),
+            "{} is a backup of another cluster. If this one was restored from that one, add --other-cluster",
+            self.path.display()
+        );
+        Ok(())
     }
 
     /// The position as of which it has the rows of `owner` in `table`, if it has them.
@@ -51,7 +63,14 @@ impl Backup {
         version_step: u64,
     ) -> anyhow::Result<()> {
         let beside = |extension: &str| folder.endpoints_file().with_file_name(format!("retire-{site}.{extension}"));
-        let progress = Progress::open(&beside("progress"), &self.manifest.position)?;
+        let progress = Progress::open(&beside("progress"), &self.manifest.position).map_err(|error| {
+            let advice = format!(
+                "rows may have been loaded from another backup. To use this one, delete them at the heir after \
+                 `SET {USE_UNACCEPTED_ROWS} = on`, and then remove {}",
+                beside("progress").display()
+            );
+            if error.is::<CannotResume>() { anyhow!(advice) } else { error }
+        })?;
         let mut cluster = Cluster::new(folder.endpoints()?, survivors, progress)?;
         let owners_in = |table: &Table| {
             Vec::from_iter(wanted.iter().filter(|(name, _)| is_named(&table.name, name)).map(|(_, it)| it.as_bytes()))
@@ -86,7 +105,8 @@ impl Backup {
                 }
             }
             if unfinished.is_empty() {
-                return Ok(());
+                // Only now, since an id says that its transaction's rows are there.
+                return requests::restore(&self.manifest, &self.path, Some(site), &mut cluster).map(drop);
             }
             let advice = "Mend what they need, or leave out --backup to go on without them";
             ensure!(has_loaded, "all the other rows are loaded, but not these. {advice}.\n{}", rejections.join("\n"));

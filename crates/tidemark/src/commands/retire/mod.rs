@@ -10,7 +10,7 @@ mod from_backup;
 mod losses;
 
 use std::collections::BTreeMap;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -57,6 +57,10 @@ pub struct Arguments {
     #[arg(long, value_name = "DIR")]
     backup: Option<PathBuf>,
 
+    /// Take that backup although it is of another cluster, such as the one that this was restored from
+    #[arg(long, requires = "backup")]
+    other_cluster: bool,
+
     /// Let writers use the lost site's rows that may be incomplete. Until then, only read-only transactions can
     #[arg(long, requires = "yes")]
     accept: bool,
@@ -78,8 +82,8 @@ struct Job {
 }
 
 pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
-    let Arguments { site, heir, .. } = &arguments;
-    let prepared = Job::prepare(arguments.folder.open()?, site, heir, arguments.backup.as_deref()).await;
+    let site = &arguments.site;
+    let prepared = Job::prepare(arguments.folder.open()?, &arguments).await;
     let job = prepared.with_context(|| format!("cannot retire {site}; nothing has been changed"))?;
     if !arguments.yes {
         say!("\nNothing has been changed. Add --yes to go on.");
@@ -93,8 +97,12 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
 
 impl Job {
     /// Checks that the site can be retired, and says what that would do.
-    async fn prepare(folder: Folder, site: &str, heir: &str, backup: Option<&Path>) -> anyhow::Result<Self> {
-        let backup = backup.map(|path| Backup::open(path, site).map(Arc::new)).transpose()?;
+    async fn prepare(folder: Folder, arguments: &Arguments) -> anyhow::Result<Self> {
+        let (site, heir) = (arguments.site.as_str(), arguments.heir.as_str());
+        let backup = arguments.backup.as_ref().map(|path| Backup::open(path, site).map(Arc::new)).transpose()?;
+        if let Some(backup) = backup.as_ref().filter(|_| !arguments.other_cluster) {
+            backup.require_same_cluster(&folder)?;
+        }
         let roster = folder.roster()?;
         let roster_of = |cluster| Roster::new(cluster, roster.secrets.clone(), roster.authority_file.clone());
         let listed = roster_of(cluster_without(&roster.cluster, site, heir)?)?;

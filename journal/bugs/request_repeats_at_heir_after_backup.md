@@ -1,0 +1,14 @@
+# A request in a lost port's backup took effect again at the heir
+
+**How it showed.** A port was lost, and `retire --backup` brought back its rows, with a payment in them. The repeat of that payment at the heir paid again.
+
+**Cause.** The backup had the port's request ids, but only `restore` read them.
+
+**Fix.** Once all the rows are loaded, `retire` gives the heir the ids that the lost port answered for, as `restore` would.
+
+**Test.** `tests/defects/placement/request_repeats_at_heir_after_backup.py`.
+
+**Cost.** As after a handover, the two sites' clients share one space of ids.
+
+**What it does not cover.** Ids from after the backup are lost with the port, even if a copy has their rows (X21). If no rows come from the backup, no ids do.
+If a table comes from a copy that is older than the backup, a repeat is told the truth, that it had committed, although that row is lost.
