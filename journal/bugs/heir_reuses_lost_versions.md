@@ -9,7 +9,7 @@ The same happened to a row that had no copy and was entered again at the heir: i
 
 **Fix.** The removal of a lost site raises a *version floor* by 2^34 for each owner whose rows that site could write, and that is added to
 each row's stored version ([at first](version_jumps_after_lost_port.md), only when the row was written). The floor is in the placement's lineage (`base/src/placement/lineage.rs`), so every site has it before the rows are
-unsealed, and so does one that joins later. It holds in every table, so TRUNCATE need not know of it. A rewrite that gives rows another owner adds
+unsealed, and so does one that joins later. It holds in every table that exists by then, so TRUNCATE need not know of it. A rewrite that gives rows another owner adds
 it to the table's base (`sql/src/ddl/rewrite.rs`).
 
 **Test.** `tests/defects/placement/heir_reuses_lost_versions.py`.

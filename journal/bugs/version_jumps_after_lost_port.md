@@ -5,17 +5,11 @@ The check `retire_lost_port` of `tests/promises` found it.
 
 **Cause.** The version floor that cured [heir_reuses_lost_versions](heir_reuses_lost_versions.md), a worse bug, applied when a row was written.
 
-**Some numbers must be skipped.** Take a row at version v, and two histories. In one, the port is cut off and lost. In the other, it is cut off, changes the row, shows
-a client v + 1, and is lost. The survivors have had the same messages in both, so they do the same in both. If the heir's first change gives v + 1, then in the second
-history that client's compare-and-set wins on a row that it never saw. So in the first it cannot give v + 1 either. Only a port that told another site of each write
-before it answered could avoid that, and it could not sell while cut off. If a change is to add exactly one, the row must stand above v before any change.
-The same argument keeps a new row from starting at 1.
-
-**Fix.** The skip comes with the retirement, as it does with a restore. Stored versions never jump. SQL adds the owner's floor wherever a client sees or compares
+**Fix, in part.** The jump has moved, and [P22 is still broken by it](lost_port_raises_numbers.md). The skip comes with the retirement, as it does with a restore. Stored versions never jump. SQL adds the owner's floor wherever a client sees or compares
 one (`Table::version_offset`), and each change adds one. The floor rises while the rows are sealed, so no site writes them under the old one once another shows the new.
 An open block that spans the rise runs its statements again, and fails if an answer has changed (`core/src/read/snapshot.rs`).
 
-**Test.** `tests/defects/placement/version_jumps_after_lost_port.py`, beside `heir_reuses_lost_versions.py`. `retire_lost_port` wanted no skip at all, which cannot be had.
+**Test.** `tests/defects/placement/version_jumps_after_lost_port.py`, beside `heir_reuses_lost_versions.py`. `retire_lost_port` wanted no skip at all, which cannot be had; `lost_port_raises_numbers.py` still does.
 It now wants exactly 2^34 more for the lost port's owners, and no more for others. The simulator sees stored versions, so its model no longer admits any jump.
 
 **Cost.** A compare-and-set on a version from before the retirement fails once, even if the row has not changed. No format changes.

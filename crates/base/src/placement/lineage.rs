@@ -91,6 +91,12 @@ impl Placement {
         losses.and_then(|it| it.get(&fragment.owner)).map_or(0, |&count| u64::from(count) * Lineage::VERSION_STEP)
     }
 
+    /// Each owner's floor, if any has one. There are none while some survivor may still be in touch with a lost site.
+    pub fn settled_version_floors(&self) -> Option<Vec<(OwnerId, u64)>> {
+        let losses = self.lineage.losses.as_ref().filter(|_| self.sealed_site().is_none())?;
+        Some(losses.iter().map(|(&owner, &count)| (owner, u64::from(count) * Lineage::VERSION_STEP)).collect())
+    }
+
     pub fn has_version_floors_of(&self, other: &Self) -> bool {
         self.lineage.losses == other.lineage.losses
     }

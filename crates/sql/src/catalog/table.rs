@@ -77,6 +77,9 @@ pub struct Table {
     /// When it was made or last truncated, in microseconds. It tells a `load` that resumes whether its rows are still there.
     #[n(30)]
     pub rows_since: Option<i64>,
+    /// The owners' version floors when it was made, if there were any. The sites that had been lost by then never knew of it.
+    #[n(31)]
+    pub earlier_floors: Option<Vec<(OwnerId, u64)>>,
     /// Taken out of `indexes` by the compiler, in the table that a write works with.
     #[cbor(skip)]
     pub rules_on_trial: Vec<Index>,
@@ -193,6 +196,7 @@ impl Table {
             feed_bases: vec![],
             rules_on_trial: vec![],
             rows_since: None,
+            earlier_floors: None,
         }
     }
 
@@ -204,7 +208,14 @@ impl Table {
     /// What is added to the stored version of the row with `key` to make its `_version`.
     #[inline]
     pub fn version_offset(&self, key: &[u8], placement: &Placement) -> u64 {
-        self.version_base + placement.version_floor(Fragment::of(key))
+        self.version_base + self.floor(Fragment::of(key), placement)
+    }
+
+    /// What the sites that have been lost since it was made add to the versions and feed numbers of `fragment`.
+    #[inline]
+    pub fn floor(&self, fragment: Fragment, placement: &Placement) -> u64 {
+        let earlier = self.earlier_floors.iter().flatten().find(|(owner, _)| *owner == fragment.owner);
+        placement.version_floor(fragment).saturating_sub(earlier.map_or(0, |&(_, floor)| floor))
     }
 
     /// The last `seq` of an owner's feed that is from before its present storage.

@@ -133,7 +133,7 @@ fn carry_numbers_over(old: &Table, new: &mut Table, catalog: &mut Catalog) -> Re
         let length = feed_length(fragment, catalog.access)?;
         // The floor holds in the new storage too, but only for rows that keep their owner.
         let keeps_owners = new.home == old.home && new.key.first() == old.key.first();
-        let floor = if keeps_owners { 0 } else { catalog.access.placement().version_floor(fragment) };
+        let floor = if keeps_owners { 0 } else { old.floor(fragment, catalog.access.placement()) };
         if length > 0 {
             new.feed_bases.retain(|(other, _)| *other != owner);
             new.feed_bases.push((owner, old.feed_base(owner) + length + 1));

@@ -58,7 +58,7 @@ impl<'run> Machine<'run> {
     ) -> Result {
         // A lost site may have shown numbers that no survivor has heard of, so its removal has moved the whole feed above them.
         // A reader that has seen no change has seen none of those.
-        let floor = self.access.placement().version_floor(fragment);
+        let floor = table.floor(fragment, self.access.placement());
         let base = table.feed_base(fragment.owner) + floor;
         after = if after == 0 { floor } else { after };
         let gone = |through_seq: u64| {
