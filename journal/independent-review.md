@@ -178,3 +178,15 @@ was tightened as they said, with one more planted fault. The run was not repeate
 - **Doubts about older backups.** Of 20 ordinary views, three were named: two with a harmless inner `*`, and `x IN (SELECT x FROM b)`. Each view whose meaning did depend on a column's age was named.
   `to_jsonb(t)` is not, since it now has all the columns whatever their age, as in PostgreSQL.
 - **The two changed tests of `backup/exactness.rs`** are as strict. One requires exactly one doubt, which is real, and all its old answers. The other makes its old assertions of a wider row.
+
+## Feeds in fills and comparisons, and a lost port's numbers
+
+Somebody who had written none of `2dfe300`, `2bb24ed` and `0c8544d` read them, and attacked them.
+
+- **Found and fixed:** [a filled feed pushed out later changes](bugs/filled_feed_pushes_out_later_changes.md), and [new tables skipped a lost port's numbers](bugs/new_table_skips_lost_ports_numbers.md).
+- **Opened again:** the jump of `_version` had moved and not gone, so P22, P29 and P30 [are still broken by it](bugs/lost_port_raises_numbers.md).
+- **Feeds held** through new copies and live and lost retirements on nine processes, with kills, wipes, pauses and cuts, large updates, long values, TRUNCATE and rewrites. Every node had the same whole feed,
+  and comparing, which ran all the while, raised no false alarm. A feed of 360 MB with values of 20 MB was handed over in 63 s, and no node of the heir took more than 270 MB. `check` then took 54 s.
+- **The floor held** in RETURNING, WHERE, ON CONFLICT, views, copies, a rewrite, a repeated request, a later handover and a second loss. Blocks that had seen an earlier number got `40001`.
+- **The changed tests.** `handover_drops_change_feed.py` and the simulator's model are stricter. So are `retire_and_apply.py` and `mixed.py`, except that they now expect the jump, exactly. What they asked before is asked by
+  `lost_port_raises_numbers.py`. The floor is now added in SQL, where that model does not see it. The test of verify's `SKIPPED` fails without its fix.

@@ -16,5 +16,5 @@ A change that falls back from the fence no longer tells the holder again where t
 `retire_and_apply.py` now wants the whole feed at the heir.
 
 **Cost.** A fill takes longer by the feed: at the default pace, by reckoning, at least 140 s for a full gibibyte.
-An heir is sent the feeds that it has already too. The changes that were sent count against the holder's size limit, and its hour for them starts again.
+An heir is sent the feeds that it has already too. The changes that were sent count against the holder's size limit, [each in the order of its time](filled_feed_pushes_out_later_changes.md).
 A fill's chunk has two more optional fields, in messages and in the log, and a site's state has one. A node of an earlier release skips them, and lacks the earlier feed as before.

@@ -184,7 +184,14 @@ impl Feed {
     }
 
     /// Puts back those of `earlier` that are gone here, if the changes that are kept follow on from them.
-    pub fn prepend(&mut self, placement: &Placement, earlier: &EarlierChanges, writes: &mut Vec<RecordWrite>) {
+    /// `age` is how long the site has been running in all.
+    pub fn prepend(
+        &mut self,
+        placement: &Placement,
+        earlier: &EarlierChanges,
+        age: Duration,
+        writes: &mut Vec<RecordWrite>,
+    ) {
         let EarlierChanges { strand, before, ref changes, .. } = *earlier;
         let Some(&gone) = self.gone.get(&strand) else { return };
         let Some(changes) = gone.count.checked_sub(before.count).and_then(|count| changes.get(..count as usize)) else {
@@ -201,9 +208,27 @@ impl Feed {
             segment.ends.retain(|&other, end| other != strand || *end >= gone);
         }
         let changes: Vec<_> = changes.iter().map(|(position, write)| (*position, write)).collect();
+        let open_bytes = self.open_bytes;
         self.put_pages(strand, before.count, &changes, writes);
+        let bytes = std::mem::replace(&mut self.open_bytes, open_bytes) - open_bytes;
+        self.count_in_their_time(strand, gone, bytes, age);
         self.gone.insert(strand, before);
         writes.push(RecordWrite::Put { key: gone_key(strand), value: encode(&before) });
+    }
+
+    /// Counts earlier changes that reach `end` with the segments of their time, so that the oldest are still dropped first.
+    fn count_in_their_time(&mut self, strand: Strand, end: FeedEnd, bytes: u64, age: Duration) {
+        let is_later = |segment: &Segment| segment.ends.values().any(|it| it.position >= end.position);
+        let index = self.closed.iter().position(is_later).unwrap_or(self.closed.len());
+        let (later, all) = (self.closed.get(index), self.closed.iter().map(|segment| segment.bytes).sum::<u64>());
+        if later.is_none_or(|later| later.bytes >= all / u64::from(SEGMENTS)) {
+            let age = later.map_or(age, |later| later.age);
+            self.closed.insert(index, Segment { age, bytes: 0, ends: BTreeMap::new() });
+        }
+        let segment = &mut self.closed[index];
+        segment.bytes += bytes;
+        let reached = segment.ends.entry(strand).or_default();
+        *reached = end.max(*reached);
     }
 
     /// Where the strands of `writer` stand.

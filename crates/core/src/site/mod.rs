@@ -156,9 +156,9 @@ impl SiteState {
     ) {
         for earlier in &chunk.feed {
             if !earlier.is_staged {
-                self.feed.prepend(placement, earlier, writes);
+                self.feed.prepend(placement, earlier, self.history.age, writes);
             } else if let Some(whole) = self.stages.with_staged_value(source, earlier) {
-                self.feed.prepend(placement, &whole, writes);
+                self.feed.prepend(placement, &whole, self.history.age, writes);
             }
         }
     }

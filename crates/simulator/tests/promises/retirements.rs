@@ -306,6 +306,32 @@ fn a_groups_feed_passes_whole_to_its_next_member_although_the_change_falls_back(
     Ok(())
 }
 
+#[test]
+fn a_full_feed_that_is_filled_in_loses_its_oldest_changes_and_pushes_out_no_later_ones() -> Script {
+    let mut mix = Mix::quiet(with_pool_at("MIDDLE"));
+    mix.tuning.feed_bytes_max = 16_000;
+    let mut cluster = start_with(mix)?;
+    let (pool, own) = (cluster.place("notes", "POOL"), cluster.place("notes", "LOW"));
+    for (site, place, count) in [(MIDDLE, pool, 400), (LOW, own, 40)] {
+        for _ in 0..count {
+            cluster.commit(members(site)[0], place, 1)?;
+            cluster.run_for(millis(50))?;
+        }
+    }
+    cluster.change_plan(TOP, &with_pool_at("LOW"));
+    assert!(cluster.run_until(millis(20_000), |it| it.stage_at(LOW) == Some((1, Stage::Settled)))?);
+    cluster.run_for(millis(5000))?;
+    let mut count = |place, after_seq| {
+        let read = vec![Op::Changes { place, after_seq, limit: 100 }];
+        match &cluster.read(members(LOW)[0], read, Default::default()).expect("reads go on").transcript[..] {
+            [Observation::Fed { changes, .. }] => Some(changes.len()),
+            _ => None,
+        }
+    };
+    assert_eq!([count(own, 0), count(pool, 360), count(pool, 0)], [Some(40), Some(40), None]);
+    Ok(())
+}
+
 /// A removal that undoes a switch raises the version floors of what the lost site could write in the old placement.
 #[test]
 fn a_site_that_has_switched_does_not_yet_write_the_group_that_it_joins() {
