@@ -7,8 +7,8 @@ gave 11 both before and after a ROLLBACK TO. These are cases of `admitted_sql_di
 
 **Fix.** Answers tell the session where the transaction has left each such counter. After a ROLLBACK TO the session adds a call
 that moves the counters to there again, and after a rollback, an error or a lost client it commits one by itself. That call
-moves a counter back only [if nobody can have drawn meanwhile](last_sql_differences.md). A transaction that is refused as a whole has no effect, as before. A `setval` inside a function, sent in
-one piece with its ROLLBACK TO, is made again only when the transaction ends.
+moves a counter back only [if nobody can have drawn meanwhile](last_sql_differences.md). A transaction that is refused as a whole has no effect, as before. For a `setval` inside a function, see
+[hidden_setval_gives_value_twice](hidden_setval_gives_value_twice.md).
 
 The first version of this fix also kept what was drawn after a RESTART that was rolled back, and let an earlier `setval` outweigh
 a RESTART that stood. Counters are now noted together with the RESTART that they follow. It also waited for the commit after

@@ -25,7 +25,7 @@ use crate::catalog::{self, Catalog, Counter, Sequence, Series};
 use crate::ddl::require_forward;
 use crate::error::{Error, Result, SqlError, fail, sqlstate};
 
-/// In the transaction's scratch: that it has written a sequence's counter, and the last value that it was supplied with.
+/// In the transaction's scratch: what it found in a sequence's counter that it has written, and the last value that it was supplied with.
 const OWN_COUNTER: u8 = b'o';
 const LAST_SUPPLIED: u8 = b's';
 /// Its latest [`note_start`] of a sequence.
@@ -244,6 +244,9 @@ impl SetCounters {
     /// Does as `setval` for each sequence that still exists. It moves one back only if nobody can have drawn since the `setval`,
     /// whose values would then be given again. Returns false if that has left one further on than it was set back to.
     pub fn advance(&self, access: &mut dyn Access) -> Result<bool> {
+        if self.is_empty() {
+            return Ok(true);
+        }
         let (site, mut has_kept_all) = (access.site(), true);
         for sequence in Catalog::new(access).sequences()? {
             let key = set_key(&sequence, access);
@@ -265,7 +268,13 @@ impl SetCounters {
             if !went_back || !is_own && stored.epoch != epoch {
                 continue;
             }
-            let is_unused = is_own || own == replaced && !stored.has_stocks;
+            let is_overtaken = |found: Counter| {
+                replaced.is_none_or(|it| sequence.is_behind(it, found)) && sequence.is_behind(wanted, found)
+            };
+            let is_unused = match is_own {
+                true => !others_counter(&sequence, access)?.is_some_and(is_overtaken),
+                false => own == replaced && !stored.has_stocks,
+            };
             let mut may_go_back = || Error::apart(require_forward(&sequence, wanted, &mut Catalog::new(access)));
             match is_unused && sequence.is_local_to(site, wanted) && may_go_back()?.is_ok() {
                 true => set_value(&sequence, wanted, access)?,
@@ -386,10 +395,7 @@ impl Draws {
         wanted: Counter,
         access: &mut dyn Access,
     ) -> Result {
-        if is_own(sequence, access) {
-            return Ok(());
-        }
-        self.check_replaced(sequence, wanted, counter(sequence, access)?)
+        self.check_replaced(sequence, wanted, others_counter(sequence, access)?)
     }
 
     /// The same for each [`restart`] of the statement.
@@ -570,11 +576,9 @@ pub(crate) fn set_value(sequence: &Sequence, counter: Counter, access: &mut dyn 
 
 /// `RESTART` further on, which is a `setval` by other means.
 pub(crate) fn restart(sequence: &Sequence, wanted: Counter, access: &mut dyn Access) -> Result {
-    if !is_own(sequence, access) {
-        let mut restarts = take_restarts(access)?;
-        restarts.push((sequence.clone(), wanted, counter(sequence, access)?));
-        access.scratch().set(Bytes::from_static(RESTARTS), Some(encoding::encode(&restarts).into()));
-    }
+    let mut restarts = take_restarts(access)?;
+    restarts.push((sequence.clone(), wanted, others_counter(sequence, access)?));
+    access.scratch().set(Bytes::from_static(RESTARTS), Some(encoding::encode(&restarts).into()));
     set_value(sequence, wanted, access)
 }
 
@@ -600,13 +604,23 @@ fn take_restarts(access: &mut dyn Access) -> Result<Restarts> {
 /// Sets this site's counter. The transaction draws from it directly from now on.
 pub(crate) fn set_counter(sequence: &Sequence, counter: Option<Counter>, access: &mut dyn Access) -> Result {
     let epoch = read(sequence, access)?.epoch.wrapping_add(1);
-    access.scratch().set(scratch_key(OWN_COUNTER, sequence.counters.serial), Some(Bytes::new()));
+    let found = encoding::encode(&others_counter(sequence, access)?);
+    access.scratch().set(scratch_key(OWN_COUNTER, sequence.counters.serial), Some(found.into()));
     write(sequence, &Stored { counter, epoch, has_stocks: false }, access)
 }
 
 /// This site's counter, if it has been moved, here or in the cluster that a backup came from.
 pub(crate) fn counter(sequence: &Sequence, access: &mut dyn Access) -> Result<Option<Counter>> {
     Ok(read(sequence, access)?.counter.or(sequence.restored_counter(access.site())))
+}
+
+/// The same as other transactions see it, and draw from it.
+fn others_counter(sequence: &Sequence, access: &mut dyn Access) -> Result<Option<Counter>> {
+    let key = scratch_key(OWN_COUNTER, sequence.counters.serial);
+    match access.has_scratch().then(|| access.scratch().get(&key).cloned()).flatten() {
+        Some(found) => Ok(encoding::decode(&found).map_err(|_| catalog::unreadable())?),
+        None => counter(sequence, access),
+    }
 }
 
 fn read(sequence: &Sequence, access: &mut dyn Access) -> Result<Stored> {

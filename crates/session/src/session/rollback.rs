@@ -25,8 +25,8 @@ impl<H: Host> Session<H> {
     pub(super) fn keep_counters_in_block(&mut self) -> Result<()> {
         let Some(transaction) = &self.block.transaction else { return Ok(()) };
         let (counters, is_read_only) = (&self.runner.last_values.set, self.block.read_only == Some(true));
-        if is_read_only || counters.is_empty() && !transaction.has_unanswered_setval() {
-            self.block.savepoints.may_have_undone_setval |= is_read_only || transaction.has_unanswered();
+        if is_read_only || counters.is_empty() && !transaction.may_have_unanswered_setval() {
+            self.block.savepoints.may_have_undone_setval |= is_read_only;
             return Ok(());
         }
         self.add_call(advance(counters.clone()), Style::Silent)
@@ -64,10 +64,8 @@ impl<H: Host> Session<H> {
     }
 }
 
-/// Its text only tells the session that it can write. Like a driver's look-up, it has no part in a request id.
+/// Its text only tells the session whether it is sure to write. Like a driver's look-up, it has no part in a request id.
 fn advance(counters: SetCounters) -> Call {
-    Call {
-        is_lookup: true,
-        ..Call::new(Statement::plain("SELECT pg_catalog.setval(NULL, NULL)"), Input::Advance(counters))
-    }
+    let text = if counters.is_empty() { "SELECT" } else { "SELECT pg_catalog.setval(NULL, NULL)" };
+    Call { is_lookup: true, ..Call::new(Statement::plain(text), Input::Advance(counters)) }
 }

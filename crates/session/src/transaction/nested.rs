@@ -27,10 +27,9 @@ impl Transaction {
         undone.filter_map(|call| call.supply.as_mut()).for_each(|supply| supply.forget_setval());
     }
 
-    /// By their words alone.
-    pub fn has_unanswered_setval(&self) -> bool {
-        let is_setval = |word: &[u8]| word.eq_ignore_ascii_case(b"setval");
-        self.unanswered().iter().any(|call| call.statement.text.as_bytes().windows("setval".len()).any(is_setval))
+    /// A statement's words do not tell, since a function may call it.
+    pub fn may_have_unanswered_setval(&self) -> bool {
+        self.unanswered().iter().any(|call| !call.read_only)
     }
 
     /// Whether each call is still in force, as opposed to rolled back.

@@ -200,3 +200,39 @@ fn a_setval_backwards_outlasts_a_rollback_unless_others_may_have_drawn() {
     wire.value("BEGIN; SELECT setval('s', 10)");
     wire.check("ROLLBACK", "?01000; ROLLBACK; idle");
 }
+
+#[test]
+fn a_setval_in_a_function_holds_from_the_rollback_to_that_is_sent_with_it() {
+    let (_cluster, mut wire, _) = start();
+    let function = "CREATE FUNCTION put(v bigint) RETURNS bigint LANGUAGE sql AS $$ SELECT setval('s', v) $$";
+    wire.check(&format!("CREATE SEQUENCE s; {function}"), "CREATE SEQUENCE; CREATE FUNCTION; idle");
+    for value in [99, 100, 200] {
+        for end in ["COMMIT", "ROLLBACK"] {
+            wire.value("SELECT setval('s', 100)");
+            let undone = format!("SAVEPOINT a; SELECT put({value}); ROLLBACK TO a");
+            wire.query(&format!("BEGIN; {undone}; SELECT nextval('s'); {end}")).replies();
+            let drawn = wire.value("SELECT currval('s') || ' ' || nextval('s')");
+            assert_eq!(drawn, format!("{} {}", value + 1, value + 2), "{end}");
+        }
+    }
+}
+
+#[test]
+fn a_blocks_second_setval_gives_no_value_again_that_others_have_drawn_since() {
+    let (_cluster, mut wire, mut other) = start();
+    wire.check("CREATE SEQUENCE s", "CREATE SEQUENCE; idle");
+    let (far, near) = ("SELECT setval('s', 200)", "SELECT setval('s', 100)");
+    for steps in
+        [&[far, near][..], &[far, "SAVEPOINT a", near, "ROLLBACK TO a"], &["SAVEPOINT a", far, "ROLLBACK TO a", near]]
+    {
+        for is_overtaken in [false, true] {
+            wire.value(near);
+            ["BEGIN"].iter().chain(steps).for_each(|sql| drop(wire.query(sql).replies()));
+            if is_overtaken {
+                assert_eq!(other.value("SELECT nextval('s')"), "101");
+            }
+            wire.check("COMMIT", if is_overtaken { "!40001; idle" } else { "COMMIT; idle" });
+            assert_eq!(other.value("SELECT nextval('s')"), if is_overtaken { "102" } else { "101" }, "{steps:?}");
+        }
+    }
+}
