@@ -190,3 +190,14 @@ Somebody who had written none of `2dfe300`, `2bb24ed` and `0c8544d` read them, a
 - **The floor held** in RETURNING, WHERE, ON CONFLICT, views, copies, a rewrite, a repeated request, a later handover and a second loss. Blocks that had seen an earlier number got `40001`.
 - **The changed tests.** `handover_drops_change_feed.py` and the simulator's model are stricter. So are `retire_and_apply.py` and `mixed.py`, except that they now expect the jump, exactly. What they asked before is asked by
   `lost_port_raises_numbers.py`. The floor is now added in SQL, where that model does not see it. The test of verify's `SKIPPED` fails without its fix.
+
+## The last SQL fixes
+
+Someone who had not written them tried to break `0be0c5d0`, `8d68fa5b` and `dd4bf7a7`, beside PostgreSQL 15.
+
+- **Sequences gave a value twice in three ways**, all fixed: [a `setval` in a function](bugs/hidden_setval_gives_value_twice.md), [a second `setval`](bugs/second_setval_gives_values_twice.md),
+  and [draws from a stock](bugs/stock_hides_draws_from_setval.md). A block that draws hundreds of values and then sets that sequence gets `40001` though nobody else draws. It committed by its third try in five of five cases.
+- Packed index entries gave PostgreSQL's answers in six blocks of 70 random steps, with savepoints, upserts, cascades and scans both ways. 150 random blocks that read `clock_timestamp()` all committed, and it never went back.
+- No guard of CASE, COALESCE, NULLIF or IF that constants decide was refused. `0A000` does meet a few statements that PostgreSQL runs: a view with a failing constant in a column that is not read, a SQL function with
+  one in an arm that its argument rules out, and a failing constant that PostgreSQL does not compute early, such as a cast from text to a date. The counting of literals and COPY rows was only read.
+- The changed tests are as strict. A `setval` to 5 that is rolled back is followed by 6 in PostgreSQL too, and the rolled-back RESTART after it must still change nothing. The test of grants gained a refusal. `cbrt` is refused, so there is nothing to compare.

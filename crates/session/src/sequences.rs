@@ -37,6 +37,7 @@ pub struct Stocks(Mutex<BTreeMap<u32, Stock>>);
 pub struct Drawn {
     pub values: Vec<Series>,
     /// Set if any may be from a stock. The run that uses them checks that the counter has not been set since.
+    /// For a demand that ends the stocks, it is the new epoch.
     pub stock_epoch: Option<u32>,
 }
 
@@ -60,7 +61,8 @@ impl<H: Host> Runner<H> {
         for demand in demands {
             let (total, statements) = totals.entry(demand.key()).or_insert_with(|| (demand.with_count(0), 0));
             (total.count, *statements) = (total.count.saturating_add(demand.count), *statements + 1);
-            total.replaces |= demand.replaces;
+            total.replaces |= demand.replaces || demand.ends_stocks;
+            total.ends_stocks |= demand.ends_stocks;
         }
         let (now, mut drawn, mut orders) = (self.host.now(), BTreeMap::new(), Vec::new());
         let mut epochs = BTreeMap::new();
@@ -70,14 +72,16 @@ impl<H: Host> Runner<H> {
                 self.shared.stocks.take(&total, statements, counter, now);
             epochs.insert(key, stock_epoch);
             drawn.insert(key, VecDeque::from(values));
+            let extra = if total.ends_stocks { 0 } else { extra };
             let mut order = total.with_count(lacking.saturating_add(extra));
             order.fills_stock = extra > 0;
-            orders.extend((lacking > 0).then_some((order, lacking)));
+            orders.extend((lacking > 0 || total.ends_stocks).then_some((order, lacking)));
         }
         if !orders.is_empty() {
             let reserved = self.reserve(orders.iter().map(|(order, _)| order.clone()).collect(), limit).await?;
             for ((order, lacking), Reserved { values, epoch }) in orders.iter().zip(reserved) {
                 let mut values = VecDeque::from(values);
+                epochs.extend(order.ends_stocks.then_some((order.key(), Some(epoch))));
                 drawn.entry(order.key()).or_default().extend(take_front(&mut values, *lacking));
                 self.shared.stocks.fill(order, epoch, values);
             }

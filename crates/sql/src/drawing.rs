@@ -52,6 +52,9 @@ pub struct Supply {
     /// Set once the statement has been answered from a snapshot.
     #[n(5)]
     pub counters_seen: Option<Box<CountersSeen>>,
+    /// The sequences whose stocks have been ended for its `setval`, each with the epoch that this began.
+    #[cbor(n(6), default)]
+    ended_stocks: BTreeMap<u32, u32>,
 }
 
 /// What supplied values of a sequence depend on. The node that got them may not have heard of a `setval` that ended that.
@@ -129,6 +132,9 @@ pub struct Demand {
     /// Some of the values are for a node's stock.
     #[cbor(n(3), default)]
     pub fills_stock: bool,
+    /// Every node is to drop its stock, so that whoever draws next moves the counter.
+    #[cbor(n(4), default)]
+    pub ends_stocks: bool,
 }
 
 /// A site's counter. This is a disk format.
@@ -136,7 +142,7 @@ pub struct Demand {
 struct Stored {
     #[n(0)]
     counter: Option<Counter>,
-    /// How often it has been set. A node drops the values that it has in stock when this changes.
+    /// How often it has been set, or its stocks ended. A node drops the values that it has in stock when this changes.
     #[n(1)]
     epoch: u32,
     /// Whether values have gone to a stock in this epoch. They can be drawn without moving the counter.
@@ -172,8 +178,11 @@ pub struct Draws {
 
 impl Supply {
     /// Adds the `values` that were reserved for `demand`. If they are too few, the site has no more.
-    /// `stock_epoch` is that of the stock that any of them came from.
+    /// `stock_epoch` is that of the stock that any of them came from, or the one that began when the stocks were ended.
     pub fn add(&mut self, demand: &Demand, values: Vec<Series>, stock_epoch: Option<u32>) {
+        if demand.ends_stocks {
+            return self.ended_stocks.extend(stock_epoch.map(|epoch| (demand.key(), epoch)));
+        }
         if demand.replaces {
             self.discard(demand.key());
         }
@@ -182,6 +191,12 @@ impl Supply {
             self.exhausted.push(demand.key());
         }
         self.values.extend(values.into_iter().map(|series| (demand.key(), series)));
+    }
+
+    /// Its transaction has ended the stocks of `demand`'s sequence by beginning `epoch`. Its own values are still good.
+    pub fn note_ended_stocks(&mut self, demand: &Demand, epoch: u32) {
+        let own = self.origins.iter_mut().filter(|origin| origin.key == demand.key());
+        own.filter(|origin| origin.epoch == Some(epoch.wrapping_sub(1))).for_each(|origin| origin.epoch = Some(epoch));
     }
 
     /// How often it has been given values for the sequence of `demand`, and how many in all.
@@ -286,6 +301,10 @@ impl SetCounters {
 }
 
 impl Demand {
+    fn new(sequence: Arc<Sequence>, count: u64) -> Self {
+        Self { sequence, count, replaces: false, fills_stock: false, ends_stocks: false }
+    }
+
     /// Tells its sequence from all others, and from itself before a restart.
     pub fn key(&self) -> u32 {
         self.sequence.counters.serial
@@ -309,6 +328,9 @@ impl Demand {
     pub fn reserve(&self, access: &mut dyn Access) -> Result<Reserved> {
         let mut stored = read(&self.sequence, access)?;
         let values = self.sequence.draw(access.site(), &mut stored.counter, self.count);
+        if self.ends_stocks {
+            (stored.epoch, stored.has_stocks) = (stored.epoch.wrapping_add(1), false);
+        }
         stored.has_stocks |= self.fills_stock;
         write(&self.sequence, &stored, access)?;
         Ok(Reserved { values, epoch: stored.epoch })
@@ -395,7 +417,23 @@ impl Draws {
         wanted: Counter,
         access: &mut dyn Access,
     ) -> Result {
-        self.check_replaced(sequence, wanted, others_counter(sequence, access)?)
+        let (key, found) = (sequence.counters.serial, others_counter(sequence, access)?);
+        // Draws from a stock cannot be seen. So the stocks are ended first, and a replay must find no new ones.
+        let stored = others_stored(sequence, access)?;
+        if stored.has_stocks && found.is_some_and(|found| sequence.is_behind(wanted, found)) {
+            let has_ended = self.supply.ended_stocks.get(&key).copied();
+            match &self.supply.counters_seen {
+                None if has_ended.is_none() => {
+                    let demand = Demand { ends_stocks: true, ..Demand::new(Arc::new(sequence.clone()), 0) };
+                    self.shortfall.demands.push(demand);
+                }
+                Some(seen) if seen.replaced.contains_key(&key) && has_ended <= Some(stored.epoch) => {
+                    return Err(overtaken(sequence).into());
+                }
+                _ => {}
+            }
+        }
+        self.check_replaced(sequence, wanted, found)
     }
 
     /// The same for each [`restart`] of the statement.
@@ -412,8 +450,7 @@ impl Draws {
         let has_moved = replaced.is_some_and(|replaced| *replaced != found);
         let is_by_others = |found: &Counter| has_moved && self.last_reserved.get(&key) != Some(&found.value);
         if found.filter(is_by_others).is_some_and(|found| !sequence.is_past(wanted.value, found.value)) {
-            let message = format!("others have drawn from sequence \"{}\" since setval", sequence.name);
-            return Err(fail(sqlstate::SERIALIZATION_FAILURE, message).into());
+            return Err(overtaken(sequence).into());
         }
         Ok(())
     }
@@ -427,7 +464,8 @@ impl Draws {
     /// Notes what a `setval` is about to replace. A snapshot may be from before the transaction's own values were reserved.
     pub(crate) fn note_replaced(&mut self, sequence: &Sequence, access: &mut dyn Access) -> Result {
         let replaced = moved_to(sequence, counter(sequence, access)?, self.last_drawn(sequence, access));
-        let epoch = read(sequence, access)?.epoch;
+        let ended = self.supply.ended_stocks.get(&sequence.counters.serial).copied();
+        let epoch = read(sequence, access)?.epoch.max(ended.unwrap_or_default());
         self.current.set.replaced.entry(set_key(sequence, access)).or_insert((replaced, epoch));
         Ok(())
     }
@@ -463,12 +501,7 @@ impl Draws {
         let key = sequence.counters.serial;
         if self.is_outdated(sequence, access)? {
             self.supply.discard(key);
-            self.shortfall.demands.push(Demand {
-                sequence: sequence.clone(),
-                count: 0,
-                replaces: true,
-                fills_stock: false,
-            });
+            self.shortfall.demands.push(Demand { replaces: true, ..Demand::new(sequence.clone(), 0) });
         }
         if let Some((_, series)) = self.supply.values.iter_mut().find(|(of, series)| *of == key && series.count > 0) {
             let value = series.split_off_front(1).first;
@@ -478,14 +511,9 @@ impl Draws {
         if self.supply.exhausted.contains(&key) {
             return Err(exhausted(sequence, access).into());
         }
-        match self.shortfall.demands.iter_mut().find(|demand| demand.key() == key) {
+        match self.shortfall.demands.iter_mut().find(|demand| demand.key() == key && !demand.ends_stocks) {
             Some(demand) => demand.count += 1,
-            None => self.shortfall.demands.push(Demand {
-                sequence: sequence.clone(),
-                count: 1,
-                replaces: false,
-                fills_stock: false,
-            }),
+            None => self.shortfall.demands.push(Demand::new(sequence.clone(), 1)),
         }
         let mut counter = match self.guesses.get(&key) {
             Some(&counter) => counter,
@@ -548,8 +576,7 @@ pub(crate) fn next_value(sequence: &Arc<Sequence>, draws: Option<&mut Draws>, ac
     let value = match draws.as_deref_mut().filter(|_| !is_own) {
         Some(draws) => draws.take(sequence, access)?,
         None => {
-            let reserved =
-                Demand { sequence: sequence.clone(), count: 1, replaces: false, fills_stock: false }.reserve(access)?;
+            let reserved = Demand::new(sequence.clone(), 1).reserve(access)?;
             reserved.values.first().ok_or_else(|| exhausted(sequence, access))?.first
         }
     };
@@ -604,7 +631,7 @@ fn take_restarts(access: &mut dyn Access) -> Result<Restarts> {
 /// Sets this site's counter. The transaction draws from it directly from now on.
 pub(crate) fn set_counter(sequence: &Sequence, counter: Option<Counter>, access: &mut dyn Access) -> Result {
     let epoch = read(sequence, access)?.epoch.wrapping_add(1);
-    let found = encoding::encode(&others_counter(sequence, access)?);
+    let found = encoding::encode(&others_stored(sequence, access)?);
     access.scratch().set(scratch_key(OWN_COUNTER, sequence.counters.serial), Some(found.into()));
     write(sequence, &Stored { counter, epoch, has_stocks: false }, access)
 }
@@ -616,10 +643,14 @@ pub(crate) fn counter(sequence: &Sequence, access: &mut dyn Access) -> Result<Op
 
 /// The same as other transactions see it, and draw from it.
 fn others_counter(sequence: &Sequence, access: &mut dyn Access) -> Result<Option<Counter>> {
+    Ok(others_stored(sequence, access)?.counter.or(sequence.restored_counter(access.site())))
+}
+
+fn others_stored(sequence: &Sequence, access: &mut dyn Access) -> Result<Stored> {
     let key = scratch_key(OWN_COUNTER, sequence.counters.serial);
     match access.has_scratch().then(|| access.scratch().get(&key).cloned()).flatten() {
-        Some(found) => Ok(encoding::decode(&found).map_err(|_| catalog::unreadable())?),
-        None => counter(sequence, access),
+        Some(found) => decode(Some(found)),
+        None => read(sequence, access),
     }
 }
 
@@ -642,6 +673,10 @@ fn counter_key(sequence: &Sequence, access: &dyn Access) -> Bytes {
 
 fn scratch_key(kind: u8, key: u32) -> Bytes {
     [&[kind][..], &key.to_be_bytes()].concat().into()
+}
+
+fn overtaken(sequence: &Sequence) -> SqlError {
+    fail(sqlstate::SERIALIZATION_FAILURE, format!("others have drawn from sequence \"{}\" since setval", sequence.name))
 }
 
 fn exhausted(sequence: &Sequence, access: &dyn Access) -> SqlError {

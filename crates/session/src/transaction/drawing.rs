@@ -48,6 +48,11 @@ impl Transaction {
         values: Vec<Drawn>,
         last_values: &LastValues,
     ) {
+        let ended = demands.iter().zip(&values).filter(|(demand, _)| demand.ends_stocks);
+        for (demand, epoch) in ended.filter_map(|(demand, drawn)| Some((demand, drawn.stock_epoch?))) {
+            let supplies = self.program.calls.iter_mut().filter_map(|call| call.supply.as_mut());
+            supplies.for_each(|supply| supply.note_ended_stocks(demand, epoch));
+        }
         let mut drawn = demands.iter().zip(values);
         for (index, shortfall) in shortfalls {
             let Some(call) = self.program.calls.get_mut(*index) else { continue };

@@ -198,6 +198,7 @@ fn a_setval_backwards_outlasts_a_rollback_unless_others_may_have_drawn() {
     let draw = |wire: &mut Wire| (wire.query(&draw_many).replies(), wire.value("SELECT nextval('s')")).1;
     eventually(|| draw(&mut other), |drawn| *drawn != last());
     wire.value("BEGIN; SELECT setval('s', 10)");
+    other.value("SELECT nextval('s')");
     wire.check("ROLLBACK", "?01000; ROLLBACK; idle");
 }
 
@@ -233,6 +234,29 @@ fn a_blocks_second_setval_gives_no_value_again_that_others_have_drawn_since() {
             }
             wire.check("COMMIT", if is_overtaken { "!40001; idle" } else { "COMMIT; idle" });
             assert_eq!(other.value("SELECT nextval('s')"), if is_overtaken { "102" } else { "101" }, "{steps:?}");
+        }
+    }
+}
+
+#[test]
+fn a_setval_in_a_block_notices_draws_that_a_stock_could_serve() {
+    let (cluster, mut wire, mut other) = start();
+    wire.check("CREATE SEQUENCE s", "CREATE SEQUENCE; idle");
+    let last = || Wire::connect(&cluster.dsn("A")).value("SELECT last_value FROM s");
+    let draw_many = "SELECT nextval('s');".repeat(100);
+    let draw = |wire: &mut Wire| (wire.query(&draw_many).replies(), wire.value("SELECT nextval('s')")).1;
+    let number = |text: String| text.parse::<i64>().expect("it is a number");
+    for (end, is_overtaken) in [("COMMIT", true), ("COMMIT", false), ("ROLLBACK", false)] {
+        eventually(|| draw(&mut other), |drawn| *drawn != last());
+        let own = number(wire.value("BEGIN; SELECT nextval('s')"));
+        wire.value(&format!("SELECT setval('s', {own})"));
+        if is_overtaken {
+            let drawn = number(other.value("SELECT nextval('s')"));
+            wire.check(end, "!40001; idle");
+            assert!(number(other.value("SELECT nextval('s')")) > drawn);
+        } else {
+            wire.check(end, &format!("{end}; idle"));
+            assert_eq!(number(other.value("SELECT nextval('s')")), own + 1);
         }
     }
 }
