@@ -8,6 +8,6 @@ carried that warning, so as not to repeat those of the queries.
 
 **Fix.** It does if the block has not had one (`Execution::conclude`).
 
-**Test.** Only the seeds' check that no transaction goes back unwarned, which found it. Two scripts failed to stage it: the new copy must be behind the position at which its holder switches.
+**Test.** `a_commit_that_goes_back_behind_its_connections_last_position_warns` in `simulator/tests/promises/hot_sessions.rs`, where the new copy is a report copy.
 
 **Cost.** None.

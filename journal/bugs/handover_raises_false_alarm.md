@@ -5,7 +5,7 @@
 **Cause.** Request ids are meant to be compared only among a site's members. But from the switch on, the site's own rows have another writer, the heir, and the walk
 asked that too. The heir's copy of the ids is under no read rule, so it answered for a position that it did not have yet.
 
-**Fix.** A site compares what it has under its own name with no other site (`Walk::all`).
+**Fix.** Such a site's request ids get a walk of their own, among its members (`Walk::all`). The first fix had left all of its own rows out of the comparison with the heir.
 
 **Test.** `sql_clients_are_told_the_truth_while_schema_placement_sites_and_disks_all_change` in `simulator/tests/seeds.rs` failed without it. Every seed is checked for false alarms.
 

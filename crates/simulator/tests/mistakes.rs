@@ -5,7 +5,9 @@ use tidemark_core::Mistake;
 use tidemark_simulator::Concern::{
     self, Availability, Durability, Feed, Membership, Progress, Schema, Serializability, Versions,
 };
-use tidemark_simulator::{Failure, Mix, Report, run_reshaping_seed, run_retiring_seed, run_seed, run_sql_seed};
+use tidemark_simulator::{
+    Failure, Mix, Report, run_mixed_seed, run_reshaping_seed, run_retiring_seed, run_seed, run_sql_seed,
+};
 
 const WRONG_ANSWERS: &[Concern] = &[Serializability, Versions, Feed];
 const DIVERGENT_SCHEMAS: &[Concern] = &[Schema, Serializability, Progress];
@@ -320,6 +322,13 @@ fn sql_clients_alone_catch_wrong_answers() {
         let mut failures = (0..SEEDS_MAX as u64).filter_map(|seed| mistake.plant(|| run_sql_seed(seed)).err());
         let caught = failures.find(|failure| failure.violation.concern == Serializability).expect("nothing caught it");
         run_sql_seed(caught.seed).unwrap();
+    }
+}
+
+#[test]
+fn sql_clients_catch_wrong_answers_while_everything_changes() {
+    for mistake in [Mistake::OverlookChanges, Mistake::SwitchWithoutFences, Mistake::FillOnlyOwnRows] {
+        check_runs(run_mixed_seed, 0.., mistake, &[Serializability]);
     }
 }
 

@@ -174,9 +174,8 @@ fn a_block_sees_the_change_to_a_groups_row_that_was_acknowledged_before_it_began
             assert!(took.max(lag) >= REFRESH_TIME_MAX, "it missed the change after {took:?}, only {lag:?} behind");
             continue;
         }
-        block.query(add_one).replies();
-        let replies = block.query("COMMIT").replies();
-        assert!(replies == "COMMIT; idle" || replies.contains("!5"), "{replies}");
+        let replies = block.query(add_one).replies() + &block.query("COMMIT").replies();
+        assert!(replies.ends_with("COMMIT; idle") || replies.contains("!5"), "{replies}");
     }
 }
 

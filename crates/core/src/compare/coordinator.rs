@@ -149,7 +149,7 @@ impl Pass {
         Self {
             step: node.context().step(),
             request,
-            walks: Walk::all(node.context().placement(), node.id.site, is_home),
+            walks: Walk::all(node.context(), is_home),
             rest_until: node.now,
             report: CheckReport { id: request.map_or(0, |request| request.id), ..CheckReport::default() },
             disputed: BTreeSet::new(),

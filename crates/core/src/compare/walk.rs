@@ -14,7 +14,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
-use tidemark_base::{Fragment, LayoutId, Moment, NodeId, OwnerId, Placement, Position, SiteId, Span, TableId};
+use tidemark_base::{Fragment, LayoutId, Moment, NodeId, OwnerId, Placement, Position, SiteId, Span, Stage, TableId};
 use tidemark_wire::compare::{Answer, CompareMessage, Digest, FeedRange, Question};
 
 use super::digest::{BYTES_PER_ROW, is_full};
@@ -73,10 +73,10 @@ pub(super) enum Finding {
 }
 
 impl Walk {
-    /// A walk for each owner of which `site` holds anything. The site's own also has the request ids, and the schema has
-    /// its own. Those two are compared only among the members.
-    pub fn all(placement: &Placement, site: SiteId, is_home: impl Fn(OwnerId) -> bool) -> Vec<Self> {
-        let mut layouts = BTreeMap::from([(placement.owner_of(site), VecDeque::from([LayoutId::REQUESTS]))]);
+    /// A walk for each owner of which `site` holds anything. The schema and the request ids are compared only among the members.
+    pub fn all(context: &Context, is_home: impl Fn(OwnerId) -> bool) -> Vec<Self> {
+        let (placement, site) = (context.placement(), context.site);
+        let mut layouts = BTreeMap::<_, VecDeque<_>>::new();
         for (layout, owner, _) in placement.holdings(site) {
             layouts.entry(owner).or_default().push_back(layout);
         }
@@ -88,12 +88,19 @@ impl Walk {
                 layouts.entry(owner).or_default().push_back(LayoutId::HOME);
             }
         }
-        // A site that is handing over has an heir, whose copy of its request ids is under no read rule.
-        let writer =
-            |owner| writer_to_compare_with(placement, site, owner).filter(|_| owner != placement.owner_of(site));
-        let of_owner = |(owner, layouts)| Self::new(owner, writer(owner), layouts);
-        let schema = Self::new(Fragment::SCHEMA.owner, None, [LayoutId::SCHEMA].into());
-        [schema].into_iter().chain(layouts.into_iter().map(of_owner)).collect()
+        let writer = |owner| writer_to_compare_with(placement, site, owner);
+        let mut walks = vec![Self::new(Fragment::SCHEMA.owner, None, [LayoutId::SCHEMA].into())];
+        // Request ids are under no read rule, so those that an heir inherits must have ceased to arrive.
+        let is_at_rest = context.stage() == Stage::Settled && placement.spec().loss.is_none();
+        let inherits = |owner| is_at_rest && placement.holding(site, Fragment::requests(owner)).is_some();
+        for owner in placement.owners().filter(|&owner| owner == placement.owner_of(site) || inherits(owner)) {
+            match writer(owner) {
+                Some(_heir) => walks.push(Self::new(owner, None, [LayoutId::REQUESTS].into())),
+                None => layouts.entry(owner).or_default().push_back(LayoutId::REQUESTS),
+            }
+        }
+        walks.extend(layouts.into_iter().map(|(owner, layouts)| Self::new(owner, writer(owner), layouts)));
+        walks
     }
 
     fn new(owner: OwnerId, writer: Option<SiteId>, mut layouts_left: VecDeque<LayoutId>) -> Self {

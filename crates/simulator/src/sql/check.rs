@@ -21,6 +21,8 @@ pub struct Check<'a> {
     /// All that the cluster may have had. The first has every name.
     pub placements: &'a [&'a Placement],
     pub loss: Option<(&'a Remains, &'a LostSite)>,
+    /// Where the first schema was made.
+    pub schema: Position,
 }
 
 pub fn is_of_faults(code: &str) -> bool {
@@ -98,6 +100,10 @@ impl Check<'_> {
                     !request.statements.iter().all(|it| may_read(placement, attempt.node.site, request, it))
                 }) || self.may_have_lost_summed_copy(attempt.node.site, request)
             }
+            // A lost site that goes on running never hears of a schema that was made after its removal.
+            "42P01" | "42883" => self.loss.is_some_and(|(remains, lost_site)| {
+                attempt.node.site == remains.site && lost_site.is_gathered_by(self.schema)
+            }),
             "55T05" if request.writes => {
                 let receipt = self.receipts.get(&number);
                 is_repeat && request.style.is_block && receipt.is_some_and(|at| message.contains(&at.to_string()))

@@ -119,7 +119,7 @@ impl LostSite {
         Ok(true)
     }
 
-    fn is_gathered_by(&self, position: Position) -> bool {
+    pub fn is_gathered_by(&self, position: Position) -> bool {
         self.gathered_at.is_some_and(|at| position > at)
     }
 

@@ -178,14 +178,15 @@ impl Simulation {
 
     pub(crate) fn check_sql(&mut self) -> Result<(), Violation> {
         let remains = self.remains();
-        let SqlClients { requests, receipts, lost_site, habits, .. } = self.sql.as_deref().expect("it has SQL clients");
+        let SqlClients { requests, receipts, lost_site, habits, schema, .. } =
+            self.sql.as_deref().expect("it has SQL clients");
         if habits.is_none() {
             return Ok(());
         }
         let plans = self.mix.plans().chain(&self.retiring.plans);
         let placements = Vec::from_iter(plans.map(|plan| &plan.placement));
         let loss = remains.as_ref().map(|remains| (remains, lost_site));
-        Check { requests, receipts, placements: &placements, loss }.all(&mut self.coverage)
+        Check { requests, receipts, placements: &placements, loss, schema: *schema }.all(&mut self.coverage)
     }
 
     fn read_all_rows(&mut self, node: NodeId) -> Result<(), Violation> {

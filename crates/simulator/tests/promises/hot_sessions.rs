@@ -3,9 +3,9 @@
 
 use std::time::Duration;
 
-use tidemark_base::{NodeId, Plan};
+use tidemark_base::{NodeId, Plan, Stage};
 use tidemark_plan::{Cluster, Effort, plan_with};
-use tidemark_simulator::{Mix, ScriptedSession, Simulation};
+use tidemark_simulator::{Fault, Mix, ScriptedSession, Simulation};
 
 use crate::cluster::{millis, start_with};
 
@@ -248,4 +248,64 @@ fn a_writer_that_is_too_large_for_one_log_entry_gives_way_to_a_lease() {
         it.ask(session, "COMMIT") == "COMMIT"
     });
     assert!(!tries[0] && tries.contains(&true), "{tries:?}");
+}
+
+/// A gains a report copy while blocks are open there, so each COMMIT runs its query again. The new copy has stalled by then.
+#[test]
+fn a_commit_that_goes_back_behind_its_connections_last_position_warns() {
+    let file = r#"
+sites = { A = 1, B = 1 }
+links = { A = { B = 200 } }
+copies = { pools = { A = ["B"] } }
+settings = { order = ["A", "B"], lanes = "off" }
+"#;
+    let mut it = Sessions::start(file, "A", &["A"]);
+    let [a, b] = ["A", "B"].map(|site| NodeId { site: it.cluster.placement().site_named(site).unwrap(), member: 0 });
+    let new = plan_of(&format!(r#"{file}report_copies = {{ pools = {{ B = ["A"] }} }}"#));
+    let switched = Some((it.cluster.change_plan(a.site, &new), Stage::Switch));
+    let position = |replies: String| replies.split(['[', ']']).nth(1).unwrap().to_owned();
+    let mut blocks = Vec::new();
+    while it.cluster.stage_at(a.site) < switched {
+        let session = it.open("A", 0);
+        it.ask(session, "SELECT count(*) FROM pools");
+        let last = position(it.ask(session, "SHOW tidemark.position"));
+        assert_eq!(it.ask(session, "BEGIN; SELECT count(*) FROM pools"), "BEGIN; [1]; SELECT 1");
+        blocks.push((session, last));
+        it.pass(millis(10));
+    }
+    it.cluster.inject(Fault::Cut(vec![b], vec![a])).unwrap();
+    it.pass(millis(1200));
+    let mut gone_back = 0;
+    for (session, last) in blocks {
+        let replies = it.ask(session, "COMMIT");
+        if replies.ends_with("COMMIT") && position(it.ask(session, "SHOW tidemark.position")) < last {
+            assert_eq!(replies, "WARNING; COMMIT");
+            gone_back += 1;
+        }
+    }
+    assert!(gone_back > 0, "no COMMIT went back");
+}
+
+/// Last tries at both sites fence the whole index. None may wait for another for good, or lose an update.
+#[test]
+fn blocks_at_two_sites_that_change_one_index_all_get_through() {
+    for lanes in ["off", "on"] {
+        let file = FAR_APART.replace("200", "40").replace("\"off\"", &format!("{lanes:?}"));
+        let mut it = Sessions::start(&file, "B", &["BOTH"]);
+        let session = it.open("B", 0);
+        assert_eq!(it.ask(session, "CREATE INDEX ON pools (free)"), "CREATE INDEX");
+        for site in ["A", "B"].repeat(3) {
+            let mut commits = 0;
+            it.add_client(site, move |replies| match replies {
+                "" | "COMMIT" | "!40001" => {
+                    commits += u32::from(replies == "COMMIT");
+                    (commits < 5).then(|| "BEGIN; SELECT free FROM pools WHERE owner = 'BOTH' AND free >= 0".into())
+                }
+                "UPDATE 1" => Some("COMMIT".into()),
+                read => Some(format!("UPDATE pools SET free = {} {}", value(read) + 1, row("BOTH"))),
+            });
+        }
+        it.pass_until(|it| it.others.is_empty());
+        assert_eq!(value(&it.ask(session, &add_one("BOTH"))), 31);
+    }
 }

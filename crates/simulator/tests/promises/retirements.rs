@@ -8,7 +8,7 @@ use tidemark_base::{
     Copies, Fragment, LayoutId, Loss, OwnerId, Placement, PlacementSpec, Plan, SiteId, Stage, StreamEnd,
 };
 use tidemark_plan::{Retirement, RetirementStep};
-use tidemark_simulator::{Fault, Mix, Observation, Op, Place, Return, Simulation, Violation};
+use tidemark_simulator::{Fault, Mix, Observation, Op, Place, Return, RowChange, Simulation, Violation};
 
 use crate::cluster::{LOW, MIDDLE, Script, TOP, Words, everyone_but, keys, members, millis, plan, start_with};
 
@@ -613,6 +613,22 @@ fn a_port_whose_heir_is_lost_at_the_switch_gives_its_request_ids_to_the_next_hei
     lose_top_at_the_switch(&mut cluster, &new, (MIDDLE, LOW), notes)?;
     assert!(count > 0);
     assert_eq!(cluster.count_versions(members(LOW)[0], requests), count);
+    Ok(())
+}
+
+#[test]
+fn the_request_ids_that_an_heir_has_inherited_are_compared_among_its_members() -> Script {
+    let Handover { mut cluster, .. } = Handover::begin(true)?;
+    let requests = Fragment::requests(cluster.placement().owner_of(MIDDLE));
+    assert!(cluster.run_until(millis(20_000), |it| it.stage_at(TOP) == Some((1, Stage::Settled)))?);
+    cluster.run_for(millis(2500))?;
+    assert!(cluster.check_copies(TOP, false)?.mismatches.is_empty());
+    let wrong = cluster.roles(TOP)[1];
+    assert!(cluster.count_versions(wrong, Place::Fixed(requests)) > 0);
+    cluster.inject(Fault::ChangeRow(wrong, requests, RowChange::Lost))?;
+    cluster.check_copies(TOP, false)?;
+    cluster.run_for(millis(1000))?;
+    assert_eq!(cluster.status(wrong).unwrap().comparison.times_outvoted, 1);
     Ok(())
 }
 

@@ -1,10 +1,13 @@
 //! Waits that ended rightly, but too late.
 
+use std::cell::Cell;
+use std::rc::Rc;
+
 use tidemark_base::{Placement, Stage};
 use tidemark_core::{Outcome, WriteKind};
 use tidemark_simulator::{Fault, Mix, Op};
 
-use crate::cluster::{LOW, MIDDLE, Script, TOP, Words, members, millis, plan, start, start_with};
+use crate::cluster::{LOW, MIDDLE, Script, TOP, Words, everyone_but, members, millis, plan, start, start_with};
 
 /// A request without a timeout must end within its 2 s, and 2 s for the log.
 #[test]
@@ -49,5 +52,32 @@ fn a_fill_whose_chunks_are_confirmed_promptly_is_not_held_to_an_eighth_of_the_wi
     let began = cluster.now();
     assert!(cluster.run_until(millis(60_000), |it| it.stage_at(MIDDLE) > Some((number, Stage::Fill)))?);
     assert!(cluster.now() - began < millis(4000), "the fill took {:?}", cluster.now() - began);
+    Ok(())
+}
+
+/// The rows are 175 kB. A holder that is sent them all at once takes a backlog's worth, and then nothing until the repeat.
+#[test]
+fn a_reseed_does_not_overflow_its_holders_backlog() -> Script {
+    let mut mix = Mix::quiet(plan());
+    (mix.tuning.stream_bytes_max, mix.tuning.packet_bytes, mix.tuning.backlog_bytes_max) = (500, 2000, 8000);
+    let mut cluster = start_with(mix)?;
+    let (berths, holder) = (cluster.place("berths", "TOP"), members(MIDDLE)[0]);
+    cluster.separate(members(MIDDLE), everyone_but(MIDDLE))?;
+    for key in 0..250 {
+        cluster.write(members(TOP)[0], vec![Op::Put { place: berths, key, padding: 700 }])?;
+    }
+    cluster.run_for(millis(6000))?;
+    let sent = Rc::new(Cell::new(0));
+    let count = sent.clone();
+    cluster.tap(move |_, to, message| {
+        count.set(count.get() + usize::from(to.site == MIDDLE && format!("{message:?}").contains("ReseedChunk")));
+    });
+    cluster.heal()?;
+    let began = cluster.now();
+    while cluster.count_versions(holder, berths) < 250 {
+        assert!(cluster.now() - began < millis(60_000), "the reseed does not end");
+        cluster.run_for(millis(100))?;
+    }
+    assert!((80..100).contains(&sent.get()), "about 84 chunks were sent in {} messages", sent.get());
     Ok(())
 }

@@ -37,10 +37,12 @@ impl<Chunk: Clone> Window<Chunk> {
         self.chunks.len()
     }
 
-    /// The pieces of one large update may be far more than can be on their way at once.
+    /// The pieces of one large update may be far more than can be on their way at once. And a holder drops what would overflow
+    /// its backlog, after which nothing gets through until the repeat.
     pub fn can_send(&self, tuning: &Tuning) -> bool {
         let sent_bytes: usize = self.chunks.range(..self.sent_count).map(|(.., bytes)| bytes).sum();
-        self.sent_count < self.chunks.len() && sent_bytes < tuning.in_flight_bytes_max
+        let bytes_max = tuning.in_flight_bytes_max.min(tuning.backlog_bytes_max as usize / 2);
+        self.sent_count < self.chunks.len() && sent_bytes < bytes_max
     }
 
     pub fn push(&mut self, progress: ReseedProgress, chunk: Chunk, bytes: usize) {
