@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use raft::StateRole;
 use raft::eraftpb::{self, MessageType};
 use tidemark_base::Moment;
 
@@ -36,6 +37,8 @@ pub(crate) struct Syncs {
     vote_heartbeats: u32,
     /// Where the log ended at each of the last few heartbeats, the oldest first.
     recent_ends: [u64; 4],
+    /// Votes for this node that do not count yet. See [`Consensus::count_vote`].
+    held_votes: Vec<eraftpb::Message>,
 }
 
 /// Acknowledgements and votes, which promise that everything up to a write is durable.
@@ -60,6 +63,7 @@ impl Syncs {
             hard_state_write: 0,
             vote_heartbeats: 0,
             recent_ends: [0; 4],
+            held_votes: Vec::new(),
         }
     }
 
@@ -273,7 +277,7 @@ impl Consensus {
     /// then stands without saving its vote for itself, passes its entries on, and hands over.
     ///
     /// The restart rule never trusts a disk to remember a vote, so forgetting this one is safe. The leader's own copy of
-    /// an entry counts only once it is synced, and with it the term. See also [`Self::step_with_unsynced_log`].
+    /// an entry counts only once it is synced, and with it the term. See also [`Self::count_vote`].
     pub(crate) fn stands_without_sync(&self) -> bool {
         let (log, stuck) = (&self.raft.raft.raft_log, self.syncs.stuck_heartbeats);
         let is_stuck = self.is_disk_full && stuck > 2 || self.config.heartbeat * stuck > 2 * SLOW_SYNC_MAX;
@@ -291,11 +295,31 @@ impl Consensus {
         self.is_voter() || self.stands_without_sync() && self.recovery.may_vote_for(self.report().last)
     }
 
+    /// A candidate that has not synced its term needs a majority without itself. So every term that has had a leader is on a
+    /// majority of the disks, and is not used again for other entries when a minority of them is lost.
+    pub(crate) fn count_vote(&mut self, vote: eraftpb::Message) -> raft::Result<()> {
+        let (is_synced, held) = (self.syncs.is_hard_state_synced(), &mut self.syncs.held_votes);
+        held.retain(|other| other.term == vote.term && other.from != vote.from);
+        held.push(vote);
+        if !is_synced && held.len() < self.members.majority() {
+            return Ok(());
+        }
+        for vote in std::mem::take(held) {
+            let raft = &self.raft.raft;
+            if raft.state == StateRole::Candidate && raft.raft_log.persisted < raft.raft_log.last_index() {
+                self.step_with_unsynced_log(vote)?;
+            } else {
+                self.raft.step(vote)?;
+            }
+        }
+        Ok(())
+    }
+
     /// Gives a vote to a candidate whose last entries are not synced, as after an earlier term that it led on the same bad disk.
     ///
     /// raft-rs asserts that a new leader has synced its whole log, so for this one step it is told so. That commits nothing, since
     /// only an entry of the new term can be committed, and there is none yet. Afterwards its own copy again counts for what is synced.
-    pub(crate) fn step_with_unsynced_log(&mut self, vote: eraftpb::Message) -> raft::Result<()> {
+    fn step_with_unsynced_log(&mut self, vote: eraftpb::Message) -> raft::Result<()> {
         let synced = self.raft.raft.raft_log.persisted;
         self.raft.on_persist_ready(u64::MAX);
         self.raft.raft.raft_log.persisted = self.raft.raft.raft_log.last_index();

@@ -178,10 +178,9 @@ impl Consensus {
             return;
         }
         let raft = &self.raft.raft;
-        let stands_unsynced =
-            raft.state == StateRole::Candidate && raft.raft_log.persisted < raft.raft_log.last_index();
+        let is_for_candidate = raft.state == StateRole::Candidate && message.term == raft.term && !message.reject;
         let stepped = match message.get_msg_type() {
-            MessageType::MsgRequestVoteResponse if stands_unsynced => self.step_with_unsynced_log(message),
+            MessageType::MsgRequestVoteResponse if is_for_candidate => self.count_vote(message),
             _ => self.raft.step(message),
         };
         if let Err(error) = stepped {

@@ -192,6 +192,34 @@ fn a_node_with_the_best_log_leads_again_although_its_disk_takes_no_write() -> Sc
     Ok(())
 }
 
+/// Otherwise the loss of a minority of the disks would let the site use that term again, for other entries.
+#[test]
+fn no_node_leads_in_a_term_that_only_a_minority_of_the_disks_has() -> Script {
+    for size in [3, 5] {
+        let (mut cluster, nodes) = start_with_size(size)?;
+        let majority = nodes.len() / 2 + 1;
+        // The last that is heard of these is that they cannot vote.
+        for &node in &nodes[majority..] {
+            cluster.inject(Fault::Hang(node, WriteKind::Log, true))?;
+            restart(&mut cluster, &[node], Return::Intact)?;
+            cluster.run_for(millis(200))?;
+            cluster.inject(Fault::Kill(node))?;
+            cluster.inject(Fault::Hang(node, WriteKind::Log, false))?;
+        }
+        cluster.inject(Fault::Quota(nodes[0], WriteKind::Log, true))?;
+        let is_unsaved = |it: &Simulation| {
+            let term = it.leader(TOP).map_or(0, |leader| it.status(leader).unwrap().term);
+            nodes.iter().filter(|&&node| it.log_state(node).hard_state.term.0 >= term).count() < majority
+        };
+        assert!(!cluster.run_until(millis(10_000), is_unsaved)?, "{size} nodes");
+        nodes[majority..].iter().try_for_each(|&node| cluster.inject(Fault::Start(node, Return::Intact)))?;
+        cluster.run_for(millis(2000))?;
+        assert!(can_write(&mut cluster, nodes[1])?, "{size} nodes");
+        cluster.finish()?;
+    }
+    Ok(())
+}
+
 /// Returns just as the first node has won an election, with entries that nobody else has and that it cannot sync.
 fn elect_with_unsynced_log(size: u8) -> Result<(Simulation, Vec<NodeId>), Violation> {
     let (mut cluster, nodes) = start_with_size(size)?;
