@@ -201,3 +201,20 @@ Someone who had not written them tried to break `0be0c5d0`, `8d68fa5b` and `dd4b
 - No guard of CASE, COALESCE, NULLIF or IF that constants decide was refused. `0A000` does meet a few statements that PostgreSQL runs: a view with a failing constant in a column that is not read, a SQL function with
   one in an arm that its argument rules out, and a failing constant that PostgreSQL does not compute early, such as a cast from text to a date. The counting of literals and COPY rows was only read.
 - The changed tests are as strict. A `setval` to 5 that is rolled back is followed by 6 in PostgreSQL too, and the rolled-back RESTART after it must still change nothing. The test of grants gained a refusal. `cbrt` is refused, so there is nothing to compare.
+
+## The fixes for stalls, and the mixed seeds
+
+Someone who had not written them tried to break `794240ad`, `66eb9f07` and `0dcd70fc`. No wrong answer was found. Giving up on a stuck leader only ever says `40003`, and only of a request that
+is 1.5 s overdue. Blocks at two sites that fence one index all get through, in either lane, which is now a script. The fix of the false alarm had silenced more than it needed to, and
+[an heir's inherited request ids were not compared at all](bugs/inherited_request_ids_never_compared.md).
+
+300 new seeds of each of nine kinds, and 800 more after the fixes, found [a term that was used twice](bugs/term_led_on_one_disk_is_used_again.md) and [two failures of progress](unsettled.md).
+Seed 92001449 was [a reseed that overflowed its holder](bugs/reseed_overflows_holders_backlog.md).
+
+| changed test | judgement |
+| --- | --- |
+| `hot_rows.rs` | Alone it is weaker, since a busy machine excuses every try. One assertion could fail by chance, if the UPDATE before a COMMIT was refused, and has been mended. |
+| `hot_sessions.rs` | It has the old demands, and excuses nothing. With leases and places of no length, seven of its eight tests fail. The eighth needs neither. |
+| `sql/check.rs` | As strict as before where there is one placement. With several, a transaction may go by any of them, whenever it ran. Of 60 mixed seeds, some caught each of six planted mistakes, and three of those are now a test. None caught `TakeCopiesForEqual` or `ReadNewCopyInThePast`, which are left to the other seeds. |
+
+That check was wrong once (`--mixed` 95000185). It expected a lost site to know tables that were made after its removal. It now excuses only that.

@@ -247,7 +247,7 @@ None lost a write, gave a wrong answer or panicked. Six failed:
 
 **Three more failed at `2153597`.** 7013749 and `--retire` 84090937 were [slow fills](bugs/fill_held_to_small_window.md), and 7020939 was
 [a leader that could not commit](bugs/outcome_awaited_from_stuck_leader.md). Each passed once its cause was fixed, and each cause has a script.
-`--reshape` 9300280 once refused a change of the schema after 3.5 s. It passed at `2153597`, and was never traced.
+`--reshape` 9300280 once refused a change of the schema after 3.5 s. It passed at `2153597`, and cannot be traced, since nobody noted the commit at which it failed.
 
 ## Everything at once
 
