@@ -9,7 +9,7 @@
 use bytes::Bytes;
 use minicbor::{Decode, Encode};
 use tidemark_base::{Fragment, OwnerId, Span, TableId};
-use tidemark_value::{SqlError, Value, key};
+use tidemark_value::{SqlError, Type, Value, key};
 
 use super::Table;
 use super::layout::KEY_BYTES_MAX;
@@ -98,6 +98,9 @@ pub struct RowRule {
     /// in them, and the predicate is `true`.
     #[cbor(n(2), default)]
     pub kept_columns: Vec<usize>,
+    /// The types that it gives the table's columns, which a transaction may be widening.
+    #[cbor(n(3), default)]
+    pub column_types: Vec<Type>,
 }
 
 /// Where one row is in one index.

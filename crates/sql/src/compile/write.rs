@@ -12,6 +12,7 @@ use super::seek::plan_write;
 use super::{Compiler, Typed};
 use crate::Column;
 use crate::catalog::{Check, Identity, Privilege, RowRule, Table, TableColumn, VERSION, split_name};
+use crate::ddl::widens;
 use crate::error::{Checked, Result, fail, sqlstate, syntax_error, unsupported};
 use crate::plan::{Arbiters, Change, Conflict, Expr, Insert, Slot, Unit, Write, WriteKind};
 use crate::syntax::parse_expression;
@@ -95,6 +96,8 @@ impl Compiler<'_> {
         for (at, column) in table.columns.iter_mut().enumerate() {
             column.name = rule.column_names.get(at).cloned().unwrap_or_default();
             column.is_hidden = column.name.is_empty();
+            // Another transaction may have widened it further. The rule is then out of date, and its statement asks for a new one.
+            column.of = rule.column_types.get(at).copied().filter(|&of| widens(column.of, of)).unwrap_or(column.of);
         }
         let relation = self.table_relation(&Arc::new(table), None)?;
         let relation = Relation { first: row.unwrap_or(relation.first), ..relation };

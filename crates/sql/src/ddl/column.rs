@@ -260,10 +260,7 @@ fn is_plain_cast(using: &str, column: &str, to: (Type, Modifier)) -> Checked<boo
 
 /// Whether every value of one type is a value of the other, and is stored in the same way.
 fn keeps_values((from, limit): (Type, Modifier), (to, new_limit): (Type, Modifier)) -> bool {
-    let is_same_kind = from == to
-        || is_string(from) && is_string(to)
-        || matches!((from, to), (Type::Int2, Type::Int4 | Type::Int8) | (Type::Int4, Type::Int8));
-    is_same_kind
+    widens(from, to)
         && match (limit, new_limit) {
             (Modifier::Length(length), Modifier::Length(new_length)) => {
                 length <= new_length && is_string(to) || length == new_length
@@ -273,6 +270,13 @@ fn keeps_values((from, limit): (Type, Modifier), (to, new_limit): (Type, Modifie
             }
             _ => new_limit == Modifier::None || new_limit == limit,
         }
+}
+
+/// The same, leaving modifiers aside.
+pub fn widens(from: Type, to: Type) -> bool {
+    from == to
+        || is_string(from) && is_string(to)
+        || matches!((from, to), (Type::Int2, Type::Int4 | Type::Int8) | (Type::Int4, Type::Int8))
 }
 
 fn alter_sequence(table: &Table, at: usize, options: &SequenceOptions, catalog: &mut Catalog) -> Result {

@@ -27,6 +27,7 @@ use tidemark_base::Access;
 use tidemark_value::{Context, SqlState, Value};
 
 use self::dependents::Removal;
+pub use self::column::widens;
 pub use self::function::is_builtin;
 pub use self::index::add as add_index;
 pub use self::ownership::require_forward;

@@ -31,7 +31,7 @@ pub struct Rule<'rule> {
 pub fn prove(table: &mut Table, rule: &Rule, statement: &mut Statement, catalog: &mut Catalog) -> Result {
     let owners = written_here(table, catalog);
     let is_changed = |&owner: &OwnerId| !catalog.access.keys_written(Fragment { table: table.id, owner }).is_empty();
-    let mut changed: Vec<_> = owners.into_iter().filter(is_changed).collect();
+    let changed: Vec<_> = owners.into_iter().filter(is_changed).collect();
     let is_proved_here = hold_if_here(table, catalog)? || rule.holds_for_older_rows;
     if is_proved_here || !changed.is_empty() {
         scan(table, rule, statement, catalog)?;
@@ -47,7 +47,8 @@ pub fn prove(table: &mut Table, rule: &Rule, statement: &mut Statement, catalog:
         };
         return Err(unsupported("this constraint on rows that other sites write", &hint).into());
     };
-    changed.retain(|&owner| catalog.access.placement().writers(owner).len() == 1);
+    // An owner's verdict knows nothing of this transaction's writes, so the scan stands in for it. That goes for a group too:
+    // another member's write is either before the scan, or finds the constraint.
     let validation = Validation {
         changed,
         rule: Some((on_trial, (rule.violation)(&[]))),
@@ -135,7 +136,8 @@ fn for_older_rows(table: &Table, rule: &Rule, catalog: &mut Catalog) -> Result<O
 fn row_rule(table: &Table, predicate: &str) -> RowRule {
     let name = |column: &TableColumn| if column.is_hidden { String::new() } else { column.name.clone() };
     let column_names = table.columns.iter().map(name).collect();
-    RowRule { predicate: predicate.to_owned(), column_names, kept_columns: vec![] }
+    let column_types = table.columns.iter().map(|column| column.of).collect();
+    RowRule { predicate: predicate.to_owned(), column_names, column_types, kept_columns: vec![] }
 }
 
 /// Whether this statement sees every row that the table has. If so, nobody adds to those until the change is in force.
