@@ -30,6 +30,12 @@ pub fn parameter_types_changed() -> SqlError {
         .with_hint("The schema has changed. Prepare the statement again.")
 }
 
+/// In place of an error about the schema that no longer held by the time that its transaction ran.
+pub fn compiles_after_all() -> SqlError {
+    SqlError::new(sqlstate::SERIALIZATION_FAILURE, "the schema has changed while the statement was being prepared")
+        .with_hint("Retry the transaction.")
+}
+
 /// Whether preparing the statement again is the cure.
 pub fn is_stale_statement(error: &SqlError) -> bool {
     error.code == sqlstate::FEATURE_NOT_SUPPORTED && [result_type_changed(), parameter_types_changed()].contains(error)

@@ -144,12 +144,16 @@ pub enum Input {
     /// Takes, renews or gives up advisory locks, instead of a statement. Only the node itself makes such a call.
     #[n(5)]
     Claim(#[n(0)] Box<Claim>),
-    /// The statement is only compiled. It failed at Parse or Bind, under a savepoint, and the error must hold like any other.
+    /// The statement is only compiled. A value for it failed at Bind, under a savepoint, and its types must hold.
     #[n(6)]
     Compilation,
     /// Sets sequences again after a rollback, instead of a statement. Only the node itself makes such a call.
     #[n(7)]
     Advance(#[n(0)] SetCounters),
+    /// The statement did not compile at Parse or at the start of a COPY, under a savepoint. The error must hold like any other, so
+    /// this call always fails.
+    #[n(8)]
+    FailedCompilation,
 }
 
 #[derive(Clone, Debug, Encode, Decode)]
@@ -404,7 +408,8 @@ impl Call {
                 | Input::CleanUp
                 | Input::Claim(_)
                 | Input::Advance(_)
-                | Input::Compilation => 0,
+                | Input::Compilation
+                | Input::FailedCompilation => 0,
             }
     }
 }

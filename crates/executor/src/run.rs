@@ -214,6 +214,10 @@ impl Run<'_> {
                 }
                 Ok(empty_answer())
             }
+            Input::FailedCompilation => {
+                self.engine.describe(text, types, access)?;
+                Err(errors::compiles_after_all().into())
+            }
             Input::Advance(counters) => {
                 let mut counters = counters.clone();
                 caller.draws.inspect(|draws| counters.update(draws.set_counters()));

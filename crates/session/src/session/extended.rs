@@ -325,7 +325,7 @@ impl<H: Host> Session<H> {
         };
         let is_about_schema = ["42", "3F"].iter().any(|class| error.code.as_str().starts_with(class));
         if is_about_schema && self.block.savepoints.innermost().is_some() {
-            self.add_call(Call { is_lookup: true, ..Call::new(statement, Input::Compilation) }, Style::Silent)?;
+            self.add_call(Call { is_lookup: true, ..Call::new(statement, Input::FailedCompilation) }, Style::Silent)?;
         }
         Err(error)
     }

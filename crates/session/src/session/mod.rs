@@ -290,7 +290,7 @@ impl<H: Host> Session<H> {
         if (self.block.status != BlockStatus::None || self.block.transaction.is_some())
             && !self.has_request_id()
             && let Some(what) = tidemark_sql::barred_from_blocks(&call.statement.text)
-            && !matches!(call.input, Input::Compilation)
+            && !matches!(call.input, Input::Compilation | Input::FailedCompilation)
         {
             let message = format!("{what} cannot run inside a transaction block");
             return Err(SqlError::new(sqlstate::ACTIVE_SQL_TRANSACTION, message));
@@ -407,7 +407,10 @@ impl<H: Host> Session<H> {
     /// Reports an error and fails the transaction, back to its innermost savepoint if it has one. The calls before the error still run, and one may fail first.
     async fn fail(&mut self, error: SqlError) {
         let ending = if self.block.savepoints.are_used() { Ending::StayOpen } else { Ending::Rollback };
-        let error = self.execute_calls(ending).await.err().unwrap_or(error);
+        // The call for a COPY that did not compile gives the same error, with a position in a text that its client never wrote.
+        let is_other =
+            |first: &SqlError| first.message != error.message || first.position.is_none() || error.position.is_some();
+        let error = self.execute_calls(ending).await.err().filter(is_other).unwrap_or(error);
         if self.block.has_begun() && self.block.savepoints.innermost().is_some() {
             self.block.transaction = self.block.transaction.take().or_else(|| self.block.spare.take());
             self.portals.close_unanswered();

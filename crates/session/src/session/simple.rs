@@ -74,9 +74,7 @@ impl<H: Host> Session<H> {
         }
         // The client sends nothing until it has every earlier answer.
         self.execute_calls(Ending::StayOpen).await?;
-        let asked = Statement::plain(insert);
-        let described = self.describe(asked.clone()).await;
-        let description = self.or_as_first_attempt(&asked, described).await.map_err(|mut error| {
+        let description = self.describe_for_client(Statement::plain(insert)).await.map_err(|mut error| {
             error.position = None;
             error
         })?;
