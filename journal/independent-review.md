@@ -218,3 +218,17 @@ Seed 92001449 was [a reseed that overflowed its holder](bugs/reseed_overflows_ho
 | `sql/check.rs` | As strict as before where there is one placement. With several, a transaction may go by any of them, whenever it ran. Of 60 mixed seeds, some caught each of six planted mistakes, and three of those are now a test. None caught `TakeCopiesForEqual` or `ReadNewCopyInThePast`, which are left to the other seeds. |
 
 That check was wrong once (`--mixed` 95000185). It expected a lost site to know tables that were made after its removal. It now excuses only that.
+
+## Migrations among other transactions, after the fencing of the schema
+
+Someone who had written none of it ran random transactions on three sites with a group, a cycle of copies and home tables, and replayed them on PostgreSQL 15 by position.
+They had some twenty kinds of DDL, blocks, savepoints, COPY, and psycopg's prepared statements and pipelines, with one lane and two, beside `apply`, cuts, pauses and slow sites.
+In about 100,000 commits no row was lost, and no rows that were answered differed. Directed cases held for `await_holders` (groups, report copies, rewritten home tables), for blocks
+that outlast a TRUNCATE, a DROP or a rewrite, and for sequences altered under load, which repeated no value. Five defects were found, and fixed:
+
+- A CHECK was made over rows that broke it, if its transaction had [widened the column](bugs/check_is_proved_under_narrower_type.md) or it [read a setting](bugs/check_is_proved_without_its_session.md).
+- A migration failed on rows that it [had mended](bugs/mended_group_rows_fail_constraint.md), or [would have](bugs/constraint_fails_on_row_it_would_mend.md).
+- An error of COPY or Parse under a savepoint [did not hold at COMMIT](bugs/early_error_need_not_hold_at_commit.md).
+
+Seen and left: a transaction that writes a bad row, mends it, and then adds the constraint can get `55000` from its own trial, with no effect.
+No node was killed and no port retired. The changes in 61d6deb and 0e4c5b4 were only read, and 90a1db8 and 3520611 were not examined.

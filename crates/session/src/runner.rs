@@ -19,7 +19,7 @@ use crate::job::{Attempt, Job, Progress, TimeLimit};
 use crate::locks::Locks;
 use crate::retries::Retries;
 use crate::transaction::{self, Cause, Conclusion, Ending, State, Transaction, is_missing_name};
-use crate::validation::Validations;
+use crate::validation::{Validations, Verdicts};
 use crate::{Cancelled, Host, Interruption, Location, Metric, Shared, Submission, errors, request_for};
 
 /// About two milliseconds: enough for any ordinary transaction, which then costs no change of thread.
@@ -512,7 +512,7 @@ impl<H: Host> Runner<H> {
         }
     }
 
-    async fn validate(&mut self, indexes: &[Validation], limit: &mut TimeLimit) -> Result<Position> {
+    async fn validate(&mut self, indexes: &[Validation], limit: &mut TimeLimit) -> Result<Verdicts> {
         let mut validations = std::mem::take(&mut self.validations);
         let validated = validations.await_verdicts(indexes, self, *limit).await;
         self.validations = validations;

@@ -28,6 +28,14 @@ struct OpenValidation<Lease> {
     lease: Lease,
 }
 
+/// What the sites have found.
+pub struct Verdicts {
+    /// Where that can be read.
+    pub position: Position,
+    /// The error, if any site's rows break a constraint or could not be tried.
+    pub failure: Option<SqlError>,
+}
+
 /// Reads the verdicts on an index, at or after the position `previous` of its request.
 struct ReadVerdicts(Validation, ReadRequest);
 
@@ -47,13 +55,13 @@ impl<Lease> Validations<Lease> {
         std::mem::take(&mut self.0).into_iter().map(|validation| validation.lease)
     }
 
-    /// Returns a position at which the verdicts can be read. A duplicate at any site is an error.
+    /// Returns once all have passed, or one has failed.
     pub async fn await_verdicts<H: Host<Lease = Lease>>(
         &mut self,
         indexes: &[Validation],
         runner: &mut Runner<H>,
         limit: TimeLimit,
-    ) -> Result<Position> {
+    ) -> Result<Verdicts> {
         let mut position = Position::MIN;
         for index in indexes {
             position = self.start(index, runner, limit).await?;
@@ -71,7 +79,7 @@ impl<Lease> Validations<Lease> {
                     },
                 );
                 match runner.run_job(job, TimeLimit { began, timeout: None }).await?.1 {
-                    (Finding::Failed(error), _) => return Err(error),
+                    (Finding::Failed(error), position) => return Ok(Verdicts { position, failure: Some(error) }),
                     (Finding::Passed | Finding::Absent, position) => break position,
                     (Finding::Awaiting, _) => {}
                 }
@@ -85,7 +93,7 @@ impl<Lease> Validations<Lease> {
                 runner.host.sleep(POLL_INTERVAL).await.map_err(|Cancelled| errors::cancelled())?;
             };
         }
-        Ok(position)
+        Ok(Verdicts { position, failure: None })
     }
 
     async fn start<H: Host<Lease = Lease>>(

@@ -20,6 +20,7 @@ use super::{Cause, Conclusion, Ending, QUEUED_ROWS_MAX, Receipt, Results, Transa
 use crate::job::{Attempt, Job, Progress};
 use crate::locks::LockResult;
 use crate::sequences::Drawn;
+use crate::validation::Verdicts;
 use crate::{Submission, errors, request_for};
 
 /// A follower must be able to pass a program on in one message.
@@ -105,6 +106,8 @@ struct Execution {
     /// Of its latest run on this node. See [`Confirming`].
     is_fruitless_write: bool,
     has_failed_validation: bool,
+    /// The failure of a validation, after which it has run again.
+    doubted_failure: Option<SqlError>,
     /// Those of its role, once it has run on this node.
     rights: Rights,
     queueings: u8,
@@ -130,6 +133,7 @@ impl State {
             was_sent: false,
             is_fruitless_write: false,
             has_failed_validation: false,
+            doubted_failure: None,
             queueings: 0,
         };
         let transaction = &mut *execution.transaction;
@@ -397,18 +401,22 @@ impl Validating {
         &self.indexes
     }
 
-    /// On success, `validated` is a position at which every site's verdict can be read.
-    pub fn resume(mut self, validated: Result<Position>) -> State {
-        match validated {
-            Ok(position) => {
+    /// The sites may have found a row that is newer than the run, and that the transaction would have mended. So it runs once
+    /// more before it fails on a row: it then finds the same verdict, unless it has written that owner's rows and tries those itself.
+    pub fn resume(mut self, verdicts: Result<Verdicts>) -> State {
+        let may_doubt =
+            |error: &SqlError| self.execution.doubted_failure.is_none() && error.code.as_str().starts_with("23");
+        let error = match verdicts {
+            Ok(Verdicts { failure: Some(error), .. }) if !may_doubt(&error) => error,
+            Ok(Verdicts { position, failure }) => {
+                self.execution.doubted_failure = self.execution.doubted_failure.take().or(failure);
                 self.execution.transaction.restart_from(position);
-                State::Running(Running(self.execution))
+                return State::Running(Running(self.execution));
             }
-            Err(error) => {
-                (self.run.report.end, self.execution.has_failed_validation) = (End::Failed(error), true);
-                self.execution.conclude(self.run)
-            }
-        }
+            Err(error) => error,
+        };
+        (self.run.report.end, self.execution.has_failed_validation) = (End::Failed(error), true);
+        self.execution.conclude(self.run)
     }
 }
 
@@ -585,6 +593,7 @@ impl Execution {
             {
                 let cause = transaction.cause_of(error.clone(), answers.len());
                 let is_about_rows = ["22", "23"].iter().any(|class| error.code.as_str().starts_with(class));
+                self.has_failed_validation |= self.doubted_failure.is_some_and(|it| it.message == error.message);
                 transaction.has_unchecked_error |= self.has_failed_validation && is_about_rows;
                 let is_repeatable = !self.has_failed_validation && !is_accidental(&error);
                 let ran_on_snapshot = transaction.interactive.is_some() && !self.was_sent;

@@ -101,6 +101,9 @@ pub struct RowRule {
     /// The types that it gives the table's columns, which a transaction may be widening.
     #[cbor(n(3), default)]
     pub column_types: Vec<Type>,
+    /// What it calls the table.
+    #[n(4)]
+    pub table_name: Option<String>,
 }
 
 /// Where one row is in one index.

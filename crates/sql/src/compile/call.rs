@@ -162,6 +162,7 @@ impl Compiler<'_> {
             ("version", []) => Typed::constant(VERSION, Type::Text),
             ("pg_is_in_recovery", []) => Typed::constant(false, Type::Bool),
             _ if let Some(function) = system::resolve_function(name, &types)? => {
+                self.has_system_call = true;
                 Typed::new(Expr::System(function, self.convert_all(arguments, &function.parameters)?), function.result)
             }
             // A type's name is also a function that casts to it.

@@ -111,6 +111,8 @@ struct Compiler<'run> {
     /// Counted in the same way: all volatile calls, and what decides whether a statement keeps a snapshot.
     volatile_calls: usize,
     uses: Uses,
+    /// Whether it has called a function that reads the session or the schema.
+    has_system_call: bool,
     /// Of the statement being compiled, if one is.
     memos: Option<Vec<Slot>>,
     /// In a `CHECK` or a `DEFAULT`.
@@ -223,6 +225,7 @@ impl<'run> Compiler<'run> {
             nullable_rows: vec![],
             comparisons: vec![],
             volatile_calls: 0,
+            has_system_call: false,
             uses: Uses::default(),
             memos: None,
             refuses_subqueries: false,

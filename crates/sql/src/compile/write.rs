@@ -78,7 +78,7 @@ pub struct CompiledRule {
     pub frame_slots: usize,
     /// The columns that it reads.
     pub columns: BTreeSet<usize>,
-    /// Whether it gives the same value each time, and calls no user's function.
+    /// Whether it gives the same value each time and in any session, and calls no user's function.
     pub is_steady: bool,
 }
 
@@ -86,13 +86,14 @@ pub fn compile_rule(table: &Table, rule: &RowRule, access: &mut dyn Access) -> R
     let mut compiler = Compiler::new(access);
     let (expr, row) = compiler.rule(table, rule, None)?;
     let columns = compiler.references.iter().map(|slot| slot - row).collect();
-    Ok(CompiledRule { expr, row, columns, is_steady: compiler.is_steady(), frame_slots: compiler.unit.frame_slots })
+    let is_steady = compiler.is_steady() && !compiler.has_system_call;
+    Ok(CompiledRule { expr, row, columns, is_steady, frame_slots: compiler.unit.frame_slots })
 }
 
 impl Compiler<'_> {
     /// For the row at this slot, or else at a new one, which it returns.
     fn rule(&mut self, table: &Table, rule: &RowRule, row: Option<usize>) -> Result<(Expr, usize)> {
-        let mut table = table.clone();
+        let mut table = Table { name: rule.table_name.as_ref().unwrap_or(&table.name).clone(), ..table.clone() };
         for (at, column) in table.columns.iter_mut().enumerate() {
             column.name = rule.column_names.get(at).cloned().unwrap_or_default();
             column.is_hidden = column.name.is_empty();

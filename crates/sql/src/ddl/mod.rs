@@ -26,8 +26,8 @@ mod view;
 use tidemark_base::Access;
 use tidemark_value::{Context, SqlState, Value};
 
-use self::dependents::Removal;
 pub use self::column::widens;
+use self::dependents::Removal;
 pub use self::function::is_builtin;
 pub use self::index::add as add_index;
 pub use self::ownership::require_forward;

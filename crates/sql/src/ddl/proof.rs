@@ -137,7 +137,8 @@ fn row_rule(table: &Table, predicate: &str) -> RowRule {
     let name = |column: &TableColumn| if column.is_hidden { String::new() } else { column.name.clone() };
     let column_names = table.columns.iter().map(name).collect();
     let column_types = table.columns.iter().map(|column| column.of).collect();
-    RowRule { predicate: predicate.to_owned(), column_names, column_types, kept_columns: vec![] }
+    let table_name = Some(table.name.clone());
+    RowRule { predicate: predicate.to_owned(), column_names, column_types, table_name, kept_columns: vec![] }
 }
 
 /// Whether this statement sees every row that the table has. If so, nobody adds to those until the change is in force.
