@@ -377,7 +377,9 @@ impl<'run> Machine<'run> {
     }
 
     fn encode_value(&mut self, write: &Write) -> Result<Bytes> {
-        if self.row(write).iter().map(Value::footprint).sum::<usize>() > ROW_FOOTPRINT_MAX && !self.is_restoring() {
+        // A dropped column's value stays in the row, but no backup has it, and no client could shorten it.
+        let footprints = write.table.visible_columns().map(|(at, _)| self.row(write)[at].footprint());
+        if footprints.sum::<usize>() > ROW_FOOTPRINT_MAX && !self.is_restoring() {
             let message = format!("the values of one row exceed {} MiB", ROW_FOOTPRINT_MAX >> 20);
             let hint = format!(
                 "Each element of an array counts as {} bytes or more. Spread them over rows.",

@@ -20,6 +20,8 @@ pub struct Records<R> {
     record: Vec<u8>,
     first_line: u64,
     lines: u64,
+    /// That of the record before. A last record that has none gets the same, since COPY takes only one kind.
+    line_break: &'static [u8],
 }
 
 impl Format {
@@ -30,7 +32,7 @@ impl Format {
 
 impl<R: BufRead> Records<R> {
     pub fn new(input: R, format: Format, record_bytes_max: usize) -> Self {
-        Self { input, format, record_bytes_max, record: Vec::new(), first_line: 0, lines: 0 }
+        Self { input, format, record_bytes_max, record: Vec::new(), first_line: 0, lines: 0, line_break: b"\n" }
     }
 
     /// Moves to the next record, if there is one.
@@ -53,7 +55,7 @@ impl<R: BufRead> Records<R> {
             }
             self.lines += 1;
             if !self.record.ends_with(b"\n") {
-                self.record.push(b'\n');
+                self.record.extend(if self.record.ends_with(b"\r") { b"\n" } else { self.line_break });
             }
             let added = self.record[start..].iter();
             is_open = match self.format {
@@ -61,9 +63,31 @@ impl<R: BufRead> Records<R> {
                 Format::Text => added.rev().skip(1).take_while(|&&byte| byte == b'\\').count() % 2 == 1,
             };
             if !is_open {
-                return Ok(self.record.trim_ascii_end() != b"\\.");
+                self.line_break = self.find_line_break()?;
+                return Ok(self.record.strip_suffix(self.line_break) != Some(b"\\."));
             }
         }
+    }
+
+    /// To COPY, a carriage return alone ends a record too. Here it would hide the records after it, as part of a header.
+    fn find_line_break(&self) -> anyhow::Result<&'static [u8]> {
+        let mut is_shielded = false;
+        let is_return = |&byte: &u8| self.is_bare(byte, &mut is_shielded) && byte == b'\r';
+        let Some(at) = self.record.iter().position(is_return) else { return Ok(b"\n") };
+        ensure!(
+            &self.record[at..] == b"\r\n",
+            "line {}: a carriage return stands alone; end the file's lines with LF or CRLF",
+            self.first_line
+        );
+        Ok(b"\r\n")
+    }
+
+    /// Whether a record's next `byte` is neither quoted nor escaped. `is_shielded` carries that from one byte to the next.
+    fn is_bare(&self, byte: u8, is_shielded: &mut bool) -> bool {
+        let is_bare = !*is_shielded;
+        *is_shielded =
+            if self.format == Format::Csv { *is_shielded ^ (byte == b'"') } else { is_bare && byte == b'\\' };
+        is_bare
     }
 
     /// With its line break.
@@ -80,9 +104,8 @@ impl<R: BufRead> Records<R> {
     pub fn field(&self, index: usize) -> &[u8] {
         let (is_csv, mut is_shielded) = (self.format == Format::Csv, false);
         let mut fields = self.record.split(|&byte| {
-            let is_end = !is_shielded && matches!((byte, is_csv), (b',', true) | (b'\t', false) | (b'\r' | b'\n', _));
-            is_shielded = if is_csv { is_shielded ^ (byte == b'"') } else { !is_shielded && byte == b'\\' };
-            is_end
+            self.is_bare(byte, &mut is_shielded)
+                && matches!((byte, is_csv), (b',', true) | (b'\t', false) | (b'\r' | b'\n', _))
         });
         match fields.nth(index).unwrap_or_default() {
             [b'"', inside @ .., b'"'] if is_csv => inside,
