@@ -232,3 +232,13 @@ that outlast a TRUNCATE, a DROP or a rewrite, and for sequences altered under lo
 
 Seen and left: a transaction that writes a bad row, mends it, and then adds the constraint can get `55000` from its own trial, with no effect.
 No node was killed and no port retired. The changes in 61d6deb and 0e4c5b4 were only read, and 90a1db8 and 3520611 were not examined.
+
+## A leader that is no voter yet, the limit on a row's values, and what a restore could lose
+
+- **A node that stands before it is a voter.** No fault found. It counts its own vote, but only after a census of all, and only if its log is as advanced as the best: on those terms it could already vote for another.
+  Its own copy commits nothing until it is synced, and it serves no client until it is a voter. Both new scenarios were run 96 times more, with writes at every node, a cut link, and a loss of power at one, two or all
+  three nodes from 0 to 1.5 s after the election. The simulator's checks passed each time. That was at three nodes only, and the runs were not kept as tests.
+- **The limit of 70 MiB.** Only the node that runs a transaction checks it, so copies cannot differ. A definer function under `tidemark.restoring` does not get round it. It [counted dropped columns](bugs/dropped_array_keeps_row_from_growing.md), which is fixed.
+- **Backup and restore,** at one site, comparing binary COPY and the schema's dump. Tried: the extreme values of each type, deep JSON, values and rows at the size limits, 21 types of key across pages, keys of 8 KiB, 0 and 1,600 columns,
+  23 changes of type, odd names, NOT VALID checks, identities, sequences at their ends, roles and a request id. All that SQL accepted came back. A NaN loses its sign bit, which text does not show.
+- **`load`** [misread some line ends](bugs/load_misreads_line_ends.md), which is fixed. A fill and a reseed each brought a holder rows of 64 MiB, large arrays and keys of 6 KB unchanged.
