@@ -65,6 +65,7 @@ fn what_we_lack_is_refused_as_unsupported() {
             "'Jan 4 2027'::timestamptz",
             "'now'::timestamptz",
             "timezone('+08', now())",
+            "timezone('Europe/Berlin', '1850-01-01'::timestamptz)",
             "to_char(now(), 'DDth')",
             "'aa' ~ '(a)\\1'",
             "'10:00'::timetz",
