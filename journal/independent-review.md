@@ -242,3 +242,10 @@ No node was killed and no port retired. The changes in 61d6deb and 0e4c5b4 were 
 - **Backup and restore,** at one site, comparing binary COPY and the schema's dump. Tried: the extreme values of each type, deep JSON, values and rows at the size limits, 21 types of key across pages, keys of 8 KiB, 0 and 1,600 columns,
   23 changes of type, odd names, NOT VALID checks, identities, sequences at their ends, roles and a request id. All that SQL accepted came back. A NaN loses its sign bit, which text does not show.
 - **`load`** [misread some line ends](bugs/load_misreads_line_ends.md), which is fixed. A fill and a reseed each brought a holder rows of 64 MiB, large arrays and keys of 6 KB unchanged.
+
+## The shares of roles, and a slow search
+
+The spare places [let many roles take a node past its memory](bugs/many_roles_take_a_thread_each.md), which is fixed. The entries of the other bugs say what their review found.
+
+`reading_a_new_copy_from_before_its_fill_is_caught` takes minutes because it tries one seed after another, and its first catch came at try 328 of the 3,000 allowed.
+Of about 1,500 seeds, 17 caught that mistake. So it needs about 90 tries on average, and is nowhere near failing.

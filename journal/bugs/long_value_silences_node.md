@@ -13,3 +13,6 @@ In the same trial the flight recorder then blamed no stall on the core thread, a
 since that takes a starved machine.
 
 **Cost.** A store that hangs at just such a batch is noticed up to 4 s later. Writes still wait for the store meanwhile. The stored bytes are the same.
+
+**Review.** Each of the three tests fails when its part of the fix is taken out. All three drivers join before they write, the write on the core thread declines such a batch, and both stores assert it.
+The view is published only after the write, and the parts exist only in memory, so a crash in between loses a whole batch, which the log repeats.

@@ -14,3 +14,5 @@ statement, and then a promised one might never finish. `ALTER ROLE ... SET state
 **Test.** `tests/defects/security/one_role_holds_statement_memory.py`, and two tests in `memory.rs`. The script now has the promised size, a read, and loops that outlast it. It allows 30 s and not 3, so as to hold on a busy machine.
 
 **Cost.** With several roles, a node comes near that total more often. A statement that is refused for the total may run again and again until its time to wait is up. No format changes.
+
+**Review.** Both tests in `memory.rs` fail when the rule that they test is taken out. What two roles can do is [an open bug](several_roles_keep_large_statements_waiting.md).

@@ -12,3 +12,6 @@ honest long writes would lose their work to each other.
 **Test.** `tests/defects/security/three_roles_keep_long_writes_waiting.py`. It now has five hostile roles, open blocks too, and loops that outlast it. It allows 30 s and not 3, so as to hold on a busy machine.
 
 **Cost.** Up to two more cores, one for the leader's spare runs and one for the sessions', and two threads for each role that has one. Beside N roles on spare places, a spare run takes N + 1 times as long. No format changes.
+
+**Review.** A spare place for every role [had no bound](many_roles_take_a_thread_each.md). There are now four, so [seven roles can take them all](several_roles_keep_large_statements_waiting.md).
+The script's 30 s are as strict as its 3 s were: the loops now outlast them, so only a place of its own lets the update through.

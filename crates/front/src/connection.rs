@@ -198,17 +198,17 @@ impl Host for Connection {
         };
         let acquire = async |share: Option<Arc<tokio::sync::Semaphore>>| Some(share?.acquire_owned().await);
         let usual = async move { (acquire(common_share).await, threads.acquire_owned().await) };
-        let spare = self.role_threads.spare.clone();
+        let (own_spare, spares) = (self.role_threads.spare.clone(), front.spare_threads.clone());
         let spare = async move {
             sleep(SPARE_AFTER).await;
-            spare.acquire_owned().await
+            (Some(own_spare.acquire_owned().await), spares.acquire_owned().await)
         };
         let run = async move {
             let own_share = acquire(own_share).await;
             let (permits, is_spare) = tokio::select! {
                 biased;
                 permits = usual => (permits, false),
-                permit = spare => ((None, permit), true),
+                permits = spare => (permits, true),
             };
             let work = move || {
                 let (_permits, spare_run) = ((own_share, permits), is_spare.then(|| front.spare_core.enter()));

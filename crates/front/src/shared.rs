@@ -15,6 +15,8 @@ use crate::{Backend, FrontConfig, Limits, LogThrottle, SpareCore, SqlExecutor, T
 use tidemark_base::PerWorkload;
 
 const READERS_RELEASED_AT_ONCE: usize = 2;
+/// One step of a run can take a hundred megabytes before they are counted, so only the number of runs bounds that.
+const SPARE_THREADS: usize = 4;
 
 pub struct Front {
     pub backend: Arc<dyn Backend>,
@@ -27,6 +29,8 @@ pub struct Front {
     /// For each role that is connected. None is the founder.
     role_threads: parking_lot::Mutex<BTreeMap<Option<u32>, Weak<RoleThreads>>>,
     pub spare_core: SpareCore,
+    /// A run on that needs one of these, beside its role's own permit.
+    pub spare_threads: Arc<Semaphore>,
     /// One fewer than there are, so that no role can take them all.
     role_threads_max: usize,
     /// The queue for the client threads that readers join once they have had their turn. See `Connection::yield_now`.
@@ -78,6 +82,7 @@ impl Front {
             confined_threads: Arc::new(Semaphore::new(threads.div_ceil(2))),
             role_threads: Default::default(),
             spare_core: SpareCore::default(),
+            spare_threads: Arc::new(Semaphore::new(SPARE_THREADS)),
             role_threads_max: (threads - 1).max(1),
             reader_queue: Semaphore::new(READERS_RELEASED_AT_ONCE),
             registry: config.connections.0.clone(),

@@ -1,6 +1,7 @@
 //! One core's worth of time, for the runs that have found all the usual threads taken by other roles.
 //!
-//! Each role may have one such run, on a thread of its own. They slow themselves down by sleeping, so none waits for another.
+//! There are a few such runs, and one for each role at most, each on a thread of its own.
+//! They slow themselves down by sleeping, so none waits for another.
 
 use std::cell::Cell;
 use std::sync::atomic::{AtomicU32, Ordering};

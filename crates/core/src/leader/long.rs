@@ -6,10 +6,13 @@
 //! finish in that time does not get the site, since it would hold up every other write only to fail. It is refused, unless
 //! its client's own timeout leaves time for more optimistic runs.
 //!
-//! In the late lane, a run that had the site to itself usually finds that it needs a turn or a fence. The late clock does not
-//! stand at a turn for a transaction that may not run yet, so that one gets the site once more, as soon as it has all that it
-//! lacked. The site's other transactions are then left alone for that much longer. The same goes, in either lane, for a run that
-//! finds that it needs a fence on the catalog.
+//! After such a run the site rests, which is to say that it is left to the others. A transaction that waits for the end of the rest
+//! waits for no other site, so it has longer for that, and it holds no fence meanwhile. One whose runs are brief gets no
+//! more time. If the rest would outlast it, it interrupts the rest, which is prolonged to make up for that.
+//!
+//! A run that had the site to itself often finds that it needs a turn or a fence. The late clock does not stand at a turn for a
+//! transaction that may not run yet, and a fence must not be held through a rest. So that one gets the site once more, as soon as
+//! it has all that it lacked. The site's other transactions are then left alone for that much longer.
 //!
 //! The COMMIT of a retry that has a [lease](super::leases) gets the site at once. The lease keeps its rows unchanged only at the
 //! site's next position, and an optimistic run would read the newer versions that other sites go on sending. That time is made up
@@ -19,7 +22,7 @@
 //! wait for a run that is well overdue: it refuses the transaction, takes the site back, and discards the result.
 //!
 //! The places for such runs are shared among roles, so that one role's endless functions leave room for the others' writes.
-//! Enough roles can still take them all. So once those runs have lasted a while, a role that has none gets a spare place. No run is
+//! Enough roles can still take them all. So once those runs have lasted a while, a role that has none gets one of a few spare places. No run is
 //! ever taken off its place, since honest ones would then lose their work to each other.
 //!
 //! A large result must be staged before it commits (see [`super::pacing`]). An optimistic run goes on being checked
@@ -42,7 +45,12 @@ use crate::site::Limit;
 use crate::{BackgroundJob, Refusal, Sender, Term, View};
 
 const RUNNING_MAX: usize = 4;
+/// One step of a run can take a hundred megabytes before they are counted, so only the number of runs bounds that.
+const SPARES_MAX: usize = 4;
 const SPARE_AFTER: Duration = Duration::from_millis(250);
+const BRIEF_RUN_MAX: Duration = Duration::from_millis(100);
+/// Interruptions leave a rest this many times as long as they take, so that it still comes to an end.
+const PAUSE_PER_INTERRUPTION: u32 = 9;
 /// The first may have been slow only because its rows were not in memory.
 const OVERLONG_RUNS_MAX: u32 = 2;
 /// A run during which more keys than this are written is taken to conflict.
@@ -60,6 +68,9 @@ pub(super) struct LongRuns {
     alone_from: Moment,
     /// What was left of the others' time when the latest one went ahead of them.
     rest_owed: Duration,
+    /// Whether the latest one interrupted a rest, and when the next may.
+    is_interrupting: bool,
+    interrupts_from: Moment,
     /// When the latest one was given it.
     alone_since: Moment,
     /// The oldest version in its copy of the overlay.
@@ -86,10 +97,14 @@ struct Long {
     has_gone_first: bool,
     /// How long all its runs have taken.
     time_spent: Duration,
+    /// Whether any of them took longer than [`BRIEF_RUN_MAX`].
+    is_lengthy: bool,
+    /// Whether its latest run with the site interrupted a rest.
+    has_interrupted: bool,
     is_cancelled: Arc<AtomicBool>,
     /// Whether a run of it has been turned away for lack of memory.
     is_crowded_out: bool,
-    /// Since when it has been waiting for room after that, and how long its earlier such waits were.
+    /// Since when it has been waiting for room after that, or for the site's rest to end, and how long its earlier such waits were.
     waiting_since: Option<Moment>,
     time_waited: Duration,
     /// While it runs: when to stop waiting for the result.
@@ -103,7 +118,7 @@ struct Long {
 enum Rerun {
     #[default]
     NotDue,
-    /// Once, after a run in the late lane that took this long.
+    /// Once, after a run that took this long.
     Due(Duration),
     /// The same, while it has the site again.
     Running(Duration),
@@ -129,8 +144,8 @@ pub(super) enum Next {
     Start(BackgroundJob),
     /// There is no thread for it now, or it cannot have the site to itself yet.
     WaitForCapacity,
-    /// Other transactions have the memory, and keep it while they wait.
-    WaitForMemory,
+    /// Other transactions have the memory, and keep it while they wait. Or the site rests, which can take seconds.
+    WaitWithoutFences,
     Refuse(Refusal),
 }
 
@@ -144,6 +159,8 @@ impl LongRuns {
             alone: None,
             alone_from: Moment(0),
             rest_owed: Duration::ZERO,
+            is_interrupting: false,
+            interrupts_from: Moment(0),
             alone_since: Moment(0),
             alone_oldest: Position::MAX,
             alone_staging: None,
@@ -206,6 +223,9 @@ impl LongRuns {
     pub fn note_time(&mut self, now: Moment) {
         if self.has_site() && self.alone_staging.is_none() {
             self.alone_from = self.alone_from.max(now + self.rest_owed + 4 * now.since(self.alone_since));
+            if self.is_interrupting {
+                self.interrupts_from = now + PAUSE_PER_INTERRUPTION * now.since(self.alone_since);
+            }
         }
     }
 
@@ -237,20 +257,10 @@ impl LongRuns {
         self.follow_writes(pending);
         let (long, tuning) = (self.transactions.get_mut(&id).expect("it has been adopted"), &self.context.tuning);
         let at = pending.frontier.next_position(transaction.lane);
-        if let Stage::Prepared(ran, _) = &mut long.stage {
-            // What it saw above the present, the late clock will soon pass.
-            match ran.take().filter(|ran| ran.newest_seen < pending.frontier.next_position(Lane::Early)) {
-                Some(mut ran) => {
-                    ran.limit = ran.reads.row_limit(&self.context, &pending.frontier, at);
-                    if ran.limit.is_some() || !ran.reads.has_outdated_feed(&pending.frontier) {
-                        return Next::Judge(ran);
-                    }
-                    long.stage = Stage::New;
-                }
-                None => long.stage = Stage::Conflicted,
-            }
+        if let Some(ran) = long.take_prepared(&self.context, pending, at) {
+            return Next::Judge(ran);
         }
-        // One that is crowded out must wait for others as long as itself, which takes more than a wait for a peer may.
+        // One that is crowded out, or that follows a rest, must wait for others as long as itself, which takes more than a wait for a peer may.
         let allowance = (tuning.background_time_max / 2).saturating_sub(long.time_waited);
         let waited = long.waiting_since.take().map_or(Duration::ZERO, |since| now.since(since).min(allowance));
         long.time_waited += waited;
@@ -272,19 +282,33 @@ impl LongRuns {
             _ => None,
         };
         let asks_for_lease = transaction.is_retry && transaction.joining().is_some();
-        let is_too_soon = (is_alone || asks_for_lease) && now < self.alone_from && first_run.is_none();
+        let is_resting = now < self.alone_from && first_run.is_none();
+        let needs_new_turn = is_alone && !goes_first && is_resting && long.rerun == Rerun::NotDue;
+        let is_pressed =
+            self.alone_from > now + tuning.wait_max / 2 && self.alone_from + tuning.wait_max / 4 > transaction.deadline;
+        let interrupts = needs_new_turn && !long.is_lengthy && is_pressed && now >= self.interrupts_from;
+        let is_too_soon = (is_alone || asks_for_lease) && is_resting && !interrupts;
         let has_place = has_place(&self.running, transaction.sender);
         let is_spare = !has_place && has_spare_place(&self.running, transaction.sender, now);
         if lacks_memory || !goes_first && (is_too_soon || !has_place && !is_spare) || self.alone.is_some() {
-            if long.is_crowded_out {
+            // One that has fenced the catalog keeps writers off its tables, so it gets no more time.
+            let awaits_rest = needs_new_turn && long.is_lengthy && transaction.time_for_fencing.is_zero();
+            if long.is_crowded_out || awaits_rest {
                 (long.waiting_since, transaction.may_wait_for_room_until) = (Some(now), now + (allowance - waited));
             }
-            return if lacks_memory { Next::WaitForMemory } else { Next::WaitForCapacity };
+            return if lacks_memory || awaits_rest { Next::WaitWithoutFences } else { Next::WaitForCapacity };
         }
         let client_deadline = transaction.has_timeout.then_some(transaction.deadline);
         let deadline = if is_alone {
             (self.alone, self.alone_since, self.alone_oldest) = (Some(id), now, pending.overlay.oldest());
-            self.rest_owed = if goes_first { self.alone_from.since(now) } else { Duration::ZERO };
+            self.is_interrupting = interrupts || first_run.is_some() && long.has_interrupted;
+            long.has_interrupted = self.is_interrupting;
+            self.rest_owed = match first_run {
+                // The rest for its first run is counted anew when this one ends.
+                Some(took) if self.is_interrupting => self.alone_from.since(now).saturating_sub(4 * took),
+                _ if goes_first || interrupts => self.alone_from.since(now),
+                _ => Duration::ZERO,
+            };
             long.rerun = first_run.map_or(Rerun::NotDue, Rerun::Running);
             client_deadline.unwrap_or(Moment::MAX).min(now + tuning.exclusive_time_max)
         } else {
@@ -329,6 +353,7 @@ impl LongRuns {
         long.abandon_at = None;
         let is_crowded_out = ran.result == Err(Stop::OutOfMemory);
         long.time_spent += took;
+        long.is_lengthy |= took > BRIEF_RUN_MAX;
         if is_crowded_out && long.is_crowded_out {
             // A run that is turned away again was only part of the wait.
             long.waiting_since = Some(now - took);
@@ -339,12 +364,14 @@ impl LongRuns {
         if was_alone {
             let earlier = if let Rerun::Running(earlier) = long.rerun { Some(earlier) } else { None };
             self.alone_from = now + self.rest_owed + 4 * (took + earlier.unwrap_or_default());
-            let is_due = earlier.is_none() && (transaction.lane == Lane::Late || ran.schema_change.is_some());
+            if self.is_interrupting {
+                self.interrupts_from = now + PAUSE_PER_INTERRUPTION * (took + earlier.unwrap_or_default());
+            }
             if earlier.is_some() && ran.schema_change.is_some() {
                 // Its fence keeps writers off its tables by now, and they must not wait until it may have the site again.
                 long.stage = Stage::New;
             }
-            long.rerun = if is_due { Rerun::Due(took) } else { Rerun::NotDue };
+            long.rerun = if earlier.is_none() { Rerun::Due(took) } else { Rerun::NotDue };
         }
         if is_crowded_out {
             (long.stage, long.is_crowded_out) = (Stage::New, true);
@@ -386,6 +413,9 @@ impl LongRuns {
     pub fn finish_staging(&mut self, id: TransactionId, took: Duration) -> Option<Ran> {
         self.alone.take_if(|alone| *alone == id)?;
         self.alone_from = self.alone_from + 5 * took;
+        if self.is_interrupting {
+            self.interrupts_from = self.interrupts_from + (PAUSE_PER_INTERRUPTION + 1) * took;
+        }
         self.alone_staging.take()
     }
 
@@ -398,6 +428,26 @@ impl LongRuns {
             }
             _ => Some(ran),
         }
+    }
+}
+
+impl Long {
+    /// Its prepared run, if that is as good as one at `at`. Otherwise it must run again.
+    fn take_prepared(&mut self, context: &Context, pending: &Pending, at: Position) -> Option<Box<Ran>> {
+        if let Stage::Prepared(ran, _) = &mut self.stage {
+            // What it saw above the present, the late clock will soon pass.
+            match ran.take().filter(|ran| ran.newest_seen < pending.frontier.next_position(Lane::Early)) {
+                Some(mut ran) => {
+                    ran.limit = ran.reads.row_limit(context, &pending.frontier, at);
+                    if ran.limit.is_some() || !ran.reads.has_outdated_feed(&pending.frontier) {
+                        return Some(ran);
+                    }
+                    self.stage = Stage::New;
+                }
+                None => self.stage = Stage::Conflicted,
+            }
+        }
+        None
     }
 }
 
@@ -414,7 +464,10 @@ fn has_place(running: &[Running], sender: Option<Sender>) -> bool {
 /// A role that has no run gets one if all the others' have lasted. While places are changing hands, it waits for one of those.
 fn has_spare_place(running: &[Running], sender: Option<Sender>, now: Moment) -> bool {
     let role = |sender: Option<Sender>| sender.map(|it| it.role);
-    running.iter().all(|run| role(run.sender) != role(sender) && (run.is_spare || now.since(run.since) >= SPARE_AFTER))
+    running.iter().filter(|run| run.is_spare).count() < SPARES_MAX
+        && running
+            .iter()
+            .all(|run| role(run.sender) != role(sender) && (run.is_spare || now.since(run.since) >= SPARE_AFTER))
 }
 
 impl Written {

@@ -475,8 +475,8 @@ impl Scheduler {
             Next::Judge(ran) => self.judge(env, id, it, *ran),
             Next::Again => return self.attempt(env, id, it),
             Next::WaitForCapacity => Decision::Wait(Blocker::Capacity),
-            // Those that have the memory may be waiting behind its fences, here or through other sites.
-            Next::WaitForMemory => {
+            // Those that have the memory may be waiting behind its fences, here or through other sites. A rest would outlast their patience.
+            Next::WaitWithoutFences => {
                 self.early.fences.release(&mut it.claim, env.pending, &mut self.transactions.waiting);
                 self.late.fences.release(&mut it.late_claim, env.pending, &mut self.transactions.waiting);
                 Decision::Wait(Blocker::Capacity)

@@ -116,3 +116,61 @@ fn the_time_that_is_allowed_for_getting_memory_is_not_spent_on_waiting_for_other
     assert!((millis(2200)..millis(3500)).contains(&(cluster.now() - began)), "{:?}", cluster.now() - began);
     cluster.finish().map(drop)
 }
+
+/// Computes for 700 ms from row 1 of `hot`, which is written all the while, and then writes to `place`.
+fn write_from_hot_row(
+    cluster: &mut Simulation,
+    hot: Place,
+    place: Place,
+    mut meanwhile: impl FnMut(&mut Simulation) -> Script,
+) -> Script {
+    let leader = cluster.roles(LOW)[0];
+    let ops = vec![Op::Get(hot, 1), Op::Compute(50_000), Op::Stall(millis(700)), Op::put(place, 0)];
+    let long = cluster.submit(leader, ops)?;
+    while cluster.outcome(long).is_none() {
+        cluster.run_for(millis(100))?;
+        cluster.commit(leader, hot, 1)?;
+        meanwhile(cluster)?;
+    }
+    assert!(matches!(cluster.outcome(long), Some(Outcome::Finished(_))), "{:?}", cluster.outcome(long));
+    Ok(())
+}
+
+#[test]
+fn the_sites_rest_after_one_long_write_does_not_use_up_the_time_of_the_next() -> Script {
+    let mut cluster = start()?;
+    let notes = cluster.place("notes", "LOW");
+    (0..4).try_for_each(|_| write_from_hot_row(&mut cluster, notes, notes, |_| Ok(())))?;
+    cluster.finish().map(drop)
+}
+
+#[test]
+fn long_eager_writes_from_a_hot_row_commit_and_hold_no_fence_while_the_site_rests() -> Script {
+    let mut cluster = start()?;
+    let (slots, notes, holder) = (cluster.place("slots", "LOW"), cluster.place("notes", "LOW"), cluster.roles(TOP)[0]);
+    let ops = vec![Op::Get(slots, 0), Op::put(cluster.place("notes", "TOP"), 0)];
+    for _ in 0..4 {
+        write_from_hot_row(&mut cluster, notes, slots, |cluster| {
+            assert!(matches!(cluster.write(holder, ops.clone())?, Outcome::Finished(_)));
+            Ok(())
+        })?;
+    }
+    cluster.finish().map(drop)
+}
+
+#[test]
+fn a_brief_run_from_a_hot_row_does_not_wait_out_the_rest_after_a_lengthy_one() -> Script {
+    let mut cluster = start()?;
+    let (notes, leader) = (cluster.place("notes", "LOW"), cluster.roles(LOW)[0]);
+    write_from_hot_row(&mut cluster, notes, notes, |_| Ok(()))?;
+    for _ in 0..3 {
+        let ops = vec![Op::Get(notes, 1), Op::Compute(50_000), Op::Stall(millis(50)), Op::put(notes, 0)];
+        let (brief, began) = (cluster.submit(leader, ops)?, cluster.now());
+        while cluster.outcome(brief).is_none() {
+            cluster.run_for(millis(10))?;
+            cluster.commit(leader, notes, 1)?;
+        }
+        assert!(matches!(cluster.outcome(brief), Some(Outcome::Finished(_))) && cluster.now() - began < millis(2000));
+    }
+    cluster.finish().map(drop)
+}

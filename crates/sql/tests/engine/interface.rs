@@ -104,11 +104,13 @@ fn a_plan_made_inside_one_transactions_ddl_is_not_used_in_anothers() {
 
 #[test]
 fn a_row_of_a_copy_is_reserved_even_if_it_is_then_refused() {
-    let mut database = Database::new(TABLE);
-    let Ok(Command::CopyIn { insert, .. }) = command("COPY t (id, note, port) FROM STDIN") else {
+    let mut database =
+        Database::new("CREATE TABLE t (port text, code varchar(1), note text, PRIMARY KEY (port, code))");
+    let Ok(Command::CopyIn { insert, .. }) = command("COPY t (port, code, note) FROM STDIN") else {
         panic!("not COPY FROM");
     };
-    let rows = [[Value::Null, Value::text("x".repeat(5 << 20)), Value::text("SGSIN")]];
+    // It is refused before its long value is used, which would be counted in any case.
+    let rows = [[Value::text("SGSIN"), Value::text("too long"), Value::text("x".repeat(5 << 20))]];
     let mut held = 0;
     let answer = database.transaction(|Database { engine, memory, .. }| {
         let types = engine.describe(&insert, &[], memory)?.parameters.clone();
