@@ -2,10 +2,6 @@
 
 The reviews of the fixes since `a4fe59d` left these. None has a script yet. The open bugs that have one are in the [README](../README.md#known-issues).
 
-**Seen on real processes**
-
-- In one of about 45 runs of `a_frozen_site_that_was_retired_as_lost_stops_when_it_wakes`, the node ended by a signal. 150 more runs passed. The test now prints the signal.
-
 **Seeds that fail through their own extreme settings.** No answer is wrong in either, and the checks were left as they are.
 
 - 96060436 with `--schema`: a block loses three times. A holder falls off a stream of 300 bytes during the third try, and the start of a reseed ends every lease. With real settings that takes an outage.

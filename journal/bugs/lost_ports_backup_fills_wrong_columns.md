@@ -12,4 +12,4 @@ or if the rows were rewritten (`misfit` in `retire/from_backup.rs`). It names th
 
 **Cost.** Two optional fields in the manifest. After a rewrite, even a harmless one, the rows must be loaded by hand.
 
-**Not covered.** A backup of an earlier release or [another cluster](retire_takes_other_clusters_backup.md) has no identities that mean anything here, and neither has a table that was truncated or made anew. Only the names and order of the columns are compared then.
+A table that was made anew, and a backup of an earlier release, were [mended later](lost_ports_backup_fills_remade_table.md).

@@ -8,10 +8,9 @@ was lost at `switch`. `retire` kept the new copy and erased the other, against P
 **Fix.** A site notes how far the stream is known to have brought its dropped copies: up to its own switch, and then up to each packet that has a row of them
 (`Inbox::received_of_dropped`). If that is beyond every holder's end, the dropped copy is the one that is kept (`with_stream_ends`). It counts as incomplete.
 
-**Test.** The two `a_dropped_copy_that_...` tests in `crates/simulator/tests/promises/retirements.rs`. The second shows that a further stream alone does not win.
+**Test.** The two `a_dropped_copy_that_...` tests in `crates/simulator/tests/promises/dropped_copies.rs`. The second shows that a further stream alone does not win.
 
 **Cost.** A new field in the saved state, the agreed ends and a node's status.
 
-**Not covered.** These still keep the new holder's copy, and `retire` calls it older: a group with other members, whose writes the dropped copy may lack, and a site that has
-adopted `settled` and so has dropped its copy. A relay that has settled before the writer also leaves the rows out. If the writer then bypasses it, a dropped copy
-that is kept can lack writes from in between. It is named as incomplete in any case.
+**Later.** A review found that this fix could [keep a copy that was empty or had a hole](dropped_copy_wins_though_not_whole.md). [A group's copy](groups_dropped_copy_loses_to_member.md) is now kept too.
+A site that has already settled is [an open bug](settled_site_drops_write_that_it_has_read.md).

@@ -12,4 +12,5 @@ or be waiting at the survivor behind a prepared change of the schema.
 **Test.** `no_survivor_switches_beside_a_removal_that_undoes_the_change` in `crates/simulator/tests/promises/retirements.rs`. It stages the late news, and not the prepared change.
 
 **Cost.** A new vote in a step, a new field in pings, and one more round trip for such a removal. If the coordinator is lost too after that, a site that has
-deferred stays at `fence` until the coordinator returns.
+deferred stays at `fence` until the coordinator returns. That takes two lost sites, since only a removal asks for it, and `retire` may refuse those.
+Such a site would have stayed there before too: it can fall back only once the first lost site has refused the switch.

@@ -211,6 +211,15 @@ impl Placement {
             owners[slot] = Owner { name: name.clone(), index, writers, authors, is_retired };
             owners_by_name.push(owner);
         }
+        // A group's other members go on sending to a leftover, since their own copies may be replaced by it.
+        for (key, sites) in spec.loss.iter().filter(|loss| loss.ends.is_none()).flat_map(|loss| &loss.leftovers) {
+            let members = ids.iter().zip(&mut holdings).filter(|(site, _)| spec.is_member(**site, key.1));
+            for (member, holding) in members.filter_map(|(site, held)| Some((site, held.get_mut(key)?))) {
+                let is_sent_to =
+                    |site: &SiteId| site != member && sites.contains(site) || holding.audience.contains(site);
+                holding.audience = ids.iter().copied().filter(is_sent_to).collect();
+            }
+        }
         for (site, held) in ids.iter().zip(&mut holdings) {
             let others: Vec<_> = ids.iter().copied().filter(|other| other != site).collect();
             let schema = Holding { mode: Mode::Group, marked_writers: vec![], eager_peers: vec![], audience: others };

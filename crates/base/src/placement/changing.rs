@@ -166,7 +166,13 @@ impl Placement {
         let (site, key) = (self.site(site), self.key_of(fragment));
         site.holdings.contains_key(&key)
             || site.change.standby.contains_key(&key)
-            || [key, (fragment.table.layout, fragment.owner)].iter().any(|key| site.change.leftovers.contains(key))
+            || self.is_leftover(site.id, fragment)
+    }
+
+    /// Whether `site` keeps `fragment` as a [leftover](super::Loss::leftovers).
+    pub fn is_leftover(&self, site: SiteId, fragment: Fragment) -> bool {
+        let leftovers = &self.site(site).change.leftovers;
+        [self.key_of(fragment), (fragment.table.layout, fragment.owner)].iter().any(|key| leftovers.contains(key))
     }
 
     /// All that `site` holds only in the old placement.

@@ -76,6 +76,11 @@ pub struct StreamEnd {
     #[cbor(n(5), default)]
     #[serde(default)]
     pub record_of_dropped: u64,
+    /// Whether the survivor had settled its last change before the removal. It has then erased the copies that it was dropping, and
+    /// has stopped sending to those that others were.
+    #[cbor(n(6), default)]
+    #[serde(default)]
+    pub has_settled: bool,
 }
 
 /// See [`StreamEnd::earlier_tenures`].
@@ -99,6 +104,7 @@ impl StreamEnd {
         tenure: None,
         earlier_tenures: [None; 8],
         record_of_dropped: 0,
+        has_settled: false,
     };
 
     /// Whether both survivors are known to have had all of the same records, and nothing else.
@@ -194,13 +200,26 @@ impl PlacementSpec {
         }
         let record_of = |site: &SiteId| ends.get(site).map_or(0, |end| end.record);
         let record_of_dropped = |site: &SiteId| ends.get(site).map_or(0, |end| end.record_of_dropped);
+        let has_settled = |site: &SiteId| ends.get(site).is_some_and(|end| end.has_settled);
+        let was_at_switch = |site: &SiteId| record_of_dropped(site) > 0 && !has_settled(site);
         loss.leftovers.retain(|key, sites| {
+            // A dropped copy has all that a group's other members have written only if none of them has settled.
+            let mut members = loss.holders.get(key).into_iter().flatten().filter(|&&it| self.is_member(it, key.1));
+            let has_other_writes = members.all(was_at_switch);
+            // A site may have settled after it was asked what it is dropping.
+            sites.retain(|site| has_other_writes && !has_settled(site));
             let best = sites.iter().copied().max_by_key(|site| (record_of_dropped(site), ends.get(site)));
             let of_holders = loss.holders.get(key).into_iter().flatten().map(record_of).max();
             *sites = Vec::from_iter(best.filter(|site| Some(record_of_dropped(site)) > of_holders));
             !sites.is_empty()
         });
         Self { loss: Some(Loss { ends: Some(ends), ..loss }), ..self.clone() }
+    }
+
+    /// Whether `owner` is a group, and `site` one of its members.
+    pub(super) fn is_member(&self, site: SiteId, owner: OwnerId) -> bool {
+        let has_id = |name: &String, id| self.ids.owners.get(name) == Some(&id);
+        self.groups.iter().any(|(name, members)| has_id(name, owner.0) && members.iter().any(|it| has_id(it, site.0)))
     }
 
     /// Whether `site` alone writes the rows of `owner`, which is a retired site or a group.
@@ -293,8 +312,7 @@ impl Placement {
         let holders = Copies::from_iter(holders);
         dropped.retain(|&key, sites| {
             let Some(held_by) = holders.get(&self.listed(key)) else { return false };
-            // A dropped copy may lack what a group's other members have written.
-            let may_be_best = held_by.is_empty() || key == self.listed(key) && self.writers(key.1) == [lost];
+            let may_be_best = held_by.is_empty() || key == self.listed(key);
             sites.retain(|site| !held_by.contains(site));
             may_be_best && !sites.is_empty()
         });

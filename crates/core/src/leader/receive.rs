@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use tidemark_base::{Lane, SiteId};
+use tidemark_base::{Lane, SiteId, Stage};
 use tidemark_wire::event::Event;
 use tidemark_wire::message::Body;
 use tidemark_wire::promises::{FenceKind, Sites};
@@ -45,7 +45,11 @@ impl Leader {
         }
         let mut items = Vec::with_capacity(packet.records.iter().map(|record| record.items.len()).sum());
         let new = packet.records.drain(..).filter(|it| it.number > inbox.received).flat_map(|record| record.items);
-        items.extend(new.filter_map(|item| item.into_part_for(&[own], self.context.placement())));
+        // A writer at the switch sends direct, and to each site apart. Any other has settled, and has left out earlier rows of the
+        // copies that are being dropped here. Those that it now sends to others must not pass for the rest of a whole copy.
+        let has_settled = self.context.stage() == Stage::Switch && (from != writer || packet.destinations.len() > 1);
+        let placement = if has_settled { &self.context.base_plan.placement } else { self.context.placement() };
+        items.extend(new.filter_map(|item| item.into_part_for(&[own], placement)));
         #[cfg(debug_assertions)]
         let (packet, mut items) =
             crate::mistake::misread(&self.context, (inbox.received, &inbox.promises), from == writer, (packet, items));

@@ -42,7 +42,10 @@ impl Route {
     pub fn new(context: &Context, now: Moment, holder: SiteId) -> Self {
         // Across the switch to another placement, the relays of one plan may be going by the other.
         let is_switching = matches!(context.stage(), Stage::Fence | Stage::Switch);
-        let relays = if is_switching { &[] } else { context.plan.relays(context.site, holder) };
+        // A relay that has settled such a change would leave out the rows for a leftover.
+        let loss = context.placement().spec().loss.as_ref();
+        let has_leftovers = loss.is_some_and(|loss| loss.ends.is_none() && !loss.leftovers.is_empty());
+        let relays = if is_switching || has_leftovers { &[] } else { context.plan.relays(context.site, holder) };
         let circuit: Vec<_> =
             [context.site].into_iter().chain(relays.iter().copied()).chain([holder, context.site]).collect();
         let travel: Duration = circuit.windows(2).map(|hop| context.plan.round_trip(hop[0], hop[1]) / 2).sum();

@@ -59,6 +59,9 @@ pub(crate) struct Inbox {
     /// those out once it has settled, which may be before this site does.
     #[cbor(n(16), default)]
     pub(super) received_of_dropped: StreamNumber,
+    /// See [`StreamEnd::has_settled`].
+    #[cbor(n(17), default)]
+    has_settled: bool,
     /// What this site had of the writer's rows as its heir, if the writer was lost during its handover.
     #[n(20)]
     pub(super) inheritance: Option<Inheritance>,
@@ -109,8 +112,16 @@ impl Inbox {
         let is_clean = self.reseed.is_none() && !lacks_prepared && inheritance.is_none_or(|it| it.is_clean);
         let tenure = self.tenure.map(|tenure| tenure.0);
         let (earlier_tenures, record_of_dropped) = (self.earlier_tenures, self.received_of_dropped.0);
-        let is_filled = inheritance.is_some();
-        StreamEnd { record: self.received.0, is_clean, is_filled, tenure, earlier_tenures, record_of_dropped }
+        let (is_filled, has_settled) = (inheritance.is_some(), self.has_settled);
+        StreamEnd {
+            record: self.received.0,
+            is_clean,
+            is_filled,
+            tenure,
+            earlier_tenures,
+            record_of_dropped,
+            has_settled,
+        }
     }
 
     /// Forgets the rows that were due and have come with `updates`, or with anything else from a writer that is still there.
@@ -164,9 +175,12 @@ impl Inboxes {
 
     /// Closes those of the sites that have been removed, and forgets those of the sites whose joining has been undone.
     pub(super) fn adopt(&mut self, next: &Placement, stage: Stage, site: SiteId) {
-        // No writer can have settled yet.
-        for (_, inbox) in self.used.iter_mut().filter(|(writer, _)| stage == Stage::Switch && next.has_site(**writer)) {
-            inbox.received_of_dropped = inbox.received;
+        for (_, inbox) in self.used.iter_mut().filter(|(writer, _)| next.has_site(**writer)) {
+            inbox.has_settled = stage == Stage::Settled;
+            // No writer can have settled yet.
+            if stage == Stage::Switch {
+                inbox.received_of_dropped = inbox.received;
+            }
         }
         for (&writer, inbox) in self.used.iter_mut().filter(|(_, inbox)| !inbox.rows_due.is_empty()) {
             let is_due = |fragment| is_due(next, writer, site, fragment, inbox);
@@ -205,7 +219,8 @@ fn is_due(placement: &Placement, writer: SiteId, site: SiteId, fragment: Fragmen
     match placement.has_site(writer) {
         true => placement.receives(site, fragment),
         false => {
-            placement.sealed_site() == Some(writer) && (is_inherited || placement.held_before_loss(site, fragment))
+            let has_copy = placement.held_before_loss(site, fragment) || placement.is_leftover(site, fragment);
+            placement.sealed_site() == Some(writer) && (is_inherited || has_copy)
         }
     }
 }

@@ -255,3 +255,25 @@ pub(super) fn record_of(decided: &Attested) -> RecordWrite {
 fn key(number: ChangeNumber) -> Bytes {
     [&b"d"[..], &number.0.to_be_bytes()].concat().into()
 }
+
+#[cfg(test)]
+mod tests {
+    use tidemark_base::{PlacementSpec, StreamEnd};
+
+    use super::*;
+
+    /// As in a cluster that an earlier release has grown from one site, and whose voters were never renewed.
+    #[test]
+    fn the_heir_of_the_only_voter_takes_its_place_once_its_rows_are_gathered() {
+        let with = |names: &[&str]| PlacementSpec {
+            sites: names.iter().map(|&name| (name.into(), 1)).collect(),
+            ..Default::default()
+        };
+        let grown = Placement::new(with(&["A"])).followed_by(with(&["A", "B", "C"]));
+        let sealed = grown.followed_by(grown.after_losing("A", "C", BTreeMap::new()));
+        let ends = sealed.sites().map(|site| (site, StreamEnd::NOTHING)).collect();
+        let gathered = sealed.followed_by(sealed.spec().with_stream_ends(ends));
+        let voters = [&grown, &sealed, &gathered].map(|placement| SchemaState::default().voters(placement));
+        assert_eq!(voters, ["A", "A", "C"].map(|name| Vec::from_iter(grown.site_named(name))));
+    }
+}

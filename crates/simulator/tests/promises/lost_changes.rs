@@ -245,7 +245,7 @@ fn plan_with_only_a_relayed_copy() -> Plan {
     Plan { placement: Placement::new(spec), ..plan() }
 }
 
-fn has_change(cluster: &mut Simulation, site: SiteId) -> bool {
+pub fn has_change(cluster: &mut Simulation, site: SiteId) -> bool {
     let read = cluster.read(cluster.roles(site)[0], vec![Op::ListTables], Freshness::default()).expect("reads go on");
     let [Observation::Scanned { rows, .. }] = &read.transcript[..] else { panic!("not a scan: {read:?}") };
     rows.iter().any(|(key, _)| key.last() == Some(&1))

@@ -7,6 +7,7 @@ mod clocks;
 mod cluster;
 mod comparing;
 mod disks;
+mod dropped_copies;
 mod hot_rows;
 mod hot_sessions;
 mod lanes;

@@ -60,13 +60,13 @@ impl Handover {
     }
 }
 
-fn lose(cluster: &mut Simulation, site: SiteId) -> Script {
+pub fn lose(cluster: &mut Simulation, site: SiteId) -> Script {
     members(site).into_iter().try_for_each(|node| cluster.inject(Fault::Crash(node)))?;
     cluster.run_for(millis(3000))
 }
 
 /// As `tidemark retire` does it for a lost site.
-fn retire(cluster: &mut Simulation, retirement: &Retirement, from: &Plan, at: SiteId) -> Result<Loss, Violation> {
+pub fn retire(cluster: &mut Simulation, retirement: &Retirement, from: &Plan, at: SiteId) -> Result<Loss, Violation> {
     let (mut in_force, mut agreed) = (from.clone(), None);
     let survivors = || retirement.last.placement.sites();
     while let Some(step) = retirement.next_step(&in_force, true) {
@@ -166,7 +166,7 @@ fn a_coordinator_that_is_lost_at_the_switch_can_be_retired_from_another_site() -
 }
 
 /// Loses TOP once `holder` has switched to `new`, and retires it. Returns the keys of `place` at the heir, which has added 2.
-fn lose_top_at_the_switch(
+pub fn lose_top_at_the_switch(
     cluster: &mut Simulation,
     new: &Plan,
     (holder, heir): (SiteId, SiteId),
@@ -507,7 +507,7 @@ fn a_removal_at_the_switch_does_not_wait_for_a_clock_that_only_it_can_release() 
 }
 
 /// Until the next tap, each ping for which `is_hidden` holds is swapped for the last one that was let through.
-fn hide_pings(cluster: &mut Simulation, is_hidden: impl Fn(SiteId, &str) -> bool + 'static) {
+pub fn hide_pings(cluster: &mut Simulation, is_hidden: impl Fn(SiteId, &str) -> bool + 'static) {
     let mut last_pings = BTreeMap::new();
     cluster.tap(move |from, to, message| match format!("{message:?}") {
         shown if !shown.contains("Ping(") => {}
@@ -518,7 +518,7 @@ fn hide_pings(cluster: &mut Simulation, is_hidden: impl Fn(SiteId, &str) -> bool
     });
 }
 
-fn mend(cluster: &mut Simulation, one: SiteId, other: SiteId) -> Script {
+pub fn mend(cluster: &mut Simulation, one: SiteId, other: SiteId) -> Script {
     cluster.inject(Fault::Mend(members(one), members(other)))?;
     cluster.inject(Fault::Mend(members(other), members(one)))
 }
@@ -632,56 +632,7 @@ fn the_request_ids_that_an_heir_has_inherited_are_compared_among_its_members() -
     Ok(())
 }
 
-/// The copy of TOP's berths moves from MIDDLE to LOW, and both have copies of its notes. Returns when both have switched.
-fn switch_moving_copy() -> Result<(Simulation, Plan), Violation> {
-    let [old, new] = [("MIDDLE", 0), ("LOW", 1)].map(|(holder, number)| {
-        let holders = |sites: &[&str]| [("TOP".into(), sites.iter().map(|&site| site.into()).collect())].into();
-        let copies = [("berths".into(), holders(&[holder])), ("notes".into(), holders(&["MIDDLE", "LOW"]))].into();
-        let spec = PlacementSpec { number, copies, ..plan().placement.spec().clone() };
-        Plan { placement: Placement::new(spec), relays: Default::default(), ..plan() }
-    });
-    let mut cluster = start_with(Mix::quiet(old))?;
-    cluster.commit(members(TOP)[0], cluster.place("berths", "TOP"), 1)?;
-    hide_pings(&mut cluster, |_, shown| shown.contains("stage: Settled"));
-    cluster.change_plan(TOP, &new);
-    assert!(cluster.run_until(millis(20_000), |it| it.stage_at(LOW) == Some((1, Stage::Switch)))?);
-    Ok((cluster, new))
-}
-
-#[test]
-fn a_dropped_copy_that_has_later_writes_of_a_lost_site_is_kept_rather_than_the_new_one() -> Script {
-    for heir in [MIDDLE, LOW] {
-        let (mut cluster, new) = switch_moving_copy()?;
-        let berths = cluster.place("berths", "TOP");
-        cluster.separate(members(TOP), members(LOW))?;
-        cluster.commit(members(TOP)[0], berths, 3)?;
-        cluster.run_for(millis(200))?;
-        cluster.tap(|_, _, _| {});
-        assert_eq!(lose_top_at_the_switch(&mut cluster, &new, (MIDDLE, heir), berths)?, [1, 2, 3]);
-        assert_eq!(keys(&cluster.scan(members(LOW)[0], berths)), [1, 2, 3]);
-    }
-    Ok(())
-}
-
-#[test]
-fn a_dropped_copy_that_a_lost_site_had_stopped_sending_to_is_not_kept_though_its_stream_got_further() -> Script {
-    for heir in [MIDDLE, LOW] {
-        let (mut cluster, new) = switch_moving_copy()?;
-        let berths = cluster.place("berths", "TOP");
-        assert!(cluster.run_until(millis(5000), |it| it.stage_at(TOP) == Some((1, Stage::Settled)))?);
-        cluster.commit(members(TOP)[0], berths, 3)?;
-        cluster.run_for(millis(200))?;
-        cluster.separate(members(TOP), members(LOW))?;
-        cluster.commit(members(TOP)[0], cluster.place("notes", "TOP"), 1)?;
-        cluster.run_for(millis(200))?;
-        lose(&mut cluster, TOP)?;
-        cluster.tap(|_, _, _| {});
-        assert_eq!(lose_top_at_the_switch(&mut cluster, &new, (MIDDLE, heir), berths)?, [1, 2, 3]);
-    }
-    Ok(())
-}
-
-fn retirement_from(from: &Plan, site: &str, heir: &str) -> Retirement {
+pub fn retirement_from(from: &Plan, site: &str, heir: &str) -> Retirement {
     let last = Placement::new(from.placement.spec().handed_over(site, heir).without(site));
     Retirement { site: site.into(), heir: heir.into(), last: from.with_placement(last, from) }
 }

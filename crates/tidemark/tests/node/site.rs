@@ -2,6 +2,7 @@
 
 use std::fs::{self, File};
 use std::net::Ipv4Addr;
+use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
 use std::process::{Child, Command, ExitStatus};
 use std::sync::atomic::{AtomicU16, Ordering};
@@ -95,7 +96,12 @@ impl Site {
 
     pub fn start(&mut self, node: usize, flags: &[&str]) {
         let name = Self::name(node);
-        let child = Command::new(env!("CARGO_BIN_EXE_tidemark"))
+        let mut command = Command::new(env!("CARGO_BIN_EXE_tidemark"));
+        // A test of stalls may pause it, and the kernel hangs up a whole process group that is orphaned while it has a paused member.
+        if flags.contains(&"--stall-ms") {
+            command.process_group(0);
+        }
+        let child = command
             .current_dir(self.folder.path())
             .args(["node", "cluster.toml", "--name", &name, "--data-dir", &name, "--secrets", "secrets.toml"])
             .args(["--memory-mib", "64", "--client-threads", "1"])

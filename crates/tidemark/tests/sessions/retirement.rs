@@ -1,6 +1,7 @@
 //! `tidemark retire` on a cluster from `up`, while clients write.
 
 use std::collections::BTreeSet;
+use std::os::unix::process::CommandExt;
 use std::process::{Command, Stdio};
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -215,7 +216,9 @@ impl FarNode {
         std::fs::rename(cluster.path(&format!("data/nodes/{site}-1")), cluster.path("far")).unwrap();
         cluster.write("far.toml", file);
         let words = format!("node far.toml --name {site}-1 --memory-mib 32 --data-dir far --secrets data/secrets.toml");
-        let node = Self(cluster.command(&words).stdin(Stdio::null()).stderr(Stdio::null()).spawn().unwrap());
+        // It may be paused, and the kernel hangs up a whole process group that is orphaned while it has a paused member.
+        let mut command = cluster.command(&words);
+        let node = Self(command.process_group(0).stdin(Stdio::null()).stderr(Stdio::null()).spawn().unwrap());
         cluster.save_note(site, 1);
         node
     }

@@ -21,14 +21,16 @@ use crate::output::say;
 pub struct Backup {
     path: PathBuf,
     manifest: Manifest,
+    /// Whether the operator has said that a table which is not recognised is the one with its name.
+    trusts_names: bool,
 }
 
 impl Backup {
-    pub fn open(path: &Path, site: &str) -> anyhow::Result<Self> {
+    pub fn open(path: &Path, site: &str, trusts_names: bool) -> anyhow::Result<Self> {
         let manifest =
             Manifest::verify(path).with_context(|| format!("{} is damaged or unfinished", path.display()))?;
         ensure!(!manifest.lacking.contains(site), "{} was made without the rows of {site}", path.display());
-        Ok(Self { path: path.into(), manifest })
+        Ok(Self { path: path.into(), manifest, trusts_names })
     }
 
     /// Sites and tables are matched by name, and a test cluster has the same names as the real one.
@@ -83,7 +85,7 @@ impl Backup {
         let misfits = Vec::from_iter(waiting.iter().filter_map(misfit));
         ensure!(
             misfits.is_empty(),
-            "nothing is loaded, since these tables have changed after the backup:\n{}\nAfter `SET {USE_UNACCEPTED_ROWS} = on`, \
+            "nothing is loaded, since these tables may have changed after the backup:\n{}\nAfter `SET {USE_UNACCEPTED_ROWS} = on`, \
              give them their earlier names and columns, or else COPY their rows at the heir and leave out --backup",
             misfits.join("\n")
         );
@@ -128,6 +130,9 @@ impl Backup {
             return Some(format!("it is now called {}", renamed.name));
         } else if let Some(other) = self.manifest.tables.iter().find(|it| is_same(it, now)) {
             return Some(format!("the table with that name was called {}", other.name));
+        } else if !self.trusts_names {
+            let doubt = "it has been made anew or rewritten, or the backup is of an earlier release";
+            return Some(format!("{doubt}. If its columns still mean the same, add --other-cluster"));
         }
         // Added columns come after the others, but before the internal ones of the key.
         let alike = saved.columns.iter().zip(&now.columns).take_while(|(saved, now)| saved == now).count();

@@ -57,7 +57,7 @@ pub struct Arguments {
     #[arg(long, value_name = "DIR")]
     backup: Option<PathBuf>,
 
-    /// Take that backup although it is of another cluster, such as the one that this was restored from
+    /// Take that backup although it is of another cluster, such as the one that this was restored from, and match its tables by name
     #[arg(long, requires = "backup")]
     other_cluster: bool,
 
@@ -99,7 +99,11 @@ impl Job {
     /// Checks that the site can be retired, and says what that would do.
     async fn prepare(folder: Folder, arguments: &Arguments) -> anyhow::Result<Self> {
         let (site, heir) = (arguments.site.as_str(), arguments.heir.as_str());
-        let backup = arguments.backup.as_ref().map(|path| Backup::open(path, site).map(Arc::new)).transpose()?;
+        let backup = arguments
+            .backup
+            .as_ref()
+            .map(|path| Backup::open(path, site, arguments.other_cluster).map(Arc::new))
+            .transpose()?;
         if let Some(backup) = backup.as_ref().filter(|_| !arguments.other_cluster) {
             backup.require_same_cluster(&folder)?;
         }

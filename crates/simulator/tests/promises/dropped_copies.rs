@@ -1,0 +1,281 @@
+//! A site is lost at the switch of a change that drops a copy of its rows. The best copy must be kept, and only a whole one.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use tidemark_base::{Placement, PlacementSpec, Plan, SiteId, Stage};
+use tidemark_core::Outcome;
+use tidemark_plan::RetirementStep;
+use tidemark_simulator::{Mix, Op, Place, Simulation, Violation};
+
+use crate::cluster::{LOW, MIDDLE, Script, TOP, Words, everyone_but, keys, members, millis, plan, start_with};
+use crate::lost_changes::has_change;
+use crate::retirements::{hide_pings, lose, lose_top_at_the_switch, mend, retire, retirement_from};
+
+fn settles_first_change(ping: &str) -> bool {
+    ping.contains("ChangeId { number: 1,") && ping.contains("stage: Settled")
+}
+
+/// Returns when MIDDLE and LOW have switched.
+fn switch_moving_copy() -> Result<(Simulation, Plan), Violation> {
+    switch_moving_copy_with(TOP, BTreeMap::new())
+}
+
+/// The copy of TOP's berths moves from MIDDLE to LOW, and both have copies of its notes.
+fn moving_copy(relays: BTreeMap<(SiteId, SiteId), Vec<SiteId>>) -> [Plan; 2] {
+    [("MIDDLE", 0), ("LOW", 1)].map(|(holder, number)| {
+        let holders = |sites: &[&str]| [("TOP".into(), sites.iter().map(|&site| site.into()).collect())].into();
+        let copies = [("berths".into(), holders(&[holder])), ("notes".into(), holders(&["MIDDLE", "LOW"]))].into();
+        let spec = PlacementSpec { number, copies, ..plan().placement.spec().clone() };
+        Plan { placement: Placement::new(spec), relays: relays.clone(), ..plan() }
+    })
+}
+
+fn switch_moving_copy_with(
+    coordinator: SiteId,
+    relays: BTreeMap<(SiteId, SiteId), Vec<SiteId>>,
+) -> Result<(Simulation, Plan), Violation> {
+    let [old, new] = moving_copy(relays);
+    let mut cluster = start_with(Mix::quiet(old))?;
+    cluster.commit(members(TOP)[0], cluster.place("berths", "TOP"), 1)?;
+    hide_pings(&mut cluster, |_, shown| settles_first_change(shown));
+    cluster.change_plan(coordinator, &new);
+    assert!(cluster.run_until(millis(20_000), |it| it.stage_at(LOW) == Some((1, Stage::Switch)))?);
+    Ok((cluster, new))
+}
+
+#[test]
+fn a_dropped_copy_that_has_later_writes_of_a_lost_site_is_kept_rather_than_the_new_one() -> Script {
+    for heir in [MIDDLE, LOW] {
+        let (mut cluster, new) = switch_moving_copy()?;
+        let berths = cluster.place("berths", "TOP");
+        cluster.separate(members(TOP), members(LOW))?;
+        cluster.commit(members(TOP)[0], berths, 3)?;
+        cluster.run_for(millis(200))?;
+        cluster.tap(|_, _, _| {});
+        assert_eq!(lose_top_at_the_switch(&mut cluster, &new, (MIDDLE, heir), berths)?, [1, 2, 3]);
+        assert_eq!(keys(&cluster.scan(members(LOW)[0], berths)), [1, 2, 3]);
+    }
+    Ok(())
+}
+
+#[test]
+fn a_dropped_copy_that_a_lost_site_had_stopped_sending_to_is_not_kept_though_its_stream_got_further() -> Script {
+    for heir in [MIDDLE, LOW] {
+        let (mut cluster, new) = switch_moving_copy()?;
+        let berths = cluster.place("berths", "TOP");
+        assert!(cluster.run_until(millis(5000), |it| it.stage_at(TOP) == Some((1, Stage::Settled)))?);
+        cluster.commit(members(TOP)[0], berths, 3)?;
+        cluster.run_for(millis(200))?;
+        cluster.separate(members(TOP), members(LOW))?;
+        cluster.commit(members(TOP)[0], cluster.place("notes", "TOP"), 1)?;
+        cluster.run_for(millis(200))?;
+        lose(&mut cluster, TOP)?;
+        cluster.tap(|_, _, _| {});
+        assert_eq!(lose_top_at_the_switch(&mut cluster, &new, (MIDDLE, heir), berths)?, [1, 2, 3]);
+    }
+    Ok(())
+}
+
+/// TOP has settled and MIDDLE has not. MIDDLE still sees the berths in what it relays to LOW, but not while it is bypassed.
+#[test]
+fn a_dropped_copy_is_not_kept_for_rows_that_were_only_passing_through_its_site() -> Script {
+    let (mut cluster, new) = switch_moving_copy_with(TOP, plan().relays)?;
+    let berths = cluster.place("berths", "TOP");
+    let is_relayed = |it: &Simulation| {
+        let status = it.status(it.leader(TOP).unwrap()).unwrap();
+        status.streams.iter().any(|stream| !stream.relays.is_empty())
+    };
+    assert!(cluster.run_until(millis(5000), |it| it.stage_at(TOP) == Some((1, Stage::Settled)) && is_relayed(it))?);
+    cluster.separate(members(MIDDLE), members(LOW))?;
+    assert!(cluster.run_until(millis(5000), |it| !is_relayed(it))?);
+    cluster.commit(members(TOP)[0], berths, 3)?;
+    cluster.run_for(millis(500))?;
+    mend(&mut cluster, MIDDLE, LOW)?;
+    assert!(cluster.run_until(millis(20_000), is_relayed)?);
+    cluster.run_for(millis(500))?;
+    assert_eq!(keys(&cluster.scan(members(LOW)[0], berths)), [1, 3]);
+
+    cluster.separate(members(LOW), everyone_but(LOW))?;
+    // The notes are for MIDDLE too, so both sites' rows share a packet.
+    cluster.write(members(TOP)[0], vec![Op::put(berths, 4), Op::put(cluster.place("notes", "TOP"), 4)])?;
+    cluster.run_for(millis(100))?;
+    lose(&mut cluster, TOP)?;
+    cluster.tap(|_, _, _| {});
+    mend(&mut cluster, MIDDLE, LOW)?;
+    let kept = lose_top_at_the_switch(&mut cluster, &new, (MIDDLE, LOW), berths)?;
+    assert!(kept.starts_with(&[1, 2, 3]), "{kept:?}");
+    Ok(())
+}
+
+/// MIDDLE is still at the switch when `tidemark retire` asks what it is dropping, and has dropped it when the removal comes.
+#[test]
+fn a_dropped_copy_that_is_erased_just_before_the_removal_does_not_replace_the_new_one() -> Script {
+    let (mut cluster, new) = switch_moving_copy_with(LOW, BTreeMap::new())?;
+    let berths = cluster.place("berths", "TOP");
+    assert!(cluster.run_until(millis(5000), |it| it.stage_at(LOW) == Some((1, Stage::Settled)))?);
+    cluster.separate(members(TOP), members(LOW))?;
+    cluster.commit(members(TOP)[0], berths, 3)?;
+    cluster.run_for(millis(200))?;
+    lose(&mut cluster, TOP)?;
+    assert_eq!(cluster.stage_at(MIDDLE), Some((1, Stage::Switch)));
+    let dropping = new.placement.layout("berths");
+    let dropped = [((dropping, new.placement.owner_of(TOP)), vec![MIDDLE])].into();
+    let retirement = retirement_from(&new, "TOP", "LOW");
+    let removal = retirement.plan_amid_change(RetirementStep::Seal, &new, BTreeMap::new(), dropped, 0);
+
+    cluster.tap(|_, _, _| {});
+    assert!(cluster.run_until(millis(5000), |it| it.stage_at(MIDDLE) == Some((1, Stage::Settled)))?);
+    let removed = Some((cluster.change_plan(LOW, &removal), Stage::Settled));
+    assert!(cluster.run_until(millis(5000), |it| [MIDDLE, LOW].map(|site| it.stage_at(site)) == [removed; 2])?);
+    retire(&mut cluster, &retirement, &removal, LOW)?;
+    assert_eq!(keys(&cluster.scan(members(LOW)[0], berths)), [1]);
+    Ok(())
+}
+
+/// TOP and LOW share the group POOL, and a change drops MIDDLE's copy of it.
+fn dropping_groups_copy() -> [Plan; 2] {
+    [(&["MIDDLE"][..], 0), (&[], 1)].map(|(holders, number)| {
+        let holders = holders.iter().map(|&site| site.into()).collect();
+        let copies = [("berths".into(), [("POOL".into(), holders)].into())].into();
+        let groups = [("POOL".into(), ["TOP".into(), "LOW".into()].into())].into();
+        let spec = PlacementSpec { number, copies, groups, ..plan().placement.spec().clone() };
+        Plan { placement: Placement::new(spec), relays: Default::default(), ..plan() }
+    })
+}
+
+/// Returns when all three have switched.
+fn switch_dropping_groups_copy(coordinator: SiteId) -> Result<(Simulation, Plan, Place), Violation> {
+    let [old, new] = dropping_groups_copy();
+    let mut cluster = start_with(Mix::quiet(old))?;
+    let pool = cluster.place("berths", "POOL");
+    cluster.commit(members(LOW)[0], pool, 1)?;
+    hide_pings(&mut cluster, |_, shown| settles_first_change(shown));
+    cluster.change_plan(coordinator, &new);
+    let have_switched =
+        |it: &Simulation| [TOP, MIDDLE, LOW].map(|site| it.stage_at(site)) == [Some((1, Stage::Switch)); 3];
+    assert!(cluster.run_until(millis(20_000), have_switched)?);
+    Ok((cluster, new, pool))
+}
+
+#[test]
+fn a_groups_dropped_copy_that_has_later_writes_of_a_lost_member_is_kept_with_those_of_the_others() -> Script {
+    for heir in [MIDDLE, LOW] {
+        let (mut cluster, new, pool) = switch_dropping_groups_copy(TOP)?;
+        cluster.separate(members(TOP), members(LOW))?;
+        cluster.commit(members(TOP)[0], pool, 3)?;
+        cluster.run_for(millis(200))?;
+        lose(&mut cluster, TOP)?;
+        cluster.tap(|_, _, _| {});
+        retire(&mut cluster, &retirement_from(&new, "TOP", new.placement.site_name(heir)), &new, heir)?;
+        assert_eq!(keys(&cluster.scan(members(LOW)[0], pool)), [1, 3]);
+    }
+    Ok(())
+}
+
+#[test]
+fn a_groups_dropped_copy_is_not_kept_if_another_member_had_stopped_sending_to_it() -> Script {
+    let (mut cluster, new, pool) = switch_dropping_groups_copy(LOW)?;
+    assert!(cluster.run_until(millis(5000), |it| it.stage_at(LOW) == Some((1, Stage::Settled)))?);
+    cluster.commit(members(LOW)[0], pool, 5)?;
+    cluster.separate(members(TOP), members(LOW))?;
+    cluster.commit(members(TOP)[0], pool, 3)?;
+    cluster.run_for(millis(200))?;
+    lose(&mut cluster, TOP)?;
+    retire(&mut cluster, &retirement_from(&new, "TOP", "LOW"), &new, LOW)?;
+    assert!(keys(&cluster.scan(members(LOW)[0], pool)).contains(&5));
+    Ok(())
+}
+
+#[test]
+fn a_surviving_member_keeps_its_writes_that_had_yet_to_reach_a_groups_dropped_copy() -> Script {
+    let mut outcomes = BTreeSet::new();
+    for (coordinator, rounds) in [TOP, MIDDLE, LOW].into_iter().flat_map(|site| (0..10).map(move |it| (site, it))) {
+        println!("{coordinator:?} coordinates, and the cut comes after {rounds} rounds");
+        let [old, new] = dropping_groups_copy();
+        let mut cluster = start_with(Mix::quiet(old))?;
+        let (pool, mut writes) = (cluster.place("berths", "POOL"), Vec::new());
+        cluster.change_plan(coordinator, &new);
+        let mut rounds_left = rounds;
+        for key in (0..250).step_by(2) {
+            writes.push((key, cluster.submit(members(LOW)[0], vec![Op::put(pool, key)])?));
+            cluster.submit(members(TOP)[0], vec![Op::put(pool, key + 1)])?;
+            cluster.run_for(millis(40))?;
+            rounds_left -= i32::from([MIDDLE, LOW].iter().any(|&it| cluster.stage_at(it) >= Some((1, Stage::Switch))));
+            if rounds_left < 0 {
+                break;
+            }
+        }
+        cluster.separate(members(LOW), everyone_but(LOW))?;
+        cluster.submit(members(TOP)[0], vec![Op::put(pool, 255)])?;
+        cluster.run_for(millis(100))?;
+        lose(&mut cluster, TOP)?;
+        mend(&mut cluster, MIDDLE, LOW)?;
+        cluster.run_for(millis(1000))?;
+        let loss = retire(&mut cluster, &retirement_from(&new, "TOP", "LOW"), &new, LOW)?;
+        outcomes.insert(loss.leftovers.is_empty());
+        let kept = keys(&cluster.scan(members(LOW)[0], pool));
+        for (key, id) in writes {
+            assert!(kept.contains(&key) || !matches!(cluster.await_outcome(id)?, Outcome::Finished(_)), "{key}");
+        }
+    }
+    assert_eq!(outcomes.len(), 2);
+    Ok(())
+}
+
+#[test]
+fn a_dropped_copy_that_is_kept_gets_the_rows_of_a_change_of_the_schema_that_outlives_their_site() -> Script {
+    let mut outcomes = BTreeSet::new();
+    for after_ms in (300..1100).step_by(40) {
+        let [old, new] = moving_copy(BTreeMap::new());
+        let mut cluster = start_with(Mix::quiet(old))?;
+        hide_pings(&mut cluster, |_, shown| settles_first_change(shown));
+        cluster.change_plan(LOW, &new);
+        assert!(cluster.run_until(millis(20_000), |it| it.stage_at(MIDDLE) == Some((1, Stage::Switch)))?);
+        // So the change stays at the switch.
+        cluster.separate(members(MIDDLE), members(LOW))?;
+        cluster.run_for(millis(200))?;
+        let (berths, layout) = (cluster.place("berths", "TOP"), new.placement.layout("notes"));
+        let node = cluster.roles(TOP)[0];
+        cluster.submit(node, vec![Op::CreateOrDrop { name: 1, layout }, Op::put(berths, 5)])?;
+        cluster.run_for(millis(after_ms))?;
+        cluster.separate(members(TOP), members(LOW))?;
+        cluster.submit(node, vec![Op::put(berths, 3)])?;
+        cluster.run_for(millis(30))?;
+        mend(&mut cluster, MIDDLE, LOW)?;
+        lose(&mut cluster, TOP)?;
+        let loss = retire(&mut cluster, &retirement_from(&new, "TOP", "LOW"), &new, LOW)?;
+        let is_made = has_change(&mut cluster, LOW);
+        assert_eq!(keys(&cluster.scan(members(LOW)[0], berths)).contains(&5), is_made, "after {after_ms} ms");
+        outcomes.insert((is_made, !loss.leftovers.is_empty()));
+    }
+    assert!(outcomes.contains(&(true, true)), "{outcomes:?}");
+    Ok(())
+}
+
+/// An open bug: see journal/bugs/settled_site_drops_write_that_it_has_read.md.
+#[test]
+#[should_panic(expected = "a row that MIDDLE has read is lost")]
+fn settled_site_drops_write_that_it_has_read() {
+    let kept = || -> Result<Vec<u8>, Violation> {
+        let [old, new] = moving_copy(BTreeMap::new());
+        let mut cluster = start_with(Mix::quiet(old))?;
+        let berths = cluster.place("berths", "TOP");
+        let is_news = |shown: &str| shown.contains("vote: Proposed") || shown.contains("stage: Switch");
+        hide_pings(&mut cluster, move |to, shown| to == MIDDLE && is_news(shown));
+        // So that LOW has a ping for MIDDLE that can stand in for its later ones.
+        cluster.write(members(LOW)[0], vec![Op::CreateOrDrop { name: 1, layout: new.placement.layout("notes") }])?;
+        cluster.change_plan(TOP, &new);
+        assert!(cluster.run_until(millis(20_000), |it| it.stage_at(TOP) == Some((1, Stage::Switch)))?);
+        cluster.run_for(millis(300))?;
+        cluster.separate(members(TOP), members(LOW))?;
+        cluster.commit(members(TOP)[0], berths, 3)?;
+        cluster.run_for(millis(200))?;
+        assert_eq!(keys(&cluster.scan(members(MIDDLE)[0], berths)), [3]);
+        cluster.tap(|_, _, _| {});
+        assert!(cluster.run_until(millis(5000), |it| it.stage_at(MIDDLE) == Some((1, Stage::Settled)))?);
+        lose(&mut cluster, TOP)?;
+        retire(&mut cluster, &retirement_from(&new, "TOP", "LOW"), &new, LOW)?;
+        Ok(keys(&cluster.scan(members(LOW)[0], berths)))
+    };
+    assert_eq!(kept().unwrap(), [3], "a row that MIDDLE has read is lost");
+}
