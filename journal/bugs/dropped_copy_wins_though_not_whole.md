@@ -4,7 +4,7 @@
 
 1. A site was at `switch` when `retire` asked what it was dropping. It then settled, and erased that copy, before the removal came. The empty copy was kept, and **all** of the new holder's rows were lost.
 2. A writer that had settled sent the new holder's rows through the dropping site, then around it for a while, and then through it again. That site's copy was kept, without a row that the new holder had read.
-3. The lost site's last change of the schema was decided, but the kept copy did not get the rows of its transaction.
+3. From reading only: the lost site's last change of the schema is decided, but the kept copy does not get the rows of its transaction.
 
 **Cause.** (1) The record of how far a dropped copy got outlived the copy. (2) Any packet with one of its rows counted as proof that none had been left out. (3) Only holders took such rows.
 
@@ -12,5 +12,6 @@
 one that has settled. The dropping site takes none of that copy's rows from it (`handle_packet`). (3) A leftover takes them as a holder does (`is_due`).
 
 **Test.** `a_dropped_copy_that_is_erased_just_before_...`, `a_dropped_copy_is_not_kept_for_rows_that_were_only_passing_...` and `a_dropped_copy_that_is_kept_gets_the_rows_...` in `crates/simulator/tests/promises/dropped_copies.rs`.
+The first two fail without the fix. The third passes without it too, so that case has not been shown.
 
 **Cost.** One more optional field in the saved state, the agreed ends and a node's status.
