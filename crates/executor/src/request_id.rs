@@ -8,6 +8,7 @@
 //! The schema may have changed by the time of a repeat, which may then have other values, or not compile at all. So the row also
 //! has fingerprints that depend less on types, and the [`Signature`]s by which a session can read a repeat as it read the first.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -18,9 +19,6 @@ use tidemark_value::{Type, Value};
 
 use crate::program::{Digest, digest, encode};
 use crate::{Answer, Call, End, Identity, Input, Report, errors};
-
-/// This many calls have a digest each. Any later ones share one more, so that a used id stays small.
-const SEPARATE_DIGESTS_MAX: usize = 15;
 
 #[derive(Clone, Debug, Encode, Decode)]
 pub struct RequestId {
@@ -92,7 +90,7 @@ struct Header {
     /// The fingerprint with each [`Call::sent`] in place of the values, if there is any. A repeat must match one of the fingerprints.
     #[n(4)]
     as_sent: Option<Fingerprint>,
-    /// Of its first few different statements.
+    /// Of all its different statements.
     #[cbor(n(5), default)]
     signatures: Vec<Signature>,
     /// The fingerprint with [`plain`] values, if that changes any. It counts only if the types have changed.
@@ -124,7 +122,7 @@ impl RequestId {
     }
 
     /// Asks how the id's transaction prepared the statement with this `text`. The answer is [`End::Prepared`] if it had one,
-    /// and [`End::RequestIdTaken`] if it surely had none.
+    /// and [`End::RequestIdTaken`] if it had none.
     pub fn for_recall(name: String, text: &str) -> Self {
         let signature = Signature { text: short_hash(text), call: 0, parameters: Vec::new() };
         Self { signatures: vec![signature], ..Self::new(name, &[], &[], false) }
@@ -175,12 +173,10 @@ impl RequestId {
             return Ok(Some(Report::failed(errors::internal("the record of this request id cannot be read"))));
         };
         let position = first.read_at.unwrap_or(row.position);
-        let in_first = |own: &Signature| first.signatures.iter().find(|it| it.text == own.text);
+        let by_text = BTreeMap::from_iter(first.signatures.iter().rev().map(|it| (it.text, it)));
+        let in_first = |own: &Signature| by_text.get(&own.text);
         if let ([], [asked]) = (&self.fingerprint.0[..], &self.signatures[..]) {
-            // An earlier release kept no signatures.
-            let has_all = (1..SEPARATE_DIGESTS_MAX).contains(&first.signatures.len());
-            let otherwise = if has_all { End::RequestIdTaken(position) } else { End::Done };
-            let end = in_first(asked).map_or(otherwise, |it| it.recalled(answers));
+            let end = in_first(asked).map_or(End::RequestIdTaken(position), |it| it.recalled(answers));
             return Ok(Some(Report::new(Vec::new(), end)));
         }
         let has_other_types =
@@ -240,24 +236,20 @@ impl Fingerprint {
         calls.iter().any(|call| plain_input(call).is_some()).then(|| Self::by(calls, of_one))
     }
 
-    fn by(calls: &[&Call], of_one: impl Fn(&&Call) -> Digest + Copy) -> Self {
-        let (first, rest) = calls.split_at(calls.len().min(SEPARATE_DIGESTS_MAX));
-        let of_rest = (!rest.is_empty()).then(|| digest(&Vec::from_iter(rest.iter().map(of_one))));
-        Self(first.iter().map(of_one).chain(of_rest).collect())
+    fn by(calls: &[&Call], of_one: impl Fn(&&Call) -> Digest) -> Self {
+        Self(calls.iter().map(of_one).collect())
     }
 
-    /// As far as the separate digests can tell.
     fn is_prefix_of(&self, whole: &Self) -> bool {
-        self.0.len() <= whole.0.len() && self.0.iter().zip(&whole.0).take(SEPARATE_DIGESTS_MAX).all(|(a, b)| a == b)
+        whole.0.starts_with(&self.0)
     }
 }
 
 impl Signature {
     fn all(calls: &[&Call]) -> Vec<Self> {
-        let mut all = Vec::<Self>::new();
+        let (mut all, mut texts) = (Vec::new(), BTreeSet::new());
         for (call, Call { statement, .. }) in calls.iter().enumerate() {
-            let is_new = |it: &Self| calls[it.call].statement.text != statement.text;
-            if all.len() < SEPARATE_DIGESTS_MAX && all.iter().all(is_new) {
+            if texts.insert(&statement.text) {
                 all.push(Self { text: short_hash(&statement.text), call, parameters: statement.parameters.clone() });
             }
         }
@@ -285,7 +277,15 @@ fn plain_input(call: &Call) -> Option<Input> {
 fn plain(value: &Value) -> Option<Value> {
     let by_digits = |text: String| {
         let text = if text.contains('.') { text.trim_end_matches('0').trim_end_matches('.') } else { &text };
-        text.parse().map_or_else(|_| Value::text(text), Value::Int)
+        // A float of eight bytes may have over 300 digits.
+        let otherwise = || {
+            if text.len() > 64 {
+                Value::text(format!("{:x}", u128::from_be_bytes(*digest(&text))))
+            } else {
+                Value::text(text)
+            }
+        };
+        text.parse().map_or_else(|_| otherwise(), Value::Int)
     };
     Some(match value {
         // SQL would show a large or small one with an exponent, and Rust never does.
@@ -302,9 +302,11 @@ fn plain(value: &Value) -> Option<Value> {
 
 /// The float 0.1 is exactly a `numeric` of 55 digits, and is sent as that. This gives it back its short form.
 fn shortened(digits: String) -> String {
-    // No float has more than 1,074 places, and up to 15 digits it has no shorter form.
+    // A float has as many decimal places as binary ones, and up to 15 digits it has no shorter form.
+    let places = digits.split_once('.').map_or(0, |(_, fraction)| fraction.len());
     let is_exact = |float: &f64| {
-        digits.len() > 15 && float.fract() != 0.0 && format!("{float:.1074}").trim_end_matches('0') == digits
+        let has_no_more_places = (float * 2_f64.powi(places as i32)).fract() == 0.0;
+        digits.len() > 15 && places > 0 && has_no_more_places && format!("{float:.places$}") == digits
     };
     let float = digits.parse::<f64>().ok().filter(is_exact);
     float.map_or(digits, |float| float.to_string())
@@ -350,6 +352,7 @@ mod tests {
         assert_ne!(whole, fingerprint((0..39).chain([0])));
         assert!([1, 15, 20].iter().all(|&count| fingerprint(0..count).is_prefix_of(&whole)));
         assert!(!fingerprint([0, 2]).is_prefix_of(&whole));
+        assert!(!fingerprint((0..20).chain([0])).is_prefix_of(&whole));
         assert!(!fingerprint(0..3).is_prefix_of(&fingerprint(0..2)));
     }
 }

@@ -11,7 +11,7 @@ if not importlib.util.find_spec("psycopg"):
 import psycopg
 
 FIRST, SECOND = ("INSERT INTO log VALUES (1)", None), "INSERT INTO log (n) VALUES (%s)"
-# More different statements than an id keeps the types of.
+# An id once knew only its first 15 statements.
 MANY = [(f"INSERT INTO log VALUES ({number})", None) for number in range(20)]
 
 
@@ -46,8 +46,16 @@ with cluster("[sites]\nA = 1\n", "--memory", "128") as (_, sites):
     expect("a long one", pipeline(site, "long", *MANY, (SECOND, ["2"])), "done")
     expect("a value that cannot be read", pipeline(site, "short", FIRST, (SECOND, ["x"])), "55T06")
     expect("another table", pipeline(site, "short", FIRST, ("INSERT INTO missing VALUES (2)", None)), "55T06")
+    expect("another table at the end", pipeline(site, "long", *MANY, ("INSERT INTO missing VALUES (2)", None)), "55T06")
+    expect("another value at the end", pipeline(site, "long", *MANY, (SECOND, ["x"])), "55T06")
+    expect("a SET that fails", pipeline(site, "short", FIRST, ("SET statement_timeout = 'x'", None)), "22023")
+    expect("a string with such a SET", string("SELECT 1 / free FROM stock; SET statement_timeout = 'x'"), "22023")
+    for last, due in (MANY[17][0], "55T05"), ("DELETE FROM log", "55T06"):
+        texts = "; ".join(text for text, _ in MANY[:17])
+        expect(f"a block up to {last}", attempt(admin, f"SET tidemark.request_id = 'long'; BEGIN; {texts}; {last}"), due)
+        sql(admin, "ROLLBACK")
     sql(admin, "ALTER TABLE log RENAME n TO m")
     expect("the repeat", pipeline(site, "short", FIRST, (SECOND, ["2"])), "done")
-    expect("the long repeat", pipeline(site, "long", *MANY, (SECOND, ["2"])), "55T05")
+    expect("the long repeat", pipeline(site, "long", *MANY, (SECOND, ["2"])), "done")
     expect("the rows", sql(admin, "SELECT count(*) FROM log"), [(23,)])
     verdict(bool(wrong), "; ".join(wrong) or "every request was recognised")

@@ -31,7 +31,6 @@ impl<H: Host> Session<H> {
         parameters: &[Value],
         protocol: Protocol,
     ) -> Result<(), Failure> {
-        self.exchange.has_run_command = true;
         // As in PostgreSQL, a transaction's mode is the default from when it began.
         self.block.fix_read_only(self.settings.default_read_only);
         let tag = match command {
@@ -210,6 +209,10 @@ impl<H: Host> Session<H> {
             "tidemark.request_id" if local && self.block.transaction.is_some() => {
                 let message = "SET LOCAL tidemark.request_id must be called before any query";
                 Err(SqlError::new(sqlstate::ACTIVE_SQL_TRANSACTION, message))
+            }
+            "tidemark.request_id" => {
+                (self.exchange.has_set_request_id, self.block.has_set_request_id) = (true, true);
+                self.settings.set(name, value, local)
             }
             _ => self.settings.set(name, value, local),
         }

@@ -96,8 +96,7 @@ struct Exchange {
     /// After an error in the extended protocol, all is ignored until the next Sync.
     is_skipping: bool,
     wants_flush: bool,
-    /// Such as a SET.
-    has_run_command: bool,
+    has_set_request_id: bool,
     unsent: Unsent,
     /// When the session began on the latest message.
     arrived: Moment,
@@ -410,7 +409,10 @@ impl<H: Host> Session<H> {
         // The call for a COPY that did not compile gives the same error, with a position in a text that its client never wrote.
         let is_other =
             |first: &SqlError| first.message != error.message || first.position.is_none() || error.position.is_some();
-        let error = self.execute_calls(ending).await.err().filter(is_other).unwrap_or(error);
+        let (error, unreached) = match self.execute_calls(ending).await.err().filter(is_other) {
+            None => (error, None),
+            Some(earlier) => (earlier, Some(error)),
+        };
         if self.block.has_begun() && self.block.savepoints.innermost().is_some() {
             self.block.transaction = self.block.transaction.take().or_else(|| self.block.spare.take());
             self.portals.close_unanswered();
@@ -428,6 +430,9 @@ impl<H: Host> Session<H> {
             }
             self.keep_counters().await;
         }
+        // The calls before the error are those that a committed request began with, but that one did not fail here.
+        let is_unproven = ending == Ending::Rollback && error.code == sqlstate::ALREADY_COMMITTED;
+        let error = unreached.filter(|_| is_unproven).unwrap_or(error);
         for (severity, notice) in error.notices.iter().flatten() {
             reply::report(&mut self.replies.output, Severity::Notice(severity), notice);
         }

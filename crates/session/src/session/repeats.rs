@@ -17,9 +17,9 @@ use crate::parameters::SentParameters;
 use crate::statements::{Kind, Prepared};
 
 impl<H: Host> Session<H> {
-    /// A pool may test the connection between the SET of an id and the query that it is for. It sends that test by itself.
+    /// A pool may test the connection between the SET of an id and the query that it is for. It sends that test apart from the SET, perhaps in a block of its own.
     pub(super) fn may_be_pools_ping(&self, statement: &Statement) -> bool {
-        let is_apart = !self.exchange.has_run_command && !self.block.has_begun();
+        let is_apart = !self.exchange.has_set_request_id && !self.block.has_set_request_id;
         self.settings.request_id.is_some() && is_apart && statement.is_ping()
     }
 
