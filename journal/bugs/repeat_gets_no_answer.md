@@ -1,11 +1,17 @@
 # A repeat without BEGIN gets `55T05`, and not its first answer (open)
 
-**How it shows.** asyncpg repeats `INSERT ... RETURNING *` after ADD COLUMN. Or a query string has a statement and then a COPY, or a pipeline has a Flush. The repeat is told that it has committed,
-with the position, and has no effect. P74 promises the first answer to all but a block.
+**How it shows.** The repeat is told that it has committed, with the position, and has no effect. P74 promises the first answer to all but a block.
 
-**Cause.** In the first case the client has been told the new columns, and the protocol cannot take that back. In the others it waits for an answer before it has shown the whole request, so the transaction is a block in all but name, and its id keeps no answers.
+1. asyncpg repeats `INSERT ... RETURNING *` after ADD COLUMN.
+2. A request waits midway, at a Flush or a COPY, and its first attempt had over 64 KiB of answers by then, took an advisory lock, read the system catalogs, or had not yet committed when the repeat began.
+   Unless they overlap, the first calls then decide as in a block, so another request that begins alike gets `55T05` too (P75).
 
-**What was considered.** A Describe under a used id could give the old columns. But drivers keep that description for later requests, and one that was made before the SET cannot be helped.
-Answers could be kept for blocks too, and given one by one. But then another request that begins alike would be given answers before it is refused, against P75. Neither was built.
+**Cause.** In the first case the client has been told the new columns, and the protocol cannot take that back. In the second the id has no answers, or the repeat has had others already.
 
-**Test.** `tests/defects/sessions/repeat_gets_no_answer.py`, which is expected to fail.
+**What was tried.** Answers are now kept and given one by one, which [mended the rest of the second case](repeat_waits_midway.md). Of what is left, a repeat must not be told that it holds a lock, and one that overlaps has had its own answers.
+A driver's look-ups differ between attempts, so the answers would not line up. Larger answers would have to count towards the role's memory, which was not built.
+
+The first case has no fix if the statement was described before the SET: the node did not know the id then, and a row in those columns would need values that the first answer never had.
+A Describe after the SET could give the old columns. That was not built: each would wait for the leader, and drivers keep the description, so their next request would fail with `0A000`.
+
+**Test.** `tests/defects/sessions/repeat_gets_no_answer.py`, which is expected to fail. It shows the new columns and the large answer.

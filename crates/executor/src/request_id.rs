@@ -20,6 +20,9 @@ use tidemark_value::{Type, Value};
 use crate::program::{Digest, digest, encode};
 use crate::{Answer, Call, End, Identity, Input, Report, errors};
 
+/// A session keeps this much of the answers that its client has had midway.
+const EARLY_ANSWER_BYTES_MAX: usize = 64 << 10;
+
 #[derive(Clone, Debug, Encode, Decode)]
 pub struct RequestId {
     #[n(0)]
@@ -43,6 +46,43 @@ pub struct RequestId {
     /// Whether the client has asked to commit, so that no more calls will come, even if this program does not commit.
     #[cbor(n(8), default)]
     is_whole: bool,
+    #[cbor(n(9), default)]
+    early_answers: EarlyAnswers,
+}
+
+/// The answers that a transaction without BEGIN has given before its end, at a Flush or a COPY. Its commit gives only the rest.
+#[derive(Clone, Debug, Default, Encode, Decode)]
+pub struct EarlyAnswers {
+    #[n(0)]
+    count: usize,
+    /// One after another.
+    #[cbor(n(1), with = "minicbor::bytes")]
+    encoded: Vec<u8>,
+}
+
+impl EarlyAnswers {
+    pub fn count(&self) -> usize {
+        self.count
+    }
+
+    /// Keeps all of them, or none if they are too large.
+    pub fn add(&mut self, answers: &[Answer]) {
+        if self.encoded.len() + answers.iter().map(Answer::footprint).sum::<usize>() <= EARLY_ANSWER_BYTES_MAX {
+            self.count += answers.len();
+            answers.iter().for_each(|answer| self.encoded.extend_from_slice(&encode(answer)));
+        }
+    }
+
+    /// The encoding of one list of these and the `rest`.
+    fn encode_with(&self, rest: &[Answer]) -> Bytes {
+        let mut encoder = minicbor::Encoder::new(Vec::new());
+        encoder.array((self.count + rest.len()) as u64).expect("a vector takes all that is written");
+        encoder.writer_mut().extend_from_slice(&self.encoded);
+        for answer in rest {
+            encoder.encode(answer).expect("a vector takes all that is written");
+        }
+        encoder.into_writer().into()
+    }
 }
 
 /// How one of a transaction's statements was prepared.
@@ -117,6 +157,7 @@ impl RequestId {
             repeats_answers,
             read: None,
             is_whole: false,
+            early_answers: EarlyAnswers::default(),
             rollbacks: (!undone.is_empty()).then(|| digest(&undone)),
         }
     }
@@ -130,6 +171,10 @@ impl RequestId {
 
     pub fn whole_if(self, is_whole: bool) -> Self {
         Self { is_whole, ..self }
+    }
+
+    pub fn after(self, early_answers: EarlyAnswers) -> Self {
+        Self { early_answers, ..self }
     }
 
     /// A repeat will get `55T05`.
@@ -166,7 +211,7 @@ impl RequestId {
     /// The report for an attempt whose id is used already, if it is.
     ///
     /// An attempt that has asked to commit must have the same calls as the first. Any other has shown only its first few
-    /// calls, and counts as a repeat if the first attempt began with those.
+    /// calls, and counts as a repeat if the first attempt began with those. It is given the answers to those.
     pub(crate) fn look_up(&self, key: &[u8], commits: bool, access: &mut dyn Access) -> Result<Option<Report>, Stop> {
         let Some(row) = Self::find(key, access)? else { return Ok(None) };
         let Ok((first, answers)) = encoding::decode_first::<Header>(&row.value) else {
@@ -193,9 +238,11 @@ impl RequestId {
         let is_identical = pairs().any(|(own, first)| own == first) && self.rollbacks == first.rollbacks;
         let may_go_on = !commits && !self.is_whole;
         let is_repeat = is_identical || may_go_on && pairs().any(|(own, first)| own.is_prefix_of(first));
-        let answers = (is_identical && self.repeats_answers).then(|| encoding::decode(answers).ok()).flatten();
+        let answers = (is_repeat && self.repeats_answers).then(|| encoding::decode(answers).ok()).flatten();
+        let mut answers: Vec<Answer> = answers.unwrap_or_default();
+        answers.truncate(self.fingerprint.0.len());
         let end = if is_repeat { End::Repeat(position, first.lag_micros) } else { End::RequestIdTaken(position) };
-        Ok(Some(Report::new(answers.unwrap_or_default(), end)))
+        Ok(Some(Report::new(answers, end)))
     }
 
     /// The row that uses the id up.
@@ -215,7 +262,7 @@ impl RequestId {
     }
 
     fn encode_kept(&self, answers: &[Answer]) -> Bytes {
-        encode(&if self.repeats_answers { answers } else { &[] })
+        if self.repeats_answers { self.early_answers.encode_with(answers) } else { encode(&Vec::<Answer>::new()) }
     }
 }
 

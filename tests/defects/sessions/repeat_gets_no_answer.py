@@ -1,8 +1,8 @@
 #!/usr/bin/python3
 """A repeat that has no BEGIN is told that it has committed (55T05), but is not given its first answer.
 
-That happens if it has been told of other columns than the first answer has, or waits for an answer before it commits, as a COPY after
-another statement does. Nothing takes effect twice. Broken: a repeat gets the first answer, and only a block gets 55T05 (P74).
+That happens if it has been told of other columns than the first answer has, or has had large answers before it commits, as at a COPY after
+a query. Nothing takes effect twice. Broken: a repeat gets the first answer, and only a block gets 55T05 (P74).
 """
 import asyncio, importlib.util, io
 import psycopg2
@@ -27,7 +27,8 @@ async def insert(site):
 
 
 def copy(connection):
-    cursor, text = connection.cursor(), "SET tidemark.request_id = 'copy'; DELETE FROM log; COPY log (n) FROM STDIN"
+    cursor = connection.cursor()
+    text = "SET tidemark.request_id = 'copy'; SELECT repeat('x', 100000); COPY log (n) FROM STDIN"
     try:
         cursor.copy_expert(text, io.StringIO("2\n"))
         return cursor.rowcount

@@ -60,8 +60,7 @@ impl<H: Host> Session<H> {
     /// How the statement was described at the first attempt, if the request id is used and its transaction had one with this `text`.
     async fn recall(&mut self, text: &str, declared: &[Type], error: &SqlError) -> Result<Option<Description>> {
         let rerun = self.id_for_rerun.as_ref().filter(|(_, it)| it.text == text).map(|(id, _)| id);
-        // A transaction that has been answered under its id has found it unused.
-        let unchecked = self.block.transaction.as_ref().filter(|it| !it.has_answered()).and_then(|it| it.request());
+        let unchecked = self.block.transaction.as_ref().filter(|it| it.may_be_repeat()).and_then(|it| it.request());
         let request_id = self.settings.request_id.as_ref().or(self.block.request_id.as_ref()).or(rerun).cloned();
         let request_id = request_id.or(unchecked.map(|(id, _)| id));
         let Some(request_id) = request_id.filter(|_| may_come_from_migration(error) && self.runner.may_write()) else {

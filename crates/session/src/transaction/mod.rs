@@ -41,7 +41,7 @@ use std::time::Duration;
 
 use tidemark_base::{Moment, Position, Workload};
 use tidemark_core::{Freshness, ReadRequest};
-use tidemark_executor::{Answer, Call, Program, Read, Statement, errors};
+use tidemark_executor::{Answer, Call, EarlyAnswers, Program, Read, Statement, errors};
 use tidemark_sql::advisory::Lock;
 use tidemark_value::{Result, SqlError, Timestamp, sqlstate};
 
@@ -73,6 +73,10 @@ pub struct Transaction {
     has_checked_request_id: bool,
     /// Whether a statement has failed before it was a call, which the transaction that used the id did not have.
     pub has_failed_unlike_first: bool,
+    /// Kept for a repeat, if it has a request id and no BEGIN.
+    early_answers: EarlyAnswers,
+    /// Whether its client has been given answers of the transaction that used its id. None of its calls may run any more.
+    is_repeating: bool,
     /// Whether the client has been warned that it reads an older prefix than its connection has seen.
     has_gone_back: bool,
     /// Whether its `demands` keep it at or after all that its site had acknowledged when it began.
@@ -152,6 +156,8 @@ impl Transaction {
             request_id: None,
             has_checked_request_id: false,
             has_failed_unlike_first: false,
+            early_answers: EarlyAnswers::default(),
+            is_repeating: false,
             has_gone_back: false,
             has_seen_present: false,
             has_unchecked_error: false,
@@ -273,6 +279,11 @@ impl Transaction {
         self.answered > 0
     }
 
+    /// Whether its request id may have been used. One that has been answered from a snapshot has found it unused.
+    pub fn may_be_repeat(&self) -> bool {
+        !self.has_answered() || self.is_repeating
+    }
+
     /// The `statement_timeout` for the unanswered calls. If there are none, it is for COMMIT, under `settings`.
     pub fn timeout(&self, settings: &Settings) -> Option<Duration> {
         if self.has_unanswered() { self.demands.timeout } else { settings.statement_timeout }
@@ -351,13 +362,26 @@ impl Transaction {
             interactive.note_answered(answer);
         }
         interactive.answered_rows = interactive.queued_rows.len();
+        self.pass_unanswered();
+    }
+
+    fn pass_unanswered(&mut self) {
         (self.answered, self.unanswered_bytes, self.demands.timeout) = (self.program.calls.len(), 0, None);
     }
 
-    /// Whether the answers that an earlier attempt left can stand for those to the unanswered calls.
+    /// Whether the answers that an earlier attempt left can stand for those to all its calls.
     fn is_answered_by(&self, answers: &[Answer]) -> bool {
         let fits = |(call, answer): (&Call, &Answer)| call.fits(answer.columns.as_deref());
-        answers.len() == self.unanswered().len() && self.unanswered().iter().zip(answers).all(fits)
+        self.may_be_repeat()
+            && answers.len() == self.program.calls.len()
+            && self.unanswered().iter().zip(&answers[self.answered..]).all(fits)
+    }
+
+    /// Whether a repeat can be given all its answers, although its client has waited for some before the end.
+    fn keeps_early_answers(&self) -> bool {
+        self.has_request_id()
+            && (self.is_repeating || self.early_answers.count() == self.answered)
+            && self.program.calls.iter().all(|call| !call.is_lookup)
     }
 
     /// For the `error` that came after `succeeded` of the unanswered calls.

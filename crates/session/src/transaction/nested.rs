@@ -61,6 +61,7 @@ impl Transaction {
         spare.program.calls.extend_from_slice(&self.program.calls[first_new..self.answered]);
         spare.schema_changes = self.schema_changes.iter().copied().filter(|&index| index < self.answered).collect();
         spare.request_id.clone_from(&self.request_id);
+        spare.is_repeating = self.is_repeating;
         (spare.answered, spare.demands.read) = (self.answered, self.demands.read);
         (spare.has_seen_present, spare.has_unchecked_error) = (self.has_seen_present, self.has_unchecked_error);
         spare.interactive = Some(Box::new(Interactive::new(&spare.demands, true)));

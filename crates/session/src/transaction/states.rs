@@ -9,7 +9,7 @@ use tidemark_core::{Freshness, Outcome, ReadRequest, Refusal, Request};
 use tidemark_executor::{Answer, End, Program, Report, RequestId, Statement, errors::is_accidental};
 use tidemark_sql::advisory::{Lock, LockCall};
 use tidemark_sql::{Demand, LastValues, Rights, Tag, Validation};
-use tidemark_value::{Result, SqlError};
+use tidemark_value::{Result, SqlError, sqlstate};
 
 use super::drawing::Shortfalls;
 use super::interactive::Interactive;
@@ -56,7 +56,8 @@ pub struct Confirming(Execution);
 /// It has run on this node. Only the leader knows whether its request id has been used, and only it can use the id up.
 pub struct CheckingRequestId {
     execution: Execution,
-    run: Result<FinishedRun, Stop>,
+    /// None for a transaction that is repeating, and so does not run.
+    run: Option<Result<FinishedRun, Stop>>,
 }
 
 /// It has selected rows FOR UPDATE and stays open, or it retries a transaction that lost. So it waits at the leader behind
@@ -97,7 +98,7 @@ pub struct AtLeader(Execution);
 struct Execution {
     transaction: Box<Transaction>,
     ending: Ending,
-    /// Whether it has no BEGIN and needed no early answer, so that a repeat of its request id can get the same answers.
+    /// Whether it has no BEGIN and lacks none of its early answers, so that a repeat of its request id can get the same answers.
     repeats_answers: bool,
     has_caught_up: bool,
     /// Whether its latest run was at the leader.
@@ -121,7 +122,8 @@ struct FinishedRun {
 impl State {
     pub(super) fn start(transaction: Box<Transaction>, ending: Ending, is_block: bool) -> Self {
         let has_answered = transaction.has_answered();
-        let repeats_answers = !is_block && !has_answered && ending != Ending::StayOpen;
+        let is_one_piece = !has_answered && ending != Ending::StayOpen;
+        let repeats_answers = !is_block && (is_one_piece || transaction.keeps_early_answers());
         let (has_caught_up, has_refreshed, rights) = (false, false, Rights::READER);
         let mut execution = Execution {
             transaction,
@@ -136,6 +138,9 @@ impl State {
             doubted_failure: None,
             queueings: 0,
         };
+        if execution.transaction.is_repeating {
+            return execution.ask_if_repeat(None);
+        }
         let transaction = &mut *execution.transaction;
         if ending == Ending::StayOpen
             && !has_answered
@@ -184,12 +189,7 @@ impl Running {
             LocalResult::NeedsLeader => self.0.send_to_leader(),
             LocalResult::NeedsValues(shortfalls) => self.0.draw(shortfalls),
             LocalResult::MayBeOutOfDate => State::CatchingUp(CatchingUp(self.0)),
-            LocalResult::StoppedUnlessRepeat(stop) => {
-                let mut program = self.0.transaction.program.with_calls(Vec::new());
-                program.request_id = self.0.request_id().map(Box::new);
-                let checking = CheckingRequestId { execution: self.0, run: Err(stop) };
-                State::CheckingRequestId(Box::new(checking), Box::new(request_for(&program)))
-            }
+            LocalResult::StoppedUnlessRepeat(stop) => self.0.ask_if_repeat(Some(stop)),
             LocalResult::Failed(cause) => State::Concluded(Conclusion::Failed(None, cause)),
         }
     }
@@ -242,8 +242,12 @@ impl CheckingRequestId {
     pub fn resume(self, submission: Submission) -> State {
         let Self { execution, run } = self;
         let proceed = |execution: Execution| match run {
-            Ok(run) => execution.proceed(run),
-            Err(stop) => State::refused(Refusal::Stopped(stop)),
+            Some(Ok(run)) => execution.proceed(run),
+            Some(Err(stop)) => State::refused(Refusal::Stopped(stop)),
+            None => State::failed(SqlError::new(
+                sqlstate::SERIALIZATION_FAILURE,
+                "the rest of this request's first answer is gone",
+            )),
         };
         let refusal = match submission.outcome {
             Outcome::Finished(finished) => match encoding::decode(&finished.answer) {
@@ -258,7 +262,8 @@ impl CheckingRequestId {
         };
         // A block that may go on to write must not be shown the effects of its own first attempt as if they were
         // another's. A transaction that only reads has no effects, and reads go on while the leader is out of reach.
-        match execution.ending == Ending::StayOpen && !execution.transaction.is_read_only() {
+        let may_write = execution.ending == Ending::StayOpen && !execution.transaction.is_read_only();
+        match may_write || execution.transaction.is_repeating {
             true => State::refused(refusal),
             false => proceed(execution),
         }
@@ -479,9 +484,17 @@ impl Execution {
             false => request_id,
         }));
         State::CheckingRequestId(
-            Box::new(CheckingRequestId { execution: self, run: Ok(run) }),
+            Box::new(CheckingRequestId { execution: self, run: Some(Ok(run)) }),
             Box::new(request_for(&program)),
         )
+    }
+
+    /// For a transaction that cannot run. The program has no calls, and does not commit.
+    fn ask_if_repeat(self, stop: Option<Stop>) -> State {
+        let mut program = self.transaction.program.with_calls(Vec::new());
+        program.request_id = self.request_id().map(Box::new);
+        let checking = CheckingRequestId { execution: self, run: stop.map(Err) };
+        State::CheckingRequestId(Box::new(checking), Box::new(request_for(&program)))
     }
 
     fn draw(self, shortfalls: Shortfalls) -> State {
@@ -494,11 +507,12 @@ impl Execution {
         let request_id = request_id.clone()?;
         // A repeat takes and releases no lock, so it must not be told that it has.
         let mut locks = program.calls.iter().flat_map(|call| &call.supply).flat_map(|supply| &supply.locks);
-        let has_session_locks =
-            locks.any(|(call, ..)| !matches!(call, LockCall::Take { is_for_transaction: true, .. }));
+        let is_one_piece = !self.transaction.has_answered() && self.ending != Ending::StayOpen;
+        let shows_lock =
+            locks.any(|(call, ..)| !is_one_piece || !matches!(call, LockCall::Take { is_for_transaction: true, .. }));
         let id = RequestId::new(request_id, &program.calls, &self.transaction.calls_in_force(), self.repeats_answers);
-        let id = id.whole_if(self.ending == Ending::Commit);
-        Some(if has_session_locks { id.without_answers() } else { id })
+        let id = id.whole_if(self.ending == Ending::Commit).after(self.transaction.early_answers.clone());
+        Some(if shows_lock { id.without_answers() } else { id })
     }
 
     /// Queues for the rows that a run on this node wants, unless it has done so already.
@@ -613,10 +627,14 @@ impl Execution {
             }
             End::Repeat(position, _) => {
                 receipt.position = position;
-                if self.ending != Ending::Commit || !transaction.is_answered_by(&answers) {
+                if self.ending != Ending::Rollback && transaction.is_answered_by(&answers) {
+                    answers.drain(..transaction.answered);
+                    (transaction.is_repeating, transaction.interactive) = (true, None);
+                    None
+                } else {
                     answers.clear();
+                    Some(Cause::AlreadyCommitted(position))
                 }
-                answers.is_empty().then_some(Cause::AlreadyCommitted(position))
             }
             End::RequestIdTaken(position) => Some(Cause::Error(errors::request_id_taken(position))),
         };
@@ -625,7 +643,14 @@ impl Execution {
             (Some(cause), _) => Conclusion::Failed(Some(results), cause),
             (None, Ending::Commit) => Conclusion::Committed(results),
             (None, Ending::Rollback) => Conclusion::RolledBack(results),
+            (None, Ending::StayOpen) if transaction.is_repeating => {
+                transaction.pass_unanswered();
+                Conclusion::Open(self.transaction, results)
+            }
             (None, Ending::StayOpen) => {
+                if self.repeats_answers {
+                    transaction.early_answers.add(&results.answers);
+                }
                 transaction.note_answered(&mut results.answers);
                 Conclusion::Open(self.transaction, results)
             }
