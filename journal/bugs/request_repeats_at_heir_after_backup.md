@@ -4,7 +4,7 @@
 
 **Cause.** The backup had the port's request ids, but only `restore` read them.
 
-**Fix.** Once all the rows are loaded, `retire` gives the heir the ids that the lost port answered for, as `restore` would.
+**Fix.** Before it loads any row, `retire` gives the heir the ids that the lost port answered for, as `restore` would.
 
 **Test.** `tests/defects/placement/request_repeats_at_heir_after_backup.py`.
 

@@ -93,6 +93,8 @@ impl Backup {
             let raised = cluster.raise_versions(&table.qualified_name(), version_step);
             raised.with_context(|| format!("cannot load {}", table.name))?;
         }
+        // Before the rows, since the operator may go on with only some of those.
+        requests::restore(&self.manifest, &self.path, Some(site), &mut cluster)?;
         loop {
             let (mut unfinished, mut rejections, mut has_loaded) = (Vec::new(), Vec::new(), false);
             for table in waiting {
@@ -107,8 +109,7 @@ impl Backup {
                 }
             }
             if unfinished.is_empty() {
-                // Only now, since an id says that its transaction's rows are there.
-                return requests::restore(&self.manifest, &self.path, Some(site), &mut cluster).map(drop);
+                return Ok(());
             }
             let advice = "Mend what they need, or leave out --backup to go on without them";
             ensure!(has_loaded, "all the other rows are loaded, but not these. {advice}.\n{}", rejections.join("\n"));

@@ -1,0 +1,39 @@
+#!/usr/bin/python3
+"""`retire --backup` loads all rows but one that is rejected, and the operator goes on without that, as advised. The heir has no request ids, and pays again.
+
+Promise: a transaction with a request id takes effect at most once (P73).
+"""
+import time
+from common import attempt, cluster, connect, not_staged, tidemark, verdict
+
+
+def run(connection, id, text):
+    deadline = time.monotonic() + 60
+    while (answer := attempt(connection, f"SET tidemark.request_id = '{id}'; {text}")) in ("40003", "53T01", "55T01", "55T02", "57014"):
+        if time.monotonic() > deadline:
+            not_staged(f"{text} gave {answer}")
+        time.sleep(0.1)
+    return answer
+
+
+def pay(site, id):
+    return run(connect(site), id, "UPDATE accounts SET paid = paid + 1 WHERE port = 'B' RETURNING paid")
+
+
+with cluster("[sites]\nA = 1\nB = 1\n[links]\nA = { B = 5 }\n", "--memory", "128") as (folder, sites):
+    run(connect(sites["B"]), "schema", "CREATE TABLE accounts (port text PRIMARY KEY, paid integer)")
+    run(connect(sites["B"]), "open", "INSERT INTO accounts VALUES ('B', 0)")
+    run(connect(sites["B"]), "notes", "CREATE TABLE notes (port text PRIMARY KEY, n integer)")
+    run(connect(sites["B"]), "note", "INSERT INTO notes VALUES ('B', -1)")
+    if pay(sites["B"], "saved") != [(1,)] or tidemark(folder, "backup", f"{folder}-saved").returncode:
+        not_staged("the payment or the backup failed")
+    run(connect(sites["A"]), "check", "ALTER TABLE notes ADD CHECK (n >= 0) NOT VALID")
+    tidemark(folder, "fault", "kill", "B", check=True)
+    retire = ["retire", "B", "--heir", "A", "--yes", "--timeout", "120"]
+    if "but not these" not in (said := tidemark(folder, *retire, "--backup", f"{folder}-saved").stderr):
+        not_staged(f"no row was rejected: {said.strip()}")
+    retired = tidemark(folder, *retire, "--accept")
+    if retired.returncode:
+        not_staged(f"retire failed: {retired.stderr.strip()}")
+    answers = [pay(sites["A"], id) for id in ("saved", "new")]
+    verdict(answers != [[(1,)], [(2,)]], f"the saved request and a new one get {answers}")
