@@ -13,8 +13,18 @@ The same argument keeps a new row from starting at 1, and the heir's first chang
 
 **What was tried.** The jump was [moved from each row's first change to the retirement](version_jumps_after_lost_port.md), and [taken out of tables that are made later](new_table_skips_lost_ports_numbers.md).
 
-**What the argument does not cover.** The changes that were kept could keep their numbers, so that a consumer which has seen no lost one could read up to the jump.
-That needs each feed's length at the loss to be agreed and stored, and was not tried. Such a consumer can go on from its `seq` plus 2^34, if it followed the port's own feed at a survivor.
-Nor was it tried to spare those rows of a group for which the lost port had no fence.
+Two more cures were tried as small patches. Each brought back a worse bug, and was undone.
 
-**Test.** `tests/defects/placement/lost_port_raises_numbers.py`, which is expected to fail.
+- **Honouring an earlier `seq` if the survivors have a change with that number.** It left silent gaps. First, the heir's own changes soon have such numbers (`heir_reuses_lost_feed_numbers.py` failed).
+  Storing each feed's length at the loss would mend that, but not the second: the kept changes need not be a prefix of the feed that the lost port showed. A group's member showed its own change as 3, and another
+  member's as 4. The first was lost, so the survivors count the second as 3, and a consumer that went on from 3 never got it (`lost_member_numbered_kept_changes_otherwise.py`).
+- **Sparing a group's rows.** The member that is highest in the order writes without any fence, even while nobody hears it. It showed version 2, and with the patch the survivor gave 2 again
+  (`lost_member_wrote_without_fence.py`). So that a row has no fence does not show that it is unchanged.
+
+**What is left, and was not built.** Neither would close this bug.
+
+- Changes up to the lost port's last marks at the kept copy are a true prefix, and could keep their numbers if the survivors agreed on those marks and stored them. A consumer would still meet the jump
+  a few changes later, and must get `55T04` there, since an acknowledged change may be gone. Today it can go on from its `seq` plus 2^34, if it followed the port's own feed at a survivor.
+- A lower member does need fences, so its loss could spare the other rows' versions. The fenced keys would have to be agreed and kept for good, and the feed would still jump.
+
+**Test.** `tests/defects/placement/lost_port_raises_numbers.py`, which is expected to fail. The scripts that are named above pass, and fail with those patches.
