@@ -258,3 +258,14 @@ every row of a table. Those are fixed, as are [a group's dropped copy](bugs/grou
 
 `a_node_that_loses_its_leader_names_a_site_that_has_joined_since_it_started` is as strict as it was. Joining now uses up a change's number, so the test must wait for the next one to cut the node off at the same moment.
 The test of the only founder [no longer reached its rule](bugs/lost_only_voter_ends_all_ddl.md), which now has a test of its own.
+
+## Filled feeds' order, and tables made after a loss
+
+Somebody who had written none of `a3640ff6`, `58fdc562` and `0dab44bf` tried to break them, and found no defect.
+
+- **No version or `seq` was given twice** through two losses in a row, each of a port that wrote while cut off, in tables made before, during and after a retirement, with TRUNCATE, rewrites and a rename.
+  Versions also only rose through `retire --backup` and a restore. No table happened to be made while the rows were sealed. By the code it then takes the whole floor, which is safe.
+- **Filled feeds** were tried in the simulator with seven mixes of limits and of older and later changes. None had a hole, or lost changes before its limit of age or size.
+  The open segment's changes can outlive later ones that were filled in. They do not count against the limit, so they push out nothing.
+- **The pinned bytes** differ only by an inbox's new fields, which are optional or have defaults. No state record of `a4fe59d` is decoded at all: its folder has format 6, and is refused unchanged.
+- **Two cures for [the raised numbers](bugs/lost_port_raises_numbers.md)** were tried, and each gave a wrong answer. Each now has a script that would catch it.
