@@ -309,3 +309,33 @@ fn blocks_at_two_sites_that_change_one_index_all_get_through() {
         assert_eq!(value(&it.ask(session, &add_one("BOTH"))), 31);
     }
 }
+
+/// An expected failure: this asserts that the open bug `reseed_ends_last_lease` still shows. Once that is fixed, demand `false` of both.
+#[test]
+fn known_issue_a_block_loses_three_times_if_a_reseed_begins_during_its_last_try() {
+    let file = r#"
+sites = { A = 1, B = 1 }
+links = { A = { B = 100 } }
+copies = { pools = { A = ["B"] } }
+settings = { order = ["A", "B"] }
+"#;
+    let loses_three_times = |stream_bytes_max: Option<_>| {
+        let mut mix = Mix::quiet(plan_of(file));
+        mix.tuning.stream_bytes_max = stream_bytes_max.unwrap_or(mix.tuning.stream_bytes_max);
+        // B is always behind, and the stream is trimmed often.
+        (mix.tuning.in_flight_bytes_max, mix.tuning.window) = (300, millis(400));
+        let mut it = Sessions::start_on(mix, "A", &["A"]);
+        it.keep_changing("A", "A");
+        let session = it.open("A", 0);
+        (0..100).any(|block| {
+            (0..3).all(|_| {
+                it.ask(session, &format!("BEGIN; SELECT free, {block} FROM pools {}", row("A")));
+                it.pass(millis(200 + block % 8 * 10));
+                it.ask(session, &format!("UPDATE pools SET free = 0 {}", row("A")));
+                it.ask(session, "COMMIT") == "!40001"
+            })
+        })
+    };
+    assert!(!loses_three_times(None));
+    assert!(loses_three_times(Some(300)), "the bug no longer shows");
+}

@@ -81,3 +81,23 @@ fn a_reseed_does_not_overflow_its_holders_backlog() -> Script {
     assert!((80..100).contains(&sent.get()), "about 84 chunks were sent in {} messages", sent.get());
     Ok(())
 }
+
+/// An expected failure: this asserts that the open bug `small_steps_slow_comparison` still shows. Once that is fixed, demand success of both.
+#[test]
+fn known_issue_a_comparison_in_steps_of_three_changes_outlasts_a_minute() -> Script {
+    let compare = |step_rows: Option<u32>| {
+        let mut mix = Mix::quiet(plan());
+        mix.tuning.compare_step_rows = step_rows.unwrap_or(mix.tuning.compare_step_rows);
+        let mut cluster = start_with(mix)?;
+        let berths = cluster.place("berths", "TOP");
+        for _ in 0..30 {
+            cluster.write(members(TOP)[0], (0..60).map(|key| Op::put(berths, key)).collect())?;
+        }
+        cluster.run_for(millis(1000))?;
+        cluster.check_copies(LOW, false)
+    };
+    assert!(compare(None)?.mismatches.is_empty());
+    let violation = compare(Some(3)).expect_err("the bug no longer shows");
+    assert!(format!("{violation:?}").contains("has not finished comparing"), "{violation:?}");
+    Ok(())
+}
