@@ -208,7 +208,7 @@ Someone who had not written them tried to break `794240ad`, `66eb9f07` and `0dcd
 is 1.5 s overdue. Blocks at two sites that fence one index all get through, in either lane, which is now a script. The fix of the false alarm had silenced more than it needed to, and
 [an heir's inherited request ids were not compared at all](bugs/inherited_request_ids_never_compared.md).
 
-300 new seeds of each of nine kinds, and 800 more after the fixes, found [a term that was used twice](bugs/term_led_on_one_disk_is_used_again.md) and [two failures of progress](unsettled.md).
+300 new seeds of each of nine kinds, and 800 more after the fixes, found [a term that was used twice](bugs/term_led_on_one_disk_is_used_again.md) and two failures of progress ([a third try](bugs/reseed_ends_last_lease.md), [a slow comparison](bugs/small_steps_slow_comparison.md)).
 Seed 92001449 was [a reseed that overflowed its holder](bugs/reseed_overflows_holders_backlog.md).
 
 | changed test | judgement |
@@ -280,3 +280,18 @@ half of the time under kills and pauses. A value could repeat only if it had bee
 - A block that fills a stock by its own draws, and then sets the sequence to its last value, gets `40001` though nobody else draws. That has no effect, and P20 does not say that a block must commit. A `setval` past the stock commits.
 - `0A000` for a failing constant that PostgreSQL never computes is a refusal, as P93 allows.
 - The changed last case of `a_setval_backwards_outlasts_a_rollback_unless_others_may_have_drawn` is sound. It had demanded a warning where nobody drew. It now demands one after a draw, and the new test demands the exact next value without one.
+
+## Elections on bad disks, taken together
+
+Someone who had not written them tried to break `9f9145e2`, `562d8e05` and `61218b84`, and then `ae8713ca`. No fault was found.
+
+- **Elections.** Writes to the log end in order, and a vote for another leaves only once it is synced. So a winner whose term is synced has its whole log synced, and is Raft's usual case. Any other winner has synced
+  votes from a majority without itself. Each of those has compared logs with it, and any two majorities share a member, so a term has one leader, which holds every committed entry. With a minority of the disks lost or old,
+  a census still hears of that term, and a leader of an earlier one can admit nobody. A node of two cannot win unsynced, and one of four needs all the others. A node that is alone commits nothing until it has synced.
+  The fix's test fails without it. 1,200 new seeds with `--disks` and 1,000 with `--even` passed.
+- **Inherited request ids, and half a backlog.** These were read, and no case was staged. The ids are compared only among members, which apply one log. A window with nothing on its way always sends a chunk, however large.
+
+| changed test | judgement |
+| --- | --- |
+| `sql/check.rs` | Sound. It excuses only the lost site, and only if the first schema was made after its rows were gathered. That site does say `42P01` in spite of `tidemark.after`, but it is running against the operator's word that it was stopped. |
+| `hot_rows.rs` | As strict about what a block sees. It allows the UPDATE only the errors that COMMIT was allowed, and `40001` still fails it. Its twin in `hot_sessions.rs` allows none. |

@@ -2,7 +2,7 @@
 
 **Open.** It costs only a further try: the block gets `40001`, and has no effect.
 
-**How it shows.** Seed 96060436 with `--schema`, at `61218b84`: with no fault, a block lost three times (P21). A holder fell off a stream of 300 bytes during the third try.
+**How it shows.** Seed 96060436 with `--schema`, at `415c2f8e`: with no fault, a block lost three times (P21). A holder fell off a stream of 300 bytes during the third try.
 A real node keeps 1 GiB of its stream by default, and at least 1 MiB, so there a holder must be that far behind.
 
 **Cause.** When a reseed begins at its writer, or ends at its holder, the leader gives up its fences at that peer, and ends every lease (`Scheduler::give_up_on`).

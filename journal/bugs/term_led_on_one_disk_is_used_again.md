@@ -10,4 +10,5 @@ for the later ones with the same term and index, and the copies would have diffe
 
 **Test.** `no_node_leads_in_a_term_that_only_a_minority_of_the_disks_has` in `simulator/tests/promises/restart_rule.rs`.
 
-**Cost.** A site that lacks a majority of working logs has no leader, where it had one that could not commit.
+**Cost.** A site that lacks a majority of working logs has no leader, where it had one that could not commit. Votes that were too few are not counted again when the candidate's disk recovers,
+so that can take one more election, up to about 3 s later.
