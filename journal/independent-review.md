@@ -288,7 +288,7 @@ Someone who had not written them tried to break `9f9145e2`, `562d8e05` and `6121
 - **Elections.** Writes to the log end in order, and a vote for another leaves only once it is synced. So a winner whose term is synced has its whole log synced, and is Raft's usual case. Any other winner has synced
   votes from a majority without itself. Each of those has compared logs with it, and any two majorities share a member, so a term has one leader, which holds every committed entry. With a minority of the disks lost or old,
   a census still hears of that term, and a leader of an earlier one can admit nobody. A node of two cannot win unsynced, and one of four needs all the others. A node that is alone commits nothing until it has synced.
-  The fix's test fails without it. 1,200 new seeds with `--disks` and 1,000 with `--even` passed.
+  The fix's test fails without it. Of 3,200 new seeds with `--disks` and 1,000 with `--even`, all passed but one [slow comparison](bugs/small_steps_slow_comparison.md).
 - **Inherited request ids, and half a backlog.** These were read, and no case was staged. The ids are compared only among members, which apply one log. A window with nothing on its way always sends a chunk, however large.
 
 | changed test | judgement |
