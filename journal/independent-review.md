@@ -295,3 +295,11 @@ Someone who had not written them tried to break `9f9145e2`, `562d8e05` and `6121
 | --- | --- |
 | `sql/check.rs` | Sound. It excuses only the lost site, and only if the first schema was made after its rows were gathered. That site does say `42P01` in spite of `tidemark.after`, but it is running against the operator's word that it was stopped. |
 | `hot_rows.rs` | As strict about what a block sees. It allows the UPDATE only the errors that COMMIT was allowed, and `40001` still fails it. Its twin in `hot_sessions.rs` allows none. |
+
+## Request ids that wait midway, and a pool's test in a block
+
+Someone who had not written `4c04a00b`, `a94a6a57` and `2c1d5d1c` read them, and sent 30 pairs of requests to one node: with sequences, settings, DDL, cursors, suspended portals, 1,500 Flushes, and a block of 20,000 calls.
+None took effect twice or hung. A block's first `SELECT 1` [could make its repeat another request](bugs/constant_makes_repeat_another_request.md), which is fixed.
+The known issue [repeat_gets_no_answer](bugs/repeat_gets_no_answer.md) left out some ways to hear `55T05`, and now names them. No node was killed, and the change to `retire` was only read.
+
+`other_request_is_told_it_committed.py` and the fingerprint's unit test only demand more. The COPY case that left `repeat_gets_no_answer.py` passes now, and `repeat_waits_midway.py` demands its like.

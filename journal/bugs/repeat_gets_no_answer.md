@@ -5,6 +5,8 @@
 1. asyncpg repeats `INSERT ... RETURNING *` after ADD COLUMN.
 2. A request waits midway, at a Flush or a COPY, and its first attempt had over 64 KiB of answers by then, took an advisory lock, read the system catalogs, or had not yet committed when the repeat began.
    Unless they overlap, the first calls then decide as in a block, so another request that begins alike gets `55T05` too (P75).
+   A first `SELECT 1` that is sent apart from the SET counts as such a catalog query. It is enough that the *other* request has the catalog query, or that the first was a block.
+   A string that has the first statements and then ROLLBACK gets `55T05` as well.
 
 **Cause.** In the first case the client has been told the new columns, and the protocol cannot take that back. In the second the id has no answers, or the repeat has had others already.
 

@@ -48,6 +48,8 @@ pub struct RequestId {
     is_whole: bool,
     #[cbor(n(9), default)]
     early_answers: EarlyAnswers,
+    #[n(10)]
+    with_pings: Option<Fingerprint>,
 }
 
 /// The answers that a transaction without BEGIN has given before its end, at a Flush or a COPY. Its commit gives only the rest.
@@ -136,6 +138,9 @@ struct Header {
     /// The fingerprint with [`plain`] values, if that changes any. It counts only if the types have changed.
     #[n(6)]
     across_types: Option<Fingerprint>,
+    /// The fingerprint with the constants that were taken for a pool's test, if it left any out. Another attempt may count them.
+    #[n(7)]
+    with_pings: Option<Fingerprint>,
 }
 
 impl RequestId {
@@ -147,6 +152,7 @@ impl RequestId {
         let counted = || calls.iter().zip(in_force).filter(|(call, _)| repeats_answers || !call.is_lookup);
         let undone =
             Vec::from_iter(counted().enumerate().filter(|(_, (_, is_in_force))| !**is_in_force).map(|it| it.0));
+        let with_pings = Vec::from_iter(calls.iter().filter(|call| !call.is_lookup || call.statement.is_ping()));
         let calls = Vec::from_iter(counted().map(|(call, _)| call));
         Self {
             name,
@@ -154,6 +160,7 @@ impl RequestId {
             as_sent: Fingerprint::as_sent(&calls),
             signatures: Signature::all(&calls),
             across_types: Fingerprint::across_types(&calls),
+            with_pings: (with_pings.len() > calls.len()).then(|| Fingerprint::of(&with_pings)),
             repeats_answers,
             read: None,
             is_whole: false,
@@ -229,6 +236,10 @@ impl RequestId {
         let pairs = [
             Some((&self.fingerprint, &first.fingerprint)),
             self.as_sent.as_ref().zip(first.as_sent.as_ref()),
+            Some((
+                self.with_pings.as_ref().unwrap_or(&self.fingerprint),
+                first.with_pings.as_ref().unwrap_or(&first.fingerprint),
+            )),
             has_other_types.then_some((
                 self.across_types.as_ref().unwrap_or(&self.fingerprint),
                 first.across_types.as_ref().unwrap_or(&first.fingerprint),
@@ -255,6 +266,7 @@ impl RequestId {
             as_sent: self.as_sent.clone(),
             signatures: self.signatures.clone(),
             across_types: self.across_types.clone(),
+            with_pings: self.with_pings.clone(),
             lag_micros: read.and_then(|read| read.lag_micros),
         };
         let answers = read.map_or_else(|| self.encode_kept(answers), |read| read.encoded_answers.clone());
