@@ -303,3 +303,13 @@ None took effect twice or hung. A block's first `SELECT 1` [could make its repea
 The known issue [repeat_gets_no_answer](bugs/repeat_gets_no_answer.md) left out some ways to hear `55T05`, and now names them. No node was killed, and the change to `retire` was only read.
 
 `other_request_is_told_it_committed.py` and the fingerprint's unit test only demand more. The COPY case that left `repeat_gets_no_answer.py` passes now, and `repeat_waits_midway.py` demands its like.
+
+## A second review of the dropped copy that `retire` keeps
+
+Someone who had not written `84bea227` ran about 1,000 random scripts in the simulator, at three sites. They varied the moment of the loss and of each site's settling, with cuts, changes of leader, restarts, short streams, relays and a group.
+About 2% stopped early. In those looked at, the script had told two of a site's nodes to leave, or the check of eager peers still went by the old placement.
+Of the rest, none left an empty table or a hole, or lost a surviving member's write. They did not compare with what the dropping site had read, and were not kept as tests.
+A script that reorders two packets [did lose a row](bugs/overtaken_packet_leaves_hole_in_dropped_copy.md), which is fixed. Three suspicions are [unsettled](unsettled.md). The change to `retire --backup` was only read.
+
+The changed tests are as strict as before. The pinned state has gained one `false`, and the two moved tests assert the same. A node in a process group of its own is still killed when its test ends or panics,
+but outlives a test program that is itself killed, as the nodes from `up` do.

@@ -50,6 +50,8 @@ struct Contact {
     /// The stamps of its latest packet that left a gap, and of its latest that came through relays.
     gap: (Term, Moment),
     relayed: (Term, Moment),
+    /// See [`Contacts::take_in_order`].
+    taken: (Term, Moment),
     is_ping_due: bool,
     interest: Vec<Fragment>,
     pinged_at: Moment,
@@ -136,6 +138,13 @@ impl Contacts {
                 self.watch_until(now, site, until);
             }
         }
+    }
+
+    /// Whether a packet was sent no earlier than any other of `writer`'s that this has been asked about.
+    pub fn take_in_order(&mut self, writer: SiteId, sent: (Term, Moment)) -> bool {
+        let contact = self.contact(writer);
+        contact.taken = contact.taken.max(sent);
+        contact.taken == sent
     }
 
     /// A transaction that can write has read from `fragment`.

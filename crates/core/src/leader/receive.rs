@@ -43,6 +43,12 @@ impl Leader {
         if !has_news || is_too_much || self.lacks_schema(packet.schema) || self.has_full_entry() {
             return;
         }
+        // A packet from before the writer settled must not follow one from after, or a dropped copy would seem whole across a hole.
+        let is_dropping =
+            self.context.stage() == Stage::Switch && self.context.placement().dropped_copies(own).next().is_some();
+        if is_dropping && !self.contacts.take_in_order(writer, packet.sent) {
+            return;
+        }
         let mut items = Vec::with_capacity(packet.records.iter().map(|record| record.items.len()).sum());
         let new = packet.records.drain(..).filter(|it| it.number > inbox.received).flat_map(|record| record.items);
         // A writer at the switch sends direct, and to each site apart. Any other has settled, and has left out earlier rows of the

@@ -1,6 +1,8 @@
 //! A site is lost at the switch of a change that drops a copy of its rows. The best copy must be kept, and only a whole one.
 
+use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
 
 use tidemark_base::{Placement, PlacementSpec, Plan, SiteId, Stage};
 use tidemark_core::Outcome;
@@ -129,6 +131,69 @@ fn a_dropped_copy_that_is_erased_just_before_the_removal_does_not_replace_the_ne
     assert!(cluster.run_until(millis(5000), |it| [MIDDLE, LOW].map(|site| it.stage_at(site)) == [removed; 2])?);
     retire(&mut cluster, &retirement, &removal, LOW)?;
     assert_eq!(keys(&cluster.scan(members(LOW)[0], berths)), [1]);
+    Ok(())
+}
+
+/// TOP sends rows 3 and 4 to MIDDLE at the switch. The first packet is lost, and the second comes only after TOP has settled and
+/// has sent the first again, now without its row. A change of leader or of connection can reorder them so.
+#[test]
+fn a_packet_that_is_overtaken_leaves_no_hole_in_a_dropped_copy_that_is_kept() -> Script {
+    let [old, new] = moving_copy(BTreeMap::new());
+    let mut mix = Mix::quiet(old);
+    mix.tuning.packet_bytes = 1;
+    let mut cluster = start_with(mix)?;
+    let berths = cluster.place("berths", "TOP");
+    // The phases: 1 and 2, each row is written; 3, TOP settles; 4, its packets get through to MIDDLE again.
+    let (phase, is_staged) = (Rc::new(Cell::new(0)), Rc::new(Cell::new(false)));
+    let (seen_phase, has_come) = (phase.clone(), is_staged.clone());
+    let (mut last_pings, mut delayed) = (BTreeMap::new(), None);
+    cluster.tap(move |from, to, message| {
+        let (shown, link, phase) = (format!("{message:?}"), (from.site, to.site), seen_phase.get());
+        let through =
+            shown.rsplit_once("through: StreamNumber(").and_then(|(_, it)| it.split_once(')')?.0.parse::<u64>().ok());
+        let is_packet = shown.contains("Packet(");
+        if shown.contains("Ping(") {
+            match settles_first_change(&shown) && (to.site == MIDDLE || to.site == TOP && phase < 3) {
+                true => message.clone_from(&last_pings[&link]),
+                false => drop(last_pings.insert(link, message.clone())),
+            }
+        } else if is_packet && link == (TOP, LOW) && phase >= 2 {
+            message.clone_from(&last_pings[&link]);
+        } else if is_packet && link == (TOP, MIDDLE) && (1..4).contains(&phase) {
+            if phase == 2 && shown.contains("Update(") && delayed.as_ref().is_none_or(|(last, _)| through > *last) {
+                delayed = Some((through, message.clone()));
+            }
+            message.clone_from(&last_pings[&link]);
+        } else if let Some((_, late)) =
+            delayed.as_ref().filter(|it| is_packet && link == (TOP, MIDDLE) && through >= it.0)
+        {
+            message.clone_from(late);
+            has_come.set(true);
+        }
+    });
+    cluster.change_plan(LOW, &new);
+    assert!(cluster.run_until(millis(20_000), |it| it.stage_at(LOW) == Some((1, Stage::Settled)))?);
+    for key in [3, 4] {
+        phase.set(key - 2);
+        cluster.commit(members(TOP)[0], berths, key)?;
+        cluster.run_for(millis(200))?;
+    }
+    phase.set(3);
+    assert!(cluster.run_until(millis(5000), |it| it.stage_at(TOP) == Some((1, Stage::Settled)))?);
+    cluster.run_for(millis(200))?;
+    phase.set(4);
+    cluster.run_for(millis(3000))?;
+    assert!(is_staged.get());
+    assert_eq!(keys(&cluster.scan(members(LOW)[0], berths)), [3]);
+    lose(&mut cluster, TOP)?;
+    // So that no ping lets MIDDLE settle before the removal.
+    cluster.separate(members(MIDDLE), members(LOW))?;
+    cluster.run_for(millis(200))?;
+    cluster.tap(|_, _, _| {});
+    mend(&mut cluster, MIDDLE, LOW)?;
+    retire(&mut cluster, &retirement_from(&new, "TOP", "LOW"), &new, MIDDLE)?;
+    let kept = keys(&cluster.scan(members(LOW)[0], berths));
+    assert!(kept.contains(&3), "{kept:?}");
     Ok(())
 }
 
