@@ -1,11 +1,11 @@
-# A busy sequence can ignore a setval that is rolled back
+# A busy sequence ignored a setval that was rolled back
 
-**Still open.** It breaks P92. No value is given twice.
+**How it showed.** A client had drawn 60 values, and its node's stock had put the counter at 160. After `setval('s', 160)` and ROLLBACK the next value was 61, with no warning. PostgreSQL gives 161. No value was given twice.
 
-**How it shows.** A client has drawn 60 values, and its node's stock has put the counter at 160. After `setval('s', 160)` and ROLLBACK the next value is 61, with no warning. PostgreSQL gives 161.
+**Cause.** The call that [keeps a `setval`](rollback_takes_sequence_back.md) did nothing if the counter was already that far, so the stocks stayed.
 
-**Cause.** The call that [keeps a `setval`](rollback_takes_sequence_back.md) does nothing if the counter is already that far, so the stocks are not ended.
+**Fix.** It now sets such a counter to where it is, which ends the stocks. As before, it leaves one alone that is in another epoch than the `setval` found.
 
-**What was tried.** Nothing yet, for lack of time. In that case `SetCounters::advance` should set a counter that has stocks to where it is, which ends them.
+**Test.** `tests/defects/sessions/stock_outlasts_rolled_back_setval.py`.
 
-**Test.** `tests/defects/sessions/stock_outlasts_rolled_back_setval.py`, which is expected to fail.
+**Cost.** A gap, and `40001` for open blocks that have drawn from those stocks, as after any `setval`.

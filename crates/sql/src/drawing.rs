@@ -279,6 +279,10 @@ impl SetCounters {
             let (stored, is_own) = (read(&sequence, access)?, is_own(&sequence, access));
             let before = if is_own { own } else { replaced };
             let went_back = before.into_iter().chain([sequence.floor]).any(|it| sequence.is_behind(wanted, it));
+            // The counter is far enough, but a stock may still hold lower values. Setting it to where it is ends the stocks.
+            if !went_back && stored.has_stocks && stored.epoch == epoch {
+                set_counter(&sequence, own, access)?;
+            }
             // In another epoch it has been set since, and that stands.
             if !went_back || !is_own && stored.epoch != epoch {
                 continue;

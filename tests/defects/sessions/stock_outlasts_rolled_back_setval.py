@@ -1,7 +1,7 @@
 #!/usr/bin/python3
-"""After a setval forwards that is rolled back, a busy sequence gives lower values, with no warning. None is given twice.
+"""After a setval forwards that is rolled back, a busy sequence gave lower values, with no warning. None was given twice.
 
-A node's stock has already put the counter there, so SetCounters::advance (crates/sql/src/drawing.rs) does nothing, and the stock stays.
+A node's stock had already put the counter there, so SetCounters::advance (crates/sql/src/drawing.rs) did nothing, and the stock stayed.
 In PostgreSQL no rollback takes a setval back.
 """
 from common import cluster, connect, draw_until_stocked, sql, verdict
