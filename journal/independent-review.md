@@ -275,8 +275,8 @@ Somebody who had written none of `a3640ff6`, `58fdc562` and `0dab44bf` tried to 
 Someone who had not written them tried to break `605f90a7` and `94613bda`. Eight clients at three nodes drew 23,000 values beside 1,500 calls of `setval`, in functions, savepoints, strings and rollbacks,
 half of the time under kills and pauses. A value could repeat only if it had been drawn before a `setval` to below it. Among draws that committed, none did otherwise. Nor did any in eight directed cases with two sites.
 
-- Two bugs are open: [draws after a `setval` that is rolled back](bugs/draws_after_setval_are_given_twice.md), and [a RESTART beside a stock](bugs/stock_hides_draws_from_restart.md).
-  [A stock that outlasted a rolled-back `setval`](bugs/stock_outlasts_rolled_back_setval.md) is fixed.
+- One bug is open: [draws after a `setval` that is rolled back](bugs/draws_after_setval_are_given_twice.md). Two are fixed: [a RESTART beside a stock](bugs/stock_hides_draws_from_restart.md),
+  and [a stock that outlasted a rolled-back `setval`](bugs/stock_outlasts_rolled_back_setval.md).
 - A block that fills a stock by its own draws, and then sets the sequence to its last value, gets `40001` though nobody else draws. That has no effect, and P20 does not say that a block must commit. A `setval` past the stock commits.
 - `0A000` for a failing constant that PostgreSQL never computes is a refusal, as P93 allows.
 - The changed last case of `a_setval_backwards_outlasts_a_rollback_unless_others_may_have_drawn` is sound. It had demanded a warning where nobody drew. It now demands one after a draw, and the new test demands the exact next value without one.

@@ -421,9 +421,20 @@ impl Draws {
         wanted: Counter,
         access: &mut dyn Access,
     ) -> Result {
-        let (key, found) = (sequence.counters.serial, others_counter(sequence, access)?);
-        // Draws from a stock cannot be seen. So the stocks are ended first, and a replay must find no new ones.
-        let stored = others_stored(sequence, access)?;
+        let found = others_counter(sequence, access)?;
+        self.check_stocks(sequence, wanted, found, access)?;
+        self.check_replaced(sequence, wanted, found)
+    }
+
+    /// Draws from a stock cannot be seen. So the stocks are ended first, and a replay must find no new ones.
+    fn check_stocks(
+        &mut self,
+        sequence: &Sequence,
+        wanted: Counter,
+        found: Option<Counter>,
+        access: &mut dyn Access,
+    ) -> Result {
+        let (key, stored) = (sequence.counters.serial, others_stored(sequence, access)?);
         if stored.has_stocks && found.is_some_and(|found| sequence.is_behind(wanted, found)) {
             let has_ended = self.supply.ended_stocks.get(&key).copied();
             match &self.supply.counters_seen {
@@ -437,14 +448,16 @@ impl Draws {
                 _ => {}
             }
         }
-        self.check_replaced(sequence, wanted, found)
+        Ok(())
     }
 
     /// The same for each [`restart`] of the statement.
     pub(crate) fn check_restarts(&mut self, access: &mut dyn Access) -> Result {
-        take_restarts(access)?
-            .iter()
-            .try_for_each(|(sequence, wanted, found)| self.check_replaced(sequence, *wanted, *found))
+        for (sequence, wanted, found) in take_restarts(access)? {
+            self.check_stocks(&sequence, wanted, found, access)?;
+            self.check_replaced(&sequence, wanted, found)?;
+        }
+        Ok(())
     }
 
     fn check_replaced(&mut self, sequence: &Sequence, wanted: Counter, found: Option<Counter>) -> Result {

@@ -1,17 +1,25 @@
 #!/usr/bin/python3
-"""A block restarts a busy sequence just after its last value. Another client draws before the COMMIT, and gets that value again after it.
+"""A block restarted a busy sequence just after its last value. Another client drew before the COMMIT, and got that value again after it.
 
-A node's stock has put the counter further on, so the RESTART is taken for one backwards, which forgets all draws (restart_at in
-crates/sql/src/ddl/sequence.rs). Without a stock the block gets 40001. In PostgreSQL the other client waits.
+A draw from a node's stock does not move the counter, which was all that check_restarts (crates/sql/src/drawing.rs) looked at.
+In PostgreSQL the other client waits. If nobody draws, the RESTART must still commit.
 """
 from common import attempt, cluster, connect, draw_until_stocked, sql, verdict
 
 with cluster("[sites]\nA = 1\n", "--memory", "128") as (_, sites):
-    block, other = connect(sites["A"]), connect(sites["A"])
+    block, other, wrong = connect(sites["A"]), connect(sites["A"]), []
     sql(block, "CREATE SEQUENCE s")
+    draw = lambda: sql(other, "SELECT nextval('s')")[0][0]
     last, _ = draw_until_stocked(other, "s")
     sql(block, f"BEGIN; ALTER SEQUENCE s RESTART {last + 1}")
-    before = sql(other, "SELECT nextval('s')")
+    before = draw()
     attempt(block, "COMMIT")
-    after = sql(other, "SELECT nextval('s')")
-    verdict(before == after, f"drawn before the COMMIT: {before}, and after it: {after}")
+    if (after := draw()) <= before:
+        wrong.append(f"{before} was drawn before the COMMIT, and {after} after it")
+    for texts in (["{}"], ["BEGIN", "{}", "COMMIT"]):
+        last, _ = draw_until_stocked(other, "s")
+        for text in texts:
+            sql(block, text.format(f"ALTER SEQUENCE s RESTART {last + 1}"))
+        if (after := draw()) != last + 1:
+            wrong.append(f"{after} follows a RESTART at {last + 1}")
+    verdict(wrong, f"wrong: {wrong}")
