@@ -230,8 +230,15 @@ that outlast a TRUNCATE, a DROP or a rewrite, and for sequences altered under lo
 - A migration failed on rows that it [had mended](bugs/mended_group_rows_fail_constraint.md), or [would have](bugs/constraint_fails_on_row_it_would_mend.md).
 - An error of COPY or Parse under a savepoint [did not hold at COMMIT](bugs/early_error_need_not_hold_at_commit.md).
 
-Seen and left: a transaction that writes a bad row, mends it, and then adds the constraint can get `55000` from its own trial, with no effect.
 No node was killed and no port retired. The changes in 61d6deb and 0e4c5b4 were only read, and 90a1db8 and 3520611 were not examined.
+
+Someone else then tried to break those fixes. Of 149 migrations that were compared with PostgreSQL 15, half were refused (`0A000`), two failed with another code than there, and one led to a defect:
+a CHECK was [proved in UTC for a session in another zone](bugs/check_is_proved_in_another_zone.md). A migration could also be [refused by its own trial](bugs/migration_is_refused_by_its_own_trial.md). Both are fixed.
+After the fixes, 346 migrations wrote bad rows, mostly mended them, renamed and widened a column and added a constraint, beside bad writes at three sites, six kills of a leader and one cut.
+None of the 118 that were acknowledged left a row that broke its constraint. Whether each of the other ones had to fail was not checked.
+
+psycopg 3.3 had now and then said "cannot exit pipeline mode while busy". It does so whenever the error comes at Sync, as that of a deferred foreign key does: 30 times of 30, here and on PostgreSQL 15 alike.
+Some 7,000 pipelines with errors only in their statements never gave it. Moving Berlin in 1850 to the refusals (415c2f8e) is right: that refusal is documented, and the test demands its code.
 
 ## A leader that is no voter yet, the limit on a row's values, and what a restore could lose
 

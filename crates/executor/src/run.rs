@@ -47,14 +47,11 @@ impl Run<'_> {
             draws.begin_statement(call.supply.as_deref());
             // Each call has its own random numbers, so that it draws the same whether or not the run began with it.
             let mut context = Context::new(program.now, program.seed.wrapping_add(index as u64));
+            // The programs that a node makes for itself have no seed.
+            context.transaction = Some(program.seed).filter(|&seed| seed != 0);
             context.statement_began = Timestamp(program.now.0.saturating_add_unsigned(call.delay_micros));
             call.waited_until.into_iter().chain(earlier_clock(access)).for_each(|moment| context.wait_until(moment));
-            context.session = SessionFacts {
-                user: program.identity.as_ref().map(|identity| identity.name.as_str().into()),
-                process_id: program.process_id,
-                settings: call.settings.clone(),
-                has_cursors: call.has_cursors,
-            };
+            context.session = session_facts(program, call);
             let is_mending = || changed(call.settings.as_deref(), USE_UNACCEPTED_ROWS) == Some("on");
             access.use_unaccepted_rows(self.rights.level == Group::Administrator && is_mending());
             // The call before may have ended in a panic.
@@ -273,5 +270,14 @@ fn is_about_ownership(stop: &Stop, access: &dyn Access) -> bool {
         Stop::NotOwned(_) => true,
         Stop::NotHeld(fragment) => access.placement().holding(access.site(), fragment).is_none(),
         _ => false,
+    }
+}
+
+fn session_facts(program: &Program, call: &Call) -> SessionFacts {
+    SessionFacts {
+        user: program.identity.as_ref().map(|identity| identity.name.as_str().into()),
+        process_id: program.process_id,
+        settings: call.settings.clone(),
+        has_cursors: call.has_cursors,
     }
 }

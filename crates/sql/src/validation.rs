@@ -24,7 +24,7 @@ use bytes::Bytes;
 use minicbor::{Decode, Encode};
 use tidemark_base::encoding::{self, Decodable, Encodable};
 use tidemark_base::{Access, Direction, Fragment, OwnerId, Position, SiteId, Span, TableId};
-use tidemark_value::{SqlError, Value};
+use tidemark_value::{Context, SqlError, Value};
 
 use crate::catalog::{self, Catalog, Index, IndexEntry, RowRule, Table, VALIDATION};
 use crate::compile::compile_rule;
@@ -66,6 +66,9 @@ pub struct Validation {
     /// Only for [`ValidationStep::Report`]: what keeps a site from building its part.
     #[n(10)]
     pub(crate) obstacle: Option<SqlError>,
+    /// The [`Context::transaction`] of its statement.
+    #[n(11)]
+    pub(crate) transaction: Option<u64>,
 }
 
 /// A transaction that is run for a validation. All but a renewal and a report are changes to the schema.
@@ -110,10 +113,10 @@ struct Verdict {
 }
 
 impl Validation {
-    /// One for `table` that is yet to be told what to prove. `draw` is the same at each run of the statement.
-    pub(crate) fn new(table: &Table, draw: [u8; 16], site: SiteId) -> Self {
+    /// One for `table` that is yet to be told what to prove.
+    pub(crate) fn new(table: &Table, context: &mut Context, site: SiteId) -> Self {
         Self {
-            name: format!("trial_{:016x}", u128::from_be_bytes(draw) as u64),
+            name: format!("trial_{:016x}", u128::from_be_bytes(context.draw()) as u64),
             index: String::new(),
             table: table.name.clone(),
             table_id: table.id,
@@ -124,6 +127,7 @@ impl Validation {
             suspects: None,
             rule: None,
             obstacle: None,
+            transaction: context.transaction,
         }
     }
 
@@ -316,34 +320,59 @@ pub fn note_suspect(index: &Index, entry: &IndexEntry, access: &mut dyn Access) 
 }
 
 /// A write has given a second row the values of `entry`. It is refused only if the owner has vouched that none has.
-pub fn note_duplicate_write(table: &Table, index: &Index, entry: &IndexEntry, access: &mut dyn Access) -> Result {
+pub fn note_duplicate_write(
+    table: &Table,
+    index: &Index,
+    entry: &IndexEntry,
+    context: &Context,
+    access: &mut dyn Access,
+) -> Result {
     match indexing::progress(index, Fragment::of(&entry.key).owner, access)?.stage {
-        Stage::Built => Err(undecided(table, index).into()),
-        Stage::Building | Stage::Failed => note_suspect(index, entry, access),
+        Stage::Built if !is_own(index, context, access)? => Err(undecided(table, index).into()),
+        Stage::Built | Stage::Building | Stage::Failed => note_suspect(index, entry, access),
     }
 }
 
 /// A write has broken the rule that `trial` is for. It is refused only if the owner has vouched that no row does.
-pub fn note_breaking_write(table: &Table, trial: &Index, owner: OwnerId, access: &mut dyn Access) -> Result {
+pub fn note_breaking_write(
+    table: &Table,
+    trial: &Index,
+    owner: OwnerId,
+    context: &Context,
+    access: &mut dyn Access,
+) -> Result {
     let mut progress = indexing::progress(trial, owner, access)?;
     match progress.stage {
-        Stage::Built => {
+        Stage::Built if !is_own(trial, context, access)? => {
             Err(pending(format!("a constraint is being added to {}, and this write would break it", table.name)).into())
         }
         Stage::Building if !progress.is_spoilt => {
             progress.is_spoilt = true;
             indexing::save(trial, owner, &progress, access)
         }
-        Stage::Building | Stage::Failed => Ok(()),
+        Stage::Built | Stage::Building | Stage::Failed => Ok(()),
     }
 }
 
 /// A write has taken away values that `trial` is to keep. It is refused only if the owner has promised to keep them.
-pub fn note_lost_key(table: &Table, trial: &Index, owner: OwnerId, access: &mut dyn Access) -> Result {
-    if indexing::progress(trial, owner, access)?.stage != Stage::Built {
+pub fn note_lost_key(
+    table: &Table,
+    trial: &Index,
+    owner: OwnerId,
+    context: &Context,
+    access: &mut dyn Access,
+) -> Result {
+    if indexing::progress(trial, owner, access)?.stage != Stage::Built || is_own(trial, context, access)? {
         return Ok(());
     }
     Err(pending(format!("a foreign key to {} is being added, and this write might break it", table.name)).into())
+}
+
+/// Whether the writer is the transaction that asked for `trial`. Its write comes before the constraint, and so is not refused:
+/// the statement that adds the constraint looks at the rows that its transaction has changed.
+fn is_own(trial: &Index, context: &Context, access: &mut dyn Access) -> Result<bool> {
+    let Some(stored) = access.get(&catalog::key(VALIDATION, &trial.name))? else { return Ok(false) };
+    Ok(context.transaction.is_some() && decode::<Validation>(&stored.value)?.transaction == context.transaction)
 }
 
 fn pending(message: String) -> SqlError {

@@ -26,6 +26,8 @@ pub struct Context {
     /// When the statement arrived, which is what `statement_timestamp()` returns. At first it is `now`.
     pub statement_began: Timestamp,
     pub session: SessionFacts,
+    /// Tells a client's transaction from all others. It is the same for each of its statements, and in each run.
+    pub transaction: Option<u64>,
     /// How long the statement has waited, and computed by the engine's own count of its work.
     computed_nanoseconds: u64,
     /// The clock's latest reading, or the end of the latest wait. The transaction's next statement goes on from there.
@@ -41,6 +43,7 @@ impl Context {
             now,
             statement_began: now,
             session: SessionFacts::default(),
+            transaction: None,
             computed_nanoseconds: 0,
             clock_reached: None,
             seed,

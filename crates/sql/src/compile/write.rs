@@ -14,7 +14,7 @@ use crate::Column;
 use crate::catalog::{Check, Identity, Privilege, RowRule, Table, TableColumn, VERSION, split_name};
 use crate::ddl::widens;
 use crate::error::{Checked, Result, fail, sqlstate, syntax_error, unsupported};
-use crate::plan::{Arbiters, Change, Conflict, Expr, Insert, Slot, Unit, Write, WriteKind};
+use crate::plan::{Arbiters, Assumptions, Change, Conflict, Expr, Insert, Slot, Unit, Write, WriteKind};
 use crate::syntax::parse_expression;
 use crate::syntax::tree::{self, Expr as Written, InsertRows};
 
@@ -80,6 +80,7 @@ pub struct CompiledRule {
     pub columns: BTreeSet<usize>,
     /// Whether it gives the same value each time and in any session, and calls no user's function.
     pub is_steady: bool,
+    pub assumes: Assumptions,
 }
 
 pub fn compile_rule(table: &Table, rule: &RowRule, access: &mut dyn Access) -> Result<CompiledRule> {
@@ -87,7 +88,14 @@ pub fn compile_rule(table: &Table, rule: &RowRule, access: &mut dyn Access) -> R
     let (expr, row) = compiler.rule(table, rule, None)?;
     let columns = compiler.references.iter().map(|slot| slot - row).collect();
     let is_steady = compiler.is_steady() && !compiler.has_system_call;
-    Ok(CompiledRule { expr, row, columns, is_steady, frame_slots: compiler.unit.frame_slots })
+    Ok(CompiledRule {
+        expr,
+        row,
+        columns,
+        is_steady,
+        assumes: compiler.unit.assumes,
+        frame_slots: compiler.unit.frame_slots,
+    })
 }
 
 impl Compiler<'_> {

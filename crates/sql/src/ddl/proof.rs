@@ -39,7 +39,7 @@ pub fn prove(table: &mut Table, rule: &Rule, statement: &mut Statement, catalog:
     if is_proved_here {
         return Ok(());
     }
-    let Some(on_trial) = for_older_rows(table, rule, catalog)? else {
+    let Some(on_trial) = for_older_rows(table, rule, statement, catalog)? else {
         scan(table, rule, statement, catalog)?;
         let hint = match &table.home {
             Some(home) => format!("Run it at {home}, the table's home."),
@@ -52,7 +52,7 @@ pub fn prove(table: &mut Table, rule: &Rule, statement: &mut Statement, catalog:
     let validation = Validation {
         changed,
         rule: Some((on_trial, (rule.violation)(&[]))),
-        ..Validation::new(table, statement.context.draw(), catalog.access.site())
+        ..Validation::new(table, statement.context, catalog.access.site())
     };
     let held = validation.changed.clone();
     conclude_or_await(table, validation, &held, statement, catalog)
@@ -75,7 +75,7 @@ pub fn keep_keys(
     let validation = Validation {
         changed: table.owners(catalog.access.placement()).into_iter().filter(|owner| !owners.contains(owner)).collect(),
         rule: Some((rule, never_fails)),
-        ..Validation::new(table, statement.context.draw(), catalog.access.site())
+        ..Validation::new(table, statement.context, catalog.access.site())
     };
     conclude_or_await(table, validation, &[], statement, catalog)
 }
@@ -119,12 +119,14 @@ fn scan(table: &Table, rule: &Rule, statement: &mut Statement, catalog: &mut Cat
 }
 
 /// The rule as other sites can try it, which know nothing of the columns that this transaction has added.
-fn for_older_rows(table: &Table, rule: &Rule, catalog: &mut Catalog) -> Result<Option<RowRule>> {
+fn for_older_rows(table: &Table, rule: &Rule, statement: &Statement, catalog: &mut Catalog) -> Result<Option<RowRule>> {
     if !rule.is_of_one_row {
         return Ok(None);
     }
     let mut on_trial = row_rule(table, &rule.predicate);
     let compiled = compile_rule(table, &on_trial, catalog.access)?;
+    // The owners go by the default settings.
+    compiled.assumes.check(statement.context.session.settings.as_deref())?;
     let new_columns = compiled.columns.range(table.older_columns..).count();
     if new_columns > 0 {
         // It is the same for every older row, and does not hold. So there must be none.

@@ -45,12 +45,12 @@ pub fn add(
         index: name.clone(),
         columns: columns.clone(),
         changed: owners.iter().copied().filter(is_changed).collect(),
-        ..Validation::new(table, statement.context.draw(), access.site())
+        ..Validation::new(table, statement.context, access.site())
     };
     let has_new_column = columns.iter().any(|&column| column >= table.older_columns);
     let finding = validation.finding_in(table, access)?;
     if finding == Finding::Absent {
-        // Under the validation, a duplicate that the transaction itself writes would only be refused as undecided.
+        // A duplicate among the rows at hand is found without asking the other sites.
         let is_here = access.is_schema_change_immediate() || proof::hold_if_here(table, catalog)?;
         let mut has_seen_all = is_here;
         for &owner in if is_here || has_new_column { &owners } else { &validation.changed } {

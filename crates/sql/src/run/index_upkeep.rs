@@ -48,7 +48,7 @@ impl Machine<'_> {
             let index = &write.table.indexes[*at];
             if indexing::rival(&write.table, index, entry, Some(key), self.access)?.is_some() {
                 if index.is_validating() {
-                    validation::note_duplicate_write(&write.table, index, entry, self.access)?;
+                    validation::note_duplicate_write(&write.table, index, entry, self.context, self.access)?;
                     continue;
                 }
                 if let Some(row) = self.access.get(key)? {

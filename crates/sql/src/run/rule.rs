@@ -19,7 +19,7 @@ impl Machine<'_> {
         for (expr, trial) in write.checks.iter().skip(write.table.checks.len()).zip(&write.table.rules_on_trial) {
             if !Error::apart(self.truth(expr))?.is_ok_and(|truth| truth != Some(false)) {
                 let owner = Fragment::of(&self.encode_key(write)?).owner;
-                validation::note_breaking_write(&write.table, trial, owner, self.access)?;
+                validation::note_breaking_write(&write.table, trial, owner, self.context, self.access)?;
             }
         }
         Ok(())
@@ -40,7 +40,7 @@ impl Machine<'_> {
                 Fragment::of(key).owner == owner && columns.iter().all(|&at| old.get(at) == self.row(write).get(at))
             };
             if !columns.is_empty() && !updated.is_some_and(is_kept) {
-                validation::note_lost_key(&write.table, trial, owner, self.access)?;
+                validation::note_lost_key(&write.table, trial, owner, self.context, self.access)?;
             }
         }
         Ok(())
