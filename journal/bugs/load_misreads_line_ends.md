@@ -11,3 +11,5 @@ end marker, and gave an unended last line a line feed whatever the others had.
 **Test.** `tests/defects/backups/load_misreads_line_ends.py`.
 
 **Cost.** One more pass over each record. A file with CR line ends must be converted first; without `--header` it was refused already.
+
+**Review.** A comparison with PostgreSQL 15 found one more case. In a file of LF lines, `\.` with CRLF ended the load with exit 0, and so did the reverse. COPY refuses both, and now so does `load`. The script has both.

@@ -2,14 +2,14 @@
 
 use bytes::Buf;
 use tidemark_sql::{CopyFormat, CopyOptions};
-use tidemark_value::{Result, SqlError, Type, Value, sqlstate, wire};
+use tidemark_value::{Element, Result, SqlError, Type, Value, sqlstate, wire};
 
 use crate::errors;
 
 /// The first bytes of COPY data in the binary format.
 pub const BINARY_SIGNATURE: &[u8] = b"PGCOPY\n\xff\r\n\0";
 
-/// More than a transaction may write. A field can grow three hundred times as it is converted, and nothing else counts it yet.
+/// More than a transaction may write. A field can grow three hundred times as it is converted.
 const ROW_BYTES_MAX: usize = 80 << 20;
 /// As much as a backup can read. Earlier releases let a row of arrays grow to that.
 const RESTORED_ROW_BYTES_MAX: usize = 256 << 20;
@@ -46,6 +46,24 @@ impl<'a> CopyReader<'a> {
 
     pub fn allow_restored_rows(&mut self) {
         self.row_bytes_max = RESTORED_ROW_BYTES_MAX;
+    }
+
+    /// About the most that any one row can take once it is converted, so that this can be reserved beforehand.
+    /// Zero if no column grows much, or if there is too little data to matter.
+    pub fn room_needed(&self) -> usize {
+        let growth_max = self.types.iter().copied().map(growth).max().unwrap_or(1);
+        let for_all = self.rest.len() * growth_max;
+        if growth_max == 1 || for_all < 1 << 20 {
+            return 0;
+        }
+        let raw =
+            vec![if self.options.format == CopyFormat::Binary { Type::Bytea } else { Type::Text }; self.types.len()];
+        let weigh = |(field, &of): (&Value, &Type)| (field.footprint() - size_of::<Value>()) * growth(of);
+        let largest = CopyReader::new(self.table, self.options, &raw, self.rest).try_fold(0, |largest, row| {
+            row.map(|row| row.iter().zip(self.types).map(weigh).sum::<usize>().max(largest))
+        });
+        // The first fields of a malformed row are converted all the same.
+        largest.unwrap_or(for_all).min(self.row_bytes_max)
     }
 
     fn row(&mut self) -> Result<Option<Vec<Value>>> {
@@ -218,6 +236,15 @@ impl Iterator for CopyReader<'_> {
 
     fn next(&mut self) -> Option<Self::Item> {
         self.row().map_err(|error| error.with_context(format!("COPY {}, line {}", self.table, self.line))).transpose()
+    }
+}
+
+/// How many times as large as its field a value can be.
+fn growth(of: Type) -> usize {
+    match of {
+        Type::Jsonb | Type::Array(Element::Jsonb) => 300,
+        Type::Array(_) => size_of::<Value>() / 2 + 1,
+        _ => 1,
     }
 }
 

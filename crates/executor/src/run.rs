@@ -192,6 +192,9 @@ impl Run<'_> {
                     access.allow_restored_row();
                     rows.allow_restored_rows();
                 }
+                if let room @ 1.. = rows.room_needed() {
+                    access.hold(room)?;
+                }
                 let rows = rows.map(|row| row.and_then(|row| if is_restoring { Ok(row) } else { new_row(row, types) }));
                 let rows = rows.map_while(|row| row.map_err(|error| bad_row = Some(error)).ok());
                 let answer = self.engine.execute_many(text, types, rows, caller, context, access)?;

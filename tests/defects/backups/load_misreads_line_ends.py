@@ -11,6 +11,8 @@ FILES = [
     ("one_return.txt", b"port\tid\tnote\rA\t1\tx\nA\t2\ty\n", False, "--header"),
     ("blank.csv", b"A,1,x\n\\. \nA,2,y\n", False),
     ("tab.txt", b"A\t1\tx\n\\.\t\nA\t2\ty\n", False),
+    ("marker_with_return.txt", b"A\t1\tx\n\\.\r\nA\t2\ty\n", False),
+    ("marker_without_return.csv", b"A,1,x\r\n\\.\nA,2,y\r\n", False),
     ("unended.csv", b'port,id,"no\rte"\r\nA,1,"x\ry"\r\nA,2,y', True, "--header"),
     ("unended.txt", b"A\t1\tx\r\nA\t2\ty", True),
     ("escaped.txt", b"A\t1\tx\\\r\nA\t2\ty", True),

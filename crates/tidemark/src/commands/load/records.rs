@@ -63,8 +63,15 @@ impl<R: BufRead> Records<R> {
                 Format::Text => added.rev().skip(1).take_while(|&&byte| byte == b'\\').count() % 2 == 1,
             };
             if !is_open {
-                self.line_break = self.find_line_break()?;
-                return Ok(self.record.strip_suffix(self.line_break) != Some(b"\\."));
+                let line_break = self.find_line_break()?;
+                let is_marker = self.record.strip_suffix(line_break) == Some(b"\\.");
+                // COPY refuses such a line. It may be part of a value, and then rows follow it.
+                ensure!(
+                    !is_marker || line == 1 || line_break == self.line_break,
+                    "line {line}: the end marker does not end as the line before it does"
+                );
+                self.line_break = line_break;
+                return Ok(!is_marker);
             }
         }
     }

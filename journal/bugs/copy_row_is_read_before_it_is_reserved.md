@@ -1,0 +1,14 @@
+# Rows of COPYs took a node far past its memory while they were read
+
+**How it showed.** Eight roles each sent one row of four arrays, 8 MB of text. All were refused, but a node with a budget of 256 MiB reached 713 to 863 MiB (P64). Forty roles took it to 1,231 MiB.
+
+**Cause.** A row was reserved only once it had been converted, and by then it could be seventeen times as large as its text, or three hundred times for `jsonb`.
+
+**Fix.** If a COPY has such columns, it first goes through its data without converting it, and reserves what its largest row could come to (`CopyReader::room_needed`).
+The eight roles now take the node to 400 to 445 MiB, which is within the pool and one overdraft.
+
+**What is left.** Forty roles took it to 699 MiB. The same 320 MB sent into `text` columns took it to 498 MiB, so much of that is the data itself. One field is still converted whole before the limit on a row is checked.
+
+**Test.** `tests/defects/memory/copy_row_is_read_before_it_is_reserved.py`.
+
+**Cost.** Such a COPY reads its data twice. It reserves for the worst case until its transaction ends, which is 80 MiB for a `jsonb` value of 280 kB, so on a small node several of them take turns. No format changes.

@@ -1,0 +1,33 @@
+#!/usr/bin/python3
+"""Of many writes that each compute for under a second from a hot row, and arrive together, most get 57014.
+
+The site gives such runs a fifth of its time, and each waits for 15 s at most (crates/core/src/leader/long.rs).
+Promise: P131. Correct: all of them commit.
+"""
+import threading, time
+from collections import Counter
+from common import attempt, cluster, connect, not_staged, sql, verdict
+
+WRITERS, SECONDS = 24, 0.3
+
+with cluster("[sites]\nA = 1\n") as (_, sites):
+    a, writers, answers = connect(sites["A"]), [connect(sites["A"]) for _ in range(WRITERS)], []
+    sql(a, "SET statement_timeout = '60s'; CREATE TABLE hot (port text, id int, n bigint, PRIMARY KEY (port, id)); INSERT INTO hot VALUES ('A', 0, 0)")
+    work = lambda size: f"SELECT sum(length(md5((n + g)::text))) FROM hot, generate_series(1, {size}) g WHERE port = 'A' AND id = 0"
+
+    def timed(size):
+        began = time.monotonic()
+        sql(a, work(size))
+        return time.monotonic() - began
+
+    size = int(100000 * SECONDS / min(timed(100000) for _ in range(3)))
+    write = lambda n: answers.append(attempt(writers[n], f"INSERT INTO hot VALUES ('A', {n + 1}, ({work(size)}))"))
+    threads = [threading.Thread(target=write, args=(n,)) for n in range(WRITERS)]
+    for thread in threads:
+        thread.start()
+    while any(thread.is_alive() for thread in threads):
+        attempt(a, "UPDATE hot SET n = n + 1 WHERE port = 'A' AND id = 0")
+        time.sleep(0.01)
+    if timed(size) > 0.9:
+        not_staged("the machine has become so slow that each computes for about a second")
+    verdict(set(answers) != {1}, f"the answers, and how often each came: {dict(Counter(answers))}")
