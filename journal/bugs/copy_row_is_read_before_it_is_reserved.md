@@ -7,7 +7,7 @@
 **Fix.** If a COPY has such columns, it first goes through its data without converting it, and reserves what its largest row could come to (`CopyReader::room_needed`).
 The eight roles now take the node to 400 to 445 MiB, which is within the pool and one overdraft.
 
-**What is left.** Forty roles took it to 699 MiB. The same 320 MB sent into `text` columns took it to 498 MiB, so much of that is the data itself. One field is still converted whole before the limit on a row is checked.
+**What is left.** [Forty roles still take it to 700 MiB](many_copies_pass_memory_budget.md).
 
 **Test.** `tests/defects/memory/copy_row_is_read_before_it_is_reserved.py`.
 
