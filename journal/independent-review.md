@@ -261,7 +261,7 @@ Of about 1,500 seeds, 17 caught that mistake. So it needs about 90 tries on aver
 
 Someone who had not written `a69d5de0` read it, and attacked it in the simulator and with scripts. Its keeping of a dropped copy had [two faults, and perhaps a third](bugs/dropped_copy_wins_though_not_whole.md), of which one lost
 every row of a table. Those are fixed, as are [a group's dropped copy](bugs/groups_dropped_copy_loses_to_member.md) and [a backup's unrecognised tables](bugs/lost_ports_backup_fills_remade_table.md).
-[One case](bugs/settled_site_drops_write_that_it_has_read.md) stays open. Reading found no way to split the voters on the schema, or for anybody but an administrator to read sealed rows. 150 new seeds each of `--reshape`, `--retire` and `--mixed` passed.
+[One case](bugs/settled_site_drops_write_that_it_has_read.md) was mended later. Reading found no way to split the voters on the schema, or for anybody but an administrator to read sealed rows. 150 new seeds each of `--reshape`, `--retire` and `--mixed` passed.
 
 `a_node_that_loses_its_leader_names_a_site_that_has_joined_since_it_started` is as strict as it was. Joining now uses up a change's number, so the test must wait for the next one to cut the node off at the same moment.
 The test of the only founder [no longer reached its rule](bugs/lost_only_voter_ends_all_ddl.md), which now has a test of its own.

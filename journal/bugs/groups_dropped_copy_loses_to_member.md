@@ -9,4 +9,4 @@ all that they still owe it. Streams go direct meanwhile, since a relay that has 
 
 **Test.** The two `a_groups_dropped_copy_...` tests, and `a_surviving_member_keeps_its_writes_that_had_yet_to_reach_a_groups_dropped_copy`, in `crates/simulator/tests/promises/dropped_copies.rs`. None stages a reseed of that copy.
 
-**Cost.** No relays are used while such a retirement has a leftover. If a member has settled, its copy still wins: see [the open bug](settled_site_drops_write_that_it_has_read.md).
+**Cost.** No relays are used while such a retirement has a leftover. If a member has settled, its copy still wins: it then [has all that was read](settled_site_drops_write_that_it_has_read.md).

@@ -13,4 +13,4 @@ was lost at `switch`. `retire` kept the new copy and erased the other, against P
 **Cost.** A new field in the saved state, the agreed ends and a node's status.
 
 **Later.** A review found that this fix could [keep a copy that was empty or had a hole](dropped_copy_wins_though_not_whole.md). [A group's copy](groups_dropped_copy_loses_to_member.md) is now kept too.
-A site that has already settled is [an open bug](settled_site_drops_write_that_it_has_read.md).
+A site that has already settled was [mended last](settled_site_drops_write_that_it_has_read.md).

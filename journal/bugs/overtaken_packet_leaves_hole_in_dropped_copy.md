@@ -9,4 +9,8 @@ now without its row. Then the second packet came, and the writer was lost. `reti
 
 **Test.** `a_packet_that_is_overtaken_leaves_no_hole_in_a_dropped_copy_that_is_kept` in `crates/simulator/tests/promises/dropped_copies.rs`.
 
-**Cost.** A repeat, in that case alone. No format or message changes. Only the site's leader remembers the order, which leaves [a suspicion](../unsettled.md).
+**Cost.** A repeat, in that case alone.
+
+**Later.** Only the leader remembered the order, so its successor took the late packet, and the copy with the hole counted as the furthest. The log now has when each such packet was sent
+(`Inbox::newest_packet`), and an overtaken one proves nothing of a dropped copy. That is one optional field in a log entry and one in the saved state.
+The test is `a_packet_that_is_overtaken_leaves_no_hole_though_it_comes_to_a_new_leader`.

@@ -1,11 +1,16 @@
-# Open: a site that settles can erase a write that only it has read
+# A site that settled could erase a write that only it had read
 
-**How it shows.** In the simulator. A change moves a copy from M to N. The owner has switched, and M has yet to hear of that. The owner's next write reaches M, where it is read, and never N. M then switches, settles and erases its copy,
-and the owner is lost for good. `retire` keeps N's copy, and names the table as incomplete. But P121 promises to keep whatever any survivor has read. The same goes for a group's dropped copy once another member has settled.
+**How it showed.** In the simulator. A change moves a copy from M to N. The owner has switched, and M has yet to hear of that. The owner's next write reaches M, where it is read, and never N. M then switches, settles and erases its copy,
+and the owner is lost for good. `retire` kept N's copy, and named the table as incomplete. But P121 promises to keep whatever any survivor has read.
 
-**Cause.** A writer is ready for `settled` once its holders have its stream up to its own switch. A site that switches later may have read beyond that.
+**Cause.** A writer was ready for `settled` once its holders had its stream up to its own switch. A site that switches later may have read beyond that.
 
-**Tried.** Keeping the dropped copy mends [the cases](new_copy_wins_over_later_dropped_one.md) in which it is still there and whole. Here it is gone, and choosing it [lost every row](dropped_copy_wins_though_not_whole.md).
-The cure is for a writer to wait until its holders have all that it had sent when the last dropping site switched. That is one more round in every change that drops a copy, and there was no time to build and test it.
+**Fix.** At `switch`, a writer waits to hear that each site which drops a copy of its rows has switched, and so has stopped reading it. It notes where its stream stands then, and is ready only when its holders have
+all that it owes them up to there (`Readiness::hear`). No site settles before every writer is ready. A new leader hears it all anew, and so notes a later point.
+A site that the writer waits for is waited for like any holder, so if it is lost, its removal still ends the change. If the writer is lost first, [the dropped copy is kept](new_copy_wins_over_later_dropped_one.md).
 
-**Test.** `settled_site_drops_write_that_it_has_read` in `crates/simulator/tests/promises/dropped_copies.rs`, which is expected to fail. It has to hide one site's pings while its stream gets through, which `tidemark fault` cannot do. So its script in `tests/defects/placement` runs that test.
+A write that reaches M after its switch has not been read there, and is erased whether or not N has it yet. To wait for those too, the writer would have to stop writing.
+
+**Test.** `settled_site_drops_write_that_it_has_read` in `crates/simulator/tests/promises/dropped_copies.rs`, with and without a new leader at the writer. No test stages it for a group, whose members each wait in the same way.
+
+**Cost.** A change that drops a copy can stay at `switch` for one or two more round trips. No format or message changes. A writer of an earlier release does not wait.

@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use minicbor::{Decode, Encode};
-use tidemark_base::{Fragment, PlacementSpec, Position, SiteId, Tick, adapter};
-use tidemark_consensus::Incarnation;
+use tidemark_base::{Fragment, Moment, PlacementSpec, Position, SiteId, Tick, adapter};
+use tidemark_consensus::{Incarnation, Term};
 
 use crate::change::{Adoption, FillChunk};
 use crate::client::Outcome;
@@ -84,6 +84,9 @@ pub enum Event {
         /// In which the record `through` was made.
         #[n(5)]
         tenure: Option<Tenure>,
+        /// When the packet was sent, if the site stands at the switch of a change that drops any of its copies.
+        #[n(6)]
+        sent: Option<(Term, Moment)>,
     },
     #[n(11)]
     Reseed {

@@ -112,6 +112,7 @@ impl Leader {
             None => {}
         }
         self.coordinator.hear(from, report.clone());
+        self.readiness.hear(from, report, host.replica);
         self.fills.hear(self.term, from, report, host.replica);
     }
 
@@ -159,6 +160,7 @@ impl Leader {
     /// What the coordinator does at each heartbeat, and what the others do in case it is lost.
     pub(super) fn coordinate(&mut self, host: &mut Host) {
         self.begin_removal_if_due(host);
+        self.readiness.droppers().for_each(|site| self.contacts.need(host.now, site));
         let (replica, site) = (host.replica, self.context.site);
         if self.is_adopting {
             return;

@@ -172,7 +172,7 @@ impl Pending {
             // Pieces are missing only from a copy that a reseed has left unfinished, and that is known to be incomplete.
             rows.manifest.take_if(|it| self.stages.of(writer).all(|(stage, _)| stage != it.stage));
             let (items, marks) = (vec![Item::Update(rows)], Marks::default());
-            self.record(Event::Receive { writer, stream_id, items, through, marks, tenure: None });
+            self.record(Event::Receive { writer, stream_id, items, through, marks, tenure: None, sent: None });
             self.is_urgent = true;
         }
     }

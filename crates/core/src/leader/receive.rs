@@ -72,7 +72,8 @@ impl Leader {
         {
             late.note_activity(host.now);
         }
-        self.pending.record(Event::Receive { writer, stream_id, items, through, marks, tenure });
+        let sent = is_dropping.then_some(packet.sent);
+        self.pending.record(Event::Receive { writer, stream_id, items, through, marks, tenure, sent });
         self.scheduler.note_mark(writer);
     }
 

@@ -210,6 +210,7 @@ mod tests {
                 writer,
                 stream_id: StreamId(1),
                 tenure: None,
+                sent: None,
                 items,
                 through: StreamNumber(1),
                 marks: Marks::default(),

@@ -47,6 +47,10 @@ const UNITS_BETWEEN_CHECKS: u64 = 10_000;
 const UNITS_BEFORE_PINNING_LIMITS: u64 = 100_000;
 const SEEN_MAX: usize = 512;
 const DISCARDED_MAX: usize = 64;
+
+/// Stands in for the holding of a dropped copy whose sealed rows an administrator reads.
+static LEFTOVER: Holding =
+    Holding { mode: Mode::Report, marked_writers: Vec::new(), eager_peers: Vec::new(), audience: Vec::new() };
 /// The row itself, and the records that go with it, such as its request id's.
 const RESTORED_ROW_WRITES_MAX: usize = 8;
 
@@ -251,7 +255,8 @@ impl<'a> Run<'a> {
         if self.view.context.placement().is_retired(self.view.context.site) {
             return Err(Stop::Retired);
         }
-        let holding = self.view.context.holding(fragment).ok_or(Stop::NotHeld(fragment))?;
+        let holding = self.view.context.holding(fragment).or_else(|| self.may_salvage(fragment).then_some(&LEFTOVER));
+        let holding = holding.ok_or(Stop::NotHeld(fragment))?;
         let withheld = self.withheld(fragment);
         #[cfg(debug_assertions)]
         let withheld = withheld.filter(|&it| it == Withheld::Sealed || !crate::Mistake::UseUnacceptedRows.is_planted());
@@ -273,7 +278,10 @@ impl<'a> Run<'a> {
             return false;
         }
         if context.stage() < Stage::Clear || !placement.is_new_copy(context.site, fragment) {
-            return placement.held_before_loss(context.site, fragment);
+            let Some(end) = placement.sealed_site().map(|lost| self.frontier.stream_end(lost)) else { return false };
+            return placement.held_before_loss(context.site, fragment)
+                || placement.is_leftover(context.site, fragment) && !end.has_settled
+                || end.is_filled && placement.writers(fragment.owner) == [context.site];
         }
         let is_filled = |source| self.frontier.new_copies.fill_from(source).is_done;
         placement.sites().any(|source| placement.fills(source, context.site, fragment) && is_filled(source))

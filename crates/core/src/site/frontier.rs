@@ -268,7 +268,7 @@ impl Frontier {
                 let reached = self.own.late.values().map(|late| late.from).fold(self.early.tick, Tick::max);
                 Arc::make_mut(&mut self.changes).apply(event, reached);
             }
-            Event::Receive { writer, stream_id, items, through, marks, tenure } => {
+            Event::Receive { writer, stream_id, items, through, marks, tenure, sent } => {
                 for item in items {
                     self.receive(placement, *writer, item, grants);
                 }
@@ -276,7 +276,11 @@ impl Frontier {
                 inbox.stream_id = Some(*stream_id);
                 inbox.receive_through(*through, *tenure);
                 let is_dropped = |fragment| placement.is_dropped_copy(self.site, fragment);
+                // A new leader may take a packet that has been overtaken. Rows may have been left out before it.
+                let is_overtaken = sent.is_some() && *sent < inbox.newest_packet;
+                inbox.newest_packet = inbox.newest_packet.max(*sent);
                 if placement.dropped_copies(self.site).next().is_some()
+                    && !is_overtaken
                     && event.updates().flat_map(Update::fragments).any(is_dropped)
                 {
                     inbox.received_of_dropped = inbox.received;
@@ -579,6 +583,7 @@ mod tests {
                 through: StreamNumber(1),
                 marks: Marks::default(),
                 tenure: None,
+                sent: None,
             };
             let mut frontier = Frontier::new(site, placement.rank(site));
             frontier.apply(&placement, &event, &mut Vec::new());

@@ -5,7 +5,8 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, LazyLock};
 
 use minicbor::{Decode, Encode};
-use tidemark_base::{EarlierTenures, Fragment, Placement, Position, SiteId, Stage, StreamEnd, adapter};
+use tidemark_base::{EarlierTenures, Fragment, Moment, Placement, Position, SiteId, Stage, StreamEnd, adapter};
+use tidemark_consensus::Term;
 use tidemark_wire::promises::{Fence, Promises};
 use tidemark_wire::schema::SchemaChange;
 use tidemark_wire::stream::{ReseedProgress, StreamId, StreamNumber, Tenure, Update};
@@ -62,6 +63,9 @@ pub(crate) struct Inbox {
     /// See [`StreamEnd::has_settled`].
     #[cbor(n(17), default)]
     has_settled: bool,
+    /// When the newest packet was sent of those that have come since the switch, if that drops any copy here.
+    #[n(18)]
+    pub(super) newest_packet: Option<(Term, Moment)>,
     /// What this site had of the writer's rows as its heir, if the writer was lost during its handover.
     #[n(20)]
     pub(super) inheritance: Option<Inheritance>,
@@ -176,7 +180,7 @@ impl Inboxes {
     /// Closes those of the sites that have been removed, and forgets those of the sites whose joining has been undone.
     pub(super) fn adopt(&mut self, next: &Placement, stage: Stage, site: SiteId) {
         for (_, inbox) in self.used.iter_mut().filter(|(writer, _)| next.has_site(**writer)) {
-            inbox.has_settled = stage == Stage::Settled;
+            (inbox.has_settled, inbox.newest_packet) = (stage == Stage::Settled, None);
             // No writer can have settled yet.
             if stage == Stage::Switch {
                 inbox.received_of_dropped = inbox.received;

@@ -4,10 +4,10 @@ use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
-use tidemark_base::{Placement, PlacementSpec, Plan, SiteId, Stage};
+use tidemark_base::{Placement, PlacementSpec, Plan, SiteId, Stage, StreamEnd};
 use tidemark_core::Outcome;
 use tidemark_plan::RetirementStep;
-use tidemark_simulator::{Mix, Op, Place, Simulation, Violation};
+use tidemark_simulator::{Fault, Mix, Op, Place, Simulation, Violation};
 
 use crate::cluster::{LOW, MIDDLE, Script, TOP, Words, everyone_but, keys, members, millis, plan, start_with};
 use crate::lost_changes::has_change;
@@ -138,12 +138,22 @@ fn a_dropped_copy_that_is_erased_just_before_the_removal_does_not_replace_the_ne
 /// has sent the first again, now without its row. A change of leader or of connection can reorder them so.
 #[test]
 fn a_packet_that_is_overtaken_leaves_no_hole_in_a_dropped_copy_that_is_kept() -> Script {
+    overtake_packet(false)
+}
+
+#[test]
+fn a_packet_that_is_overtaken_leaves_no_hole_though_it_comes_to_a_new_leader() -> Script {
+    overtake_packet(true)
+}
+
+fn overtake_packet(changes_leader: bool) -> Script {
     let [old, new] = moving_copy(BTreeMap::new());
     let mut mix = Mix::quiet(old);
     mix.tuning.packet_bytes = 1;
     let mut cluster = start_with(mix)?;
     let berths = cluster.place("berths", "TOP");
-    // The phases: 1 and 2, each row is written; 3, TOP settles; 4, its packets get through to MIDDLE again.
+    // The phases: 1 and 2, each row is written; 3, TOP settles; 4, its packets get through to MIDDLE again, but for
+    // the delayed one; 5, that one comes.
     let (phase, is_staged) = (Rc::new(Cell::new(0)), Rc::new(Cell::new(false)));
     let (seen_phase, has_come) = (phase.clone(), is_staged.clone());
     let (mut last_pings, mut delayed) = (BTreeMap::new(), None);
@@ -164,11 +174,14 @@ fn a_packet_that_is_overtaken_leaves_no_hole_in_a_dropped_copy_that_is_kept() ->
                 delayed = Some((through, message.clone()));
             }
             message.clone_from(&last_pings[&link]);
-        } else if let Some((_, late)) =
-            delayed.as_ref().filter(|it| is_packet && link == (TOP, MIDDLE) && through >= it.0)
+        } else if phase == 4 && through.is_some_and(|it| shown.contains(&format!("after: Some(StreamNumber({it}))"))) {
+            // It has no record, and only shows the gap.
+        } else if let Some((_, late)) = delayed
+            .as_ref()
+            .filter(|it| is_packet && link == (TOP, MIDDLE) && (through >= it.0 || changes_leader && phase == 5))
         {
-            message.clone_from(late);
-            has_come.set(true);
+            message.clone_from(if phase == 4 { &last_pings[&link] } else { late });
+            has_come.set(phase == 5);
         }
     });
     cluster.change_plan(LOW, &new);
@@ -181,11 +194,22 @@ fn a_packet_that_is_overtaken_leaves_no_hole_in_a_dropped_copy_that_is_kept() ->
     phase.set(3);
     assert!(cluster.run_until(millis(5000), |it| it.stage_at(TOP) == Some((1, Stage::Settled)))?);
     cluster.run_for(millis(200))?;
-    phase.set(4);
+    if changes_leader {
+        phase.set(4);
+        cluster.run_for(millis(3000))?;
+        cluster.inject(Fault::Crash(cluster.leader(MIDDLE).unwrap()))?;
+        // The new leader gets none of the packets that its predecessor has taken.
+        phase.set(3);
+        cluster.run_for(millis(5000))?;
+    }
+    phase.set(5);
     cluster.run_for(millis(3000))?;
     assert!(is_staged.get());
     assert_eq!(keys(&cluster.scan(members(LOW)[0], berths)), [3]);
     lose(&mut cluster, TOP)?;
+    let end_at = |site| cluster.status(cluster.leader(site).unwrap()).unwrap().placement.stream_ends["TOP"];
+    assert!(end_at(MIDDLE).record > end_at(LOW).record || !changes_leader, "the late packet was not taken");
+    assert!(end_at(MIDDLE).record_of_dropped <= end_at(LOW).record, "the copy with the hole counts as the best");
     // So that no ping lets MIDDLE settle before the removal.
     cluster.separate(members(MIDDLE), members(LOW))?;
     cluster.run_for(millis(200))?;
@@ -317,18 +341,19 @@ fn a_dropped_copy_that_is_kept_gets_the_rows_of_a_change_of_the_schema_that_outl
     Ok(())
 }
 
-/// An open bug: see journal/bugs/settled_site_drops_write_that_it_has_read.md.
+/// TOP has switched, and MIDDLE has yet to hear of that. It reads a row that LOW lacks, and then gets every chance to settle.
 #[test]
-#[should_panic(expected = "a row that MIDDLE has read is lost")]
-fn settled_site_drops_write_that_it_has_read() {
-    let kept = || -> Result<Vec<u8>, Violation> {
+fn settled_site_drops_write_that_it_has_read() -> Script {
+    // Whether TOP gets a new leader, and whether LOW gets the row before TOP is lost.
+    for (is_restarted, is_mended) in [(false, false), (true, false), (false, true), (true, true)] {
         let [old, new] = moving_copy(BTreeMap::new());
         let mut cluster = start_with(Mix::quiet(old))?;
         let berths = cluster.place("berths", "TOP");
         let is_news = |shown: &str| shown.contains("vote: Proposed") || shown.contains("stage: Switch");
         hide_pings(&mut cluster, move |to, shown| to == MIDDLE && is_news(shown));
         // So that LOW has a ping for MIDDLE that can stand in for its later ones.
-        cluster.write(members(LOW)[0], vec![Op::CreateOrDrop { name: 1, layout: new.placement.layout("notes") }])?;
+        let layout = new.placement.layout("notes");
+        cluster.write(members(LOW)[0], vec![Op::CreateOrDrop { name: 1, layout }])?;
         cluster.change_plan(TOP, &new);
         assert!(cluster.run_until(millis(20_000), |it| it.stage_at(TOP) == Some((1, Stage::Switch)))?);
         cluster.run_for(millis(300))?;
@@ -337,10 +362,51 @@ fn settled_site_drops_write_that_it_has_read() {
         cluster.run_for(millis(200))?;
         assert_eq!(keys(&cluster.scan(members(MIDDLE)[0], berths)), [3]);
         cluster.tap(|_, _, _| {});
-        assert!(cluster.run_until(millis(5000), |it| it.stage_at(MIDDLE) == Some((1, Stage::Settled)))?);
+        cluster.run_for(millis(5000))?;
+        if is_restarted {
+            let leader = cluster.leader(TOP).unwrap();
+            cluster.inject(Fault::Crash(leader))?;
+            cluster.run_for(millis(5000))?;
+        }
+        if is_mended {
+            mend(&mut cluster, TOP, LOW)?;
+            assert!(cluster.run_until(millis(20_000), |it| it.stage_at(MIDDLE) == Some((1, Stage::Settled)))?);
+        }
         lose(&mut cluster, TOP)?;
         retire(&mut cluster, &retirement_from(&new, "TOP", "LOW"), &new, LOW)?;
-        Ok(keys(&cluster.scan(members(LOW)[0], berths)))
+        assert_eq!(keys(&cluster.scan(members(LOW)[0], berths)), [3], "a row that MIDDLE has read is lost");
+    }
+    Ok(())
+}
+
+/// An open bug: see journal/bugs/preview_names_copy_that_is_then_dropped.md.
+#[test]
+#[should_panic(expected = "the copy that was shown is gone")]
+fn preview_names_copy_that_is_then_dropped() {
+    let sources = || -> Result<[Option<SiteId>; 2], Violation> {
+        let [old, new] = [(&["MIDDLE"][..], 0), (&[], 1)].map(|(holders, number)| {
+            let holders = holders.iter().map(|&site| site.into()).collect();
+            let copies = [("berths".into(), [("TOP".into(), holders)].into())].into();
+            let spec = PlacementSpec { number, copies, ..plan().placement.spec().clone() };
+            Plan { placement: Placement::new(spec), relays: Default::default(), ..plan() }
+        });
+        let mut cluster = start_with(Mix::quiet(old))?;
+        cluster.commit(members(TOP)[0], cluster.place("berths", "TOP"), 1)?;
+        hide_pings(&mut cluster, |_, shown| settles_first_change(shown));
+        cluster.change_plan(LOW, &new);
+        assert!(cluster.run_until(millis(20_000), |it| it.stage_at(LOW) == Some((1, Stage::Settled)))?);
+        lose(&mut cluster, TOP)?;
+        let key = (new.placement.layout("berths"), new.placement.owner_of(TOP));
+        let ends = [MIDDLE, LOW].map(|site| {
+            let ends = cluster.status(cluster.leader(site).unwrap()).unwrap().placement.stream_ends;
+            (site, ends.get("TOP").copied().unwrap_or(StreamEnd::NOTHING))
+        });
+        let sealed = new.placement.after_losing("TOP", "LOW", [(key, vec![MIDDLE])].into());
+        let shown = sealed.with_stream_ends(ends.into()).loss.unwrap().source(key);
+        cluster.tap(|_, _, _| {});
+        assert!(cluster.run_until(millis(5000), |it| it.stage_at(MIDDLE) == Some((1, Stage::Settled)))?);
+        Ok([shown, retire(&mut cluster, &retirement_from(&new, "TOP", "LOW"), &new, LOW)?.source(key)])
     };
-    assert_eq!(kept().unwrap(), [3], "a row that MIDDLE has read is lost");
+    let [shown, kept] = sources().unwrap();
+    assert_eq!(shown, kept, "the copy that was shown is gone");
 }

@@ -1,11 +1,12 @@
 //! Tells whether a site has done all that its step of a change of placement asks of it.
 //!
-//! It looks only at what is committed, here and at the holders. So a site that has been ready stays ready, whoever leads it.
+//! It looks only at what is committed, here and at the holders. So what made a site ready stays true, whoever leads it.
 
 use std::collections::BTreeSet;
 
 use tidemark_base::{Lane, Loss, Moment, SiteId, Stage, Tick};
 use tidemark_wire::change::{PlacementReport, Switched};
+use tidemark_wire::stream::StreamNumber;
 
 use crate::context::Context;
 use crate::leader::contacts::Contacts;
@@ -21,11 +22,16 @@ const SOURCES_AT_ONCE: usize = 2;
 pub(in crate::leader) struct Readiness {
     holders: BTreeSet<SiteId>,
     sources: BTreeSet<SiteId>,
+    /// At `Switch`: the holders that drop a copy of this site's rows, and are not yet known to have stopped reading it.
+    droppers: BTreeSet<SiteId>,
+    /// Where the stream stood when the last of the others was heard to have switched. None of them has read beyond that.
+    read_by_droppers: StreamNumber,
 }
 
 /// What keeps a site from being ready.
 enum Wait {
-    /// This holder has yet to confirm the stream up to the adoption of the step.
+    /// This holder has yet to confirm the stream up to the adoption of the step, or as far as a dropped copy may have been read.
+    /// Or it drops a copy itself, and has yet to switch.
     Stream(SiteId),
     Fill(SiteId),
     /// The site has no snapshot yet at which its new copies of this source's rows are complete.
@@ -46,8 +52,26 @@ impl Readiness {
             return Self::default();
         }
         let (placement, site) = (context.placement(), context.site);
-        let holders = placement.audience(site).into_iter().chain(placement.filled_by(site)).collect();
-        Self { holders, sources: placement.sources(site) }
+        let holders: BTreeSet<_> = placement.audience(site).into_iter().chain(placement.filled_by(site)).collect();
+        let drops_copy = |&holder: &SiteId| {
+            context.stage() == Stage::Switch
+                && placement.dropped_copies(holder).any(|(_, owner)| placement.writers(owner).contains(&site))
+        };
+        let droppers = holders.iter().copied().filter(drops_copy).collect();
+        Self { holders, sources: placement.sources(site), droppers, read_by_droppers: StreamNumber::default() }
+    }
+
+    /// A new leader hears of each switch anew, and so only waits for more.
+    pub fn hear(&mut self, from: SiteId, report: &PlacementReport, replica: &Replica) {
+        let Some((its, own)) = report.step.zip(replica.context.step()) else { return };
+        if (its.change, its.stage) >= (own.change, Stage::Switch) && self.droppers.remove(&from) {
+            self.read_by_droppers = replica.state.outbox.last;
+        }
+    }
+
+    /// The sites whose switch this one has yet to hear of.
+    pub fn droppers(&self) -> impl Iterator<Item = SiteId> {
+        self.droppers.iter().copied()
     }
 
     /// What to tell `site`, which may be this one. A step is told of only once the store has it, so that this node's own
@@ -100,6 +124,7 @@ impl Readiness {
     pub fn describe(&self, replica: &Replica, sender: &Sender) -> Vec<String> {
         let name = |site| replica.context.name(site);
         let words = |wait| match wait {
+            Wait::Stream(holder) if self.droppers.contains(&holder) => format!("{} to switch", name(holder)),
             Wait::Stream(holder) => format!("{} to confirm its stream", name(holder)),
             Wait::Fill(source) => format!("rows from {}", name(source)),
             Wait::Snapshot(source) => format!("the stream from {} to catch up", name(source)),
@@ -120,9 +145,10 @@ impl Readiness {
         // A holder confirms past records that were not for it too, so that no packet from before can still be news to it.
         let of_holders = self.holders.iter().map(|&holder| (holder, adopted_at));
         let owed = state.outbox.holders.iter().filter(|(_, holder)| holder.addressed > holder.confirmed);
-        let due = of_holders.chain(owed.map(|(&site, holder)| (site, holder.addressed.min(adopted_at))));
-        let behind: BTreeSet<_> =
-            due.filter(|&(site, due)| sender.confirmed_by(site) < Some(due)).map(|(site, _)| site).collect();
+        let owed_through = adopted_at.max(self.read_by_droppers);
+        let due = of_holders.chain(owed.map(|(&site, holder)| (site, holder.addressed.min(owed_through))));
+        let behind = due.filter(|&(site, due)| sender.confirmed_by(site) < Some(due)).map(|(site, _)| site);
+        let behind: BTreeSet<_> = behind.chain(self.droppers()).collect();
         #[cfg(debug_assertions)]
         let behind = if crate::Mistake::StepAheadOfStream.is_planted() { BTreeSet::new() } else { behind };
 

@@ -100,7 +100,15 @@ impl SchemaAgreement {
             // A site that votes must be remembered, so that it cannot lose its disks and vote again as if it were new.
             None if !matches!(content, Content::Solicit(None) | Content::Decided(_)) => {
                 let (items, through, marks) = (Vec::new(), StreamNumber(0), Marks::default());
-                pending.record(Event::Receive { writer: from.site, stream_id, items, through, marks, tenure: None });
+                pending.record(Event::Receive {
+                    writer: from.site,
+                    stream_id,
+                    items,
+                    through,
+                    marks,
+                    tenure: None,
+                    sent: None,
+                });
             }
             _ => {}
         }

@@ -1,0 +1,74 @@
+#!/usr/bin/python3
+"""A is lost in a change of placement, and C before A's rows have been gathered. B has the last copy of them, and nothing can read it.
+
+That copy is one that the change was dropping, or one that B had been filled with as A's heir. Neither counts among the loss's holders, which
+alone could show sealed rows (`may_salvage` in crates/core/src/run/mod.rs). Correct: an administrator can read it, after asking to.
+Run it with `dropped`, `filled` or `idle` for one case. In the last, B was handing its own rows over to A.
+"""
+import os, signal, subprocess, sys, time
+from common import BIN, attempt, cluster, connect, not_staged, sql, status, tidemark, verdict
+
+TOML = "[sites]\nA = 1\nB = 1\nC = 1\n[links]\nA = { B = 20, C = 20 }\nB = { C = 20 }\n"
+
+
+def await_true(holds, what):
+    deadline = time.monotonic() + 60
+    while not holds():
+        if time.monotonic() > deadline:
+            not_staged(what)
+        time.sleep(0.01)
+
+
+def run_until(folder, words, holds, victim):
+    """Runs a command until `holds()`, and then kills both it and the site `victim`."""
+    command = subprocess.Popen([BIN, *words, "--dir", folder], stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
+    try:
+        await_true(lambda: holds() or command.poll() is not None, f"{words[0]} did not get far enough")
+        if not holds():
+            not_staged(f"{words[0]} ended with {command.returncode}")
+        os.kill(victim["nodes"][0]["pid"], signal.SIGKILL)
+    finally:
+        command.kill()
+        command.wait()
+
+
+def read_after_two_losses(case):
+    owner = "B" if case == "idle" else "A"
+    count = f"SELECT count(*) FROM bookings WHERE owner = '{owner}'"
+    with cluster(TOML + ('[copies.bookings]\nA = ["B"]\n' if case == "dropped" else ""), "--memory", "128") as (folder, sites):
+        for text in (
+            "CREATE TABLE IF NOT EXISTS bookings (owner text, id integer, PRIMARY KEY (owner, id))",
+            f"INSERT INTO bookings SELECT '{owner}', g FROM generate_series(1, 100) g ON CONFLICT DO NOTHING",
+        ):
+            await_true(lambda: not isinstance(attempt(connect(sites[owner]), text), str), f"{text} failed")
+        tidemark(folder, "fault", "slow", "C", "300", check=True)  # So that each step takes a while.
+        placement = lambda: status(folder, "B")["nodes"][0].get("placement", {})
+        change = lambda: placement().get("change") or {}
+        with open(f"{folder}/../new.toml", "w") as file:
+            file.write(TOML + "[copies.bookings]\n")
+        words, is_due = {
+            "dropped": (["apply", f"{folder}/../new.toml"], lambda: change().get("stage") == "switch"),
+            "filled": (["retire", "A", "--heir", "B", "--yes"], lambda: change().get("rows_filled", 0) >= 100),
+            "idle": (["retire", "B", "--heir", "A", "--yes"], lambda: change().get("stage") == "switch"),
+        }[case]
+        run_until(folder, words, is_due, sites["A"])
+        time.sleep(2)
+        if change().get("stage") not in (("fill", "fence") if case == "filled" else ("switch",)):
+            not_staged(f"{case}: the change stands at {change().get('stage')}")
+        first = change()["number"]
+        heir = "B" if case == "filled" else "C"
+        is_removed = lambda: change().get("number", 0) > first
+        run_until(folder, ["retire", "A", "--heir", heir, "--yes"], is_removed, sites["C"])
+        if change()["number"] > first + 1 and change()["stage"] not in ("announce", "settled"):
+            not_staged(f"{case}: the gathering has got to {change()['stage']}")
+        try:
+            at_b = connect(sites["B"])
+            plain = attempt(at_b, count)
+            sql(at_b, "SET tidemark.use_unaccepted_rows = on")
+        except Exception as error:
+            return str(error)
+        return attempt(at_b, count) if isinstance(plain, str) else f"{plain} without asking"
+
+
+seen = {case: read_after_two_losses(case) for case in sys.argv[1:] or ("dropped", "filled")}
+verdict(any(rows != [(100,)] for rows in seen.values()), f"of 100 rows, an administrator reads {seen}")
