@@ -53,14 +53,17 @@ def read_after_two_losses(case):
         }[case]
         run_until(folder, words, is_due, sites["A"])
         time.sleep(2)
-        if change().get("stage") not in (("fill", "fence") if case == "filled" else ("switch",)):
+        if change().get("stage") != ("fill" if case == "filled" else "switch"):
             not_staged(f"{case}: the change stands at {change().get('stage')}")
         first = change()["number"]
         heir = "B" if case == "filled" else "C"
         is_removed = lambda: change().get("number", 0) > first
         run_until(folder, ["retire", "A", "--heir", heir, "--yes"], is_removed, sites["C"])
-        if change()["number"] > first + 1 and change()["stage"] not in ("announce", "settled"):
+        if change()["number"] > first + 1 and change()["stage"] != "announce":
             not_staged(f"{case}: the gathering has got to {change()['stage']}")
+        end = placement()["stream_ends"].get("A", {})
+        if case == "dropped" and end.get("has_settled") or case == "filled" and not end.get("is_filled"):
+            not_staged(f"{case}: B has no copy")
         try:
             at_b = connect(sites["B"])
             plain = attempt(at_b, count)
