@@ -24,7 +24,7 @@ def run_until(folder, words, holds, victim):
     command = subprocess.Popen([BIN, *words, "--dir", folder], stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
     try:
         await_true(lambda: holds() or command.poll() is not None, f"{words[0]} did not get far enough")
-        if not holds():
+        if command.poll() is not None and not holds():
             not_staged(f"{words[0]} ended with {command.returncode}")
         os.kill(victim["nodes"][0]["pid"], signal.SIGKILL)
     finally:
@@ -53,15 +53,18 @@ def read_after_two_losses(case):
         }[case]
         run_until(folder, words, is_due, sites["A"])
         time.sleep(2)
-        if change().get("stage") != ("fill" if case == "filled" else "switch"):
-            not_staged(f"{case}: the change stands at {change().get('stage')}")
-        first = change()["number"]
+        before = change()  # It is empty if a busy B does not answer in time.
+        if before.get("stage") != ("fill" if case == "filled" else "switch"):
+            not_staged(f"{case}: the change stands at {before.get('stage')}")
+        first = before["number"]
         heir = "B" if case == "filled" else "C"
         is_removed = lambda: change().get("number", 0) > first
         run_until(folder, ["retire", "A", "--heir", heir, "--yes"], is_removed, sites["C"])
-        if change()["number"] > first + 1 and change()["stage"] != "announce":
-            not_staged(f"{case}: the gathering has got to {change()['stage']}")
-        end = placement()["stream_ends"].get("A", {})
+        after = placement()
+        last = after.get("change") or not_staged(f"{case}: B shows no change")
+        if last["number"] > first + 1 and last["stage"] != "announce":
+            not_staged(f"{case}: the gathering has got to {last['stage']}")
+        end = after["stream_ends"].get("A", {})
         if case == "dropped" and end.get("has_settled") or case == "filled" and not end.get("is_filled"):
             not_staged(f"{case}: B has no copy")
         try:

@@ -410,3 +410,34 @@ fn preview_names_copy_that_is_then_dropped() {
     let [shown, kept] = sources().unwrap();
     assert_eq!(shown, kept, "the copy that was shown is gone");
 }
+
+/// MIDDLE reads a group's row that LOW lacks, and then switches. Whichever site is lost while TOP waits, its removal ends the change.
+#[test]
+fn a_groups_write_that_only_a_dropped_copy_has_read_is_kept() -> Script {
+    for lost in [TOP, MIDDLE, LOW] {
+        println!("{lost:?} is lost");
+        let [old, new] = dropping_groups_copy();
+        let mut cluster = start_with(Mix::quiet(old))?;
+        let pool = cluster.place("berths", "POOL");
+        let is_news = |shown: &str| shown.contains("vote: Proposed") || shown.contains("stage: Switch");
+        hide_pings(&mut cluster, move |to, shown| to == MIDDLE && is_news(shown));
+        cluster.commit(members(TOP)[0], pool, 1)?;
+        cluster.change_plan(TOP, &new);
+        assert!(cluster.run_until(millis(20_000), |it| it.stage_at(TOP) == Some((1, Stage::Switch)))?);
+        cluster.run_for(millis(300))?;
+        cluster.separate(members(TOP), members(LOW))?;
+        cluster.commit(members(TOP)[0], pool, 3)?;
+        cluster.run_for(millis(200))?;
+        assert_eq!(keys(&cluster.scan(members(MIDDLE)[0], pool)), [1, 3]);
+        assert_eq!(cluster.stage_at(MIDDLE), Some((1, Stage::Fence)));
+        cluster.tap(|_, _, _| {});
+        cluster.run_for(millis(5000))?;
+        lose(&mut cluster, lost)?;
+        mend(&mut cluster, TOP, LOW)?;
+        let heir = if lost == LOW { TOP } else { LOW };
+        let [lost, name] = [lost, heir].map(|site| new.placement.site_name(site));
+        retire(&mut cluster, &retirement_from(&new, lost, name), &new, heir)?;
+        assert_eq!(keys(&cluster.scan(members(heir)[0], pool)), [1, 3]);
+    }
+    Ok(())
+}
