@@ -329,3 +329,13 @@ but outlives a test program that is itself killed, as the nodes from `up` do.
 - **`load`** was compared with PostgreSQL 15's COPY on about 650 random files, a hundred of them resumed and twelve of several batches. It [lost rows after an end marker with the wrong line end](bugs/load_misreads_line_ends.md), which is fixed.
   Two differences lose nothing, and are left: `--header` skips a first line that COPY takes for the end marker, and some files with mixed line ends are loaded whole.
 - **A row of a COPY** [was not reserved while it was read](bugs/copy_row_is_read_before_it_is_reserved.md), which is fixed. `a_row_of_a_copy_is_reserved_even_if_it_is_then_refused` asserts what it did before, and fails without its fix.
+
+## The wait for a site that drops a copy
+
+Someone who had not written [this fix](bugs/settled_site_drops_write_that_it_has_read.md) found no fault in it. In the simulator, no row that had been read was lost and every removal ended: for a group's copy, with the new holder
+reseeded at `switch`, and with each site lost while the writer waited. 1,160 new seeds of `--reshape`, 1,600 of `--retire` and 720 of `--mixed` passed. With real processes, neither a reader nor a writer could read a sealed leftover or a filled heir's rows.
+
+- `settled_site_drops_write_that_it_has_read` loses its row if the writer does not wait for the switch, and also if it does not wait for the holders afterwards.
+- The first test of an overtaken packet now has two guards behind it. It fails without both, and passes with either. The second fails without the logged order.
+- `second_loss_locks_last_copy_away.py`, which the open bug's script shares, could have crashed on a status that came late. It now says that it was not staged.
+- An administrator's query of a leftover that names no owner finds none of its rows, and no error, as for any rows that a site does not hold.

@@ -11,6 +11,6 @@ A site that the writer waits for is waited for like any holder, so if it is lost
 
 A write that reaches M after its switch has not been read there, and is erased whether or not N has it yet. To wait for those too, the writer would have to stop writing.
 
-**Test.** `settled_site_drops_write_that_it_has_read` in `crates/simulator/tests/promises/dropped_copies.rs`, with and without a new leader at the writer. No test stages it for a group, whose members each wait in the same way.
+**Test.** `settled_site_drops_write_that_it_has_read` in `crates/simulator/tests/promises/dropped_copies.rs`, with and without a new leader at the writer. `a_groups_write_that_only_a_dropped_copy_has_read_is_kept` does it for a group.
 
 **Cost.** A change that drops a copy can stay at `switch` for one or two more round trips. No format or message changes. A writer of an earlier release does not wait.
