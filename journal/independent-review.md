@@ -282,7 +282,7 @@ Somebody who had written none of `a3640ff6`, `58fdc562` and `0dab44bf` tried to 
 Someone who had not written them tried to break `605f90a7` and `94613bda`. Eight clients at three nodes drew 23,000 values beside 1,500 calls of `setval`, in functions, savepoints, strings and rollbacks,
 half of the time under kills and pauses. A value could repeat only if it had been drawn before a `setval` to below it. Among draws that committed, none did otherwise. Nor did any in eight directed cases with two sites.
 
-- One bug is open: [draws after a `setval` that is rolled back](bugs/draws_after_setval_are_given_twice.md). Two are fixed: [a RESTART beside a stock](bugs/stock_hides_draws_from_restart.md),
+- Three bugs are fixed: [draws after a `setval` that is rolled back](bugs/draws_after_setval_are_given_twice.md), [a RESTART beside a stock](bugs/stock_hides_draws_from_restart.md),
   and [a stock that outlasted a rolled-back `setval`](bugs/stock_outlasts_rolled_back_setval.md).
 - A block that fills a stock by its own draws, and then sets the sequence to its last value, gets `40001` though nobody else draws. That has no effect, and P20 does not say that a block must commit. A `setval` past the stock commits.
 - `0A000` for a failing constant that PostgreSQL never computes is a refusal, as P93 allows.
@@ -339,3 +339,8 @@ reseeded at `switch`, and with each site lost while the writer waited. 1,160 new
 - The first test of an overtaken packet now has two guards behind it. It fails without both, and passes with either. The second fails without the logged order.
 - `second_loss_locks_last_copy_away.py`, which the open bug's script shares, could have crashed on a status that came late. It now says that it was not staged.
 - An administrator's query of a leftover that names no owner finds none of its rows, and no error, as for any rows that a site does not hold.
+
+## Stocks beside a RESTART or a rolled-back `setval`, and a block's first constant
+
+Someone who had not written `e6e7d99f`, `04e4b516` and `e0eb1930` found no fault in them, on one node with no faults. Twelve directed cases had a stock beside a RESTART or a `setval`, with savepoints, errors and a busy second client.
+Six blocks with and without constants were each repeated as all six, in one string and apart: 144 repeats. None took effect, every true repeat got `55T05`, and every other INSERT got `55T06`.

@@ -31,7 +31,7 @@ impl Run<'_> {
     /// Runs the calls from number `from` on, up to the first that fails or no longer gives the answer that was seen.
     pub fn program(self, program: &Program, from: usize, access: &mut dyn Access) -> Result<Report, Stop> {
         let (mut answers, mut answer_bytes) = (Vec::new(), 0);
-        let (mut draws, mut shortfalls) = (Draws::default(), Vec::new());
+        let (mut draws, mut shortfalls, mut asides) = (Draws::default(), Vec::new(), Vec::new());
         let mut has_written_rows = false;
         let grantee = match Error::apart(rights::grantee_of(program.identity.as_deref(), self.rights, access))? {
             Ok(grantee) => grantee,
@@ -45,13 +45,7 @@ impl Run<'_> {
             // A snapshot keeps its writes from one run to the next, so those of a run that lacks values must be taken back.
             access.begin_step((call.nesting.is_some() || self.is_on_snapshot && call.seen.is_none()).then_some(index));
             draws.begin_statement(call.supply.as_deref());
-            // Each call has its own random numbers, so that it draws the same whether or not the run began with it.
-            let mut context = Context::new(program.now, program.seed.wrapping_add(index as u64));
-            // The programs that a node makes for itself have no seed.
-            context.transaction = Some(program.seed).filter(|&seed| seed != 0);
-            context.statement_began = Timestamp(program.now.0.saturating_add_unsigned(call.delay_micros));
-            call.waited_until.into_iter().chain(earlier_clock(access)).for_each(|moment| context.wait_until(moment));
-            context.session = session_facts(program, call);
+            let mut context = context_of(program, index, access);
             let is_mending = || changed(call.settings.as_deref(), USE_UNACCEPTED_ROWS) == Some("on");
             access.use_unaccepted_rows(self.rights.level == Group::Administrator && is_mending());
             // The call before may have ended in a panic.
@@ -63,6 +57,7 @@ impl Run<'_> {
             let result = catch_panic(|| self.call(call, grantee.as_ref(), &mut draws, &mut context, &mut guard));
             has_written_rows |= guard.has_written_rows;
             shortfalls.extend(draws.take_shortfall().map(|shortfall| (index, shortfall)));
+            asides.extend(draws.take_asides().filter(|_| call.seen.is_none()).map(|it| (index, it)));
             // Its client has been told which locks it took and released, and now it asks for another.
             if call.seen.is_some() && matches!(&shortfalls[..], [(at, it)] if *at == index && !it.lacks_values()) {
                 return Ok(Report::new(answers, End::Changed { call: index, reads: guard.into_notes().reads }));
@@ -98,10 +93,17 @@ impl Run<'_> {
                     continue;
                 }
             };
+            if matches!(end, End::Failed(_)) && !asides.is_empty() {
+                shortfalls = std::mem::take(&mut asides);
+                break;
+            }
             let is_repeatable = matches!(&end, End::Failed(error) if !errors::is_accidental(error));
             let last_values = drawn_in_vain.filter(|_| is_repeatable).map(Box::new);
             let unused_locks = unused_locks.filter(|_| matches!(end, End::Failed(_)));
             return Ok(Report { answers, end, last_values, unused_locks });
+        }
+        if shortfalls.is_empty() && !program.commit {
+            shortfalls = asides;
         }
         if !shortfalls.is_empty() {
             access.undo_from(from);
@@ -228,6 +230,18 @@ impl Run<'_> {
             Input::CleanUp => tidemark_sql::clean_up(access).map(|()| empty_answer()),
         }
     }
+}
+
+fn context_of(program: &Program, index: usize, access: &mut dyn Access) -> Context {
+    let call = &program.calls[index];
+    // Each call has its own random numbers, so that it draws the same whether or not the run began with it.
+    let mut context = Context::new(program.now, program.seed.wrapping_add(index as u64));
+    // The programs that a node makes for itself have no seed.
+    context.transaction = Some(program.seed).filter(|&seed| seed != 0);
+    context.statement_began = Timestamp(program.now.0.saturating_add_unsigned(call.delay_micros));
+    call.waited_until.into_iter().chain(earlier_clock(access)).for_each(|moment| context.wait_until(moment));
+    context.session = session_facts(program, call);
+    context
 }
 
 fn earlier_clock(access: &mut dyn Access) -> Option<Timestamp> {

@@ -37,7 +37,7 @@ pub struct Stocks(Mutex<BTreeMap<u32, Stock>>);
 pub struct Drawn {
     pub values: Vec<Series>,
     /// Set if any may be from a stock. The run that uses them checks that the counter has not been set since.
-    /// For a demand that ends the stocks, it is the new epoch.
+    /// For a demand that ends the stocks, it is the new epoch. For one that sets values aside, it is how often that has been done.
     pub stock_epoch: Option<u32>,
 }
 
@@ -57,6 +57,10 @@ struct Stock {
 impl<H: Host> Runner<H> {
     /// The values for each of `demands`, in the order of their statements.
     pub async fn draw(&mut self, demands: &[Demand], limit: TimeLimit) -> Result<Vec<Drawn>> {
+        // A run asks for this only once it lacks nothing else.
+        if demands.iter().any(Demand::sets_aside) {
+            return self.set_aside(demands, limit).await;
+        }
         let mut totals = BTreeMap::<u32, (Demand, u64)>::new();
         for demand in demands {
             let (total, statements) = totals.entry(demand.key()).or_insert_with(|| (demand.with_count(0), 0));
@@ -91,6 +95,16 @@ impl<H: Host> Runner<H> {
             stock_epoch: epochs[&demand.key()],
         };
         Ok(demands.iter().map(share).collect())
+    }
+
+    async fn set_aside(&mut self, demands: &[Demand], limit: TimeLimit) -> Result<Vec<Drawn>> {
+        let mut totals = BTreeMap::<u32, Demand>::new();
+        for demand in demands {
+            totals.entry(demand.key()).or_insert_with(|| demand.clone()).cover(demand);
+        }
+        let reserved = self.reserve(totals.values().cloned().collect(), limit).await?;
+        let counts = BTreeMap::from_iter(totals.into_keys().zip(reserved.iter().map(|it| it.epoch)));
+        Ok(demands.iter().map(|it| Drawn { values: Vec::new(), stock_epoch: counts.get(&it.key()).copied() }).collect())
     }
 
     async fn reserve(&mut self, demands: Vec<Demand>, limit: TimeLimit) -> Result<Vec<Reserved>> {

@@ -11,6 +11,10 @@
 //! the transaction draws from it directly. Others meanwhile draw from the counter that they see, so it must not commit if they
 //! have reached the value that it set. In PostgreSQL no rollback takes a sequence back. So the session keeps the [`SetCounters`], and
 //! after a rollback it [moves](SetCounters::advance) the counters to there again.
+//!
+//! What it draws after a `setval` may be shown before that is kept. So those values are first [set aside](Aside), and others skip them.
+
+mod aside;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -20,8 +24,9 @@ use minicbor::{Decode, Encode};
 use tidemark_base::{Access, Fragment, adapter, encoding};
 use tidemark_value::{Timestamp, Value};
 
+use self::aside::{Aside, called, overlap};
 use crate::advisory::LockCall;
-use crate::catalog::{self, Catalog, Counter, Sequence, Series};
+use crate::catalog::{self, Block, Catalog, Counter, Sequence, Series};
 use crate::ddl::require_forward;
 use crate::error::{Error, Result, SqlError, fail, sqlstate};
 
@@ -55,6 +60,9 @@ pub struct Supply {
     /// The sequences whose stocks have been ended for its `setval`, each with the epoch that this began.
     #[cbor(n(6), default)]
     ended_stocks: BTreeMap<u32, u32>,
+    /// The values that have been set aside for it, each with the [`Stored::asides`] that this left.
+    #[cbor(n(7), default)]
+    set_aside: Vec<(u32, Block, u32)>,
 }
 
 /// What supplied values of a sequence depend on. The node that got them may not have heard of a `setval` that ended that.
@@ -103,6 +111,9 @@ pub struct SetCounters {
     /// What its first `setval` of each replaced, with the epoch. That may differ between runs.
     #[n(1)]
     replaced: BTreeMap<SetKey, (Option<Counter>, u32)>,
+    /// The [`Stored::asides`] that its own draws have left.
+    #[cbor(n(2), default)]
+    asides: BTreeMap<u32, u32>,
 }
 
 /// The serial of a sequence's counters, and the seed and value of a [`note_start`].
@@ -135,6 +146,9 @@ pub struct Demand {
     /// Every node is to drop its stock, so that whoever draws next moves the counter.
     #[cbor(n(4), default)]
     pub ends_stocks: bool,
+    /// It wants no new values, but that nobody else gets these.
+    #[n(5)]
+    aside: Option<Aside>,
 }
 
 /// A site's counter. This is a disk format.
@@ -148,6 +162,19 @@ struct Stored {
     /// Whether values have gone to a stock in this epoch. They can be drawn without moving the counter.
     #[cbor(n(2), default)]
     has_stocks: bool,
+    /// It covers all the values that have been set aside, until the counter has passed them.
+    #[n(3)]
+    skipped: Option<Block>,
+    /// How often values have been set aside.
+    #[cbor(n(4), default)]
+    asides: u32,
+}
+
+impl Stored {
+    fn move_to(&mut self, sequence: &Sequence, counter: Option<Counter>) {
+        self.counter = counter;
+        self.skipped.take_if(|skipped| counter.is_some_and(|it| !sequence.is_behind(it, called(skipped.last))));
+    }
 }
 
 /// What came of reserving values.
@@ -174,12 +201,17 @@ pub struct Draws {
     last_reserved: BTreeMap<u32, i64>,
     /// By the current statement.
     counters_seen: Option<Box<CountersSeen>>,
+    /// What it has drawn after a `setval`, and has not been set aside.
+    asides: Vec<Demand>,
 }
 
 impl Supply {
     /// Adds the `values` that were reserved for `demand`. If they are too few, the site has no more.
     /// `stock_epoch` is that of the stock that any of them came from, or the one that began when the stocks were ended.
     pub fn add(&mut self, demand: &Demand, values: Vec<Series>, stock_epoch: Option<u32>) {
+        if let Some(aside) = demand.aside {
+            return self.set_aside.extend(stock_epoch.map(|asides| (demand.key(), aside.values, asides)));
+        }
         if demand.ends_stocks {
             return self.ended_stocks.extend(stock_epoch.map(|epoch| (demand.key(), epoch)));
         }
@@ -231,7 +263,7 @@ impl LastValues {
 
     /// The part that a replay must give again.
     pub fn lasting(&self) -> Self {
-        Self { set: SetCounters { replaced: BTreeMap::new(), ..self.set.clone() }, ..self.clone() }
+        Self { set: SetCounters { wanted: self.set.wanted.clone(), ..SetCounters::default() }, ..self.clone() }
     }
 
     /// `DISCARD SEQUENCES`.
@@ -253,6 +285,7 @@ impl SetCounters {
 
     pub fn update(&mut self, later: &Self) {
         self.wanted.extend(&later.wanted);
+        self.asides.extend(&later.asides);
         later.replaced.iter().for_each(|(&key, &replaced)| _ = self.replaced.entry(key).or_insert(replaced));
     }
 
@@ -272,7 +305,7 @@ impl SetCounters {
             let own = counter(&sequence, access)?;
             let mut reached = own.filter(|_| sequence.belongs_to(site, wanted)).into_iter().chain([sequence.floor]);
             if reached.all(|reached| sequence.is_behind(reached, wanted)) {
-                set_value(&sequence, wanted, access)?;
+                self.set_again(&sequence, wanted, access)?;
                 continue;
             }
             let Some(&(replaced, epoch)) = self.replaced.get(&key) else { continue };
@@ -296,7 +329,7 @@ impl SetCounters {
             };
             let mut may_go_back = || Error::apart(require_forward(&sequence, wanted, &mut Catalog::new(access)));
             match is_unused && sequence.is_local_to(site, wanted) && may_go_back()?.is_ok() {
-                true => set_value(&sequence, wanted, access)?,
+                true => self.set_again(&sequence, wanted, access)?,
                 false => has_kept_all = false,
             }
         }
@@ -306,7 +339,7 @@ impl SetCounters {
 
 impl Demand {
     fn new(sequence: Arc<Sequence>, count: u64) -> Self {
-        Self { sequence, count, replaces: false, fills_stock: false, ends_stocks: false }
+        Self { sequence, count, replaces: false, fills_stock: false, ends_stocks: false, aside: None }
     }
 
     /// Tells its sequence from all others, and from itself before a restart.
@@ -331,7 +364,18 @@ impl Demand {
     /// Moves this site's counter past the values that it returns.
     pub fn reserve(&self, access: &mut dyn Access) -> Result<Reserved> {
         let mut stored = read(&self.sequence, access)?;
-        let values = self.sequence.draw(access.site(), &mut stored.counter, self.count);
+        if let Some(aside) = self.aside {
+            return self.set_aside(aside, stored, access);
+        }
+        let (sequence, mut counter) = (&*self.sequence, stored.counter);
+        let mut values = sequence.draw(access.site(), &mut counter, self.count);
+        if let Some(skipped) = stored.skipped
+            && values.iter().any(|it| overlap(sequence, skipped, Block { first: it.first, last: it.last() }))
+        {
+            counter = Some(called(skipped.last));
+            values = sequence.draw(access.site(), &mut counter, self.count);
+        }
+        stored.move_to(sequence, counter);
         if self.ends_stocks {
             (stored.epoch, stored.has_stocks) = (stored.epoch.wrapping_add(1), false);
         }
@@ -580,6 +624,11 @@ fn moved_to(sequence: &Sequence, stored: Option<Counter>, drawn: Option<i64>) ->
     }
 }
 
+fn draw_directly(sequence: &Arc<Sequence>, access: &mut dyn Access) -> Result<i64> {
+    let reserved = Demand::new(sequence.clone(), 1).reserve(access)?;
+    Ok(reserved.values.first().ok_or_else(|| exhausted(sequence, access))?.first)
+}
+
 /// Whether the transaction has written the counter.
 fn is_own(sequence: &Sequence, access: &mut dyn Access) -> bool {
     access.has_scratch() && access.scratch().get(&scratch_key(OWN_COUNTER, sequence.counters.serial)).is_some()
@@ -590,12 +639,11 @@ pub(crate) fn next_value(sequence: &Arc<Sequence>, draws: Option<&mut Draws>, ac
     access.check_may_write()?;
     let is_own = is_own(sequence, access);
     let mut draws = draws;
-    let value = match draws.as_deref_mut().filter(|_| !is_own) {
-        Some(draws) => draws.take(sequence, access)?,
-        None => {
-            let reserved = Demand::new(sequence.clone(), 1).reserve(access)?;
-            reserved.values.first().ok_or_else(|| exhausted(sequence, access))?.first
-        }
+    let value = match draws.as_deref_mut() {
+        Some(draws) if !is_own => draws.take(sequence, access)?,
+        // As in PostgreSQL, what is drawn after a CREATE or a RESTART is rolled back with it.
+        Some(draws) if set_key(sequence, access).1.is_none() => draws.take_after_setval(sequence, access)?,
+        _ => draw_directly(sequence, access)?,
     };
     if let Some(draws) = draws {
         draws.note(sequence, value, true);
@@ -647,10 +695,12 @@ fn take_restarts(access: &mut dyn Access) -> Result<Restarts> {
 
 /// Sets this site's counter. The transaction draws from it directly from now on.
 pub(crate) fn set_counter(sequence: &Sequence, counter: Option<Counter>, access: &mut dyn Access) -> Result {
-    let epoch = read(sequence, access)?.epoch.wrapping_add(1);
+    let mut stored = read(sequence, access)?;
+    (stored.epoch, stored.has_stocks) = (stored.epoch.wrapping_add(1), false);
+    stored.move_to(sequence, counter);
     let found = encoding::encode(&others_stored(sequence, access)?);
     access.scratch().set(scratch_key(OWN_COUNTER, sequence.counters.serial), Some(found.into()));
-    write(sequence, &Stored { counter, epoch, has_stocks: false }, access)
+    write(sequence, &stored, access)
 }
 
 /// This site's counter, if it has been moved, here or in the cluster that a backup came from.

@@ -37,6 +37,12 @@ impl Transaction {
                 _ => demand.clone(),
             }));
         }
+        for supply in self.program.calls.iter().filter_map(|call| call.supply.as_ref()) {
+            demands.iter_mut().for_each(|demand| demand.note_set_aside(supply));
+        }
+        if !self.has_answered() {
+            demands.iter_mut().for_each(Demand::allow_repeats);
+        }
         demands
     }
 

@@ -153,6 +153,7 @@ impl<'run> Machine<'run> {
         }
         drawing::set_value(sequence, counter, self.access)?;
         if let Some(draws) = self.draws.as_mut() {
+            draws.forget_set_aside(sequence, self.access)?;
             draws.note_set(sequence, counter, self.access);
             if counter.is_called {
                 draws.note(sequence, value, false);
