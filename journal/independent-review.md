@@ -344,3 +344,13 @@ reseeded at `switch`, and with each site lost while the writer waited. 1,160 new
 
 Someone who had not written `e6e7d99f`, `04e4b516` and `e0eb1930` found no fault in them, on one node with no faults. Twelve directed cases had a stock beside a RESTART or a `setval`, with savepoints, errors and a busy second client.
 Six blocks with and without constants were each repeated as all six, in one string and apart: 144 repeats. None took effect, every true repeat got `55T05`, and every other INSERT got `55T06`.
+
+## Values set aside after a `setval`
+
+Someone who had not written `fc5430f7` tried to break it. No value was given twice with a descending sequence, a `setval` off the sequence's steps or outside the site's first block,
+a `FOR UPDATE` between the draws, or a kill of the leader or of the block's own node while a range was noted.
+
+- It brought one new bug, which is open: [a block's own stock gets its draw refused](bugs/draw_after_setval_is_refused_by_own_stock.md).
+- A restore gives again the values that an open block had set aside at the backup, as the fix's entry says.
+- The exemption for a transaction that has had no answer now has a script, which fails on a build without it.
+- `draws_after_setval_are_given_twice.py` keeps its first two cases and their verdict, and only adds to them. All ten of its cases of repeats fail without the fix.
