@@ -174,7 +174,7 @@ was tightened as they said, with one more planted fault. The run was not repeate
 - **A damaged spare segment.** No fault found by reading each step of a roll. A loss of power before the seal leaves an unused spare, and one after it a refusal. Segments of earlier releases count as sealed.
   The new test fails both without the remaking and without the seal.
 - **Rows of up to 72 MiB.** An ordinary role's COPY under `tidemark.restoring` gets `54000`. A restored row of 67.6 MB reached three nodes and a holder, and outlived a restart of all with one disk wiped.
-  [A row of arrays](bugs/row_of_arrays_cannot_be_restored.md) was saved but not restored, which is fixed. [One case stays open](bugs/restored_row_outgrows_restore.md).
+  [A row of arrays](bugs/row_of_arrays_cannot_be_restored.md) was saved but not restored, which is fixed. [One case](bugs/restored_row_outgrows_restore.md) was mended later.
 - **Doubts about older backups.** Of 20 ordinary views, three were named: two with a harmless inner `*`, and `x IN (SELECT x FROM b)`. Each view whose meaning did depend on a column's age was named.
   `to_jsonb(t)` is not, since it now has all the columns whatever their age, as in PostgreSQL.
 - **The two changed tests of `backup/exactness.rs`** are as strict. One requires exactly one doubt, which is real, and all its old answers. The other makes its old assertions of a wider row.

@@ -10,5 +10,5 @@
 
 **Cost.** As after a handover, the two sites' clients share one space of ids.
 
-**What it does not cover.** Ids from after the backup are lost with the port, even if a copy has their rows (X21). If no rows come from the backup, no ids do.
+**What it does not cover.** Ids from after the backup are lost with the port, even if a copy has their rows (X21).
 If a table comes from a copy that is older than the backup, a repeat is told the truth, that it had committed, although that row is lost.

@@ -1,14 +1,18 @@
-# A row that restores have widened can outgrow the next restore (open)
+# A row that restores had widened could outgrow the next restore
 
-It is not silent: `backup` names the row and fails, and the row is in the backup's file. Shorten it, and back up again.
+**How it showed.** A row was nearly 72 MiB, and ADD COLUMN gave it a default that took it over. `backup` named the row and failed, and `restore` left it out.
+No client can write such a row. It took one of nearly 64 MiB that gained a MiB of defaults between each of eight restores, or an administrator's COPY under `tidemark.restoring`.
 
-**How it shows.** A row is nearly 72 MiB, and ADD COLUMN gives it a default that takes it over. No client can write such a row. It takes one of nearly 64 MiB that
-gains a MiB of defaults between each of eight restores, or an administrator's COPY under `tidemark.restoring`. A row of an earlier release whose
-[arrays and `bytea`](row_of_arrays_cannot_be_restored.md) come to over 80 MiB in both of COPY's formats is named and left out in the same way.
+**Cause.** A restore loads each row whole, and forgets how much of it came from defaults. ADD COLUMN measures no rows for [defaults of up to 1 MiB](backup_of_wide_row_cannot_be_restored.md),
+and cannot measure those of other sites.
 
-**Cause.** A restore loads each row whole, and forgets how much of it came from defaults. ADD COLUMN measures no rows for [defaults of up to 1 MiB](backup_of_wide_row_cannot_be_restored.md).
+**Fix.** A restore is now held to a client's limit, 70 MiB of values in a row, unless the table is marked (`Table::has_wide_rows`). If a row is refused for that, `restore` and `retire --backup`
+mark the table and send it again. A marked table refuses a new column with a default (`54000`). So a row of an unmarked table comes to 71 MiB at most, which a restore takes, and a row of a marked one does not grow.
+The backup does not carry the mark: each restore finds it out from the rows.
 
-**What was tried.** Two fixes narrowed it to this; [the second](widest_row_cannot_be_restored.md) raised a restore's limit, and a higher one would only move it.
-Measuring at every ADD COLUMN would refuse all defaults on tables that other sites write. A mark on each table that has such a row would do, but changes the formats of the catalog and the backup, and was not built.
+**Test.** `tests/defects/backups/restored_row_outgrows_restore.py`. It used to write the row with its own COPY, which is now refused. It still tries that, and also has a real restore write the row, at another site than the ALTER's.
 
-**Test.** `tests/defects/backups/restored_row_outgrows_restore.py`, expected to fail.
+**Cost.** One more field in a table's entry in the catalog; an older entry reads as unmarked. Such a row is sent twice. The mark stays until the table is truncated or rewritten, or until an administrator who has shortened the rows
+sets `tidemark.has_wide_rows = off`. If that word is false, `backup` names the row as before.
+
+**What it does not cover.** Rows that are wider than 70 MiB already, in a folder of an earlier release, are in no marked table. `backup` names those that are too wide for a restore.

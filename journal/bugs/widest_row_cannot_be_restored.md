@@ -12,4 +12,4 @@ row that a client has written can come to.
 **Test.** `tests/defects/backups/widest_row_cannot_be_restored.py`.
 
 **Cost.** A restored row can be over 64 MiB, and an UPDATE must then shorten it, as it had to before the backup. A row that gains another MiB of defaults
-after each of eight restores in turn would [outgrow this too](restored_row_outgrows_restore.md). `backup` names it, as `a_backup_with_a_row_that_cannot_be_restored_is_kept_but_not_called_saved` shows.
+after each of eight restores in turn would outgrow this too, and so [is refused them](restored_row_outgrows_restore.md).

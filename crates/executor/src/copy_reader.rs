@@ -111,6 +111,10 @@ impl<'a> CopyReader<'a> {
             }
             self.rest = rest;
             match self.options.format {
+                // As in PostgreSQL, a backslash that ends the data is no part of the field.
+                CopyFormat::Text if byte == b'\\' && rest.is_empty() => {
+                    return Ok(&start[..start.len() - 1] == self.options.null.as_bytes());
+                }
                 CopyFormat::Text if byte == b'\\' => self.read_escape(),
                 CopyFormat::Csv if byte == self.options.quote => self.read_quoted()?,
                 _ => self.field.push(byte),

@@ -74,6 +74,9 @@ pub struct Table {
     pub version_base: u64,
     #[cbor(n(20), default)]
     pub feed_bases: Vec<(OwnerId, u64)>,
+    /// Whether a restore may have written rows that are wider than a client's. Those have no room for an added column's default.
+    #[cbor(n(21), default)]
+    pub has_wide_rows: bool,
     /// When it was made or last truncated, in microseconds. It tells a `load` that resumes whether its rows are still there.
     #[n(30)]
     pub rows_since: Option<i64>,
@@ -194,6 +197,7 @@ impl Table {
             grants: Grants::default(),
             version_base: 0,
             feed_bases: vec![],
+            has_wide_rows: false,
             rules_on_trial: vec![],
             rows_since: None,
             earlier_floors: None,

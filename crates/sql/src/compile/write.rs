@@ -133,6 +133,7 @@ impl Compiler<'_> {
             columns: vec![],
             rows: vec![],
             defaults: vec![],
+            absent: vec![],
             conflict: Conflict::Fail,
             arbiters: Arbiters::default(),
         };
@@ -152,6 +153,9 @@ impl Compiler<'_> {
         }
         for (index, column) in table.columns.iter().enumerate().filter(|(index, _)| !columns.contains(index)) {
             insert.defaults.push((index, self.default(&table, column)?));
+            if written.rows == InsertRows::Parameters && index < table.absent.len() && !column.is_hidden {
+                insert.absent.push(index);
+            }
         }
         insert.columns = columns;
         in_column_order(&mut insert);

@@ -19,7 +19,7 @@ use crate::compile::{
     writable_column,
 };
 use crate::error::{Checked, Error, Result, SqlError, fail, sqlstate, syntax_error, unsupported};
-use crate::run::evaluate;
+use crate::run::{ROW_FOOTPRINT_MAX, evaluate};
 use crate::syntax::schema_tree::{ColumnChange, ColumnDefinition, SequenceOptions};
 use crate::syntax::tree::{Expr, Name, TypeName};
 use crate::syntax::{COLUMNS_MAX, parse_expression};
@@ -53,6 +53,9 @@ pub fn add(mut table: Table, written: &ColumnDefinition, statement: &mut Stateme
     };
     unit.assumes.check(statement.context.session.settings.as_deref())?;
     let absent = evaluate(&[default], unit.frame_slots, statement.context, catalog.access)?.remove(0);
+    if table.has_wide_rows && !absent.is_null() {
+        return Err(no_room_for_default(&table).into());
+    }
     let needs_proof = written.not_null && absent.is_null();
     table.absent.resize(added, Value::Null);
     table.absent.push(absent);
@@ -61,6 +64,15 @@ pub fn add(mut table: Table, written: &ColumnDefinition, statement: &mut Stateme
     }
     catalog.put_table(table.clone())?;
     if needs_proof { prove_not_null(&mut table, added, statement, catalog) } else { Ok(()) }
+}
+
+fn no_room_for_default(table: &Table) -> SqlError {
+    let message = format!("a restored row of \"{}\" is too wide to be given a new column's default", table.name);
+    fail(sqlstate::PROGRAM_LIMIT_EXCEEDED, message).with_hint(format!(
+        "Add the column without a default. Or shorten the rows of over {} MiB, and then run ALTER TABLE ... SET \
+         (tidemark.has_wide_rows = off).",
+        ROW_FOOTPRINT_MAX >> 20
+    ))
 }
 
 /// Its indexes, constraints and sequence go with it.

@@ -280,6 +280,8 @@ fn create_table(table: &Table) -> String {
         accepts_ids: Some(table.accepts_ids),
         search_path: table.search_path.clone(),
         version_base: 0,
+        // A restore finds that out from the rows.
+        has_wide_rows: None,
     };
     format!("CREATE TABLE {} ({}){}", shown_name(&table.name), parts.join(", "), with_clause(&options))
 }
@@ -381,7 +383,8 @@ fn list(table: &Table, columns: &[usize]) -> String {
     table.column_names(columns).into_iter().map(quoted).collect::<Vec<_>>().join(", ")
 }
 
-fn with_clause(TableOptions { owner_column, home, accepts_ids, search_path, version_base }: &TableOptions) -> String {
+fn with_clause(options: &TableOptions) -> String {
+    let TableOptions { owner_column, home, accepts_ids, search_path, version_base, has_wide_rows: _ } = options;
     let version_base = (*version_base > 0).then(|| version_base.to_string());
     let accepts_ids = accepts_ids.filter(|&accepts| accepts).map(|_| "on".to_owned());
     let options = [

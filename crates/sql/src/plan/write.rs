@@ -48,6 +48,8 @@ pub struct Insert {
     pub rows: Vec<Vec<Expr>>,
     /// The other columns.
     pub defaults: Vec<(usize, Expr)>,
+    /// The columns that a `COPY` leaves out, and that have a value [for older rows](crate::catalog::Table::absent).
+    pub absent: Vec<usize>,
     pub conflict: Conflict,
     pub arbiters: Arbiters,
 }

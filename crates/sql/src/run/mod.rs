@@ -53,6 +53,7 @@ use memory::{Buffer, Held, LARGE_VALUE_BYTES, LargeValues};
 use references::KeyChanges;
 pub use references::{has_deferred_checks, require_no_deferred_checks, require_no_mode};
 use snapshot::Snapshots;
+pub use write::ROW_FOOTPRINT_MAX;
 
 use crate::error::{Checked, Error, Result, SqlError, fail, sqlstate, unsupported};
 use crate::plan::{Action, Data, Expr, Plan, Slot, WriteKind};

@@ -21,8 +21,9 @@ use crate::plan::{Change, Conflict, Expr, Insert, Scan, Write, WriteKind};
 use crate::setting::{RESTORING, changed};
 
 /// An array is far larger in memory, and in COPY's formats, than it is in the store. A row within this, and the defaults of
-/// columns that are added later, fit in what a restore may send as one row.
-const ROW_FOOTPRINT_MAX: usize = 70 << 20;
+/// columns that are added later, fit in what a restore may send as one row. A restore may write a wider one only into a table
+/// that [is marked](crate::catalog::Table::has_wide_rows), so that no row gains defaults from one restore to the next without end.
+pub const ROW_FOOTPRINT_MAX: usize = 70 << 20;
 
 /// A changed row that is not yet written.
 pub struct Pending {
@@ -184,6 +185,10 @@ impl<'run> Machine<'run> {
         for (column, default) in &insert.defaults {
             let value = self.value(default)?;
             self.set(write.row + column, value);
+        }
+        // A backup's row is older than the columns that it lacks, whatever has become of their defaults since.
+        if !insert.absent.is_empty() && self.is_restoring() {
+            insert.absent.iter().for_each(|&column| self.set(write.row + column, write.table.absent[column].clone()));
         }
         self.check(write)?;
         let key = self.encode_key(write)?;
@@ -379,7 +384,7 @@ impl<'run> Machine<'run> {
     fn encode_value(&mut self, write: &Write) -> Result<Bytes> {
         // A dropped column's value stays in the row, but no backup has it, and no client could shorten it.
         let footprints = write.table.visible_columns().map(|(at, _)| self.row(write)[at].footprint());
-        if footprints.sum::<usize>() > ROW_FOOTPRINT_MAX && !self.is_restoring() {
+        if footprints.sum::<usize>() > ROW_FOOTPRINT_MAX && !(write.table.has_wide_rows && self.is_restoring()) {
             let message = format!("the values of one row exceed {} MiB", ROW_FOOTPRINT_MAX >> 20);
             let hint = format!(
                 "Each element of an array counts as {} bytes or more. Spread them over rows.",

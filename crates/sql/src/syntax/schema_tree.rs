@@ -117,6 +117,8 @@ pub struct TableOptions {
     pub search_path: Option<String>,
     /// For a restore: see [`crate::catalog::Table::version_base`].
     pub version_base: u64,
+    /// For a restore: see [`crate::catalog::Table::has_wide_rows`].
+    pub has_wide_rows: Option<bool>,
 }
 
 #[derive(Clone, Debug, PartialEq)]

@@ -177,6 +177,8 @@ fn a_backup_with_a_row_that_cannot_be_restored_is_kept_but_not_called_saved() {
     edit(&old.path("small"), "table-1.txt", "A\t3\t", &format!("A\t2\t{wide}\nA\t3\t"));
     let restored = Cluster::start(ONE_SITE, "");
     restored.run(&format!("restore {}", old.path("small").display()));
+    // The operator's word that the row has been shortened is false.
+    write_once(&restored, "A", "ALTER TABLE t SET (tidemark.has_wide_rows = off)");
     write_once(&restored, "A", "ALTER TABLE t ADD c text DEFAULT repeat('z', 500000)");
     restored.check_fails("backup saved", "line 2 of table-1.txt");
     restored.check_fails("restore saved --check", "line 2 of table-1.txt");

@@ -69,6 +69,8 @@ impl Lowering<'_> {
                 ("tidemark", "home", _) => options.home = Some(value),
                 ("tidemark", "accepts_ids", "on" | "true") => options.accepts_ids = Some(true),
                 ("tidemark", "accepts_ids", "off" | "false") => options.accepts_ids = Some(false),
+                ("tidemark", "has_wide_rows", "on" | "true") => options.has_wide_rows = Some(true),
+                ("tidemark", "has_wide_rows", "off" | "false") => options.has_wide_rows = Some(false),
                 ("" | "toast", name, _) if name.starts_with("autovacuum_") || name == "fillfactor" => {}
                 _ => {
                     let error =

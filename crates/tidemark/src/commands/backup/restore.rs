@@ -6,6 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
+use std::io::Seek;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Instant;
@@ -27,6 +28,7 @@ const REJECTIONS: [&str; 12] = ["0A", "0L", "22", "23", "2B", "3F", "42", "54", 
 /// The kinds of object that can be told by their names alone.
 const NAMED_KINDS: [&str; 6] = ["schema", "table", "sequence", "function", "view", "role"];
 const PLAIN_INDEX: &str = "CREATE INDEX ";
+const ROW_TOO_WIDE: &str = "the values of one row exceed";
 const DOUBTS_HEADING: &str = "These may give wrong answers. Compare them with the old cluster, and mend them by hand:";
 
 #[derive(clap::Args)]
@@ -208,38 +210,50 @@ impl Cluster {
         Ok(Self { endpoints, topology, progress: Arc::new(progress), runtime: Runtime::new()?, writer })
     }
 
-    /// Loads `file`, which has rows of a backup's `table`, with `statement`.
+    /// Loads `file`, which has rows of a backup's `table`, with `statement`. A row that is wider than a client's is taken only
+    /// once the table is marked as having such rows.
     pub fn load(
-        &self,
+        &mut self,
         table: &Table,
         parts: &TableParts,
         statement: String,
         file: File,
         allows_deletions: bool,
     ) -> anyhow::Result<Loaded> {
-        let job = Job {
-            statement,
-            table: table.qualified_name(),
-            file,
-            format: Format::Text,
-            header: false,
-            owner_field: *table.key.first().context("it has no key")?,
-            connections: 2,
-            column_types: Some(parts.column_types.clone()),
-            allows_deletions,
+        let owner_field = *table.key.first().context("it has no key")?;
+        let send = |cluster: &Self| {
+            (&file).rewind()?;
+            let job = Job {
+                statement: statement.clone(),
+                table: table.qualified_name(),
+                file: file.try_clone()?,
+                format: Format::Text,
+                header: false,
+                owner_field,
+                connections: 2,
+                column_types: Some(parts.column_types.clone()),
+                allows_deletions,
+            };
+            send_file(job, &cluster.endpoints, &cluster.topology, &cluster.progress)
         };
-        send_file(job, &self.endpoints, &self.topology, &self.progress)
+        let first = send(self)?;
+        let mark = format!("ALTER TABLE {} SET (tidemark.has_wide_rows = on)", table.qualified_name());
+        let has_wide_rows = first.rejected.iter().any(|(_, failure)| failure.to_string().contains(ROW_TOO_WIDE));
+        if !has_wide_rows || self.define(&mark)?.is_err() {
+            return Ok(first);
+        }
+        send(self).map(|second| Loaded { rows: first.rows + second.rows, ..second })
     }
 
     pub fn read(&mut self, query: &str) -> anyhow::Result<Vec<Row>> {
         read(&self.runtime, &mut self.writer, query)
     }
 
-    /// The tables, as a backup would describe them now.
-    pub fn tables(&mut self) -> anyhow::Result<Vec<Table>> {
+    /// The schema, as a backup would describe it now.
+    pub fn schema(&mut self) -> anyhow::Result<Manifest> {
         let mut present = Manifest::new(String::new(), self.read(SCHEMA_QUERY)?)?;
         present.add_shared_state(&State(self.read(STATE_QUERY)?))?;
-        Ok(present.tables)
+        Ok(present)
     }
 
     /// Raises the `_version` of every row of the table that SQL calls `name`, and of all its later rows, by `step`.

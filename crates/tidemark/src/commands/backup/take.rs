@@ -28,7 +28,7 @@ const PAGE_ROWS_MAX: usize = 4096;
 /// What a page that is too large is refused with.
 const PROGRAM_LIMIT_EXCEEDED: &str = "54000";
 const OUT_OF_MEMORY: &str = "53200";
-/// What a restore may write as one row. Clients may write 64 MiB, and the defaults of added columns bring at most 1 MiB more.
+/// What a restore may write as one row. A client's row has at most 70 MiB of values, and added columns bring at most 1 MiB more.
 const ROW_BYTES_MAX: usize = 72 << 20;
 
 #[derive(clap::Args)]

@@ -55,12 +55,15 @@ impl<R: BufRead> Records<R> {
             }
             self.lines += 1;
             if !self.record.ends_with(b"\n") {
+                // It would escape the line break that is added here.
+                let is_escaping = self.format == Format::Text && ends_in_escape(&self.record);
+                ensure!(!is_escaping, "line {line}: the file ends inside this record");
                 self.record.extend(if self.record.ends_with(b"\r") { b"\n" } else { self.line_break });
             }
-            let added = self.record[start..].iter();
+            let added = &self.record[start..];
             is_open = match self.format {
-                Format::Csv => is_open ^ (added.filter(|&&byte| byte == b'"').count() % 2 == 1),
-                Format::Text => added.rev().skip(1).take_while(|&&byte| byte == b'\\').count() % 2 == 1,
+                Format::Csv => is_open ^ (added.iter().filter(|&&byte| byte == b'"').count() % 2 == 1),
+                Format::Text => ends_in_escape(&added[..added.len() - 1]),
             };
             if !is_open {
                 let line_break = self.find_line_break()?;
@@ -119,6 +122,10 @@ impl<R: BufRead> Records<R> {
             field => field,
         }
     }
+}
+
+fn ends_in_escape(text: &[u8]) -> bool {
+    text.iter().rev().take_while(|&&byte| byte == b'\\').count() % 2 == 1
 }
 
 #[cfg(test)]

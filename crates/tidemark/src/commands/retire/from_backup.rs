@@ -50,6 +50,15 @@ impl Backup {
         (has_table && !self.manifest.lacking.contains(owner)).then_some(&self.manifest.position)
     }
 
+    /// Gives the heir the request ids that `site` answered for. That does no harm if it has them already. It must come first: the
+    /// operator may go on with only some of the rows, or load them by hand.
+    pub fn load_request_ids(&self, folder: &Folder, survivors: Topology, site: &str) -> anyhow::Result<()> {
+        let path = folder.endpoints_file().with_file_name(format!("retire-{site}.requests"));
+        let mut cluster = Cluster::new(folder.endpoints()?, survivors, Progress::open(&path, "request ids")?)?;
+        requests::restore(&self.manifest, &self.path, Some(site), &mut cluster)?;
+        cluster.progress.finish()
+    }
+
     /// Loads each of `wanted`, a table with an owner, unless an earlier run has. The progress file is kept for that reason.
     ///
     /// The constraints stay in force, as the other sites are using them. So parents come first, and rows that are rejected are
@@ -74,14 +83,19 @@ impl Backup {
             if error.is::<CannotResume>() { anyhow!(advice) } else { error }
         })?;
         let mut cluster = Cluster::new(folder.endpoints()?, survivors, progress)?;
+        let present = cluster.schema()?;
         let owners_in = |table: &Table| {
-            Vec::from_iter(wanted.iter().filter(|(name, _)| is_named(&table.name, name)).map(|(_, it)| it.as_bytes()))
+            let names = present.tables.iter().filter(|now| is_same(table, now)).chain([table]).map(|it| &it.name);
+            let is_wanted = |(name, owner): &&(String, String)| {
+                names.clone().any(|it| is_named(it, name)) && !self.manifest.lacking.contains(owner)
+            };
+            Vec::from_iter(wanted.iter().filter(is_wanted).map(|(_, owner)| owner.as_bytes()))
         };
         let mut waiting = self.parents_first();
         waiting.retain(|table| !owners_in(table).is_empty());
-        let present = cluster.tables()?;
-        let misfit =
-            |table: &&Table| Some(format!("  {}, in {}: {}", table.name, table.file, self.misfit(table, &present)?));
+        let misfit = |table: &&Table| {
+            Some(format!("  {}, in {}: {}", table.name, table.file, self.misfit(table, &present.tables)?))
+        };
         let misfits = Vec::from_iter(waiting.iter().filter_map(misfit));
         ensure!(
             misfits.is_empty(),
@@ -93,14 +107,13 @@ impl Backup {
             let raised = cluster.raise_versions(&table.qualified_name(), version_step);
             raised.with_context(|| format!("cannot load {}", table.name))?;
         }
-        // Before the rows, since the operator may go on with only some of those.
-        requests::restore(&self.manifest, &self.path, Some(site), &mut cluster)?;
         loop {
             let (mut unfinished, mut rejections, mut has_loaded) = (Vec::new(), Vec::new(), false);
             for table in waiting {
                 let (name, rows) = (&table.name, self.rows_of(table, &owners_in(table), &beside("rows"))?);
-                let loaded =
-                    self.load_table(table, rows, &mut cluster).with_context(|| format!("cannot load {name}"))?;
+                let loaded = self
+                    .load_table(table, &present, rows, &mut cluster)
+                    .with_context(|| format!("cannot load {name}"))?;
                 say!("Loaded {} rows of {name} from the backup.", loaded.rows);
                 has_loaded |= loaded.rows > 0;
                 if let Some(rejected) = loaded.rejections() {
@@ -119,7 +132,9 @@ impl Backup {
 
     /// Why the values of `saved` might not mean the same in the table that has its name among the `present` ones.
     fn misfit(&self, saved: &Table, present: &[Table]) -> Option<String> {
-        let is_same = |one: &Table, other: &Table| one.identity.is_some() && one.identity == other.identity;
+        if let Some(renamed) = present.iter().find(|it| is_same(saved, it) && it.name != saved.name) {
+            return Some(format!("it is now called {}", renamed.name));
+        }
         let Some(now) = present.iter().find(|it| it.qualified_name() == saved.qualified_name()) else {
             return Some("there is no such table".into());
         };
@@ -127,8 +142,6 @@ impl Backup {
             if !now.shape.as_ref().zip(saved.shape.as_ref()).is_some_and(|(now, saved)| now.starts_with(saved)) {
                 return Some("a column has been dropped, or the rows have been rewritten".into());
             }
-        } else if let Some(renamed) = present.iter().find(|it| is_same(saved, it)) {
-            return Some(format!("it is now called {}", renamed.name));
         } else if let Some(other) = self.manifest.tables.iter().find(|it| is_same(it, now)) {
             return Some(format!("the table with that name was called {}", other.name));
         } else if !self.trusts_names {
@@ -142,8 +155,21 @@ impl Backup {
         (!fits).then(|| format!("its columns were {}", saved.columns.join(", ")))
     }
 
-    fn load_table(&self, table: &Table, rows: File, cluster: &mut Cluster) -> anyhow::Result<Loaded> {
-        let parts = self.manifest.parts_of(table)?;
+    fn load_table(
+        &self,
+        table: &Table,
+        present: &Manifest,
+        rows: File,
+        cluster: &mut Cluster,
+    ) -> anyhow::Result<Loaded> {
+        let now = present.tables.iter().find(|it| it.qualified_name() == table.qualified_name());
+        let now = now.context("there is no such table")?;
+        // A type may have been widened since, and a long row is sent in binary.
+        let mut parts = present.parts_of(now)?;
+        let types = now.columns.iter().zip(&parts.column_types).filter(|(name, _)| table.columns.contains(name));
+        parts.column_types = types.map(|(_, &of)| of).collect();
+        // A run that was stopped may have left the table accepting them.
+        parts.refuses_ids |= self.manifest.parts_of(table)?.refuses_ids;
         // Each time needs request ids of its own.
         let (name, time) = (table.qualified_name(), rand::random::<u64>());
         let accept_ids = |cluster: &mut Cluster, value: &str| match parts.refuses_ids {
@@ -191,6 +217,10 @@ impl Backup {
         std::fs::remove_file(scratch)?;
         Ok(file)
     }
+}
+
+fn is_same(one: &Table, other: &Table) -> bool {
+    one.identity.is_some() && one.identity == other.identity
 }
 
 /// A backup has names as SQL quotes them, and the catalog has them bare.

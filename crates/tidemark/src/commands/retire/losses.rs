@@ -13,8 +13,8 @@ use crate::output::say;
 pub struct Losses {
     whole: Vec<String>,
     incomplete: Vec<String>,
-    /// Those tables and owners among the incomplete that are to come from the backup.
-    pub from_backup: Vec<(String, String)>,
+    /// Those tables and owners among the incomplete that no site has a copy of. A backup may have them, perhaps under another name.
+    pub uncopied: Vec<(String, String)>,
 }
 
 impl Losses {
@@ -32,6 +32,9 @@ impl Losses {
                     continue;
                 }
                 let rows = format!("  {table}, rows of {name}");
+                if loss.source(key).is_none() {
+                    losses.uncopied.push((table.clone(), name.to_owned()));
+                }
                 match loss.source(key).map(|source| placement.site_name(source)) {
                     Some(source) if loss.is_whole(key) => {
                         losses.whole.push(format!("{rows}: from the copy at {source}"))
@@ -47,7 +50,6 @@ impl Losses {
                     Some(source) => losses.incomplete.push(format!("{rows}: the best copy, at {source}, is older")),
                     None if let Some(position) = backup.and_then(|backup| backup.position_of(table, name)) => {
                         losses.incomplete.push(format!("{rows}: from the backup, so all since {position} is lost"));
-                        losses.from_backup.push((table.clone(), name.to_owned()));
                     }
                     None => losses
                         .incomplete

@@ -174,12 +174,16 @@ impl Job {
                 continue;
             }
             let losses = Losses::of(standing.in_force.placement.spec(), &standing, self.backup.as_deref());
-            if let Some(backup) = self.backup.clone().filter(|_| !losses.from_backup.is_empty()) {
-                let (folder, site, wanted) = (self.folder.clone(), site.clone(), losses.from_backup.clone());
+            if let Some(backup) = self.backup.clone().filter(|_| step == Some(RetirementStep::Accept)) {
+                let (folder, site, wanted) = (self.folder.clone(), site.clone(), losses.uncopied.clone());
                 // The folder still lists the site if another is idle.
                 let survivors = Topology::parse(&self.survivors.cluster.to_toml())?;
                 let rise = standing.in_force.placement.highest_version_floor().max(Lineage::VERSION_STEP);
-                tokio::task::spawn_blocking(move || backup.load(&folder, survivors, &site, &wanted, rise)).await??;
+                let load = move || {
+                    backup.load_request_ids(&folder, survivors.clone(), &site)?;
+                    if wanted.is_empty() { Ok(()) } else { backup.load(&folder, survivors, &site, &wanted, rise) }
+                };
+                tokio::task::spawn_blocking(load).await??;
             }
             match step {
                 Some(RetirementStep::Accept) if !may_accept && !losses.is_empty() => break Some(losses),

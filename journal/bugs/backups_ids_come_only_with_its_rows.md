@@ -1,0 +1,12 @@
+# A backup's request ids reached the heir only along with its rows
+
+**How it showed.** `retire --backup` refused a table that had lost a column, and the operator loaded its rows by hand, as advised. The repeat of a payment in those rows paid again (P73).
+So it did when all the rows came from copies, although the backup had the id.
+
+**Cause.** [The ids](rejected_row_keeps_ids_from_heir.md) were loaded after the tables had been compared, and only if some rows were to come from the backup.
+
+**Fix.** With `--backup` they are always loaded, before anything else. They have a progress file of their own, so the operator can still change to another backup.
+
+**Test.** `tests/defects/placement/backups_ids_come_only_with_its_rows.py`.
+
+**Cost.** Each run of the command sends them again. Rows that come whole from a copy can be written before the ids are in, so keep the lost port's clients from the heir until the command has ended.
