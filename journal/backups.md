@@ -72,3 +72,19 @@ batch that gets `54000` is halved. And a row may be too long for an index that w
 `round_trip.rs` makes random schemas and rows, with awkward names and values, and compares every table after a restore. Seed 17 found a
 mistake of this very change: after dropping such an index, the restore sent a whole batch again although half of it was loaded, because
 it remembered only what earlier runs had done.
+
+## A second review of backup, restore and load
+
+It was made by someone who had written none of them.
+
+- **COPY and `load` against PostgreSQL 15.** About 35,000 random inputs went to COPY and 2,000 to `load`, in text and CSV, with odd bytes, quotes, escapes, options, end markers and all kinds of line end.
+  One [last backslash](bugs/last_backslash_changes_value.md) gave other values. What still differs changes no value: a header is skipped unread, even if it has bad bytes or an end marker; `load` takes some files whose line ends are mixed,
+  or whose last line is an unended `\.`; COPY takes a NULL string with a quote in it; and we refuse a few things that PostgreSQL takes, such as `\.` after data.
+- **Resuming.** In 35 loads into a table with generated ids, the command and nodes were killed, outcomes were cut from the progress file, and refused rows were corrected. Each row was there once.
+- **The two cases of `ec4e27f8`** in `load_misreads_line_ends.py` only add to the script, and PostgreSQL refuses both files.
+- **Dropped columns** (`96988ccc`). Rows whose large arrays had been dropped and replaced came back. A dropped value still counts toward a statement's memory when its row is updated,
+  so with a budget of 512 MiB the ninth replacement of an array of 1,300,000 elements got `54000`. The node stayed within its budget.
+- **`retire --backup`** had three faults: [later defaults](bugs/lost_ports_rows_get_later_default.md), [request ids](bugs/backups_ids_come_only_with_its_rows.md) and [a renamed table](bugs/lost_ports_backup_skips_renamed_table.md).
+- **Behaviour after a restore.** `round_trip.rs` draws no views, sequences, foreign keys or grants, and writes nothing afterwards. `tests/defects/backups/random_schemas_behave_alike.py` does all that, and compares the answers of the two clusters.
+  It found no difference, also when the restore was killed dozens of times. Nor did 38 odd schemas that were written by hand, or sequences that were drawn dry after three restores under other cluster files.
+- **A NaN's sign** is lost because rows are saved as text, and a client sees that only in the bits of a binary result. PostgreSQL loses it through text too, and so through `pg_dump`. In SQL all NaNs are one value, so it stays, and the runbook lists it.

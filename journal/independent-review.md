@@ -247,7 +247,7 @@ Some 7,000 pipelines with errors only in their statements never gave it. Moving 
   three nodes from 0 to 1.5 s after the election. The simulator's checks passed each time. That was at three nodes only, and the runs were not kept as tests.
 - **The limit of 70 MiB.** Only the node that runs a transaction checks it, so copies cannot differ. A definer function under `tidemark.restoring` does not get round it. It [counted dropped columns](bugs/dropped_array_keeps_row_from_growing.md), which is fixed.
 - **Backup and restore,** at one site, comparing binary COPY and the schema's dump. Tried: the extreme values of each type, deep JSON, values and rows at the size limits, 21 types of key across pages, keys of 8 KiB, 0 and 1,600 columns,
-  23 changes of type, odd names, NOT VALID checks, identities, sequences at their ends, roles and a request id. All that SQL accepted came back. A NaN loses its sign bit, which text does not show.
+  23 changes of type, odd names, NOT VALID checks, identities, sequences at their ends, roles and a request id. All that SQL accepted came back. A NaN loses its sign bit, [as with `pg_dump`](backups.md#a-second-review-of-backup-restore-and-load).
 - **`load`** [misread some line ends](bugs/load_misreads_line_ends.md), which is fixed. A fill and a reseed each brought a holder rows of 64 MiB, large arrays and keys of 6 KB unchanged.
 
 ## The shares of roles, and a slow search
