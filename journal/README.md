@@ -77,7 +77,7 @@ One file for each key decision: the problem, the options with their numbers, wha
 - [Replaying random SQL on PostgreSQL](replay.md)
 - [An independent review](independent-review.md)
 - [A stranger at the ports](attack-review.md)
-- [Bounding work in bytes and time](bounding-work.md), and [why memory is still counted by hand](measuring-memory.md)
+- [Bounding work in bytes and time](bounding-work.md), and [the backstop behind the counting of memory](measuring-memory.md)
 - [Holes in our own defences](unauthenticated-callers.md)
 - [A last read of the SQL crates](last-read-of-sql.md)
 - [What a statement sees of its own writes](statement-snapshots.md)

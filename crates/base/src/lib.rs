@@ -6,6 +6,7 @@
 mod access;
 pub mod adapter;
 mod address;
+pub mod allocated;
 pub mod encoding;
 mod key;
 mod memory;

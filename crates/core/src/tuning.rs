@@ -78,6 +78,9 @@ pub struct Tuning {
     /// ...but no statement may hold more than this in rows, values and plans. The limit for writes lets one
     /// `INSERT ... VALUES` have the promised number of rows, with ten literals in each.
     pub statement_memory_max: PerWorkload<usize>,
+    /// Whether a run also answers for what its thread has [really allocated](tidemark_base::allocated). That can only stop a run, never
+    /// change its result. It depends on the build, so the simulator leaves it off.
+    pub measures_memory: bool,
     /// Beyond this many open requests, a node sheds new ones.
     pub requests_max: usize,
     /// A leader also sheds them while its waiting transactions would take this long to run. Those that wait for a tide
@@ -167,6 +170,7 @@ impl Default for Tuning {
             promised_rows: 101_000,
             memory_pool_bytes: PerWorkload { read: 128 << 20, write: 128 << 20 },
             statement_memory_max: PerWorkload { read: 256 << 20, write: 384 << 20 },
+            measures_memory: false,
             requests_max: 20_000,
             waiting_work_max: Duration::from_millis(200),
             shed_from: 500,

@@ -52,6 +52,7 @@ impl MemoryBudget {
         tuning.transaction_memory_max = (9 * self.sixteenth).max(384 * MIB);
         let read = tuning.statement_memory_max.read.max(4 * self.sixteenth);
         tuning.statement_memory_max = PerWorkload { read, write: tuning.transaction_memory_max };
+        tuning.measures_memory = true;
         // For the rest, more than the defaults would only lengthen queues.
         // An entry takes several times its size once it is decoded.
         tuning.backlog_bytes_max = tuning.backlog_bytes_max.min((self.sixteenth / 4).max(2 * MIB) as u64);

@@ -17,11 +17,13 @@ mod watched;
 use std::process::ExitCode;
 
 use clap::{CommandFactory, Parser};
+use tidemark_base::allocated::MeasuringAllocator;
+use tikv_jemallocator::Jemalloc;
 
 use crate::commands::{apply, backup, check, demo, deploy, down, fault, guard, load, plan, retire, status, up};
 
 #[global_allocator]
-static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
+static ALLOCATOR: MeasuringAllocator<Jemalloc> = MeasuringAllocator::new(Jemalloc);
 
 /// A replicated SQL store for sites that are far apart. Start with `tidemark demo`.
 #[derive(Parser)]

@@ -20,6 +20,7 @@ use bytes::Bytes;
 use tidemark_base::{
     Access, Changes, CopyState, Direction, Fragment, Holding, Keys, LaneTerms, LayoutId, Mode, Moment, OwnerId, Page,
     Placement, Position, Row, SchemaBarrier, Scratch, SiteId, Span, Stage, Stop, Summary, TableId, Withheld, Workload,
+    allocated,
 };
 
 pub(crate) use self::changed::Changed;
@@ -45,6 +46,8 @@ const BYTES_PER_UNIT: usize = 100;
 const UNITS_BETWEEN_CHECKS: u64 = 10_000;
 /// A snapshot that gets this far may outlast the window of history. Shorter ones are spared the search for what to keep.
 const UNITS_BEFORE_PINNING_LIMITS: u64 = 100_000;
+/// Room for what is left uncounted on purpose, such as a page of rows, the decoded program and the plans that go into the cache.
+const UNCOUNTED_BYTES_MAX: usize = 64 << 20;
 const SEEN_MAX: usize = 512;
 const DISCARDED_MAX: usize = 64;
 
@@ -127,6 +130,9 @@ pub(crate) struct Run<'a> {
     held_fragments: BTreeSet<Fragment>,
     /// What the executor has last said that it holds.
     held_bytes: usize,
+    held_bytes_peak: usize,
+    /// What its thread had when it began, if that is measured.
+    thread_bytes_before: Option<isize>,
     feed: Option<Box<OpenFeed>>,
     failure: Option<DiskError>,
 }
@@ -193,6 +199,8 @@ impl<'a> Run<'a> {
             repeats: None,
             held_fragments: BTreeSet::new(),
             held_bytes: 0,
+            held_bytes_peak: 0,
+            thread_bytes_before: view.context.tuning.measures_memory.then(allocated::thread_bytes),
             feed: None,
             failure: None,
         }
@@ -511,10 +519,11 @@ impl<'a> Run<'a> {
         let Context { tuning, memory, .. } = &*self.view.context;
         let (for_reads, for_writes) = (self.reads.memory_to_validate(), self.writes.memory());
         let counted = if self.writes.table_rows() > tuning.promised_rows { for_reads + for_writes } else { for_reads };
-        if counted > tuning.transaction_memory_max || self.held_bytes > tuning.statement_memory_max[self.workload] {
+        let held_bytes = self.held_bytes.max(self.unexplained_bytes(for_reads + for_writes));
+        if counted > tuning.transaction_memory_max || held_bytes > tuning.statement_memory_max[self.workload] {
             return Err(Stop::TooLarge);
         }
-        let bytes = for_reads + for_writes + self.held_bytes;
+        let bytes = for_reads + for_writes + held_bytes;
         if memory[self.workload].is_negligible(bytes) {
             return Ok(());
         }
@@ -523,6 +532,14 @@ impl<'a> Run<'a> {
         let reservation = self.writes.reservation.get_or_insert_with(reserve);
         let is_granted = reservation.try_resize(bytes.max(reservation.bytes())) && !reservation.must_give_way();
         if is_granted { Ok(()) } else { Err(Stop::OutOfMemory) }
+    }
+
+    /// The backstop for what nobody counts: how much more the run really has than `counted_bytes` and the executor's word explain.
+    /// It is taken in place of that word only if it is larger, so the executor may be wrong by half before anything changes.
+    fn unexplained_bytes(&self, counted_bytes: usize) -> usize {
+        let Some(before) = self.thread_bytes_before else { return 0 };
+        let real_bytes = usize::try_from(allocated::thread_bytes().wrapping_sub(before)).unwrap_or(0);
+        real_bytes.saturating_sub(counted_bytes + self.held_bytes_peak + UNCOUNTED_BYTES_MAX)
     }
 
     fn fail(&mut self, error: DiskError) -> Stop {
@@ -732,7 +749,7 @@ impl Access for Run<'_> {
     }
 
     fn hold(&mut self, bytes: usize) -> Result<(), Stop> {
-        self.held_bytes = bytes;
+        (self.held_bytes, self.held_bytes_peak) = (bytes, self.held_bytes_peak.max(bytes));
         self.reserve_memory()
     }
 }

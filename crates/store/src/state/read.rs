@@ -12,7 +12,7 @@ use std::iter::Peekable;
 use std::ops::ControlFlow;
 
 use bytes::Bytes;
-use tidemark_base::{Direction, Position, Span};
+use tidemark_base::{Direction, Position, Span, allocated};
 use tidemark_core::{DiskError, Store, Version, Visit};
 
 use super::cache::Lookup;
@@ -35,7 +35,7 @@ impl Store for DiskStore {
         };
         let mut stored = newest_through(if miss.is_some() { Position::MAX } else { at })?;
         if let Some(miss) = miss {
-            self.database.cache.fill(key, miss, stored.as_ref());
+            allocated::apart(|| self.database.cache.fill(key, miss, stored.as_ref()));
         }
         if stored.as_ref().is_some_and(|version| version.position > at) {
             stored = newest_through(at)?;
@@ -112,13 +112,13 @@ impl DiskStore {
     /// The last generation that has been written back, and those after it.
     fn dirty_rows(&self, span: &Span) -> (u32, Generations) {
         let (written_back, generations) = (self.database.cache.written_back(), self.database.dirty.lock().clone());
-        generations.sort_in_rows(&span.start, &span.end);
+        allocated::apart(|| generations.sort_in_rows(&span.start, &span.end));
         (written_back, generations)
     }
 
     fn dirty_records(&self) -> Generations {
         let generations = self.database.dirty.lock().clone();
-        generations.sort_in_records();
+        allocated::apart(|| generations.sort_in_records());
         generations
     }
 
