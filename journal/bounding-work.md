@@ -99,7 +99,7 @@ rows passes it. A request that crashes the process would crash the node that tri
 
 `crates/tidemark/tests/hostile` attacks a site of three nodes of 1,536 MiB, whose table of large rows is larger than its cache. A
 stranger pesters every port. A reader and a writer send about 50 kinds of statement, and endless calls of every built-in and cast
-in the registry. Beside them a client on each node writes a row every 5 ms. Each of those writes must commit, with no election and no
+in the registry. A guest and a terminal make the attacks of `tests/defects/security` that need only a connection. Beside them a client on each node writes a row every 5 ms. Each of those writes must commit, with no election and no
 node over its budget. Large updates need no excuse, now that they travel in pieces.
 
 Its first runs, made after the fixes above, still found two faults:

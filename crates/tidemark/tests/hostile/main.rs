@@ -1,4 +1,4 @@
-//! A stranger, a hostile reader and a hostile writer try to crash, stall or bloat the nodes of a site.
+//! A stranger and hostile roles of each kind try to crash, stall or bloat the nodes of a site, and to gain rights there.
 //!
 //! Beside them, a client on each node keeps making a small write. Every one of those must commit, the site must keep its
 //! leader, and no node may go over its memory budget. Afterwards, honest long statements must still find threads and memory.
@@ -7,6 +7,7 @@
 //! every built-in on other arguments. `TIDEMARK_HOSTILE_ONLY=TEXT` keeps to the attacks whose names contain that text.
 
 mod builtins;
+mod rights;
 mod site;
 mod statements;
 mod stranger;
@@ -27,6 +28,10 @@ pub struct Attack {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Role {
+    /// With no rights at all.
+    Guest,
+    /// With a few grants on single objects.
+    Till,
     Reader,
     Writer,
 }
@@ -34,6 +39,8 @@ pub enum Role {
 pub enum Action {
     /// A query string. It may fail, but not for a mistake in the test, such as bad syntax.
     Query(String),
+    /// A query string that must end with this error, however long that takes.
+    Refused(String, &'static str),
     /// A query string that each of several connections sends, without ever reading the answer.
     Unread(String),
     /// A query string that many connections send over and over, without waiting for the answers.
@@ -49,6 +56,9 @@ fn small_writes_keep_committing_beside_hostile_clients() {
     let mut site = Site::start();
     if "stranger".contains(&only) {
         site.endure("stranger", |site| stranger::attack(site, Duration::from_millis(3 * timeout)));
+    }
+    for (name, attack) in rights::ATTACKS.into_iter().filter(|(name, _)| name.contains(&only)) {
+        site.endure(name, attack);
     }
     for attack in statements::attacks().iter().filter(|attack| attack.name.contains(&only)) {
         let name = format!("{:?}: {}", attack.role, attack.name);

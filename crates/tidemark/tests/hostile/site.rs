@@ -5,10 +5,10 @@ use std::time::{Duration, Instant};
 
 use crate::support::wire::Wire;
 use crate::support::{Cluster, eventually, up};
-use crate::{Action, Attack, Role};
+use crate::{Action, Attack, Role, rights};
 
 const BUDGET_MIB: u64 = 1536;
-const NODES: [&str; 3] = ["A-1", "A-2", "A-3"];
+pub const NODES: [&str; 3] = ["A-1", "A-2", "A-3"];
 const UNREAD_CONNECTIONS: usize = 8;
 const CROWD_CONNECTIONS: usize = 100;
 const CROWD_QUERIES: usize = 60;
@@ -25,6 +25,16 @@ const SCHEMA: &str = "
     CREATE INDEX ON keyed (c, d);
     CREATE FUNCTION nest(depth integer) RETURNS integer LANGUAGE sql
         AS 'SELECT min(nest(depth + length(body))) FROM documents WHERE port = ''A''';
+    CREATE TABLE parent (id integer PRIMARY KEY, code integer UNIQUE);
+    CREATE FUNCTION again() RETURNS boolean LANGUAGE plpgsql AS 'BEGIN RETURN true; END';
+    CREATE TABLE child (id integer PRIMARY KEY, code integer REFERENCES parent (code) ON UPDATE CASCADE, CHECK (again()));
+";
+
+/// For when `child` has its row. The function then calls itself by way of the cascade and the CHECK.
+const RECURSION: &str = "
+    CREATE OR REPLACE FUNCTION again() RETURNS boolean LANGUAGE plpgsql
+        AS 'BEGIN UPDATE parent SET code = 0; UPDATE parent SET code = 1; RETURN true; END';
+    CREATE OR REPLACE FUNCTION outside() RETURNS boolean LANGUAGE plpgsql AS 'BEGIN RETURN again(); END'
 ";
 
 pub struct Site {
@@ -38,7 +48,7 @@ pub struct Site {
 
 impl Site {
     pub fn start() -> Self {
-        let cluster = Cluster::new("[sites]\nA = 3\n", SCHEMA);
+        let cluster = Cluster::new("[sites]\nA = 3\n", &[SCHEMA, rights::SCHEMA].concat());
         cluster.run(&up().replace("--memory 32", &format!("--memory {BUDGET_MIB}")));
         for node in NODES {
             cluster.await_rows(
@@ -47,6 +57,10 @@ impl Site {
                 "",
             );
         }
+        for rows in rights::ROWS.into_iter().chain(["parent VALUES (1, 0)", "child VALUES (1, 0)"]) {
+            cluster.await_rows("A", &format!("INSERT INTO {rows} ON CONFLICT DO NOTHING"), "");
+        }
+        cluster.await_rows("A", RECURSION, "");
         // They compress well, so they cost little to store, and 800 MB to read.
         for id in 0..400 {
             let insert = format!("INSERT INTO documents VALUES ('A', {id}, {id}, repeat('x', 2000000))");
@@ -127,9 +141,13 @@ impl Site {
         }
     }
 
-    fn connect(&self, node: usize, role: Role, timeout_ms: u64) -> Wire {
-        let (name, address) = (format!("{role:?}").to_lowercase(), self.dsns[node].rsplit_once('@').unwrap().1);
-        let mut wire = Wire::connect(&format!("postgresql://{name}:{name}@{address}"));
+    pub fn dsn(&self, node: usize, user: &str, password: &str) -> String {
+        format!("postgresql://{user}:{password}@{}", self.dsns[node].rsplit_once('@').unwrap().1)
+    }
+
+    pub fn connect(&self, node: usize, role: Role, timeout_ms: u64) -> Wire {
+        let name = format!("{role:?}").to_lowercase();
+        let mut wire = Wire::connect(&self.dsn(node, &name, &name));
         wire.check(&format!("SET statement_timeout = {timeout_ms}"), "SET; idle");
         wire
     }
@@ -140,6 +158,10 @@ impl Site {
                 let errors = wire.query(query).skim();
                 let is_mistake = MISTAKES.iter().any(|code| errors.contains(code));
                 assert!(!is_mistake, "{}: {query:.500}\n{:?}", attack.name, wire.error);
+            }
+            Action::Refused(query, code) => {
+                wire.check("SET statement_timeout = '60s'", "SET; idle");
+                eventually(|| wire.query(query).skim(), |errors| errors.contains(code));
             }
             Action::Unread(query) => {
                 let mut wires = [(); UNREAD_CONNECTIONS].map(|()| self.connect(node, attack.role, 5000));

@@ -22,6 +22,11 @@ pub fn attacks() -> Vec<Attack> {
     for (name, query) in writing() {
         add(name, Role::Writer, Action::Query(query));
     }
+    // The limit on depth was once tested only at every other level, so one of these two stepped over it.
+    for function in ["again", "outside"] {
+        let name = format!("recursion through a cascade, from {function}");
+        add(&name, Role::Writer, Action::Refused(format!("SELECT {function}()"), "!54001"));
+    }
     for (name, query) in large_updates() {
         add(name, Role::Writer, Action::Query(format!("SET statement_timeout = '60s'; {query}")));
     }
