@@ -12,3 +12,5 @@ Giving pages back at once (`dirty_decay_ms:0`) gave 298 MiB too, but made the st
 **Test.** `notices_use_the_memory_that_large_values_have_just_freed` in `crates/tidemark/tests/large.rs`, and `tests/defects/memory/notice_loops_exceed_memory.py`.
 
 **Cost.** Small blocks that live long can now break up a large freed range, so that a later large block needs new pages. Neither that nor the effect on speed was measured.
+
+**Review.** Two connections made values of 2 to 30 MB for 25 s, while two others kept small prepared statements between them. The peak was 275 MiB with the setting and 298 without it, in one run each, so no harm was found. The setting is in force in the built program.

@@ -7,7 +7,18 @@
 **Cause.** No run is stopped for another's sake. The pool sets [one role's memory](one_role_holds_statement_memory.md) apart, but not a second's. There are three places for such roles, and four spare ones.
 
 **What was tried.** A spare place for every role cured the second way, but [took the node past its memory](many_roles_take_a_thread_each.md). Setting more roles' memory apart would do the same.
-What remains is to stop the oldest run when another role has waited for long. That was not built, since an honest statement of the promised size might then never finish.
+
+Stopping a run was then built at the leader, in two forms. A role that had no run and lacked memory or a place stopped the youngest run that had lasted long enough, but never the oldest. That one started again later.
+
+| a run is safe for | this bug's script | an honest statement of 2.6 s, beside one hostile loop and a third role's update each second |
+| --- | --- | --- |
+| ever, as today | fails | commits in 2.5 s, and the update waits 1.6 s |
+| 1 s | passes | is stopped again and again, and gets `57014` after 18 s |
+| 1 s, doubled each time that it is stopped | fails at the third update | not run |
+
+So the form that passes lets one hostile role do what now takes two, and it was not kept. The leader cannot tell an endless loop from an honest statement that needs another second, and a run cannot give back its memory without losing its work.
+Either the newcomer waits or that work is lost. Loops that only compute could be paused instead, each on a thread of its own. That was not tried.
+
 `ALTER ROLE ... SET statement_timeout` shortens each wait, and DROP ROLE ends it.
 
 **Test.** `tests/defects/security/several_roles_keep_large_statements_waiting.py`, which is expected to fail.
