@@ -49,21 +49,33 @@ impl<'a> CopyReader<'a> {
     }
 
     /// About the most that any one row can take once it is converted, so that this can be reserved beforehand.
-    /// Zero if no column grows much, or if there is too little data to matter.
-    pub fn room_needed(&self) -> usize {
+    /// Zero if no column grows much, or if there is too little data to matter. It refuses a row that is sure to be too large,
+    /// since converting that would take more than the limit on a row before the limit was noticed.
+    pub fn room_needed(&self) -> Result<usize> {
         let growth_max = self.types.iter().copied().map(growth).max().unwrap_or(1);
         let for_all = self.rest.len() * growth_max;
         if growth_max == 1 || for_all < 1 << 20 {
-            return 0;
+            return Ok(0);
         }
         let raw =
             vec![if self.options.format == CopyFormat::Binary { Type::Bytea } else { Type::Text }; self.types.len()];
-        let weigh = |(field, &of): (&Value, &Type)| (field.footprint() - size_of::<Value>()) * growth(of);
-        let largest = CopyReader::new(self.table, self.options, &raw, self.rest).try_fold(0, |largest, row| {
-            row.map(|row| row.iter().zip(self.types).map(weigh).sum::<usize>().max(largest))
-        });
-        // The first fields of a malformed row are converted all the same.
-        largest.unwrap_or(for_all).min(self.row_bytes_max)
+        let (mut rows, mut largest) = (CopyReader::new(self.table, self.options, &raw, self.rest), 0);
+        while let Some(row) = rows.next() {
+            // The first fields of a malformed row are converted all the same.
+            let Ok(row) = row else { return Ok(for_all.min(self.row_bytes_max)) };
+            let fields = || row.iter().zip(self.types);
+            let most: usize = fields().map(|(field, &of)| (field.footprint() - size_of::<Value>()) * growth(of)).sum();
+            let least = || fields().map(|(field, &of)| separators(field, of) * size_of::<Value>()).sum::<usize>();
+            if most > self.row_bytes_max && least() > self.row_bytes_max {
+                return Err(rows.in_context(row_too_large(self.row_bytes_max)));
+            }
+            largest = largest.max(most);
+        }
+        Ok(largest.min(self.row_bytes_max))
+    }
+
+    fn in_context(&self, error: SqlError) -> SqlError {
+        error.with_context(format!("COPY {}, line {}", self.table, self.line))
     }
 
     fn row(&mut self) -> Result<Option<Vec<Value>>> {
@@ -239,13 +251,15 @@ impl Iterator for CopyReader<'_> {
     type Item = Result<Vec<Value>>;
 
     fn next(&mut self) -> Option<Self::Item> {
-        self.row().map_err(|error| error.with_context(format!("COPY {}, line {}", self.table, self.line))).transpose()
+        self.row().map_err(|error| self.in_context(error)).transpose()
     }
 }
 
 /// How many times as large as its field a value can be.
 fn growth(of: Type) -> usize {
     match of {
+        // Such as `1e1999`, whose digits are all spelled out.
+        Type::Array(Element::Numeric) => 330,
         Type::Jsonb | Type::Array(Element::Jsonb) => 300,
         Type::Array(_) => size_of::<Value>() / 2 + 1,
         _ => 1,
@@ -254,9 +268,62 @@ fn growth(of: Type) -> usize {
 
 fn counted(value: Value, row_bytes: &mut usize, max: usize) -> Result<Value> {
     *row_bytes += value.footprint();
-    if *row_bytes > max { Err(errors::too_large("the values of one row", max)) } else { Ok(value) }
+    if *row_bytes > max { Err(row_too_large(max)) } else { Ok(value) }
+}
+
+fn row_too_large(bytes_max: usize) -> SqlError {
+    errors::too_large("the values of one row", bytes_max)
+}
+
+/// How many commas stand between elements, if `field` is the text of an array. It has more elements than that.
+fn separators(field: &Value, of: Type) -> usize {
+    let (Value::Text(text), Type::Array(_)) = (field, of) else { return 0 };
+    let (mut bytes, mut is_quoted, mut count) = (text.bytes(), false, 0);
+    while let Some(byte) = bytes.next() {
+        match byte {
+            b'\\' => _ = bytes.next(),
+            b'"' => is_quoted = !is_quoted,
+            b',' if !is_quoted => count += 1,
+            _ => {}
+        }
+    }
+    count
 }
 
 fn bad_format(message: impl Into<String>) -> SqlError {
     SqlError::new(sqlstate::BAD_COPY_FILE_FORMAT, message)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn options() -> CopyOptions {
+        let (format, null) = (CopyFormat::Text, String::new());
+        CopyOptions { format, delimiter: b'\t', null, header: false, quote: b'"', escape: b'"' }
+    }
+
+    #[test]
+    fn the_room_that_is_asked_for_holds_a_row_of_long_numbers() {
+        let (options, numbers) = (options(), "1e1999,".repeat(1000));
+        for (of, open, close) in [(Type::Array(Element::Numeric), '{', '}'), (Type::Jsonb, '[', ']')] {
+            let (types, data) = ([of], format!("{open}{numbers}1{close}\n"));
+            let mut rows = CopyReader::new("t", &options, &types, data.as_bytes());
+            let room = rows.room_needed().unwrap();
+            assert!(room >= rows.next().unwrap().unwrap()[0].footprint(), "{room} bytes for {of:?}");
+        }
+    }
+
+    #[test]
+    fn a_row_is_refused_beforehand_for_its_elements_but_not_for_commas_within_them() {
+        let (options, types, many) = (options(), [Type::Array(Element::Text)], "a,".repeat(100_000));
+        let room = |array: String| {
+            let data = format!("{{}}\n{array}\n");
+            CopyReader { row_bytes_max: 1 << 20, ..CopyReader::new("t", &options, &types, data.as_bytes()) }
+                .room_needed()
+        };
+        assert_eq!(room(format!("{{{many}a}}")).unwrap_err().context.as_deref(), Some("COPY t, line 2"));
+        assert_eq!(room(format!(r#"{{"\\"{many}"}}"#)), Ok(1 << 20));
+        assert_eq!(room(format!("{{{}}}", many.replace(',', r"\\,"))), Ok(1 << 20));
+    }
 }

@@ -302,6 +302,23 @@ impl Program {
         encode(&Self { request_id: self.request_id.clone(), commit: self.commit, ..self.with_calls(calls.collect()) })
     }
 
+    /// As [`Self::encode`]. The data of its COPYs is then a part of the result, so that it is not held twice while the leader has it.
+    pub fn encode_and_share(&mut self) -> Bytes {
+        let bytes = Self::encode(self);
+        let copy_bytes = |call: &Call| if let Input::Copy(copy) = &call.input { copy.data.len() } else { 0 };
+        // Sharing keeps the rest of the result in memory too, so it is of no use for a small part.
+        if self.calls.iter().map(copy_bytes).sum::<usize>() > bytes.len() / 2
+            && let Ok(shared) = encoding::decode_sharing::<Self>(&bytes)
+        {
+            for (call, shared) in self.calls.iter_mut().zip(shared.calls) {
+                if matches!(call.input, Input::Copy(_)) {
+                    call.input = shared.input;
+                }
+            }
+        }
+        bytes
+    }
+
     /// The inverse of [`Self::encode`].
     pub fn from_bytes(bytes: &[u8]) -> Option<Self> {
         let mut program: Self = encoding::decode(bytes).ok()?;
@@ -459,4 +476,23 @@ pub(crate) fn digest(value: &impl Encodable) -> Digest {
 
 pub(crate) fn encode(value: &impl Encodable) -> Bytes {
     encoding::encode(value).into()
+}
+
+#[cfg(test)]
+mod tests {
+    use tidemark_sql::CopyFormat;
+
+    use super::*;
+
+    #[test]
+    fn the_data_of_a_copy_is_held_once_while_its_program_is_encoded() {
+        let (format, null, data) = (CopyFormat::Text, String::new(), Bytes::from("1\n".repeat(1000)));
+        let options = CopyOptions { format, delimiter: b'\t', null, header: false, quote: b'"', escape: b'"' };
+        let input = Input::Copy(Box::new(CopyData { table: "t".into(), options, data: data.clone() }));
+        let mut program = Program::of(Call::new(Statement::plain("INSERT INTO t VALUES ($1)"), input));
+        let encoded = program.encode_and_share();
+        let Input::Copy(copy) = &program.calls[0].input else { panic!("it is no longer a COPY") };
+        assert!(copy.data == data && encoded.as_ptr_range().contains(&copy.data.as_ptr()));
+        assert_eq!(Program::encode(&program), encoded);
+    }
 }

@@ -194,7 +194,7 @@ impl Run<'_> {
                     access.allow_restored_row();
                     rows.allow_restored_rows();
                 }
-                if let room @ 1.. = rows.room_needed() {
+                if let room @ 1.. = rows.room_needed()? {
                     access.hold(room)?;
                 }
                 let rows = rows.map(|row| row.and_then(|row| if is_restoring { Ok(row) } else { new_row(row, types) }));

@@ -10,12 +10,14 @@ from common import cluster, connect, is_alive, sql, verdict
 
 BUDGET_MIB, PEAK_MIB_MAX, ROLES, ROUNDS = 256, 640, 8, 3
 ROW = ("A" + ("\t{" + "1," * 990000 + "1}") * 4 + "\n").encode()
+# The first is refused before it is converted. This one is not, and comes to 80 MB.
+SMALLER_ROW = ("A" + ("\t{" + "1," * 620000 + "1}") * 4 + "\n").encode()
 
 
-def send(connection):
+def send(connection, row):
     with contextlib.suppress(psycopg2.Error):
         sql(connection, "SET statement_timeout = '5s'")
-        connection.cursor().copy_expert("COPY t FROM STDIN", io.BytesIO(ROW))
+        connection.cursor().copy_expert("COPY t FROM STDIN", io.BytesIO(row))
 
 
 with cluster("[sites]\nA = 1\n", "--memory", str(BUDGET_MIB)) as (_, sites):
@@ -23,8 +25,8 @@ with cluster("[sites]\nA = 1\n", "--memory", str(BUDGET_MIB)) as (_, sites):
     users = "".join(f"; CREATE USER till{n} PASSWORD 'till' IN ROLE tidemark_writer" for n in range(ROLES))
     sql(connect(site), "SET statement_timeout = '60s'; CREATE TABLE t (port text PRIMARY KEY, a int[], b int[], c int[], d int[])" + users)
     tills = [connect(site, user=f"till{n}", password="till") for n in range(ROLES)]
-    for _ in range(ROUNDS):
-        threads = [threading.Thread(target=send, args=(till,)) for till in tills]
+    for row in [ROW, SMALLER_ROW] * ROUNDS:
+        threads = [threading.Thread(target=send, args=(till, row)) for till in tills]
         [thread.start() for thread in threads], [thread.join() for thread in threads]
         if not is_alive(node):
             verdict(True, "the node died")

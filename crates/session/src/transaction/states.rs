@@ -460,7 +460,12 @@ impl Execution {
         // retry that cannot succeed. But a compare-and-set that has lost is told so, whatever other sites are doing.
         let written = interactive.as_ref().filter(|_| program.calls.iter().all(|call| call.won.is_none()));
         let peers = written.map_or_else(Vec::new, |interactive| interactive.eager_peers(location));
-        let request = Request { freshness: demands.read.freshness, peers, ..request_for(program) };
+        let request = Request {
+            program: program.encode_and_share(),
+            freshness: demands.read.freshness,
+            peers,
+            ..Request::default()
+        };
         if request.program.len() > PROGRAM_BYTES_MAX {
             return State::failed(errors::too_large("the statements and data of this transaction", PROGRAM_BYTES_MAX));
         }
