@@ -12,7 +12,7 @@ A test that is no `.slt` file of `tests/sql` is in `crates/tidemark/tests/sessio
 | VACUUM, and CREATE or DROP INDEX CONCURRENTLY, ran in a block. | `25001`, except under a request id, which must be sent in one piece with its statement. | `what_must_be_a_transaction_of_its_own_fails_in_a_block` |
 | VACUUM and ANALYZE took any option and column. | `0A000` for all but the plain options. | `tidemark/refused.slt` |
 | A `serial` column's default needed no `USAGE`. | Only an identity column is exempt. | `drawing_from_a_sequence_takes_a_grant_on_it_except_for_an_identity_column` |
-| `clock_timestamp()` left out waits, and began anew in each statement of a string, so it could go back. | The end of each wait for an advisory lock or a turn is part of the program, so a replay sees the same. A statement goes on from the last reading. | `the_clock_counts_waits_and_goes_on_from_one_statement_to_the_next` |
+| `clock_timestamp()` left out waits, and began anew in each statement of a string, so it could go back. | The end of each wait for an advisory lock or a turn is part of the program, so a replay sees the same. A statement goes on from the last reading. | `the_clock_counts_waits_and_goes_on_from_one_statement_to_the_next`, `the_clock_counts_a_wait_in_the_queue_for_a_row` |
 | A NO SCROLL cursor allowed `FETCH LAST`, and a few other motions that PostgreSQL makes by going back. | `55000`. `FETCH BACKWARD 0` gets `0A000`. | `no_kind_of_fetch_splits_a_pipeline` |
 | A setting without effect took any value. | `22023` outside its type or range. | `a_setting_without_effect_takes_only_values_of_its_type`, `sessions/settings.slt` |
 | `CREATE SCHEMA ... AUTHORIZATION` granted nothing. | As with `OWNER TO`, any role but an administrator gets `0A000`. | `only_an_administrator_can_be_given_a_schema` |

@@ -244,3 +244,27 @@ fn the_clock_counts_waits_and_goes_on_from_one_statement_to_the_next() {
     wire.check("COMMIT", "COMMIT; idle");
     assert_eq!(wire.value("SELECT array_agg(n ORDER BY at, n DESC) FROM stamps"), "{1,2,3,4,5}");
 }
+
+#[test]
+fn the_clock_counts_a_wait_in_the_queue_for_a_row() {
+    let (_cluster, mut wire, mut holder) = start();
+    let (claim, clock) = (format!("BEGIN; {FREE} FOR UPDATE"), "(extract(epoch FROM clock_timestamp()) * 1e6)::bigint");
+    let number = |text: &str| text.parse::<i64>().expect("it is a number");
+    // Nothing shows when the second block has joined the queue, and a turn runs out. So a round counts only if that block began
+    // before the holder's stamp, and yet saw its write.
+    let round = || {
+        let free = number(&holder.value(&claim));
+        let began = "(extract(epoch FROM now()) * 1e6)::bigint";
+        let read = FREE.replacen("SELECT free", &format!("SELECT concat_ws(' ', free, {began}, {clock})"), 1);
+        wire.query(&format!("BEGIN; {read} FOR UPDATE")).send();
+        std::thread::sleep(std::time::Duration::from_millis(5));
+        let stamp = number(&holder.value(&format!("SELECT {clock}")));
+        holder.query(&format!("{TAKE}; COMMIT")).replies();
+        holder.query("ROLLBACK").replies();
+        let replies = wire.replies();
+        wire.query("ROLLBACK").replies();
+        let row = Vec::from_iter(replies.split(['[', ']']).nth(1)?.split(' ').map(number));
+        (row[0] < free && row[1] + 2000 < stamp).then_some((stamp, row[2]))
+    };
+    eventually(round, |times| times.is_some_and(|(stamp, clock)| clock >= stamp));
+}
