@@ -307,7 +307,7 @@ Someone who had not written them tried to break `9f9145e2`, `562d8e05` and `6121
 
 Someone who had not written `4c04a00b`, `a94a6a57` and `2c1d5d1c` read them, and sent 30 pairs of requests to one node: with sequences, settings, DDL, cursors, suspended portals, 1,500 Flushes, and a block of 20,000 calls.
 None took effect twice or hung. A block's first `SELECT 1` [could make its repeat another request](bugs/constant_makes_repeat_another_request.md), which is fixed.
-The known issue [repeat_gets_no_answer](bugs/repeat_gets_no_answer.md) left out some ways to hear `55T05`, and now names them. No node was killed, and the change to `retire` was only read.
+The known issue [repeat_gets_no_answer](bugs/repeat_gets_no_answer.md) left out some ways to hear `55T05`, which [have been dealt with since](bugs/like_request_is_told_it_committed.md). No node was killed, and the change to `retire` was only read.
 
 `other_request_is_told_it_committed.py` and the fingerprint's unit test only demand more. The COPY case that left `repeat_gets_no_answer.py` passes now, and `repeat_waits_midway.py` demands its like.
 
@@ -350,7 +350,7 @@ Six blocks with and without constants were each repeated as all six, in one stri
 Someone who had not written `fc5430f7` tried to break it. No value was given twice with a descending sequence, a `setval` off the sequence's steps or outside the site's first block,
 a `FOR UPDATE` between the draws, or a kill of the leader or of the block's own node while a range was noted.
 
-- It brought one new bug, which is open: [a block's own stock gets its draw refused](bugs/draw_after_setval_is_refused_by_own_stock.md).
+- It brought one new bug, since fixed: [a block's own stock gets its draw refused](bugs/draw_after_setval_is_refused_by_own_stock.md).
 - A restore gives again the values that an open block had set aside at the backup, as the fix's entry says.
 - The exemption for a transaction that has had no answer now has a script, which fails on a build without it.
 - `draws_after_setval_are_given_twice.py` keeps its first two cases and their verdict, and only adds to them. All ten of its cases of repeats fail without the fix.

@@ -11,10 +11,10 @@ The range is dropped when the counter passes it, or by a `setval` that is sent l
 
 Two other ways were rejected by reading. A `setval` that commits at once would take effect again in each retry, and in each repeat under a request id. A refusal would stop tests that load fixtures and then insert, all in one block.
 
-**Test.** `tests/defects/sessions/draws_after_setval_are_given_twice.py`. `unanswered_draw_after_setval_is_refused.py`, beside it, fails without the exemption.
+**Test.** `tests/defects/sessions/draws_after_setval_are_given_twice.py`. `unanswered_draw_after_setval_is_refused.py`, beside it, was written for the exemption.
 
 **Cost.** One more commit and one more run for each statement of an open block that draws after its `setval`. A block that could never have committed now gets its `40001` at the draw, even if it meant to roll back.
-That includes one whose own draws had filled a stock before the `setval`, which is [an open bug](draw_after_setval_is_refused_by_own_stock.md). Two blocks that both set one sequence and draw conflict. A block that is refused, or whose node dies, can leave a gap.
+At first that included [one whose own draws had filled a stock](draw_after_setval_is_refused_by_own_stock.md). Two blocks that both set one sequence and draw conflict. A block that is refused, or whose node dies, can leave a gap.
 The counter's row has two new optional fields, and so do calls and answers.
 
-**What it does not cover.** What is drawn after a RESTART is rolled back with it, as in PostgreSQL. A backup does not carry the range, so after a restore the values of a block that was then open can be given again.
+**What it does not cover.** What is drawn after a RESTART is rolled back with it, as in PostgreSQL. Backups [left the range out](restore_gives_values_that_were_set_aside.md) at first.

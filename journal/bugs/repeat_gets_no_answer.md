@@ -1,19 +1,20 @@
-# A repeat without BEGIN gets `55T05`, and not its first answer (open)
+# A repeat without BEGIN can get an error, and not its first answer (open)
 
-**How it shows.** The repeat is told that it has committed, with the position, and has no effect. P74 promises the first answer to all but a block.
+**How it shows.** P74 promises the first answer to all but a block. The repeat has no effect, and is told nothing false.
 
-1. asyncpg repeats `INSERT ... RETURNING *` after ADD COLUMN.
-2. A request waits midway, at a Flush or a COPY, and its first attempt had over 64 KiB of answers by then, took an advisory lock, read the system catalogs, or had not yet committed when the repeat began.
-   Unless they overlap, the first calls then decide as in a block, so another request that begins alike gets `55T05` too (P75).
-   A first `SELECT 1` that is sent apart from the SET counts as such a catalog query. It is enough that the *other* request has the catalog query, or that the first was a block.
-   A string that has the first statements and then ROLLBACK gets `55T05` as well.
+1. Its statement was described before the SET, or only as the portal of a named statement, with columns that a migration has changed since the first attempt.
+2. It has had other answers than the first before the node could know better: it overlaps the first, or sets its id only after a Flush.
+3. It cannot do with an advisory lock what the first did, since another session now holds that.
+4. The id has no answers: the first attempt was a block, set its id after a Flush, or had over 8 MiB of them and has been through a backup.
 
-**Cause.** In the first case the client has been told the new columns, and the protocol cannot take that back. In the second the id has no answers, or the repeat has had others already.
+Once it has asked to commit it gets `55T05`, with the position. Midway it may yet be another request, and gets `0A000` or `55P03`, also with the position.
 
-**What was tried.** Answers are now kept and given one by one, which [mended the rest of the second case](repeat_waits_midway.md). Of what is left, a repeat must not be told that it holds a lock, and one that overlaps has had its own answers.
-A driver's look-ups differ between attempts, so the answers would not line up. Larger answers would have to count towards the role's memory, which was not built.
+**Cause.** The protocol cannot take back what a client has been told.
 
-The first case has no fix if the statement was described before the SET: the node did not know the id then, and a row in those columns would need values that the first answer never had.
-A Describe after the SET could give the old columns. That was not built: each would wait for the leader, and drivers keep the description, so their next request would fail with `0A000`.
+**What was tried.** Answers are [given one by one](repeat_waits_midway.md), [also large ones and those with locks or catalog queries](like_request_is_told_it_committed.md), and a Describe under the id
+[gives the first columns](repeat_is_described_with_new_columns.md). That ended the wrong answer to other requests, and most of this bug.
 
-**Test.** `tests/defects/sessions/repeat_gets_no_answer.py`, which is expected to fail. It shows the new columns and the large answer.
+For the first three cases the only answer that could be given is a wrong one: a row with values that the first answer never had, half of one answer and half of another, or a lock that is not held.
+A `40001` would get an overlapping repeat its answer at the next try, but would hide that it has committed. The fourth would need every block, and every transaction without an id, to keep its answers. That was not built.
+
+**Test.** `tests/defects/sessions/repeat_gets_no_answer.py`, which is expected to fail. It shows each of the four cases. `restored_ids_keep_role_and_site.py` shows the backup's limit.

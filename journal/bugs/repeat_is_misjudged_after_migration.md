@@ -18,7 +18,8 @@ timestamps by their time, and `uuid`, `json` and the like by their text.
 **Cost.** A record grows by a few bytes for each statement and parameter, and by 17 for each call if any has a value that is not in the plain form. The leader has a new kind of answer.
 
 **What it does not cover.** A driver that sends another *value* under the new type, as when it rounds 16777217 to a `real`, gets `55T06`:
-the node cannot tell that from other parameters. A repeat that was described with new columns [gets `55T05`](repeat_gets_no_answer.md) with the position.
+the node cannot tell that from other parameters. A repeat that was described with new columns before its SET [gets `55T05`](repeat_gets_no_answer.md) with the position.
 
 **Found in review.** The digits of a float were those that SQL shows, so 2500000 as a `real` (`2.5e+06`) was another request. So was the float 0.1 as the `numeric` of 55 digits that it is.
-Both now have one form, and are cases of `repeat_across_types.py`. A long form is kept as its digest, since a float may have over 300 digits.
+Both now have one form, and are cases of `repeat_across_types.py`. A long form is kept as its digest, since a float may have over 300 digits, and a `numeric` is compared only to the places that it has.
+`the_plain_form_of_a_float_is_short_and_is_that_of_its_exact_digits` in `executor/src/request_id.rs` tests those two bounds.

@@ -8,4 +8,4 @@
 
 **Test.** `a_repeat_is_not_told_that_it_has_taken_a_lock` in `crates/tidemark/tests/sessions/locks.rs`.
 
-**Cost.** Such a repeat does not get the first answer.
+**Cost.** Such a repeat did not get the first answer. [Now it makes the lock's call itself](like_request_is_told_it_committed.md), and gets `55T05` only if that fails.

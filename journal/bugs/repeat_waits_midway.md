@@ -13,4 +13,4 @@ with the first, under the same role, and then `55T06`. Answers before the end ne
 
 **Cost.** Up to 64 KiB for each such open transaction, outside its role's share of memory. Its answers now take room in its record. Each wait of a repeat is a trip to the leader, which sends all the answers so far.
 
-**What it does not cover.** See [repeat_gets_no_answer](repeat_gets_no_answer.md).
+**What it does not cover.** See [like_request_is_told_it_committed](like_request_is_told_it_committed.md), which also changed that limit, and [repeat_gets_no_answer](repeat_gets_no_answer.md).

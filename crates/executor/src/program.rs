@@ -4,7 +4,7 @@
 //! a statement on a snapshot, a replay, and the run that commits. Answers hold values rather than protocol messages,
 //! so a repeated request may ask for other formats than the first did.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -49,6 +49,9 @@ pub struct Program {
     pub lock_holder: Option<u64>,
     #[cbor(n(12), default)]
     pub held_locks: Vec<Lock>,
+    /// The sequences, by [`Demand::key`], whose stocks its draws have filled. Only a snapshot can fail to show those, so this is not sent.
+    #[cbor(skip)]
+    pub filled_stocks: BTreeSet<u32>,
 }
 
 /// One execution of a statement.
@@ -273,13 +276,15 @@ impl Program {
             process_id: 0,
             lock_holder: None,
             held_locks: Vec::new(),
+            filled_stocks: BTreeSet::new(),
         }
     }
 
     /// Other calls, under the same role, time and random seed. It has no request id, and does not commit.
     pub fn with_calls(&self, calls: Vec<Call>) -> Self {
         let (identity, held_locks) = (self.identity.clone(), self.held_locks.clone());
-        Self { identity, held_locks, calls, request_id: None, commit: false, ..*self }
+        let filled_stocks = self.filled_stocks.clone();
+        Self { identity, held_locks, filled_stocks, calls, request_id: None, commit: false, ..*self }
     }
 
     /// One call that the node itself makes, with the founder's rights.

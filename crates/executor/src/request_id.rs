@@ -15,13 +15,12 @@ use bytes::Bytes;
 use minicbor::{Decode, Encode};
 use tidemark_base::encoding::Encodable;
 use tidemark_base::{Access, Fragment, Position, Row, Stop, adapter, encoding};
+use tidemark_sql::Shortfall;
+use tidemark_sql::advisory::LockCall;
 use tidemark_value::{Type, Value};
 
 use crate::program::{Digest, digest, encode};
 use crate::{Answer, Call, End, Identity, Input, Report, errors};
-
-/// A session keeps this much of the answers that its client has had midway.
-const EARLY_ANSWER_BYTES_MAX: usize = 64 << 10;
 
 #[derive(Clone, Debug, Encode, Decode)]
 pub struct RequestId {
@@ -29,7 +28,7 @@ pub struct RequestId {
     name: String,
     #[n(1)]
     fingerprint: Fingerprint,
-    /// Whether a repeat gets the first answers. If not, it gets `55T05`.
+    /// Whether it wants the first attempt's answers, and leaves its own for a repeat. A block does neither.
     #[n(2)]
     repeats_answers: bool,
     /// Set if the transaction only read, and so has already run on the client's node.
@@ -50,7 +49,15 @@ pub struct RequestId {
     early_answers: EarlyAnswers,
     #[n(10)]
     with_pings: Option<Fingerprint>,
+    /// How many of its calls have been answered.
+    #[cbor(n(11), default)]
+    answered: usize,
+    #[cbor(n(12), default)]
+    locks: Vec<LockUse>,
 }
+
+/// The index of a call, what it has asked of an advisory lock, and whether that succeeded.
+type LockUse = (usize, LockCall, bool);
 
 /// The answers that a transaction without BEGIN has given before its end, at a Flush or a COPY. Its commit gives only the rest.
 #[derive(Clone, Debug, Default, Encode, Decode)]
@@ -60,16 +67,29 @@ pub struct EarlyAnswers {
     /// One after another.
     #[cbor(n(1), with = "minicbor::bytes")]
     encoded: Vec<u8>,
+    #[cbor(skip)]
+    has_overflowed: bool,
 }
 
 impl EarlyAnswers {
+    pub const BYTES_MAX: usize = 16 << 20;
+
     pub fn count(&self) -> usize {
         self.count
     }
 
+    pub fn bytes(&self) -> usize {
+        self.encoded.len()
+    }
+
+    pub fn has_overflowed(&self) -> bool {
+        self.has_overflowed
+    }
+
     /// Keeps all of them, or none if they are too large.
     pub fn add(&mut self, answers: &[Answer]) {
-        if self.encoded.len() + answers.iter().map(Answer::footprint).sum::<usize>() <= EARLY_ANSWER_BYTES_MAX {
+        self.has_overflowed |= self.bytes() + answers.iter().map(Answer::footprint).sum::<usize>() > Self::BYTES_MAX;
+        if !self.has_overflowed {
             self.count += answers.len();
             answers.iter().for_each(|answer| self.encoded.extend_from_slice(&encode(answer)));
         }
@@ -141,18 +161,25 @@ struct Header {
     /// The fingerprint with the constants that were taken for a pool's test, if it left any out. Another attempt may count them.
     #[n(7)]
     with_pings: Option<Fingerprint>,
+    /// Of the calls that came before any BEGIN.
+    #[cbor(n(8), default)]
+    locks: Vec<LockUse>,
 }
 
 impl RequestId {
     /// `calls` are all that the transaction has made so far, and `in_force` says of each that it has not been rolled back.
     ///
-    /// A driver looks a type up once on each connection, so a repeat may differ from the first attempt in that. It waits for
-    /// the answer, so a look-up in a transaction that comes in one piece is the client's own.
-    pub fn new(name: String, calls: &[Call], in_force: &[bool], repeats_answers: bool) -> Self {
-        let counted = || calls.iter().zip(in_force).filter(|(call, _)| repeats_answers || !call.is_lookup);
+    /// A driver looks a type up once on each connection, so a repeat may differ from the first attempt in that. It sends a Sync
+    /// after the look-up, which ends any transaction but a block. So the first `before_block` calls are all the client's own.
+    pub fn new(name: String, calls: &[Call], in_force: &[bool], before_block: usize) -> Self {
+        let is_own = |at: usize| at < before_block || !calls[at].is_lookup;
+        let counted = || (0..calls.len()).filter(|&at| is_own(at)).map(|at| (&calls[at], &in_force[at]));
+        let supplies = calls[..before_block].iter().enumerate().filter_map(|(at, it)| Some((at, it.supply.as_ref()?)));
+        let locks = supplies.flat_map(|(at, supply)| supply.locks.iter().map(move |it| (at, it.0, it.1))).collect();
         let undone =
             Vec::from_iter(counted().enumerate().filter(|(_, (_, is_in_force))| !**is_in_force).map(|it| it.0));
-        let with_pings = Vec::from_iter(calls.iter().filter(|call| !call.is_lookup || call.statement.is_ping()));
+        let with_pings = (0..calls.len()).filter(|&at| is_own(at) || calls[at].statement.is_ping());
+        let with_pings = Vec::from_iter(with_pings.map(|at| &calls[at]));
         let calls = Vec::from_iter(counted().map(|(call, _)| call));
         Self {
             name,
@@ -161,7 +188,9 @@ impl RequestId {
             signatures: Signature::all(&calls),
             across_types: Fingerprint::across_types(&calls),
             with_pings: (with_pings.len() > calls.len()).then(|| Fingerprint::of(&with_pings)),
-            repeats_answers,
+            repeats_answers: false,
+            answered: 0,
+            locks,
             read: None,
             is_whole: false,
             early_answers: EarlyAnswers::default(),
@@ -173,7 +202,7 @@ impl RequestId {
     /// and [`End::RequestIdTaken`] if it had none.
     pub fn for_recall(name: String, text: &str) -> Self {
         let signature = Signature { text: short_hash(text), call: 0, parameters: Vec::new() };
-        Self { signatures: vec![signature], ..Self::new(name, &[], &[], false) }
+        Self { signatures: vec![signature], ..Self::new(name, &[], &[], 0) }
     }
 
     pub fn whole_if(self, is_whole: bool) -> Self {
@@ -184,9 +213,9 @@ impl RequestId {
         Self { early_answers, ..self }
     }
 
-    /// A repeat will get `55T05`.
-    pub fn without_answers(self) -> Self {
-        Self { repeats_answers: false, ..self }
+    /// For a transaction without BEGIN, of whose calls so many have been `answered`.
+    pub fn with_answers(self, answered: usize) -> Self {
+        Self { repeats_answers: true, answered, ..self }
     }
 
     /// For a program without calls, which records that a read-only transaction gave `answers` at `position`.
@@ -199,6 +228,11 @@ impl RequestId {
     pub(crate) fn key(&self, identity: Option<&Identity>, access: &dyn Access) -> Bytes {
         let role = identity.map_or(0, |identity| identity.serial);
         tidemark_sql::request_key(access.placement().owner_of(access.site()), role, &self.name)
+    }
+
+    /// As far as `access` shows, which may be a follower's view.
+    pub fn is_used(&self, identity: Option<&Identity>, access: &mut dyn Access) -> Result<bool, Stop> {
+        Ok(Self::find(&self.key(identity, access), access)?.is_some())
     }
 
     /// Looks under `key`, and then among the ids that this site has inherited from retired ones.
@@ -252,8 +286,30 @@ impl RequestId {
         let answers = (is_repeat && self.repeats_answers).then(|| encoding::decode(answers).ok()).flatten();
         let mut answers: Vec<Answer> = answers.unwrap_or_default();
         answers.truncate(self.fingerprint.0.len());
+        if let Some(needs_lock) = self.check_locks(&first.locks, may_go_on, &mut answers) {
+            return Ok(Some(Report::new(Vec::new(), needs_lock)));
+        }
         let end = if is_repeat { End::Repeat(position, first.lag_micros) } else { End::RequestIdTaken(position) };
         Ok(Some(Report::new(answers, end)))
+    }
+
+    /// A repeat must not be told that it has taken or released a lock unless it has. So this asks its session to make the next call
+    /// that succeeded at the `first` attempt. If it has made another, or one has failed now, the `answers` end before that.
+    fn check_locks(&self, first: &[LockUse], may_go_on: bool, answers: &mut Vec<Answer>) -> Option<End> {
+        let shown = self.answered..answers.len();
+        let is_shown = |&&(at, call, _): &&LockUse| {
+            shown.contains(&at) && (may_go_on || !matches!(call, LockCall::Take { is_for_transaction: true, .. }))
+        };
+        let mut due = first.iter().filter(is_shown).filter(|(.., has_succeeded)| *has_succeeded);
+        for made in self.locks.iter().filter(is_shown) {
+            let due = due.next();
+            if due != Some(made) {
+                answers.truncate(due.map_or(made.0, |due| due.0.min(made.0)));
+                return None;
+            }
+        }
+        let &(at, call, _) = due.next()?;
+        Some(End::NeedsValues(vec![(at, Shortfall { lock: Some(call), ..Shortfall::default() })]))
     }
 
     /// The row that uses the id up.
@@ -267,6 +323,7 @@ impl RequestId {
             signatures: self.signatures.clone(),
             across_types: self.across_types.clone(),
             with_pings: self.with_pings.clone(),
+            locks: self.locks.clone(),
             lag_micros: read.and_then(|read| read.lag_micros),
         };
         let answers = read.map_or_else(|| self.encode_kept(answers), |read| read.encoded_answers.clone());
@@ -274,7 +331,8 @@ impl RequestId {
     }
 
     fn encode_kept(&self, answers: &[Answer]) -> Bytes {
-        if self.repeats_answers { self.early_answers.encode_with(answers) } else { encode(&Vec::<Answer>::new()) }
+        let has_all = self.repeats_answers && self.early_answers.count == self.answered;
+        self.early_answers.encode_with(if has_all { answers } else { &[] })
     }
 }
 
@@ -413,5 +471,20 @@ mod tests {
         assert!(!fingerprint([0, 2]).is_prefix_of(&whole));
         assert!(!fingerprint((0..20).chain([0])).is_prefix_of(&whole));
         assert!(!fingerprint(0..3).is_prefix_of(&fingerprint(0..2)));
+    }
+
+    /// Eight bytes from a client must not become hundreds, in a form that is made for every request with an id.
+    #[test]
+    fn the_plain_form_of_a_float_is_short_and_is_that_of_its_exact_digits() {
+        for float in [0.1, -2.5e-7, 1e300, 2_f64.powi(-300), f64::MAX, 5e-324] {
+            let form = plain(&Value::Float(float)).expect("a float has another form");
+            assert!(form.to_string().len() <= 64, "{float:e} became {form}");
+            assert_ne!(Some(form), plain(&Value::Float(float.next_down())));
+        }
+        // It is written out to as many places as were sent, and not to all the 1,074 that a float can have.
+        for places in [55, 60] {
+            assert_eq!(shortened(format!("{:.places$}", 0.1)), "0.1");
+        }
+        assert_eq!(shortened(format!("{:.54}", 0.1)), format!("{:.54}", 0.1));
     }
 }

@@ -111,6 +111,21 @@ pub fn already_committed(position: Position) -> SqlError {
     SqlError::new(sqlstate::ALREADY_COMMITTED, message).with_detail(position.to_string())
 }
 
+/// For a request without BEGIN that waits for an answer which it cannot be given. It may yet go on otherwise than the first attempt.
+pub fn may_be_repeat(position: Position, lacks_lock: bool) -> SqlError {
+    let (code, reason, hint) = match lacks_lock {
+        true => (sqlstate::LOCK_NOT_AVAILABLE, "its advisory lock is taken", "Repeat the request once that is free."),
+        false => (
+            sqlstate::FEATURE_NOT_SUPPORTED,
+            "its answers cannot be repeated midway",
+            "Send the request with no Flush, or after BEGIN, to learn which.",
+        ),
+    };
+    SqlError::new(code, format!("this request id belongs to a transaction that began like this one, and {reason}"))
+        .with_detail(format!("That transaction committed at position {position}. It may or may not be this request."))
+        .with_hint(format!("Keep the id. {hint}"))
+}
+
 pub fn request_id_taken(position: Position) -> SqlError {
     let message = "this request id belongs to a transaction with other statements, parameters or settings";
     SqlError::new(sqlstate::REQUEST_ID_TAKEN, message)

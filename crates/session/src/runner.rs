@@ -167,7 +167,7 @@ impl<H: Host> Runner<H> {
                         Err(error) => State::failed(error),
                     }
                 }
-                State::Drawing(drawing) => match Box::pin(self.draw(&drawing.demands, limit)).await {
+                State::Drawing(drawing) => match Box::pin(self.draw(&drawing.demands, drawing.drawer(), limit)).await {
                     Ok(values) => drawing.resume(values, &self.last_values),
                     Err(error) => State::failed(error),
                 },

@@ -3,6 +3,9 @@
 //! While a sequence is seldom used, each statement reserves just what it needs, and values rise across the site's nodes as they
 //! would in PostgreSQL. A node that draws often reserves more, and keeps the rest in **stock**, so that most statements need no
 //! commit of their own. A stock is only memory: if it is lost, there is a gap.
+//!
+//! A block's snapshot does not show a stock that the block itself has filled, and its `setval` must not take that for others' draws.
+//! So a stock remembers who filled it last, until another transaction takes from it.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -39,6 +42,8 @@ pub struct Drawn {
     /// Set if any may be from a stock. The run that uses them checks that the counter has not been set since.
     /// For a demand that ends the stocks, it is the new epoch. For one that sets values aside, it is how often that has been done.
     pub stock_epoch: Option<u32>,
+    /// The last value of the stock, if the transaction has filled it and no other has taken from it.
+    pub own_stock_end: Option<i64>,
 }
 
 struct Stock {
@@ -52,11 +57,13 @@ struct Stock {
     statements: [u64; 2],
     /// When a session last set out to fill it. The others meanwhile reserve only for themselves.
     filling_since: Option<Moment>,
+    /// The transaction that filled it last, and up to which value, unless another has taken from it since.
+    last_filling: Option<(u64, i64)>,
 }
 
 impl<H: Host> Runner<H> {
-    /// The values for each of `demands`, in the order of their statements.
-    pub async fn draw(&mut self, demands: &[Demand], limit: TimeLimit) -> Result<Vec<Drawn>> {
+    /// The values for each of `demands`, in the order of their statements. `drawer` identifies their transaction.
+    pub async fn draw(&mut self, demands: &[Demand], drawer: u64, limit: TimeLimit) -> Result<Vec<Drawn>> {
         // A run asks for this only once it lacks nothing else.
         if demands.iter().any(Demand::sets_aside) {
             return self.set_aside(demands, limit).await;
@@ -72,8 +79,8 @@ impl<H: Host> Runner<H> {
         let mut epochs = BTreeMap::new();
         for (key, (total, statements)) in totals {
             let counter = self.peek(|access| total.peek(access).ok()).flatten();
-            let (Drawn { values, stock_epoch }, lacking, extra) =
-                self.shared.stocks.take(&total, statements, counter, now);
+            let (Drawn { values, stock_epoch, .. }, lacking, extra) =
+                self.shared.stocks.take(&total, drawer, statements, counter, now);
             epochs.insert(key, stock_epoch);
             drawn.insert(key, VecDeque::from(values));
             let extra = if total.ends_stocks { 0 } else { extra };
@@ -87,12 +94,13 @@ impl<H: Host> Runner<H> {
                 let mut values = VecDeque::from(values);
                 epochs.extend(order.ends_stocks.then_some((order.key(), Some(epoch))));
                 drawn.entry(order.key()).or_default().extend(take_front(&mut values, *lacking));
-                self.shared.stocks.fill(order, epoch, values);
+                self.shared.stocks.fill(order, drawer, epoch, values);
             }
         }
         let share = |demand: &Demand| Drawn {
             values: take_front(drawn.entry(demand.key()).or_default(), demand.count),
             stock_epoch: epochs[&demand.key()],
+            own_stock_end: self.shared.stocks.own_end(demand, drawer),
         };
         Ok(demands.iter().map(share).collect())
     }
@@ -104,7 +112,10 @@ impl<H: Host> Runner<H> {
         }
         let reserved = self.reserve(totals.values().cloned().collect(), limit).await?;
         let counts = BTreeMap::from_iter(totals.into_keys().zip(reserved.iter().map(|it| it.epoch)));
-        Ok(demands.iter().map(|it| Drawn { values: Vec::new(), stock_epoch: counts.get(&it.key()).copied() }).collect())
+        Ok(demands
+            .iter()
+            .map(|it| Drawn { values: Vec::new(), stock_epoch: counts.get(&it.key()).copied(), own_stock_end: None })
+            .collect())
     }
 
     async fn reserve(&mut self, demands: Vec<Demand>, limit: TimeLimit) -> Result<Vec<Reserved>> {
@@ -132,6 +143,7 @@ impl Stocks {
     fn take(
         &self,
         demand: &Demand,
+        drawer: u64,
         statements: u64,
         counter: Option<(u32, Option<i64>)>,
         now: Moment,
@@ -151,7 +163,8 @@ impl Stocks {
         let recent = stock.count_statements(statements, now);
         let values = take_front(&mut stock.values, demand.count);
         let lacking = demand.count - values.iter().map(|series| series.count).sum::<u64>();
-        let values = Drawn { stock_epoch: (!values.is_empty()).then_some(stock.epoch), values };
+        stock.last_filling.take_if(|&mut (filler, _)| filler != drawer && !values.is_empty());
+        let values = Drawn { stock_epoch: (!values.is_empty()).then_some(stock.epoch), values, own_stock_end: None };
         let is_filling = stock.filling_since.is_some_and(|since| now.since(since) < PERIOD);
         if lacking == 0 || is_filling || recent < BUSY_STATEMENTS_MIN {
             return (values, lacking, 0);
@@ -161,7 +174,7 @@ impl Stocks {
         (values, lacking, extra.min(demand.capacity() / STOCKS_PER_SEQUENCE_MIN))
     }
 
-    fn fill(&self, demand: &Demand, epoch: u32, values: VecDeque<Series>) {
+    fn fill(&self, demand: &Demand, drawer: u64, epoch: u32, values: VecDeque<Series>) {
         let mut stocks = self.0.lock();
         let Some(stock) = stocks.get_mut(&demand.key()).filter(|_| !values.is_empty()) else { return };
         stock.filling_since = None;
@@ -169,15 +182,31 @@ impl Stocks {
             if epoch > stock.epoch {
                 (stock.epoch, stock.values) = (epoch, VecDeque::new());
             }
+            stock.last_filling = values.back().map(|series| (drawer, series.last()));
             stock.values.extend(values);
         }
+    }
+
+    fn own_end(&self, demand: &Demand, drawer: u64) -> Option<i64> {
+        let (filler, end) = self.0.lock().get(&demand.key())?.last_filling?;
+        (filler == drawer).then_some(end)
     }
 }
 
 impl Stock {
     fn new(demand: &Demand, now: Moment) -> Self {
         let (demand, values) = (demand.clone(), VecDeque::new());
-        Self { demand, epoch: 0, values, used_at: now, period_began: now, statements: [0; 2], filling_since: None }
+        let (filling_since, last_filling) = (None, None);
+        Self {
+            demand,
+            epoch: 0,
+            values,
+            used_at: now,
+            period_began: now,
+            statements: [0; 2],
+            filling_since,
+            last_filling,
+        }
     }
 
     /// Returns how many statements have drawn in a period, lately.

@@ -16,7 +16,7 @@
 
 mod aside;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -24,6 +24,7 @@ use minicbor::{Decode, Encode};
 use tidemark_base::{Access, Fragment, adapter, encoding};
 use tidemark_value::{Timestamp, Value};
 
+pub(crate) use self::aside::furthest_counter;
 use self::aside::{Aside, called, overlap};
 use crate::advisory::LockCall;
 use crate::catalog::{self, Block, Catalog, Counter, Sequence, Series};
@@ -63,6 +64,9 @@ pub struct Supply {
     /// The values that have been set aside for it, each with the [`Stored::asides`] that this left.
     #[cbor(n(7), default)]
     set_aside: Vec<(u32, Block, u32)>,
+    /// The last values of those `ended_stocks` that its transaction had filled, and that no other had drawn from.
+    #[cbor(n(8), default)]
+    own_stock_ends: BTreeMap<u32, i64>,
 }
 
 /// What supplied values of a sequence depend on. The node that got them may not have heard of a `setval` that ended that.
@@ -199,6 +203,9 @@ pub struct Draws {
     last_supplied: BTreeMap<u32, i64>,
     /// The last value that was reserved for any statement so far, whether or not it was used.
     last_reserved: BTreeMap<u32, i64>,
+    /// The same for [`Supply::own_stock_ends`].
+    own_stock_ends: BTreeMap<u32, i64>,
+    filled_stocks: BTreeSet<u32>,
     /// By the current statement.
     counters_seen: Option<Box<CountersSeen>>,
     /// What it has drawn after a `setval`, and has not been set aside.
@@ -208,11 +215,12 @@ pub struct Draws {
 impl Supply {
     /// Adds the `values` that were reserved for `demand`. If they are too few, the site has no more.
     /// `stock_epoch` is that of the stock that any of them came from, or the one that began when the stocks were ended.
-    pub fn add(&mut self, demand: &Demand, values: Vec<Series>, stock_epoch: Option<u32>) {
+    pub fn add(&mut self, demand: &Demand, values: Vec<Series>, stock_epoch: Option<u32>, own_stock_end: Option<i64>) {
         if let Some(aside) = demand.aside {
             return self.set_aside.extend(stock_epoch.map(|asides| (demand.key(), aside.values, asides)));
         }
         if demand.ends_stocks {
+            self.own_stock_ends.extend(own_stock_end.map(|end| (demand.key(), end)));
             return self.ended_stocks.extend(stock_epoch.map(|epoch| (demand.key(), epoch)));
         }
         if demand.replaces {
@@ -392,11 +400,18 @@ impl Demand {
 }
 
 impl Draws {
+    /// For a transaction whose draws have filled the stocks of these sequences.
+    #[inline]
+    pub fn new(filled_stocks: &BTreeSet<u32>) -> Self {
+        Self { filled_stocks: filled_stocks.clone(), ..Self::default() }
+    }
+
     #[inline]
     pub fn begin_statement(&mut self, supply: Option<&Supply>) {
         self.supply = supply.cloned().unwrap_or_default();
         let values = self.supply.values.iter().filter(|(_, series)| series.count > 0);
         self.last_reserved.extend(values.map(|(key, series)| (*key, series.last())));
+        self.own_stock_ends.extend(&self.supply.own_stock_ends);
         self.counters_seen = None;
     }
 
@@ -466,7 +481,10 @@ impl Draws {
         access: &mut dyn Access,
     ) -> Result {
         let found = others_counter(sequence, access)?;
-        self.check_stocks(sequence, wanted, found, access)?;
+        // An earlier `setval` has ended the stocks already.
+        if !is_own(sequence, access) || self.supply.counters_seen.is_some() {
+            self.check_stocks(sequence, wanted, found, access)?;
+        }
         self.check_replaced(sequence, wanted, found)
     }
 
@@ -479,18 +497,18 @@ impl Draws {
         access: &mut dyn Access,
     ) -> Result {
         let (key, stored) = (sequence.counters.serial, others_stored(sequence, access)?);
-        if stored.has_stocks && found.is_some_and(|found| sequence.is_behind(wanted, found)) {
-            let has_ended = self.supply.ended_stocks.get(&key).copied();
-            match &self.supply.counters_seen {
-                None if has_ended.is_none() => {
-                    let demand = Demand { ends_stocks: true, ..Demand::new(Arc::new(sequence.clone()), 0) };
-                    self.shortfall.demands.push(demand);
-                }
-                Some(seen) if seen.replaced.contains_key(&key) && has_ended <= Some(stored.epoch) => {
-                    return Err(overtaken(sequence).into());
-                }
-                _ => {}
+        let has_ended = self.supply.ended_stocks.get(&key).copied();
+        let may_repeat = stored.has_stocks && found.is_some_and(|found| sequence.is_behind(wanted, found));
+        match &self.supply.counters_seen {
+            // Whatever the value: the transaction's own draws may have moved the counter past its snapshot.
+            None if has_ended.is_none() && (stored.has_stocks || self.filled_stocks.contains(&key)) => {
+                let demand = Demand { ends_stocks: true, ..Demand::new(Arc::new(sequence.clone()), 0) };
+                self.shortfall.demands.push(demand);
             }
+            Some(seen) if may_repeat && seen.replaced.contains_key(&key) && has_ended <= Some(stored.epoch) => {
+                return Err(overtaken(sequence).into());
+            }
+            _ => {}
         }
         Ok(())
     }
@@ -509,7 +527,8 @@ impl Draws {
         self.counters_seen.get_or_insert_default().replaced.entry(key).or_insert(found);
         let replaced = self.supply.counters_seen.as_ref().and_then(|seen| seen.replaced.get(&key));
         let has_moved = replaced.is_some_and(|replaced| *replaced != found);
-        let is_by_others = |found: &Counter| has_moved && self.last_reserved.get(&key) != Some(&found.value);
+        let own = [self.last_reserved.get(&key), self.own_stock_ends.get(&key)];
+        let is_by_others = |found: &Counter| has_moved && !own.contains(&Some(&found.value));
         if found.filter(is_by_others).is_some_and(|found| !sequence.is_past(wanted.value, found.value)) {
             return Err(overtaken(sequence).into());
         }
@@ -525,6 +544,7 @@ impl Draws {
     /// Notes what a `setval` is about to replace. A snapshot may be from before the transaction's own values were reserved.
     pub(crate) fn note_replaced(&mut self, sequence: &Sequence, access: &mut dyn Access) -> Result {
         let replaced = moved_to(sequence, counter(sequence, access)?, self.last_drawn(sequence, access));
+        let replaced = moved_to(sequence, replaced, self.supply.own_stock_ends.get(&sequence.counters.serial).copied());
         let ended = self.supply.ended_stocks.get(&sequence.counters.serial).copied();
         let epoch = read(sequence, access)?.epoch.max(ended.unwrap_or_default());
         self.current.set.replaced.entry(set_key(sequence, access)).or_insert((replaced, epoch));

@@ -18,4 +18,4 @@ with cluster("[sites]\nA = 1\n", "--memory", "256") as (folder, sites):
         except psycopg2.Error as error:
             told.append(error.pgcode)
     rows = sql(a, "SELECT count(*) FROM t")
-    verdict(told != ["committed", "55T05"] or rows != [(3,)], f"the two tries got {told}, and left {rows[0][0]} rows")
+    verdict(told != ["committed"] * 2 or rows != [(3,)], f"the two tries got {told}, and left {rows[0][0]} rows")

@@ -1,47 +1,46 @@
 #!/usr/bin/python3
-"""A repeat that has no BEGIN is told that it has committed (55T05), but is not given its first answer.
+"""A repeat that has no BEGIN is not given its first answer, if it has already been told something that does not go with that answer.
 
-That happens if it has been told of other columns than the first answer has, or has had large answers before it commits, as at a COPY after
-a query. Nothing takes effect twice. Broken: a repeat gets the first answer, and only a block gets 55T05 (P74).
+It is told, truly, that it has committed (55T05). If it waits midway, and so may yet be another request, it gets 0A000 with the position.
+Nothing takes effect twice. Broken: a repeat gets the first answer, and only a block gets 55T05 (P74).
 """
-import asyncio, importlib.util, io
-import psycopg2
-from psycopg2.extensions import parse_dsn
 from common import cluster, connect, not_staged, sql, verdict
+from pipelines import at_once, flushed, message, query, request
 
-if not importlib.util.find_spec("asyncpg"):
-    not_staged("it needs python3-asyncpg")
-import asyncpg
-
-
-async def insert(site):
-    login = {name: parse_dsn(site["dsn"])[name] for name in ("host", "port", "user", "password")}
-    connection = await asyncpg.connect(**login, database="tidemark", server_settings={"statement_timeout": "60s"})
-    await connection.execute("SET tidemark.request_id = 'insert'")
-    try:
-        return tuple(await connection.fetchrow("INSERT INTO log (n) VALUES ($1) RETURNING *", 1))
-    except asyncpg.PostgresError as error:
-        return error.sqlstate
-    finally:
-        await connection.close()
+ADD, RANDOM = "INSERT INTO log (n) VALUES (1) RETURNING *", "SELECT random() FROM log LIMIT 1"
 
 
-def copy(connection):
-    cursor = connection.cursor()
-    text = "SET tidemark.request_id = 'copy'; SELECT repeat('x', 100000); COPY log (n) FROM STDIN"
-    try:
-        cursor.copy_expert(text, io.StringIO("2\n"))
-        return cursor.rowcount
-    except psycopg2.Error as error:
-        return error.pgcode
+def name(id):
+    return f"SET tidemark.request_id = '{id}'"
 
 
 with cluster("[sites]\nA = 1\n", "--memory", "128") as (_, sites):
-    admin = connect(sites["A"])
+    site, firsts, again = sites["A"], {}, {}
+    admin = connect(site)
     sql(admin, "SET statement_timeout = '60s'")
-    sql(admin, "CREATE TABLE log (n int)")
-    if (first := [asyncio.run(insert(sites["A"])), copy(admin)]) != [(1,), 1]:
-        not_staged(f"the first attempts got {first}")
-    sql(admin, "ALTER TABLE log ADD note text")
-    again = [asyncio.run(insert(sites["A"])), copy(admin)]
-    verdict(again != first, f"the first attempts got {first}, and their repeats {again}")
+    sql(admin, "CREATE TABLE log (n int); INSERT INTO log VALUES (0)")
+
+    def twice(id, *steps, between=None):
+        firsts[id] = request(site, id, *steps)
+        if between:
+            sql(admin, between)
+        again[id] = request(site, id, *steps)
+
+    unname = (query("RESET tidemark.request_id"), b"Z")
+    parse, bind = message(b"P", b"s\0" + ADD.encode() + bytes(3)), message(b"B", b"\0s\0" + bytes(6))
+    run = message(b"E", bytes(5)) + message(b"S")
+    prepare, execute = (parse + message(b"D", b"Ss\0") + message(b"S"), b"Z"), (bind + run, b"Z")
+    twice("described first", unname, prepare, (query(name("described first")), b"Z"), execute, between="ALTER TABLE log ADD note text")
+    portal = (parse + bind + message(b"D", b"P\0") + run, b"Z")
+    twice("portal", portal, between="ALTER TABLE log ADD more text")
+    block = request(site, "block", *at_once("BEGIN", ADD, "COMMIT"))
+    firsts["block"] = block if isinstance(block, str) else [reply for reply in block if reply not in (b"BEGIN\0", b"COMMIT\0")]
+    again["block"] = request(site, "block", *flushed(ADD))
+    twice("named late", unname, *flushed(RANDOM, name("named late"), ADD))
+    twice("lock", *at_once("SELECT pg_try_advisory_lock(1)", ADD, "SELECT pg_advisory_unlock(1)"), between="SELECT pg_advisory_lock(1)")
+    steps = flushed(RANDOM, ADD)
+    again["overlap"] = request(site, "overlap", *steps[:-1], lambda: firsts.update(overlap=request(site, "overlap", *steps)), steps[-1])
+    if any(isinstance(first, str) for first in firsts.values()):
+        not_staged(f"the first attempts got {firsts}")
+    unanswered = {id: told for id, told in again.items() if told != firsts[id]}
+    verdict(bool(unanswered), f"the repeats got {unanswered}")

@@ -181,6 +181,9 @@ impl<H: Host> Session<H> {
         let name = name.unwrap_or_default();
         if target_type == STATEMENT {
             Box::pin(self.confirm_parameter_types(&name)).await?;
+            if self.has_request_id() {
+                Box::pin(self.describe_as_first_answer(&name)).await?;
+            }
         }
         let (out, has_failed) = (&mut self.replies.output, self.block.status == BlockStatus::Failed);
         let (prepared, formats) = match target_type {

@@ -390,6 +390,9 @@ impl<H: Host> Session<H> {
         if ending == Ending::Commit && self.block.transaction.as_ref().is_some_and(|it| !it.has_request_id()) {
             self.block.name_transaction()?;
         }
+        if ending == Ending::Rollback {
+            self.note_other_request();
+        }
         self.execute_calls(ending).await?;
         if ending == Ending::Rollback {
             self.runner.discard_validations(self.settings.statement_timeout).await;

@@ -12,9 +12,9 @@ use tidemark_value::{Result, SqlError, Type, Value};
 
 use super::Session;
 use super::parameter_types::with_types;
-use crate::Host;
 use crate::parameters::SentParameters;
-use crate::statements::{Kind, Prepared};
+use crate::statements::{Kind, Prepared, TypesState};
+use crate::{Host, errors};
 
 impl<H: Host> Session<H> {
     /// A pool may test the connection between the SET of an id and the query that it is for. It sends that test apart from the SET, perhaps in a block of its own.
@@ -57,12 +57,43 @@ impl<H: Host> Session<H> {
         }
     }
 
-    /// How the statement was described at the first attempt, if the request id is used and its transaction had one with this `text`.
-    async fn recall(&mut self, text: &str, declared: &[Type], error: &SqlError) -> Result<Option<Description>> {
+    /// Comes before the client is told of the statement with this `name`. A repeat can have its first answer only in that answer's
+    /// columns. If the driver keeps the statement, its next request finds it outdated, like any from before the migration.
+    pub(super) async fn describe_as_first_answer(&mut self, name: &str) -> Result<()> {
+        let prepared = self.statements.get(name)?.clone();
+        let Kind::Query(statement, present) = &prepared.kind else { return Ok(()) };
+        let is_due = present.columns.is_some() && !self.block.has_begun() && self.runner.may_write();
+        let Some(request_id) = self.unchecked_request_id(&statement.text).filter(|_| is_due) else { return Ok(()) };
+        let (request_id, identity) = (RequestId::for_recall(request_id, &statement.text), self.runner.identity.clone());
+        // A view that has a later migration has the id too, so the leader need seldom be asked.
+        if !matches!(self.runner.peek(|access| request_id.is_used(identity.as_deref(), access)), Some(Ok(true))) {
+            return Ok(());
+        }
+        match self.runner.recall(request_id, self.settings.statement_timeout).await {
+            Ok(Some(End::Prepared(_, columns @ Some(_)))) if columns != present.columns => {
+                let first =
+                    with_types(&prepared, statement, Arc::new(Description { columns, ..Description::clone(present) }));
+                *first.types.lock() = TypesState::Told;
+                self.statements.replace(name, first);
+            }
+            // A read goes on without the leader, and must then have the present columns.
+            Err(error) if present.can_write || error == errors::cancelled() => return Err(error),
+            _ => {}
+        }
+        Ok(())
+    }
+
+    /// The id that a statement with this `text` would run under, unless that is known to be unused.
+    fn unchecked_request_id(&self, text: &str) -> Option<String> {
         let rerun = self.id_for_rerun.as_ref().filter(|(_, it)| it.text == text).map(|(id, _)| id);
         let unchecked = self.block.transaction.as_ref().filter(|it| it.may_be_repeat()).and_then(|it| it.request());
         let request_id = self.settings.request_id.as_ref().or(self.block.request_id.as_ref()).or(rerun).cloned();
-        let request_id = request_id.or(unchecked.map(|(id, _)| id));
+        request_id.or(unchecked.map(|(id, _)| id))
+    }
+
+    /// How the statement was described at the first attempt, if the request id is used and its transaction had one with this `text`.
+    async fn recall(&mut self, text: &str, declared: &[Type], error: &SqlError) -> Result<Option<Description>> {
+        let request_id = self.unchecked_request_id(text);
         let Some(request_id) = request_id.filter(|_| may_come_from_migration(error) && self.runner.may_write()) else {
             return Ok(None);
         };
@@ -78,10 +109,11 @@ impl<H: Host> Session<H> {
         Ok(None)
     }
 
-    /// The statement that is failing was not the first attempt's. The calls before it still run, and alone would pass for a repeat.
-    fn note_other_request(&mut self) {
+    /// A ROLLBACK, or the statement that is failing, was not the first attempt's. The calls before it still run, and alone would
+    /// pass for a repeat.
+    pub(super) fn note_other_request(&mut self) {
         if let Some(transaction) = &mut self.block.transaction {
-            transaction.has_failed_unlike_first = true;
+            transaction.ends_unlike_first = true;
         }
     }
 }

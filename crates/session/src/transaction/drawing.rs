@@ -38,7 +38,7 @@ impl Transaction {
             }));
         }
         for supply in self.program.calls.iter().filter_map(|call| call.supply.as_ref()) {
-            demands.iter_mut().for_each(|demand| demand.note_set_aside(supply));
+            demands.iter_mut().for_each(|demand| demand.note_own(supply));
         }
         if !self.has_answered() {
             demands.iter_mut().for_each(Demand::allow_repeats);
@@ -59,6 +59,8 @@ impl Transaction {
             let supplies = self.program.calls.iter_mut().filter_map(|call| call.supply.as_mut());
             supplies.for_each(|supply| supply.note_ended_stocks(demand, epoch));
         }
+        let filled = demands.iter().zip(&values).filter(|(_, drawn)| drawn.own_stock_end.is_some());
+        self.program.filled_stocks.extend(filled.map(|(demand, _)| demand.key()));
         let mut drawn = demands.iter().zip(values);
         for (index, shortfall) in shortfalls {
             let Some(call) = self.program.calls.get_mut(*index) else { continue };
@@ -66,7 +68,7 @@ impl Transaction {
             drawn
                 .by_ref()
                 .take(shortfall.demands.len())
-                .for_each(|(demand, it)| supply.add(demand, it.values, it.stock_epoch));
+                .for_each(|(demand, it)| supply.add(demand, it.values, it.stock_epoch, it.own_stock_end));
             if shortfall.lacks_last_values {
                 supply.last_values = Some(last_values.clone());
             }

@@ -169,8 +169,9 @@ impl Transaction {
     fn hold_writes(&mut self, attempt: &Attempt) -> Result<(), SqlError> {
         let Some(interactive) = &mut self.interactive else { return self.memory.resize(0) };
         let (bytes, bytes_max) = (interactive.footprint(), attempt.shared.limits.memory_bytes_max);
-        match self.memory.resize(bytes) {
-            Err(_) if bytes > bytes_max / 2 && interactive.drop_writes() => self.memory.resize(0),
+        let kept = self.early_answers.bytes();
+        match self.memory.resize(kept + bytes) {
+            Err(_) if bytes > bytes_max / 2 && interactive.drop_writes() => self.memory.resize(kept),
             Err(_) if bytes > bytes_max => Err(errors::too_large("the writes of this open block", bytes_max)
                 .with_hint("Send them in fewer statements, or together with their COMMIT.")),
             held => held,

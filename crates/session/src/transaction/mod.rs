@@ -42,7 +42,7 @@ use std::time::Duration;
 use tidemark_base::{Moment, Position, Workload};
 use tidemark_core::{Freshness, ReadRequest};
 use tidemark_executor::{Answer, Call, EarlyAnswers, Program, Read, Statement, errors};
-use tidemark_sql::advisory::Lock;
+use tidemark_sql::advisory::{Lock, LockCall};
 use tidemark_value::{Result, SqlError, Timestamp, sqlstate};
 
 pub use self::conclusion::{Cause, Conclusion, Receipt, Results};
@@ -71,8 +71,12 @@ pub struct Transaction {
     request_id: Option<String>,
     /// Whether the leader has been asked if the id is used.
     has_checked_request_id: bool,
-    /// Whether a statement has failed before it was a call, which the transaction that used the id did not have.
-    pub has_failed_unlike_first: bool,
+    /// Whether it ends as the transaction that used the id did not: in ROLLBACK, or in a statement that that one did not have.
+    pub ends_unlike_first: bool,
+    /// Whether an id was waiting for a later call when one was added.
+    awaits_request_id: bool,
+    /// How many of its calls were run before any BEGIN.
+    calls_before_block: usize,
     /// Kept for a repeat, if it has a request id and no BEGIN.
     early_answers: EarlyAnswers,
     /// Whether its client has been given answers of the transaction that used its id. None of its calls may run any more.
@@ -103,7 +107,7 @@ pub struct Transaction {
     pub remedy: Option<Remedy>,
     /// How it asked for a lease, if the leader refused. Its retry asks again, even if this try fails before its first write.
     refused_lease: Option<Arc<Rehearsal>>,
-    /// For what it has written to its snapshot.
+    /// For what it has written to its snapshot, and for its early answers.
     memory: Reservation,
 }
 
@@ -155,7 +159,9 @@ impl Transaction {
             program,
             request_id: None,
             has_checked_request_id: false,
-            has_failed_unlike_first: false,
+            ends_unlike_first: false,
+            awaits_request_id: false,
+            calls_before_block: 0,
             early_answers: EarlyAnswers::default(),
             is_repeating: false,
             has_gone_back: false,
@@ -205,6 +211,7 @@ impl Transaction {
         demands.timeout = demands.timeout.into_iter().chain(settings.statement_timeout).min();
         call.delay_micros = arrived.since(self.began).as_micros() as u64;
         call.read_only |= demands.exactly_at.is_some();
+        self.awaits_request_id |= settings.request_id.is_some();
         self.unanswered_bytes += call.bytes();
         if call.statement.changes_schema() {
             self.schema_changes.push(self.program.calls.len());
@@ -219,6 +226,9 @@ impl Transaction {
         assert!(self.has_unanswered() || ending == Ending::Commit, "there is something to run");
         self.demands.read.previous = self.demands.read.previous.max(newest_seen);
         self.client_time += self.answered_at.take().map_or(Duration::ZERO, |answered_at| now.since(answered_at));
+        if !is_block {
+            self.calls_before_block = self.program.calls.len();
+        }
         State::start(self, ending, is_block)
     }
 
@@ -369,19 +379,29 @@ impl Transaction {
         (self.answered, self.unanswered_bytes, self.demands.timeout) = (self.program.calls.len(), 0, None);
     }
 
-    /// Whether the answers that an earlier attempt left can stand for those to all its calls.
-    fn is_answered_by(&self, answers: &[Answer]) -> bool {
+    /// Whether the answers that an earlier attempt left can stand for those to all its calls. If it has had others of its own, it
+    /// may still be led to its `ending`, where it shows whether it is that request at all.
+    fn is_answered_by(&self, answers: &[Answer], ending: Ending) -> bool {
+        let is_same = |(call, answer): (&Call, &Answer)| call.seen.is_none_or(|seen| seen == answer.digest());
         let fits = |(call, answer): (&Call, &Answer)| call.fits(answer.columns.as_deref());
-        self.may_be_repeat()
+        (ending == Ending::StayOpen || self.program.calls.iter().zip(answers).all(is_same))
             && answers.len() == self.program.calls.len()
             && self.unanswered().iter().zip(&answers[self.answered..]).all(fits)
     }
 
-    /// Whether a repeat can be given all its answers, although its client has waited for some before the end.
-    fn keeps_early_answers(&self) -> bool {
-        self.has_request_id()
-            && (self.is_repeating || self.early_answers.count() == self.answered)
-            && self.program.calls.iter().all(|call| !call.is_lookup)
+    /// Keeps answers that its client is given before the end, if a repeat could use them. Its run has found memory for them.
+    fn keep_early_answers(&mut self, answers: &[Answer]) {
+        if (self.has_request_id() || self.awaits_request_id) && self.early_answers.count() == self.answered {
+            let others = self.memory.bytes().saturating_sub(self.early_answers.bytes());
+            self.early_answers.add(answers);
+            self.memory.force(others + self.early_answers.bytes());
+        }
+    }
+
+    /// Whether it has failed to take an advisory lock for the call with this index.
+    fn lacks_lock(&self, index: usize) -> bool {
+        let mut made = self.program.calls.get(index).into_iter().flat_map(|call| &call.supply).flat_map(|it| &it.locks);
+        made.any(|made| matches!(made, (LockCall::Take { .. }, false, _)))
     }
 
     /// For the `error` that came after `succeeded` of the unanswered calls.

@@ -61,7 +61,9 @@ impl Transaction {
         spare.program.calls.extend_from_slice(&self.program.calls[first_new..self.answered]);
         spare.schema_changes = self.schema_changes.iter().copied().filter(|&index| index < self.answered).collect();
         spare.request_id.clone_from(&self.request_id);
-        spare.is_repeating = self.is_repeating;
+        spare.program.filled_stocks.clone_from(&self.program.filled_stocks);
+        (spare.is_repeating, spare.calls_before_block) =
+            (self.is_repeating, self.calls_before_block.min(self.answered));
         (spare.answered, spare.demands.read) = (self.answered, self.demands.read);
         (spare.has_seen_present, spare.has_unchecked_error) = (self.has_seen_present, self.has_unchecked_error);
         spare.interactive = Some(Box::new(Interactive::new(&spare.demands, true)));

@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use tidemark_base::{Fragment, Moment, Position, Stop, encoding};
 use tidemark_core::{Freshness, Outcome, ReadRequest, Refusal, Request};
-use tidemark_executor::{Answer, End, Program, Report, RequestId, Statement, errors::is_accidental};
+use tidemark_executor::{Answer, EarlyAnswers, End, Program, Report, RequestId, Statement, errors::is_accidental};
 use tidemark_sql::advisory::{Lock, LockCall};
 use tidemark_sql::{Demand, LastValues, Rights, Tag, Validation};
 use tidemark_value::{Result, SqlError, sqlstate};
@@ -98,8 +98,8 @@ pub struct AtLeader(Execution);
 struct Execution {
     transaction: Box<Transaction>,
     ending: Ending,
-    /// Whether it has no BEGIN and lacks none of its early answers, so that a repeat of its request id can get the same answers.
-    repeats_answers: bool,
+    /// Whether its client has sent BEGIN.
+    is_block: bool,
     has_caught_up: bool,
     /// Whether its latest run was at the leader.
     was_sent: bool,
@@ -122,13 +122,11 @@ struct FinishedRun {
 impl State {
     pub(super) fn start(transaction: Box<Transaction>, ending: Ending, is_block: bool) -> Self {
         let has_answered = transaction.has_answered();
-        let is_one_piece = !has_answered && ending != Ending::StayOpen;
-        let repeats_answers = !is_block && (is_one_piece || transaction.keeps_early_answers());
         let (has_caught_up, has_refreshed, rights) = (false, false, Rights::READER);
         let mut execution = Execution {
             transaction,
             ending,
-            repeats_answers,
+            is_block,
             has_caught_up,
             has_refreshed,
             rights,
@@ -240,7 +238,7 @@ impl Confirming {
 impl CheckingRequestId {
     /// The request had no calls, so whatever became of it, the transaction has written nothing.
     pub fn resume(self, submission: Submission) -> State {
-        let Self { execution, run } = self;
+        let Self { mut execution, run } = self;
         let proceed = |execution: Execution| match run {
             Some(Ok(run)) => execution.proceed(run),
             Some(Err(stop)) => State::refused(Refusal::Stopped(stop)),
@@ -253,6 +251,11 @@ impl CheckingRequestId {
             Outcome::Finished(finished) => match encoding::decode(&finished.answer) {
                 Ok(report @ Report { end: End::Repeat(..) | End::RequestIdTaken(_), .. }) => {
                     return execution.conclude(FinishedRun { report, receipt: Receipt::of_leader(finished) });
+                }
+                // A repeat is to take a lock that the first attempt took.
+                Ok(Report { end: End::NeedsValues(shortfalls), .. }) => {
+                    execution.transaction.is_repeating = true;
+                    return execution.draw(shortfalls);
                 }
                 _ => return proceed(execution),
             },
@@ -394,10 +397,19 @@ impl Drawing {
         self.resume(Vec::new(), &LastValues::default())
     }
 
+    /// Tells its transaction from the others at this node.
+    pub fn drawer(&self) -> u64 {
+        self.execution.transaction.program.seed
+    }
+
     /// `values` are for each of the demands.
     pub fn resume(mut self, values: Vec<Drawn>, last_values: &LastValues) -> State {
         self.execution.transaction.supply(&self.shortfalls, &self.demands, values, last_values);
-        if self.execution.was_sent { self.execution.send_to_leader() } else { State::Running(Running(self.execution)) }
+        match self.execution {
+            execution if execution.transaction.is_repeating => execution.ask_if_repeat(None),
+            execution if execution.was_sent => execution.send_to_leader(),
+            execution => State::Running(Running(execution)),
+        }
     }
 }
 
@@ -454,7 +466,16 @@ impl Execution {
             return State::failed(SqlError::unsupported(what, "Try that change in a transaction of its own."));
         }
         let request_id = self.request_id();
-        let Transaction { program, interactive, location, demands, .. } = &mut *self.transaction;
+        if self.ending == Ending::Commit
+            && !self.is_block
+            && request_id.is_some()
+            && self.transaction.early_answers.has_overflowed()
+        {
+            let what = "the answers before the last Flush or COPY of a transaction with a request id";
+            return State::failed(errors::too_large(what, EarlyAnswers::BYTES_MAX));
+        }
+        let Transaction { program, interactive, location, demands, early_answers, .. } = &mut *self.transaction;
+        let request_id = request_id.map(|it| it.after(early_answers.clone()));
         (program.commit, program.request_id) = (self.ending == Ending::Commit, request_id.map(Box::new));
         // With an eager peer out of reach the commit is refused before it is replayed, because a `40001` would invite a
         // retry that cannot succeed. But a compare-and-set that has lost is told so, whatever other sites are doing.
@@ -483,9 +504,11 @@ impl Execution {
         self.transaction.has_checked_request_id = true;
         let answers = &run.report.answers;
         let mut program = self.transaction.program.with_calls(Vec::new());
-        program.commit = commits && answers.iter().map(Answer::footprint).sum::<usize>() <= RECORDED_READ_BYTES_MAX;
+        let early = &self.transaction.early_answers;
+        let bytes = early.bytes() + answers.iter().map(Answer::footprint).sum::<usize>();
+        program.commit = commits && bytes <= RECORDED_READ_BYTES_MAX && !early.has_overflowed();
         program.request_id = Some(Box::new(match program.commit {
-            true => request_id.for_read(run.receipt.position, run.receipt.lag, answers),
+            true => request_id.after(early.clone()).for_read(run.receipt.position, run.receipt.lag, answers),
             false => request_id,
         }));
         State::CheckingRequestId(
@@ -508,16 +531,15 @@ impl Execution {
     }
 
     fn request_id(&self) -> Option<RequestId> {
-        let Transaction { request_id, program, .. } = &*self.transaction;
-        let request_id = request_id.clone()?;
-        // A repeat takes and releases no lock, so it must not be told that it has.
-        let mut locks = program.calls.iter().flat_map(|call| &call.supply).flat_map(|supply| &supply.locks);
-        let is_one_piece = !self.transaction.has_answered() && self.ending != Ending::StayOpen;
-        let shows_lock =
-            locks.any(|(call, ..)| !is_one_piece || !matches!(call, LockCall::Take { is_for_transaction: true, .. }));
-        let id = RequestId::new(request_id, &program.calls, &self.transaction.calls_in_force(), self.repeats_answers);
-        let id = id.whole_if(self.ending == Ending::Commit).after(self.transaction.early_answers.clone());
-        Some(if shows_lock { id.without_answers() } else { id })
+        let Transaction { request_id, program, calls_before_block, answered, .. } = &*self.transaction;
+        let id = RequestId::new(
+            request_id.clone()?,
+            &program.calls,
+            &self.transaction.calls_in_force(),
+            *calls_before_block,
+        );
+        let id = id.whole_if(self.ending == Ending::Commit);
+        Some(if self.is_block || self.ending == Ending::Rollback { id } else { id.with_answers(*answered) })
     }
 
     /// Queues for the rows that a run on this node wants, unless it has done so already.
@@ -626,19 +648,25 @@ impl Execution {
                 Some(transaction.answer_changed(call, &reads))
             }
             // Under a savepoint it stays open, and the first attempt may have gone on from the same failure.
-            End::Repeat(position, _) if self.ending == Ending::Rollback && transaction.has_failed_unlike_first => {
+            End::Repeat(position, _) if self.ending == Ending::Rollback && transaction.ends_unlike_first => {
                 answers.clear();
                 Some(Cause::Error(errors::request_id_taken(position)))
             }
             End::Repeat(position, _) => {
                 receipt.position = position;
-                if self.ending != Ending::Rollback && transaction.is_answered_by(&answers) {
+                if self.ending != Ending::Rollback && transaction.is_answered_by(&answers, self.ending) {
                     answers.drain(..transaction.answered);
+                    // It has set no sequence, so it must not set any again if it ends otherwise.
+                    answers.iter_mut().flat_map(|it| &mut it.last_values).for_each(|it| it.set = Default::default());
                     (transaction.is_repeating, transaction.interactive) = (true, None);
                     None
                 } else {
-                    answers.clear();
-                    Some(Cause::AlreadyCommitted(position))
+                    // Only a block is promised `55T05` before it has shown all its calls.
+                    let lacks_lock = transaction.lacks_lock(std::mem::take(&mut answers).len());
+                    Some(match self.is_block || self.ending != Ending::StayOpen {
+                        true => Cause::AlreadyCommitted(position),
+                        false => Cause::Error(errors::may_be_repeat(position, lacks_lock)),
+                    })
                 }
             }
             End::RequestIdTaken(position) => Some(Cause::Error(errors::request_id_taken(position))),
@@ -653,8 +681,8 @@ impl Execution {
                 Conclusion::Open(self.transaction, results)
             }
             (None, Ending::StayOpen) => {
-                if self.repeats_answers {
-                    transaction.early_answers.add(&results.answers);
+                if !self.is_block {
+                    transaction.keep_early_answers(&results.answers);
                 }
                 transaction.note_answered(&mut results.answers);
                 Conclusion::Open(self.transaction, results)

@@ -43,11 +43,14 @@ impl Demand {
         }
     }
 
-    /// Takes in what has been set aside for a statement of its transaction, whose snapshot may not show that.
-    pub fn note_set_aside(&mut self, supply: &Supply) {
-        let own = supply.set_aside.iter().filter(|it| it.0 == self.sequence.counters.serial);
+    /// Takes in what has been reserved or set aside for a statement of its transaction, whose snapshot may not show that.
+    pub fn note_own(&mut self, supply: &Supply) {
+        let key = self.key();
         if let Some(aside) = &mut self.aside {
-            aside.asides = own.map(|it| it.2).fold(aside.asides, u32::max);
+            aside.asides = supply.set_aside.iter().filter(|it| it.0 == key).map(|it| it.2).fold(aside.asides, u32::max);
+            let last = supply.values.iter().rfind(|(of, series)| *of == key && series.count > 0);
+            aside.counter = moved_to(&self.sequence, aside.counter, last.map(|(_, series)| series.last()));
+            aside.counter = moved_to(&self.sequence, aside.counter, supply.own_stock_ends.get(&key).copied());
         }
     }
 
@@ -106,7 +109,6 @@ impl Draws {
         let value = draw_directly(sequence, access)?;
         if !is_set_aside(value) {
             let counter = moved_to(sequence, others_counter(sequence, access)?, self.last_drawn(sequence, access));
-            let counter = moved_to(sequence, counter, self.last_reserved.get(&key).copied());
             let aside = Aside {
                 values: Block { first: value, last: value },
                 counter,
@@ -130,6 +132,12 @@ impl SetCounters {
         let is_last = self.asides.get(&sequence.counters.serial) == Some(&read(sequence, access)?.asides);
         if is_last { forget_set_aside(sequence, access) } else { Ok(()) }
     }
+}
+
+/// This site's counter, past the values that have been set aside. A restore goes on from there.
+pub(crate) fn furthest_counter(sequence: &Sequence, access: &mut dyn Access) -> Result<Option<Counter>> {
+    let skipped = read(sequence, access)?.skipped;
+    Ok(skipped.map(|skipped| called(skipped.last)).or(counter(sequence, access)?))
 }
 
 fn forget_set_aside(sequence: &Sequence, access: &mut dyn Access) -> Result {

@@ -71,7 +71,7 @@ pub fn records(access: &mut dyn Access) -> Result<Vec<[Value; 3]>> {
 
 fn counter(sequence: &Sequence, access: &mut dyn Access) -> Result<String> {
     let shown = |Counter { value, is_called }| format!("[{value}, {is_called}]");
-    let counter = drawing::counter(sequence, access)?;
+    let counter = drawing::furthest_counter(sequence, access)?;
     let blocks =
         sequence.blocks_of(access.site()).into_iter().map(|block| format!("[{}, {}]", block.first, block.last));
     Ok(format!(
