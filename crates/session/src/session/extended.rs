@@ -326,7 +326,8 @@ impl<H: Host> Session<H> {
             Ok(description) => return Ok(description),
             Err(error) => error,
         };
-        let is_about_schema = ["42", "3F"].iter().any(|class| error.code.as_str().starts_with(class));
+        // Class 22 says that a literal does not fit its column's type.
+        let is_about_schema = ["22", "42", "3F"].iter().any(|class| error.code.as_str().starts_with(class));
         if is_about_schema && self.block.savepoints.innermost().is_some() {
             self.add_call(Call { is_lookup: true, ..Call::new(statement, Input::FailedCompilation) }, Style::Silent)?;
         }
