@@ -456,7 +456,10 @@ impl Answer {
     /// A cryptographic hash, because a collision would commit a transaction on an answer that no longer holds.
     pub fn digest(&self) -> Digest {
         let last_values = self.last_values.as_ref().map(|values| values.lasting());
-        digest(&(&self.columns, &self.rows, &self.tag, &self.notices, last_values, &self.unused_locks))
+        // Their origins are left out. A table that the transaction makes has another OID if anything else has taken one meanwhile.
+        let columns =
+            self.columns.as_ref().map(|all| Vec::from_iter(all.iter().map(|it| (&it.name, it.of, it.modifier))));
+        digest(&(columns, &self.rows, &self.tag, &self.notices, last_values, &self.unused_locks))
     }
 }
 
