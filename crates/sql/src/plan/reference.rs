@@ -3,6 +3,7 @@
 //! As in PostgreSQL, the checks and the actions are ordinary statements, so they use indexes, defaults and constraints like any
 //! other. Each names one owner. Their parameters are the key's values, that owner, and for a cascading update the new values.
 
+use std::borrow::Cow;
 use std::sync::Arc;
 
 use tidemark_base::{Access, Fragment, Mode, OwnerId};
@@ -30,7 +31,7 @@ pub struct Reference {
     /// Of the key's values and the owner.
     pub types: Vec<Type>,
     pub find_parent: String,
-    pub find_child: String,
+    find_child: String,
 }
 
 impl Reference {
@@ -58,12 +59,17 @@ impl Reference {
             types.push(of);
         }
         types.push(Type::Text);
-        let find = |table: &Table, columns, casts| {
-            format!("SELECT 1 FROM {} WHERE {} LIMIT 1", written_name(&table.name), condition(table, columns, casts))
-        };
         let (find_parent, find_child) =
-            (find(&parent, &key.parent_columns, &[]), find(&child, &key.columns, &written_casts));
+            (find(&parent, &key.parent_columns, &[], &[]), find(&child, &key.columns, &written_casts, &[]));
         Ok(Self { key: key.clone(), child, parent, casts, written_casts, types, find_parent, find_child })
+    }
+
+    /// The query for a child that has these `values`. Under MATCH FULL, some may be NULL.
+    pub fn find_child(&self, values: &[Value]) -> Cow<'_, str> {
+        match values.iter().any(Value::is_null) {
+            true => find(&self.child, &self.key.columns, &self.written_casts, values).into(),
+            false => self.find_child.as_str().into(),
+        }
     }
 
     /// The key's values in a row of the child, as parameters.
@@ -82,7 +88,7 @@ impl Reference {
     /// The statement that carries out an action which changes the children, with its parameters' types.
     pub fn action(&self, action: ReferentialAction, is_delete: bool) -> (String, Vec<Type>) {
         let (child, condition) =
-            (written_name(&self.child.name), condition(&self.child, &self.key.columns, &self.written_casts));
+            (written_name(&self.child.name), condition(&self.child, &self.key.columns, &self.written_casts, &[]));
         let mut types = self.types.clone();
         if action == ReferentialAction::Cascade && is_delete {
             return (format!("DELETE FROM {child} WHERE {condition}"), types);
@@ -135,6 +141,10 @@ impl Reference {
 
     /// For a child whose parent is missing.
     pub fn missing_parent(&self, values: &[Value]) -> SqlError {
+        if self.key.rules.matches_fully && values.iter().any(Value::is_null) {
+            let detail = "MATCH FULL does not allow mixing of null and nonnull key values.";
+            return self.child_violation().with_detail(detail);
+        }
         let (key, parent) = (describe(&self.child, &self.key.columns, values), &self.parent.name);
         let error = self.child_violation().with_detail(format!("Key {key} is not present in table \"{parent}\"."));
         match self.parent.has_owner_outside_key() {
@@ -143,7 +153,7 @@ impl Reference {
         }
     }
 
-    pub fn child_violation(&self) -> SqlError {
+    fn child_violation(&self) -> SqlError {
         let (child, name) = (&self.child.name, &self.key.name);
         self.violation(format!("insert or update on table \"{child}\" violates foreign key constraint \"{name}\""))
     }
@@ -182,10 +192,16 @@ fn is_usable(table: &Table, owner: OwnerId, access: &dyn Access) -> bool {
     holding.is_some_and(|holding| holding.mode != Mode::Report) && table.owners(access.placement()).contains(&owner)
 }
 
-fn condition(table: &Table, columns: &[usize], casts: &[String]) -> String {
+fn find(table: &Table, columns: &[usize], casts: &[String], values: &[Value]) -> String {
+    format!("SELECT 1 FROM {} WHERE {} LIMIT 1", written_name(&table.name), condition(table, columns, casts, values))
+}
+
+/// A column whose place in `values` is NULL must be NULL. The others must equal their parameters.
+fn condition(table: &Table, columns: &[usize], casts: &[String], values: &[Value]) -> String {
     let names = table.column_names(columns).into_iter().chain([table.columns[table.key[0]].name.as_str()]);
-    let term = |(at, name): (usize, &str)| {
-        format!("{}{} = ${}", quoted(name), casts.get(at).map_or("", String::as_str), at + 1)
+    let term = |(at, name): (usize, &str)| match values.get(at) {
+        Some(Value::Null) => format!("{} IS NULL", quoted(name)),
+        _ => format!("{}{} = ${}", quoted(name), casts.get(at).map_or("", String::as_str), at + 1),
     };
     names.enumerate().map(term).collect::<Vec<_>>().join(" AND ")
 }

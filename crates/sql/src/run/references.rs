@@ -233,6 +233,9 @@ impl<'run> Machine<'run> {
     }
 
     fn has_parent(&mut self, reference: &Reference, child_owner: OwnerId, values: &[Value]) -> Result<bool> {
+        if values.iter().any(Value::is_null) {
+            return Ok(false);
+        }
         for owner in reference.parent_owners(child_owner, values, self.access)? {
             if self.run_inner(&reference.find_parent, &reference.types, &self.parameters(values, owner))? > 0 {
                 return Ok(true);
@@ -242,7 +245,7 @@ impl<'run> Machine<'run> {
     }
 
     fn has_child(&mut self, reference: &Reference, owner: OwnerId, values: &[Value]) -> Result<bool> {
-        Ok(self.run_inner(&reference.find_child, &reference.types, &self.parameters(values, owner))? > 0)
+        Ok(self.run_inner(&reference.find_child(values), &reference.types, &self.parameters(values, owner))? > 0)
     }
 
     fn parameters(&self, values: &[Value], owner: OwnerId) -> Vec<Value> {
@@ -304,16 +307,15 @@ fn key_changes(references: &References, old: Option<Written>, new: Option<Writte
     for reference in references.outbound.iter().filter(|reference| !is_kept(&reference.key.columns, Value::eq)) {
         let Some(new) = new else { break };
         let values = reference.child_values(new.1)?;
-        if !values.iter().any(Value::is_null) {
+        let nulls = values.iter().filter(|value| value.is_null()).count();
+        // Under MATCH FULL, a key that is only partly NULL needs a parent, and can have none.
+        if nulls == 0 || reference.key.rules.matches_fully && nulls < values.len() {
             changes.push(KeyChange {
                 reference: reference.clone(),
                 owner: owner_of(new),
                 values,
                 kind: Kind::ChildWritten,
             });
-        } else if reference.key.rules.matches_fully && !values.iter().all(Value::is_null) {
-            let detail = "MATCH FULL does not allow mixing of null and nonnull key values.";
-            return Err(reference.child_violation().with_detail(detail).into());
         }
     }
     Ok(changes)
