@@ -208,10 +208,13 @@ impl Compiler<'_> {
     }
 
     fn null_if(&mut self, value: Typed, marker: Typed) -> Result<Typed> {
-        let of = match value.of {
-            Type::Unknown => resolve_operator("=", &[value.of, marker.of])?.arguments[0],
-            of if of.is_integer() && marker.of.is_integer() => of,
-            of => resolve_operator("=", &[of, marker.of])?.arguments[0],
+        // PostgreSQL has an `=` between these pairs of types, and so converts neither side.
+        let of = match (value.of, resolve_operator("=", &[value.of, marker.of])?.arguments[0]) {
+            (of, _) if of.is_integer() && marker.of.is_integer() => of,
+            (of @ Type::Real, Type::Float8)
+            | (of @ (Type::Date | Type::Timestamp), Type::Timestamp | Type::Timestamptz)
+            | (of @ Type::Name, Type::Text) => of,
+            (_, compared_as) => compared_as,
         };
         let value = Typed::new(self.convert(value, of, CastContext::Implicit)?, of);
         self.with_value(value, |compiler, value| {

@@ -5,7 +5,7 @@
 
 use tidemark_value::{CastContext, Type};
 
-use super::operator::list_operator;
+use super::operator::{is_list_of_reals, list_operator};
 use super::output::{Item, Output};
 use super::terms::conjunction;
 use super::{Compiler, Typed};
@@ -104,11 +104,14 @@ impl Compiler<'_> {
             // The list outside brings several values to one type, and the same rows must pass here.
             let types: Vec<_> = values.iter().map(|(_, of)| *of).collect();
             let left = self.column(*path).of;
-            let common = list_operator(operator, left, &types).filter(|_| types.len() > 1);
+            let common = match is_list_of_reals(left, &types) {
+                true => Some(Type::Real),
+                false => list_operator(operator, left, &types).filter(|_| types.len() > 1).map(|it| it.arguments[1]),
+            };
             let mut tests = Vec::new();
             for (value, of) in values {
                 let mut value = Typed::new(value.clone(), *of);
-                if let Some(to) = common.as_ref().map(|function| function.arguments[1]) {
+                if let Some(to) = common {
                     value = Typed::new(self.convert(value, to, CastContext::Implicit)?, to);
                 }
                 let operands = vec![self.column(*path), value];

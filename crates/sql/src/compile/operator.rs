@@ -75,7 +75,7 @@ impl Compiler<'_> {
         let left = self.expr(left)?;
         let (function, mut array) = match set {
             Set::List(list) => {
-                let members = self.members(list)?;
+                let members = self.members(left.of, list)?;
                 let types: Vec<_> = members.iter().map(|(member, _)| member.of).collect();
                 let common = list_operator(operator, left.of, &types);
                 match common.filter(|common| is_one_test(operator, left.of, &members, common)) {
@@ -112,7 +112,7 @@ impl Compiler<'_> {
     }
 
     /// The members of an `IN` list, each with whether it reads a column of the query that the list is in.
-    fn members(&mut self, list: &[Written]) -> Result<Vec<(Typed, bool)>> {
+    fn members(&mut self, left: Type, list: &[Written]) -> Result<Vec<(Typed, bool)>> {
         let mut members = Vec::new();
         for written in list {
             let first_reference = self.references.len();
@@ -121,7 +121,14 @@ impl Compiler<'_> {
             let is_own = |slot| rows().any(|relation| relation.slots().contains(slot));
             members.push((member, self.references[first_reference..].iter().any(is_own)));
         }
-        Ok(members)
+        if !is_list_of_reals(left, &fixed_types(&members)) {
+            return Ok(members);
+        }
+        let rounded = |(member, reads_row)| match reads_row {
+            true => Ok((member, true)),
+            false => Ok((Typed::new(self.convert(member, Type::Real, CastContext::Implicit)?, Type::Real), false)),
+        };
+        members.into_iter().map(rounded).collect()
     }
 
     /// An `IN` list as PostgreSQL has it: the members that read no column have one type if they are several, and each other
@@ -129,6 +136,8 @@ impl Compiler<'_> {
     fn separate_tests(&mut self, operator: &str, left: Typed, members: Vec<(Typed, bool)>) -> Result<Typed> {
         let fixed = fixed_types(&members);
         let common = list_operator(operator, left.of, &fixed).filter(|_| fixed.len() > 1).map(|it| it.arguments[1]);
+        // Each test is a use of its own. A summary clamps a column if it has as many known comparisons as uses.
+        self.references.extend(members.iter().skip(1).filter_map(|_| left.expr.as_slot()));
         let tests = |compiler: &mut Self, left: &dyn Fn() -> Typed| {
             let mut tests = Vec::new();
             for (mut member, reads_row) in members {
@@ -225,6 +234,11 @@ pub fn simplified(expr: Expr) -> Expr {
 pub fn list_operator(operator: &str, left: Type, members: &[Type]) -> Option<Function> {
     let common = common_type("IN", &[&[left], members].concat()).ok()?;
     resolve_operator(operator, &[left, common]).ok()
+}
+
+/// Whether `members` are rounded to `real`, their common type, even though they may then be compared as `double precision`.
+pub fn is_list_of_reals(left: Type, members: &[Type]) -> bool {
+    members.len() > 1 && common_type("IN", &[&[left], members].concat()).is_ok_and(|common| common == Type::Real)
 }
 
 fn fixed_types(members: &[(Typed, bool)]) -> Vec<Type> {

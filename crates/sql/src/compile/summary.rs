@@ -5,7 +5,8 @@
 //! other column is needed whole.
 //!
 //! The compiler records each reference to a column, and each comparison that a reference is an operand of. A column is
-//! clamped only if the two counts agree, so a use that this module does not know of makes it whole.
+//! clamped only if the two counts agree, so a use that this module does not know of makes it whole. Whoever
+//! uses one compiled reference several times must therefore record it as often.
 
 use tidemark_base::{Detail, Summary};
 
