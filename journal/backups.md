@@ -84,7 +84,7 @@ It was made by someone who had written none of them.
 - **The two cases of `ec4e27f8`** in `load_misreads_line_ends.py` only add to the script, and PostgreSQL refuses both files.
 - **Dropped columns** (`96988ccc`). Rows whose large arrays had been dropped and replaced came back. A dropped value still counts toward a statement's memory when its row is updated,
   so with a budget of 512 MiB the ninth replacement of an array of 1,300,000 elements got `54000`. The node stayed within its budget.
-- **`retire --backup`** had three faults: [later defaults](bugs/lost_ports_rows_get_later_default.md), [request ids](bugs/backups_ids_come_only_with_its_rows.md) and [a renamed table](bugs/lost_ports_backup_skips_renamed_table.md).
+- **`retire --backup`** had four faults: [a row that had moved](bugs/moved_row_returns_under_old_owner.md), [later defaults](bugs/lost_ports_rows_get_later_default.md), [request ids](bugs/backups_ids_come_only_with_its_rows.md) and [a renamed table](bugs/lost_ports_backup_skips_renamed_table.md).
 - **Behaviour after a restore.** `round_trip.rs` draws no views, sequences, foreign keys or grants, and writes nothing afterwards. `tests/defects/backups/random_schemas_behave_alike.py` does all that, and compares the answers of the two clusters.
   It found no difference, also when the restore was killed dozens of times. Nor did 38 odd schemas that were written by hand, or sequences that were drawn dry after three restores under other cluster files.
 - **A NaN's sign** is lost because rows are saved as text, and a client sees that only in the bits of a binary result. PostgreSQL loses it through text too, and so through `pg_dump`. In SQL all NaNs are one value, so it stays, and the runbook lists it.

@@ -41,6 +41,8 @@ pub struct TableParts {
     pub column_types: Vec<Type>,
     /// Whether rows whose ids are given are refused, once the alterations have been made.
     pub refuses_ids: bool,
+    /// Whether its primary key is one id, which must differ between owners.
+    pub has_owner_outside_key: bool,
 }
 
 /// What a restore needs to know of a dump's statement for an index or a foreign key.
@@ -146,7 +148,8 @@ impl TableParts {
         let name =
             Vec::from_iter(table.name.qualifier.iter().chain([&table.name.name]).map(|part| quoted(part))).join(".");
         let create = format!("CREATE TABLE {name} ({}){}", parts.join(", "), with_clause(&options));
-        Ok(Self { create, alterations, column_types, refuses_ids })
+        let has_owner_outside_key = key.len() == 1 && options.owner_column.is_some_and(|owner| key[0] != owner);
+        Ok(Self { create, alterations, column_types, refuses_ids, has_owner_outside_key })
     }
 }
 

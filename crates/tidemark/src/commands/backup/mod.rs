@@ -19,7 +19,7 @@ use std::time::Duration;
 
 use tidemark_harness::{Answer, Connection, Failure};
 
-const SCHEMA_QUERY: &str = "SELECT kind, name, text FROM tidemark.schema_dump";
+pub(super) const SCHEMA_QUERY: &str = "SELECT kind, name, text FROM tidemark.schema_dump";
 const STATE_QUERY: &str = "SELECT kind, name, text FROM tidemark.schema_state";
 /// A node gives up on a statement long before, so this only ends the wait for one that is paused or cut off.
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(60);

@@ -224,7 +224,7 @@ fn is_same(one: &Table, other: &Table) -> bool {
 }
 
 /// A backup has names as SQL quotes them, and the catalog has them bare.
-fn is_named(quoted: &str, bare: &str) -> bool {
+pub fn is_named(quoted: &str, bare: &str) -> bool {
     let unquoted = Vec::from_iter(quoted.split("\"\"").map(|part| part.replace('"', ""))).join("\"");
     unquoted == bare || unquoted.strip_prefix("public.") == Some(bare)
 }

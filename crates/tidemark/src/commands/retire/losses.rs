@@ -15,6 +15,8 @@ pub struct Losses {
     incomplete: Vec<String>,
     /// Those tables and owners among the incomplete that no site has a copy of. A backup may have them, perhaps under another name.
     pub uncopied: Vec<(String, String)>,
+    /// The tables and owners of all the incomplete.
+    pub older: Vec<(String, String)>,
 }
 
 impl Losses {
@@ -32,6 +34,9 @@ impl Losses {
                     continue;
                 }
                 let rows = format!("  {table}, rows of {name}");
+                if loss.source(key).is_none() || !loss.is_whole(key) {
+                    losses.older.push((table.clone(), name.to_owned()));
+                }
                 if loss.source(key).is_none() {
                     losses.uncopied.push((table.clone(), name.to_owned()));
                 }

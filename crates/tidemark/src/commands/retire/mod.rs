@@ -8,6 +8,7 @@
 
 mod from_backup;
 mod losses;
+mod moved_rows;
 
 use std::collections::BTreeMap;
 use std::path::PathBuf;
@@ -184,6 +185,10 @@ impl Job {
                     if wanted.is_empty() { Ok(()) } else { backup.load(&folder, survivors, &site, &wanted, rise) }
                 };
                 tokio::task::spawn_blocking(load).await??;
+            }
+            if step == Some(RetirementStep::Accept) && may_accept && !losses.older.is_empty() {
+                let survivors = Topology::parse(&self.survivors.cluster.to_toml())?;
+                moved_rows::require_none(&self.folder.endpoints()?, &survivors, heir, &losses.older).await?;
             }
             match step {
                 Some(RetirementStep::Accept) if !may_accept && !losses.is_empty() => break Some(losses),

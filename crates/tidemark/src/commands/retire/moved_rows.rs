@@ -1,0 +1,77 @@
+//! Finds the rows that a lost site's retirement would leave twice.
+//!
+//! An UPDATE can give a row another owner. If the old owner's rows then come from a backup or an older copy, the row is there under both.
+//! Where the owner is outside the primary key, that breaks the key, and no write would notice.
+
+use std::collections::BTreeMap;
+
+use anyhow::{Context, bail};
+use tidemark_harness::{Endpoints, Topology, Writer};
+use tidemark_sql::literal;
+use tidemark_sql::setting::USE_UNACCEPTED_ROWS;
+
+use super::from_backup::is_named;
+use crate::commands::backup::SCHEMA_QUERY;
+use crate::commands::backup::manifest::{Manifest, Table};
+
+const PAGE_ROWS: usize = 1000;
+const SHOWN_IDS_MAX: usize = 1000;
+
+/// Fails if an id in one of the `incomplete` tables and owners is another owner's too.
+pub async fn require_none(
+    endpoints: &Endpoints,
+    survivors: &Topology,
+    heir: &str,
+    incomplete: &[(String, String)],
+) -> anyhow::Result<()> {
+    let mut sites = BTreeMap::new();
+    for site in &survivors.sites {
+        sites.insert(site.clone(), Writer::new(endpoints.direct(site)?, 0));
+    }
+    let dump = sites.get_mut(heir).context("the heir is no site")?.read(SCHEMA_QUERY).await;
+    let (schema, mut found) = (Manifest::new(String::new(), dump.context("cannot read the schema")?.rows)?, Vec::new());
+    for table in schema.tables.iter().filter(|it| schema.parts_of(it).is_ok_and(|parts| parts.has_owner_outside_key)) {
+        for (_, owner) in incomplete.iter().filter(|(name, _)| is_named(&table.name, name)) {
+            let ids = shared_ids(table, owner, survivors, &mut sites).await;
+            let ids = ids.with_context(|| format!("cannot compare the ids of {}", table.name))?;
+            let [owner_column, id_column] = [0, 1].map(|at| &table.columns[table.key[at]]);
+            let condition = format!("{owner_column} = {} AND {id_column} IN ({})", literal(owner), ids.join(", "));
+            found.extend((!ids.is_empty()).then(|| format!("  {} WHERE {condition}", table.name)));
+        }
+    }
+    if !found.is_empty() {
+        bail!(
+            "nothing is accepted, since these rows have ids that other owners' rows have too. They have probably moved there:\n{}\n\
+             Delete them at the heir after `SET {USE_UNACCEPTED_ROWS} = on`. Mind what that cascades to",
+            found.join("\n")
+        );
+    }
+    Ok(())
+}
+
+/// As literals. If there are many, only the first of them.
+async fn shared_ids(
+    table: &Table,
+    owner: &str,
+    survivors: &Topology,
+    sites: &mut BTreeMap<String, Writer>,
+) -> anyhow::Result<Vec<String>> {
+    let [owner_column, id] = [0, 1].map(|at| &table.columns[table.key[at]]);
+    let mut read = async |owner: &str, ending: &str| {
+        let site = sites.get_mut(&survivors.writers(owner)[0]).with_context(|| format!("no site writes {owner}"))?;
+        let name = table.qualified_name();
+        let query = format!("SELECT {id} FROM {name} WHERE {owner_column} = {} {ending}", literal(owner));
+        let rows = site.read(&query).await?.rows;
+        anyhow::Ok(Vec::from_iter(rows.iter().flatten().flatten().map(|it| literal(it))))
+    };
+    let (mut shared, mut after) = (Vec::new(), String::new());
+    while shared.len() < SHOWN_IDS_MAX {
+        let page = read(owner, &format!("{after} ORDER BY {id} LIMIT {PAGE_ROWS}")).await?;
+        let Some(last) = page.last() else { break };
+        after = format!("AND {id} > {last}");
+        for other in survivors.owners().filter(|other| *other != owner) {
+            shared.extend(read(other, &format!("AND {id} IN ({})", page.join(", "))).await?);
+        }
+    }
+    Ok(shared)
+}
