@@ -6,7 +6,7 @@ Correct: the ALTER is refused, or the restore brings the row back. The same goes
 """
 import hashlib, io, os
 import psycopg2
-from common import attempt, cluster, connect, sql, tidemark, verdict
+from common import attempt, cluster, connect, not_staged, sql, tidemark, verdict
 
 TOML = "[sites]\nA = 1\nB = 1\n[links]\nA = { B = 2 }\n"
 ROW = "\t".join(["B", "1", *["x" * 25_100_000] * 3]) + "\n"
@@ -28,7 +28,7 @@ def add_row(backup):
 
 
 def change(connection, text):
-    """Its SQLSTATE, or -1, once it is no passing refusal. The request id lets it be repeated."""
+    """Its answer or SQLSTATE, once it is no passing refusal. The request id lets it be repeated."""
     while (told := attempt(connection, f"SET tidemark.request_id = '{hash(text)}'; {text}")) in ("40001", "40003", "53T01", "55T01", "55T02", "57014"):
         pass
     return told
@@ -41,8 +41,7 @@ def copy_by_hand(connection):
         connection.cursor().copy_expert("COPY copied FROM STDIN", io.StringIO(ROW), size=1 << 20)
         return 1
     except psycopg2.Error as error:
-        assert error.pgcode == "54000", error
-        return 0
+        return 0 if error.pgcode == "54000" else not_staged(f"the COPY got {error.pgcode}")
 
 
 with cluster(TOML, "--memory", "2048") as (folder, sites), cluster(TOML, "--memory", "2048") as (second, second_sites):
@@ -56,6 +55,6 @@ with cluster(TOML, "--memory", "2048") as (folder, sites), cluster(TOML, "--memo
     backup = tidemark(second, "backup", f"{second}-backup")
     with cluster(TOML, "--memory", "2048") as (third, third_sites):
         restore = tidemark(third, "restore", f"{second}-backup")
-        rows = attempt(patient(third_sites["B"]), "SET tidemark.max_lag = 0; SELECT (SELECT count(*) FROM scans), (SELECT count(*) FROM copied)")
+        rows = change(patient(third_sites["B"]), "SET tidemark.max_lag = 0; SELECT (SELECT count(*) FROM scans), (SELECT count(*) FROM copied)")
     is_right = (backup.returncode, restore.returncode, rows, told[2]) == (0, 0, [(1, copied)], -1)
     verdict(not is_right, f"the ALTERs get {told}, backup exits with {backup.returncode}, restore with {restore.returncode}, and the tables have {rows} rows")
