@@ -4,18 +4,20 @@ Beside that: request ids, a sequence, an advisory lock, grants, and backups, of 
 retired meanwhile. With --lose a port is cut off for good in mid-migration, and retired. With --storm faults are short, and aimed at migrations.
 The record goes to PREFIX.jsonl, and after a failure the nodes' logs to PREFIX.logs.
 """
-import argparse, collections, contextlib, itertools, json, random, shutil, subprocess, threading, time
+import argparse, collections, contextlib, importlib, itertools, json, random, shutil, subprocess, threading, time
 from common import BIN, cluster, tidemark, verdict
 from ledger import endpoints, fault, strike, wait_for_voters
-from mixed_load import HOMES, OWNED, SCHEMA, cluster_file, transaction
+from mixed_load import HOMES, OWNED, cluster_file
 from pq import Connection, Error, postgres
 
 parser = argparse.ArgumentParser(description=__doc__)
 parser.add_argument("seconds", type=int), parser.add_argument("prefix")
-parser.add_argument("--lanes", default="off")
+parser.add_argument("--lanes", default="off"), parser.add_argument("--load", default="mixed_load", help="the module that has the statements")
 for flag in "--reshape", "--lose", "--storm", "--calm":
     parser.add_argument(flag, action="store_true")
 options = parser.parse_args()
+load = importlib.import_module(options.load)
+SCHEMA, transaction = load.SCHEMA, load.transaction
 ids, history, wrong, counts, drawn, turns, backups, story = itertools.count(1), [], [], collections.Counter(), [], [], [], []
 stopping, route, struck, threads, UNKNOWN = threading.Event(), {}, list("ABC"), [], (None, "40003", "57P01")
 migrating, lost = collections.defaultdict(threading.Event), []
@@ -307,7 +309,7 @@ def refusals(order):
 
 def is_refused(judge, entry):
     judge.run("BEGIN")
-    differs = replay(judge, entry)
+    differs = replay(judge, entry | dict(steps=[*entry["steps"], dict(text="SET CONSTRAINTS ALL IMMEDIATE", parameters=None, may_fail=False)]))
     differs or judge.run("ROLLBACK")
     return differs
 

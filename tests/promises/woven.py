@@ -270,7 +270,7 @@ class Model:
 
     def __init__(self):
         self.rows, self.feeds, self.first, self.drawn = collections.defaultdict(dict), collections.defaultdict(list), {}, {}
-        self.earlier, self.skipped = collections.defaultdict(list), set()
+        self.earlier, self.skipped, self.seen_raised, self.seen_unraised = collections.defaultdict(list), set(), set(), set()
 
     def version(self, t, o, k):
         _, _, born, changes = self.rows[t, o][k]
@@ -286,6 +286,23 @@ class Model:
 
     def skip(self, o):
         return SKIP * (o in self.skipped)
+
+    def notice_skip(self, entry, kind, t, o, k, x, got):
+        """The skip has no position that a client knows, so its first sign is taken: a raised number, or a compare-and-set that only the skip can have failed.
+
+        From then on it must hold, and a raised number must bear it out. It cannot come before the retirement began, nor once the retirement is known to have left none.
+        """
+        numbers = [int(row[3 if kind == "rows" else 0]) for row in got or [] if kind in ("rows", "feed")] + [x] * (kind == "swap" and (x >= SKIP or bool(got)))
+        is_raised = max(numbers, default=0) >= SKIP
+        is_denied = kind == "swap" and got == [] and k in self.rows[t, o] and (t, o, k) not in self.before and self.version(t, o, k) == x
+        if o not in lost_owners or entry["began"] < lost[0] or entry.get("acknowledged", 1e99) < retirement["began"]:
+            return
+        if (is_raised or is_denied) and o not in self.seen_unraised:
+            self.skipped.add(o)
+        if is_raised:
+            self.seen_raised.add(o)
+        elif numbers and entry["position"] > retirement.get("position", "z"):
+            self.seen_unraised.add(o)
 
     def set(self, t, o, k, v, n=0):
         self.before.setdefault((t, o, k), self.rows[t, o].get(k))
@@ -351,10 +368,7 @@ class Model:
     def take(self, entry):
         self.id, self.site, self.before, self.truncated, differences = entry["id"], entry["site"], {}, False, []
         for step, got in zip(entry["steps"], entry.get("answers") or itertools.repeat(None)):
-            # The skip has no position that a client knows, so the first sign of it is taken. From then on it must hold.
-            numbers = [int(row[3 if step[0] == "rows" else 0]) for row in got or [] if step[0] in ("rows", "feed")] + [step[4]] * (step[0] in ("swap", "feed"))
-            if lost and step[2] in "CG" and entry["began"] > lost[0] and max(numbers, default=0) >= SKIP:
-                self.skipped.add(step[2])
+            self.notice_skip(entry, *step, got)
             expected = self.step(*step, got)
             expected = expected if isinstance(expected, str) else [[None if value is None else str(value) for value in row] for row in expected]
             if got is not None and got != expected:
@@ -434,6 +448,7 @@ def judge():
                 wrong.append(f"P37, P38: {entry['id']} read at {entry['position']} under {entry['setting']}")
             if missed > 5 + (0 if "max_lag" in entry["setting"] else entry["lag"]):
                 wrong.append(f"P33, P36: {entry['id']} missed a write of {missed:.0f} ms before, with a lag of {entry['lag']} under {entry['setting']}")
+    wrong.extend(f"P23: a compare-and-set on a row of {o} failed, and no raised version explains it" for o in model.skipped - model.seen_raised)
     for site in set(map(writer, SITES)):
         for node, (t, o) in itertools.product(endpoints(folder)[site]["nodes"], [("home", "C"), *itertools.product(TABLES, OWNERS)]):
             got = patiently(site, f"SET tidemark.max_lag = 0; SELECT k, v, n FROM {t} WHERE o = '{o}' ORDER BY k", node)
@@ -465,6 +480,7 @@ def restore(path):
 
 ends, versions, stale, leaving, lost = collections.Counter(), {}, set(), set(), []
 first_file, group, holds = placement(options.lanes)
+lost_owners, retirement = ["C", "G"][:1 + ("C" in group)] * options.lose, {}
 with cluster(first_file, "--memory", "128") as (folder, _):
     story.append((time.time(), first_file))
     patiently("A", SCHEMA), time.sleep(1)
@@ -475,9 +491,11 @@ with cluster(first_file, "--memory", "128") as (folder, _):
         for side in "B", "B,D", "A,B,D":
             fault(folder, "partition", "C", side, "--one-way"), time.sleep(random.random() * 0.4)
         fault(folder, "kill", "C"), time.sleep(4), fault(folder, "heal")
+        retirement["began"] = time.time()
     options.calm or spawn(nemesis)
     if options.lose and insist("retire", "C", "--heir", "B", "--yes") and insist("retire", "C", "--heir", "B", "--yes", "--accept"):
         heirs["C"], group = "B", [member for member in group if member != "C"]
+        retirement["position"] = patiently("B", "DELETE FROM acct WHERE o = 'C' AND k = -1; SHOW tidemark.position")[0][0]
     began, handovers = time.time(), [("C", "D"), ("D", "B")][options.lose:] * options.retire
     while time.time() < began + options.seconds and not wrong:
         time.sleep(4)
@@ -500,7 +518,7 @@ with cluster(first_file, "--memory", "128") as (folder, _):
         backups and restore(backups[-1][1])
     finally:
         with open(f"{options.prefix}.jsonl", "w") as record:
-            record.writelines(json.dumps(entry) + "\n" for entry in [dict(story=story, backups=backups), *history])
+            record.writelines(json.dumps(entry) + "\n" for entry in [dict(story=story, backups=backups, retirement=retirement), *history])
     check = tidemark(folder, "check")
     wrong += [f"P72: {check.stdout[-300:]}"] * bool(check.returncode)
     panics = subprocess.run(f"grep -ih -A1 panicked {folder}/logs/*", shell=True, capture_output=True, text=True).stdout

@@ -1,0 +1,22 @@
+# Checking the promises at `2ac84a1`
+
+[docs/promises.md](../docs/promises.md) has the results. This is what changed in the checks, and what was seen and left.
+
+**`woven_lost_port` failed now and then, through its model.** The model learned of a lost port's [jump in numbers](bugs/lost_port_raises_numbers.md) only from a raised number.
+A compare-and-set that the jump had failed could come first. Such a failure now counts as the jump's first sign too, but a raised number must bear it out later.
+The rest is stricter than before. No jump is believed before `retire` began, for a group that the lost port was not in, or once an unraised number has been seen after the retirement.
+With the clients made to compare and set before they read, the old model failed and the new one passed. In that record 120 answers were then falsified, one at a time:
+a compare-and-set's success, a version or a feed number. The new model caught each.
+
+**`mixed` asks PostgreSQL whether it refuses a write too,** and rolls that back. It now checks deferred keys first, since the new load has one.
+
+**A site's age does not follow the wall clock.** So `a_day_later` has to move the clock that counts a node's running time, and does that in sites of one node.
+
+**Small differences from PostgreSQL 15 that were seen, and are left.**
+
+- When a write with RETURNING is fetched from a portal in parts, its tag counts all its rows. PostgreSQL counts only the last part. Executed again after its end, it can have another tag.
+- DDL beside an open cursor, or beside deferred checks that are pending, is sometimes accepted where PostgreSQL says `55006`, and sometimes the other way round.
+- A deferred key that `ON DELETE SET DEFAULT` or a wider parent column would show to be broken fails at COMMIT. PostgreSQL fails at that statement.
+- A `NOT VALID` key is not checked again for an old orphan that the same transaction has rewritten and then updated. PostgreSQL refuses that.
+- In a failed block, executing a portal that does not exist gets `25P02`, not `34000`. After `SET TRANSACTION READ ONLY`, deferred keys are checked at COMMIT, where PostgreSQL says `25006`, and a bound `FOR UPDATE` gets `25006`.
+- A `FOR UPDATE` portal that is fetched in parts shows a row that its own transaction has changed in between, as it was. PostgreSQL skips that row.
