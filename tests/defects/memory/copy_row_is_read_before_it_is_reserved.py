@@ -8,7 +8,7 @@ import contextlib, io, threading
 import psycopg2
 from common import cluster, connect, is_alive, sql, verdict
 
-BUDGET_MIB, PEAK_MIB_MAX, ROLES, ROUNDS = 256, 640, 8, 3
+BUDGET_MIB, PEAK_MIB_MAX, ROLES, ROUNDS = 256, 512, 8, 3
 ROW = ("A" + ("\t{" + "1," * 990000 + "1}") * 4 + "\n").encode()
 # The first is refused before it is converted. This one is not, and comes to 80 MB.
 SMALLER_ROW = ("A" + ("\t{" + "1," * 620000 + "1}") * 4 + "\n").encode()
