@@ -5,11 +5,24 @@
 
 **Cause.** The version floor, which cures two worse bugs: [heir_reuses_lost_versions](heir_reuses_lost_versions.md) and [heir_reuses_lost_feed_numbers](heir_reuses_lost_feed_numbers.md).
 
-**Some numbers must be skipped.** Take a row at version v, and two histories. In one, the port is cut off and lost. In the other, it is cut off, changes the row, shows
-a client v + 1, and is lost. The survivors have had the same messages in both, so they do the same in both. If the heir's first change gives v + 1, then in the second
-history that client's compare-and-set wins on a row that it never saw. So in the first it cannot give v + 1 either. Only a port that told another site of each write
-before it answered could avoid that, and it could not sell while cut off. If a change is to add exactly one, the row must stand above v before any change.
-The same argument keeps a new row from starting at 1, and the heir's first change from taking the next `seq`.
+**No fix is possible.** These promises cannot all hold, in any design:
+
+1. A port that is cut off goes on writing its own rows (P46).
+2. A change adds exactly one to `_version` (P22), and nothing else changes it.
+3. A version stands for one state of its row, so that a compare-and-set wins only on the state that its client saw (P23).
+4. A lost port can be retired, and its heir then writes its rows (P121).
+
+Take a row of port B at version v, with a copy at A, and two histories. In both, B is cut off at the same moment and is never heard from again. In the first it does nothing more.
+In the second it changes the row, which 1 allows, and by 2 shows a client v + 1. No message leaves B after the cut, so every survivor has had the same input in both, and whatever
+they can do in the first they can do in the second. By 4 the heir then changes the row. In the first history 2 makes that v + 1. So it is v + 1 in the second too, for another state.
+The client's `UPDATE ... WHERE _version = v + 1` is the same text as that of a client who has read the heir's row, and that one must win. So both win, against 3.
+The first history is this bug's script, and the second is `heir_reuses_lost_versions.py`: no program passes both, unless it can tell a dead port from one that is cut off.
+
+For a feed, read `seq` for the version, and "a consumer goes on from n + 1 and never gets the heir's change" for the compare-and-set. That is the silent gap which P30 forbids.
+
+So one of the four must give way. Without 1, each write would wait for another site, which is what the store exists to avoid. Without 3, answers are wrong. Without 4, the rows are never written again.
+Without 2, a compare-and-set from before fails once, and a consumer is told to read afresh. Leases or reserved ranges of numbers do not help: if B may make even one write that nobody has heard of, the two histories exist.
+They would only make the jump smaller, and stop a port that has used up its range.
 
 **What was tried.** The jump was [moved from each row's first change to the retirement](version_jumps_after_lost_port.md), and [taken out of tables that are made later](new_table_skips_lost_ports_numbers.md).
 
@@ -21,10 +34,11 @@ Two more cures were tried as small patches. Each brought back a worse bug, and w
 - **Sparing a group's rows.** The member that is highest in the order writes without any fence, even while nobody hears it. It showed version 2, and with the patch the survivor gave 2 again
   (`lost_member_wrote_without_fence.py`). So that a row has no fence does not show that it is unchanged.
 
-**What is left, and was not built.** Neither would close this bug.
+**Two narrower cures were weighed, and not built.** Each leaves the two histories as they are, since B is the only writer of that row. So neither can pass the script.
 
-- Changes up to the lost port's last marks at the kept copy are a true prefix, and could keep their numbers if the survivors agreed on those marks and stored them. A consumer would still meet the jump
-  a few changes later, and must get `55T04` there, since an acknowledged change may be gone. Today it can go on from its `seq` plus 2^34, if it followed the port's own feed at a survivor.
-- A lower member does need fences, so its loss could spare the other rows' versions. The fenced keys would have to be agreed and kept for good, and the feed would still jump.
+- Changes up to the lost port's last marks at the kept copy are a true prefix, and could keep their numbers. The heir's first change still cannot take the next one, so every consumer
+  reaches the jump once it has read that prefix, and must get `55T04` there and read the table afresh. That only puts the same error off, and needs the marks to be agreed and stored for good.
+- A lower member of a group does need fences, so its loss could spare the versions of the rows that had none. That helps no port's own rows, and no highest member's. If one row was fenced, the feed must still jump.
+  It needs the fenced keys to be agreed and kept for good, and a key that was missed would give a version twice.
 
 **Test.** `tests/defects/placement/lost_port_raises_numbers.py`, which is expected to fail. The scripts that are named above pass, and fail with those patches.

@@ -5,8 +5,8 @@ An administrator's read there got `55T02` or `55T03`.
 
 **Cause.** [Sealed rows could be read](second_loss_locks_sealed_rows_away.md) only at the loss's holders, and B was not one.
 
-**Fix.** `may_salvage` also allows a filled heir, and a leftover whose site had not settled. A query of a leftover must name the owner, since the site does not count as holding those rows.
+**Fix.** `may_salvage` also allows a filled heir, and a leftover whose site had not settled.
 
 **Test.** `tests/defects/placement/second_loss_locks_last_copy_away.py`.
 
-**Cost.** None known. [An idle port](second_loss_locks_idle_port_away.md) still refuses.
+**Cost.** None known. [An idle port](second_loss_locks_idle_port_away.md) was mended later.

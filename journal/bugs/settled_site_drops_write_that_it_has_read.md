@@ -9,7 +9,9 @@ and the owner is lost for good. `retire` kept N's copy, and named the table as i
 all that it owes them up to there (`Readiness::hear`). No site settles before every writer is ready. A new leader hears it all anew, and so notes a later point.
 A site that the writer waits for is waited for like any holder, so if it is lost, its removal still ends the change. If the writer is lost first, [the dropped copy is kept](new_copy_wins_over_later_dropped_one.md).
 
-A write that reaches M after its switch has not been read there, and is erased whether or not N has it yet. To wait for those too, the writer would have to stop writing.
+**A write that reaches M after its switch** may still be erased before N has it. That breaks no promise. Every node of M applies the switch before that write, and from then on refuses to read the copy, so nobody has seen it there.
+When M erases it, the owner has it and [has just been heard from](preview_names_copy_that_is_then_dropped.md); if it has not, M keeps the copy. If the owner is lost afterwards, the write is one that had yet to reach its holder, as P121 allows.
+M's end of the stream is then beyond N's, so `retire` names the table as incomplete. `a_write_that_reaches_a_dropped_copy_after_its_switch_is_never_read_there_and_is_kept_or_reported` shows both outcomes.
 
 **Test.** `settled_site_drops_write_that_it_has_read` in `crates/simulator/tests/promises/dropped_copies.rs`, with and without a new leader at the writer. `a_groups_write_that_only_a_dropped_copy_has_read_is_kept` does it for a group.
 

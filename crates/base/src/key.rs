@@ -60,6 +60,11 @@ impl Fragment {
         Self { table: TableId { layout: LayoutId::REQUESTS, serial: 0 }, owner }
     }
 
+    /// Stands for the rows of `owner` in the tables that have no copies, which only its writers hold.
+    pub fn private(owner: OwnerId) -> Self {
+        Self { table: TableId { layout: LayoutId::PRIVATE, serial: 0 }, owner }
+    }
+
     /// A key of the catalog that says that this site is, or has been, the home of a table in [`LayoutId::HOME`].
     pub fn home_marker(site: SiteId) -> Bytes {
         Self::SCHEMA.key(&[&b"h"[..], &site.0.to_be_bytes()].concat())

@@ -47,7 +47,12 @@ impl Run<'_> {
             draws.begin_statement(call.supply.as_deref());
             let mut context = context_of(program, index, access);
             let is_mending = || changed(call.settings.as_deref(), USE_UNACCEPTED_ROWS) == Some("on");
-            access.use_unaccepted_rows(self.rights.level == Group::Administrator && is_mending());
+            let may_use_unaccepted = self.rights.level == Group::Administrator && is_mending();
+            // An idle site may still show its catalog, but only for the sake of such statements.
+            if !may_use_unaccepted && access.placement().is_retired(access.site()) {
+                return Err(Stop::Retired);
+            }
+            access.use_unaccepted_rows(may_use_unaccepted);
             // The call before may have ended in a panic.
             access.fence_catalog_writes(true);
             let mut guard = Guard::new(access, call, self.rights, self.has_stopwatch);

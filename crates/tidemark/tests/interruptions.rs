@@ -79,8 +79,8 @@ impl Trial {
         Self { cluster, outcomes: Mutex::default(), columns: Mutex::default(), told: Mutex::default() }
     }
 
-    /// Runs `operate` while the clients book. It returns the site that it has lost for good, if any.
-    fn run(operate: impl FnOnce(&Self) -> Option<&'static str>) {
+    /// Runs `operate` while the clients book. It returns the sites that it has lost for good, if any.
+    fn run<Lost: IntoIterator<Item = &'static str>>(operate: impl FnOnce(&Self) -> Lost) {
         struct StopOnDrop<'a>(&'a AtomicBool);
         impl Drop for StopOnDrop<'_> {
             fn drop(&mut self) {
@@ -104,12 +104,12 @@ impl Trial {
             let copied = BTreeMap::from([("A", "B"), ("B", "C"), ("C", "A"), ("POOL", "A")].map(|(owner, holder)| {
                 (owner, eventually(|| trial.rows(holder, "bookings", owner), |rows| !rows.is_empty()).len())
             }));
-            let lost = operate(trial);
+            let lost = Vec::from_iter(operate(trial));
             trial.await_bookings();
             (lost, copied)
         });
-        OWNERS.into_iter().for_each(|owner| trial.check_rows(owner, lost, copied[owner]));
-        trial.check_cluster_works(lost);
+        OWNERS.into_iter().for_each(|owner| trial.check_rows(owner, &lost, copied[owner]));
+        trial.check_cluster_works(&lost);
     }
 
     /// Tries each booking once, and goes on to the next site after any error.
@@ -248,7 +248,7 @@ impl Trial {
     }
 
     /// Its first `copied` bookings had reached their holder before any fault.
-    fn check_rows(&self, owner: &str, lost: Option<&str>, copied: usize) {
+    fn check_rows(&self, owner: &str, lost: &[&str], copied: usize) {
         let (acknowledged, outcomes) = (self.acknowledged(owner), self.outcomes.lock().unwrap()[owner].clone());
         let writer = acknowledged.last().unwrap().1;
         let [bookings, drafts] = ["bookings", "drafts"].map(|table| self.rows(writer, table, owner));
@@ -263,10 +263,10 @@ impl Trial {
             ["no site has", "the best copy"].iter().any(|it| told.contains(&format!("{table}, rows of {owner}: {it}")))
         };
         let last_kept =
-            acknowledged.iter().rposition(|(number, site, _)| Some(*site) == lost && bookings.contains_key(number));
+            |lost| acknowledged.iter().rposition(|(number, site, _)| site == lost && bookings.contains_key(number));
         for (index, (number, site, id)) in acknowledged.iter().enumerate() {
             // What a lost site had not yet sent is the end of what it acknowledged.
-            let may_be_unsent = Some(*site) == lost && index >= copied && Some(index) > last_kept;
+            let may_be_unsent = lost.contains(site) && index >= copied && Some(index) > last_kept(site);
             let is_kept = |rows: &BTreeMap<usize, String>| rows.get(number) == Some(id);
             assert!(is_kept(&bookings) || may_be_unsent, "booking {number} of {owner}, from {site}, is lost");
             assert!(
@@ -277,18 +277,18 @@ impl Trial {
 
         // The first booking is repeated where its site's request ids are now.
         let (number, site, id) = &acknowledged[0];
-        if *site == owner && lost.is_none_or(|lost| lost != owner && (writer == owner || lost != "A")) {
+        if *site == owner && lost.iter().all(|&lost| lost != owner && (writer == owner || lost != "A")) {
             self.cluster.await_rows(writer, &booking(owner, *number), id);
             assert_eq!(self.rows(writer, "bookings", owner), bookings);
         }
     }
 
-    fn check_cluster_works(&self, lost: Option<&str>) {
+    fn check_cluster_works(&self, lost: &[&str]) {
         let acknowledged = OWNERS.into_iter().flat_map(|owner| self.acknowledged(owner));
         let ids = Vec::from_iter(acknowledged.map(|(.., id)| id));
         assert_eq!(BTreeSet::from_iter(&ids).len(), ids.len(), "the sequence has repeated a value");
         let sites = self.sites();
-        assert!(sites.iter().all(|site| Some(site.as_str()) != lost));
+        assert!(sites.iter().all(|site| !lost.contains(&site.as_str())));
         self.cluster.await_rows(sites.last().unwrap(), "ALTER TABLE bookings ADD COLUMN IF NOT EXISTS note text", "");
         let columns = self.columns.lock().unwrap().iter().fold("note".to_owned(), |list, it| format!("{list}, {it}"));
         for site in &sites {
@@ -364,6 +364,34 @@ fn a_handover_has_a_way_out_at_each_step_if_the_retiring_site_or_a_bystander_is_
 #[test]
 fn a_handover_has_a_way_out_at_each_step_if_the_heir_is_lost() {
     lose_in_a_handover("A", "C");
+}
+
+#[test]
+fn a_handover_has_a_way_out_if_a_site_is_lost_at_the_removal() {
+    for_each(&[("A", "C"), ("C", "A")], |(site, heir)| {
+        Trial::run(|trial| {
+            trial.interrupt(HAND_OVER, site, (2, Stage::Settled));
+            trial.give_up(site, heir);
+            trial.insist(&HAND_OVER.replace("--heir A", &format!("--heir {heir}")));
+            Some(site)
+        });
+    });
+}
+
+/// A site that is lost earlier, before the rows have been gathered, is one of two at once. `tests/defects/placement` has those cases.
+#[test]
+fn a_lost_sites_retirement_has_a_way_out_at_each_step_of_the_acceptance_if_another_is_lost() {
+    for (site, heir) in [("A", "C"), ("C", "A")] {
+        for_each(&STAGES, |stage| {
+            Trial::run(|trial| {
+                trial.cluster.run("fault kill B");
+                trial.insist("retire B --heir A --yes --timeout 120");
+                trial.interrupt("retire B --heir A --yes --accept --timeout 120", site, (3, stage));
+                trial.give_up(site, heir);
+                ["B", site]
+            });
+        });
+    }
 }
 
 #[test]

@@ -185,6 +185,11 @@ impl Placement {
         self.site(site).change.dropped.contains(&self.key_of(fragment))
     }
 
+    /// Whether `site` has handed over its rows, and has yet to erase its copy of `fragment`.
+    pub fn keeps_when_idle(&self, site: SiteId, fragment: Fragment) -> bool {
+        self.is_retired(site) && (self.is_dropped_copy(site, fragment) || self.is_leftover(site, fragment))
+    }
+
     /// Whether `site` may be writing `fragment`, at this stage or at one next to it.
     pub fn may_write(&self, site: SiteId, fragment: Fragment) -> bool {
         let (site, key) = (self.site(site), self.key_of(fragment));

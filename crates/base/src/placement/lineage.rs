@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use minicbor::{Decode, Encode};
 
-use super::{Placement, PlacementSpec};
+use super::{Loss, Placement, PlacementSpec};
 use crate::{Fragment, LayoutId, OwnerId, Rank, SiteId};
 
 /// The default is that of a new cluster.
@@ -75,7 +75,8 @@ impl Placement {
         for group in self.owners().filter(is_written_by_others) {
             lineage.earlier_members.entry(group).or_default().extend(self.writers(group));
         }
-        if let Some(loss) = spec.loss.as_ref().filter(|_| self.spec().loss.is_none()) {
+        let is_new = |loss: &&Loss| self.spec().loss.as_ref().is_none_or(|earlier| earlier.site != loss.site);
+        if let Some(loss) = spec.loss.as_ref().filter(is_new) {
             for owner in BTreeSet::from_iter(loss.holders.keys().map(|&(_, owner)| owner)) {
                 let count = lineage.losses.get_or_insert_default().entry(owner).or_default();
                 *count = count.saturating_add(1);

@@ -17,7 +17,8 @@
 //! 2. Those [ends](StreamEnd) are [agreed](PlacementSpec::with_stream_ends). For each table and owner, the copy that got
 //!    furthest has all that any survivor can have read. The copies that are behind it, and the heir's, are filled from it.
 //! 3. The furthest copy of some tables may still be behind the furthest end, or there may be no copy. Only read-only
-//!    transactions may use such rows, until the operator [accepts](PlacementSpec::with_loss_accepted) them.
+//!    transactions may use such rows, until the operator [accepts](PlacementSpec::with_loss_accepted) them. If another site is
+//!    lost before that, its removal accepts them.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -274,7 +275,9 @@ impl PlacementSpec {
         if let Some(name) = new.heirs.keys().find(|&name| !self.heirs.contains_key(name) && !self.has_site(name)) {
             return Err(format!("{name} has never been a site, and so cannot be retired"));
         }
-        if let Some(loss) = &self.loss {
+        // An acceptance needs every site. So the removal of another lost site may stand in for it.
+        let is_next_loss = new.loss.is_some() && self.site_removed_by(new).is_some();
+        if let Some(loss) = self.loss.as_ref().filter(|loss| !(is_next_loss && loss.ends.is_some())) {
             // Only the order may change, since a copy that is dropped or added now would not be among the loss's holders.
             let has_same_sites = BTreeSet::from_iter(&self.sites) == BTreeSet::from_iter(&new.sites);
             let is_next = match (&loss.ends, &new.loss) {

@@ -127,7 +127,10 @@ impl Leader {
 
     /// The first move, if a step is due.
     pub(super) fn adopt_if_due(&mut self, host: &Host) -> Result<(), DiskError> {
-        let due = self.adopter.take_due(&self.context, &self.pending.frontier, &host.replica.state);
+        let due = match self.unheard_writer(host.now) {
+            Some(_) => None,
+            None => self.adopter.take_due(&self.context, &self.pending.frontier, &host.replica.state),
+        };
         self.clocks.early.upstream.is_removing = self.adopter.has_loss_waiting();
         let Some((step, change)) = due else { return Ok(()) };
         tracing::info!(
@@ -157,10 +160,17 @@ impl Leader {
         Ok(())
     }
 
+    /// A site whose silence keeps this one from settling now.
+    fn unheard_writer(&self, now: Moment) -> Option<SiteId> {
+        let mut writers = self.readiness.writers_of_dropped().filter(|_| self.adopter.is_about_to_settle());
+        writers.find(|&writer| self.contacts.heard(now).all(|site| site != writer))
+    }
+
     /// What the coordinator does at each heartbeat, and what the others do in case it is lost.
     pub(super) fn coordinate(&mut self, host: &mut Host) {
         self.begin_removal_if_due(host);
-        self.readiness.droppers().for_each(|site| self.contacts.need(host.now, site));
+        let watched = self.readiness.droppers().chain(self.readiness.writers_of_dropped());
+        watched.for_each(|site| self.contacts.need(host.now, site));
         let (replica, site) = (host.replica, self.context.site);
         if self.is_adopting {
             return;
@@ -184,13 +194,14 @@ impl Leader {
         }
     }
 
-    pub(super) fn describe_change(&self, replica: &Replica, status: &mut PlacementStatus) {
+    pub(super) fn describe_change(&self, now: Moment, replica: &Replica, status: &mut PlacementStatus) {
         status.refused.clone_from(&self.refused_change);
         let (Some(change), context) = (&mut status.change, &replica.context) else { return };
         change.waiting_for = self.readiness.describe(replica, &self.sender);
-        change
-            .waiting_for
-            .extend(self.adopter.is_waiting().then(|| "its clock to pass the other sites' clocks".to_owned()));
+        change.waiting_for.extend(match self.unheard_writer(now) {
+            Some(writer) => Some(format!("word from {}, before a copy of its rows is dropped", context.name(writer))),
+            None => self.adopter.is_waiting().then(|| "its clock to pass the other sites' clocks".to_owned()),
+        });
         if let Some(step) = Coordinator::own_step(context, replica.state.placing.has_ended) {
             let awaited = self.coordinator.awaited(context, step);
             change.sites_awaited = awaited.map(|site| context.name(site).to_owned()).collect();

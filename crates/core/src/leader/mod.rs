@@ -441,7 +441,7 @@ impl Leader {
         self.scheduler.describe(now, status);
         status.placement.sites_heard =
             self.contacts.heard(now).map(|site| self.context.name(site).to_owned()).collect();
-        self.describe_change(replica, &mut status.placement);
+        self.describe_change(now, replica, &mut status.placement);
         self.clocks.tides.describe(time + self.clocks.lead.current(), &mut status.tides);
         let (frontier, lanes) = (&self.pending.frontier, &mut status.lanes);
         (lanes.has_late_lane, lanes.lead_ms) =

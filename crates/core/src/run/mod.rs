@@ -18,9 +18,9 @@ use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use tidemark_base::{
-    Access, Changes, CopyState, Direction, Fragment, Holding, Keys, LaneTerms, LayoutId, Mode, Moment, OwnerId, Page,
-    Placement, Position, Row, SchemaBarrier, Scratch, SiteId, Span, Stage, Stop, Summary, TableId, Withheld, Workload,
-    allocated,
+    Access, Changes, CopyState, Direction, Fragment, Holding, Keys, LaneTerms, LayoutId, Loss, Mode, Moment, OwnerId,
+    Page, Placement, Position, Row, SchemaBarrier, Scratch, SiteId, Span, Stage, Stop, Summary, TableId, Withheld,
+    Workload, allocated,
 };
 
 pub(crate) use self::changed::Changed;
@@ -259,8 +259,10 @@ impl<'a> Run<'a> {
     /// whether it is one of those as it goes. A run at the leader is never one. The same goes for what is left of a lost site's
     /// rows, until the operator has accepted it.
     fn readable(&mut self, fragment: Fragment) -> Result<&'a Holding, Stop> {
-        // It holds no rows, and a statement that names no owner would otherwise just find none.
-        if self.view.context.placement().is_retired(self.view.context.site) {
+        // It holds no rows, and a statement that names no owner would otherwise just find none. Until it has erased those that it
+        // has handed over, an administrator must be able to log in and ask for them.
+        let may_ask = self.discipline == Discipline::Snapshot && (self.may_use_unaccepted || fragment.is_schema());
+        if self.is_idle() && !(may_ask && self.has_kept(Fragment::private(OwnerId(self.site().0)))) {
             return Err(Stop::Retired);
         }
         let holding = self.view.context.holding(fragment).or_else(|| self.may_salvage(fragment).then_some(&LEFTOVER));
@@ -279,9 +281,12 @@ impl<'a> Run<'a> {
     }
 
     /// Whether `fragment` is sealed, and an administrator has asked to see this site's copy as it is. That is the only way to
-    /// the rows if a second site is lost before they have been gathered.
+    /// the rows if a second site is lost before they have been gathered. The same goes for all that an idle site has yet to erase.
     fn may_salvage(&self, fragment: Fragment) -> bool {
         let (context, placement) = (&self.view.context, self.view.context.placement());
+        if self.may_use_unaccepted && self.is_idle() {
+            return self.has_kept(fragment);
+        }
         if !self.may_use_unaccepted || !placement.is_sealed(fragment) {
             return false;
         }
@@ -293,6 +298,17 @@ impl<'a> Run<'a> {
         }
         let is_filled = |source| self.frontier.new_copies.fill_from(source).is_done;
         placement.sites().any(|source| placement.fills(source, context.site, fragment) && is_filled(source))
+    }
+
+    /// Whether this site is idle, and still has `fragment`. A removal may name a leftover that had been erased just before.
+    fn has_kept(&self, fragment: Fragment) -> bool {
+        let has_settled = |loss: &Loss| self.frontier.stream_end(loss.site).has_settled;
+        let placement = self.placement();
+        placement.keeps_when_idle(self.site(), fragment) && !placement.spec().loss.iter().any(has_settled)
+    }
+
+    fn is_idle(&self) -> bool {
+        self.view.context.placement().is_retired(self.view.context.site)
     }
 
     fn withheld(&self, fragment: Fragment) -> Option<Withheld> {
@@ -559,7 +575,9 @@ impl Access for Run<'_> {
     fn owners(&self, table: TableId) -> Vec<OwnerId> {
         self.placement()
             .owners()
-            .filter(|&owner| self.view.context.holding(Fragment { table, owner }).is_some())
+            .map(|owner| Fragment { table, owner })
+            .filter(|&fragment| self.view.context.holding(fragment).is_some() || self.may_salvage(fragment))
+            .map(|fragment| fragment.owner)
             .collect()
     }
 

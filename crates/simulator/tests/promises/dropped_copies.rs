@@ -4,7 +4,10 @@ use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
-use tidemark_base::{Placement, PlacementSpec, Plan, SiteId, Stage, StreamEnd};
+use rand::seq::IndexedRandom;
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use tidemark_base::{Copies, LayoutId, Loss, OwnerId, Placement, PlacementSpec, Plan, SiteId, Stage, StreamEnd};
 use tidemark_core::Outcome;
 use tidemark_plan::RetirementStep;
 use tidemark_simulator::{Fault, Mix, Op, Place, Simulation, Violation};
@@ -118,7 +121,6 @@ fn a_dropped_copy_that_is_erased_just_before_the_removal_does_not_replace_the_ne
     cluster.separate(members(TOP), members(LOW))?;
     cluster.commit(members(TOP)[0], berths, 3)?;
     cluster.run_for(millis(200))?;
-    lose(&mut cluster, TOP)?;
     assert_eq!(cluster.stage_at(MIDDLE), Some((1, Stage::Switch)));
     let dropping = new.placement.layout("berths");
     let dropped = [((dropping, new.placement.owner_of(TOP)), vec![MIDDLE])].into();
@@ -127,6 +129,7 @@ fn a_dropped_copy_that_is_erased_just_before_the_removal_does_not_replace_the_ne
 
     cluster.tap(|_, _, _| {});
     assert!(cluster.run_until(millis(5000), |it| it.stage_at(MIDDLE) == Some((1, Stage::Settled)))?);
+    lose(&mut cluster, TOP)?;
     let removed = Some((cluster.change_plan(LOW, &removal), Stage::Settled));
     assert!(cluster.run_until(millis(5000), |it| [MIDDLE, LOW].map(|site| it.stage_at(site)) == [removed; 2])?);
     retire(&mut cluster, &retirement, &removal, LOW)?;
@@ -379,11 +382,24 @@ fn settled_site_drops_write_that_it_has_read() -> Script {
     Ok(())
 }
 
-/// An open bug: see journal/bugs/preview_names_copy_that_is_then_dropped.md.
+/// What `tidemark retire` would now say of TOP's rows, with LOW as the heir.
+fn preview(cluster: &Simulation, in_force: &Plan) -> Loss {
+    let (mut ends, mut dropped) = (BTreeMap::new(), Copies::new());
+    for site in [MIDDLE, LOW] {
+        let status = cluster.status(cluster.leader(site).unwrap()).unwrap().placement;
+        assert!(!status.sites_heard.contains(&"TOP".to_owned()));
+        ends.insert(site, status.stream_ends.get("TOP").copied().unwrap_or(StreamEnd::NOTHING));
+        for (layout, owner) in status.change.into_iter().flat_map(|change| change.dropping) {
+            dropped.entry((LayoutId(layout), OwnerId(owner))).or_default().push(site);
+        }
+    }
+    in_force.placement.after_losing("TOP", "LOW", dropped).with_stream_ends(ends).loss.unwrap()
+}
+
+/// The step `settled` is on its way to the only copy of TOP's berths when `retire` names that copy.
 #[test]
-#[should_panic(expected = "the copy that was shown is gone")]
-fn preview_names_copy_that_is_then_dropped() {
-    let sources = || -> Result<[Option<SiteId>; 2], Violation> {
+fn preview_names_copy_that_is_then_dropped() -> Script {
+    for is_restarted in [false, true] {
         let [old, new] = [(&["MIDDLE"][..], 0), (&[], 1)].map(|(holders, number)| {
             let holders = holders.iter().map(|&site| site.into()).collect();
             let copies = [("berths".into(), [("TOP".into(), holders)].into())].into();
@@ -391,24 +407,98 @@ fn preview_names_copy_that_is_then_dropped() {
             Plan { placement: Placement::new(spec), relays: Default::default(), ..plan() }
         });
         let mut cluster = start_with(Mix::quiet(old))?;
-        cluster.commit(members(TOP)[0], cluster.place("berths", "TOP"), 1)?;
+        let berths = cluster.place("berths", "TOP");
+        cluster.commit(members(TOP)[0], berths, 1)?;
         hide_pings(&mut cluster, |_, shown| settles_first_change(shown));
         cluster.change_plan(LOW, &new);
         assert!(cluster.run_until(millis(20_000), |it| it.stage_at(LOW) == Some((1, Stage::Settled)))?);
         lose(&mut cluster, TOP)?;
         let key = (new.placement.layout("berths"), new.placement.owner_of(TOP));
-        let ends = [MIDDLE, LOW].map(|site| {
-            let ends = cluster.status(cluster.leader(site).unwrap()).unwrap().placement.stream_ends;
-            (site, ends.get("TOP").copied().unwrap_or(StreamEnd::NOTHING))
-        });
-        let sealed = new.placement.after_losing("TOP", "LOW", [(key, vec![MIDDLE])].into());
-        let shown = sealed.with_stream_ends(ends.into()).loss.unwrap().source(key);
+        assert_eq!(preview(&cluster, &new).source(key), Some(MIDDLE));
         cluster.tap(|_, _, _| {});
-        assert!(cluster.run_until(millis(5000), |it| it.stage_at(MIDDLE) == Some((1, Stage::Settled)))?);
-        Ok([shown, retire(&mut cluster, &retirement_from(&new, "TOP", "LOW"), &new, LOW)?.source(key)])
-    };
-    let [shown, kept] = sources().unwrap();
-    assert_eq!(shown, kept, "the copy that was shown is gone");
+        if is_restarted {
+            cluster.inject(Fault::Crash(cluster.leader(MIDDLE).unwrap()))?;
+        }
+        cluster.run_for(millis(10_000))?;
+        let kept = retire(&mut cluster, &retirement_from(&new, "TOP", "LOW"), &new, LOW)?.source(key);
+        assert_eq!(kept, Some(MIDDLE), "the copy that was shown is gone");
+        assert_eq!(keys(&cluster.scan(members(LOW)[0], berths)), [1]);
+    }
+    Ok(())
+}
+
+/// If LOW settled, it would stop sending to the copy that was shown, which could then not be kept.
+#[test]
+fn a_member_does_not_settle_away_a_groups_dropped_copy_that_was_shown() -> Script {
+    let [old, new] = dropping_groups_copy();
+    let mut cluster = start_with(Mix::quiet(old))?;
+    let (pool, mut last_ping) = (cluster.place("berths", "POOL"), None);
+    cluster.commit(members(LOW)[0], pool, 1)?;
+    // LOW coordinates. It hears that TOP is ready, but not yet that MIDDLE has switched.
+    cluster.tap(move |from, to, message| match format!("{message:?}") {
+        shown if (from.site, to.site) != (MIDDLE, LOW) || !shown.contains("Ping(") => {}
+        shown if shown.contains("stage: Switch") => *message = last_ping.clone().unwrap(),
+        _ => last_ping = Some(message.clone()),
+    });
+    cluster.change_plan(LOW, &new);
+    assert!(cluster.run_until(millis(20_000), |it| it.stage_at(LOW) == Some((1, Stage::Switch)))?);
+    cluster.run_for(millis(1000))?;
+    cluster.separate(members(TOP), members(LOW))?;
+    cluster.commit(members(TOP)[0], pool, 3)?;
+    cluster.run_for(millis(200))?;
+    lose(&mut cluster, TOP)?;
+    let key = (new.placement.layout("berths"), new.placement.owner_named("POOL").unwrap());
+    assert_eq!(preview(&cluster, &new).source(key), Some(MIDDLE));
+    cluster.tap(|_, _, _| {});
+    cluster.run_for(millis(10_000))?;
+    let waits = cluster.status(cluster.leader(LOW).unwrap()).unwrap().placement.change.unwrap().waiting_for;
+    assert!(waits.iter().any(|wait| wait.starts_with("word from TOP")), "{waits:?}");
+    retire(&mut cluster, &retirement_from(&new, "TOP", "LOW"), &new, LOW)?;
+    assert_eq!(keys(&cluster.scan(members(LOW)[0], pool)), [1, 3]);
+    Ok(())
+}
+
+#[test]
+fn a_site_that_has_kept_a_dropped_copy_for_a_silent_writer_settles_when_that_is_back() -> Script {
+    let (mut cluster, _) = switch_moving_copy_with(LOW, BTreeMap::new())?;
+    assert!(cluster.run_until(millis(5000), |it| it.stage_at(LOW) == Some((1, Stage::Settled)))?);
+    cluster.separate(members(TOP), members(MIDDLE))?;
+    cluster.run_for(millis(1000))?;
+    cluster.tap(|_, _, _| {});
+    cluster.run_for(millis(5000))?;
+    assert_eq!(cluster.stage_at(MIDDLE), Some((1, Stage::Switch)));
+    mend(&mut cluster, TOP, MIDDLE)?;
+    assert!(cluster.run_until(millis(5000), |it| it.stage_at(MIDDLE) == Some((1, Stage::Settled)))?);
+    Ok(())
+}
+
+/// Row 3 reaches only MIDDLE, after its switch. Nobody can read it there. If MIDDLE has not settled when TOP falls silent, it is kept.
+/// Otherwise it is lost like any write that had yet to reach a holder, and the table is named as incomplete.
+#[test]
+fn a_write_that_reaches_a_dropped_copy_after_its_switch_is_never_read_there_and_is_kept_or_reported() -> Script {
+    for settles_first in [false, true] {
+        let (mut cluster, new) = switch_moving_copy_with(LOW, BTreeMap::new())?;
+        let berths = cluster.place("berths", "TOP");
+        assert!(cluster.run_until(millis(5000), |it| it.stage_at(LOW) == Some((1, Stage::Settled)))?);
+        cluster.separate(members(TOP), members(LOW))?;
+        cluster.commit(members(TOP)[0], berths, 3)?;
+        cluster.run_for(millis(200))?;
+        for node in members(MIDDLE) {
+            let id = cluster.submit(node, vec![Op::Get(berths, 3)])?;
+            let outcome = format!("{:?}", cluster.await_outcome(id)?);
+            assert!(outcome.contains("NotHeld"), "{outcome}");
+        }
+        if !settles_first {
+            lose(&mut cluster, TOP)?;
+        }
+        cluster.tap(|_, _, _| {});
+        cluster.run_for(millis(5000))?;
+        lose(&mut cluster, TOP)?;
+        let loss = retire(&mut cluster, &retirement_from(&new, "TOP", "LOW"), &new, LOW)?;
+        assert!(!loss.is_whole((new.placement.layout("berths"), new.placement.owner_of(TOP))));
+        assert_eq!(keys(&cluster.scan(members(LOW)[0], berths)), if settles_first { &[1][..] } else { &[1, 3] });
+    }
+    Ok(())
 }
 
 /// MIDDLE reads a group's row that LOW lacks, and then switches. Whichever site is lost while TOP waits, its removal ends the change.
@@ -439,5 +529,61 @@ fn a_groups_write_that_only_a_dropped_copy_has_read_is_kept() -> Script {
         retire(&mut cluster, &retirement_from(&new, lost, name), &new, heir)?;
         assert_eq!(keys(&cluster.scan(members(heir)[0], pool)), [1, 3]);
     }
+    Ok(())
+}
+
+/// TOP writes all through the end of the change. Its packets to MIDDLE are lost or come late, LOW stops getting them, and leaders crash.
+#[test]
+fn the_copy_that_is_kept_has_no_hole_however_packets_are_reordered_at_the_switch() -> Script {
+    let mut outcomes = BTreeSet::new();
+    for seed in 0..std::env::var("SEEDS").map_or(12, |it| it.parse().unwrap()) {
+        let mut random = ChaCha8Rng::seed_from_u64(seed);
+        let [old, new] = moving_copy(BTreeMap::new());
+        let mut mix = Mix::quiet(old);
+        mix.tuning.packet_bytes = 1;
+        let mut cluster = start_with(mix)?;
+        let berths = cluster.place("berths", "TOP");
+        let [settles_at, cut_at, crash_at] = [(); 3].map(|()| random.random_range(1..24));
+        let crashed = [TOP, MIDDLE, LOW][random.random_range(0..3)];
+        let now = Rc::new(Cell::new(0));
+        let (seen_now, mut last_pings, mut earlier) = (now.clone(), BTreeMap::new(), Vec::new());
+        cluster.tap(move |from, to, message| {
+            let (shown, link, now) = (format!("{message:?}"), (from.site, to.site), seen_now.get());
+            if shown.contains("Ping(") {
+                match settles_first_change(&shown) && (to.site == MIDDLE || to.site == TOP && now < settles_at) {
+                    true => message.clone_from(&last_pings[&link]),
+                    false => drop(last_pings.insert(link, message.clone())),
+                }
+            } else if shown.contains("Packet(") && link == (TOP, LOW) && now >= cut_at {
+                message.clone_from(&last_pings[&link]);
+            } else if shown.contains("Packet(") && link == (TOP, MIDDLE) && now > 0 && random.random_bool(0.7) {
+                earlier.extend(shown.contains("Update(").then(|| message.clone()));
+                let late = earlier.choose(&mut random).filter(|_| random.random_bool(0.5));
+                message.clone_from(late.unwrap_or(&last_pings[&link]));
+            }
+        });
+        cluster.change_plan(LOW, &new);
+        assert!(cluster.run_until(millis(20_000), |it| it.stage_at(LOW) == Some((1, Stage::Settled)))?);
+        let mut written = Vec::new();
+        for key in 1..20 {
+            now.set(key);
+            if key == crash_at {
+                cluster.inject(Fault::Crash(cluster.leader(crashed).unwrap()))?;
+                cluster.run_for(millis(3000))?;
+            }
+            cluster.commit(cluster.leader(TOP).unwrap(), berths, key)?;
+            written.push(key);
+            cluster.run_for(millis(30))?;
+        }
+        cluster.run_for(millis(500))?;
+        let read = keys(&cluster.scan(cluster.leader(LOW).unwrap(), berths));
+        lose(&mut cluster, TOP)?;
+        cluster.tap(|_, _, _| {});
+        let loss = retire(&mut cluster, &retirement_from(&new, "TOP", "LOW"), &new, LOW)?;
+        let kept = keys(&cluster.scan(cluster.leader(LOW).unwrap(), berths));
+        assert!(kept.starts_with(&read) && written.starts_with(&kept), "seed {seed}: read {read:?}, kept {kept:?}");
+        outcomes.insert(loss.leftovers.is_empty());
+    }
+    assert_eq!(outcomes.len(), 2);
     Ok(())
 }

@@ -27,7 +27,8 @@ pub fn request_key(owner: OwnerId, role_serial: u32, id: &str) -> Bytes {
 /// The rows of `tidemark.request_ids(owner, after)`: the next few ids whose places come after that one. It is empty only at the end.
 pub fn page(owner: Option<OwnerId>, after: &[u8], access: &mut dyn Access) -> Result<Vec<[Value; 4]>> {
     require_administrator(access)?;
-    let is_held = |&fragment: &Fragment| access.placement().holding(access.site(), fragment).is_some();
+    let (placement, site) = (access.placement(), access.site());
+    let is_held = |&it: &Fragment| placement.holding(site, it).is_some() || placement.keeps_when_idle(site, it);
     let Some(fragment) = owner.map(Fragment::requests).filter(is_held) else { return Ok(Vec::new()) };
     let roles = Role::all(access)?.into_iter().map(|role| (role.serial, role.name));
     let roles = BTreeMap::from_iter(roles.chain([(0, String::new())]));

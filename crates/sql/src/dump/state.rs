@@ -5,6 +5,7 @@
 //! - `catalog`: a digest of the whole catalog. Sites that have the same one keep their rows in the same tables.
 //! - `site`: nothing but the name. `writer`: an owner, and one site that writes its rows.
 //! - `incomplete`: an owner of rows that a lost site has left, and that have yet to be accepted. `sealed`: or even gathered.
+//! - `idle writer`: an owner, and a site that has handed over its rows. `kept`: an owner whose rows this site has handed over, and still has.
 //! - `identity`, `owner column`, `version base`: of the table with that name, which has its schema.
 //! - `shape`: of a table too. It grows at its end when a column is added, and changes when one is dropped or the rows are rewritten.
 //! - `crossing`: a foreign key's statement in the dump, and a pair of owners as in [`crate::catalog::ForeignKey::crossings`].
@@ -28,11 +29,16 @@ pub fn records(access: &mut dyn Access) -> Result<Vec<[Value; 3]>> {
     add("catalog", "", catalog_digest(access)?);
     let mut catalog = Catalog::new(access);
     let tables = catalog.tables()?;
-    let placement = catalog.access.placement();
+    let (placement, here) = (catalog.access.placement(), catalog.access.site());
     placement.sites().for_each(|site| add("site", placement.site_name(site), String::new()));
     for owner in placement.owners() {
         let name = placement.owner_name(owner);
         placement.writers(owner).iter().for_each(|&site| add("writer", name, placement.site_name(site).to_owned()));
+        let idle = placement.authors(owner).iter().filter(|&&it| placement.has_site(it) && placement.is_retired(it));
+        idle.for_each(|&site| add("idle writer", name, placement.site_name(site).to_owned()));
+        if placement.keeps_when_idle(here, Fragment::private(owner)) {
+            add("kept", name, String::new());
+        }
         let may_have_rows = tables.iter().filter(|table| table.home.as_ref().is_none_or(|home| home == name));
         let fragments = may_have_rows.map(|table| Fragment { table: table.id, owner });
         if fragments.clone().any(|it| placement.withheld(it).is_some()) {

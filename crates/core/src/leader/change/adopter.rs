@@ -186,6 +186,11 @@ impl Adopter {
         matches!(&self.offer, Some((_, Some(change))) if change.new.placement.loss.is_some())
     }
 
+    /// Whether the waiting step is the last of the change that the site is in, and not a removal that takes its place.
+    pub fn is_about_to_settle(&self) -> bool {
+        matches!(&self.offer, Some((Step { stage: Stage::Settled, .. }, None)))
+    }
+
     pub fn is_waiting(&self) -> bool {
         self.offer.is_some()
     }

@@ -20,6 +20,9 @@
 //! `Fence` or `Switch`, a write needs the eager peers of both placements. That is why the coordinator goes back from `Fence`
 //! to `Fill` when a site stops answering.
 //!
+//! A site that settles erases the copies that it drops, and stops sending to those that others drop. It does neither while a writer
+//! of those rows is silent, since they may be all that is left of them. It settles when that site is back, or by its removal.
+//!
 //! # Leaving the fence without the coordinator
 //!
 //! Falling back is safe only if no site has switched or ever will, and a coordinator that is out of reach cannot be asked. So it

@@ -26,6 +26,8 @@ pub(in crate::leader) struct Readiness {
     droppers: BTreeSet<SiteId>,
     /// Where the stream stood when the last of the others was heard to have switched. None of them has read beyond that.
     read_by_droppers: StreamNumber,
+    /// At `Switch`: the other writers of each dropped copy that this site holds or sends to.
+    writers_of_dropped: BTreeSet<SiteId>,
 }
 
 /// What keeps a site from being ready.
@@ -58,7 +60,12 @@ impl Readiness {
                 && placement.dropped_copies(holder).any(|(_, owner)| placement.writers(owner).contains(&site))
         };
         let droppers = holders.iter().copied().filter(drops_copy).collect();
-        Self { holders, sources: placement.sources(site), droppers, read_by_droppers: StreamNumber::default() }
+        let writers_of_dropped = (placement.sites().filter(|_| context.stage() == Stage::Switch))
+            .flat_map(|holder| placement.dropped_copies(holder).map(move |(_, it)| (holder, placement.writers(it))))
+            .filter(|(holder, writers)| *holder == site || writers.contains(&site))
+            .flat_map(|(_, writers)| writers.iter().copied().filter(|&writer| writer != site))
+            .collect();
+        Self { holders, sources: placement.sources(site), droppers, writers_of_dropped, ..Self::default() }
     }
 
     /// A new leader hears of each switch anew, and so only waits for more.
@@ -72,6 +79,12 @@ impl Readiness {
     /// The sites whose switch this one has yet to hear of.
     pub fn droppers(&self) -> impl Iterator<Item = SiteId> {
         self.droppers.iter().copied()
+    }
+
+    /// The sites that must have been heard from lately when this one settles. If one of them is lost, a dropped copy may be the
+    /// best that is left of its rows. `tidemark retire` watches for a silence before it names that copy, which then stays.
+    pub fn writers_of_dropped(&self) -> impl Iterator<Item = SiteId> {
+        self.writers_of_dropped.iter().copied()
     }
 
     /// What to tell `site`, which may be this one. A step is told of only once the store has it, so that this node's own

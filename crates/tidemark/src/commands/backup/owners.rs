@@ -14,6 +14,8 @@ pub struct Owners {
     pub read_at: BTreeMap<String, Vec<String>>,
     /// No copy of their rows is complete while one of their writers is away.
     pub lacking: BTreeSet<String>,
+    /// Those that are read at an idle site, since its heir is away. What the heir has written may be missing.
+    pub handed_over: BTreeSet<String>,
 }
 
 impl Owners {
@@ -30,7 +32,19 @@ impl Owners {
             // Sealed rows stay so until a retirement has ended, which needs every site.
             let is_sealed = said("sealed").any(|(sealed, _)| sealed == owner);
             if without.iter().any(|site| is_sealed || writers.contains(site.as_str())) {
-                owners.lacking.insert(owner.to_owned());
+                // The others must agree that it has written them, as below.
+                let has_kept = |(site, own): &&(&str, State)| {
+                    let names_it = |state: &State| {
+                        state.records("writer").chain(state.records("idle writer")).any(|pair| pair == (owner, site))
+                    };
+                    own.records("kept").any(|(kept, _)| kept == owner) && states.iter().all(|(_, it)| names_it(it))
+                };
+                if let Some((site, _)) = states.iter().find(has_kept) {
+                    owners.read_at.entry((*site).to_owned()).or_default().push(owner.to_owned());
+                    owners.handed_over.insert(owner.to_owned());
+                } else {
+                    owners.lacking.insert(owner.to_owned());
+                }
                 continue;
             }
             for site in writers {
@@ -73,5 +87,18 @@ mod tests {
         assert_eq!(read_at(&[("A", "A"), ("B", "A")]), None);
         // B has yet to hear of the group.
         assert_eq!(read_at(&[("A", "A"), ("B", "B"), ("G", "A")]).unwrap(), r#"{"A": ["A", "G"], "B": ["B"]}"#);
+    }
+
+    #[test]
+    fn an_idle_site_is_asked_only_for_rows_that_the_others_know_it_to_have_written() {
+        let with = |records: &[[&str; 3]]| {
+            let mut state = state(&[("A", "A"), ("B", "A"), ("C", "C")]);
+            state.0.extend(records.iter().map(|record| record.map(|it| Some(it.to_owned())).into()));
+            state
+        };
+        let claims = [["idle writer", "A", "B"], ["kept", "A", ""], ["idle writer", "B", "B"], ["kept", "B", ""]];
+        let states = [("B", with(&claims)), ("C", with(&[["idle writer", "B", "B"]]))];
+        let owners = Owners::of(&states, &["A".into()], &["A", "B", "C"].map(String::from)).unwrap();
+        assert_eq!(format!("{:?} {:?}", owners.read_at, owners.lacking), r#"{"B": ["B"], "C": ["C"]} {"A"}"#);
     }
 }

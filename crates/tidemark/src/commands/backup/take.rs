@@ -15,7 +15,7 @@ use tokio::task::JoinSet;
 use super::manifest::{Manifest, State, Table};
 use super::owners::Owners;
 use super::pages::Pages;
-use super::reader::{Reader, too_early};
+use super::reader::{self, Reader, too_early};
 use super::workspace::Workspace;
 use super::{SCHEMA_QUERY, STATE_QUERY, ask, rehearsal, requests};
 use crate::commands::load::binary;
@@ -109,17 +109,25 @@ async fn copy_all(
     page_rows_max: usize,
 ) -> anyhow::Result<(Copied, Owners)> {
     // Logins are slow and the present is kept for a few seconds only, so they come first.
-    let connect = |site: Site| async move { Ok((site.target.connect(attempt).await?, site.target)) };
+    let is_partial = !without.is_empty();
+    let connect = |site: Site| async move {
+        let mut connection = site.target.connect(attempt).await?;
+        let is_idle = is_partial && reader::is_idle(&mut connection).await?;
+        if is_idle {
+            reader::ask_for_kept_rows(&mut connection).await?;
+        }
+        Ok((connection, (site.target, is_idle)))
+    };
     let connections = at_each(sites, sites.to_vec(), connect).await?;
-    let presents = at_each(sites, connections, async |(mut connection, target)| {
+    let presents = at_each(sites, connections, async |(mut connection, site)| {
         let answer = ask(&mut connection, "SET tidemark.max_lag = 0; SELECT 1; SHOW tidemark.position").await?;
         let position = answer.outcomes.last().and_then(|outcome| outcome.value()).context("it gave no position")?;
-        Ok(((connection, target), position.to_owned()))
+        Ok(((connection, site), position.to_owned()))
     });
     let (connections, presents): (Vec<_>, Vec<_>) = presents.await?.into_iter().unzip();
     // The latest, so that the backup has all that any site had acknowledged when it began.
     let position = presents.into_iter().max().context("the cluster has no site")?;
-    let open = |(connection, target)| Reader::open(connection, target, attempt, position.clone());
+    let open = |(connection, (target, is_idle))| Reader::open(connection, target, attempt, position.clone(), is_idle);
     let readers = at_each(sites, connections, open).await?;
     // The same text would not do: a table that has been dropped and made anew has that too.
     if let Some(other) = readers.iter().position(|reader| reader.digest != readers[0].digest) {
@@ -144,6 +152,7 @@ async fn copy_all(
     }
     let owners = Owners::of(&states, without, in_folder)?;
     manifest.lacking.clone_from(&owners.lacking);
+    manifest.incomplete.extend(owners.handed_over.iter().cloned());
 
     manifest.tables.iter().try_for_each(|table| File::create_new(out.join(&table.file)).map(drop))?;
     let copied = Arc::new(Mutex::new(Copied { manifest, tables_to_measure: Vec::new() }));

@@ -70,6 +70,11 @@ impl Losses {
         self.incomplete.is_empty()
     }
 
+    /// Whether all that the operator must accept was among the `shown`.
+    pub fn is_within(&self, shown: &Self) -> bool {
+        self.incomplete.iter().all(|line| shown.incomplete.contains(line))
+    }
+
     pub fn show(&self) {
         if !self.whole.is_empty() {
             say!("Kept, up to the last transaction that reached any site:\n{}", self.whole.join("\n"));

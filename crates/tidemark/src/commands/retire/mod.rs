@@ -80,6 +80,8 @@ struct Job {
     present: Roster,
     is_lost: bool,
     backup: Option<Arc<Backup>>,
+    /// What the operator has been told will be kept and lost. `--accept` covers no more than this.
+    shown: Losses,
 }
 
 pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
@@ -119,7 +121,7 @@ impl Job {
         let survivors = roster_of(without_retired(&listed.cluster, &handed_over, |_| true))?;
         let last = tidemark_plan::plan(&survivors.cluster).plan;
         let retirement = Retirement { site: site.into(), heir: heir.into(), last };
-        let mut job = Self { folder, retirement, survivors, present, is_lost: false, backup };
+        let mut job = Self { folder, retirement, survivors, present, is_lost: false, backup, shown: Losses::default() };
         let standing = job.standing().await?;
         job.check_is_next(&standing)?;
         job.check_folder_is_current(&standing)?;
@@ -130,6 +132,7 @@ impl Job {
             tokio::time::sleep(ECHOES_FOR).await;
             job.is_lost = !job.is_heard_within(WATCHED_FOR).await;
         }
+        job.check_earlier_loss(&standing, arguments).await?;
         match job.retirement.next_step(in_force, job.is_lost) {
             Some(RetirementStep::HandOver) => {
                 say!("{site} is alive, and hands over all its rows to {heir}. No row will be lost.");
@@ -149,14 +152,19 @@ impl Job {
                 }
                 let (ends, dropped) = job.remains(&standing).await?;
                 let sealed = in_force.placement.after_losing(site, heir, dropped);
-                Losses::of(&sealed.with_stream_ends(ends), &standing, job.backup.as_deref()).show();
+                job.shown = Losses::of(&sealed.with_stream_ends(ends), &standing, job.backup.as_deref());
             }
-            Some(RetirementStep::Gather) => say!("{site} has been removed, and its rows have yet to be gathered."),
+            Some(RetirementStep::Gather) => {
+                say!("{site} has been removed, and its rows have yet to be gathered.");
+                let gathered = in_force.placement.spec().with_stream_ends(job.remains(&standing).await?.0);
+                job.shown = Losses::of(&gathered, &standing, job.backup.as_deref());
+            }
             Some(RetirementStep::Accept) => {
-                Losses::of(in_force.placement.spec(), &standing, job.backup.as_deref()).show()
+                job.shown = Losses::of(in_force.placement.spec(), &standing, job.backup.as_deref())
             }
             None => say!("{site} has already been retired."),
         }
+        job.shown.show();
         Ok(job)
     }
 
@@ -192,6 +200,10 @@ impl Job {
             }
             match step {
                 Some(RetirementStep::Accept) if !may_accept && !losses.is_empty() => break Some(losses),
+                Some(RetirementStep::Accept) if !losses.is_within(&self.shown) => {
+                    losses.show();
+                    bail!("that is not what was shown at the start, so nothing has been accepted");
+                }
                 Some(step) => self.take(step, &standing).await?,
                 None => break None,
             }
@@ -299,8 +311,10 @@ impl Job {
     fn check_is_next(&self, standing: &Standing) -> anyhow::Result<()> {
         let Retirement { site, heir, last } = &self.retirement;
         let (placement, wanted) = (&standing.in_force.placement, last.placement.spec());
-        if let Some(loss) = placement.spec().loss.as_ref().filter(|loss| placement.site_name(loss.site) != site) {
-            bail!("the retirement of {} must be finished first", placement.site_name(loss.site));
+        let earlier = self.earlier_loss(standing);
+        // Once the site has been watched for, `check_earlier_loss` has the last word.
+        if let Some(earlier) = earlier.filter(|_| placement.sealed_site().is_some()) {
+            bail!("the retirement of {earlier} must be finished first");
         }
         for plan in [&standing.in_force, &standing.aim] {
             let chosen = plan.placement.spec().heirs.get(site);
@@ -315,11 +329,41 @@ impl Job {
         // A change at the fence cannot be undone if the site may have been the first to switch. Its removal does that.
         let replaceable_from = if placement.site_named(site).is_some() { Stage::Fence } else { Stage::Switch };
         let is_ours = standing.aim.placement.spec().heirs.contains_key(site);
+        // The change that is left of the earlier retirement is its acceptance, which this one's removal replaces.
+        let is_ours = is_ours || earlier.is_some();
         ensure!(
             sorted(&placement.spec().handed_over(site, heir).without(site)) == sorted(wanted)
                 && (is_ours || standing.unfinished.as_ref().is_none_or(|change| change.stage >= replaceable_from)),
             "a change of placement is unfinished. Finish it with `tidemark apply`, or undo it by applying the file from before"
         );
+        Ok(())
+    }
+
+    /// Another site, which has been lost and whose retirement has yet to end.
+    fn earlier_loss<'a>(&self, standing: &'a Standing) -> Option<&'a str> {
+        let placement = &standing.in_force.placement;
+        let lost = placement.spec().loss.as_ref().map(|loss| placement.site_name(loss.site));
+        lost.filter(|&lost| lost != self.retirement.site)
+    }
+
+    /// The rows of an earlier loss cannot be accepted while this site is away. So its removal accepts them, if they have been gathered
+    /// everywhere and the operator agrees.
+    async fn check_earlier_loss(&self, standing: &Standing, arguments: &Arguments) -> anyhow::Result<()> {
+        let Some(earlier) = self.earlier_loss(standing) else { return Ok(()) };
+        let (spec, site) = (standing.in_force.placement.spec(), &self.retirement.site);
+        let leaders = leaders(self.present.members.iter()).await;
+        let changes = leaders.iter().filter_map(|(_, status)| status.core.placement.change.as_ref());
+        let have_gathered = changes.filter(|it| (it.number, it.stage) >= (spec.number, Stage::Settled)).count();
+        ensure!(
+            self.is_lost && have_gathered == self.present.cluster.sites.len(),
+            "the retirement of {earlier} must be finished first"
+        );
+        let losses = Losses::of(spec, standing, None);
+        if !losses.is_empty() {
+            say!("The rows that {earlier} has left have yet to be accepted. Removing {site} accepts them as they are.");
+            losses.show();
+            ensure!(arguments.accept || !arguments.yes, "that needs --accept, which also covers the rows of {site}");
+        }
         Ok(())
     }
 
