@@ -227,6 +227,8 @@ impl Trial {
             Err(said) if said.contains("undo it by applying") => {
                 self.attempt("apply cluster.toml --timeout 2").and(Err(said))
             }
+            // An idle site stops when it hears of its removal, which the lost site may have told to no other.
+            Err(said) if said.contains("B is away too") => self.attempt("fault start B").and(Err(said)),
             Err(said) if said.contains("no such site") => Ok(()),
             outcome => outcome,
         };

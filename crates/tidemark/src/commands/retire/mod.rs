@@ -16,7 +16,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
-use tidemark_base::{Copies, LayoutId, Lineage, OwnerId, PlacementSpec, SiteId, Stage, StreamEnd};
+use tidemark_base::{Copies, LayoutId, Lineage, OwnerId, Placement, PlacementSpec, SiteId, Stage, StreamEnd};
 use tidemark_harness::Topology;
 use tidemark_plan::{Cluster, Retirement, RetirementStep};
 
@@ -128,7 +128,8 @@ impl Job {
         let in_force = &standing.in_force;
         let step = job.retirement.next_step(in_force, false);
         let is_at_switch = standing.unfinished.as_ref().is_some_and(|change| change.stage == Stage::Switch);
-        if step == Some(RetirementStep::HandOver) || step == Some(RetirementStep::Remove) && is_at_switch {
+        let is_held_up = is_at_switch || job.earlier_loss(&standing).is_some();
+        if step == Some(RetirementStep::HandOver) || step == Some(RetirementStep::Remove) && is_held_up {
             tokio::time::sleep(ECHOES_FOR).await;
             job.is_lost = !job.is_heard_within(WATCHED_FOR).await;
         }
@@ -176,6 +177,10 @@ impl Job {
             let step = self.retirement.next_step(&standing.in_force, self.is_lost);
             if standing.in_force.placement.site_named(site).is_none() && self.idle_site().is_none() {
                 self.record(&standing)?;
+            }
+            if step == Some(RetirementStep::Seal) && self.has_unfinished_removal(&standing).await? {
+                self.repeat_removal(&standing).await?;
+                continue;
             }
             // A removal replaces whatever was waiting for the lost site.
             if let Some(change) = standing.unfinished.as_ref().filter(|_| step != Some(RetirementStep::Seal)) {
@@ -251,12 +256,49 @@ impl Job {
         self.follow(&coordinator, number, Some(step)).await
     }
 
+    /// Whether some site has missed the removal of an idle one. Only the coordinator tells of that, and it may be the lost site.
+    async fn has_unfinished_removal(&self, standing: &Standing) -> anyhow::Result<bool> {
+        let spec = standing.in_force.placement.spec();
+        for (leader, status) in leaders(self.present.members.iter()).await {
+            if status.core.serving
+                && status.core.placement.number < spec.number
+                && leader.admin.plans().await?.in_force.placement.site_removed_by(spec).is_some()
+            {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// Has a survivor put the plan in force again, and waits for all but the lost site.
+    async fn repeat_removal(&self, standing: &Standing) -> anyhow::Result<()> {
+        note!("Telling the other sites of the last removal.");
+        let (in_force, number) = (&standing.in_force, standing.number() + 1);
+        let placement = Placement::new(PlacementSpec { number, ..in_force.placement.spec().clone() });
+        progress::begin_plan(&self.survivors, standing, &in_force.with_placement(placement, in_force)).await?;
+        let start = Instant::now();
+        while self.has_unfinished_removal(standing).await? {
+            ensure!(start.elapsed() < PATIENCE, "some site has yet to hear of the last removal");
+            tokio::time::sleep(POLL_INTERVAL).await;
+        }
+        Ok(())
+    }
+
     /// Makes the change of the schema that must come before `step`, if any must.
     async fn settle_schema(&self, step: RetirementStep) -> anyhow::Result<()> {
         let (survivors, present, last) = (&self.survivors, &self.present, &self.retirement.last);
         match step {
             // The site still votes now, and without it nobody could name other voters.
             RetirementStep::Remove if !voters::have_majority(present).await => voters::renew(survivors, last).await,
+            // Or else the loss of one more site might leave no majority. Of two voters, one can go on alone.
+            RetirementStep::Remove => {
+                let named = voters::named(present).await;
+                if named.len() > 2 && named.contains(&self.retirement.site) {
+                    voters::renew(survivors, last).await?;
+                    voters::await_adoption(survivors).await?;
+                }
+                Ok(())
+            }
             // A change that the lost site proposed is decided first, or else never. With it, its holders take in its rows.
             RetirementStep::Gather => {
                 if voters::have_majority(present).await {
