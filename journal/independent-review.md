@@ -354,3 +354,14 @@ a `FOR UPDATE` between the draws, or a kill of the leader or of the block's own 
 - A restore gives again the values that an open block had set aside at the backup, as the fix's entry says.
 - The exemption for a transaction that has had no answer now has a script, which fails on a build without it.
 - `draws_after_setval_are_given_twice.py` keeps its first two cases and their verdict, and only adds to them. All ten of its cases of repeats fail without the fix.
+
+## Overtaken packets, the versions of `retire --backup`, and forked copies
+
+Someone who had not written `dde01002`, `61d6deb8` and `0e4c5b44` tried to break them, and found no fault.
+
+- **Overtaken packets.** In 400 simulated runs a writer went on through the end of a change while its packets were lost, repeated and reordered, and one leader crashed. The copy that was kept always had all that had been read, and no hole.
+  Twelve of those runs are now `the_copy_that_is_kept_has_no_hole_however_packets_are_reordered_at_the_switch`.
+- **Versions.** On real processes, three runs each lost three ports in turn, heirs among them, after unsent writes. Most were retired with `--backup`, and tables were made in between. Of about 700 versions, none was given twice or went back.
+- **Forked copies** were only read, and their two scripts run again.
+- A second site was lost at each step of a gathering. `backup --without` saved every survivor's own rows each time, and a group's rows could be exported from its surviving member.
+  Losing one at the other steps of a retirement found [one state](bugs/loss_before_acceptance_leaves_no_way_out.md) and [two more](bugs/site_lost_at_removal_leaves_no_way_out.md) with no way out, which are fixed.
