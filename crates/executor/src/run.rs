@@ -46,13 +46,7 @@ impl Run<'_> {
             access.begin_step((call.nesting.is_some() || self.is_on_snapshot && call.seen.is_none()).then_some(index));
             draws.begin_statement(call.supply.as_deref());
             let mut context = context_of(program, index, access);
-            let is_mending = || changed(call.settings.as_deref(), USE_UNACCEPTED_ROWS) == Some("on");
-            let may_use_unaccepted = self.rights.level == Group::Administrator && is_mending();
-            // An idle site may still show its catalog, but only for the sake of such statements.
-            if !may_use_unaccepted && access.placement().is_retired(access.site()) {
-                return Err(Stop::Retired);
-            }
-            access.use_unaccepted_rows(may_use_unaccepted);
+            self.allow_mending(call, access)?;
             // The call before may have ended in a panic.
             access.fence_catalog_writes(true);
             let mut guard = Guard::new(access, call, self.rights, self.has_stopwatch);
@@ -119,6 +113,15 @@ impl Run<'_> {
             fence_change(access)?;
         }
         Ok(Report::new(answers, End::Done))
+    }
+
+    /// Opens a lost site's rows to an administrator who has asked for them. An idle site runs no other statement, although it may
+    /// still show its catalog.
+    fn allow_mending(self, call: &Call, access: &mut dyn Access) -> Result<(), Stop> {
+        let is_asked = || changed(call.settings.as_deref(), USE_UNACCEPTED_ROWS) == Some("on");
+        let is_mending = self.rights.level == Group::Administrator && is_asked();
+        access.use_unaccepted_rows(is_mending);
+        if !is_mending && access.placement().is_retired(access.site()) { Err(Stop::Retired) } else { Ok(()) }
     }
 
     fn call(
