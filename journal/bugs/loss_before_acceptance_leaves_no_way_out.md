@@ -10,4 +10,4 @@ The version floors rise for the second loss as for any other.
 
 **Test.** `tests/defects/placement/loss_before_acceptance_leaves_no_way_out.py`.
 
-**Cost.** That `--accept` covers the second site's rows too, so neither can be mended first while writers are kept out. A node of an earlier release refuses such a removal.
+**Cost.** That `--accept` covers the second site's rows too, so neither can be mended first while writers are kept out. Ids that the first site's rows share with another owner's are named only after the second gathering, and only by the run that made the removal. A node of an earlier release refuses such a removal.

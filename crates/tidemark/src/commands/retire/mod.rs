@@ -10,7 +10,7 @@ mod from_backup;
 mod losses;
 mod moved_rows;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -171,6 +171,8 @@ impl Job {
 
     async fn carry_out(&self, may_accept: bool) -> anyhow::Result<()> {
         let Retirement { site, heir, .. } = &self.retirement;
+        // Those of an earlier loss, which the removal accepts, can be compared with all other rows only after the gathering.
+        let mut older = BTreeSet::new();
         let unaccepted = loop {
             let standing = self.standing().await?;
             self.check_is_next(&standing)?;
@@ -199,9 +201,11 @@ impl Job {
                 };
                 tokio::task::spawn_blocking(load).await??;
             }
-            if step == Some(RetirementStep::Accept) && may_accept && !losses.older.is_empty() {
+            older.extend(losses.older.iter().cloned());
+            if step == Some(RetirementStep::Accept) && may_accept && !older.is_empty() {
                 let survivors = Topology::parse(&self.survivors.cluster.to_toml())?;
-                moved_rows::require_none(&self.folder.endpoints()?, &survivors, heir, &losses.older).await?;
+                moved_rows::require_none(&self.folder.endpoints()?, &survivors, heir, &Vec::from_iter(older.clone()))
+                    .await?;
             }
             match step {
                 Some(RetirementStep::Accept) if !may_accept && !losses.is_empty() => break Some(losses),
