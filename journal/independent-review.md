@@ -365,3 +365,20 @@ Someone who had not written `dde01002`, `61d6deb8` and `0e4c5b44` tried to break
 - **Forked copies** were only read, and their two scripts run again.
 - A second site was lost at each step of a gathering. `backup --without` saved every survivor's own rows each time, and a group's rows could be exported from its surviving member.
   Losing one at the other steps of a retirement found [one state](bugs/loss_before_acceptance_leaves_no_way_out.md) and [two more](bugs/site_lost_at_removal_leaves_no_way_out.md) with no way out, which are fixed.
+
+## Random programs beside PostgreSQL 15, a migration's own trial, and early errors
+
+Someone who had written none of it ran about 1,950 random programs, with 465,000 statements, on real nodes and on PostgreSQL 15. They had random tables, indexes, keys, views and functions, with writes, savepoints
+and ALTERs between the queries. A quarter of the statements went by the extended protocol. Some programs ran at two sites, with groups and copies, and the later ones also had COPY and replayed the change feed.
+About 5,000 random PL/pgSQL functions were compared too. No row was lost. No node was killed, and sequences were left out.
+
+- The worst find was [an IN list that gave wrong rows at a copy](bugs/in_list_reads_clamped_copy.md). The others were [conversions in NULLIF and IN](bugs/nullif_and_in_convert_otherwise.md),
+  [an orphan behind a change of type](bugs/deferred_check_misses_retyped_parent.md) and [MATCH FULL under a deferred key](bugs/match_full_is_not_deferred.md). All are fixed.
+- **`c468803e`** let no bad row through: not in 435 migrations that were compared with PostgreSQL, nor in 383 beside bad writes at two sites, of which 148 committed.
+  But a migration could still [lose to its own trial](bugs/migration_loses_to_its_own_trial.md), which is fixed.
+- **`e51abe81`** was tried with 31 failing statements, each sent in four ways, with and without a change of the schema. [Errors of class 22 did not hold](bugs/literal_error_need_not_hold_at_commit.md), which is fixed.
+- Seen and left, since none gives a wrong row or breaks a constraint:
+  - PostgreSQL fails in some places where we go on: on an UPDATE that keeps a key which already breaks a `NOT VALID` foreign key, at once on `SET DEFAULT` under a deferred key,
+    on dropping one of two equal UNIQUE constraints under a foreign key, and on some uses of a record variable.
+  - We fail, with no effect, on a `numeric` as large as 1e32765, on a `date` after the year 294276, and on a change of type under `DEFAULT NULL::old_type`.
+  - Which of two equal values is shown, such as `1.0` and `1.00`, and which rows reach an expression that fails, can differ with the plan.
