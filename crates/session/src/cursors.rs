@@ -1,5 +1,7 @@
 //! The cursors of DECLARE. A cursor's query is one more call of its transaction, whose whole answer is kept, so FETCH and MOVE
 //! only step through memory. The answer must hold at COMMIT like any other.
+//!
+//! PostgreSQL computes each row when it is fetched. So a motion is refused after a [`Change`] that such a row could have shown.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -7,7 +9,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use tidemark_executor::Statement;
-use tidemark_sql::{Column, Declaration, Motion, Way};
+use tidemark_sql::{Column, Declaration, Description, Motion, Way};
 use tidemark_value::{Result, SqlError, Value, sqlstate};
 
 use crate::errors;
@@ -23,12 +25,30 @@ pub struct Cursors {
     closed: Vec<(String, Declared)>,
 }
 
+/// What a transaction may do between the call of a query and a fetch of its rows.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Change {
+    Write,
+    Setting,
+}
+
+impl Change {
+    pub fn shows_in(self, query: &Description) -> bool {
+        match self {
+            Self::Write => query.sees_later_writes,
+            Self::Setting => query.reads_settings,
+        }
+    }
+}
+
 /// A clone is the same cursor.
 #[derive(Clone)]
 pub struct Declared {
     answer: Cursor,
     /// Its query, which has its columns before it has run if it was prepared.
-    query: Arc<Statement>,
+    pub query: Arc<Statement>,
+    /// Those since it was declared, and before its transaction ended, that are not yet known to be harmless.
+    pub changes: Arc<Mutex<Vec<Change>>>,
     /// The number of the current row. It is 0 before the first, and one more than there are rows after the last.
     position: Arc<Mutex<i128>>,
     /// The furthest that it can be once the motions that wait for a call have been made, however many rows there are.
@@ -67,6 +87,7 @@ impl Cursors {
         let declared = Declared {
             answer: answer.clone(),
             query,
+            changes: Arc::default(),
             position: Arc::default(),
             reach: Arc::default(),
             holds: *holds,
@@ -101,6 +122,24 @@ impl Cursors {
     pub fn settle_closes(&mut self, kept: Option<usize>) {
         let undone = std::mem::take(&mut self.closed).into_iter().skip(kept.unwrap_or(usize::MAX));
         self.by_name.extend(undone.rev());
+    }
+
+    /// Whether the open transaction may have declared any.
+    pub fn has_unsettled(&self) -> bool {
+        self.declared > self.settled && !self.is_empty()
+    }
+
+    /// `cause` is where the answer of the call that makes the change is kept.
+    pub fn note_change(&self, change: Change, cause: Option<&Cursor>) {
+        let all = self.by_name.values().chain(self.closed.iter().map(|(_, cursor)| cursor));
+        for cursor in
+            all.filter(|it| it.number >= self.settled && cause.is_none_or(|own| !Arc::ptr_eq(own, &it.answer)))
+        {
+            let mut changes = cursor.changes.lock();
+            if !changes.contains(&change) {
+                changes.push(change);
+            }
+        }
     }
 
     pub fn is_empty(&self) -> bool {

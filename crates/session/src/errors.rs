@@ -106,6 +106,11 @@ pub fn outcome_unknown() -> SqlError {
         .with_hint("If it had a tidemark.request_id, repeat it with the same one.")
 }
 
+pub fn fetch_after_change() -> SqlError {
+    let what = "a fetch from a query that reads through a VOLATILE function after a write, or has current_setting after a SET,";
+    SqlError::unsupported(what, "Fetch all the rows first, or declare the function STABLE.")
+}
+
 pub fn already_committed(position: Position) -> SqlError {
     let message = format!("a transaction with this request id has already committed at position {position}");
     SqlError::new(sqlstate::ALREADY_COMMITTED, message).with_detail(position.to_string())

@@ -1,11 +1,13 @@
 //! Portals: prepared statements that have been bound to parameters. They last until their transaction ends.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use rustc_hash::FxHashMap;
 use tidemark_executor::{Digest, Statement};
 use tidemark_value::{Result, SqlError, Value, sqlstate};
 
+use crate::cursors::Change;
 use crate::errors;
 use crate::protocol::reply::Formats;
 use crate::replies::Cursor;
@@ -16,6 +18,8 @@ pub struct Portals {
     by_name: FxHashMap<String, Portal>,
     /// The names of queries that have been bound since the transaction's last write, and may not have been executed.
     bound_queries: Vec<String>,
+    /// The names of those whose later rows could show a [`Change`].
+    watched: BTreeSet<String>,
     /// How many have ever been bound.
     bound: u64,
     count_max: usize,
@@ -39,6 +43,8 @@ pub enum PortalProgress {
     Fetching(Cursor),
     /// It can write, and another write came between its Bind and its Execute. See [`Portals::start_before_write`].
     Overtaken,
+    /// Its rows were computed before a [`Change`] that they would have shown in PostgreSQL.
+    Outdated,
     Done,
 }
 
@@ -52,7 +58,7 @@ pub struct EarlyCall {
 
 impl Portals {
     pub fn new(count_max: usize) -> Self {
-        Self { by_name: FxHashMap::default(), bound_queries: Vec::new(), bound: 0, count_max }
+        Self { by_name: FxHashMap::default(), bound_queries: Vec::new(), watched: BTreeSet::new(), bound: 0, count_max }
     }
 
     pub fn get_mut(&mut self, name: &str) -> Result<&mut Portal> {
@@ -75,8 +81,13 @@ impl Portals {
         if !name.is_empty() && self.by_name.len() >= self.count_max {
             return Err(errors::too_many("portals", self.count_max));
         }
-        if matches!(&prepared.kind, Kind::Query(statement, it) if it.columns.is_some() && !statement.is_write()) {
+        self.watched.remove(&name);
+        if let Kind::Query(statement, it) = &prepared.kind
+            && it.columns.is_some()
+            && !statement.is_write()
+        {
             self.bound_queries.push(name.clone());
+            self.watched.extend((it.sees_later_writes || it.reads_settings).then(|| name.clone()));
         }
         let (progress, search_path) = (PortalProgress::Bound(values), search_path.map(str::to_owned));
         self.by_name.insert(name, Portal { prepared, formats, progress, number: self.bound, search_path, sent });
@@ -136,7 +147,26 @@ impl Portals {
         calls
     }
 
+    /// Whether [`Self::note_change`] may have anything to do.
+    pub fn is_watching(&self) -> bool {
+        let mut watched = self.watched.iter().filter_map(|name| self.by_name.get(name));
+        watched.any(|portal| matches!(portal.progress, PortalProgress::Fetching(_)))
+    }
+
+    /// `cause` is where the answer of the call that makes the change is kept.
+    pub fn note_change(&mut self, change: Change, cause: Option<&Cursor>) {
+        for name in &self.watched {
+            if let Some(Portal { prepared, progress, .. }) = self.by_name.get_mut(name)
+                && matches!(&prepared.kind, Kind::Query(_, description) if change.shows_in(description))
+                && matches!(&*progress, PortalProgress::Fetching(it) if cause.is_none_or(|own| !Arc::ptr_eq(own, it)))
+            {
+                *progress = PortalProgress::Outdated;
+            }
+        }
+    }
+
     pub fn remove(&mut self, name: &str) {
+        self.watched.remove(name);
         self.by_name.remove(name);
     }
 
@@ -158,6 +188,7 @@ impl Portals {
     pub fn clear(&mut self) {
         self.by_name.clear();
         self.by_name.shrink_to(1);
+        self.watched.clear();
         self.bound_queries.clear();
         self.bound_queries.shrink_to(4);
     }

@@ -25,6 +25,10 @@ pub struct Description {
     pub draws: bool,
     /// Whether it only reads the system catalogs, as the queries do that drivers send unasked.
     pub is_lookup: bool,
+    /// Whether it may call a `VOLATILE` function that reads tables. In PostgreSQL that sees what is written between two fetches.
+    pub sees_later_writes: bool,
+    /// Whether it, or any function that it may call, has `current_setting`.
+    pub reads_settings: bool,
 }
 
 #[derive(Clone, Debug, Encode, Decode)]

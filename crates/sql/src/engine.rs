@@ -194,6 +194,7 @@ impl Engine {
             unit.assumes.add(routine.unit.assumes);
             unit.writes |= routine.unit.writes;
             unit.draws |= routine.unit.draws;
+            unit.reads_settings |= routine.unit.reads_settings;
             unit.locks_rows |= routine.unit.locks_rows;
             let links = links_of(&routine.unit.callees, &routine.search_path, &mut reached);
             routines.push((routine, links));
@@ -203,7 +204,9 @@ impl Engine {
         dependencies.dedup();
         if !matches!(action, Action::Explain(_)) {
             (description.can_write, description.locks_rows) = (unit.writes || unit.locks_rows, unit.locks_rows);
-            description.draws = unit.draws;
+            (description.draws, description.reads_settings) = (unit.draws, unit.reads_settings);
+            description.sees_later_writes = routines.iter().any(|(it, _)| it.volatile)
+                && routines.iter().any(|(it, _)| !it.unit.requirements.is_empty() || it.unit.reads_system_tables);
             let has_effects = description.can_write || unit.draws || unit.calls_advisory_locks;
             description.is_lookup =
                 unit.reads_system_tables && unit.requirements.is_empty() && routines.is_empty() && !has_effects;

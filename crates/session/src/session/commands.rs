@@ -7,6 +7,7 @@ use tidemark_value::{Result, SqlError, Type, Value, sqlstate};
 use super::{Failure, Session};
 use crate::Host;
 use crate::block::BlockStatus;
+use crate::cursors::Change;
 use crate::history::RECEIPT_SETTINGS;
 use crate::protocol::reply::{self, Formats};
 use crate::replies::{Shown, Style};
@@ -81,7 +82,7 @@ impl<H: Host> Session<H> {
                 "SET"
             }
             Command::Reset(Some(name)) => self.set(name, None, false).map(|()| "RESET")?,
-            Command::Reset(None) => self.settings.reset_all().map(|()| "RESET")?,
+            Command::Reset(None) => self.reset_all().map(|()| "RESET")?,
             Command::Discard(discard) => self.discard(*discard)?,
             Command::Declare(declaration) => {
                 return Ok(self.declare(declaration, Statement::plain(&declaration.query), Vec::new())?);
@@ -198,6 +199,11 @@ impl<H: Host> Session<H> {
         })
     }
 
+    fn reset_all(&mut self) -> Result<()> {
+        self.note_change(Change::Setting, None);
+        self.settings.reset_all()
+    }
+
     /// No value means the default.
     fn set(&mut self, name: &str, value: Option<&str>, local: bool) -> Result<()> {
         match name {
@@ -214,7 +220,7 @@ impl<H: Host> Session<H> {
                 (self.exchange.has_set_request_id, self.block.has_set_request_id) = (true, true);
                 self.settings.set(name, value, local)
             }
-            _ => self.settings.set(name, value, local),
+            _ => self.settings.set(name, value, local).map(|()| self.note_change(Change::Setting, None)),
         }
     }
 

@@ -77,6 +77,7 @@ impl<H: Host> Session<H> {
     /// sent in one piece must not, so it does not go on.
     async fn cursor_for(&mut self, motion: &Motion) -> Result<Declared> {
         let cursor = self.cursor(&motion.cursor)?;
+        Box::pin(self.check_changes(&cursor)).await?;
         if !self.replies.has_gaps() || cursor.admit(motion) {
             return Ok(cursor);
         }
@@ -88,6 +89,25 @@ impl<H: Host> Session<H> {
         cursor.check(motion)?;
         let what = "a motion that might go back in a NO SCROLL cursor, in a transaction that is sent in one piece";
         Err(SqlError::unsupported(what, "Declare the cursor with SCROLL."))
+    }
+
+    /// Refuses to move a cursor whose rows could have shown what its transaction has done since they were computed.
+    async fn check_changes(&mut self, cursor: &Declared) -> Result<()> {
+        let changes = cursor.changes.lock().clone();
+        if changes.is_empty() {
+            return Ok(());
+        }
+        match self.describe(cursor.query.clone()).await {
+            Ok(query) if changes.iter().any(|change| change.shows_in(&query)) => {
+                return Err(errors::fetch_after_change());
+            }
+            // A held cursor may outlast its tables, and any may have been declared under another `search_path`.
+            Err(error) if !["0A", "3F", "42"].iter().any(|class| error.code.as_str().starts_with(class)) => {
+                return Err(error);
+            }
+            _ => cursor.changes.lock().clear(),
+        }
+        Ok(())
     }
 
     async fn answer_motion(&mut self, cursor: Declared, motion: &Motion, formats: Option<&Formats>) -> Result<()> {

@@ -284,6 +284,7 @@ impl<H: Host> Session<H> {
                 self.portals.get_mut(&name)?.progress = PortalProgress::Fetching(cursor.clone());
                 Box::pin(self.replies.fetch(fetch(cursor, formats), &mut self.runner.host)).await;
             }
+            (_, PortalProgress::Outdated) => return Err(errors::fetch_after_change().into()),
             (_, PortalProgress::Overtaken) => {
                 let what = "a write between the Bind and the Execute of a query that can write or lock rows";
                 return Err(SqlError::unsupported(what, "Execute the query directly after binding it.").into());

@@ -23,13 +23,13 @@ use tidemark_value::{Result, SqlError, SqlState, sqlstate};
 
 use self::extended::Unsent;
 use crate::block::{Block, BlockStatus};
-use crate::cursors::Cursors;
+use crate::cursors::{Change, Cursors};
 use crate::history::History;
 use crate::job::{INLINE_BYTES_MAX, TimeLimit};
 use crate::portals::{EarlyCall, Portals};
 use crate::protocol::reply::{self, Severity};
 use crate::protocol::{Frame, Hangup, tag};
-use crate::replies::{AnswerGap, Checkpoint, Replies, Style};
+use crate::replies::{AnswerGap, Checkpoint, Cursor, Fetch, Replies, Style};
 use crate::runner::Runner;
 use crate::scoped_settings::ScopedSettings;
 use crate::settings::Settings;
@@ -301,6 +301,11 @@ impl<H: Host> Session<H> {
                 self.add_call(Call::new(statement, Input::Parameters(parameters)), Style::Keep(cursor))?;
             }
         }
+        if (self.cursors.has_unsettled() || self.portals.is_watching()) && self.may_write(&call) {
+            let kept =
+                if let Style::Keep(cursor) | Style::Fetch(Fetch { cursor, .. }) = &style { Some(cursor) } else { None };
+            self.note_change(Change::Write, kept);
+        }
         let settings = self.settings.changed.iter().flat_map(|changed| changed.iter());
         self.block
             .reserve(CALL_OVERHEAD_BYTES + settings.map(|(name, value)| name.len() + value.len()).sum::<usize>())?;
@@ -337,6 +342,12 @@ impl<H: Host> Session<H> {
             confirms_commit: false,
         });
         Ok(())
+    }
+
+    /// See [`Cursors::note_change`].
+    fn note_change(&mut self, change: Change, cause: Option<&Cursor>) {
+        self.cursors.note_change(change, cause);
+        self.portals.note_change(change, cause);
     }
 
     /// False only if a quick look shows that `call` cannot write.

@@ -120,6 +120,7 @@ pub struct Unit {
     pub locks_rows: bool,
     pub calls_advisory_locks: bool,
     pub reads_system_tables: bool,
+    pub reads_settings: bool,
     /// Whether a part of a PL/pgSQL body did not compile, and fails if it is reached.
     pub has_failing_step: bool,
     pub assumes: Assumptions,
