@@ -325,7 +325,7 @@ but outlives a test program that is itself killed, as the nodes from `up` do.
 
 - **The wait of 15 s.** Four long eager writes at a time queued at a site of three nodes, with one lane and with two. A `statement_timeout` and a cancel each ended the wait at once. No refused write took effect through a cut,
   a pause of the leader or its death, and no acknowledged one was lost (56 writes). A write that began during a cut got `55T01` within 3.1 s. One that was already queued heard of the cut only at its turn, up to 6 s later.
-  [Too many at once are still refused](bugs/queued_long_writes_are_refused.md).
+  [Too many at once were still refused](bugs/queued_long_writes_are_refused.md), which was fixed later.
 - **`load`** was compared with PostgreSQL 15's COPY on about 650 random files, a hundred of them resumed and twelve of several batches. It [lost rows after an end marker with the wrong line end](bugs/load_misreads_line_ends.md), which is fixed.
   Two differences lose nothing, and are left: `--header` skips a first line that COPY takes for the end marker, and some files with mixed line ends are loaded whole.
 - **A row of a COPY** [was not reserved while it was read](bugs/copy_row_is_read_before_it_is_reserved.md), which is fixed. `a_row_of_a_copy_is_reserved_even_if_it_is_then_refused` asserts what it did before, and fails without its fix.

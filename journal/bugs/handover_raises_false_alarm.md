@@ -6,7 +6,9 @@
 asked that too. The heir's copy of the ids is under no read rule, so it answered for a position that it did not have yet.
 
 **Fix.** Such a site's request ids get a walk of their own, among its members (`Walk::all`). The first fix had left all of its own rows out of the comparison with the heir.
+That came to the same, since from the switch on it holds nothing else.
 
 **Test.** `sql_clients_are_told_the_truth_while_schema_placement_sites_and_disks_all_change` in `simulator/tests/seeds.rs` failed without it. Every seed is checked for false alarms.
+See also `a_port_that_has_handed_over_still_compares_its_request_ids_among_its_members`, and the test after it, in `simulator/tests/promises/retirements.rs`.
 
 **Cost.** None.

@@ -141,7 +141,18 @@ impl Gateway {
 
     pub fn take_back(&mut self, now: Moment, sequences: &[u64]) {
         self.held.extend(sequences.iter().filter_map(|sequence| Some(self.sent.remove(sequence)?.open)));
-        self.resume_at = now + self.context.tuning.heartbeat;
+        if !sequences.is_empty() {
+            self.resume_at = now + self.context.tuning.heartbeat;
+        }
+    }
+
+    /// The leader has these in a queue that moves. That is no wait for another node, so their time for such waits is still to come.
+    pub fn note_queued(&mut self, now: Moment, sequences: &[u64]) {
+        for sequence in sequences {
+            if let Some(sent) = self.sent.get_mut(sequence).filter(|sent| sent.open.request.timeout.is_none()) {
+                sent.open.deadline = sent.open.deadline.max(now + self.context.tuning.wait_max);
+            }
+        }
     }
 
     /// The log has reached `term`, so the outcomes of earlier terms are all in.

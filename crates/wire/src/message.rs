@@ -213,6 +213,9 @@ pub enum GatewayMessage {
     Returned {
         #[n(0)]
         sequences: Vec<u64>,
+        /// These others it still has, in a queue that moves.
+        #[n(1)]
+        queued: Option<Vec<u64>>,
     },
 }
 

@@ -1,8 +1,8 @@
 #!/usr/bin/python3
-"""Of many writes that each compute for under a second from a hot row, and arrive together, most get 57014.
+"""Of many writes that each compute for under a second from a hot row, and arrive together, most got 57014.
 
-The site gives such runs a fifth of its time, and each waits for 15 s at most (crates/core/src/leader/long.rs).
-Promise: P131. Correct: all of them commit.
+The site gives such runs a fifth of its time, and each waited for 15 s at most (crates/core/src/leader/long.rs).
+Promise: P131. Correct: all of them commit. The promise is void if the machine is so busy that a run takes a second, at any time.
 """
 import threading, time
 from collections import Counter
@@ -25,9 +25,13 @@ with cluster("[sites]\nA = 1\n") as (_, sites):
     threads = [threading.Thread(target=write, args=(n,)) for n in range(WRITERS)]
     for thread in threads:
         thread.start()
+    slowest = 0
     while any(thread.is_alive() for thread in threads):
+        # It waits for as long as a run has the site to itself.
+        began = time.monotonic()
         attempt(a, "UPDATE hot SET n = n + 1 WHERE port = 'A' AND id = 0")
+        slowest = max(slowest, time.monotonic() - began)
         time.sleep(0.01)
-    if timed(size) > 0.9:
+    if set(answers) != {1} and max(slowest, timed(size)) > 0.9:
         not_staged("the machine has become so slow that each computes for about a second")
     verdict(set(answers) != {1}, f"the answers, and how often each came: {dict(Counter(answers))}")

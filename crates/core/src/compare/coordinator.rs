@@ -177,7 +177,7 @@ impl Pass {
                 continue;
             }
             if !self.walks[index].is_asking() {
-                self.walks[index].ask(node, ids.next(), effects);
+                self.walks[index].ask(node, ids, self.request.is_some(), effects);
                 continue;
             }
             let outcome = self.walks[index].conclude(node, effects);

@@ -12,7 +12,7 @@ use super::{Effect, NodeState};
 use crate::rules::Read;
 use crate::{DiskError, View};
 
-/// Waiting and running together. Each holder of this site's rows asks one question at a time for each owner.
+/// Waiting and running together. Each holder of this site's rows asks one question at a time for each owner, or a few about a long feed.
 const TASKS_MAX: usize = 256;
 const RECHECK_INTERVAL: Duration = Duration::from_millis(10);
 

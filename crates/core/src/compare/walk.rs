@@ -9,6 +9,7 @@
 //!
 //! After a fragment's rows comes its change feed, by `seq`. Each site trims its feed in its own time, so a node may answer that the
 //! first changes are gone. The others are then compared without it, and the next range begins no later than its feed does.
+//! A feed can be far longer than its table, and where its ranges begin can be foreseen. So a check asks about several at once.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
@@ -20,13 +21,15 @@ use tidemark_wire::compare::{Answer, CompareMessage, Digest, FeedRange, Question
 use super::digest::{BYTES_PER_ROW, is_full};
 use super::report::table_name;
 use super::responder::written_from;
-use super::{Effect, NodeState};
+use super::{Effect, NodeState, QuestionIds};
 use crate::context::Context;
 use crate::site::has_feed;
 
 /// How often a range is asked about before the walk goes on without those who give no digest.
 const TRIES_MAX: u32 = 3;
 const RETRY_DELAY: Duration = Duration::from_millis(250);
+/// How many ranges of a feed a check asks about, beyond the one that it judges next.
+const ROUNDS_AHEAD_MAX: usize = 3;
 
 pub(super) struct Walk {
     owner: OwnerId,
@@ -43,6 +46,10 @@ pub(super) struct Walk {
     kinds: Vec<LayoutId>,
     tries: u32,
     round: Option<Round>,
+    /// About the next ranges of the feed. They are forgotten unless the walk goes on just where they begin.
+    rounds_ahead: VecDeque<Round>,
+    /// Whether the last range of this feed had as many changes as one may have, so that the next probably has too.
+    is_feed_regular: bool,
     /// When the round times out or, between rounds, when the next may begin.
     due_at: Moment,
     /// These gave no digest in the last try at some range. Nobody waits for them until they give one again.
@@ -53,6 +60,7 @@ pub(super) struct Walk {
 struct Round {
     question: Question,
     answers: BTreeMap<NodeId, Option<Answer>>,
+    timeout_at: Moment,
 }
 
 /// What came of one round.
@@ -117,6 +125,8 @@ impl Walk {
             kinds,
             tries: 0,
             round: None,
+            rounds_ahead: VecDeque::new(),
+            is_feed_regular: false,
             due_at: Moment(0),
             unresponsive,
         };
@@ -137,7 +147,26 @@ impl Walk {
         self.due_at
     }
 
-    pub fn ask(&mut self, node: NodeState, id: u64, effects: &mut Vec<Effect>) {
+    pub fn ask(&mut self, node: NodeState, ids: &mut QuestionIds, is_check: bool, effects: &mut Vec<Effect>) {
+        let after_seq = |feed: Option<FeedRange>| feed.map(|feed| feed.after_seq);
+        let is_next = |round: &Round| after_seq(round.question.feed) == after_seq(self.feed);
+        if self.tries > 0 || !self.rounds_ahead.front().is_some_and(is_next) {
+            self.rounds_ahead.clear();
+        }
+        let round = self.rounds_ahead.pop_front();
+        let round = round.unwrap_or_else(|| self.begin_round(node, ids.next(), self.feed, effects));
+        if let Some(feed) = self.feed.filter(|_| is_check && self.is_feed_regular && self.tries == 0) {
+            for count in self.rounds_ahead.len() + 1..=ROUNDS_AHEAD_MAX {
+                let after_seq = feed.after_seq + count as u64 * u64::from(round.question.rows_max);
+                let ahead = self.begin_round(node, ids.next(), Some(FeedRange { after_seq, ..feed }), effects);
+                self.rounds_ahead.push_back(ahead);
+            }
+        }
+        self.due_at = if round.is_answered(&self.unresponsive) { node.now } else { round.timeout_at };
+        self.round = Some(round);
+    }
+
+    fn begin_round(&self, node: NodeState, id: u64, feed: Option<FeedRange>, effects: &mut Vec<Effect>) -> Round {
         let (context, view) = (node.context(), node.view);
         let span = self.span.clone().expect("a walk that has ended asks nothing");
         let fragment = span.fragment();
@@ -149,7 +178,7 @@ impl Walk {
         let at = if fragment.is_catalog() { view.frontier.changes.last_position() } else { at };
         let schema = view.frontier.changes.adopted;
         let rows_max = context.tuning.compare_step_rows;
-        let feed = self.feed.map(|feed| FeedRange { through: feed.through.min(at), ..feed });
+        let feed = feed.map(|feed| FeedRange { through: feed.through.min(at), ..feed });
         let question = Question { id, span, at, written_from: written_from(node, fragment), rows_max, schema, feed };
 
         let asked = context.placement().nodes(node.id.site).chain(self.nodes_to_ask_at_writer(context.placement(), id));
@@ -158,19 +187,19 @@ impl Walk {
         let round_trip = self.writer.map_or(Duration::ZERO, |writer| context.plan.round_trip(node.id.site, writer));
         // A node may wait for its copy to become complete, and then as long again for its disk.
         let lag = context.plan.lag(self.writer.unwrap_or(node.id.site)).max(context.plan.lag(node.id.site));
-        self.due_at = node.now + 2 * context.tuning.wait_max + lag + round_trip;
-        self.round = Some(Round { question, answers });
+        Round { question, answers, timeout_at: node.now + 2 * context.tuning.wait_max + lag + round_trip }
     }
 
     pub fn handle_answer(&mut self, now: Moment, from: NodeId, question: u64, answer: &Answer) {
         if is_informative(answer) {
             self.unresponsive.remove(&from);
         }
-        let Some(round) = self.round.as_mut().filter(|round| round.question.id == question) else { return };
+        let mut rounds = self.round.iter_mut().chain(&mut self.rounds_ahead);
+        let Some(round) = rounds.find(|round| round.question.id == question) else { return };
         if let Some(slot) = round.answers.get_mut(&from).filter(|_| round.question.admits(answer)) {
             slot.get_or_insert_with(|| answer.clone());
         }
-        if round.answers.iter().all(|(asked, answer)| answer.is_some() || self.unresponsive.contains(asked)) {
+        if self.round.as_ref().is_some_and(|round| round.is_answered(&self.unresponsive)) {
             self.due_at = now;
         }
     }
@@ -273,6 +302,7 @@ impl Walk {
 
     fn go_past_changes(&mut self, round: &Round, feed: FeedRange, digest: Option<&Digest>) {
         let reached = digest.filter(|it| is_full(&round.question, it)).map(|it| feed.after_seq + u64::from(it.rows));
+        self.is_feed_regular = digest.is_some_and(|it| it.rows == round.question.rows_max);
         match round.feeds_gone().map(|(_, through_seq)| through_seq).chain(reached).min() {
             Some(after_seq) => (self.feed, self.tries) = (Some(FeedRange { after_seq, ..feed }), 0),
             None => self.go_to_table(self.next_table),
@@ -301,11 +331,16 @@ impl Walk {
             self.layouts_left.pop_front();
         }
         self.span = table.map(|table| Fragment { table, owner: self.owner }.span());
-        (self.feed, self.tries) = (None, 0);
+        (self.feed, self.tries, self.is_feed_regular) = (None, 0, false);
+        self.rounds_ahead.clear();
     }
 }
 
 impl Round {
+    fn is_answered(&self, unresponsive: &BTreeSet<NodeId>) -> bool {
+        self.answers.iter().all(|(asked, answer)| answer.is_some() || unresponsive.contains(asked))
+    }
+
     fn digests(&self) -> impl Iterator<Item = (NodeId, &Digest)> {
         self.answers.iter().filter_map(|(&node, answer)| Some((node, answer.as_ref()?.digest()?)))
     }

@@ -17,6 +17,8 @@ pub(super) struct Sorted {
     pub new: Vec<Forwarded>,
     /// Given back before without running. The word of that may be lost, so every repeat is answered the same.
     pub returned: Vec<u64>,
+    /// Whether any was under way or over.
+    pub has_repeats: bool,
 }
 
 struct Received {
@@ -45,7 +47,7 @@ impl Deduplicator {
         let mut sorted = Sorted::default();
         for request in requests.into_iter().filter(|request| request.sequence >= received.oldest_open) {
             match received.sequences.get(&request.sequence) {
-                Some(Fate::Taken) => {}
+                Some(Fate::Taken) => sorted.has_repeats = true,
                 Some(Fate::Returned) => sorted.returned.push(request.sequence),
                 None => {
                     received.sequences.insert(request.sequence, Fate::Taken);

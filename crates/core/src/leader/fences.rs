@@ -225,6 +225,12 @@ impl Fences {
         claim.own.is_some_and(|fence| self.asked[&fence].held.peers.contains(&peer))
     }
 
+    /// Whether it relies on a standing fence there.
+    pub fn is_sharing_at(&self, claim: &Claim, peer: SiteId) -> bool {
+        let mut fences = claim.shared.iter().filter_map(|fragment| self.standing.get(fragment));
+        fences.any(|fence| self.asked[fence].held.peers.contains(&peer))
+    }
+
     /// Only the first in a row's queue is woken. If it had been waiting for `blocker` and did not take the row, the next
     /// must have the chance.
     pub fn pass_row_on(&self, blocker: Option<Blocker>, waiting: &mut Waiting) {

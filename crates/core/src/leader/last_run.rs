@@ -30,6 +30,10 @@ impl LastRun {
         Self { reads, memo, rest: is_kept.then(|| Box::new(ran)) }
     }
 
+    pub fn of_reads(reads: Reads) -> Self {
+        Self { reads, ..Self::default() }
+    }
+
     /// What it is worth at the later position `at`.
     pub fn resume(mut self, at: Position, changed: &Changed) -> Resumed {
         let is_same = self.memo.advance(at, changed);

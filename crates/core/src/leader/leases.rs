@@ -161,6 +161,11 @@ impl Leases {
         self.lingers_until = self.lingers_until.max(Some(now + asked.min(self.context.tuning.lease_max)));
     }
 
+    /// Those whose leases have such fences.
+    pub fn with_fences(&self, are_such: impl Fn(&Claims) -> bool) -> Vec<LockerId> {
+        self.leases.iter().filter(|(_, lease)| are_such(&lease.claims)).map(|(&locker, _)| locker).collect()
+    }
+
     /// Those whose leases last no longer than `now`.
     pub fn expired(&mut self, now: Moment) -> Vec<LockerId> {
         self.lingers_until.take_if(|until| now >= *until);

@@ -6,13 +6,14 @@
 //! finish in that time does not get the site, since it would hold up every other write only to fail. It is refused, unless
 //! its client's own timeout leaves time for more optimistic runs.
 //!
-//! After such a run the site rests, which is to say that it is left to the others. A transaction that waits for the end of the rest
-//! waits for no other site, so it has longer for that, and it holds no fence meanwhile. One whose runs are brief gets no
-//! more time. If the rest would outlast it, it interrupts the rest, which is prolonged to make up for that.
+//! After such a run the site rests, which is to say that it is left to the others. Transactions that compute therefore queue for
+//! the site, oldest first. That is no wait for another site, so it lasts for as long as the queue moves, and they hold no fence
+//! meanwhile. One whose runs are brief need not wait out a long rest: it interrupts the rest, which is prolonged to make up for that.
 //!
 //! A run that had the site to itself often finds that it needs a turn or a fence. The late clock does not stand at a turn for a
 //! transaction that may not run yet, and a fence must not be held through a rest. So that one gets the site once more, as soon as
-//! it has all that it lacked. The site's other transactions are then left alone for that much longer.
+//! it has all that it lacked. The site's other transactions are then left alone for that much longer. If it loses its turn before
+//! then, its last run is judged again, which gets it another. That run cannot commit, since it is known to lack a copy.
 //!
 //! The COMMIT of a retry that has a [lease](super::leases) gets the site at once. The lease keeps its rows unchanged only at the
 //! site's next position, and an optimistic run would read the newer versions that other sites go on sending. That time is made up
@@ -35,6 +36,7 @@ use std::time::Duration;
 
 use tidemark_base::{Lane, Moment, Position, Stop, Workload};
 
+use super::last_run::LastRun;
 use super::pending::{Pending, Written};
 use super::transaction::Transaction;
 use super::waiting::TransactionId;
@@ -49,6 +51,8 @@ const RUNNING_MAX: usize = 4;
 const SPARES_MAX: usize = 4;
 const SPARE_AFTER: Duration = Duration::from_millis(250);
 const BRIEF_RUN_MAX: Duration = Duration::from_millis(100);
+/// A transaction *computes* if a run has done more work than this, which is more than a node's own thread ever does, or was not brief.
+const ORDINARY_UNITS_MAX: u64 = 30_000;
 /// Interruptions leave a rest this many times as long as they take, so that it still comes to an end.
 const PAUSE_PER_INTERRUPTION: u32 = 9;
 /// The first may have been slow only because its rows were not in memory.
@@ -60,7 +64,7 @@ pub(super) struct LongRuns {
     context: Arc<Context>,
     term: Term,
     transactions: BTreeMap<TransactionId, Long>,
-    /// The runs that have a thread. Each role has one spare place at most.
+    /// The runs that have a thread. Each role has one spare place at most, but for a rerun with the site.
     running: Vec<Running>,
     /// The transaction that has the site to itself.
     alone: Option<TransactionId>,
@@ -99,18 +103,25 @@ struct Long {
     time_spent: Duration,
     /// Whether any of them took longer than [`BRIEF_RUN_MAX`].
     is_lengthy: bool,
+    /// See [`ORDINARY_UNITS_MAX`].
+    computes: bool,
+    /// Whether it was in the queue for the site, or for a place, at the last look.
+    is_queued: bool,
     /// Whether its latest run with the site interrupted a rest.
     has_interrupted: bool,
     is_cancelled: Arc<AtomicBool>,
     /// Whether a run of it has been turned away for lack of memory.
     is_crowded_out: bool,
-    /// Since when it has been waiting for room after that, or for the site's rest to end, and how long its earlier such waits were.
+    /// Since when it has been waiting for room after that, or in the queue, and how long its earlier such waits were.
+    /// In the queue, they count only since it last moved up.
     waiting_since: Option<Moment>,
     time_waited: Duration,
     /// While it runs: when to stop waiting for the result.
     abandon_at: Option<Moment>,
     started_at: Moment,
     rerun: Rerun,
+    /// While a rerun is due: the run before it, but for its reads, which the transaction has.
+    spoilt_run: Option<Box<Ran>>,
 }
 
 /// Whether a transaction may have the site to itself again before `alone_from`.
@@ -137,7 +148,7 @@ enum Stage {
 
 /// What is to be done with a transaction that should run now.
 pub(super) enum Next {
-    /// This is as good as a run at the site's next position.
+    /// This is as good as a run at the site's next position, or else has a limit.
     Judge(Box<Ran>),
     /// It has turned out to be long. Look at it again as such.
     Again,
@@ -194,8 +205,14 @@ impl LongRuns {
         }
     }
 
-    pub fn adopt(&mut self, id: TransactionId) {
-        self.transactions.insert(id, Long::default());
+    /// Those that wait in the queue, where they may stay for any time.
+    pub fn queued(&self) -> impl Iterator<Item = TransactionId> {
+        self.transactions.iter().filter(|(_, long)| long.is_queued).map(|(&id, _)| id)
+    }
+
+    /// `spent` is the work of its run on the node's own thread.
+    pub fn adopt(&mut self, id: TransactionId, spent: u64) {
+        self.transactions.insert(id, Long { computes: spent > ORDINARY_UNITS_MAX, ..Long::default() });
     }
 
     pub fn forget(&mut self, id: TransactionId) {
@@ -204,6 +221,9 @@ impl LongRuns {
             if self.alone.take_if(|alone| *alone == id).is_some() {
                 self.alone_staging = None;
             }
+            // Only so many are older than any one, so every wait in the queue has an end.
+            let behind = self.transactions.range_mut(id..).map(|(_, it)| it).filter(|it| it.is_queued);
+            behind.for_each(|it| it.time_waited = Duration::ZERO);
         }
     }
 
@@ -257,6 +277,8 @@ impl LongRuns {
         self.follow_writes(pending);
         let (long, tuning) = (self.transactions.get_mut(&id).expect("it has been adopted"), &self.context.tuning);
         let at = pending.frontier.next_position(transaction.lane);
+        let spoilt_run = long.spoilt_run.take();
+        long.is_queued = false;
         if let Some(ran) = long.take_prepared(&self.context, pending, at) {
             return Next::Judge(ran);
         }
@@ -275,6 +297,10 @@ impl LongRuns {
         let goes_first = transaction.has_retry_lease && !is_site_far_off && !long.has_failed_alone;
         let is_alone =
             goes_first || matches!(long.stage, Stage::Conflicted) && long.overlong_runs == 0 && !does_without_site;
+        if let Some(mut ran) = spoilt_run.filter(|_| is_alone && limit.is_some()) {
+            (ran.reads, ran.limit) = (std::mem::take(&mut transaction.last_run.reads), limit);
+            return Next::Judge(ran);
+        }
         let lacks_memory =
             long.is_crowded_out && !self.context.memory_of(transaction.sender, Workload::Write).is_mostly_free();
         let first_run = match long.rerun {
@@ -283,20 +309,23 @@ impl LongRuns {
         };
         let asks_for_lease = transaction.is_retry && transaction.joining().is_some();
         let is_resting = now < self.alone_from && first_run.is_none();
-        let needs_new_turn = is_alone && !goes_first && is_resting && long.rerun == Rerun::NotDue;
+        let needs_new_turn = is_alone && !goes_first && is_resting;
         let is_pressed =
             self.alone_from > now + tuning.wait_max / 2 && self.alone_from + tuning.wait_max / 4 > transaction.deadline;
         let interrupts = needs_new_turn && !long.is_lengthy && is_pressed && now >= self.interrupts_from;
         let is_too_soon = (is_alone || asks_for_lease) && is_resting && !interrupts;
         let has_place = has_place(&self.running, transaction.sender);
-        let is_spare = !has_place && has_spare_place(&self.running, transaction.sender, now);
+        // Another may have been given the place of its first run, and a rerun would lose its turn by waiting.
+        let is_spare = !has_place && (first_run.is_some() || has_spare_place(&self.running, transaction.sender, now));
         if lacks_memory || !goes_first && (is_too_soon || !has_place && !is_spare) || self.alone.is_some() {
             // One that has fenced the catalog keeps writers off its tables, so it gets no more time.
-            let awaits_rest = needs_new_turn && long.is_lengthy && transaction.time_for_fencing.is_zero();
-            if long.is_crowded_out || awaits_rest {
+            let may_queue = long.computes && transaction.time_for_fencing.is_zero() && !lacks_memory;
+            let do_places_move = self.running.iter().any(|run| now.since(run.since) <= tuning.exclusive_time_max);
+            long.is_queued = may_queue && (needs_new_turn || !has_place && do_places_move);
+            if long.is_crowded_out || long.is_queued {
                 (long.waiting_since, transaction.may_wait_for_room_until) = (Some(now), now + (allowance - waited));
             }
-            return if lacks_memory || awaits_rest { Next::WaitWithoutFences } else { Next::WaitForCapacity };
+            return if lacks_memory || long.is_queued { Next::WaitWithoutFences } else { Next::WaitForCapacity };
         }
         let client_deadline = transaction.has_timeout.then_some(transaction.deadline);
         let deadline = if is_alone {
@@ -354,6 +383,7 @@ impl LongRuns {
         let is_crowded_out = ran.result == Err(Stop::OutOfMemory);
         long.time_spent += took;
         long.is_lengthy |= took > BRIEF_RUN_MAX;
+        long.computes |= long.is_lengthy || ran.spent > ORDINARY_UNITS_MAX;
         if is_crowded_out && long.is_crowded_out {
             // A run that is turned away again was only part of the wait.
             long.waiting_since = Some(now - took);
@@ -417,6 +447,16 @@ impl LongRuns {
             self.interrupts_from = self.interrupts_from + (PAUSE_PER_INTERRUPTION + 1) * took;
         }
         self.alone_staging.take()
+    }
+
+    /// What a waiting transaction keeps of a run that could not commit.
+    pub fn last_run(&mut self, id: TransactionId, mut ran: Ran) -> LastRun {
+        let Some(long) = self.transactions.get_mut(&id).filter(|long| matches!(long.rerun, Rerun::Due(_))) else {
+            return LastRun::new(ran);
+        };
+        let last_run = LastRun::of_reads(std::mem::take(&mut ran.reads));
+        long.spoilt_run = Some(Box::new(ran));
+        last_run
     }
 
     /// Keeps a prepared run that must wait. Any other is given back.

@@ -202,32 +202,37 @@ impl Leader {
         }
     }
 
-    /// Returns the requests among these that have been given back before.
+    /// Returns the reply, if these repeat requests that have been given back, or the gateway has some in the queue of long transactions.
     pub fn handle_gateway_message(
         &mut self,
         host: &mut Host,
         member: u8,
         incarnation: Incarnation,
         message: GatewayMessage,
-    ) -> Vec<u64> {
+    ) -> Option<GatewayMessage> {
         let origin = |sequence| Origin { member, incarnation, sequence };
         let (oldest_open, requests) = match message {
             GatewayMessage::Run { rows: Some(rows), .. } => {
                 self.with_scheduler(host, |scheduler, env| scheduler.note_row_request(env, rows));
-                return Vec::new();
+                return None;
             }
             GatewayMessage::Run { term, oldest_open, requests, .. } if term == self.term => (oldest_open, requests),
             GatewayMessage::Cancel { sequence } => {
                 self.with_scheduler(host, |scheduler, env| scheduler.cancel(env, origin(sequence)));
-                return Vec::new();
+                return None;
             }
-            _ => return Vec::new(),
+            _ => return None,
         };
-        let Sorted { new, returned } = self.deduplicator.sort(member, incarnation, oldest_open, requests);
+        let Sorted { new, returned, has_repeats } = self.deduplicator.sort(member, incarnation, oldest_open, requests);
         for request in new {
             self.with_scheduler(host, |scheduler, env| scheduler.submit(env, origin(request.sequence), request));
         }
-        returned
+        let mut queued = Vec::new();
+        if has_repeats {
+            queued.extend(self.scheduler.queued().filter(|&it| it == origin(it.sequence)).map(|it| it.sequence));
+        }
+        let has_news = !returned.is_empty() || !queued.is_empty();
+        has_news.then_some(GatewayMessage::Returned { sequences: returned, queued: Some(queued) })
     }
 
     /// Gives up every request that has not run, and says whose they are.

@@ -25,7 +25,7 @@ use super::environment::{Decision, Environment};
 use super::execution::Execution;
 use super::last_run::LastRun;
 use super::late::lane::LateLane;
-use super::leases::Leases;
+use super::leases::{Claims, Leases};
 use super::long::Next;
 use super::needs::Needs;
 use super::pacing::Stager;
@@ -113,6 +113,11 @@ impl Scheduler {
         self.schema_queue.demand()
     }
 
+    /// The requests that wait in the queue of long transactions.
+    pub fn queued(&self) -> impl Iterator<Item = Origin> {
+        self.execution.long.queued().filter_map(|id| Some(self.transactions.get(id)?.origin))
+    }
+
     pub fn submit(&mut self, env: &mut Environment, origin: Origin, forwarded: Forwarded) {
         let (open, request) = (self.transactions.len(), &forwarded.request);
         let refusal = if env.is_disk_full {
@@ -153,9 +158,13 @@ impl Scheduler {
         self.refuse_where(env, |_, _, transaction| (transaction.origin == origin).then_some(Refusal::TimedOut));
     }
 
-    /// Refuses every transaction that needs `peer`, and so gives up every fence there.
+    /// Refuses every transaction that needs `peer`, ends the leases that do, and so gives up every fence there.
     pub fn give_up_on(&mut self, env: &mut Environment, peer: SiteId) {
-        self.end_leases(Moment::MAX, env.pending);
+        let (early, late) = (&self.early.fences, &self.late.fences);
+        let is_at_peer = |(claim, late_claim): &Claims| {
+            early.is_at(claim, peer) || early.is_sharing_at(claim, peer) || late.is_at(late_claim, peer)
+        };
+        self.leases.with_fences(is_at_peer).into_iter().for_each(|locker| self.end_lease(locker, env.pending));
         self.early.fences.lift_standing_at(peer, env.pending, &mut self.transactions.waiting);
         self.refuse_where(env, |this, _, it| {
             let has_fence = this.early.fences.is_at(&it.claim, peer) || this.late.fences.is_at(&it.late_claim, peer);
@@ -585,7 +594,8 @@ impl Scheduler {
         // Nor is it when a late run must be made afresh.
         let is_of_use = !matches!(decision, Decision::Again) || it.lane == Lane::Early;
         env.pending.changed.note_wanted(&env.pending.frontier);
-        it.last_run = self.execution.long.keep(id, ran).filter(|_| is_of_use).map(LastRun::new).unwrap_or_default();
+        let ran = self.execution.long.keep(id, ran).filter(|_| is_of_use);
+        it.last_run = ran.map(|ran| self.execution.long.last_run(id, ran)).unwrap_or_default();
         decision
     }
 

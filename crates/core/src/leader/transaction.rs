@@ -43,7 +43,7 @@ pub(super) struct Transaction {
     pub has_timeout: bool,
     /// What it has been allowed for fences on the catalog. It needs a new one after each step of a change of placement.
     pub time_for_fencing: Duration,
-    /// Until when a wait for memory, or for the end of the site's rest, does not count against a deadline that is not the client's own.
+    /// Until when a wait for memory, or in the queue of long transactions, does not count against a deadline that is not the client's own.
     pub may_wait_for_room_until: Moment,
     pub queueing: Option<Queueing>,
     /// See [`crate::Request::is_retry`].

@@ -57,6 +57,10 @@ impl Transactions {
         self.open.iter().map(|(&id, transaction)| (id, &**transaction))
     }
 
+    pub fn get(&self, id: TransactionId) -> Option<&Transaction> {
+        self.open.get(&id).map(Box::as_ref)
+    }
+
     pub fn get_mut(&mut self, id: TransactionId) -> Option<&mut Transaction> {
         self.open.get_mut(&id).map(Box::as_mut)
     }

@@ -115,7 +115,7 @@ impl Node {
     fn return_requests(&mut self, now: Moment) {
         for (member, incarnation, sequences) in self.leader.as_mut().map(Leader::return_requests).unwrap_or_default() {
             if self.consensus.incarnation_of(member) == Some(incarnation) {
-                self.send_gateway_message(now, member, GatewayMessage::Returned { sequences });
+                self.send_gateway_message(now, member, GatewayMessage::Returned { sequences, queued: None });
             }
         }
     }

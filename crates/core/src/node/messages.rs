@@ -83,13 +83,14 @@ impl Node {
                 false => view.wanted_rows.note_wanted_elsewhere(&rows.keys[..], until),
             }
         }
-        if let GatewayMessage::Returned { sequences } = message {
+        if let GatewayMessage::Returned { sequences, queued } = message {
             self.gateway.take_back(now, &sequences);
+            self.gateway.note_queued(now, &queued.unwrap_or_default());
         } else if self.leader.is_some() {
-            let returned =
+            let reply =
                 self.with_leader(now, |leader, host| leader.handle_gateway_message(host, member, incarnation, message));
-            if let Some(sequences) = returned.filter(|sequences| !sequences.is_empty()) {
-                self.send_gateway_message(now, member, GatewayMessage::Returned { sequences });
+            if let Some(reply) = reply.flatten() {
+                self.send_gateway_message(now, member, reply);
             }
         } else if self.consensus.is_leader() && self.early_messages.len() < self.context.tuning.requests_max {
             self.early_messages.push((member, incarnation, message));

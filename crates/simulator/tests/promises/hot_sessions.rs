@@ -310,9 +310,8 @@ fn blocks_at_two_sites_that_change_one_index_all_get_through() {
     }
 }
 
-/// An expected failure: this asserts that the open bug `reseed_ends_last_lease` still shows. Once that is fixed, demand `false` of both.
 #[test]
-fn known_issue_a_block_loses_three_times_if_a_reseed_begins_during_its_last_try() {
+fn a_block_wins_its_last_try_although_a_reseed_begins_meanwhile() {
     let file = r#"
 sites = { A = 1, B = 1 }
 links = { A = { B = 100 } }
@@ -337,5 +336,5 @@ settings = { order = ["A", "B"] }
         })
     };
     assert!(!loses_three_times(None));
-    assert!(loses_three_times(Some(300)), "the bug no longer shows");
+    assert!(!loses_three_times(Some(300)));
 }

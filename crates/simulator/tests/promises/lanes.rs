@@ -4,6 +4,7 @@
 //! summary that tells whether a row has room. `berths` are early.
 
 mod leases;
+mod long_writes;
 mod many_fences;
 mod ports;
 

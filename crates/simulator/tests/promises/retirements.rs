@@ -26,7 +26,12 @@ impl Handover {
     fn begin(leave_behind: bool) -> Result<Self, Violation> {
         let mut old = plan();
         old.settings.leave_behind = leave_behind;
-        let mut cluster = start_with(Mix::quiet(old.clone()))?;
+        Self::begin_on(Mix::quiet(old))
+    }
+
+    fn begin_on(mix: Mix) -> Result<Self, Violation> {
+        let old = Plan::clone(&mix.plan);
+        let mut cluster = start_with(mix)?;
         let notes = cluster.place("notes", "MIDDLE");
         cluster.commit(members(MIDDLE)[0], notes, 1)?;
         let last = Placement::new(old.placement.spec().handed_over("MIDDLE", "TOP").without("MIDDLE"));
@@ -629,6 +634,50 @@ fn the_request_ids_that_an_heir_has_inherited_are_compared_among_its_members() -
     cluster.check_copies(TOP, false)?;
     cluster.run_for(millis(1000))?;
     assert_eq!(cluster.status(wrong).unwrap().comparison.times_outvoted, 1);
+    Ok(())
+}
+
+/// From the switch on, the ids are all that the port has, so nothing is left out by not comparing them with its heir's.
+#[test]
+fn a_port_that_has_handed_over_still_compares_its_request_ids_among_its_members() -> Script {
+    let Handover { mut cluster, new, .. } = Handover::begin(true)?;
+    assert!(cluster.run_until(millis(20_000), |it| it.stage_at(MIDDLE) == Some((1, Stage::Switch)))?);
+    assert_eq!(new.placement.holdings(MIDDLE).count(), 0);
+    let (requests, wrong) = (Fragment::requests(cluster.placement().owner_of(MIDDLE)), cluster.roles(MIDDLE)[1]);
+    cluster.inject(Fault::ChangeRow(wrong, requests, RowChange::Lost))?;
+    cluster.check_copies(MIDDLE, false)?;
+    cluster.run_for(millis(1000))?;
+    assert_eq!(cluster.status(wrong).unwrap().comparison.times_outvoted, 1);
+    Ok(())
+}
+
+#[test]
+fn comparisons_all_through_a_busy_handover_raise_no_alarm_and_find_a_wrong_copy_after_it() -> Script {
+    let mut mix = Mix::quiet(plan());
+    (mix.tuning.compare_interval, mix.tuning.compare_rows_per_second) = (millis(20), 1_000_000);
+    for slow in [TOP, MIDDLE, LOW] {
+        let Handover { mut cluster, .. } = Handover::begin_on(mix.clone())?;
+        let berths @ Place::Fixed(fragment) = cluster.place("berths", "MIDDLE") else { unreachable!() };
+        cluster.inject(Fault::SlowDisk(cluster.roles(slow)[1], millis(150)))?;
+        let (began, mut steps_left) = (cluster.now(), 100);
+        while steps_left > 0 {
+            assert!(cluster.now() - began < millis(30_000), "the handover does not end");
+            steps_left -= u8::from(cluster.stage_at(TOP) == Some((1, Stage::Settled)));
+            for site in [MIDDLE, TOP] {
+                cluster.submit(members(site)[0], vec![Op::put(berths, steps_left % 8)])?;
+            }
+            cluster.run_for(millis(20))?;
+            for status in cluster.nodes().into_iter().filter_map(|node| cluster.status(node)) {
+                let found = status.comparison;
+                assert!(found.mismatches.is_empty() && found.times_outvoted == 0, "{}: {found:?}", status.node);
+            }
+        }
+        cluster.run_for(millis(2500))?;
+        for node in members(LOW) {
+            cluster.inject(Fault::ChangeRow(node, fragment, RowChange::Altered))?;
+        }
+        assert!(!cluster.check_copies(LOW, false)?.mismatches.is_empty());
+    }
     Ok(())
 }
 

@@ -82,9 +82,9 @@ fn a_reseed_does_not_overflow_its_holders_backlog() -> Script {
     Ok(())
 }
 
-/// An expected failure: this asserts that the open bug `small_steps_slow_comparison` still shows. Once that is fixed, demand success of both.
+/// The feed has 600 ranges, and a round trip for each would take longer than the minute that a check is allowed.
 #[test]
-fn known_issue_a_comparison_in_steps_of_three_changes_outlasts_a_minute() -> Script {
+fn a_check_does_not_take_a_round_trip_for_each_range_of_a_feed() -> Script {
     let compare = |step_rows: Option<u32>| {
         let mut mix = Mix::quiet(plan());
         mix.tuning.compare_step_rows = step_rows.unwrap_or(mix.tuning.compare_step_rows);
@@ -97,7 +97,7 @@ fn known_issue_a_comparison_in_steps_of_three_changes_outlasts_a_minute() -> Scr
         cluster.check_copies(LOW, false)
     };
     assert!(compare(None)?.mismatches.is_empty());
-    let violation = compare(Some(3)).expect_err("the bug no longer shows");
-    assert!(format!("{violation:?}").contains("has not finished comparing"), "{violation:?}");
+    let report = compare(Some(3))?;
+    assert!(report.mismatches.is_empty() && report.not_compared.is_empty(), "{report:?}");
     Ok(())
 }
