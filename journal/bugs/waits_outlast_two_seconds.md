@@ -7,7 +7,7 @@ last of 30 `CREATE TABLE`s that were sent at once 17.4 s. All of them succeeded.
 
 **Cause.** Each needs more than 2 s of round trips there, and is allowed them for as long as it makes progress.
 
-- A stream has at most 8 MB unconfirmed, so 60 MB take eight round trips to an eager peer.
+- A stream has at most 8 MB unconfirmed, and 4 MB with the script's memory, so 60 MB take fifteen round trips to an eager peer.
 - A unique index is two changes of the schema, with every site's verdict between them.
 - Changes of the schema are decided one at a time, and each needs the slow site.
 
@@ -15,6 +15,17 @@ last of 30 `CREATE TABLE`s that were sent at once 17.4 s. All of them succeeded.
 the 30 tables were made. So the bound would not make these statements quicker: it would make them impossible at that distance, for every tool that sets no timeout.
 We kept the progress. A client that needs the bound sets `statement_timeout`.
 
-That run also showed an index that overran its `statement_timeout`, which [is fixed](unique_index_overruns_timeout.md).
+Then each case was built and measured by itself, twice, beside the same slow site. None of these changes was kept.
+
+| case | as it is | what was built | result |
+| --- | --- | --- | --- |
+| 60 MB | 5.7 s | The window, the holder's backlog and the queues for peers were made 16 times as large. | 1.8 and 2.4 s. But those queues may then take the node's whole memory budget, and on a link of under 30 MB/s no window would do. |
+| A unique index | 5.7 s, and 2.3 s on a table of one row | The builder and the waiting statement looked 25 and 10 times as often. | No gain: 5.2 and 5.7 s, and 2.3 s. The time is spent on the link. One plain change of the schema takes 0.86 s there, and an index needs two, with a verdict between them. |
+| 30 tables | 17 s | A queue that moves gave no more time. | All ended within 2.4 s, but only 3 and 4 tables were made. |
+
+Deciding several changes at once would shorten the third, but that is another protocol, and was not built. It would not keep the promise either: one `CREATE TABLE`
+at the slow site itself, after another site's, took 2.0 to 2.3 s. So at that distance only a refusal can end a change of the schema within 2 s.
+
+The run with a timeout also showed an index that overran its `statement_timeout`, which [is fixed](unique_index_overruns_timeout.md).
 
 **Test.** `tests/defects/reads/waits_outlast_two_seconds.py`, which is expected to fail.

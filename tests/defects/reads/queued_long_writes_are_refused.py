@@ -21,7 +21,13 @@ with cluster("[sites]\nA = 1\n") as (_, sites):
         return time.monotonic() - began
 
     size = int(100000 * SECONDS / min(timed(100000) for _ in range(3)))
-    write = lambda n: answers.append(attempt(writers[n], f"INSERT INTO hot VALUES ('A', {n + 1}, ({work(size)}))"))
+    sent_at, refused_after = time.monotonic(), []
+
+    def write(n):
+        answers.append(answer := attempt(writers[n], f"INSERT INTO hot VALUES ('A', {n + 1}, ({work(size)}))"))
+        if answer == "57014":
+            refused_after.append(time.monotonic() - sent_at)
+
     threads = [threading.Thread(target=write, args=(n,)) for n in range(WRITERS)]
     for thread in threads:
         thread.start()
@@ -34,4 +40,7 @@ with cluster("[sites]\nA = 1\n") as (_, sites):
         time.sleep(0.01)
     if set(answers) != {1} and max(slowest, timed(size)) > 0.9:
         not_staged("the machine has become so slow that each computes for about a second")
+    # Four first runs share the processors, and no client can time them. The simulator's long_writes.rs shows that none is refused early.
+    if set(answers) == {1, "57014"} and max(refused_after) < 15:
+        not_staged(f"{len(refused_after)} were refused before they could have queued for 15 s, as are those whose first two runs take over a second")
     verdict(set(answers) != {1}, f"the answers, and how often each came: {dict(Counter(answers))}")
