@@ -44,7 +44,7 @@ use crate::background::{Job, LongJob, LongResult};
 use crate::context::Context;
 use crate::run::{Ran, ReadIndex};
 use crate::site::Limit;
-use crate::{BackgroundJob, Refusal, Sender, Term, View};
+use crate::{BackgroundJob, Refusal, Sender, Term, Tuning, View};
 
 const RUNNING_MAX: usize = 4;
 /// One step of a run can take a hundred megabytes before they are counted, so only the number of runs bounds that.
@@ -282,11 +282,7 @@ impl LongRuns {
         if let Some(ran) = long.take_prepared(&self.context, pending, at) {
             return Next::Judge(ran);
         }
-        // One that is crowded out, or that follows a rest, must wait for others as long as itself, which takes more than a wait for a peer may.
-        let allowance = (tuning.background_time_max / 2).saturating_sub(long.time_waited);
-        let waited = long.waiting_since.take().map_or(Duration::ZERO, |since| now.since(since).min(allowance));
-        long.time_waited += waited;
-        transaction.extend_deadline(waited);
+        let allowance = long.end_wait(now, transaction, tuning);
         let may_try_on = transaction.has_timeout && long.time_spent < tuning.background_time_max;
         if now >= transaction.deadline || long.overlong_runs >= OVERLONG_RUNS_MAX && !may_try_on {
             return Next::Refuse(Refusal::TimedOut);
@@ -323,7 +319,7 @@ impl LongRuns {
             let do_places_move = self.running.iter().any(|run| now.since(run.since) <= tuning.exclusive_time_max);
             long.is_queued = may_queue && (needs_new_turn || !has_place && do_places_move);
             if long.is_crowded_out || long.is_queued {
-                (long.waiting_since, transaction.may_wait_for_room_until) = (Some(now), now + (allowance - waited));
+                (long.waiting_since, transaction.may_wait_for_room_until) = (Some(now), now + allowance);
             }
             return if lacks_memory || long.is_queued { Next::WaitWithoutFences } else { Next::WaitForCapacity };
         }
@@ -472,6 +468,16 @@ impl LongRuns {
 }
 
 impl Long {
+    /// One that is crowded out, or that queues, must wait for others as long as itself, which takes more than a wait for a peer may.
+    /// So its deadline is put off by that wait. Returns how much longer it may wait like that.
+    fn end_wait(&mut self, now: Moment, transaction: &mut Transaction, tuning: &Tuning) -> Duration {
+        let allowance = (tuning.background_time_max / 2).saturating_sub(self.time_waited);
+        let waited = self.waiting_since.take().map_or(Duration::ZERO, |since| now.since(since).min(allowance));
+        self.time_waited += waited;
+        transaction.extend_deadline(waited);
+        allowance - waited
+    }
+
     /// Its prepared run, if that is as good as one at `at`. Otherwise it must run again.
     fn take_prepared(&mut self, context: &Context, pending: &Pending, at: Position) -> Option<Box<Ran>> {
         if let Stage::Prepared(ran, _) = &mut self.stage {
