@@ -8,6 +8,10 @@ The rest is stricter than before. No jump is believed before `retire` began, for
 With the clients made to compare and set before they read, the old model failed and the new one passed. In that record 120 answers were then falsified, one at a time:
 a compare-and-set's success, a version or a feed number. The new model caught each.
 
+**`retire_lost_port` failed once, with "acknowledged 3002 of G is lost".** It let a lost port take its own last writes with it (X22), but not those that it made to its group's rows.
+That run did not record who had made the write. With more writers to the group it happened in 6 of 30 runs, at `2ac84a1` too, and each lost write had been answered by the lost port within 20 ms before the cut was in force.
+The check now treats both kinds alike. It also demands that the group's rows which either surviving member had read are kept. A survivor's own write is never excused.
+
 **`mixed` asks PostgreSQL whether it refuses a write too,** and rolls that back. It now checks deferred keys first, since the new load has one.
 
 **A site's age does not follow the wall clock.** So `a_day_later` has to move the clock that counts a node's running time, and does that in sites of one node.
