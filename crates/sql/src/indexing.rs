@@ -160,9 +160,17 @@ pub fn rival(
     access: &mut dyn Access,
 ) -> Result<Option<Bytes>> {
     let Some(length) = entry.unique_bytes else { return Ok(None) };
-    // An entry is far smaller than a page, so the page is not cut short before the second.
-    let found = access.scan(&index.entries_in(Span::prefix(&entry.key[..length])), Direction::Forward, 2)?.rows;
+    let found = first_two(index.entries_in(Span::prefix(&entry.key[..length])), access)?;
     Ok(found.iter().map(|(key, stored)| table.indexed_row(key, &stored.value)).find(|key| Some(&key[..]) != own_key))
+}
+
+/// The first two rows of `span`, or all if it has fewer.
+pub fn first_two(mut span: Span, access: &mut dyn Access) -> Result<Vec<(Bytes, Row)>> {
+    let mut page = access.scan(&span, Direction::Forward, 2)?;
+    if page.rows.len() == 1 && page.advance(&mut span, Direction::Forward) {
+        page.rows.extend(access.scan(&span, Direction::Forward, 1)?.rows);
+    }
+    Ok(page.rows)
 }
 
 /// Gives `take` the entry, the key and the values of each of an owner's rows, for as long as it wants more.

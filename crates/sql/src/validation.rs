@@ -392,7 +392,7 @@ pub fn first_duplicate(
         let page = access.scan(&rest, Direction::Forward, PAGE_ROWS)?;
         for (_, suspect) in &page.rows {
             let entries = Span::prefix(&Fragment { table: index.id, owner }.key(&suspect.value));
-            let found = access.scan(&index.entries_in(entries), Direction::Forward, 2)?.rows;
+            let found = indexing::first_two(index.entries_in(entries), access)?;
             let [_, (entry, stored)] = &found[..] else { continue };
             let (key, mut row) = (table.indexed_row(entry, &stored.value), vec![Value::Null; table.columns.len()]);
             let value = access.get(&key)?.map(|row| row.value).unwrap_or_default();
