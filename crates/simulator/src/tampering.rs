@@ -134,7 +134,9 @@ impl Simulation {
         // A member that has not got far enough since the site was founded cannot be told from one that was emptied. That
         // matters beside a damaged log if it has never voted, and beside a foreign disk if it has not learnt the site's id.
         let has_foreign = |disk: &Disk| disk.is_foreign || disk.set_aside.iter().any(|kept| kept.is_foreign);
-        let is_mixed = loss == Loss::Foreign || others().any(|machine| has_foreign(&machine.disk));
+        // A node that loses its log no longer knows that a folder which it set aside earlier was another cluster's.
+        let forgets_foreign = matches!(loss, Loss::Log | Loss::Unreadable) && has_foreign(&self.machine(node).disk);
+        let is_mixed = loss == Loss::Foreign || forgets_foreign || others().any(|machine| has_foreign(&machine.disk));
         let has_lost_log = |disk: &Disk| disk.set_aside.iter().any(|kept| kept.part() == Part::Everything);
         let is_beside_damaged_log =
             matches!(loss, Loss::Log | Loss::Unreadable) || others().any(|machine| has_lost_log(&machine.disk));

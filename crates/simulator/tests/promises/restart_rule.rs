@@ -447,6 +447,23 @@ fn a_disk_from_an_earlier_cluster_is_set_aside_and_kept() -> Script {
     Ok(())
 }
 
+/// The two sound disks could as well be a later cluster's, put beside what is left of this one's.
+#[test]
+fn half_of_a_site_waits_for_an_operator_beside_a_folder_that_nobody_remembers_to_be_foreign() -> Script {
+    let (mut cluster, nodes) = start_with_size(4)?;
+    restart(&mut cluster, &nodes[1..2], Return::Foreign)?;
+    cluster.settle()?;
+    let notes = cluster.place("notes", "TOP");
+    cluster.commit(nodes[0], notes, 7)?;
+    nodes.iter().try_for_each(|&node| cluster.inject(Fault::Kill(node)))?;
+    for (member, disk) in [(2, Return::Empty), (1, Return::Unreadable), (0, Return::Intact), (3, Return::Intact)] {
+        cluster.inject(Fault::Start(nodes[member], disk))?;
+    }
+    assert!(!can_write(&mut cluster, nodes[0])?);
+    expect_advice(&cluster, nodes[0], "data from different clusters");
+    cluster.finish().map(drop)
+}
+
 #[test]
 fn a_site_that_has_lost_every_disk_does_not_serve() -> Script {
     for (site, name) in [(TOP, "TOP"), (MIDDLE, "MIDDLE"), (LOW, "LOW")] {
