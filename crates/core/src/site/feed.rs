@@ -268,6 +268,8 @@ impl Feed {
 
     pub fn forget_fragments(&mut self, is_gone: impl Fn(Fragment) -> bool, writes: &mut Vec<RecordWrite>) {
         self.reserved.retain(|&(_, fragment), _| !is_gone(fragment));
+        // If a writer is lost, the copy that takes this one's place may never get as far.
+        self.closed.iter_mut().for_each(|segment| segment.ends.retain(|strand, _| !is_gone(strand.0)));
         for (strand, _) in self.ends.extract_if(.., |strand, _| is_gone(strand.0)) {
             self.gone.remove(&strand);
             for Span { start, end } in [pages(strand), Span::prefix(&gone_key(strand))] {

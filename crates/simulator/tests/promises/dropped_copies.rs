@@ -8,9 +8,9 @@ use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tidemark_base::{Copies, LayoutId, Loss, OwnerId, Placement, PlacementSpec, Plan, SiteId, Stage, StreamEnd};
-use tidemark_core::Outcome;
+use tidemark_core::{Freshness, Outcome};
 use tidemark_plan::RetirementStep;
-use tidemark_simulator::{Fault, Mix, Op, Place, Simulation, Violation};
+use tidemark_simulator::{Fault, Mix, Observation, Op, Place, Simulation, Violation};
 
 use crate::cluster::{LOW, MIDDLE, Script, TOP, Words, everyone_but, keys, members, millis, plan, start_with};
 use crate::lost_changes::has_change;
@@ -585,5 +585,38 @@ fn the_copy_that_is_kept_has_no_hole_however_packets_are_reordered_at_the_switch
         outcomes.insert(loss.leftovers.is_empty());
     }
     assert_eq!(outcomes.len(), 2);
+    Ok(())
+}
+
+/// LOW is being given a copy, and hears of more changes than MIDDLE, whose copy is kept. It inherits, and so is filled again.
+#[test]
+fn changes_that_only_an_undone_copy_had_are_not_counted_when_they_grow_old() -> Script {
+    let (new, mut spec) = (plan(), plan().placement.spec().clone());
+    spec.copies.get_mut("berths").expect("it is copied").insert("TOP".into(), ["MIDDLE".into()].into());
+    let old = Plan { placement: Placement::new(spec), relays: BTreeMap::new(), ..plan() };
+    let mut mix = Mix::quiet(old.clone());
+    mix.tuning.feed_age_max = millis(24_000);
+    let mut cluster = start_with(mix)?;
+    let berths = cluster.place("berths", "TOP");
+    cluster.commit(members(TOP)[0], berths, 1)?;
+    cluster.run_for(millis(1000))?;
+    cluster.separate(members(TOP), members(MIDDLE))?;
+    cluster.change_plan(TOP, &Plan { relays: BTreeMap::new(), ..new });
+    cluster.run_for(millis(1000))?;
+    (2..6).try_for_each(|key| cluster.commit(members(TOP)[0], berths, key).map(drop))?;
+    cluster.run_for(millis(5000))?;
+    lose(&mut cluster, TOP)?;
+    retire(&mut cluster, &retirement_from(&old, "TOP", "LOW"), &old, LOW)?;
+    cluster.run_for(millis(30_000))?;
+    cluster.commit(members(LOW)[0], berths, 9)?;
+    cluster.run_for(millis(1000))?;
+    for site in [MIDDLE, LOW] {
+        let feed = vec![Op::Changes { place: berths, after_seq: 1, limit: 10 }];
+        let read = cluster.read(members(site)[0], feed, Freshness::default()).expect("reads go on");
+        let [Observation::Fed { changes, .. }] = &read.transcript[..] else {
+            panic!("{site:?}: {:?}", read.transcript)
+        };
+        assert_eq!(Vec::from_iter(changes.iter().map(|change| change.seq)), [2], "{site:?}");
+    }
     Ok(())
 }
