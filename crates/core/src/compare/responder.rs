@@ -67,6 +67,8 @@ impl Responder {
         let fragment = task.question.fragment();
         let answer = match answer? {
             _ if view.has_lost(fragment) => Answer::Unavailable,
+            // The asker has been removed while its question waited, and writes have gone on without its fences.
+            _ if !node.context().placement().has_site(task.asker.site) => Answer::Unavailable,
             // Notes arrive after their positions have passed, and soon cease to matter.
             _ if node.site.frontier.is_dropped(fragment.table) || fragment == Fragment::NOTES => Answer::Dropped,
             _ if task.question.written_from < written_from(node, fragment) => Answer::Unavailable,

@@ -1,12 +1,16 @@
 //! Copies are compared, and what is done when they differ.
 
+use std::cell::{Cell, RefCell};
+use std::rc::Rc;
 use std::sync::Arc;
 
 use tidemark_base::{Fragment, NodeId, Plan, Position};
 use tidemark_core::{Mismatch, MismatchKind};
+use tidemark_plan::RetirementStep;
 use tidemark_simulator::{Fault, Op, Place, Return, RowChange, Simulation, Terms, Violation};
 
 use crate::cluster::*;
+use crate::retirements::retirement_from;
 
 /// A cluster in which TOP has five berths, and those have reached every copy and every disk.
 fn start_with_berths(mix: tidemark_simulator::Mix) -> Result<(Simulation, Place, Fragment), Violation> {
@@ -217,4 +221,39 @@ fn a_check_waits_only_once_for_a_dead_node_of_the_owner() -> Script {
     let took = simulation.now() - began;
     assert!(took < millis(20_000), "{took:?}");
     simulation.finish().map(drop)
+}
+
+/// LOW's clock trails, so TOP's question waits there. Once LOW has removed TOP it asks for no fence, and writes before that position.
+#[test]
+fn a_site_that_is_removed_while_its_question_waits_gets_no_digest() -> Script {
+    let removal = retirement_from(&plan(), "TOP", "MIDDLE").plan_for(RetirementStep::Seal, &plan(), [].into(), 0);
+    let mut mix = mix();
+    mix.tuning.compare_interval = millis(100);
+    let mut simulation = start_with(mix)?;
+    let slots @ Place::Fixed(fragment) = simulation.place("slots", "LOW") else { unreachable!() };
+    simulation.commit(members(LOW)[0], slots, 0)?;
+    simulation.inject(Fault::SlowSite(MIDDLE, millis(80)))?;
+    simulation.run_for(millis(1000))?;
+    let (has_asked, start) = (Rc::new(Cell::new(false)), format!("start: {:?}", fragment.span().start));
+    let asks = has_asked.clone();
+    simulation.tap(move |from, to, message| {
+        let shown = || format!("{message:?}");
+        if (from.site, to.site) == (TOP, LOW) && shown().contains("feed: None") && shown().contains(&start) {
+            asks.set(true);
+        }
+    });
+    assert!(simulation.run_until(millis(20_000), |_| has_asked.get())?);
+    simulation.run_for(millis(76))?;
+    simulation.change_plan(LOW, &removal);
+    let answers = Rc::new(RefCell::new(Vec::new()));
+    let seen = answers.clone();
+    simulation.tap(move |from, to, message| {
+        let shown = ((from.site, to.site) == (LOW, TOP)).then(|| format!("{message:?}"));
+        seen.borrow_mut().extend(shown.filter(|it| it.contains("Compare(Answer")));
+    });
+    simulation.commit(members(LOW)[0], slots, 0)?;
+    simulation.run_for(millis(2000))?;
+    assert!(answers.borrow().iter().all(|answer| answer.contains("Unavailable")), "{answers:?}");
+    assert_eq!(mismatches(&simulation, simulation.roles(TOP)[0]), []);
+    Ok(())
 }
