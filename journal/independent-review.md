@@ -232,6 +232,10 @@ that outlast a TRUNCATE, a DROP or a rewrite, and for sequences altered under lo
 
 No node was killed and no port retired. The changes in 61d6deb and 0e4c5b4 were only read, and 90a1db8 and 3520611 were not examined.
 
+90a1db8, a change to the simulator's check of versions, was read later by someone else. It was stricter than what it replaced in every case: it took the floor from the lost site's own turns and from
+the catalog, and added a demand. What had been looser was 71d9ef3 before it, which first allowed a jump. 2bb24ed took both out again, and `check_version` and `check_past` are as they were at `a4fe59d`.
+The floor is now added in the SQL layer, where no simulated client looks at `_version`, so only the scripts on real processes check it.
+
 Someone else then tried to break those fixes. Of 149 migrations that were compared with PostgreSQL 15, half were refused (`0A000`), two failed with another code than there, and one led to a defect:
 a CHECK was [proved in UTC for a session in another zone](bugs/check_is_proved_in_another_zone.md). A migration could also be [refused by its own trial](bugs/migration_is_refused_by_its_own_trial.md). Both are fixed.
 After the fixes, 346 migrations wrote bad rows, mostly mended them, renamed and widened a column and added a constraint, beside bad writes at three sites, six kills of a leader and one cut.

@@ -31,7 +31,7 @@ late, 151 unknown outcomes that had committed, and 1,271 repeats. `tests/mistake
 mistakes of the core. Four mistakes were also put into sessions by hand, and each was caught within 12 seeds: `after` lost at a later
 statement, no fingerprint under a request id, an error for a commit that was cancelled too late, and a reader's id sent to the leader.
 
-They do not use COPY, portals or unique indexes. The [replay test](../docs/replay.md) has those, on real nodes.
+They do not use COPY or portals. The [replay test](../docs/replay.md) has those, on real nodes. Only [`--mixed --unique`](simulator.md#unique-indexes) has unique indexes.
 
 ## What failed
 

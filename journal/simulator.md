@@ -263,6 +263,24 @@ It found two reasons for a block to keep losing, [an index](bugs/indexed_column_
 [a missing warning](bugs/commit_goes_back_unwarned.md) and [a false alarm](bugs/handover_raises_false_alarm.md). It also showed that a node whose store takes no writes refuses (`55T03`) a statement that
 names no owner, if a copy that its old view has is being dropped. That is allowed.
 
+### A site that is lost during a change
+
+`--reshape --retire` and `--mixed --retire` wait until a change of placement is at a drawn stage, and then lose a site. Often some survivors stop hearing it up to 1.5 s before
+the others. The operator (`losing.rs`) does as `tidemark retire` does, from whichever plan is in force, and makes one more change afterwards. Another site may be joining meanwhile.
+A lost write must be kept if it reached a holder or a leftover. If it reached only a copy that was dropped or undone it may go, and the replay shows if anybody had read it.
+With the usual clients, rows of which no copy was left are not replayed. SQL clients must find them gone.
+These runs found that [a copy's feed could count lost changes](bugs/undone_copy_shifts_feed_numbers.md), an hour after the retirement.
+
+### Unique indexes
+
+With `--mixed --unique` the nodes build indexes, keep and end validations and clean up dropped tables. The transactions are the server's, but the loops that send them are the
+simulator's own (`sql/background.rs`). Clients make and drop unique indexes anywhere in a transaction, give rows equal values, and read ranges that an index can answer.
+No state of the replay may have a duplicate, each `23505` must fit some state, and after the heal every index must be built and every validation gone. Even seeds lose a site during a change.
+The first 80 seeds found that [a short page hid a duplicate](bugs/short_page_hides_duplicate.md), which no server's pages are short enough for.
+They also showed that at the switch of a handover, an heir that is to write all of a table's rows refuses a unique index on it with `42501`, as it refuses a write to those rows. That has no effect, and is allowed.
+
+These are runs of their own, so that the seeds of plain `--mixed` stay what they were.
+
 Scripts can drive real sessions too (`sql/script.rs`). `hot_sessions.rs` does, for what `tidemark/tests/hot_rows.rs` could show only by repeating a round until one passed.
 
 ## What it cannot see

@@ -4,8 +4,8 @@ use std::process::ExitCode;
 
 use clap::Parser;
 use tidemark_simulator::{
-    Mix, run_even_seed, run_mixed_seed, run_reshaping_seed, run_retiring_seed, run_seed, run_seeds_with,
-    run_sql_reshaping_seed, with_trace,
+    Mix, run_even_seed, run_mixed_loss_seed, run_mixed_seed, run_mixed_unique_seed, run_reshaping_seed,
+    run_retiring_seed, run_seed, run_seeds_with, run_sql_reshaping_seed, run_sudden_loss_seed, with_trace,
 };
 
 /// Runs the core through seeded faults, and checks every answer.
@@ -32,15 +32,18 @@ struct Arguments {
     /// Give every seed a run in which the placement is changed, and no other. With --sql, only its order is, under SQL clients.
     #[arg(long)]
     reshape: bool,
-    /// Give every seed a run in which a site is retired, and no other.
-    #[arg(long, conflicts_with_all = ["sql", "reshape"])]
+    /// Give every seed a run in which a site is retired, and no other. With --reshape or --mixed, it is lost during a change.
+    #[arg(long, conflicts_with = "sql")]
     retire: bool,
     /// Give every seed a run in which each site has two nodes or four, and no other.
     #[arg(long, conflicts_with_all = ["sql", "reshape", "retire"])]
     even: bool,
     /// Give every seed a run with SQL clients, changes of placement, faults of disks and usually a retirement, and no other.
-    #[arg(long, conflicts_with_all = ["sql", "reshape", "retire", "even"])]
+    #[arg(long, conflicts_with_all = ["sql", "reshape", "even"])]
     mixed: bool,
+    /// With --mixed: the clients make unique indexes, and the nodes build them. Even seeds lose a site as with --retire.
+    #[arg(long, requires = "mixed", conflicts_with = "retire")]
+    unique: bool,
     /// The default is one for each core.
     #[arg(long)]
     threads: Option<usize>,
@@ -50,9 +53,25 @@ struct Arguments {
 }
 
 fn main() -> ExitCode {
-    let Arguments { seed, seeds, trace, disks, sql, schema, reshape, retire, even, mixed, threads, failures_max } =
-        Arguments::parse();
+    let Arguments {
+        seed,
+        seeds,
+        trace,
+        disks,
+        sql,
+        schema,
+        reshape,
+        retire,
+        even,
+        mixed,
+        unique,
+        threads,
+        failures_max,
+    } = Arguments::parse();
     let run_seed = match () {
+        () if unique => run_mixed_unique_seed,
+        () if mixed && retire => run_mixed_loss_seed,
+        () if reshape && retire => run_sudden_loss_seed,
         () if reshape && sql => run_sql_reshaping_seed,
         () if reshape => run_reshaping_seed,
         () if retire => run_retiring_seed,

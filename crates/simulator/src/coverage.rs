@@ -40,6 +40,9 @@ paths! {
     PlacementChanged, ChangeFellBack, ChangeUndone, ChangeReplaced, SiteJoined, CopyFilled,
     SiteHandedOver, LostSiteRetired, LostWriteDropped, LostTransactionTorn, UnacceptedRowsRefused,
     Shed, Prefetched, WallClockJumped,
+    // From here on, only runs that must be asked for by name reach them.
+    LostBeforeFence, LostAtFence, LostAtSwitch, LeftoverKept,
+    UniqueIndexMade, UniqueIndexRefused, DuplicateRefused, WriteRefusedByTrial, TrialExpired,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -50,8 +53,9 @@ impl Coverage {
         self.0.get(&path).copied().unwrap_or(0)
     }
 
+    /// Of those that plain seeds can reach.
     pub fn unreached(&self) -> Vec<Path> {
-        Path::ALL.iter().copied().filter(|&path| self.count(path) == 0).collect()
+        Path::ALL.iter().copied().filter(|&path| path < Path::LostBeforeFence && self.count(path) == 0).collect()
     }
 
     pub(crate) fn reach(&mut self, path: Path) {

@@ -18,6 +18,7 @@
 //! | SQL clients | `sql` runs real sessions and the real executor instead, in a second run of one seed in seven |
 //! | trouble, and its end | `nemesis` draws `fault`s, as far as `tampering` allows; `recovery` and the `operator` heal them; a `finale` may follow |
 //! | changes of placement | `reshaping` begins, replaces and undoes them, in a second run of another seed in seven |
+//! | the end of a site | `retiring` hands it over or loses it; `losing` loses it while the placement is being changed |
 //! | when each site had settled on a placement | `settlements` records it, for the checks of ownership and of eager peers |
 //! | the verdict | `check` judges the `history`; `coverage` says which paths were taken |
 //!
@@ -34,6 +35,7 @@ mod fault;
 mod finale;
 mod history;
 mod lockers;
+mod losing;
 mod machine;
 mod mix;
 mod nemesis;
@@ -68,8 +70,8 @@ pub use mix::Mix;
 pub use program::{COUNTER_START, Observation, Op, Place, counter_up_to, transcript_of};
 pub use rot::Harm;
 pub use runner::{
-    Failure, Summary, run_even_seed, run_mixed_seed, run_reshaping_seed, run_retiring_seed, run_seed, run_seeds,
-    run_seeds_with, run_sql_reshaping_seed, run_sql_seed,
+    Failure, Summary, run_even_seed, run_mixed_loss_seed, run_mixed_seed, run_mixed_unique_seed, run_reshaping_seed,
+    run_retiring_seed, run_seed, run_seeds, run_seeds_with, run_sql_reshaping_seed, run_sql_seed, run_sudden_loss_seed,
 };
 pub use simulation::{Report, Simulation};
 pub use sql::ScriptedSession;

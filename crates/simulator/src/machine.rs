@@ -90,6 +90,7 @@ pub enum Task {
     Digest(DigestJob),
     Read(Box<Reader>),
     Session(Address, SessionTask),
+    Chores,
 }
 
 /// How long an input may wait for others before the node is polled.
@@ -172,6 +173,10 @@ impl Simulation {
                 Ok(())
             }
             Task::Session(address, task) => self.advance_session(node, address, task),
+            Task::Chores => {
+                self.do_chores(node);
+                Ok(())
+            }
             Task::Read(reader) => self.advance_reader(node, reader),
         };
         self.notice_failed_reads(node);

@@ -4,7 +4,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidemark_base::{Placement, PlacementSpec, Plan};
+use tidemark_base::{Placement, PlacementSpec, Plan, Stage};
 use tidemark_core::Tuning;
 use tidemark_plan::Retirement;
 
@@ -36,6 +36,8 @@ pub struct Mix {
     pub(crate) has_sql: bool,
     /// Whether those clients meet everything else too: see [`Self::with_everything`].
     pub(crate) has_everything: bool,
+    /// Whether they make unique indexes, and the nodes build all indexes.
+    pub(crate) has_unique_indexes: bool,
     /// Whether there are no sessions but those that a script opens.
     pub(crate) has_scripted_sql: bool,
     pub(crate) faults: Faults,
@@ -79,6 +81,7 @@ impl Mix {
             habits: Habits::default(),
             has_sql: false,
             has_everything: false,
+            has_unique_indexes: false,
             has_scripted_sql: false,
             faults: Faults::default(),
             weather: Weather::default(),
@@ -170,17 +173,23 @@ impl Mix {
     }
 
     /// The same workload and faults, while an operator retires a site. It is lost in two seeds of three.
-    pub fn with_retirement(mut self, seed: u64) -> Self {
+    pub fn with_retirement(self, seed: u64) -> Self {
+        self.with_departure(seed, None)
+    }
+
+    fn with_departure(mut self, seed: u64, amid: Option<Stage>) -> Self {
         let (dice, placement) = (&mut Dice::new(seed.rotate_left(24)), &self.plan.placement);
         let mut sites = Vec::from_iter(placement.sites());
         dice.shuffle(&mut sites);
+        // One that has yet to join can neither be retired nor inherit.
+        sites.sort_by_key(|&site| amid.is_some() && !self.earlier_plans[0].placement.has_site(site));
         let [site, heir] = [0, 1].map(|index| placement.site_name(sites[index]).to_owned());
         let last = topology::draw_without(dice, self.theme, &self.plan, &site, &heir);
         self.tuning.window = self.tuning.window.max(topology::healthy_lag_max(&last));
         self.tuning.entry_bytes = self.tuning.entry_bytes.max(20 * sites.len() * sites.len()).max(600);
-        let (is_lost, at) = (dice.chance(0.67), dice.up_to(self.length));
+        let (is_lost, at) = (dice.chance(0.67) || amid.is_some(), dice.up_to(self.length));
         let (first, retirement) = (self.plan.clone(), Retirement { site, heir, last: last.clone() });
-        self.departure = Some(Departure { retirement, site: sites[0], first, last: Arc::new(last), is_lost, at });
+        self.departure = Some(Departure { retirement, site: sites[0], first, last: Arc::new(last), is_lost, at, amid });
         self.length += Duration::from_secs(if sites.len() > 5 { 2 } else { 5 });
         (self.faults.may_exceed_minority, self.faults.has_finale) = (false, false);
         self
@@ -189,6 +198,25 @@ impl Mix {
     /// SQL clients, who make their first schema under faults and go on changing it, while disks misbehave and an operator
     /// changes the placement. In four seeds of five the operator then retires a site.
     pub fn with_everything(self, seed: u64) -> Self {
+        self.with_everything_and(seed, None)
+    }
+
+    /// The same, but a site is always lost, and if possible while a change of placement is under way.
+    pub fn with_everything_and_sudden_loss(self, seed: u64) -> Self {
+        self.with_everything_and(seed, Some(draw_stage(seed)))
+    }
+
+    /// Such a loss, with the usual clients.
+    pub fn with_sudden_loss(self, seed: u64) -> Self {
+        self.with_reshaping(seed).with_departure(seed, Some(draw_stage(seed)))
+    }
+
+    /// For a mix that has everything else. The clients make unique indexes too, and the nodes build all indexes.
+    pub fn with_unique_indexes(self) -> Self {
+        Self { has_unique_indexes: true, ..self }
+    }
+
+    fn with_everything_and(self, seed: u64, amid: Option<Stage>) -> Self {
         use Kind::*;
         let dice = &mut Dice::new(seed.rotate_left(16));
         let mut mix = Self { has_everything: true, ..self.with_sql() }.with_reshaping(seed);
@@ -197,10 +225,10 @@ impl Mix {
         mix.faults.kinds.extend([dice.pick(&of_disks), dice.pick(&of_disks)]);
         // A change needs every site, so without lulls few would get anywhere before the heal.
         mix.faults.gap_max = mix.faults.gap_max.max(Duration::from_millis(dice.pick(&[0, 2000, 4000])));
-        if dice.chance(0.2) {
+        if dice.chance(0.2) && amid.is_none() {
             return mix;
         }
-        mix = mix.with_retirement(seed);
+        mix = mix.with_departure(seed, amid);
         mix.length += Duration::from_secs(3);
         mix
     }
@@ -241,6 +269,7 @@ impl Mix {
             habits: Habits::draw(dice),
             has_sql: false,
             has_everything: false,
+            has_unique_indexes: false,
             has_scripted_sql: false,
             faults: draw_faults(dice),
             weather: draw_weather(dice),
@@ -336,6 +365,12 @@ impl Mix {
         self.weather.duplication = dice.pick(&[0.02, 0.3]);
         self.weather.straggling = dice.pick(&[0.01, 0.1, 0.3]);
     }
+}
+
+fn draw_stage(seed: u64) -> Stage {
+    use Stage::*;
+    Dice::new(seed.rotate_left(8))
+        .pick(&[Announce, Clear, Fill, Fence, Fence, Switch, Switch, Switch, Settled, Settled])
 }
 
 fn draw_tuning(dice: &mut Dice, plan: &Plan) -> Tuning {

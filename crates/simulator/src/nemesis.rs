@@ -430,7 +430,7 @@ impl Simulation {
         }
     }
 
-    fn members_of(&self, sites: &[SiteId]) -> Vec<NodeId> {
+    pub(crate) fn members_of(&self, sites: &[SiteId]) -> Vec<NodeId> {
         sites.iter().flat_map(|&site| self.placement().nodes(site)).collect()
     }
 }

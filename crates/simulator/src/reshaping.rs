@@ -72,7 +72,7 @@ impl Simulation {
         let gap = self.dice.up_to(self.mix.change_gap_max);
         self.schedule(gap, Event::DrawChange);
         let is_under_way = self.reshaping.seen.values().any(|&(_, stage)| stage != Stage::Settled);
-        if self.mix.departure.as_ref().is_some_and(|departure| self.now >= departure.at) {
+        if self.mix.departure.as_ref().is_some_and(|departure| self.now >= departure.at && departure.amid.is_none()) {
             let number = self.reshaping.last_number;
             if !self.reshaping.seen.values().any(|seen| Some(seen.0) == number) {
                 let (plan, site) = (self.mix.plan.clone(), self.draw_site());

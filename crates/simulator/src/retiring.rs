@@ -9,13 +9,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use tidemark_base::{Fragment, Loss, NodeId, Plan, Position, SiteId, Stage, StreamEnd};
+use tidemark_base::{Fragment, LayoutId, Loss, NodeId, OwnerId, Plan, Position, SiteId, Stage, StreamEnd};
 use tidemark_core::{Batch, Input, Outcome, PlacementStatus};
 use tidemark_plan::{Retirement, RetirementStep};
 
 use crate::check::{Violation, ensure};
 use crate::coverage::Path;
 use crate::fault::Fault;
+use crate::losing::SuddenLoss;
 use crate::machine::Task;
 use crate::program::{Observation, Op, Place};
 use crate::simulation::{Event, Simulation};
@@ -29,15 +30,23 @@ pub(crate) struct Departure {
     pub last: Arc<Plan>,
     pub is_lost: bool,
     pub at: Duration,
+    /// The stage of a change of placement at which it is to be lost. Otherwise it stays until the changes have ended.
+    pub amid: Option<Stage>,
 }
 
 #[derive(Default)]
 pub(crate) struct Retiring {
-    number: u32,
+    pub number: u32,
     /// By survivor and key: the last version that has been written to its store, of the lost site's or from before its removal.
     newest: BTreeMap<(SiteId, Bytes), Position>,
+    /// By survivor and fragment: the same for each lane, of the lost site's own writes.
+    last_in_lane: BTreeMap<(SiteId, Fragment), [Position; 2]>,
     /// Once the stream ends have been agreed.
-    loss: Option<Loss>,
+    pub loss: Option<Loss>,
+    /// When it is to be lost, once the change of placement has got far enough.
+    pub doomed_at: Option<Duration>,
+    /// If the site has been lost during a change of placement.
+    pub sudden: Option<SuddenLoss>,
     /// The plans of the steps that have been asked for.
     pub plans: Vec<Arc<Plan>>,
 }
@@ -46,7 +55,10 @@ pub(crate) struct Retiring {
 pub(crate) struct Remains {
     pub site: SiteId,
     pub loss: Loss,
+    sudden: Option<SuddenLoss>,
     newest: BTreeMap<Bytes, Position>,
+    /// After a sudden loss: how far each lane has been seen to get at each holder.
+    streams: BTreeMap<SiteId, [Position; 2]>,
 }
 
 impl Remains {
@@ -56,14 +68,28 @@ impl Remains {
         self.has_version(key, position)
     }
 
+    /// A new copy is not sent a row that was deleted long before, but its feed and its versions count those writes.
     pub fn has_version(&self, key: &[u8], position: Position) -> bool {
+        let fragment = Fragment::of(key);
+        let has_passed = |site| self.streams.get(&site).is_some_and(|last| position <= last[position.lane() as usize]);
         self.newest.get(key).is_some_and(|&newest| position <= newest)
+            || self.sudden.iter().any(|it| it.had_left(fragment) || it.holders(fragment).any(has_passed))
     }
 
     /// Whether the copy that was kept has part of a reseed. Its rows are from no one moment, so there is no model of them.
     pub fn is_ragged(&self, fragment: Fragment) -> bool {
-        let source = self.loss.source((fragment.table.layout, fragment.owner));
+        let source = self.loss.source(self.key_of(fragment));
         source.zip(self.loss.ends.as_ref()).is_some_and(|(source, ends)| !ends[&source].is_clean)
+    }
+
+    /// Whether no copy was left of rows that an earlier placement may have had at a survivor.
+    pub fn may_have_vanished(&self, fragment: Fragment) -> bool {
+        let key = self.key_of(fragment);
+        self.sudden.is_some() && self.loss.holders.contains_key(&key) && self.loss.source(key).is_none()
+    }
+
+    fn key_of(&self, fragment: Fragment) -> (LayoutId, OwnerId) {
+        self.sudden.as_ref().map_or((fragment.table.layout, fragment.owner), |sudden| sudden.key_of(fragment))
     }
 }
 
@@ -80,6 +106,12 @@ impl Simulation {
         };
         for (key, version) in &batch.versions {
             let is_of_lost = placement.placement.is_committer(departure.site, version.position);
+            // After the removal they come from other survivors' copies, and say nothing of the stream here.
+            if is_of_lost && placement.placement.has_site(departure.site) {
+                let lanes = self.retiring.last_in_lane.entry((node.site, Fragment::of(key))).or_default();
+                let last = &mut lanes[version.position.lane() as usize];
+                *last = version.position.max(*last);
+            }
             if is_of_lost || placement.placement.has_site(departure.site) {
                 let newest = self.retiring.newest.entry((node.site, Bytes::copy_from_slice(key))).or_default();
                 *newest = version.position.max(*newest);
@@ -89,12 +121,20 @@ impl Simulation {
 
     pub(crate) fn remains(&self) -> Option<Remains> {
         let (loss, mut newest) = (self.retiring.loss.clone()?, BTreeMap::<_, Position>::new());
-        let is_clean = |site| loss.ends.as_ref().is_some_and(|ends| ends[&site].is_clean);
-        for ((_, key), &position) in self.retiring.newest.iter().filter(|((site, _), _)| is_clean(*site)) {
+        let is_clean = |site| loss.ends.as_ref().is_some_and(|ends| ends.get(&site).is_none_or(|end| end.is_clean));
+        let counts = |site, key| is_clean(site) && self.retiring.sudden.as_ref().is_none_or(|it| it.counts(site, key));
+        for ((_, key), &position) in self.retiring.newest.iter().filter(|((site, key), _)| counts(*site, key)) {
             let newest = newest.entry(key.clone()).or_default();
             *newest = position.max(*newest);
         }
-        Some(Remains { site: loss.site, loss, newest })
+        let (sudden, mut streams) = (self.retiring.sudden.clone(), BTreeMap::<_, [Position; 2]>::new());
+        for (&(site, fragment), lanes) in &self.retiring.last_in_lane {
+            if is_clean(site) && sudden.iter().any(|it| it.holders(fragment).any(|holder| holder == site)) {
+                let last = streams.entry(site).or_default();
+                *last = [0, 1].map(|lane| lanes[lane].max(last[lane]));
+            }
+        }
+        Some(Remains { site: loss.site, loss, sudden, newest, streams })
     }
 
     /// A lost site's clock may have gone anywhere since, so its commits do not count.
@@ -121,7 +161,7 @@ impl Simulation {
     }
 
     pub(crate) fn draw_retirement(&mut self) {
-        let gap = self.dice.millis(50..=600);
+        let gap = self.dice.millis(if self.awaited_stage().is_some() { 1..=40 } else { 50..=600 });
         self.schedule(gap, Event::DrawRetirement);
         let may_accept = self.dice.chance(0.3);
         self.pursue_retirement(may_accept);
@@ -132,11 +172,13 @@ impl Simulation {
         let pursue = |simulation: &mut Self, may_accept| {
             simulation.eventually(|simulation| {
                 let is_over = simulation.pursue_retirement(may_accept);
-                Ok((!is_over).then(|| format!("the retirement has not ended: {:?}", simulation.survivors())))
+                let standing = |site| Some((site, simulation.status(simulation.leader(site)?)?.placement));
+                let standings = || Vec::from_iter(departure.last.placement.sites().map(standing));
+                Ok((!is_over).then(|| format!("the retirement has not ended: {:?}", standings())))
             })
         };
         pursue(self, false)?;
-        if !self.mix.has_sql {
+        if !self.mix.has_sql && self.retiring.sudden.is_none() {
             self.check_unaccepted_rows_are_refused()?;
         }
         pursue(self, true)?;
@@ -156,11 +198,23 @@ impl Simulation {
         })?;
         nodes.iter().try_for_each(|&node| self.inject(Fault::Crash(node)))?;
         self.take_away(departure.site, departure.last);
-        Ok(())
+        if self.retiring.sudden.is_none() {
+            return Ok(());
+        }
+        // The retirement has gone on from whichever plan was in force.
+        self.reshaping.number += self.retiring.number;
+        self.finish_reshaping()
     }
 
     /// Asks for the next change, if it is due. Returns whether no change is left, other than one that may not be asked for.
     fn pursue_retirement(&mut self, may_accept: bool) -> bool {
+        if let Some(stage) = self.awaited_stage() {
+            self.lose_site_at(stage);
+            return false;
+        }
+        if self.retiring.sudden.is_some() {
+            return self.pursue_sudden_loss(may_accept);
+        }
         let Departure { retirement, site, is_lost, .. } = self.mix.departure.clone().expect("the mix has one");
         // The site must have been founded, since the others would otherwise wait for it to confirm that they are new.
         if self.retiring.number == 0 && self.placement().sites().any(|site| !self.has_served(site)) {
@@ -219,7 +273,7 @@ impl Simulation {
         false
     }
 
-    fn has_served(&self, site: SiteId) -> bool {
+    pub(crate) fn has_served(&self, site: SiteId) -> bool {
         self.history.acknowledged.contains_key(&site)
             || self.placement().nodes(site).any(|node| self.status(node).is_some_and(|status| status.serving))
     }

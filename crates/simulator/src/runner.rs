@@ -58,6 +58,19 @@ pub fn run_mixed_seed(seed: u64) -> Result<Report, Failure> {
     run(seed, |seed| Mix::draw(seed).with_everything(seed))
 }
 
+/// The same, with a site that is lost while the placement is being changed.
+pub fn run_mixed_loss_seed(seed: u64) -> Result<Report, Failure> {
+    run(seed, |seed| Mix::draw(seed).with_everything_and_sudden_loss(seed))
+}
+
+/// A mixed run with unique indexes. Those of even seeds lose a site while the placement is being changed.
+pub fn run_mixed_unique_seed(seed: u64) -> Result<Report, Failure> {
+    run(seed, |seed| match seed % 2 {
+        0 => Mix::draw(seed).with_everything_and_sudden_loss(seed).with_unique_indexes(),
+        _ => Mix::draw(seed).with_everything(seed).with_unique_indexes(),
+    })
+}
+
 /// Only the run with changes of placement, which any seed can have.
 pub fn run_reshaping_seed(seed: u64) -> Result<Report, Failure> {
     run(seed, |seed| Mix::draw(seed).with_reshaping(seed))
@@ -66,6 +79,11 @@ pub fn run_reshaping_seed(seed: u64) -> Result<Report, Failure> {
 /// Only the run in which a site is retired, which any seed can have.
 pub fn run_retiring_seed(seed: u64) -> Result<Report, Failure> {
     run(seed, |seed| Mix::draw(seed).with_retirement(seed))
+}
+
+/// A run in which a site is lost while the placement is being changed.
+pub fn run_sudden_loss_seed(seed: u64) -> Result<Report, Failure> {
+    run(seed, |seed| Mix::draw(seed).with_sudden_loss(seed))
 }
 
 /// A run in which every site has two nodes or four.

@@ -201,9 +201,10 @@ impl Simulation {
             true => self.check_sql()?,
             false => {
                 let (remains, clock_error) = (self.remains(), self.clock_error());
+                let on_the_way = self.retiring.plans.iter().filter(|_| self.retiring.sudden.is_some());
                 check::history(
                     &self.history,
-                    &self.mix.placements(),
+                    &Vec::from_iter(self.mix.plans().chain(on_the_way).map(|plan| &plan.placement)),
                     remains.as_ref(),
                     clock_error,
                     &mut self.coverage,
@@ -397,6 +398,9 @@ impl Simulation {
     fn watch(&mut self) -> Result<(), Violation> {
         for node in self.nodes() {
             self.perform(node, Task::ReadWallClock)?;
+            if self.mix.has_unique_indexes {
+                self.perform(node, Task::Chores)?;
+            }
             let machine = self.machine(node);
             if machine.disk_delay > Duration::ZERO
                 || machine.disk.is_holding_up_writes()

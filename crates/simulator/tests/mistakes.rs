@@ -6,7 +6,8 @@ use tidemark_simulator::Concern::{
     self, Availability, Durability, Feed, Membership, Progress, Schema, Serializability, Versions,
 };
 use tidemark_simulator::{
-    Failure, Mix, Report, run_mixed_seed, run_reshaping_seed, run_retiring_seed, run_seed, run_sql_seed,
+    Failure, Mix, Report, run_mixed_loss_seed, run_mixed_seed, run_reshaping_seed, run_retiring_seed, run_seed,
+    run_sql_seed,
 };
 
 const WRONG_ANSWERS: &[Concern] = &[Serializability, Versions, Feed];
@@ -330,6 +331,11 @@ fn sql_clients_catch_wrong_answers_while_everything_changes() {
     for mistake in [Mistake::OverlookChanges, Mistake::SwitchWithoutFences, Mistake::FillOnlyOwnRows] {
         check_runs(run_mixed_seed, 0.., mistake, &[Serializability]);
     }
+}
+
+#[test]
+fn sql_clients_catch_unequal_copies_of_a_site_that_was_lost_during_a_change() {
+    check_runs(run_mixed_loss_seed, 0.., Mistake::TakeCopiesForEqual, &[Serializability, Concern::Comparison]);
 }
 
 fn check(mistake: Mistake, concerns: &[Concern]) {

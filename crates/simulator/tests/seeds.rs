@@ -1,7 +1,8 @@
 //! Random runs. `TIDEMARK_SEEDS` sets how many.
 
 use tidemark_simulator::{
-    Path, run_even_seed, run_mixed_seed, run_seed, run_seeds, run_seeds_with, run_sql_reshaping_seed,
+    Path, run_even_seed, run_mixed_seed, run_mixed_unique_seed, run_seed, run_seeds, run_seeds_with,
+    run_sql_reshaping_seed, run_sudden_loss_seed,
 };
 
 const SEEDS: u64 = 1000;
@@ -41,6 +42,26 @@ fn sql_clients_are_told_the_truth_while_schema_placement_sites_and_disks_all_cha
     let summary = run_seeds_with(run_mixed_seed, 0..40, std::thread::available_parallelism().map_or(1, usize::from), 3);
     assert!(summary.failures.is_empty(), "{summary}");
     for path in [Path::CopyFilled, Path::SiteHandedOver, Path::LostSiteRetired, Path::LostWriteDropped] {
+        assert!(summary.coverage.count(path) > 0, "{path:?} was not reached: {summary}");
+    }
+}
+
+#[test]
+fn a_site_is_retired_that_was_lost_while_the_placement_was_being_changed() {
+    let threads = std::thread::available_parallelism().map_or(1, usize::from);
+    let summary = run_seeds_with(run_sudden_loss_seed, 0..60, threads, 3);
+    assert!(summary.failures.is_empty(), "{summary}");
+    for path in [Path::LostBeforeFence, Path::LostAtSwitch] {
+        assert!(summary.coverage.count(path) > 0, "{path:?} was not reached: {summary}");
+    }
+}
+
+#[test]
+fn unique_indexes_hold_while_everything_changes() {
+    let threads = std::thread::available_parallelism().map_or(1, usize::from);
+    let summary = run_seeds_with(run_mixed_unique_seed, 0..40, threads, 3);
+    assert!(summary.failures.is_empty(), "{summary}");
+    for path in [Path::UniqueIndexMade, Path::UniqueIndexRefused, Path::DuplicateRefused, Path::WriteRefusedByTrial] {
         assert!(summary.coverage.count(path) > 0, "{path:?} was not reached: {summary}");
     }
 }

@@ -51,7 +51,9 @@ pub fn check(
     let thinned: BTreeSet<_> = deletions.map(Observation::fragment).collect();
     let (mut model, mut schemas) = (Model::new(placement, thinned.clone()), Schemas::new(placement, thinned));
 
-    let has_model = |seen: &&Observation| !remains.is_some_and(|remains| remains.is_ragged(seen.fragment()));
+    let has_model = |seen: &&Observation| {
+        !remains.is_some_and(|it| it.is_ragged(seen.fragment()) || it.may_have_vanished(seen.fragment()))
+    };
     let observations = turns.iter().filter(|turn| turn.commits).flat_map(|turn| turn.transcript);
     let reclaimed: BTreeSet<_> = observations.filter_map(Observation::reclaimed_table).collect();
 
@@ -158,7 +160,7 @@ fn kept_writes<'a>(
         (matches!(last, Some(Observation::Put { .. })) || model.has_row(key))
             && !reclaimed.contains(&write.fragment().table)
     };
-    let has_left_some = kept.iter().any(|write| was_sent(&write));
+    let has_left_some = kept.iter().any(|write| was_sent(&write) && !remains.may_have_vanished(write.fragment()));
     for fragment in lost.iter().filter(was_sent).map(|write| write.fragment()).filter(|_| has_left_some) {
         coverage.reach(Path::LostTransactionTorn);
         ensure!(

@@ -84,6 +84,9 @@ impl Check<'_> {
         let request = &self.requests[number];
         let is_repeat = !std::ptr::eq(attempt, &request.attempts[0]);
         match code {
+            // The replay has a closer look at these.
+            "23505" => self.may_meet_unique_index(request),
+            "55000" => self.may_meet_unique_index(request) && message.contains("unique index"),
             "40001" => request.style.is_interactive,
             "40003" => request.writes && !request.rolls_back,
             "22012" => request.statements.iter().any(|statement| matches!(statement, Statement::DivideByZero)),
@@ -94,6 +97,7 @@ impl Check<'_> {
                 let is_allowed =
                     |placement| request.statements.iter().all(|it| may_write(placement, attempt.node.site, it));
                 !self.placements.iter().copied().all(is_allowed)
+                    || self.may_index_passing_rows(attempt, request, message)
             }
             "55T03" => {
                 self.placements.iter().any(|placement| {
@@ -113,6 +117,13 @@ impl Check<'_> {
             "57014" if message.contains("user request") => attempt.was_cancelled,
             _ => REFUSALS.contains(&code),
         }
+    }
+
+    /// A site that is to write all of a table's rows proves a unique index on them itself. At the switch it is refused, as a write is.
+    fn may_index_passing_rows(&self, attempt: &Attempt, request: &Request, message: &str) -> bool {
+        let writes_all = |it: &&Placement| it.owners().all(|owner| it.writers(owner) == [attempt.node.site]);
+        let is_named = |it: &Statement| matches!(it, Statement::CreateUnique(table) if message.ends_with(table));
+        self.placements.iter().any(writes_all) && request.statements.iter().any(is_named)
     }
 
     /// A block or an old view cannot go on reading all that its site held, once one of those copies has been dropped.
@@ -135,6 +146,9 @@ impl Check<'_> {
         }
         order.sort_unstable();
         let (mut model, mut last_write, mut has_dropped_orphans) = (Model::default(), None, false);
+        let mut states = vec![(Position::MIN, Model::default())];
+        let has_unique =
+            self.requests.iter().flat_map(|it| &it.statements).any(|it| matches!(it, Statement::CreateUnique(_)));
         for (position, is_read, number) in order {
             let request = &self.requests[number];
             if let Some((remains, lost_site)) = self.loss {
@@ -142,7 +156,14 @@ impl Check<'_> {
                 if request.site == remains.site {
                     let is_modelled = is_read
                         || lost_site.keep(remains, self.placements[0], (position, request), &mut model, coverage)?;
-                    if is_modelled { continue } else { return Ok(()) }
+                    if !is_modelled {
+                        return Ok(());
+                    }
+                    if has_unique && !is_read {
+                        self.check_no_duplicate(number, position, &model, &[])?;
+                        states.push((position, model.clone()));
+                    }
+                    continue;
                 }
             }
             ensure!(
@@ -165,11 +186,16 @@ impl Check<'_> {
                 let words = format!("Q{number} at {position} should have been told one of {due:?}: {request:#?}");
                 return Err(Violation::new(Concern::Serializability, words));
             };
+            if has_unique && !is_read {
+                self.check_no_duplicate(number, position, &model, &request.statements)?;
+                coverage.reach_if(after.unique.len() > model.unique.len(), Path::UniqueIndexMade);
+                states.push((position, after.clone()));
+            }
             if !is_read {
                 model = after.clone();
             }
         }
-        Ok(())
+        self.check_duplicates_were_there(&states, coverage)
     }
 
     /// The answers and the effects of `request` under each placement that allows it.
@@ -242,6 +268,7 @@ fn note_coverage(request: &Request, index: usize, has_taken_effect: bool, covera
         (told.is_unknown() && has_taken_effect, Path::SqlUnknownButCommitted),
         (told.is_error("40001"), Path::SqlConflicted),
         (told.is_error("40003"), Path::SqlInDoubt),
+        (told.is_error("55000"), Path::WriteRefusedByTrial),
         (told.is_error("55T03"), Path::SqlReportCopyRefused),
         (told.is_error("55T05"), Path::SqlRepeatRefused),
         (told.is_error("55T06"), Path::SqlRequestIdTaken),

@@ -20,6 +20,7 @@ use tidemark_session::{Cancelled, Host, Interruption, Login, Metric, Session, Sh
 use tidemark_sql::Validation;
 use tidemark_value::Timestamp;
 
+use super::background::{Lease, LeaseState};
 use crate::dice::Dice;
 
 pub struct SimulatedSession {
@@ -53,6 +54,7 @@ pub enum Effect {
     Cancel,
     PollAt(Moment),
     RanInBackground,
+    KeepLease(Lease),
     /// It sleeps until there is memory for its statement, or an advisory lock or a validated index.
     Slept,
 }
@@ -97,8 +99,7 @@ impl SimulatedHost {
 }
 
 impl Host for SimulatedHost {
-    /// No simulated client adds a unique index, because the nodes here have no index builder to validate it.
-    type Lease = ();
+    type Lease = Lease;
     type Repetition = ();
 
     fn now(&self) -> Moment {
@@ -204,13 +205,27 @@ impl Host for SimulatedHost {
 
     fn repeat(&mut self, _: tidemark_executor::Program, _: Duration) {}
 
-    fn start_lease(&mut self, _: &Validation) {}
-
-    fn lease_refusal(&self, (): &()) -> Option<Refusal> {
-        None
+    fn start_lease(&mut self, index: &Validation) -> Lease {
+        let lease = LeaseState::new(index.clone());
+        self.ask(Effect::KeepLease(lease.clone()));
+        lease
     }
 
-    async fn end_lease(&mut self, (): (), _: Option<Duration>) -> Option<()> {
+    fn lease_refusal(&self, lease: &Lease) -> Option<Refusal> {
+        lease.borrow().refusal()
+    }
+
+    async fn end_lease(&mut self, lease: Lease, time_max: Option<Duration>) -> Option<Lease> {
+        lease.borrow_mut().is_given_up = true;
+        let began = self.now();
+        while !lease.borrow().has_ended {
+            if time_max.is_some_and(|time_max| self.now() >= began + time_max) {
+                return Some(lease);
+            }
+            let next = self.now() + Duration::from_millis(20);
+            self.ask(Effect::PollAt(next));
+            self.until(|port| (port.now >= next).then_some(())).await;
+        }
         None
     }
 

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use tidemark_base::{Fragment, LayoutId, NodeId, Placement, Plan, Position};
+use tidemark_base::{Fragment, LayoutId, NodeId, OwnerId, Placement, Plan, Position};
 use tidemark_core::{Batch, Store};
 use tidemark_value::{Value, key, row};
 
@@ -27,6 +27,8 @@ pub struct LostSite {
     orphans: BTreeSet<(&'static str, String)>,
     /// The keys of which the copy that is kept had no version then. A new copy is not sent deletions that are old.
     absent: BTreeSet<Bytes>,
+    /// By table and owner: the layout under which the loss lists those rows.
+    layouts: BTreeMap<(&'static str, OwnerId), LayoutId>,
 }
 
 impl Simulation {
@@ -54,12 +56,17 @@ impl Simulation {
             let heir = leader_of(placement.site_named(&departure.retirement.heir).expect("the heir stays"));
             it.gathered_at = heir.process.as_ref().and_then(|process| Some(process.view.as_ref()?.position()));
             for (table, owner) in TABLES.into_iter().flat_map(|table| placement.owners().map(move |it| (table, it))) {
-                if loss.holders.get(&(placement.layout(table), owner)).is_some_and(Vec::is_empty) {
+                // A leftover of a table that is no longer listed goes by the layout that it had.
+                let listed = Some(departure.first.placement.layout(table));
+                let layout = listed.filter(|&it| loss.leftovers.contains_key(&(it, owner)));
+                let layout = *it.layouts.entry((table, owner)).or_insert(layout.unwrap_or(placement.layout(table)));
+                if loss.holders.contains_key(&(layout, owner)) && loss.source((layout, owner)).is_none() {
                     it.orphans.insert((table, placement.owner_name(owner).into()));
                 }
             }
             let is_absent = |key: &&Bytes| {
-                let source = loss.source((placement.layout(key_of(key, placement).table), Fragment::of(key).owner));
+                let owner = Fragment::of(key).owner;
+                let source = it.layouts.get(&(table_of(key).0, owner)).and_then(|&it| loss.source((it, owner)));
                 source.is_some_and(|site| matches!(leader_of(site).disk.store.get(key, Position::MAX), Ok(None)))
             };
             it.absent = it.writes.values().flat_map(BTreeMap::keys).filter(is_absent).cloned().collect();
@@ -93,10 +100,11 @@ impl LostSite {
         let (mut has_left_some, mut lost_whole) = (false, None);
         for (bytes, &n) in self.writes.get(&position).into_iter().flatten() {
             let (key, mut fragment) = (key_of(bytes, placement), Fragment::of(bytes));
-            fragment.table.layout = placement.layout(key.table);
+            let layout = self.layouts.get(&(key.table, fragment.owner));
+            fragment.table.layout = layout.copied().unwrap_or(placement.layout(key.table));
             let has_arrived = remains.has_version(bytes, position);
             let is_old_deletion = n.is_none() && self.absent.contains(bytes) && !self.is_gathered_by(position);
-            has_left_some |= has_arrived;
+            has_left_some |= has_arrived && !remains.may_have_vanished(fragment);
             if has_arrived || is_old_deletion {
                 match n {
                     Some(n) => model.rows.insert(key, n),
@@ -123,15 +131,20 @@ impl LostSite {
         self.gathered_at.is_some_and(|at| position > at)
     }
 
-    fn is_orphan(&self, key: &Key) -> bool {
+    pub fn is_orphan(&self, key: &Key) -> bool {
         self.orphans.contains(&(key.table, key.owner.clone()))
     }
 }
 
 fn key_of(bytes: &[u8], placement: &Placement) -> Key {
-    let Ok(Value::Int(id)) = key::decode(&mut &bytes[Fragment::BYTES..]) else { panic!("{bytes:?} is no row's key") };
-    let (table, id) = (TABLES[usize::from(id >= FIRST_SLOT.into())], id as u8);
+    let (table, id) = table_of(bytes);
     Key { table, owner: placement.owner_name(Fragment::of(bytes).owner).into(), id }
+}
+
+/// The table of a row's key, and its id.
+fn table_of(bytes: &[u8]) -> (&'static str, u8) {
+    let Ok(Value::Int(id)) = key::decode(&mut &bytes[Fragment::BYTES..]) else { panic!("{bytes:?} is no row's key") };
+    (TABLES[usize::from(id >= FIRST_SLOT.into())], id as u8)
 }
 
 fn last_column(bytes: &[u8]) -> Value {

@@ -4,6 +4,7 @@
 //! PostgreSQL protocol. Clients send transactions in one piece and as blocks, prepared or not, cancel some, and repeat
 //! under its request id any whose outcome they did not learn. [`check`] then judges all that they were told.
 
+mod background;
 mod check;
 mod client;
 mod contest;
@@ -12,6 +13,7 @@ mod loss;
 mod request;
 mod script;
 mod statement;
+mod unique;
 mod wire;
 
 use std::collections::BTreeMap;
@@ -19,13 +21,15 @@ use std::sync::Arc;
 use std::task::Poll;
 use std::time::Duration;
 
-use tidemark_base::{Executor, NodeId, Plan, Position, SiteId, Workload};
+use bytes::Bytes;
+use tidemark_base::{Executor, Fragment, NodeId, Plan, Position, SiteId, Workload};
 use tidemark_core::{Batch, Budget, Input, Outcome, ReadRequest, Ticket, View};
 use tidemark_executor::{Identity, SqlExecutor};
 use tidemark_session::memory::client_pools;
 use tidemark_session::settings::Settings;
 use tidemark_session::{Limits, Location, Login, Shared};
 
+use self::background::Background;
 use self::check::Check;
 use self::client::{Client, Connection, Sending};
 use self::host::{Effect, SimulatedSession};
@@ -49,6 +53,7 @@ const RECONNECT_PAUSE: Duration = Duration::from_millis(100);
 pub struct SqlClients {
     /// What the sessions of each running node share.
     nodes: BTreeMap<NodeId, Arc<Shared>>,
+    background: BTreeMap<NodeId, Background>,
     clients: Vec<Client>,
     /// None until the schema has been made.
     habits: Option<Habits>,
@@ -98,7 +103,7 @@ impl Simulation {
     /// Has one client try to make the schema from now on, whatever happens. The others start when it has.
     pub(crate) fn start_sql_under_faults(&mut self) {
         let mut habits = self.draw_clients();
-        habits.has_everything = true;
+        (habits.has_everything, habits.has_unique_indexes) = (true, self.mix.has_unique_indexes);
         let stays = |site| self.mix.plans().all(|plan| plan.placement.has_site(site));
         // With two sites none joins, and with more at least two are there from the start.
         let site = self.placement().sites().find(|&site| stays(site)).expect("some site is there throughout");
@@ -172,6 +177,9 @@ impl Simulation {
             let receipt = Statement::Receipt { site: self.placement().site_name(site).into(), request };
             self.insist(Request { request_id: Some(request), ..Request::new(site, vec![receipt], true) }, None)?;
         }
+        if self.mix.has_unique_indexes {
+            self.await_chores()?;
+        }
         self.hold_contest()?;
         self.nodes().into_iter().try_for_each(|node| self.read_all_rows(node))
     }
@@ -194,9 +202,17 @@ impl Simulation {
         let (lost, sql) = (self.remains().map(|remains| remains.site), self.sql());
         let kept = sql.receipts.iter().filter(|&(&number, _)| Some(sql.requests[number].site) != lost);
         let after = kept.map(|(_, &position)| position).fold(sql.schema, Position::max);
-        let read =
-            Request { after: Some((0, after)), ..Request::new(node.site, TABLES.map(Statement::Sum).into(), false) };
-        self.insist(read, Some(node))
+        let mut statements = Vec::from(TABLES.map(Statement::Sum));
+        for table in TABLES.into_iter().filter(|_| self.mix.has_unique_indexes) {
+            let owners = held(self.placement(), node.site, table);
+            statements.extend(owners.map(|(owner, _)| Statement::Find {
+                table,
+                owner: owner.into(),
+                from: 0,
+                to: 1 << 30,
+            }));
+        }
+        self.insist(Request { after: Some((0, after)), ..Request::new(node.site, statements, false) }, Some(node))
     }
 
     /// Has a client of its site send `request` until it commits.
@@ -464,6 +480,7 @@ impl Simulation {
     pub(crate) fn new_executor(&mut self, node: NodeId) -> Arc<dyn Executor> {
         let Some(sql) = &mut self.sql else { return Arc::new(Interpreter) };
         let (executor, limits) = (Arc::new(SqlExecutor::new().without_stopwatch()), Limits::default());
+        sql.background.remove(&node);
         let memory = client_pools(limits.memory_bytes_max);
         sql.nodes.insert(
             node,
@@ -497,6 +514,7 @@ impl Simulation {
 
     /// Passes on an outcome, which in a run with SQL clients is always for a session.
     pub(crate) fn answer_session(&mut self, node: NodeId, ticket: Ticket, outcome: Outcome) -> Result<(), Violation> {
+        let Some(outcome) = self.end_chore(node, ticket, outcome) else { return Ok(()) };
         let waiting = self.sql().tickets.remove(&ticket);
         ensure!(waiting.is_some(), Contract, "{} answered {ticket:?}, which was not open", self.name(node));
         if let Some(address) = waiting.flatten() {
@@ -507,7 +525,10 @@ impl Simulation {
 
     /// Takes the ground truth from a batch of committed effects.
     pub(crate) fn collect_sql_receipts(&mut self, batch: &Batch) -> Result<(), Violation> {
-        for (_, version) in &batch.versions {
+        for (key, version) in &batch.versions {
+            let Fragment { table, owner } = Fragment::of(key);
+            let rest = Bytes::copy_from_slice(&key[Fragment::BYTES..]);
+            tracing::debug!(target: "rows", "{table:?} {owner:?} {rest:?} at {} is {:?}", version.position, version.value);
             let value = String::from_utf8_lossy(version.value.as_deref().unwrap_or_default());
             let marked = value.split_once(RECEIPT_MARK).and_then(|(_, rest)| rest.split_once(';')?.0.parse().ok());
             let Some(number) = marked else { continue };
@@ -592,6 +613,7 @@ impl Simulation {
                     self.assign(node, delay, Task::Session(address, SessionTask::Poll));
                 }
                 Effect::Slept => {}
+                Effect::KeepLease(lease) => self.keep_lease(node, lease),
                 Effect::RanInBackground => self.coverage.reach(Path::SqlRanInBackground),
                 Effect::Submit { request, awaits_outcome } => {
                     let ticket = Ticket(self.workload.next_id());

@@ -89,6 +89,8 @@ pub struct Habits {
     pub impatient: f64,
     /// Whether tables are made anew and indexed too, and a site may be lost.
     pub has_everything: bool,
+    /// Whether indexes may be unique, and statements read through them and give rows equal values.
+    pub has_unique_indexes: bool,
 }
 
 impl Habits {
@@ -104,6 +106,7 @@ impl Habits {
             demanding: dice.pick(&[0.02, 0.3]),
             impatient: dice.pick(&[0.0, 0.1]),
             has_everything: false,
+            has_unique_indexes: false,
         }
     }
 }
@@ -135,6 +138,12 @@ impl Drawing<'_> {
             };
             statements.splice(..0, change);
         }
+        if habits.has_unique_indexes && writes && dice.chance(0.04) {
+            let change = [Statement::CreateUnique, Statement::CreateUnique, Statement::DropUnique];
+            let first = statements.iter().take_while(|statement| statement.changes_schema()).count();
+            let at = first + dice.below(statements.len() - first + 1);
+            statements.insert(at, dice.pick(&change)(dice.pick(&TABLES)));
+        }
         let is_interactive = dice.chance(habits.interactive);
         let style =
             Style { is_block: is_interactive || dice.chance(0.2), is_interactive, is_prepared: dice.chance(0.5) };
@@ -153,6 +162,14 @@ impl Drawing<'_> {
         let may_read_reports = !may_write || self.dice.chance(0.05);
         let is_readable = |mode| may_read_reports || mode != Mode::Report;
         let table = self.dice.pick(&TABLES);
+        if self.habits.has_unique_indexes && self.dice.chance(0.3) {
+            let values = 4 * self.habits.keys;
+            let (n, width) = (self.dice.below(values) as i64, self.dice.pick(&[0, 5, 1000]));
+            return match may_write && self.dice.chance(0.7) {
+                true => Statement::Set(self.key(table, Mode::is_writable), n),
+                false => Statement::Find { table, owner: self.key(table, is_readable).owner, from: n, to: n + width },
+            };
+        }
         match self.dice.below(if may_write { 100 } else { 35 }) {
             _ if may_write && self.dice.chance(self.habits.ddl) => Statement::SetBonus(self.dice.below(100) as i64),
             0 if self.dice.chance(0.3) => Statement::Compute,

@@ -1,6 +1,6 @@
 //! The SQL that simulated clients send, and a model of what each statement must answer.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// The tables that random topologies place copies of.
 pub const TABLES: [&str; 2] = ["berths", "slots"];
@@ -34,6 +34,15 @@ pub enum Statement {
         amount: i64,
         shows_result: bool,
     },
+    /// Inserts the row or replaces its value.
+    Set(Key, i64),
+    /// An owner's rows whose values lie between two, which an index can answer.
+    Find {
+        table: &'static str,
+        owner: String,
+        from: i64,
+        to: i64,
+    },
     Delete(Key),
     /// Calls a function, which reads an owner's berths and, on one of its branches, writes a row of `slots`.
     Book {
@@ -45,9 +54,12 @@ pub enum Statement {
     /// Only first in a transaction, and with [`Self::CreateTable`] next.
     DropTable(&'static str),
     CreateTable(&'static str),
-    /// No node here builds an index, so it changes only what writes have to do.
+    /// Unless the nodes build indexes, it changes only what writes have to do.
     CreateIndex(&'static str),
     DropIndex(&'static str),
+    /// No two rows of one owner may then have the same value.
+    CreateUnique(&'static str),
+    DropUnique(&'static str),
     /// Takes too long for a session's own thread, and for the leader's.
     Compute,
     DivideByZero,
@@ -61,6 +73,8 @@ pub enum Statement {
 #[derive(Clone, Default)]
 pub struct Model {
     pub rows: BTreeMap<Key, i64>,
+    /// The tables that have a unique index.
+    pub unique: BTreeSet<&'static str>,
     bonus: i64,
 }
 
@@ -89,6 +103,13 @@ impl Statement {
                 let text = format!("{} n = {table}.n + excluded.n {returning}", upsert(table));
                 (text, [of(key), vec![amount.to_string()]].concat())
             }
+            Self::Set(key, n) => {
+                (format!("{} n = excluded.n", upsert(key.table)), [of(key), vec![n.to_string()]].concat())
+            }
+            Self::Find { table, owner, from, to } => (
+                format!("SELECT id, n FROM {table} WHERE port = $1 AND n >= $2 AND n <= $3 ORDER BY n, id"),
+                vec![owner.clone(), from.to_string(), to.to_string()],
+            ),
             Self::Delete(key) => (format!("DELETE FROM {} {row}", key.table), of(key)),
             Self::Book { slot, berth_owner } => {
                 ("SELECT book($1, $2, $3)".into(), [of(slot), vec![berth_owner.clone()]].concat())
@@ -113,6 +134,10 @@ impl Statement {
             ),
             Self::CreateIndex(table) => (format!("CREATE INDEX IF NOT EXISTS {table}_n ON {table} (n)"), Vec::new()),
             Self::DropIndex(table) => (format!("DROP INDEX IF EXISTS {table}_n"), Vec::new()),
+            Self::CreateUnique(table) => {
+                (format!("CREATE UNIQUE INDEX IF NOT EXISTS {table}_unique ON {table} (port, n)"), Vec::new())
+            }
+            Self::DropUnique(table) => (format!("DROP INDEX IF EXISTS {table}_unique"), Vec::new()),
             Self::Compute => ("SELECT count(*) FROM generate_series(1, 60000)".into(), Vec::new()),
             Self::DivideByZero => ("SELECT 1 / count(*) FROM generate_series(1, 0)".into(), Vec::new()),
             // An update, so that a request that took effect twice would show at two positions.
@@ -136,6 +161,7 @@ impl Statement {
         match self {
             Self::Get(key) | Self::IsAbove(key, _) => is_wanted(key.table, Some(&key.owner)),
             Self::Sum(table) => is_wanted(table, None),
+            Self::Find { table, owner, .. } => is_wanted(table, Some(owner)),
             Self::Book { berth_owner, .. } => is_wanted("berths", Some(berth_owner)),
             _ => false,
         }
@@ -144,9 +170,11 @@ impl Statement {
     /// The row that it may write or lock.
     pub fn written_key(&self) -> Option<&Key> {
         match self {
-            Self::GetForUpdate(key) | Self::Add { key, .. } | Self::Delete(key) | Self::Book { slot: key, .. } => {
-                Some(key)
-            }
+            Self::GetForUpdate(key)
+            | Self::Add { key, .. }
+            | Self::Set(key, _)
+            | Self::Delete(key)
+            | Self::Book { slot: key, .. } => Some(key),
             _ => None,
         }
     }
@@ -154,7 +182,13 @@ impl Statement {
     pub fn changes_schema(&self) -> bool {
         matches!(
             self,
-            Self::SetBonus(_) | Self::DropTable(_) | Self::CreateTable(_) | Self::CreateIndex(_) | Self::DropIndex(_)
+            Self::SetBonus(_)
+                | Self::DropTable(_)
+                | Self::CreateTable(_)
+                | Self::CreateIndex(_)
+                | Self::DropIndex(_)
+                | Self::CreateUnique(_)
+                | Self::DropUnique(_)
         )
     }
 }
@@ -178,6 +212,17 @@ impl Model {
                 n if *shows_result => format!("[{n}] INSERT 0 1"),
                 _ => "INSERT 0 1".into(),
             },
+            Statement::Set(key, n) => {
+                self.rows.insert(key.clone(), *n);
+                "INSERT 0 1".into()
+            }
+            Statement::Find { table, owner, from, to } => {
+                let rows = self.rows.iter().filter(|(key, _)| key.table == *table && key.owner == *owner);
+                let found =
+                    BTreeSet::from_iter(rows.map(|(key, &n)| (n, key.id)).filter(|(n, _)| (from..=to).contains(&n)));
+                let rows = found.iter().map(|(n, id)| format!("[{id},{n}] "));
+                format!("{}SELECT {}", String::from_iter(rows), found.len())
+            }
             Statement::Delete(key) => format!("DELETE {}", u8::from(self.rows.remove(key).is_some())),
             Statement::Book { slot, berth_owner } => {
                 let (_, total) = self.total(|key| key.table == "berths" && key.owner == *berth_owner);
@@ -192,11 +237,20 @@ impl Model {
             }
             Statement::DropTable(table) => {
                 self.rows.retain(|key, _| key.table != *table);
+                self.unique.remove(table);
                 "DROP TABLE".into()
             }
             Statement::CreateTable(_) => "CREATE TABLE".into(),
             Statement::CreateIndex(_) => "CREATE INDEX".into(),
             Statement::DropIndex(_) => "DROP INDEX".into(),
+            Statement::CreateUnique(table) => {
+                self.unique.insert(table);
+                "CREATE INDEX".into()
+            }
+            Statement::DropUnique(table) => {
+                self.unique.remove(table);
+                "DROP INDEX".into()
+            }
             Statement::Compute => "[60000] SELECT 1".into(),
             Statement::MakeSchema | Statement::DivideByZero => "no commit".into(),
             Statement::Receipt { .. } => "INSERT 0 1".into(),

@@ -1,0 +1,79 @@
+//! The checks of unique indexes: none ever has two rows with one value, and nobody is told of a duplicate that never was.
+
+use std::collections::BTreeSet;
+
+use tidemark_base::Position;
+
+use super::check::Check;
+use super::request::Request;
+use super::statement::{Key, Model, Statement};
+use crate::check::{Violation, ensure};
+use crate::coverage::{Coverage, Path};
+
+impl Check<'_> {
+    /// Whether it makes a unique index, or writes a table that anybody has tried to give one.
+    pub fn may_meet_unique_index(&self, request: &Request) -> bool {
+        let is_tried = |table| {
+            let mut statements = self.requests.iter().flat_map(|request| &request.statements);
+            statements.any(|statement| matches!(statement, &Statement::CreateUnique(it) if it == table))
+        };
+        request.statements.iter().any(|statement| {
+            matches!(statement, Statement::CreateUnique(_))
+                || statement.written_key().is_some_and(|key| is_tried(key.table))
+        })
+    }
+
+    /// There must be none in `model`, nor after any of `statements`, which have committed at `position`.
+    pub fn check_no_duplicate(
+        &self,
+        number: usize,
+        position: Position,
+        model: &Model,
+        statements: &[Statement],
+    ) -> Result<(), Violation> {
+        // The model has a lost site's rows only as far as they were sent, and those without a copy may have been mended since.
+        let is_stale = |key: &Key| self.loss.is_some_and(|(_, it)| !it.is_gathered_by(position) && it.is_orphan(key));
+        let found = first_duplicate(model, statements, is_stale);
+        let request = &self.requests[number];
+        ensure!(found.is_none(), Serializability, "Q{number} at {position} made {found:?} a duplicate: {request:#?}");
+        Ok(())
+    }
+
+    /// Each `23505` must fit one of `states`, and no older one than its connection had seen.
+    pub fn check_duplicates_were_there(
+        &self,
+        states: &[(Position, Model)],
+        coverage: &mut Coverage,
+    ) -> Result<(), Violation> {
+        let lost = self.loss.map(|(remains, _)| remains.site);
+        for (number, request) in self.requests.iter().enumerate().filter(|(_, request)| Some(request.site) != lost) {
+            for attempt in request.attempts.iter().filter(|attempt| attempt.told.is_error("23505")) {
+                let makes_index = request.statements.iter().any(|it| matches!(it, Statement::CreateUnique(_)));
+                coverage.reach(if makes_index { Path::UniqueIndexRefused } else { Path::DuplicateRefused });
+                let since = if attempt.warnings.is_empty() { attempt.previous } else { Position::MIN };
+                let first = states.partition_point(|(position, _)| *position <= since) - 1;
+                let fits = |(_, model): &(_, Model)| first_duplicate(model, &request.statements, |_| false).is_some();
+                // A lost site may have found one in rows that were lost with it.
+                let is_due = states[first..].iter().any(fits) || makes_index && lost.is_some();
+                ensure!(is_due, Serializability, "Q{number} was told of a duplicate that never was: {request:#?}");
+            }
+        }
+        Ok(())
+    }
+}
+
+/// A row whose value another has in a unique index, in `model` or after any of `statements`.
+fn first_duplicate(model: &Model, statements: &[Statement], is_left_out: impl Fn(&Key) -> bool) -> Option<Key> {
+    let find = |model: &Model| {
+        let mut taken = BTreeSet::new();
+        let mut rows = model.rows.iter().filter(|(key, _)| model.unique.contains(key.table) && !is_left_out(key));
+        rows.find(|&(key, n)| !taken.insert((key.table, &key.owner, n))).map(|(key, _)| key.clone())
+    };
+    let mut model = model.clone();
+    find(&model).or_else(|| {
+        statements.iter().find_map(|statement| {
+            model.run(statement, |_, _| true);
+            find(&model)
+        })
+    })
+}
