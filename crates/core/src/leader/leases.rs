@@ -192,7 +192,9 @@ impl Leases {
                         || ran.ranges().iter().any(|span| lease.protects_part_of(span)))
             }
         };
-        let is_in_way = |lease: &Lease| lease.lane == it.lane && lease.until < it.deadline && conflicts(lease);
+        // A lease that was given beside a last try's would let its own COMMIT go first. Most end long before they must.
+        let can_wait = |lease: &Lease| lease.until < it.deadline || lease.is_last_try && it.joining().is_some();
+        let is_in_way = |lease: &Lease| lease.lane == it.lane && can_wait(lease) && conflicts(lease);
         let (&locker, lease) = self.leases.iter_mut().find(|(_, lease)| is_in_way(lease))?;
         lease.is_awaited = true;
         if it.joining().is_some() {

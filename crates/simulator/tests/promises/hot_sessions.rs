@@ -233,6 +233,34 @@ fn the_third_try_of_a_block_wins_though_it_changes_an_indexed_column() {
     }
 }
 
+/// The second block may queue for less time than the last try's lease may last, as one that has queued for long may.
+#[test]
+fn a_last_try_is_not_overtaken_by_a_retry_that_cannot_wait_for_all_its_lease() {
+    let mut mix = Mix::quiet(plan_of(ONE_SITE));
+    mix.tuning.queue_max = millis(150);
+    let mut it = Sessions::start_on(mix, "A", &["A"]);
+    let [first, second, spoiler] = [(); 3].map(|()| it.open("A", 0));
+    let (read, write) = (format!("BEGIN; SELECT free FROM pools {}", row("A")), add_one("A"));
+    // The first writes another row than it reads, so that the two do not meet in one row's queue.
+    it.ask(spoiler, "INSERT INTO pools VALUES ('A', 2, 0)");
+    let write_other = write.replace("id = 1", "id = 2");
+    for sessions in [&[first][..], &[first, second]] {
+        sessions.iter().for_each(|&session| drop(it.ask(session, &read)));
+        it.ask(spoiler, &write);
+        for (&session, write) in sessions.iter().zip([&write_other, &write]) {
+            let replies = [it.ask(session, write), it.ask(session, "COMMIT")];
+            assert!(replies.contains(&"!40001".into()), "{replies:?}");
+        }
+    }
+    it.ask(first, &read);
+    it.cluster.send_query(second, &read).unwrap();
+    let mut rest = [write.clone(), "COMMIT".into()].into_iter();
+    it.others.push((second, Box::new(move |_| rest.next())));
+    it.pass(millis(30));
+    it.ask(first, &write_other);
+    assert_eq!(it.ask(first, "COMMIT"), "COMMIT");
+}
+
 #[test]
 fn a_writer_that_is_too_large_for_one_log_entry_gives_way_to_a_lease() {
     let mut mix = Mix::quiet(plan_of(ONE_SITE));
