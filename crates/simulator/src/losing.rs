@@ -133,8 +133,10 @@ impl Simulation {
         let is_coordinator = |leader: NodeId| {
             furthest.change.as_ref().is_some_and(|it| it.coordinator == self.placement().site_name(leader.site))
         };
-        let serving = survivors.iter().filter(|(_, status)| status.serving).map(|&(leader, _)| leader);
-        let leader = serving.min_by_key(|&leader| !is_coordinator(leader)).expect("some serve");
+        let is_outdated = |it: &Status| progress(&it.placement).map(|it| it.0) < progress(furthest).map(|it| it.0);
+        let serving = survivors.iter().filter(|(_, status)| status.serving);
+        let leader =
+            serving.min_by_key(|(it, status)| (!is_coordinator(*it), is_outdated(status))).expect("some serve").0;
         let what = if undoes { "an undoing".into() } else { format!("{step:?} {:?}", plan.placement.spec().loss) };
         tracing::info!("{} is asked for change {number}: {what}", self.name(leader));
         if step == RetirementStep::Gather && self.mix.has_sql {

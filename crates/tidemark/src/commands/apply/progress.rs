@@ -56,7 +56,9 @@ fn choose_coordinator(standing: &Standing, new: &Plan) -> anyhow::Result<String>
     let earlier =
         standing.unfinished.as_ref().map(|change| change.coordinator.as_str()).filter(|it| allowed.contains(it));
     let earlier = earlier.filter(|&site| standing.reached.contains(site));
-    let site = earlier.or_else(|| allowed.iter().copied().find(|&site| standing.serving.contains(site)));
+    // One that stands at the fence of an older change would refuse, and a lost coordinator will never tell it of the last.
+    let serving = allowed.iter().copied().filter(|&site| standing.serving.contains(site));
+    let site = earlier.or_else(|| serving.min_by_key(|&site| standing.outdated.contains(site)));
     let trouble = || format!("none of the sites that may change the placement serves: {}", allowed.join(", "));
     Ok(site.with_context(trouble)?.to_owned())
 }
@@ -126,5 +128,27 @@ async fn await_nodes(roster: &Roster, number: u32) {
         });
         behind = behind.iter().zip(is_behind.await).filter_map(|(&member, is)| is.then_some(member)).collect();
         tokio::time::sleep(POLL_INTERVAL).await;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidemark_plan::Cluster;
+
+    use super::*;
+
+    #[test]
+    fn a_site_that_has_not_heard_of_the_last_change_is_asked_only_if_no_other_serves() {
+        let file = "sites = { A = 1, B = 1 }\nlinks = { A = { B = 20 } }\nsettings = { order = [\"A\", \"B\"] }";
+        let plan = tidemark_plan::plan(&Cluster::parse(file).unwrap()).plan;
+        let choose = |serving: &[&str], outdated: &[&str]| {
+            let [serving, outdated] = [serving, outdated].map(|sites| sites.iter().map(ToString::to_string).collect());
+            let (unfinished, last_coordinator, layouts, homes, reached) = Default::default();
+            let (in_force, aim) = (plan.clone(), plan.clone());
+            let it =
+                Standing { in_force, aim, unfinished, last_coordinator, layouts, homes, reached, serving, outdated };
+            choose_coordinator(&it, &plan).unwrap()
+        };
+        assert_eq!([choose(&["A", "B"], &[]), choose(&["A", "B"], &["A"]), choose(&["A"], &["A"])], ["A", "B", "A"]);
     }
 }

@@ -32,6 +32,8 @@ pub struct Standing {
     pub reached: BTreeSet<String>,
     /// Those of them that serve clients, which one that is joining or idle does not.
     pub serving: BTreeSet<String>,
+    /// Those of these that have not heard of the last change.
+    pub outdated: BTreeSet<String>,
 }
 
 impl Standing {
@@ -67,6 +69,7 @@ impl Standing {
         );
         let is_behind = |(_, other): &(Member, NodeStatus)| progress(other) < progress(status);
         let unfinished = change.filter(|it| it.stage != Stage::Settled || leaders.iter().any(is_behind)).cloned();
+        let is_outdated = |it: &NodeStatus| progress(it).map(|it| it.0) < change.map(|it| it.number);
         Ok(Self {
             aim: aim.as_ref().filter(|_| unfinished.is_some()).unwrap_or(&in_force).to_plan(),
             in_force: in_force.to_plan(),
@@ -75,6 +78,7 @@ impl Standing {
             layouts,
             homes,
             reached,
+            outdated: leaders.iter().filter(|(_, it)| is_outdated(it)).map(|(it, _)| it.site.clone()).collect(),
             serving: leaders.iter().map(|(member, _)| member.site.clone()).collect(),
         })
     }
