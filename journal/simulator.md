@@ -269,7 +269,8 @@ names no owner, if a copy that its old view has is being dropped. That is allowe
 the others. The operator (`losing.rs`) does as `tidemark retire` does, from whichever plan is in force, and makes one more change afterwards. Another site may be joining meanwhile.
 A lost write must be kept if it reached a holder or a leftover. If it reached only a copy that was dropped or undone it may go, and the replay shows if anybody had read it.
 With the usual clients, rows of which no copy was left are not replayed. SQL clients must find them gone.
-These runs found that [a copy's feed could count lost changes](bugs/undone_copy_shifts_feed_numbers.md), an hour after the retirement.
+These runs found that [a copy's feed could count lost changes](bugs/undone_copy_shifts_feed_numbers.md), an hour after the retirement, that [`retire` could ask a site that had to refuse](bugs/retire_asks_site_at_outdated_fence.md),
+and that [a block's last try could be overtaken](bugs/last_try_is_overtaken_by_retry.md).
 
 ### Unique indexes
 
@@ -280,6 +281,13 @@ The first 80 seeds found that [a short page hid a duplicate](bugs/short_page_hid
 They also showed that at the switch of a handover, an heir that is to write all of a table's rows refuses a unique index on it with `42501`, as it refuses a write to those rows. That has no effect, and is allowed.
 
 These are runs of their own, so that the seeds of plain `--mixed` stay what they were.
+
+### Two planted mistakes that `--mixed` seemed to miss
+
+- **`TakeCopiesForEqual`** is caught, but seldom: by 3 of 200 seeds, since a site that is cut off from all at once usually leaves equal copies. With `--retire` it is 3 of 60, and `tests/mistakes.rs` asks for that.
+- **`ReadNewCopyInThePast`** was caught by none of 200 seeds, nor of 300 with `--unique`. It needs a read of a new copy at a position from before its fill, which is rare even for the usual
+  clients: 2 of 200 seeds of `--reshape` catch it. SQL clients read less, and never hold an old view on purpose. The replay would reject the answer, and the guard is in the core, where both kinds of
+  client pass. So `--reshape` goes on guarding it, and `--mixed` is not asked to.
 
 Scripts can drive real sessions too (`sql/script.rs`). `hot_sessions.rs` does, for what `tidemark/tests/hot_rows.rs` could show only by repeating a round until one passed.
 
