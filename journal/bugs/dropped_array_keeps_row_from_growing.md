@@ -8,4 +8,4 @@
 
 **Test.** `tests/defects/backups/dropped_array_keeps_row_from_growing.py`.
 
-**Cost.** None. As before, a dropped value is stored until its row is deleted or rewritten, and counts toward the bytes that a transaction writes.
+**Cost.** None. A dropped value [still counted toward other limits](dropped_values_get_update_refused.md), which is fixed.

@@ -55,10 +55,14 @@ impl Table {
     }
 
     /// Fills in those stored columns of `row` that are `wanted`, which is in the order of `stored` and may end early.
+    /// A dropped column reads as NULL, so that its value takes no memory, and an UPDATE does not write it again.
     pub fn decode_value(&self, encoded: &[u8], wanted: impl Iterator<Item = bool>, row: &mut [Value]) -> Checked<()> {
         let mut reader = row::Reader::new(encoded);
         for (&column, wanted) in self.stored.iter().zip(wanted) {
-            if wanted && reader.is_empty() {
+            if wanted && self.is_forgotten(column) {
+                reader.skip()?;
+                row[column] = Value::Null;
+            } else if wanted && reader.is_empty() {
                 row[column] = self.absent.get(column).cloned().unwrap_or_default();
             } else if wanted {
                 row[column] = reader.read()?.upgraded(self.columns[column].of);
@@ -67,6 +71,13 @@ impl Table {
             }
         }
         Ok(())
+    }
+
+    /// Whether the column has been dropped, and no index or rule that is being validated can need it.
+    fn is_forgotten(&self, column: usize) -> bool {
+        self.columns[column].is_dropped()
+            && self.rules_on_trial.is_empty()
+            && !self.indexes.iter().any(|index| index.columns.contains(&column))
     }
 
     /// Fills in all of `row`.

@@ -6,6 +6,8 @@ use tidemark_value::{Element, Modifier, Type, Value};
 
 use super::{ForeignKey, Grants, Index, own_name};
 
+const DROPPED_PREFIX: &str = "........pg.dropped.";
+
 /// The name of the hidden column.
 pub const VERSION: &str = "_version";
 /// The internal columns: the owner in a table that has a home, and the key of a table that has no primary key.
@@ -150,7 +152,11 @@ impl TableColumn {
 
     /// What keeps the place of the column with this attribute number, under the name that PostgreSQL gives it.
     pub fn dropped(number: usize, of: Type) -> Self {
-        Self { is_hidden: true, ..Self::new(format!("........pg.dropped.{number}........"), of, Modifier::None) }
+        Self { is_hidden: true, ..Self::new(format!("{DROPPED_PREFIX}{number}........"), of, Modifier::None) }
+    }
+
+    pub fn is_dropped(&self) -> bool {
+        self.is_hidden && self.name.starts_with(DROPPED_PREFIX)
     }
 
     pub fn is_internal(&self) -> bool {
