@@ -9,4 +9,4 @@ So it did when all the rows came from copies, although the backup had the id.
 
 **Test.** `tests/defects/placement/backups_ids_come_only_with_its_rows.py`.
 
-**Cost.** Each run of the command sends them again. Rows that come whole from a copy can be written before the ids are in, so keep the lost port's clients from the heir until the command has ended.
+**Cost.** Each run of the command sends them again. Rows that came whole from a copy [could still be written before the ids were in](copied_rows_open_before_backups_ids.md), which is fixed.

@@ -8,4 +8,4 @@
 
 **Test.** `tests/defects/placement/lost_ports_backup_skips_renamed_table.py`.
 
-**Cost.** The table must have its earlier name while it is loaded. The preview still calls its rows lost. A backup of `a4fe59d` has no identities, so there it stays as it was.
+**Cost.** The table must have its earlier name while it is loaded. The preview still calls its rows lost. A backup of `a4fe59d` has no identities, which is [dealt with apart](unrecognised_renamed_table_is_skipped.md).

@@ -122,12 +122,44 @@ impl Backup {
                 }
             }
             if unfinished.is_empty() {
-                return Ok(());
+                return self.require_none_renamed(&present.tables, wanted, &beside("rows"));
             }
             let advice = "Mend what they need, or leave out --backup to go on without them";
             ensure!(has_loaded, "all the other rows are loaded, but not these. {advice}.\n{}", rejections.join("\n"));
             waiting = unfinished;
         }
+    }
+
+    /// Fails if the backup has rows for one of the `wanted` tables that are not recognised, should that have had another name.
+    fn require_none_renamed(
+        &self,
+        present: &[Table],
+        wanted: &[(String, String)],
+        scratch: &Path,
+    ) -> anyhow::Result<()> {
+        let is_known = |name: &str| {
+            present
+                .iter()
+                .any(|now| is_named(&now.name, name) && self.manifest.tables.iter().any(|it| is_same(it, now)))
+        };
+        let unknown = wanted.iter().filter(|(name, _)| !is_known(name));
+        let owners = Vec::from_iter(BTreeSet::from_iter(unknown.map(|(_, owner)| owner.as_bytes())));
+        let is_there = |saved: &Table| {
+            present.iter().any(|now| is_same(saved, now) || now.qualified_name() == saved.qualified_name())
+        };
+        let mut left = Vec::new();
+        for table in self.manifest.tables.iter().filter(|saved| !owners.is_empty() && !is_there(saved)) {
+            if self.rows_of(table, &owners, scratch)?.metadata()?.len() > 0 {
+                left.push(format!("  {}, in {}", table.name, table.file));
+            }
+        }
+        ensure!(
+            left.is_empty(),
+            "all the other rows are loaded, but these tables have been dropped or renamed:\n{}\nAfter `SET {USE_UNACCEPTED_ROWS} = \
+             on`, give them their earlier names. Or leave out --backup to go on without their rows",
+            left.join("\n")
+        );
+        Ok(())
     }
 
     /// Why the values of `saved` might not mean the same in the table that has its name among the `present` ones.
@@ -147,6 +179,14 @@ impl Backup {
         } else if !self.trusts_names {
             let doubt = "it has been made anew or rewritten, or the backup is of an earlier release";
             return Some(format!("{doubt}. If its columns still mean the same, add --other-cluster"));
+        }
+        let owner_column = |table: &Table| table.key.first().and_then(|&at| table.columns.get(at).cloned());
+        if (&saved.home, owner_column(saved)) != (&now.home, owner_column(now)) {
+            return Some("it had another home or owner column".into());
+        }
+        // Only the same table knows with which values its columns were added.
+        if !is_same(saved, now) && saved.columns.len() < now.columns.len() {
+            return Some(format!("its columns were only {}", saved.columns.join(", ")));
         }
         // Added columns come after the others, but before the internal ones of the key.
         let alike = saved.columns.iter().zip(&now.columns).take_while(|(saved, now)| saved == now).count();

@@ -173,6 +173,7 @@ impl Job {
         let Retirement { site, heir, .. } = &self.retirement;
         // Those of an earlier loss, which the removal accepts, can be compared with all other rows only after the gathering.
         let mut older = BTreeSet::new();
+        let mut has_request_ids = false;
         let unaccepted = loop {
             let standing = self.standing().await?;
             self.check_is_next(&standing)?;
@@ -190,16 +191,15 @@ impl Job {
                 continue;
             }
             let losses = Losses::of(standing.in_force.placement.spec(), &standing, self.backup.as_deref());
-            if let Some(backup) = self.backup.clone().filter(|_| step == Some(RetirementStep::Accept)) {
-                let (folder, site, wanted) = (self.folder.clone(), site.clone(), losses.uncopied.clone());
-                // The folder still lists the site if another is idle.
-                let survivors = Topology::parse(&self.survivors.cluster.to_toml())?;
+            // An earlier run may have gathered the rows without the backup.
+            if step == Some(RetirementStep::Accept) && !has_request_ids {
+                self.with_backup(Backup::load_request_ids).await?;
+            }
+            if step == Some(RetirementStep::Accept) && !losses.uncopied.is_empty() {
+                let wanted = losses.uncopied.clone();
                 let rise = standing.in_force.placement.highest_version_floor().max(Lineage::VERSION_STEP);
-                let load = move || {
-                    backup.load_request_ids(&folder, survivors.clone(), &site)?;
-                    if wanted.is_empty() { Ok(()) } else { backup.load(&folder, survivors, &site, &wanted, rise) }
-                };
-                tokio::task::spawn_blocking(load).await??;
+                self.with_backup(move |it, folder, survivors, site| it.load(folder, survivors, site, &wanted, rise))
+                    .await?;
             }
             older.extend(losses.older.iter().cloned());
             if step == Some(RetirementStep::Accept) && may_accept && !older.is_empty() {
@@ -216,6 +216,7 @@ impl Job {
                 Some(step) => self.take(step, &standing).await?,
                 None => break None,
             }
+            has_request_ids |= step == Some(RetirementStep::Gather);
         };
         voters::renew(&self.survivors, &self.retirement.last)
             .await
@@ -232,6 +233,18 @@ impl Job {
             say!("{idle} has handed over its rows, and has yet to be removed with `{command}`.");
         }
         Ok(())
+    }
+
+    /// Does `work`, which blocks, if there is a backup. It is given the survivors, and the name of the lost site.
+    async fn with_backup(
+        &self,
+        work: impl FnOnce(&Backup, &Folder, Topology, &str) -> anyhow::Result<()> + Send + 'static,
+    ) -> anyhow::Result<()> {
+        let Some(backup) = self.backup.clone() else { return Ok(()) };
+        // The folder still lists the site if another is idle.
+        let survivors = Topology::parse(&self.survivors.cluster.to_toml())?;
+        let (folder, site) = (self.folder.clone(), self.retirement.site.clone());
+        tokio::task::spawn_blocking(move || work(&backup, &folder, survivors, &site)).await?
     }
 
     /// Another site, which has handed over its rows and has not been removed.
@@ -252,6 +265,10 @@ impl Job {
             }
         );
         self.settle_schema(step).await.context("the sites cannot agree on the schema")?;
+        // Whole rows are open to writers as soon as they have been gathered.
+        if step == RetirementStep::Gather {
+            self.with_backup(Backup::load_request_ids).await?;
+        }
         // Every survivor has removed the site before the ends are gathered, so they are final. Each checks its own again.
         let (ends, dropped) = self.remains(standing).await?;
         let number = standing.number().max(self.survivors.cluster.placement_number) + 1;

@@ -31,12 +31,23 @@ pub async fn require_none(
     let dump = sites.get_mut(heir).context("the heir is no site")?.read(SCHEMA_QUERY).await;
     let (schema, mut found) = (Manifest::new(String::new(), dump.context("cannot read the schema")?.rows)?, Vec::new());
     for table in schema.tables.iter().filter(|it| schema.parts_of(it).is_ok_and(|parts| parts.has_owner_outside_key)) {
-        for (_, owner) in incomplete.iter().filter(|(name, _)| is_named(&table.name, name)) {
-            let ids = shared_ids(table, owner, survivors, &mut sites).await;
-            let ids = ids.with_context(|| format!("cannot compare the ids of {}", table.name))?;
-            let [owner_column, id_column] = [0, 1].map(|at| &table.columns[table.key[at]]);
-            let condition = format!("{owner_column} = {} AND {id_column} IN ({})", literal(owner), ids.join(", "));
-            found.extend((!ids.is_empty()).then(|| format!("  {} WHERE {condition}", table.name)));
+        let owners = incomplete.iter().filter(|(name, _)| is_named(&table.name, name));
+        let owners = Vec::from_iter(owners.map(|(_, owner)| owner.as_str()));
+        for (at, owner) in owners.iter().enumerate() {
+            // Of two rows only one is named, or both would be deleted.
+            let others = Vec::from_iter(survivors.owners().filter(|other| !owners[..=at].contains(&other.as_str())));
+            let shared = shared_ids(table, owner, &others, survivors, &mut sites).await;
+            for (other, ids) in shared.with_context(|| format!("cannot compare the ids of {}", table.name))? {
+                let [owner_column, id_column] = [0, 1].map(|at| &table.columns[table.key[at]]);
+                let condition = format!("{owner_column} = {} AND {id_column} IN ({})", literal(owner), ids.join(", "));
+                let doubt = match owners.contains(&other.as_str()) {
+                    true => {
+                        format!(" -- or else those of {other}, which are incomplete too. Keep the newer of each pair")
+                    }
+                    false => String::new(),
+                };
+                found.push(format!("  {} WHERE {condition}{doubt}", table.name));
+            }
         }
     }
     if !found.is_empty() {
@@ -49,13 +60,14 @@ pub async fn require_none(
     Ok(())
 }
 
-/// As literals. If there are many, only the first of them.
+/// As literals, for each of the `others` that has any. If there are many, only the first of them.
 async fn shared_ids(
     table: &Table,
     owner: &str,
+    others: &[&String],
     survivors: &Topology,
     sites: &mut BTreeMap<String, Writer>,
-) -> anyhow::Result<Vec<String>> {
+) -> anyhow::Result<BTreeMap<String, Vec<String>>> {
     let [owner_column, id] = [0, 1].map(|at| &table.columns[table.key[at]]);
     let mut read = async |owner: &str, ending: &str| {
         let site = sites.get_mut(&survivors.writers(owner)[0]).with_context(|| format!("no site writes {owner}"))?;
@@ -64,13 +76,15 @@ async fn shared_ids(
         let rows = site.read(&query).await?.rows;
         anyhow::Ok(Vec::from_iter(rows.iter().flatten().flatten().map(|it| literal(it))))
     };
-    let (mut shared, mut after) = (Vec::new(), String::new());
-    while shared.len() < SHOWN_IDS_MAX {
+    let (mut shared, mut after) = (BTreeMap::<_, Vec<_>>::new(), String::new());
+    while shared.values().map(Vec::len).sum::<usize>() < SHOWN_IDS_MAX {
         let page = read(owner, &format!("{after} ORDER BY {id} LIMIT {PAGE_ROWS}")).await?;
         let Some(last) = page.last() else { break };
         after = format!("AND {id} > {last}");
-        for other in survivors.owners().filter(|other| *other != owner) {
-            shared.extend(read(other, &format!("AND {id} IN ({})", page.join(", "))).await?);
+        for &other in others {
+            for found in read(other, &format!("AND {id} IN ({})", page.join(", "))).await? {
+                shared.entry(other.clone()).or_default().push(found);
+            }
         }
     }
     Ok(shared)
