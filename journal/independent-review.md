@@ -386,3 +386,16 @@ About 5,000 random PL/pgSQL functions were compared too. No row was lost. No nod
     on dropping one of two equal UNIQUE constraints under a foreign key, and on some uses of a record variable.
   - We fail, with no effect, on a `numeric` as large as 1e32765, on a `date` after the year 294276, and on a change of type under `DEFAULT NULL::old_type`.
   - Which of two equal values is shown, such as `1.0` and `1.00`, and which rows reach an expression that fails, can differ with the plan.
+
+## Wide restored rows, and a lost port's backup
+
+Someone who had not written `e6dd8cb1`, `c7393049` and the tests beside them tried to break them. Six bugs are fixed: [copied rows that opened before the ids were in](bugs/copied_rows_open_before_backups_ids.md),
+[advice that deleted both rows of a pair](bugs/moved_row_is_named_under_both_owners.md), [a renamed table that was skipped](bugs/unrecognised_renamed_table_is_skipped.md), [tables matched by name](bugs/table_matched_by_name_is_loaded_wrongly.md),
+[a row counted twice](bugs/restored_row_is_counted_twice.md) and [dropped values](bugs/dropped_values_get_update_refused.md). [One](bugs/older_row_of_arrays_and_bytea_is_left_out.md) is open.
+With those fixes, a port was killed at ten moments of a transaction that drops a column and updates a row. Each `retire --backup` ended, the repeat got its first answer, and no holder read a NULL in that column.
+
+| test | judgement |
+| --- | --- |
+| `restored_row_outgrows_restore.py` | Stricter. It used to end at a refused ALTER, and now always demands that the backup and the restore succeed and that the rows are there. It fails without the fix. A later change let it skip after any error of its COPY; now only a passing refusal does that. |
+| `a_backup_with_a_row_that_cannot_be_restored…` | As strict. It gained one statement, which takes off the mark so that the row can still be made, and asserts all that it did. |
+| `random_schemas_behave_alike.py` | It has one fixed seed, and waits two minutes for anything. Nine runs at a load of about 100 passed. In the four whose answers were kept, three of them on one shared core, those were the same but for the passwords' salts. |

@@ -10,6 +10,7 @@ from common import attempt, cluster, connect, not_staged, sql, tidemark, verdict
 
 TOML = "[sites]\nA = 1\nB = 1\n[links]\nA = { B = 2 }\n"
 ROW = "\t".join(["B", "1", *["x" * 25_100_000] * 3]) + "\n"
+PASSING = ("40001", "40003", "53T01", "55T01", "55T02", "57014")
 WIDEN = "ALTER TABLE {} ADD note text DEFAULT repeat('n', 1000000)"
 
 
@@ -29,7 +30,7 @@ def add_row(backup):
 
 def change(connection, text):
     """Its answer or SQLSTATE, once it is no passing refusal. The request id lets it be repeated."""
-    while (told := attempt(connection, f"SET tidemark.request_id = '{hash(text)}'; {text}")) in ("40001", "40003", "53T01", "55T01", "55T02", "57014"):
+    while (told := attempt(connection, f"SET tidemark.request_id = '{hash(text)}'; {text}")) in PASSING:
         pass
     return told
 
@@ -41,7 +42,10 @@ def copy_by_hand(connection):
         connection.cursor().copy_expert("COPY copied FROM STDIN", io.StringIO(ROW), size=1 << 20)
         return 1
     except psycopg2.Error as error:
-        return 0 if error.pgcode == "54000" else not_staged(f"the COPY got {error.pgcode}")
+        if error.pgcode in (*PASSING, "53200"):
+            not_staged(f"the COPY got {error.pgcode}")
+        assert error.pgcode == "54000", error
+        return 0
 
 
 with cluster(TOML, "--memory", "2048") as (folder, sites), cluster(TOML, "--memory", "2048") as (second, second_sites):

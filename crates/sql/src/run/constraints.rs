@@ -14,8 +14,10 @@ impl Machine<'_> {
         // Many columns can share one large value, which is about to be copied for each of them and for each index.
         let bytes = self.row(write).iter().map(Value::footprint).sum::<usize>();
         if bytes > LARGE_ROW_BYTES {
-            let mut held = Held::new(self.memory);
-            held.add(bytes)?;
+            // A restore's COPY holds its row already, which may be over half of what a statement may hold.
+            if !self.is_restoring() {
+                Held::new(self.memory).add(bytes)?;
+            }
             self.spend((1 + table.indexes.len()) * bytes / BYTES_PER_EIGHTH)?;
         }
         if let Some((column, _)) =

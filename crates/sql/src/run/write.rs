@@ -398,7 +398,7 @@ impl<'run> Machine<'run> {
         Ok(Bytes::copy_from_slice(&self.scratch))
     }
 
-    fn is_restoring(&self) -> bool {
+    pub fn is_restoring(&self) -> bool {
         self.access.may_see_verifiers() && changed(self.context.session.settings.as_deref(), RESTORING) == Some("on")
     }
 }
