@@ -76,15 +76,16 @@ pub struct Table {
     pub version_base: u64,
     #[cbor(n(20), default)]
     pub feed_bases: Vec<(OwnerId, u64)>,
-    /// Whether a restore may have written rows that are wider than a client's. Those have no room for an added column's default.
-    #[cbor(n(21), default)]
-    pub has_wide_rows: bool,
+    // Stored entries have NULL for the numbers 21 to 29, so only an `Option` can take one of those.
     /// When it was made or last truncated, in microseconds. It tells a `load` that resumes whether its rows are still there.
     #[n(30)]
     pub rows_since: Option<i64>,
     /// The owners' version floors when it was made, if there were any. The sites that had been lost by then never knew of it.
     #[n(31)]
     pub earlier_floors: Option<Vec<(OwnerId, u64)>>,
+    /// Whether a restore may have written rows that are wider than a client's. Those have no room for an added column's default.
+    #[cbor(n(32), default)]
+    pub has_wide_rows: bool,
     /// Taken out of `indexes` by the compiler, in the table that a write works with.
     #[cbor(skip)]
     pub rules_on_trial: Vec<Index>,
@@ -341,5 +342,25 @@ impl Table {
 
     pub fn column(&self, name: &str) -> Option<usize> {
         self.columns.iter().position(|column| column.name == name)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidemark_base::{LayoutId, encoding};
+
+    use super::*;
+
+    #[test]
+    fn an_entry_from_before_the_mark_on_wide_rows_is_read() {
+        let stored = encoding::encode(&Table::new("t".into(), TableId { layout: LayoutId::REQUESTS, serial: 1 }, None));
+        let mut fields = minicbor::Decoder::new(&stored);
+        fields.array().unwrap();
+        let start = fields.position();
+        (0..=20).for_each(|_| fields.skip().unwrap());
+        // An array of 31 fields, which ends with nine NULLs and `rows_since`.
+        let older = [&[0x98, 31], &stored[start..fields.position()], &[0xf6; 9], &[7]].concat();
+        let table: Table = encoding::decode(&older).unwrap();
+        assert_eq!((table.rows_since, table.has_wide_rows), (Some(7), false));
     }
 }
