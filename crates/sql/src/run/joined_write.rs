@@ -21,6 +21,7 @@ impl<'run> Machine<'run> {
     pub fn joined_write(&mut self, write: &Write, joined: &JoinedWrite, sink: Sink<'_, 'run>) -> Result<u64> {
         let (mut keys, mut seen) = (Vec::new(), BTreeSet::new());
         let (mut rows, mut held) = (Buffer::new(self.memory), Held::new(self.memory));
+        let mut postponed = self.nothing_postponed(&joined.slots);
         let read = self.join(&joined.inputs, ALL, &mut |machine| {
             let key = machine.encode_key(write)?;
             if write.skips_written && machine.snapshots.hides_write_of(&key) || !seen.insert(key.clone()) {
@@ -30,7 +31,7 @@ impl<'run> Machine<'run> {
             if write.row_by_row {
                 // The join may still be matching the old row against others.
                 let mut old: Values = machine.slots[machine.frame + write.row..][..=write.table.columns.len()].into();
-                machine.write_at_once(write, joined.change.as_ref(), &key, sink)?;
+                machine.write_at_once(write, joined.change.as_ref(), &key, &mut postponed, sink)?;
                 machine.set_row(write.row, &mut old);
                 return Ok(());
             }
@@ -45,6 +46,7 @@ impl<'run> Machine<'run> {
             }
             other => other,
         })?;
+        self.finish_postponed(write, postponed, sink)?;
         let matches: Vec<_> = keys.iter().zip(&rows.rows).collect();
         match &joined.change {
             Some(change) => self.update_matches(write, joined, change, &matches, sink)?,

@@ -17,7 +17,7 @@ use super::scan::{Reading, refusal};
 use super::{ALL, Buffer, Held, Machine, Sink};
 
 use crate::error::{Checked, Result, fail, sqlstate};
-use crate::plan::{Change, Conflict, Expr, Insert, Scan, Write, WriteKind};
+use crate::plan::{Change, Conflict, Expr, Insert, Scan, Slot, Write, WriteKind};
 use crate::setting::{RESTORING, changed};
 
 /// An array is far larger in memory, and in COPY's formats, than it is in the store. A row within this, and the defaults of
@@ -41,6 +41,17 @@ impl Pending {
     pub fn footprint(&self) -> usize {
         size_of::<Self>() + self.key.len() + self.value.len() + footprint(&self.stale) + footprint(&self.entries)
     }
+}
+
+/// What an `UPDATE` leaves for its end if it goes row by row only because its statement has several parts. Whether its rows
+/// are unique then does not depend on their order.
+pub struct Postponed<'run> {
+    /// The slots that `RETURNING` may read, beside those of the row.
+    slots: Vec<Slot>,
+    /// The rows whose new keys were still taken, each with the values of those slots.
+    blocked: Vec<(Pending, Vec<Value>)>,
+    unchecked: Vec<(Bytes, Entries)>,
+    held: Held<'run>,
 }
 
 impl<'run> Machine<'run> {
@@ -90,7 +101,7 @@ impl<'run> Machine<'run> {
         change: Option<&Change>,
         sink: Sink<'_, 'run>,
     ) -> Result<u64> {
-        let mut count = 0;
+        let (mut count, mut postponed) = (0, self.nothing_postponed(&[]));
         self.scan(
             &Reading { scan, filter, direction: Direction::Forward, writing: true },
             ALL,
@@ -99,10 +110,10 @@ impl<'run> Machine<'run> {
                     return Ok(0);
                 }
                 count += 1;
-                machine.write_at_once(write, change, key, sink).map(|()| 1)
+                machine.write_at_once(write, change, key, &mut postponed, sink).map(|()| 1)
             },
         )?;
-        Ok(count)
+        self.finish_postponed(write, postponed, sink).map(|()| count)
     }
 
     /// Changes or deletes the row that is in the slots, and returns it.
@@ -111,6 +122,7 @@ impl<'run> Machine<'run> {
         write: &Write,
         change: Option<&Change>,
         key: &[u8],
+        postponed: &mut Postponed,
         sink: Sink<'_, 'run>,
     ) -> Result {
         let Some(change) = change else {
@@ -124,7 +136,34 @@ impl<'run> Machine<'run> {
         let mut pending = self.changed(write, change, key)?;
         self.require_unwritten(key, "updated")?;
         self.leave(&mut pending)?;
-        self.put_unique(write, pending, sink)
+        if !write.skips_written {
+            return self.put_unique(write, pending, sink);
+        }
+        if pending.moved_from.is_some() && self.occupant(&pending.key)?.is_some() {
+            let values = Vec::from_iter(postponed.slots.iter().map(|&slot| self.slot(slot).clone()));
+            postponed.held.add(pending.footprint() + values.iter().map(Value::footprint).sum::<usize>())?;
+            postponed.blocked.push((pending, values));
+            return Ok(());
+        }
+        if let Some((key, entries)) = self.put(write, pending)? {
+            postponed.held.add(size_of::<(Bytes, Entries)>() + key.len() + footprint(&entries))?;
+            postponed.unchecked.push((key, entries));
+        }
+        self.returning(write, sink)
+    }
+
+    pub fn nothing_postponed(&self, slots: &[Slot]) -> Postponed<'run> {
+        Postponed { slots: slots.to_vec(), blocked: vec![], unchecked: vec![], held: Held::new(self.memory) }
+    }
+
+    pub fn finish_postponed(&mut self, write: &Write, mut postponed: Postponed, sink: Sink<'_, 'run>) -> Result {
+        for (pending, values) in postponed.blocked {
+            postponed.slots.iter().zip(values).for_each(|(&slot, value)| self.set(slot, value));
+            self.load(write, &pending.key, &pending.value)?;
+            postponed.unchecked.extend(self.put(write, pending)?);
+            self.returning(write, sink)?;
+        }
+        postponed.unchecked.iter().try_for_each(|(key, entries)| self.require_unique(write, key, entries))
     }
 
     /// If a function has written the row that its caller is about to replace, one of the two changes would be lost.
