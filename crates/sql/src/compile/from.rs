@@ -112,8 +112,24 @@ impl Compiler<'_> {
             let message = format!("table \"{}\" has fewer columns than are named", relation.name);
             return Err(fail(sqlstate::INVALID_COLUMN_REFERENCE, message).into());
         }
+        if !column_aliases.is_empty() && self.has_named_row_type(&written.source, &source)? {
+            let names = visible.iter().map(|&at| relation.columns[at].name.clone());
+            self.aliased_rows.push((relation.first, names.collect()));
+        }
         visible.into_iter().zip(column_aliases).for_each(|(at, alias)| relation.columns[at].name.clone_from(alias));
         Ok((source, relation))
+    }
+
+    /// Whether its rows are those of a table or a view.
+    fn has_named_row_type(&mut self, written: &tree::Source, source: &Source) -> Result<bool> {
+        Ok(match (written, source) {
+            (tree::Source::Table(name), _) => self.find_named_query(name).is_none(),
+            (_, Source::Function { generator: Generator::Routine { callee, .. }, ordinality: false, .. }) => {
+                let callee = &self.unit.callees[*callee];
+                self.catalog.functions(&callee.name)?[callee.overload].returned_table.is_some()
+            }
+            _ => false,
+        })
     }
 
     /// A table, with the indexes marked that the planner must do without for now.

@@ -31,7 +31,9 @@ impl Compiler<'_> {
 
         let scope = self.scopes.pop().expect("pushed above");
         // The row is written whole, and RETURNING may use any column of any source.
-        let slots: Vec<_> = scope.relations.iter().flat_map(|relation| relation.slots()).collect();
+        let mut slots: Vec<_> = scope.relations.iter().flat_map(|relation| relation.slots()).collect();
+        let is_own = |first: &_| scope.relations.iter().any(|relation| relation.first == *first);
+        slots.extend(self.nullable_rows.iter().filter(|(first, _)| is_own(first)).filter_map(|row| row.1));
         self.references.extend(&slots);
         let inputs = self.join_order(sources, filter, first_reference, self.nodes)?;
         self.finish_write(table, scope, WriteKind::Joined(Box::new(JoinedWrite { inputs, slots, change })), target)

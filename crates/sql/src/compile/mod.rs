@@ -106,6 +106,8 @@ struct Compiler<'run> {
     references: Vec<Slot>,
     /// The first slot of each row that an outer join may fill with NULLs, and the [presence](crate::plan::Input::presence) of that row.
     nullable_rows: Vec<(Slot, Option<Slot>)>,
+    /// The first slot of each row of a table or a view whose columns have aliases, and the names that those hide.
+    aliased_rows: Vec<(Slot, Vec<String>)>,
     /// Those of the references that were operands of a comparison.
     comparisons: Vec<summary::Compared>,
     /// Counted in the same way: all volatile calls, and what decides whether a statement keeps a snapshot.
@@ -223,6 +225,7 @@ impl<'run> Compiler<'run> {
             columns_win: false,
             references: vec![],
             nullable_rows: vec![],
+            aliased_rows: vec![],
             comparisons: vec![],
             volatile_calls: 0,
             has_system_call: false,

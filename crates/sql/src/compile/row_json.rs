@@ -56,6 +56,9 @@ impl Compiler<'_> {
                 columns.extend(self.later_columns(level, place)?);
                 self.count_nodes(2 * columns.len())?;
                 let Relation { first, table, .. } = &self.scopes[level].relations[place];
+                // Aliases do not rename the fields of a row's type.
+                let names = self.aliased_rows.iter().filter(|row| row.0 == *first).flat_map(|row| &row.1);
+                columns.iter_mut().zip(names).for_each(|((alias, _), name)| alias.clone_from(name));
                 let (nullable, is_table) =
                     (self.nullable_rows.iter().find(|row| row.0 == *first).copied(), table.is_some());
                 let row = |compiler: &mut Self| {
@@ -70,7 +73,10 @@ impl Compiler<'_> {
                 // A row that an outer join did not find is NULL, unlike a row of NULLs.
                 let signs = match nullable {
                     None => return Ok(Some(object)),
-                    Some((_, Some(presence))) => values.into_iter().chain([Expr::Slot(presence)]).collect(),
+                    Some((_, Some(presence))) => {
+                        self.references.push(presence);
+                        values.into_iter().chain([Expr::Slot(presence)]).collect()
+                    }
                     Some((_, None)) => {
                         let version = Name { qualifier: Some(relation.clone()), name: VERSION.to_owned() };
                         vec![self.name(&version)?.expr]
