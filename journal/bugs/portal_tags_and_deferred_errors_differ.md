@@ -4,7 +4,7 @@
 
 - When a write with RETURNING is fetched in parts, its tag counts all its rows. PostgreSQL counts only the last part.
 - A `FOR UPDATE` portal shows a row that its transaction has changed since the first part, as it was. PostgreSQL skips it.
-- A deferred key that `ON DELETE SET DEFAULT` or a wider parent column shows to be broken fails at COMMIT, and not at that statement.
+- A deferred key that a wider parent column shows to be broken fails at COMMIT, and not at that statement. With `SET DEFAULT` [it now fails at once](set_default_check_is_deferred.md).
 - TRUNCATE of a child gets `55006` while a check for a changed parent is pending. PostgreSQL allows it.
 
 **Cause.** A portal computes all its rows, and its tag, when it is first executed. The others were not traced.

@@ -78,6 +78,12 @@ pub fn resolve_operator(name: &str, types: &[Type]) -> Result<Function> {
     let widened = match *types {
         [Type::Real, other] if is_widening(name, other) => &[Type::Float8, other],
         [other, Type::Real] if is_widening(name, other) => &[other, Type::Float8],
+        // Nor is a string cut short to be compared with a `name`.
+        [Type::Varchar | Type::Bpchar, Type::Name] | [Type::Name, Type::Varchar | Type::Bpchar]
+            if matches!(name, "=" | "<>" | "<" | "<=" | ">" | ">=") =>
+        {
+            &[Type::Text; 2]
+        }
         _ => types,
     };
     if let [known, Type::Unknown] | [Type::Unknown, known] = *types

@@ -193,12 +193,15 @@ impl<'run> Machine<'run> {
             let parameters = [&self.parameters(values, owner), new].concat();
             self.run_inner(&text, &types, &parameters[..types.len()])?;
         }
-        // A default may be the very key that has gone.
+        // A default may be the very key that has gone. That is part of the action, and so is never deferred.
         if matches!(action, ReferentialAction::NoAction | ReferentialAction::SetDefault)
             && self.has_child(reference, owner, values)?
             && !self.has_parent(reference, owner, values)?
         {
-            self.orphaned(reference, owner, values.to_vec(), true)?;
+            match action {
+                ReferentialAction::SetDefault => self.require_no_child(reference, owner, values, true)?,
+                _ => self.orphaned(reference, owner, values.to_vec(), true)?,
+            }
         }
         Ok(())
     }
