@@ -381,7 +381,8 @@ About 5,000 random PL/pgSQL functions were compared too. No row was lost. No nod
 - **`c468803e`** let no bad row through: not in 435 migrations that were compared with PostgreSQL, nor in 383 beside bad writes at two sites, of which 148 committed.
   But a migration could still [lose to its own trial](bugs/migration_loses_to_its_own_trial.md), which is fixed.
 - **`e51abe81`** was tried with 31 failing statements, each sent in four ways, with and without a change of the schema. [Errors of class 22 did not hold](bugs/literal_error_need_not_hold_at_commit.md), which is fixed.
-- Seen and left, since none gives a wrong row or breaks a constraint:
+- Also seen, though none gives a wrong row or breaks a constraint. The first two are [an open bug](bugs/rare_errors_differ.md), but for [`SET DEFAULT`](bugs/set_default_check_is_deferred.md), which is fixed.
+  PostgreSQL promises nothing about the third.
   - PostgreSQL fails in some places where we go on: on an UPDATE that keeps a key which already breaks a `NOT VALID` foreign key, at once on `SET DEFAULT` under a deferred key,
     on dropping one of two equal UNIQUE constraints under a foreign key, and on some uses of a record variable.
   - We fail, with no effect, on a `numeric` as large as 1e32765, on a `date` after the year 294276, and on a change of type under `DEFAULT NULL::old_type`.
@@ -399,3 +400,16 @@ With those fixes, a port was killed at ten moments of a transaction that drops a
 | `restored_row_outgrows_restore.py` | Stricter. It used to end at a refused ALTER, and now always demands that the backup and the restore succeed and that the rows are there. It fails without the fix. A later change let it skip after any error of its COPY; now only a passing refusal does that. |
 | `a_backup_with_a_row_that_cannot_be_restored…` | As strict. It gained one statement, which takes off the mark so that the row can still be made, and asserts all that it did. |
 | `random_schemas_behave_alike.py` | It has one fixed seed, and waits two minutes for anything. Nine runs at a load of about 100 passed. In the four whose answers were kept, three of them on one shared core, those were the same but for the passwords' salts. |
+
+## Summaries in SQL, and the fixes of that review
+
+Someone who had written none of it read how a query's summary is worked out, and sent about 180,000 random statements to a holder of copies, to their owner and to PostgreSQL 15. They were queries, writes that read
+a copy, and PL/pgSQL blocks. The holder always agreed with the owner, and no rows differed from PostgreSQL's. With the build of `2ac84a1`, the same statements show the IN list's bug within a minute. No write ran beside them, and no node was killed.
+
+- **`cffc8286`** held in 3,000 random lists and NULLIFs over the number types. A [long string beside a `name`](bugs/string_is_cut_to_a_name.md) was cut short, which is fixed.
+- **`7b96bd42`** agreed with PostgreSQL in 1,250 random blocks under MATCH FULL. None of 14 changes of the schema let an orphan past a waiting check.
+- **`e66cc317`** was tried with 25 statements at Parse, also under a request id. A block got `40001` only where the error no longer held.
+- **`59f257ef`**: no answer's digest is stored, and request ids in a folder and a backup of `2ac84a1` are still known. A block now commits if a table that it has read was replaced by one with the same columns and rows.
+  Only the OID in its row description is then out of date. An OID that it has read as a value must still hold.
+- On the way, [that folder's tables could not be read](bugs/wide_row_mark_hides_older_tables.md), [a whole row as JSON could be wrong](bugs/whole_row_as_json_differs.md), and
+  [an UPDATE under a writing WITH was checked too early](bugs/update_under_with_depends_on_order.md). All are fixed.
