@@ -77,7 +77,7 @@ pub enum Op {
         #[n(1)]
         key: u8,
         #[n(2)]
-        padding: u16,
+        padding: u32,
     },
     /// Writes one of the first `keys` keys, chosen by all that has been read so far.
     #[n(3)]
@@ -624,8 +624,8 @@ impl Run<'_> {
         Ok(())
     }
 
-    fn put_row(&mut self, fragment: Fragment, key: u8, padding: u16) -> Result<(), Stop> {
-        let value = format!("T{}{}", self.id, ".".repeat(padding.into()));
+    fn put_row(&mut self, fragment: Fragment, key: u8, padding: u32) -> Result<(), Stop> {
+        let value = format!("T{}{}", self.id, ".".repeat(padding as usize));
         self.put(fragment.key(&[key]), value.into())
     }
 

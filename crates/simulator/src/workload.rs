@@ -315,7 +315,7 @@ impl Simulation {
         } else if self.dice.chance(self.mix.habits.derived) {
             Op::PutDerived { place, keys: self.mix.habits.keys }
         } else {
-            let padding = self.dice.within(0..=self.mix.habits.padding_max.into()) as u16;
+            let padding = self.dice.within(0..=self.mix.habits.padding_max.into()) as u32;
             Op::Put { place, key: self.draw_key(), padding }
         }
     }

@@ -85,7 +85,7 @@ impl Node {
     pub(super) fn note_stored(&mut self, index: LogIndex) {
         self.replica.note_stored(index);
         self.storage.space.note_written(WriteKind::Store);
-        self.storage.stall.note_stored(index);
+        self.storage.stall.note_stored(self.storage.flushes.durable());
     }
 
     pub(super) fn note_flushed(&mut self, now: Moment, number: u64) {
@@ -323,6 +323,7 @@ impl Node {
             self.trim(now);
         }
         let is_due = self.consensus.log_bytes_after(durable) >= self.context.tuning.flush_bytes
+            || self.storage.stall.wants_flush(durable, saved)
             || damage.is_some_and(|entry| durable < entry && entry <= saved);
         if is_due && self.storage.store == StoreState::InUse {
             self.outbox.extend(self.storage.flushes.start(saved));

@@ -19,7 +19,7 @@ mod flushes;
 mod snapshots;
 mod space;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use tidemark_base::Moment;
@@ -64,8 +64,8 @@ pub(crate) enum StoreState {
 pub(crate) struct Stall {
     pub length: Duration,
     next_sample: Moment,
-    /// How much of `length` is put down to long values, until a batch after this one has been written.
-    excuse: Option<(Duration, LogIndex)>,
+    /// The batches with long values that may not have been flushed yet, and how much of `length` is put down to each.
+    excuses: VecDeque<(LogIndex, Duration)>,
 }
 
 impl Storage {
@@ -98,27 +98,29 @@ impl Storage {
 }
 
 impl Stall {
-    /// On a busy machine, healthy members differ by seconds over a long value, and over the write-back that the next batch waits for.
+    /// On a busy machine, healthy members differ by seconds over a long value. It is written back and flushed after its own batch
+    /// has been written, so any batch until then may be the one that waits for it.
     pub fn allow_for(&mut self, long_value_bytes: usize, batch: LogIndex) {
         const BYTES_PER_MILLISECOND: usize = 16 << 10;
-        const EXCUSE_MAX: Duration = Duration::from_secs(4);
-        let more = Duration::from_millis((long_value_bytes / BYTES_PER_MILLISECOND) as u64);
-        if !more.is_zero() {
-            self.excuse = Some((EXCUSE_MAX.min(self.excused() + more), batch));
-        }
+        let time = Duration::from_millis((long_value_bytes / BYTES_PER_MILLISECOND) as u64);
+        self.excuses.extend((!time.is_zero()).then_some((batch, time)));
     }
 
-    pub fn note_stored(&mut self, index: LogIndex) {
+    /// Excuses end only between two batches, since a flush may be reported before the batch that has waited for it.
+    pub fn note_stored(&mut self, flushed: LogIndex) {
         self.length = Duration::ZERO;
-        self.excuse.take_if(|(_, batch)| index > *batch);
+        self.excuses.retain(|&(batch, _)| batch > flushed);
     }
 
     pub fn unexcused(&self) -> Duration {
-        self.length.saturating_sub(self.excused())
+        const EXCUSE_MAX: Duration = Duration::from_secs(4);
+        self.length.saturating_sub(EXCUSE_MAX.min(self.excuses.iter().map(|(_, time)| time).sum()))
     }
 
-    fn excused(&self) -> Duration {
-        self.excuse.map_or(Duration::ZERO, |(time, _)| time)
+    /// Whether a flush through `saved` would end a long excuse. Without one, a quiet site would keep that for ever.
+    pub fn wants_flush(&self, flushed: LogIndex, saved: LogIndex) -> bool {
+        let ended = self.excuses.iter().filter(|&&(batch, _)| flushed < batch && batch <= saved);
+        ended.map(|(_, time)| time).sum::<Duration>() >= Duration::from_millis(500)
     }
 
     /// Counts in steps of `interval`, so that time in which the whole process was paused is not blamed on the store.
@@ -137,15 +139,25 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_stall_is_excused_for_a_long_value_until_a_later_batch_has_been_written() {
-        let (second, mut stall) = (Duration::from_secs(1), Stall::default());
-        let mut stall_after = |stored, long_value_bytes| {
-            stall.note_stored(LogIndex(stored));
-            stall.allow_for(long_value_bytes, LogIndex(stored + 1));
-            stall.length = 5 * second;
+    fn a_stall_is_excused_for_a_long_value_until_that_has_been_flushed() {
+        let mut stall = Stall::default();
+        let mut stall_at = |batch, flushed, long_value_bytes| {
+            stall.note_stored(LogIndex(flushed));
+            stall.allow_for(long_value_bytes, LogIndex(batch));
+            stall.length = Duration::from_secs(5);
             stall.unexcused().as_secs()
         };
-        assert_eq!([stall_after(1, 0), stall_after(2, 30 << 20), stall_after(3, 0), stall_after(4, 0)], [5, 3, 3, 5]);
-        assert_eq!(stall_after(5, 1 << 30), 1);
+        assert_eq!([stall_at(1, 0, 0), stall_at(2, 0, 30 << 20), stall_at(3, 0, 0), stall_at(4, 1, 0)], [5, 3, 3, 3]);
+        assert_eq!([stall_at(5, 1, 15 << 20), stall_at(6, 2, 0), stall_at(7, 5, 0)], [2, 4, 5]);
+        assert_eq!(stall_at(8, 5, 1 << 30), 1);
+    }
+
+    #[test]
+    fn a_flush_is_wanted_only_if_it_would_end_a_long_excuse() {
+        let mut stall = Stall::default();
+        stall.allow_for(1 << 20, LogIndex(1));
+        stall.allow_for(30 << 20, LogIndex(2));
+        let wants = |flushed, saved| stall.wants_flush(LogIndex(flushed), LogIndex(saved));
+        assert_eq!([wants(0, 1), wants(0, 2), wants(2, 3)], [false, true, false]);
     }
 }

@@ -224,6 +224,28 @@ fn a_leader_whose_store_hangs_lets_another_lead_and_answers_what_has_committed()
 }
 
 #[test]
+fn a_leader_whose_store_is_slow_keeps_its_office_only_until_a_long_value_has_been_flushed() -> Script {
+    let mut cluster = start()?;
+    let (notes, [leader, ..]) = (cluster.place("notes", "TOP"), cluster.roles(TOP));
+    let leader_after_stall = |cluster: &mut Simulation| {
+        cluster.inject(Fault::Hang(leader, WriteKind::Store, true))?;
+        cluster.run_for(millis(1500))?;
+        cluster.inject(Fault::Hang(leader, WriteKind::Store, false)).map(|()| cluster.roles(TOP)[0])
+    };
+    cluster.inject(Fault::Hang(leader, WriteKind::Flush, true))?;
+    let outcome = cluster.write(leader, vec![Op::Put { place: notes, key: 0, padding: 20_000_000 }])?;
+    assert!(matches!(outcome, Outcome::Finished(_)), "{outcome:?}");
+    // Later batches need only memory, until one has to wait for the flush.
+    cluster.run_for(millis(2000))?;
+    cluster.commit(leader, notes, 1)?;
+    assert_eq!(leader_after_stall(&mut cluster)?, leader);
+    cluster.inject(Fault::Hang(leader, WriteKind::Flush, false))?;
+    cluster.run_for(millis(2000))?;
+    assert_ne!(leader_after_stall(&mut cluster)?, leader);
+    cluster.finish().map(drop)
+}
+
+#[test]
 fn the_log_that_is_kept_for_a_hung_member_gives_way_before_writes_do() -> Script {
     must_fail_with!(KeepLogRegardlessOfSpace, || {
         let mut mix = mix();
