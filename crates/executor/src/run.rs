@@ -197,8 +197,9 @@ impl Run<'_> {
             Input::Copy(copy) => {
                 let mut bad_row = None;
                 let mut rows = CopyReader::new(&copy.table, &copy.options, types, &copy.data);
-                let is_restoring = changed(call.settings.as_deref(), RESTORING) == Some("on");
-                if is_restoring && access.may_see_verifiers() {
+                let is_restoring =
+                    changed(call.settings.as_deref(), RESTORING) == Some("on") && access.may_see_verifiers();
+                if is_restoring {
                     access.allow_restored_row();
                     rows.allow_restored_rows();
                 }
