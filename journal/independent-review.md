@@ -413,3 +413,20 @@ a copy, and PL/pgSQL blocks. The holder always agreed with the owner, and no row
   Only the OID in its row description is then out of date. An OID that it has read as a value must still hold.
 - On the way, [that folder's tables could not be read](bugs/wide_row_mark_hides_older_tables.md), [a whole row as JSON could be wrong](bugs/whole_row_as_json_differs.md), and
   [an UPDATE under a writing WITH was checked too early](bugs/update_under_with_depends_on_order.md). All are fixed.
+
+## The backstop on memory, waiting COPYs, and each kind of role
+
+Someone who had written none of `84e28397`, `4cf463c7`, `a552e240` and `9a278537` tried to break them.
+
+- **`alloc-metrics` 0.1.1** was read whole. It passes all four calls on to jemalloc unchanged, and counts only those that succeed. Its counter has no destructor and allocates nothing, so it is safe while a thread ends.
+  Its lock is compiled out, and its counter would take centuries to overflow. It is under MIT or Apache-2.0, and the Debian package lists it with the other libraries.
+- **The backstop** changed the outcome of none of 12 honest loads, which were also run on `2ac84a1`: long loops, blocks of hundreds of statements, savepoints, rows of 4 MB, many regular expressions and large updates.
+  A stop under a savepoint left the rest of its block whole. Functions have no exception handlers that could catch one. Only a run's growth counts, so a reused thread starts afresh, and a run frees little on other threads.
+  A replay at COMMIT is a run of its own and could be stopped where the first was not, but then nothing has taken effect. We did not get that to happen.
+- **COPY** lost and doubled nothing in 477,000 rows, sent as text and CSV in blocks of up to 20 COPYs with savepoints, each request twice under its id, while the leader was killed six times.
+- **`copy_row_is_read_before_it_is_reserved.py`** is stricter than before: it keeps its first row, adds one that is converted, and allows 512 MiB in place of 640. Nine runs on a busy machine, three of them on one core, peaked at 267 to 289 MiB.
+- **The new hostile attacks** wait for conditions, and retry what a busy machine may refuse. An old one could fail by chance, through [a real bug](bugs/long_value_unseats_leader_later.md), which is fixed.
+- **Rights** were attacked on one node, as a role with none, a role with a few grants, a reader and a writer. That found [one hole](bugs/any_role_copies_as_a_restore.md), which is fixed, and no crash.
+  About 150 statements went through views, defaults, definers, subqueries, RETURNING, ON CONFLICT, cursors, DO, COPY, EXPLAIN, the feed, the catalogs and settings. About 30 cases renamed, replaced or dropped
+  tables, functions and roles under open connections, revoked before a COMMIT, read at old positions, or reused another role's request id. And 14,800 statements from `tests/sql`, most of them mutated, caused no panic.
+  Not attacked: the ports for peers and operators, and rights across sites.
