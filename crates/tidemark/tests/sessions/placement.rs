@@ -80,8 +80,9 @@ fn a_change_that_is_cut_short_holds_nothing_up_and_is_resumed_or_undone() {
     cluster.save_note("A", 1);
     cluster.await_notes("B", "A", &[1]);
     cluster.save_note("C", 2);
-    cluster.run("fault heal");
+    // In this order, or the change could end between the two.
     cluster.run("fault pause B");
+    cluster.run("fault heal");
     assert!(cluster.run("apply cluster.toml --dry-run").contains("Undo change 1"));
     cluster.check_fails("apply cluster.toml --timeout 2", "has not ended");
     cluster.run("fault resume B");
