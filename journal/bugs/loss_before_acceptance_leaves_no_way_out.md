@@ -8,6 +8,8 @@ The only way on was a new cluster.
 **Fix.** The removal of a lost site may replace a loss whose rows have been gathered at every survivor (`check_retirements`). That accepts those rows, so `retire` shows them and asks for `--accept`.
 The version floors rise for the second loss as for any other.
 
+[Shared ids](second_removal_accepts_moved_row_twice.md) are looked for afterwards.
+
 **Test.** `tests/defects/placement/loss_before_acceptance_leaves_no_way_out.py`.
 
 **Cost.** That `--accept` covers the second site's rows too, so neither can be mended first while writers are kept out. Ids that the first site's rows share with another owner's are named only after the second gathering, and only by the run that made the removal. A node of an earlier release refuses such a removal.

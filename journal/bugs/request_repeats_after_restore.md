@@ -15,6 +15,6 @@ after another. The records are in the store's own encoding, which later releases
 A restored id lasts for another 24 hours, and a write's repeat gets the position at which the id was restored.
 
 **What it does not cover.** A backup of `a4fe59d` has no ids, and `restore` warns of that. `retire --backup` has [an entry of its own](request_repeats_at_heir_after_backup.md).
-A backup `--without` a site lacks its groups' rows, but has the other members' ids, which do not say what they wrote. Such a repeat hears that it had committed, although that row is left out.
+A backup `--without` a site has [what its groups' other members have written](backup_leaves_out_group_of_lost_member.md), as well as their ids.
 That is true, and the backup says which rows it lacks (P114). Without the id, the rest of its transaction would take effect twice (P73).
 After a repeat at the restored cluster `lastval()` answers, but `currval` gets `55000`, since the sequence is another.

@@ -121,6 +121,15 @@ pub trait Access {
     /// Sets whether the run may use [unaccepted](crate::Withheld::Unaccepted) rows like any others, from here on.
     fn use_unaccepted_rows(&mut self, _is_allowed: bool) {}
 
+    /// Sets which sites a snapshot does not wait for when it reads a group's rows, from here on.
+    fn read_without(&mut self, _sites: Vec<SiteId>) {}
+
+    /// Whether this site can show a group's `fragment` [without those sites](Self::read_without). If so, how many of their records
+    /// it has had. Of two members, the one with more has the better copy.
+    fn remains_of(&self, _fragment: Fragment) -> Option<u64> {
+        None
+    }
+
     /// Whether a change of the schema would be in force everywhere from its own position on, as with one site and one lane.
     fn is_schema_change_immediate(&self) -> bool {
         false

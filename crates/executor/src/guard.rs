@@ -216,6 +216,10 @@ impl Access for Guard<'_> {
         self.inner.fence_catalog_writes(are_fenced);
     }
 
+    fn remains_of(&self, fragment: Fragment) -> Option<u64> {
+        in_storage(|| self.inner.remains_of(fragment))
+    }
+
     fn allow_restored_row(&mut self) {
         self.inner.allow_restored_row();
     }

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use tidemark_base::{Access, Fragment, Stop};
-use tidemark_sql::setting::{RESTORING, USE_UNACCEPTED_ROWS, changed};
+use tidemark_sql::setting::{RESTORING, USE_UNACCEPTED_ROWS, WITHOUT_SITES, changed};
 use tidemark_sql::{Caller, Draws, Engine, Error, Grantee, Group, Notice, Rights, Severity, Tag};
 use tidemark_value::{Context, SessionFacts, SqlError, Timestamp, Type, Value, wire};
 
@@ -121,6 +121,9 @@ impl Run<'_> {
         let is_asked = || changed(call.settings.as_deref(), USE_UNACCEPTED_ROWS) == Some("on");
         let is_mending = self.rights.level == Group::Administrator && is_asked();
         access.use_unaccepted_rows(is_mending);
+        let away = is_mending.then(|| changed(call.settings.as_deref(), WITHOUT_SITES)).flatten();
+        let away = away.into_iter().flat_map(|names| names.split(','));
+        access.read_without(away.filter_map(|name| access.placement().site_named(name)).collect());
         if !is_mending && access.placement().is_retired(access.site()) { Err(Stop::Retired) } else { Ok(()) }
     }
 

@@ -9,8 +9,8 @@ use tidemark_base::Position;
 use tidemark_core::Freshness;
 pub use tidemark_sql::setting::{KNOWN, parse_bool, unrecognized};
 use tidemark_sql::setting::{
-    Kind, Known, LOGIN_TIME_ZONE, RESTORING, TEXT_KEYS_NAME_OWNERS, TRUST_EXISTING_ROWS, USE_UNACCEPTED_ROWS, changed,
-    check_free, known, parse_duration, show_duration,
+    Kind, Known, LOGIN_TIME_ZONE, RESTORING, TEXT_KEYS_NAME_OWNERS, TRUST_EXISTING_ROWS, USE_UNACCEPTED_ROWS,
+    WITHOUT_SITES, changed, check_free, known, parse_duration, show_duration,
 };
 use tidemark_sql::{Column, SettingCall};
 use tidemark_value::{ChangedSettings, Result, SqlError, Type, sqlstate};
@@ -154,7 +154,8 @@ impl Settings {
             _ => self.set_other(name, value)?,
         }
         if !name.starts_with("tidemark.")
-            || [RESTORING, TEXT_KEYS_NAME_OWNERS, TRUST_EXISTING_ROWS, USE_UNACCEPTED_ROWS].contains(&name)
+            || [RESTORING, TEXT_KEYS_NAME_OWNERS, TRUST_EXISTING_ROWS, USE_UNACCEPTED_ROWS, WITHOUT_SITES]
+                .contains(&name)
         {
             self.note_change(name);
         }

@@ -45,6 +45,10 @@ pub const RESTORING: &str = "tidemark.restoring";
 /// While it is on, an administrator may write, and so mend, the rows of a lost site that have yet to be accepted.
 pub const USE_UNACCEPTED_ROWS: &str = "tidemark.use_unaccepted_rows";
 
+/// Names of sites, with commas between. Together with [`USE_UNACCEPTED_ROWS`], a group's rows are read without what those have yet
+/// to send. `backup --without` uses it.
+pub const WITHOUT_SITES: &str = "tidemark.without_sites";
+
 /// Among a session's changed settings: a zone other than UTC that its driver has sent at login. SET cannot name it.
 pub const LOGIN_TIME_ZONE: &str = "TimeZone at login";
 
@@ -147,6 +151,7 @@ pub const KNOWN: &[Known] = &[
     quiet(TRUST_EXISTING_ROWS, Kind::Free("")),
     quiet(USE_UNACCEPTED_ROWS, Kind::Free("")),
     quiet("tidemark.waited_for", Kind::Session),
+    quiet(WITHOUT_SITES, Kind::Free("")),
     reported("TimeZone", UTC),
     quiet("transaction_deferrable", Kind::Free("off")),
     quiet("transaction_isolation", ISOLATION),

@@ -125,6 +125,8 @@ pub(crate) struct Run<'a> {
     fences_catalog_writes: bool,
     has_fenced_write: bool,
     may_use_unaccepted: bool,
+    /// See [`Access::read_without`].
+    away: Vec<SiteId>,
     repeats: Option<Position>,
     /// The fragments that it keeps others from, whether or not it writes them.
     held_fragments: BTreeSet<Fragment>,
@@ -196,6 +198,7 @@ impl<'a> Run<'a> {
             fences_catalog_writes: true,
             has_fenced_write: false,
             may_use_unaccepted: false,
+            away: Vec::new(),
             repeats: None,
             held_fragments: BTreeSet::new(),
             held_bytes: 0,
@@ -347,8 +350,11 @@ impl<'a> Run<'a> {
             }
             Discipline::Snapshot if self.may_salvage(read.keys.fragment()) => {}
             Discipline::Snapshot => {
-                let (fragment, limit) =
-                    (read.keys.fragment(), self.frontier.limit(self.rows.placement, holding, read, self.at));
+                let fragment = read.keys.fragment();
+                let is_waived =
+                    |limit: &Limit| self.away.contains(&limit.writer) && self.remains_of(fragment).is_some();
+                let limits = self.frontier.limits(self.rows.placement, holding, read, self.at);
+                let limit = limits.filter(|limit| !is_waived(limit)).min_by_key(|limit| limit.through);
                 if holding.mode == Mode::Group && !fragment.is_schema() {
                     // A site further down commits only behind a fence, and with two lanes no answer is ahead of the time.
                     let is_behind = limit.or(self.limit).is_some() || self.frontier.has_late_lane();
@@ -660,6 +666,23 @@ impl Access for Run<'_> {
 
     fn use_unaccepted_rows(&mut self, is_allowed: bool) {
         self.may_use_unaccepted = is_allowed;
+    }
+
+    fn read_without(&mut self, sites: Vec<SiteId>) {
+        self.away = sites;
+    }
+
+    fn remains_of(&self, fragment: Fragment) -> Option<u64> {
+        let placement = self.placement();
+        let is_readable = match placement.is_sealed(fragment) {
+            true => self.may_salvage(fragment),
+            false => !self.frontier.new_copies.is_newer_than(self.at, fragment),
+        };
+        let is_held = self.view.context.holding(fragment).is_some();
+        let is_member = placement.writers(fragment.owner).contains(&self.site());
+        let is_away = |&&site: &&SiteId| self.away.contains(&site) || placement.sealed_site() == Some(site);
+        let away = placement.authors(fragment.owner).iter().filter(is_away).filter(|&&site| site != self.site());
+        (is_readable && is_held && is_member).then(|| away.map(|&site| self.frontier.stream_end(site).record).sum())
     }
 
     /// A run commits only above all that it has seen. Another writer of a group's rows needs this site's mark to get that far,

@@ -472,6 +472,23 @@ fn a_site_that_has_kept_a_dropped_copy_for_a_silent_writer_settles_when_that_is_
     Ok(())
 }
 
+/// MIDDLE waits at the switch for TOP. It goes on writing, and may itself coordinate the removal and be the heir.
+#[test]
+fn a_site_that_waits_for_a_lost_writer_can_write_and_can_retire_it() -> Script {
+    for (heir, name) in [(MIDDLE, "MIDDLE"), (LOW, "LOW")] {
+        let (mut cluster, new) = switch_moving_copy_with(LOW, BTreeMap::new())?;
+        assert!(cluster.run_until(millis(5000), |it| it.stage_at(LOW) == Some((1, Stage::Settled)))?);
+        lose(&mut cluster, TOP)?;
+        cluster.tap(|_, _, _| {});
+        cluster.run_for(millis(5000))?;
+        cluster.commit(members(MIDDLE)[0], cluster.place("berths", "MIDDLE"), 1)?;
+        assert_eq!(cluster.stage_at(MIDDLE), Some((1, Stage::Switch)));
+        retire(&mut cluster, &retirement_from(&new, "TOP", name), &new, MIDDLE)?;
+        assert!(keys(&cluster.scan(members(heir)[0], cluster.place("berths", "TOP"))).starts_with(&[1]));
+    }
+    Ok(())
+}
+
 /// Row 3 reaches only MIDDLE, after its switch. Nobody can read it there. If MIDDLE has not settled when TOP falls silent, it is kept.
 /// Otherwise it is lost like any write that had yet to reach a holder, and the table is named as incomplete.
 #[test]

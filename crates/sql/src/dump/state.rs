@@ -6,6 +6,7 @@
 //! - `site`: nothing but the name. `writer`: an owner, and one site that writes its rows.
 //! - `incomplete`: an owner of rows that a lost site has left, and that have yet to be accepted. `sealed`: or even gathered.
 //! - `idle writer`: an owner, and a site that has handed over its rows. `kept`: an owner whose rows this site has handed over, and still has.
+//! - `remains`: a group that this member can show without the sites that are away, and how many of their records it has had.
 //! - `identity`, `owner column`, `version base`: of the table with that name, which has its schema.
 //! - `shape`: of a table too. It grows at its end when a column is added, and changes when one is dropped or the rows are rewritten.
 //! - `crossing`: a foreign key's statement in the dump, and a pair of owners as in [`crate::catalog::ForeignKey::crossings`].
@@ -46,6 +47,10 @@ pub fn records(access: &mut dyn Access) -> Result<Vec<[Value; 3]>> {
         }
         if fragments.clone().any(|it| placement.is_sealed(it)) {
             add("sealed", name, String::new());
+        }
+        let remains = fragments.map(|it| catalog.access.remains_of(it)).min().flatten();
+        if let Some(records) = remains.filter(|_| placement.site_ever_named(name).is_none()) {
+            add("remains", name, records.to_string());
         }
     }
     for table in &tables {

@@ -12,10 +12,11 @@ pub struct Owners {
     pub all: BTreeSet<String>,
     /// By site.
     pub read_at: BTreeMap<String, Vec<String>>,
-    /// No copy of their rows is complete while one of their writers is away.
+    /// One of their writers is away, and no other site can stand in for it.
     pub lacking: BTreeSet<String>,
-    /// Those that are read at an idle site, since its heir is away. What the heir has written may be missing.
-    pub handed_over: BTreeSet<String>,
+    /// Those that are read at another member, or else at an idle site whose heir is away. What the site that is away has written
+    /// may be missing.
+    pub incomplete: BTreeSet<String>,
 }
 
 impl Owners {
@@ -39,9 +40,15 @@ impl Owners {
                     };
                     own.records("kept").any(|(kept, _)| kept == owner) && states.iter().all(|(_, it)| names_it(it))
                 };
-                if let Some((site, _)) = states.iter().find(has_kept) {
+                let remains = |(site, own): &(&str, State)| {
+                    let names_it = |state: &State| state.records("writer").any(|pair| pair == (owner, site));
+                    let (_, records) = own.records("remains").find(|&(group, _)| group == owner)?;
+                    records.parse::<u64>().ok().filter(|_| states.iter().all(|(_, it)| names_it(it)))
+                };
+                let furthest = states.iter().filter(|it| remains(it).is_some()).max_by_key(|it| remains(it));
+                if let Some((site, _)) = furthest.or_else(|| states.iter().find(has_kept)) {
                     owners.read_at.entry((*site).to_owned()).or_default().push(owner.to_owned());
-                    owners.handed_over.insert(owner.to_owned());
+                    owners.incomplete.insert(owner.to_owned());
                 } else {
                     owners.lacking.insert(owner.to_owned());
                 }

@@ -5,7 +5,8 @@
 
 use anyhow::{Context, ensure};
 use tidemark_harness::{Connection, Failure, Row, Target};
-use tidemark_sql::setting::USE_UNACCEPTED_ROWS;
+use tidemark_sql::literal;
+use tidemark_sql::setting::{USE_UNACCEPTED_ROWS, WITHOUT_SITES};
 
 use super::ask;
 
@@ -15,7 +16,6 @@ const BLOCK_BYTES_MAX: usize = 4 << 20;
 const STATEMENT_OVERHEAD_BYTES: usize = 1024;
 const DIGEST_QUERY: &str = "SELECT text FROM tidemark.schema_state WHERE kind = 'catalog'";
 const COPY_TOO_STALE: &str = "55T02";
-const INSUFFICIENT_PRIVILEGE: &str = "42501";
 const UNDEFINED_TABLE: &str = "42P01";
 
 pub struct Reader {
@@ -23,7 +23,7 @@ pub struct Reader {
     /// Counted round, as for [`Target::connect`].
     node: usize,
     position: String,
-    is_idle: bool,
+    without: Vec<String>,
     connection: Connection,
     block_bytes: usize,
     /// Of the site's catalog. A change to the schema reaches a site after its position has passed, and an open block is
@@ -38,7 +38,7 @@ impl Reader {
         target: Target,
         node: usize,
         position: String,
-        is_idle: bool,
+        without: Vec<String>,
     ) -> anyhow::Result<Self> {
         let sql = format!("SET tidemark.at = '{position}'; BEGIN READ ONLY; {DIGEST_QUERY}");
         let answer = ask(&mut connection, &sql).await;
@@ -47,17 +47,15 @@ impl Reader {
         let answer = answer?;
         let digest =
             answer.outcomes.last().and_then(|outcome| outcome.value()).context("it has no catalog")?.to_owned();
-        Ok(Self { target, node, position, is_idle, connection, block_bytes: 0, digest })
+        Ok(Self { target, node, position, without, connection, block_bytes: 0, digest })
     }
 
     pub async fn rows(&mut self, query: &str) -> anyhow::Result<Vec<Row>> {
         if self.block_bytes > BLOCK_BYTES_MAX {
             let mut connection = self.target.connect(self.node).await?;
-            if self.is_idle {
-                ask_for_kept_rows(&mut connection).await?;
-            }
+            go_without(&mut connection, &self.without).await?;
             let (target, position) = (self.target.clone(), self.position.clone());
-            let next = Self::open(connection, target, self.node, position, self.is_idle).await?;
+            let next = Self::open(connection, target, self.node, position, self.without.clone()).await?;
             ensure!(next.digest == self.digest, too_early("the schema has changed".to_owned()));
             *self = next;
         }
@@ -66,18 +64,14 @@ impl Reader {
     }
 }
 
-/// Whether the site has handed over its rows. It then refuses even an administrator.
-pub async fn is_idle(connection: &mut Connection) -> Result<bool, Failure> {
-    match ask(connection, DIGEST_QUERY).await {
-        Err(failure) if failure.code() == INSUFFICIENT_PRIVILEGE => Ok(true),
-        Err(failure) if failure.code() != UNDEFINED_TABLE => Err(failure),
-        _ => Ok(false),
+/// Has a group's member show its rows without waiting for `sites`, and an idle site show those that it has yet to erase. If these
+/// sites are lost, the rows may be nowhere else.
+pub async fn go_without(connection: &mut Connection, sites: &[String]) -> Result<(), Failure> {
+    if !sites.is_empty() {
+        let sites = literal(&sites.join(","));
+        ask(connection, &format!("SET {USE_UNACCEPTED_ROWS} = on; SET {WITHOUT_SITES} = {sites}")).await?;
     }
-}
-
-/// Has an idle site show the rows that it has yet to erase. If its heir is lost, they may be nowhere else.
-pub async fn ask_for_kept_rows(connection: &mut Connection) -> Result<(), Failure> {
-    ask(connection, &format!("SET {USE_UNACCEPTED_ROWS} = on")).await.map(drop)
+    Ok(())
 }
 
 /// A failure after which the backup starts again.

@@ -39,7 +39,7 @@ pub struct Arguments {
     #[command(flatten)]
     folder: FolderArgument,
 
-    /// Go on without a site that is away. The backup then lacks its rows and those of its groups, and says so. May be repeated
+    /// Go on without a site that is away. The backup then lacks its rows, and what it has yet to send of its groups', and says so. May be repeated
     #[arg(long, value_name = "SITE")]
     without: Vec<String>,
 }
@@ -109,16 +109,12 @@ async fn copy_all(
     page_rows_max: usize,
 ) -> anyhow::Result<(Copied, Owners)> {
     // Logins are slow and the present is kept for a few seconds only, so they come first.
-    let is_partial = !without.is_empty();
-    let connect = |site: Site| async move {
+    let connect = |(site, without): (Site, Vec<String>)| async move {
         let mut connection = site.target.connect(attempt).await?;
-        let is_idle = is_partial && reader::is_idle(&mut connection).await?;
-        if is_idle {
-            reader::ask_for_kept_rows(&mut connection).await?;
-        }
-        Ok((connection, (site.target, is_idle)))
+        reader::go_without(&mut connection, &without).await?;
+        Ok((connection, site.target))
     };
-    let connections = at_each(sites, sites.to_vec(), connect).await?;
+    let connections = at_each(sites, sites.iter().map(|it| (it.clone(), without.to_vec())).collect(), connect).await?;
     let presents = at_each(sites, connections, async |(mut connection, site)| {
         let answer = ask(&mut connection, "SET tidemark.max_lag = 0; SELECT 1; SHOW tidemark.position").await?;
         let position = answer.outcomes.last().and_then(|outcome| outcome.value()).context("it gave no position")?;
@@ -127,7 +123,7 @@ async fn copy_all(
     let (connections, presents): (Vec<_>, Vec<_>) = presents.await?.into_iter().unzip();
     // The latest, so that the backup has all that any site had acknowledged when it began.
     let position = presents.into_iter().max().context("the cluster has no site")?;
-    let open = |(connection, (target, is_idle))| Reader::open(connection, target, attempt, position.clone(), is_idle);
+    let open = |(connection, target)| Reader::open(connection, target, attempt, position.clone(), without.to_vec());
     let readers = at_each(sites, connections, open).await?;
     // The same text would not do: a table that has been dropped and made anew has that too.
     if let Some(other) = readers.iter().position(|reader| reader.digest != readers[0].digest) {
@@ -152,7 +148,7 @@ async fn copy_all(
     }
     let owners = Owners::of(&states, without, in_folder)?;
     manifest.lacking.clone_from(&owners.lacking);
-    manifest.incomplete.extend(owners.handed_over.iter().cloned());
+    manifest.incomplete.extend(owners.incomplete.iter().cloned());
 
     manifest.tables.iter().try_for_each(|table| File::create_new(out.join(&table.file)).map(drop))?;
     let copied = Arc::new(Mutex::new(Copied { manifest, tables_to_measure: Vec::new() }));

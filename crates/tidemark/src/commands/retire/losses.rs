@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use tidemark_base::{OwnerId, Placement, PlacementSpec};
+use tidemark_base::{Lineage, OwnerId, Placement, PlacementSpec};
 
 use super::from_backup::Backup;
 use crate::commands::apply::standing::Standing;
@@ -16,7 +16,7 @@ pub struct Losses {
     /// Those tables and owners among the incomplete that no site has a copy of. A backup may have them, perhaps under another name.
     pub uncopied: Vec<(String, String)>,
     /// The tables and owners of all the incomplete.
-    pub older: Vec<(String, String)>,
+    older: Vec<(String, String)>,
 }
 
 impl Losses {
@@ -63,6 +63,21 @@ impl Losses {
             }
         }
         losses
+    }
+
+    /// The tables and owners of all the incomplete, and then of all that were lost before. The removal may have accepted those, and
+    /// they can be compared with all other rows only after the gathering. By then nothing says whether it has.
+    pub fn with_earlier(&self, standing: &Standing) -> Vec<(String, String)> {
+        let (placement, mut all) = (&standing.in_force.placement, self.older.clone());
+        for (owner, floor) in placement.settled_version_floors().unwrap_or_default() {
+            let is_lost_now = placement.spec().loss.iter().any(|loss| loss.holders.keys().any(|key| key.1 == owner));
+            if !is_lost_now || floor > Lineage::VERSION_STEP {
+                let name = placement.owner_name(owner);
+                let pairs = standing.layouts.keys().map(|table| (table.clone(), name.to_owned()));
+                all.extend(pairs.filter(|pair| !self.older.contains(pair)));
+            }
+        }
+        all
     }
 
     /// Whether there is nothing that the operator must accept.

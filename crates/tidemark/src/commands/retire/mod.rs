@@ -10,7 +10,7 @@ mod from_backup;
 mod losses;
 mod moved_rows;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -171,8 +171,6 @@ impl Job {
 
     async fn carry_out(&self, may_accept: bool) -> anyhow::Result<()> {
         let Retirement { site, heir, .. } = &self.retirement;
-        // Those of an earlier loss, which the removal accepts, can be compared with all other rows only after the gathering.
-        let mut older = BTreeSet::new();
         let mut has_request_ids = false;
         let unaccepted = loop {
             let standing = self.standing().await?;
@@ -201,11 +199,10 @@ impl Job {
                 self.with_backup(move |it, folder, survivors, site| it.load(folder, survivors, site, &wanted, rise))
                     .await?;
             }
-            older.extend(losses.older.iter().cloned());
-            if step == Some(RetirementStep::Accept) && may_accept && !older.is_empty() {
+            let older = losses.with_earlier(&standing);
+            if step == Some(RetirementStep::Accept) && (may_accept || losses.is_empty()) && !older.is_empty() {
                 let survivors = Topology::parse(&self.survivors.cluster.to_toml())?;
-                moved_rows::require_none(&self.folder.endpoints()?, &survivors, heir, &Vec::from_iter(older.clone()))
-                    .await?;
+                moved_rows::require_none(&self.folder.endpoints()?, &survivors, heir, &older).await?;
             }
             match step {
                 Some(RetirementStep::Accept) if !may_accept && !losses.is_empty() => break Some(losses),

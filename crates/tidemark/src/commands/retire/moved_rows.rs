@@ -53,7 +53,7 @@ pub async fn require_none(
     if !found.is_empty() {
         bail!(
             "nothing is accepted, since these rows have ids that other owners' rows have too. They have probably moved there:\n{}\n\
-             Delete them at the heir after `SET {USE_UNACCEPTED_ROWS} = on`. Mind what that cascades to",
+             Delete them at their heir after `SET {USE_UNACCEPTED_ROWS} = on`. Mind what that cascades to",
             found.join("\n")
         );
     }
