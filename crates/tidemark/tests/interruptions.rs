@@ -228,11 +228,18 @@ impl Trial {
                 self.attempt("apply cluster.toml --timeout 2").and(Err(said))
             }
             // An idle site stops when it hears of its removal, which the lost site may have told to no other.
-            Err(said) if said.contains("B is away too") => self.attempt("fault start B").and(Err(said)),
+            Err(said) if said.contains("B is away too") && self.has_heard_of_removal("B") => {
+                self.attempt("fault start B").and(Err(said))
+            }
             Err(said) if said.contains("no such site") => Ok(()),
             outcome => outcome,
         };
         let _ = eventually(retire, Result::is_ok);
+    }
+
+    fn has_heard_of_removal(&self, site: &str) -> bool {
+        let log = std::fs::read_to_string(self.cluster.path(&format!("data/logs/{site}-1.log"))).unwrap();
+        log.contains("this site has been retired")
     }
 
     fn sites(&self) -> Vec<String> {

@@ -452,9 +452,9 @@ fn a_member_does_not_settle_away_a_groups_dropped_copy_that_was_shown() -> Scrip
     cluster.tap(|_, _, _| {});
     cluster.run_for(millis(10_000))?;
     let waits = cluster.status(cluster.leader(LOW).unwrap()).unwrap().placement.change.unwrap().waiting_for;
-    assert!(waits.iter().any(|wait| wait.starts_with("word from TOP")), "{waits:?}");
     retire(&mut cluster, &retirement_from(&new, "TOP", "LOW"), &new, LOW)?;
     assert_eq!(keys(&cluster.scan(members(LOW)[0], pool)), [1, 3]);
+    assert!(waits.iter().any(|wait| wait.starts_with("word from TOP")), "{waits:?}");
     Ok(())
 }
 
