@@ -430,3 +430,16 @@ Someone who had written none of `84e28397`, `4cf463c7`, `a552e240` and `9a278537
   About 150 statements went through views, defaults, definers, subqueries, RETURNING, ON CONFLICT, cursors, DO, COPY, EXPLAIN, the feed, the catalogs and settings. About 30 cases renamed, replaced or dropped
   tables, functions and roles under open connections, revoked before a COMMIT, read at old positions, or reused another role's request id. And 14,800 statements from `tests/sql`, most of them mutated, caused no panic.
   Not attacked: the ports for peers and operators, and rights across sites.
+
+## Second losses, an idle port's backup, and the wait at `switch`
+
+Someone who had not written `6545d292`, `81a678b6`, `79138647` and `004daaf6` tried to break them.
+
+- `004daaf6` held only within one run of `retire`: [a second run accepted the row](bugs/second_removal_accepts_moved_row_twice.md). `backup --without` [left out a group with a surviving member](bugs/backup_leaves_out_group_of_lost_member.md). Both are fixed.
+- **The wait at `switch`** has a way out. The waiting site goes on writing, and can itself coordinate the writer's removal and be its heir (`a_site_that_waits_for_a_lost_writer_can_write_and_can_retire_it`).
+  With the wait taken away from a group's members, `a_member_does_not_settle_away_a_groups_dropped_copy_that_was_shown` loses its row.
+- `second_loss_locks_idle_port_away.py` is stricter than before. It keeps the old case, wants `42501` where any error would do, and adds a backup and a restore. It only repeats a read that is refused for the moment.
+- `preview_names_copy_that_is_then_dropped` is as strict. It no longer waits for the copy's site to settle, since that was the bug. It still compares what is shown with what is kept, and now reads the row too. Its script only ran that test.
+- `a_dropped_copy_that_is_erased_just_before_the_removal_does_not_replace_the_new_one` is as strict. The old order of events can no longer happen. The removal still names a copy that has been erased, and the check is the same.
+- In `interruptions.rs`, the checks for one lost site are unchanged, and those for two excuse only each one's own unsent end. But every trial could start B again, which would have hidden a crash. That now needs B to have logged its removal.
+- [The proof](bugs/lost_port_raises_numbers.md) that a lost port's numbers must jump holds. The survivors cannot tell its two histories apart, and a compare-and-set carries nothing but the number. It forces some jump by the heir's first change, and not this size of jump.
