@@ -443,3 +443,19 @@ Someone who had not written `6545d292`, `81a678b6`, `79138647` and `004daaf6` tr
 - `a_dropped_copy_that_is_erased_just_before_the_removal_does_not_replace_the_new_one` is as strict. The old order of events can no longer happen. The removal still names a copy that has been erased, and the check is the same.
 - In `interruptions.rs`, the checks for one lost site are unchanged, and those for two excuse only each one's own unsent end. But every trial could start B again, which would have hidden a crash. That now needs B to have logged its removal.
 - [The proof](bugs/lost_port_raises_numbers.md) that a lost port's numbers must jump holds. The survivors cannot tell its two histories apart, and a compare-and-set carries nothing but the number. It forces some jump by the heir's first change, and not this size of jump.
+
+## The queue of long writes, leases at a reseed, and checks that ask ahead
+
+Someone who had not written `9b9c9674`, `5b69bc1e` and `449b90d2` tried to break them. No wrong answer or lost write was found.
+
+- **Leases.** A lease only saves retries. Its COMMIT runs again under both rules, and every fence at the reseeded peer is still given up, so one that survives admits nothing. This was read, and the simulator's seeds were run.
+- **Checks.** A range that was asked ahead is judged only if the walk arrives just where it begins. On real nodes, a wrong change was found at three places in feeds of over 50,000, and a sound feed raised no alarm.
+- **The first seeds.** 96060436 (`--schema`) and 97000629 fail at `2ac84a13`, and pass there with only these two fixes added. 98309104 no longer failed at `2ac84a13`.
+- **The two former `known_issue_…` tests** keep their workloads and limits, and demand the opposite outcome. They are as strict.
+- **The queue** had four gaps, which are fixed: [crowded runs](bugs/crowded_long_writes_are_refused.md), [large writes](bugs/large_write_is_left_out_of_queue.md), [large requests](bugs/queued_large_request_ends_unknown.md)
+  and [a lost cancel](bugs/lost_cancel_leaves_write_queued.md). A write that begins during a cut is refused although it queues until after the heal, and queued writes go on to the next leader. Both are now tests.
+  - Every wait ends, since only the end of an older transaction renews it. But the order is by age and not by role, so one role's many writes delay another's long ones.
+  - A queued write whose node dies stays in the queue, and may commit minutes after its client lost the connection. P5 allows that, and a request id makes a repeat safe.
+  - P50 and P131 were not reworded. The wait in this queue is none for another node.
+- **`queued_long_writes_are_refused.py` had been made looser**: it excused all refusals that came within 15 s, which one of its bug's own causes gave. That is undone.
+  It now excuses a refusal only if the node has logged a run of a second, where at first it had timed one read afterwards.

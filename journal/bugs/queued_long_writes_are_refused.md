@@ -16,8 +16,9 @@ without running, which gets it a new turn. That cannot commit it: it lacks a cop
 
 **Test.** `simulator/tests/promises/lanes/long_writes.rs`, and `tests/defects/reads/queued_long_writes_are_refused.py`.
 
-**What is left.** The promised second is by the clock. At a load of 120 on 32 cores, four first runs of 0.3 s took up to 1.4 s side by side, and a write with two such runs
-was refused, as any is that computes for over a second. The script then says `NOT STAGED`.
+**What is left.** The promised second is by the clock. The script says `NOT STAGED` if a write is refused and the node's log shows a run of a second.
+A review found four gaps, which are fixed: [crowded runs](crowded_long_writes_are_refused.md), [large writes](large_write_is_left_out_of_queue.md),
+[large requests](queued_large_request_ends_unknown.md) and [a lost cancel](lost_cancel_leaves_write_queued.md).
 
 **Cost.** Such a write now waits where it was refused: five times as long as all those ahead of it compute, or ten times if they need fences. A role with many connections can make that
 minutes, and `statement_timeout` bounds it. Other writes keep four fifths of the site's time. A waiting transaction keeps the memory of its last run until its turn.

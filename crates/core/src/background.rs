@@ -54,6 +54,8 @@ pub(crate) struct LongResult {
     pub ran: Ran,
     pub reads: ReadIndex,
     pub took: Duration,
+    /// How much of that it had a processor.
+    pub computed: Duration,
 }
 
 pub(crate) struct PrefetchJob {
@@ -103,6 +105,13 @@ impl BackgroundJob {
 }
 
 impl BackgroundResult {
+    /// Says for how long the job had a processor. Otherwise it is taken to have had one throughout.
+    pub fn note_processor_time(&mut self, time: Duration) {
+        if let Ok(Done::Long(result)) = &mut self.done {
+            result.computed = time;
+        }
+    }
+
     /// Whether it is of a long run that must be made again once others have given back their memory.
     pub fn is_out_of_memory(&self) -> bool {
         matches!(&self.done, Ok(Done::Long(result)) if result.ran.result == Err(Stop::OutOfMemory))
@@ -127,7 +136,8 @@ impl LongJob {
         if ran.needs_packing(&context.tuning) {
             ran.pack(context.tuning.piece_bytes);
         }
-        Ok(LongResult { id: self.id, reads, ran, took: clock().since(began) })
+        let took = clock().since(began);
+        Ok(LongResult { id: self.id, reads, ran, took, computed: took })
     }
 }
 

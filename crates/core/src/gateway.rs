@@ -147,12 +147,19 @@ impl Gateway {
     }
 
     /// The leader has these in a queue that moves. That is no wait for another node, so their time for such waits is still to come.
-    pub fn note_queued(&mut self, now: Moment, sequences: &[u64]) {
-        for sequence in sequences {
-            if let Some(sent) = self.sent.get_mut(sequence).filter(|sent| sent.open.request.timeout.is_none()) {
-                sent.open.deadline = sent.open.deadline.max(now + self.context.tuning.wait_max);
+    /// Returns the cancellations that it has evidently not heard of.
+    pub fn note_queued(&mut self, now: Moment, sequences: &[u64]) -> Vec<GatewayMessage> {
+        let mut cancellations = Vec::new();
+        for &sequence in sequences {
+            match self.sent.get_mut(&sequence).map(|sent| &mut sent.open) {
+                Some(open) if open.is_cancelled => cancellations.push(GatewayMessage::Cancel { sequence }),
+                Some(open) if open.request.timeout.is_none() => {
+                    open.deadline = open.deadline.max(now + self.context.tuning.wait_max);
+                }
+                _ => {}
             }
         }
+        cancellations
     }
 
     /// The log has reached `term`, so the outcomes of earlier terms are all in.
@@ -366,7 +373,8 @@ impl Gateway {
                 let is_large = sent.open.request.program.len() > CHEAP_REPEAT_BYTES_MAX;
                 // Once it is overdue it goes often, or a link that flaps in step with the repeats would lose them all.
                 let pace = if now >= sent.open.deadline { tuning.heartbeat } else { sent.repeat.1 };
-                let wait = if is_large { 2 * sent.repeat.1 } else { pace };
+                // Only the reply to a repeat says that it is queued, so even a large one goes twice within its grace.
+                let wait = if is_large { (2 * sent.repeat.1).min(tuning.background_time_max) } else { pace };
                 sent.repeat = (now + wait, wait);
                 repeats.push(sent.open.forward(now, sequence));
             }

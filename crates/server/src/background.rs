@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use tidemark_base::Moment;
 use tidemark_core::{BackgroundJob, DigestJob, Input};
 use tidemark_front::SpareCore;
 
@@ -55,12 +56,19 @@ impl BackgroundPool {
                 run.iter().for_each(|run| run.pace());
                 clock::now()
             };
-            mailbox.post(Event::Input(Input::BackgroundFinished(job.run(&clock))));
+            run_and_post(job, &clock, &mailbox);
         });
         if spawned.is_err() {
             self.long.push(waiting.take_one());
         }
     }
+}
+
+fn run_and_post(job: BackgroundJob, clock: &dyn Fn() -> Moment, mailbox: &Mailbox) {
+    let before = clock::processor_time();
+    let mut result = job.run(clock);
+    result.note_processor_time(clock::processor_time().saturating_sub(before));
+    mailbox.post(Event::Input(Input::BackgroundFinished(result)));
 }
 
 /// One thread, so that comparing copies never takes more than one core, or one read of the disk at a time.
@@ -81,8 +89,7 @@ fn spawn(name: &'static str, threads: usize, mailbox: &Arc<Mailbox>) -> std::io:
         let (jobs, mailbox) = (jobs.clone(), mailbox.clone());
         process::spawn(name, move || {
             loop {
-                let job = jobs.take_one();
-                mailbox.post(Event::Input(Input::BackgroundFinished(job.run(&clock::now))));
+                run_and_post(jobs.take_one(), &clock::now, &mailbox);
             }
         })?;
     }

@@ -14,3 +14,8 @@ pub fn now() -> Moment {
 pub fn wall() -> Tick {
     Tick(0) + SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()
 }
+
+/// For how long this thread has had a processor.
+pub fn processor_time() -> std::time::Duration {
+    clock_gettime(ClockId::ThreadCPUTime).try_into().unwrap_or_default()
+}

@@ -4,7 +4,7 @@
 //! nothing that it read has been written since. If something has, it runs once more with the site to itself, for a
 //! limited time, so that a transaction sent in one piece never fails for a conflict. One that has shown that it cannot
 //! finish in that time does not get the site, since it would hold up every other write only to fail. It is refused, unless
-//! its client's own timeout leaves time for more optimistic runs.
+//! its client's own timeout leaves time for more optimistic runs. Runs that were slow only for sharing a processor show no such thing.
 //!
 //! After such a run the site rests, which is to say that it is left to the others. Transactions that compute therefore queue for
 //! the site, oldest first. That is no wait for another site, so it lasts for as long as the queue moves, and they hold no fence
@@ -53,6 +53,8 @@ const SPARE_AFTER: Duration = Duration::from_millis(250);
 const BRIEF_RUN_MAX: Duration = Duration::from_millis(100);
 /// A transaction *computes* if a run has done more work than this, which is more than a node's own thread ever does, or was not brief.
 const ORDINARY_UNITS_MAX: u64 = 30_000;
+/// So does one that has produced more than this, which is more than one log entry ever holds.
+const ORDINARY_BYTES_MAX: usize = 256 << 10;
 /// Interruptions leave a rest this many times as long as they take, so that it still comes to an end.
 const PAUSE_PER_INTERRUPTION: u32 = 9;
 /// The first may have been slow only because its rows were not in memory.
@@ -88,6 +90,9 @@ struct Running {
     sender: Option<Sender>,
     since: Moment,
     is_spare: bool,
+    has_site: bool,
+    /// The most runs that have had threads at once since then, this one included.
+    crowd: u32,
 }
 
 #[derive(Default)]
@@ -210,9 +215,10 @@ impl LongRuns {
         self.transactions.iter().filter(|(_, long)| long.is_queued).map(|(&id, _)| id)
     }
 
-    /// `spent` is the work of its run on the node's own thread.
-    pub fn adopt(&mut self, id: TransactionId, spent: u64) {
-        self.transactions.insert(id, Long { computes: spent > ORDINARY_UNITS_MAX, ..Long::default() });
+    /// `ran` is its run on the node's own thread.
+    pub fn adopt(&mut self, id: TransactionId, ran: &Ran) {
+        let computes = ran.spent > ORDINARY_UNITS_MAX || ran.entry_bytes() > ORDINARY_BYTES_MAX;
+        self.transactions.insert(id, Long { computes, ..Long::default() });
     }
 
     pub fn forget(&mut self, id: TransactionId) {
@@ -323,7 +329,7 @@ impl LongRuns {
             }
             return if lacks_memory || long.is_queued { Next::WaitWithoutFences } else { Next::WaitForCapacity };
         }
-        let client_deadline = transaction.has_timeout.then_some(transaction.deadline);
+        let (sender, client_deadline) = (transaction.sender, transaction.has_timeout.then_some(transaction.deadline));
         let deadline = if is_alone {
             (self.alone, self.alone_since, self.alone_oldest) = (Some(id), now, pending.overlay.oldest());
             self.is_interrupting = interrupts || first_run.is_some() && long.has_interrupted;
@@ -342,14 +348,14 @@ impl LongRuns {
             long.stage = Stage::Optimistic(Some(Written { keys, large_updates }));
             client_deadline.unwrap_or(now + tuning.background_time_max)
         };
-        self.running.push(Running { id, sender: transaction.sender, since: now, is_spare });
+        take_place(&mut self.running, Running { id, sender, since: now, is_spare, has_site: is_alone, crowd: 0 });
         (long.started_at, long.has_gone_first) = (now, goes_first);
         // A run that has noticed its deadline may still take a while to come back, on a busy machine.
         long.abandon_at = Some(deadline + tuning.exclusive_time_max);
         let job = Job::Long(Box::new(LongJob {
             id: id.0,
             program: transaction.program.clone(),
-            sender: transaction.sender,
+            sender,
             is_spare,
             view: view.clone(),
             frontier: pending.frontier.clone(),
@@ -370,9 +376,12 @@ impl LongRuns {
         result: LongResult,
         transaction: Option<&mut Transaction>,
     ) -> Option<Ran> {
-        let (id, LongResult { ran, reads, took, .. }) = (TransactionId(result.id), result);
+        let (id, LongResult { ran, reads, took, computed, .. }) = (TransactionId(result.id), result);
         let place = self.running.iter().position(|running| running.id == id);
-        self.running.remove(place.expect("only a run that was started finishes"));
+        let Running { since, crowd, has_site, .. } =
+            self.running.remove(place.expect("only a run that was started finishes"));
+        let (millis, computed_millis) = (now.since(since).as_millis(), computed.as_millis());
+        tracing::debug!(millis, computed_millis, crowd, has_site, "a long run has ended");
         self.follow_writes(pending);
         let (transaction, long) = transaction.zip(self.transactions.get_mut(&id))?;
         long.abandon_at = None;
@@ -411,7 +420,11 @@ impl LongRuns {
         if was_alone || ran.result == Err(Stop::OutOfTime) {
             return Some(ran);
         }
-        long.overlong_runs = if took > self.context.tuning.exclusive_time_max { long.overlong_runs + 1 } else { 0 };
+        let time_max = self.context.tuning.exclusive_time_max;
+        // If the other runs may be all that made it slow, it tries with the site before it is given up.
+        let is_last_chance = long.overlong_runs + 1 >= OVERLONG_RUNS_MAX && !long.has_failed_alone;
+        let is_excused = is_last_chance && computed <= time_max && took <= crowd * time_max;
+        long.overlong_runs = if took > time_max && !is_excused { long.overlong_runs + 1 } else { 0 };
         let holds = matches!(&long.stage, Stage::Optimistic(Some(missed)) if !missed.overlaps(&reads));
         long.stage = if holds { Stage::Prepared(Some(Box::new(ran)), reads) } else { Stage::Conflicted };
         None
@@ -495,6 +508,12 @@ impl Long {
         }
         None
     }
+}
+
+fn take_place(running: &mut Vec<Running>, run: Running) {
+    running.push(run);
+    let crowd = running.len() as u32;
+    running.iter_mut().for_each(|run| run.crowd = run.crowd.max(crowd));
 }
 
 /// A role gets a place only while more are free than it has, and confined roles together never get the last one.

@@ -85,7 +85,9 @@ impl Node {
         }
         if let GatewayMessage::Returned { sequences, queued } = message {
             self.gateway.take_back(now, &sequences);
-            self.gateway.note_queued(now, &queued.unwrap_or_default());
+            for cancellation in self.gateway.note_queued(now, &queued.unwrap_or_default()) {
+                self.send_gateway_message(now, member, cancellation);
+            }
         } else if self.leader.is_some() {
             let reply =
                 self.with_leader(now, |leader, host| leader.handle_gateway_message(host, member, incarnation, message));

@@ -60,8 +60,13 @@ pub(crate) struct Packed {
 impl Ran {
     /// Whether it is too large to commit in one log entry.
     pub fn needs_packing(&self, tuning: &Tuning) -> bool {
+        self.entry_bytes() > tuning.piece_bytes
+    }
+
+    /// About how much of a log entry it would take, unless it has been packed.
+    pub fn entry_bytes(&self) -> usize {
         let answer_bytes = self.result.as_ref().map_or(0, |verdict| verdict.answer.len());
-        self.writes.bytes() + ROW_WEIGHT * self.writes.len() + answer_bytes > tuning.piece_bytes
+        self.writes.bytes() + ROW_WEIGHT * self.writes.len() + answer_bytes
     }
 
     pub fn ranges(&self) -> &[Span] {

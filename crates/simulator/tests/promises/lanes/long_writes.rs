@@ -42,3 +42,104 @@ fn a_long_write_whose_fence_is_granted_from_after_its_turn_gets_another_turn() -
     write_together(start()?, ("slots", TOP), "berths", (1, millis(900)))?;
     write_together(start()?, ("slots", TOP), "berths", (3, millis(500)))
 }
+
+/// Reads LOW's hot note, does `work`, and writes one of LOW's rows.
+fn from_hot_note(cluster: &Simulation, work: impl IntoIterator<Item = Op>, written: &str, key: u8) -> Vec<Op> {
+    let (hot, written) = (place(cluster, "notes", LOW), place(cluster, written, LOW));
+    [Op::Get(hot, 2)].into_iter().chain(work).chain([Op::put(written, key)]).collect()
+}
+
+fn computing(work: Duration) -> [Op; 2] {
+    [Op::Compute(50_000), Op::Stall(work)]
+}
+
+fn form_queue(cluster: &mut Simulation, count: u8, work: Duration) -> Result<Vec<u64>, tidemark_simulator::Violation> {
+    let leader = cluster.roles(LOW)[0];
+    (0..count).map(|key| cluster.submit(leader, from_hot_note(cluster, computing(work), "notes", 10 + key))).collect()
+}
+
+/// For `span`, or until all of `awaited` have ended.
+fn keep_note_hot(cluster: &mut Simulation, awaited: &[u64], span: Duration) -> Script {
+    let (until, hot) = (cluster.now() + span, place(cluster, "notes", LOW));
+    while cluster.now() < until && awaited.iter().any(|&id| cluster.outcome(id).is_none()) {
+        cluster.submit(cluster.leader(LOW).unwrap_or(members(LOW)[0]), vec![Op::put(hot, 2)])?;
+        cluster.run_for(millis(40))?;
+    }
+    Ok(())
+}
+
+fn all_commit(mut cluster: Simulation, ids: &[u64]) -> Script {
+    keep_note_hot(&mut cluster, ids, millis(400_000))?;
+    ids.iter().try_for_each(|&id| finished(&mut cluster, id).map(drop))?;
+    cluster.finish().map(drop)
+}
+
+/// Behind the first queue it waits for the site, whose rests are too short to be interrupted. Behind the second it waits for a thread.
+#[test]
+fn a_write_that_is_long_only_by_its_size_queues_like_those_that_compute() -> Script {
+    for count in [8, 60] {
+        let mut cluster = start()?;
+        let (mut ids, notes) = (form_queue(&mut cluster, count, millis(200))?, place(&cluster, "notes", LOW));
+        let wide = (100..105).map(|key| Op::Put { place: notes, key, padding: 60_000 });
+        // One unit of work tells the checker that it is a long transaction, which may take over 2 s.
+        let ops = from_hot_note(&cluster, wide.chain([Op::Compute(1), Op::Stall(millis(50))]), "notes", 9);
+        ids.push(cluster.submit(cluster.roles(LOW)[0], ops)?);
+        all_commit(cluster, &ids)?;
+    }
+    Ok(())
+}
+
+/// Its node repeats so large a request less and less often, and hears of the queue only in reply.
+#[test]
+fn a_large_request_is_not_given_up_as_unknown_after_minutes_in_the_queue() -> Script {
+    let mut cluster = start()?;
+    let mut ids = form_queue(&mut cluster, 44, millis(900))?;
+    let work = computing(millis(50)).into_iter().chain(vec![Op::Compute(1); 30_000]);
+    let ops = from_hot_note(&cluster, work.chain([Op::Stall(millis(100))]), "notes", 9);
+    ids.push(cluster.submit(cluster.roles(LOW)[1], ops)?);
+    all_commit(cluster, &ids)
+}
+
+#[test]
+fn a_queued_write_is_cancelled_although_the_first_word_of_that_is_lost() -> Script {
+    let mut cluster = start()?;
+    let (ahead, [leader, follower, _]) = (form_queue(&mut cluster, 4, millis(900))?, cluster.roles(LOW));
+    let id = cluster.submit(follower, from_hot_note(&cluster, computing(millis(300)), "notes", 9))?;
+    keep_note_hot(&mut cluster, &[id], millis(3000))?;
+    cluster.inject(Fault::Cut(vec![follower], vec![leader]))?;
+    cluster.cancel(id)?;
+    cluster.run_for(millis(10))?;
+    cluster.inject(Fault::Mend(vec![follower], vec![leader]))?;
+    keep_note_hot(&mut cluster, &[id], millis(2000))?;
+    assert_eq!(cluster.outcome(id), Some(&Outcome::Refused(Refusal::TimedOut)));
+    all_commit(cluster, &ahead)
+}
+
+/// P44. No run of it is judged before the heal.
+#[test]
+fn a_write_that_begins_during_a_cut_is_refused_although_it_queues_until_after_the_heal() -> Script {
+    let mut cluster = start()?;
+    let ahead = form_queue(&mut cluster, 8, millis(900))?;
+    keep_note_hot(&mut cluster, &ahead, millis(3000))?;
+    cluster.separate(members(TOP), everyone_but(TOP))?;
+    keep_note_hot(&mut cluster, &ahead, millis(600))?;
+    let id = cluster.submit(cluster.roles(LOW)[1], from_hot_note(&cluster, computing(millis(300)), "berths", 9))?;
+    keep_note_hot(&mut cluster, &ahead, millis(500))?;
+    cluster.inject(Fault::Mend(members(TOP), everyone_but(TOP)))?;
+    cluster.inject(Fault::Mend(everyone_but(TOP), members(TOP)))?;
+    keep_note_hot(&mut cluster, &[id], millis(60_000))?;
+    assert_eq!(cluster.outcome(id), Some(&Outcome::Refused(Refusal::Unreachable(TOP))));
+    all_commit(cluster, &ahead)
+}
+
+#[test]
+fn writes_that_have_queued_for_long_go_on_to_the_next_leader() -> Script {
+    let mut cluster = start()?;
+    let [leader, follower, _] = cluster.roles(LOW);
+    let ids =
+        (10..20).map(|key| cluster.submit(follower, from_hot_note(&cluster, computing(millis(900)), "notes", key)));
+    let ids = ids.collect::<Result<Vec<_>, _>>()?;
+    keep_note_hot(&mut cluster, &ids, millis(20_000))?;
+    cluster.inject(Fault::Kill(leader))?;
+    all_commit(cluster, &ids)
+}
