@@ -459,3 +459,16 @@ Someone who had not written `9b9c9674`, `5b69bc1e` and `449b90d2` tried to break
   - P50 and P131 were not reworded. The wait in this queue is none for another node.
 - **`queued_long_writes_are_refused.py` had been made looser**: it excused all refusals that came within 15 s, which one of its bug's own causes gave. That is undone.
   It now excuses a refusal only if the node has logged a run of a second, where at first it had timed one read afterwards.
+
+## Repeats that wait midway, and a block's own stock
+
+Someone who had not written `bcf0d1dd` tried to break it. It had brought two bugs, which are fixed: [the repeat of a committed request heard an ordinary error](bugs/committed_request_hears_plain_error.md),
+and [100,000 small rows were refused](bugs/promised_rows_refused_for_early_answers.md). Of the scripts that it changed:
+
+- `repeat_with_look_up_before_copy_is_refused.py` is stricter. It demands the first answer where it took `55T05`, and still counts the rows.
+- `repeat_waits_midway.py` is as strict. Its helpers only moved, and gained a step that it does not use.
+- `repeat_gets_no_answer.py` is as strict. Its two old cases are fixed, and `repeat_is_described_with_new_columns.py` and `like_request_is_told_it_committed.py` demand their answers.
+- `draw_after_setval_is_refused_by_own_stock.py` has its old case among 32, and demands more of each. It no longer says NOT STAGED if the node kept no stock, so that would now pass unnoticed.
+- `unanswered_draw_after_setval_is_refused.py` had stopped testing its exemption: it passed on a build without that. It now also has another client draw meanwhile, and fails on such a build.
+
+Six clients then sent 1,500 requests of six kinds, each until it had been answered three times, through 32 kills, pauses and wipes. None took effect twice, no answer differed, and no value was given twice.

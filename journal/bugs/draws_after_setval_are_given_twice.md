@@ -11,7 +11,7 @@ The range is dropped when the counter passes it, or by a `setval` that is sent l
 
 Two other ways were rejected by reading. A `setval` that commits at once would take effect again in each retry, and in each repeat under a request id. A refusal would stop tests that load fixtures and then insert, all in one block.
 
-**Test.** `tests/defects/sessions/draws_after_setval_are_given_twice.py`. `unanswered_draw_after_setval_is_refused.py`, beside it, was written for the exemption.
+**Test.** `tests/defects/sessions/draws_after_setval_are_given_twice.py`. `unanswered_draw_after_setval_is_refused.py`, beside it, fails without the exemption.
 
 **Cost.** One more commit and one more run for each statement of an open block that draws after its `setval`. A block that could never have committed now gets its `40001` at the draw, even if it meant to roll back.
 At first that included [one whose own draws had filled a stock](draw_after_setval_is_refused_by_own_stock.md). Two blocks that both set one sequence and draw conflict. A block that is refused, or whose node dies, can leave a gap.

@@ -5,9 +5,9 @@
 1. Its statement was described before the SET, or only as the portal of a named statement, with columns that a migration has changed since the first attempt.
 2. It has had other answers than the first before the node could know better: it overlaps the first, or sets its id only after a Flush.
 3. It cannot do with an advisory lock what the first did, since another session now holds that.
-4. The id has no answers: the first attempt was a block, set its id after a Flush, or had over 8 MiB of them and has been through a backup.
+4. The id has no answers: the first attempt was a block, set its id after a Flush, had [over 16 MiB of them midway](promised_rows_refused_for_early_answers.md), or had over 8 MiB of them and has been through a backup.
 
-Once it has asked to commit it gets `55T05`, with the position. Midway it may yet be another request, and gets `0A000` or `55P03`, also with the position.
+Once it has asked to commit it gets `55T05`, with the position. Midway it may yet be another request, and gets [`40003`](committed_request_hears_plain_error.md), also with the position.
 
 **Cause.** The protocol cannot take back what a client has been told.
 

@@ -9,7 +9,7 @@ use crate::program::encode;
 use crate::{Call, End, Input, Program, Read, Report, Run, errors, grantee_of, rights_of};
 
 /// Answers travel in the site's log.
-const ANSWER_BYTES_MAX: usize = 64 << 20;
+pub(crate) const ANSWER_BYTES_MAX: usize = 64 << 20;
 const DECODED_BYTES_PER_UNIT: usize = 16;
 
 /// Runs the programs that sessions submit. Give the same one to the node and to its sessions, so that they share

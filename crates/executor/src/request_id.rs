@@ -19,6 +19,7 @@ use tidemark_sql::Shortfall;
 use tidemark_sql::advisory::LockCall;
 use tidemark_value::{Type, Value};
 
+use crate::executor::ANSWER_BYTES_MAX;
 use crate::program::{Digest, digest, encode};
 use crate::{Answer, Call, End, Identity, Input, Report, errors};
 
@@ -67,12 +68,16 @@ pub struct EarlyAnswers {
     /// One after another.
     #[cbor(n(1), with = "minicbor::bytes")]
     encoded: Vec<u8>,
+    /// What they take once a repeat has decoded them.
+    #[cbor(skip)]
+    footprint: usize,
     #[cbor(skip)]
     has_overflowed: bool,
 }
 
 impl EarlyAnswers {
-    pub const BYTES_MAX: usize = 16 << 20;
+    /// They are written with the transaction, so they must leave room for the 32 MiB of rows that it is promised.
+    const BYTES_MAX: usize = 16 << 20;
 
     pub fn count(&self) -> usize {
         self.count
@@ -88,10 +93,16 @@ impl EarlyAnswers {
 
     /// Keeps all of them, or none if they are too large.
     pub fn add(&mut self, answers: &[Answer]) {
-        self.has_overflowed |= self.bytes() + answers.iter().map(Answer::footprint).sum::<usize>() > Self::BYTES_MAX;
+        self.footprint += answers.iter().map(Answer::footprint).sum::<usize>();
+        self.has_overflowed |= self.footprint > ANSWER_BYTES_MAX;
+        if self.has_overflowed {
+            return;
+        }
+        let encoded = Vec::from_iter(answers.iter().map(encode));
+        self.has_overflowed = self.bytes() + encoded.iter().map(Bytes::len).sum::<usize>() > Self::BYTES_MAX;
         if !self.has_overflowed {
             self.count += answers.len();
-            answers.iter().for_each(|answer| self.encoded.extend_from_slice(&encode(answer)));
+            encoded.iter().for_each(|answer| self.encoded.extend_from_slice(answer));
         }
     }
 

@@ -117,16 +117,16 @@ pub fn already_committed(position: Position) -> SqlError {
 }
 
 /// For a request without BEGIN that waits for an answer which it cannot be given. It may yet go on otherwise than the first attempt.
+/// Its client must not take this for a failure and go on under a new id, so the code is that of an unknown outcome.
 pub fn may_be_repeat(position: Position, lacks_lock: bool) -> SqlError {
-    let (code, reason, hint) = match lacks_lock {
-        true => (sqlstate::LOCK_NOT_AVAILABLE, "its advisory lock is taken", "Repeat the request once that is free."),
-        false => (
-            sqlstate::FEATURE_NOT_SUPPORTED,
-            "its answers cannot be repeated midway",
-            "Send the request with no Flush, or after BEGIN, to learn which.",
-        ),
+    let (reason, hint) = match lacks_lock {
+        true => ("its advisory lock is taken", "Repeat the request once that is free."),
+        false => {
+            ("its answers cannot be repeated midway", "Send the request with no Flush, or after BEGIN, to learn which.")
+        }
     };
-    SqlError::new(code, format!("this request id belongs to a transaction that began like this one, and {reason}"))
+    let message = format!("this request id belongs to a transaction that began like this one, and {reason}");
+    SqlError::new(sqlstate::STATEMENT_COMPLETION_UNKNOWN, message)
         .with_detail(format!("That transaction committed at position {position}. It may or may not be this request."))
         .with_hint(format!("Keep the id. {hint}"))
 }

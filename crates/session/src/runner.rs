@@ -164,7 +164,7 @@ impl<H: Host> Runner<H> {
                 State::Drawing(drawing) if let Some((index, call)) = drawing.lock_call() => {
                     match Box::pin(self.call_lock(index, call, drawing.lock_timeout(index), &mut limit)).await {
                         Ok(result) => drawing.resume_after_lock(call, result, self.locks.held(), self.host.now()),
-                        Err(error) => State::failed(error),
+                        Err(error) => drawing.fail_on_lock(call, error, self.host.now()),
                     }
                 }
                 State::Drawing(drawing) => match Box::pin(self.draw(&drawing.demands, drawing.drawer(), limit)).await {

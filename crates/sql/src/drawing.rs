@@ -29,7 +29,7 @@ use self::aside::{Aside, called, overlap};
 use crate::advisory::LockCall;
 use crate::catalog::{self, Block, Catalog, Counter, Sequence, Series};
 use crate::ddl::require_forward;
-use crate::error::{Error, Result, SqlError, fail, sqlstate};
+use crate::error::{Error, Result, SqlError, fail, sqlstate, unsupported};
 
 /// In the transaction's scratch: what it found in a sequence's counter that it has written, and the last value that it was supplied with.
 const OWN_COUNTER: u8 = b'o';
@@ -373,9 +373,10 @@ impl Demand {
     pub fn reserve(&self, access: &mut dyn Access) -> Result<Reserved> {
         let mut stored = read(&self.sequence, access)?;
         if let Some(aside) = self.aside {
+            self.require_own_block(aside.values.last, access)?;
             return self.set_aside(aside, stored, access);
         }
-        let (sequence, mut counter) = (&*self.sequence, stored.counter);
+        let (sequence, mut counter) = (&*self.with_new_blocks(stored.counter, access)?, stored.counter);
         let mut values = sequence.draw(access.site(), &mut counter, self.count);
         if let Some(skipped) = stored.skipped
             && values.iter().any(|it| overlap(sequence, skipped, Block { first: it.first, last: it.last() }))
@@ -383,6 +384,7 @@ impl Demand {
             counter = Some(called(skipped.last));
             values = sequence.draw(access.site(), &mut counter, self.count);
         }
+        values.last().map_or(Ok(()), |series| self.require_own_block(series.last(), access))?;
         stored.move_to(sequence, counter);
         if self.ends_stocks {
             (stored.epoch, stored.has_stocks) = (stored.epoch.wrapping_add(1), false);
@@ -677,13 +679,28 @@ pub(crate) fn next_value(sequence: &Arc<Sequence>, draws: Option<&mut Draws>, ac
 /// `setval`. A value beyond this site's first block may have passed other sites' values, so it moves the floor for all.
 pub(crate) fn set_value(sequence: &Sequence, counter: Counter, access: &mut dyn Access) -> Result {
     let site = access.site();
-    let mut sequence = sequence.clone();
+    let (mut sequence, mut needs_new_block) = (sequence.clone(), false);
     if !sequence.is_local_to(site, counter) {
+        let placement = access.placement();
+        let passed_before = sequence.passed_sites(placement);
         sequence.floor = counter;
-        sequence.divide_rest(site, access.placement());
+        sequence.divide_rest(site, placement);
+        needs_new_block = sequence.passed_sites(placement).contains(&site);
+        sequence.renew(placement);
+        let passed = sequence.passed_sites(placement);
+        if let Some(&emptied) = passed.iter().find(|it| !passed_before.contains(it) && sequence.has_values()) {
+            let what = format!("setting a sequence where site {} has no values left", placement.site_name(emptied));
+            let hint = "Widen the sequence with ALTER SEQUENCE ... AS bigint, and its column too, or raise its bound.";
+            return Err(unsupported(&what, hint).into());
+        }
+        needs_new_block &= !passed.contains(&site);
         Catalog::new(access).put_sequence(sequence.clone())?;
     }
-    if sequence.belongs_to(site, counter) { set_counter(&sequence, Some(counter), access) } else { Ok(()) }
+    // With a counter of its own, a transaction that comes in one piece can draw from the new block before others see that.
+    match needs_new_block || sequence.belongs_to(site, counter) {
+        true => set_counter(&sequence, Some(counter), access),
+        false => Ok(()),
+    }
 }
 
 /// `RESTART` further on, which is a `setval` by other means.

@@ -59,7 +59,7 @@ with cluster("[sites]\nA = 1\n", "--memory", "256") as (_, sites):
     first = commit("lock", *steps)
     expect("a repeat with a lock", request(site, "lock", steps[0], lambda: expect("the lock is free", is_free(4), False), *steps[1:]), first)
     sql(admin, "SELECT pg_advisory_lock(4)")
-    expect("a repeat whose lock is taken", request(site, "lock", *steps), "55P03")
+    expect("a repeat whose lock is taken", request(site, "lock", *steps), "40003")
 
     # One that overlaps the first gets the rest of its answer, if what it has had was the same.
     steps, firsts = flushed("SELECT 2 + 2")[:1] + at_once(ADD), []
@@ -71,12 +71,13 @@ with cluster("[sites]\nA = 1\n", "--memory", "256") as (_, sites):
         expect(text, request(site, "string", (query(text), b"Z")), "55T06")
     # A block leaves no answers, so nobody can tell yet.
     commit("block", *at_once("BEGIN", ADD, READ, "COMMIT"))
-    expect("another than a block", request(site, "block", *flushed(ADD, OTHER)), "0A000")
+    expect("another than a block", request(site, "block", *flushed(ADD, OTHER)), "40003")
     for _ in range(2):
         told = request(site, "late block", *flushed(ADD, CATALOG, "BEGIN", READ, "COMMIT"))
     expect("a repeat with a late BEGIN", told, "55T05")
 
+    commit("large", *flushed(large := "SELECT repeat('x', 17000000) FROM log LIMIT 1", ADD))
     rows = sql(admin, READ)
-    expect("too much to keep", request(site, "large", *flushed("SELECT repeat('x', 17000000) FROM log LIMIT 1", ADD)), "54000")
+    expect("another than one with too much to keep", request(site, "large", *flushed(large, OTHER)), "40003")
     expect("the rows after that", sql(admin, READ), rows)
     verdict(bool(wrong), "; ".join(wrong) or "every request was recognised")

@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """A repeat that has no BEGIN is not given its first answer, if it has already been told something that does not go with that answer.
 
-It is told, truly, that it has committed (55T05). If it waits midway, and so may yet be another request, it gets 0A000 with the position.
+It is told, truly, that it has committed (55T05). If it waits midway, and so may yet be another request, it gets 40003 with the position.
 Nothing takes effect twice. Broken: a repeat gets the first answer, and only a block gets 55T05 (P74).
 """
 from common import cluster, connect, not_staged, sql, verdict

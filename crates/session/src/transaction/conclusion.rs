@@ -87,7 +87,11 @@ impl Conclusion {
         match self {
             Self::Open(_, results) | Self::Committed(results) | Self::RolledBack(results) => results.answers.len(),
             Self::Failed(Some(results), cause) | Self::CallFailed(_, results, cause) => {
-                let refusals = [sqlstate::FEATURE_NOT_SUPPORTED, sqlstate::REQUEST_ID_TAKEN];
+                let refusals = [
+                    sqlstate::FEATURE_NOT_SUPPORTED,
+                    sqlstate::REQUEST_ID_TAKEN,
+                    sqlstate::STATEMENT_COMPLETION_UNKNOWN,
+                ];
                 results.answers.len() + usize::from(matches!(cause, Cause::Error(it) if !refusals.contains(&it.code)))
             }
             Self::Failed(None, _) | Self::InDoubt => 0,

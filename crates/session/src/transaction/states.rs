@@ -4,9 +4,9 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use tidemark_base::{Fragment, Moment, Position, Stop, encoding};
+use tidemark_base::{Fragment, Moment, Position, encoding};
 use tidemark_core::{Freshness, Outcome, ReadRequest, Refusal, Request};
-use tidemark_executor::{Answer, EarlyAnswers, End, Program, Report, RequestId, Statement, errors::is_accidental};
+use tidemark_executor::{Answer, End, Program, Report, RequestId, Statement, errors::is_accidental};
 use tidemark_sql::advisory::{Lock, LockCall};
 use tidemark_sql::{Demand, LastValues, Rights, Tag, Validation};
 use tidemark_value::{Result, SqlError, sqlstate};
@@ -57,7 +57,7 @@ pub struct Confirming(Execution);
 pub struct CheckingRequestId {
     execution: Execution,
     /// None for a transaction that is repeating, and so does not run.
-    run: Option<Result<FinishedRun, Stop>>,
+    run: Option<Result<FinishedRun, Cause>>,
 }
 
 /// It has selected rows FOR UPDATE and stays open, or it retries a transaction that lost. So it waits at the leader behind
@@ -187,7 +187,9 @@ impl Running {
             LocalResult::NeedsLeader => self.0.send_to_leader(),
             LocalResult::NeedsValues(shortfalls) => self.0.draw(shortfalls),
             LocalResult::MayBeOutOfDate => State::CatchingUp(CatchingUp(self.0)),
-            LocalResult::StoppedUnlessRepeat(stop) => self.0.ask_if_repeat(Some(stop)),
+            LocalResult::StoppedUnlessRepeat(stop) => {
+                self.0.ask_if_repeat(Some(Cause::Refused(Refusal::Stopped(stop))))
+            }
             LocalResult::Failed(cause) => State::Concluded(Conclusion::Failed(None, cause)),
         }
     }
@@ -239,9 +241,10 @@ impl CheckingRequestId {
     /// The request had no calls, so whatever became of it, the transaction has written nothing.
     pub fn resume(self, submission: Submission) -> State {
         let Self { mut execution, run } = self;
+        let lacks_lock = matches!(run, Some(Err(Cause::Error(_))));
         let proceed = |execution: Execution| match run {
             Some(Ok(run)) => execution.proceed(run),
-            Some(Err(stop)) => State::refused(Refusal::Stopped(stop)),
+            Some(Err(cause)) => State::Concluded(Conclusion::Failed(None, cause)),
             None => State::failed(SqlError::new(
                 sqlstate::SERIALIZATION_FAILURE,
                 "the rest of this request's first answer is gone",
@@ -266,7 +269,7 @@ impl CheckingRequestId {
         // A block that may go on to write must not be shown the effects of its own first attempt as if they were
         // another's. A transaction that only reads has no effects, and reads go on while the leader is out of reach.
         let may_write = execution.ending == Ending::StayOpen && !execution.transaction.is_read_only();
-        match may_write || execution.transaction.is_repeating {
+        match may_write || lacks_lock || execution.transaction.is_repeating {
             true => State::refused(refusal),
             false => proceed(execution),
         }
@@ -397,6 +400,20 @@ impl Drawing {
         self.resume(Vec::new(), &LastValues::default())
     }
 
+    /// A repeat must not fail on a lock that its first attempt got, as if that had failed too. So the leader is asked first.
+    pub fn fail_on_lock(mut self, call: LockCall, error: SqlError, now: Moment) -> State {
+        let transaction = &mut self.execution.transaction;
+        let is_taken = [sqlstate::LOCK_NOT_AVAILABLE, sqlstate::DEADLOCK_DETECTED].contains(&error.code);
+        if !(is_taken && transaction.has_request_id() && transaction.may_be_repeat()) {
+            return State::failed(error);
+        }
+        let ended = transaction.wall_clock_at(now);
+        if let Some(asking) = transaction.program.calls.get_mut(self.shortfalls[0].0) {
+            asking.supply.get_or_insert_default().locks.push((call, false, ended));
+        }
+        self.execution.ask_if_repeat(Some(Cause::Error(error)))
+    }
+
     /// Tells its transaction from the others at this node.
     pub fn drawer(&self) -> u64 {
         self.execution.transaction.program.seed
@@ -466,14 +483,6 @@ impl Execution {
             return State::failed(SqlError::unsupported(what, "Try that change in a transaction of its own."));
         }
         let request_id = self.request_id();
-        if self.ending == Ending::Commit
-            && !self.is_block
-            && request_id.is_some()
-            && self.transaction.early_answers.has_overflowed()
-        {
-            let what = "the answers before the last Flush or COPY of a transaction with a request id";
-            return State::failed(errors::too_large(what, EarlyAnswers::BYTES_MAX));
-        }
         let Transaction { program, interactive, location, demands, early_answers, .. } = &mut *self.transaction;
         let request_id = request_id.map(|it| it.after(early_answers.clone()));
         (program.commit, program.request_id) = (self.ending == Ending::Commit, request_id.map(Box::new));
@@ -518,10 +527,10 @@ impl Execution {
     }
 
     /// For a transaction that cannot run. The program has no calls, and does not commit.
-    fn ask_if_repeat(self, stop: Option<Stop>) -> State {
+    fn ask_if_repeat(self, cause: Option<Cause>) -> State {
         let mut program = self.transaction.program.with_calls(Vec::new());
         program.request_id = self.request_id().map(Box::new);
-        let checking = CheckingRequestId { execution: self, run: stop.map(Err) };
+        let checking = CheckingRequestId { execution: self, run: cause.map(Err) };
         State::CheckingRequestId(Box::new(checking), Box::new(request_for(&program)))
     }
 

@@ -3,6 +3,7 @@
 //! No site may wait for another, so the values are divided in advance into **blocks**, which never change hands. The site
 //! that makes the sequence gets the first half, and so counts 1, 2, 3... as PostgreSQL does. The other sites share three
 //! eighths, and the last eighth is a **reserve** for sites that join later, each of which finds its block there by its id.
+//! A `setval` can pass all of a site's blocks. Then every site gets another from the far half of the reserve, which nobody has drawn from.
 //!
 //! The values up to 2^31 - 1 and those from there to 2^53 - 1 are divided separately. So ids stay small for as long as
 //! possible, and widening a column to `bigint` only adds blocks.
@@ -50,7 +51,7 @@ pub struct Sequence {
     /// In the order of their values, as are the reserves.
     #[n(11)]
     pub blocks: Vec<(SiteId, Block)>,
-    /// Each with the lowest id that no site had when it was set aside.
+    /// Each with the lowest id that has a slot in it. At first that is the lowest that no site had.
     #[n(12)]
     pub reserves: Vec<(SiteId, Block)>,
     /// The last value that has been divided.
@@ -116,6 +117,53 @@ impl Sequence {
         let first = self.blocks.first().map_or(site, |&(first, _)| first);
         let first = if placement.has_site(first) { first } else { site };
         self.divide_from(self.rising(self.divided_through) + 1, first, placement);
+    }
+
+    /// The sites that have no block beyond the floor.
+    pub fn passed_sites(&self, placement: &Placement) -> Vec<SiteId> {
+        let passed = |&site: &SiteId| self.undrawn(site, Some(self.floor)).is_empty();
+        placement.sites().filter(passed).collect()
+    }
+
+    /// Gives every site a block beyond the floor, if one lacks that and a reserve has room for all.
+    pub fn renew(&mut self, placement: &Placement) {
+        if self.passed_sites(placement).is_empty() {
+            return;
+        }
+        for at in 0..self.reserves.len() {
+            let mut renewed = self.clone();
+            while renewed.reopen_reserve(at, placement) {
+                if renewed.passed_sites(placement).is_empty() {
+                    return *self = renewed;
+                }
+            }
+        }
+    }
+
+    pub fn may_be_renewed(&self) -> bool {
+        self.reserves.iter().any(|&(first_site, _)| first_site == SiteId(0))
+    }
+
+    /// Whether a value follows the floor, at any site or none.
+    pub fn has_values(&self) -> bool {
+        self.after(self.floor) <= self.bounds().1
+    }
+
+    /// Makes blocks of a reserve's claimed slots, and opens its untouched tiers to all ids. Returns false if that is too little.
+    fn reopen_reserve(&mut self, at: usize, placement: &Placement) -> bool {
+        let (first_site, reserve) = (self.reserves[at].0, self.range(self.reserves[at].1));
+        let taken = next_site_id(placement).0.saturating_sub(first_site.0);
+        let rest = (slot(reserve, taken.max(1).next_multiple_of(SITES_PER_TIER)).0, reserve.1);
+        if slot(rest, 0).1 < rest.0 {
+            return false;
+        }
+        for index in 0..taken {
+            self.blocks.push((SiteId(first_site.0 + index), self.block(slot(reserve, index))));
+        }
+        let sign = self.rising(1);
+        self.blocks.sort_by_key(|(_, block)| sign * i128::from(block.first));
+        self.reserves[at] = (SiteId(0), self.block(rest));
+        true
     }
 
     /// Replaces its blocks by those of a backup. What belongs to no site goes to the sites that have nothing.
@@ -411,6 +459,25 @@ mod tests {
             let is_safe = |value: i64| i128::from(value).abs() <= SAFE_INTEGER_MAX;
             assert!(disjoint_blocks(&sequence, 200).iter().all(|&(low, high)| is_safe(low) && is_safe(high)));
             assert!((0..200).all(|site| !sequence.undrawn(SiteId(site), None).is_empty()));
+        }
+    }
+
+    #[test]
+    fn a_floor_at_the_highest_value_leaves_every_site_values_and_moves_none_to_another() {
+        for (increment, min, max) in [(1, 1, i32::MAX.into()), (7, -5, i32::MAX.into()), (-3, i64::MIN, -1)] {
+            let mut sequence = sequence(increment, min, max);
+            for sites in [14, 14, 15, 17, 17, 40, 40] {
+                let (before, ids) = (sequence.clone(), || (0..sites).map(SiteId));
+                let drawn = ids().map(|site| sequence.draw(site, &mut None, 1)[0].first);
+                let value = drawn.max_by_key(|&value| sequence.rising(value)).expect("there are sites");
+                sequence.floor = Counter { value, is_called: true };
+                sequence.renew(&placement(sites));
+                assert!(sequence.passed_sites(&placement(sites)).is_empty());
+                disjoint_blocks(&sequence, 200);
+                assert!(
+                    ids().all(|site| before.ranges_of(site).iter().all(|it| sequence.ranges_of(site).contains(it)))
+                );
+            }
         }
     }
 

@@ -9,8 +9,8 @@ use super::{
     Demand, Draws, Reserved, SetCounters, Shortfall, Stored, Supply, counter, draw_directly, is_own, moved_to,
     others_counter, overtaken, read, set_value, write,
 };
-use crate::catalog::{Block, Counter, Sequence};
-use crate::error::Result;
+use crate::catalog::{Block, Catalog, Counter, Sequence};
+use crate::error::{Result, unsupported};
 
 /// Values that a transaction has drawn after its own `setval`, and what it knows of the counter that the others see.
 #[derive(Clone, Copy, Debug, Encode, Decode)]
@@ -52,6 +52,44 @@ impl Demand {
             aside.counter = moved_to(&self.sequence, aside.counter, last.map(|(_, series)| series.last()));
             aside.counter = moved_to(&self.sequence, aside.counter, supply.own_stock_ends.get(&key).copied());
         }
+    }
+
+    /// Fails if `value` is this site's only by a `setval` that has not committed. If it never does, another site may get the value.
+    pub(super) fn require_own_block(&self, value: i64, access: &mut dyn Access) -> Result {
+        if !self.sequence.may_be_renewed() {
+            return Ok(());
+        }
+        let counter = Counter { value, is_called: false };
+        let is_lacking = self.committed(access)?.is_some_and(|it| !it.belongs_to(access.site(), counter));
+        let what = "drawing in an open transaction whose setval has passed all of this site's values";
+        if is_lacking { Err(unsupported(what, "Commit the setval first.").into()) } else { Ok(()) }
+    }
+
+    /// Its sequence, with the blocks that a `setval` has brought since its transaction's snapshot, if the older ones fall short.
+    pub(super) fn with_new_blocks(&self, counter: Option<Counter>, access: &mut dyn Access) -> Result<Arc<Sequence>> {
+        let site = access.site();
+        let left =
+            |it: &Sequence| it.undrawn(site, counter).iter().map(|&block| it.count(block)).fold(0, u64::saturating_add);
+        if left(&self.sequence) < self.count
+            && let Some(committed) = self.committed(access)?.filter(Sequence::may_be_renewed)
+        {
+            let (blocks, reserves) = (committed.blocks, committed.reserves);
+            let renewed = Sequence { blocks, reserves, ..Sequence::clone(&self.sequence) };
+            if left(&renewed) > left(&self.sequence) {
+                return Ok(Arc::new(renewed));
+            }
+        }
+        Ok(self.sequence.clone())
+    }
+
+    /// Its sequence as the reservation sees it, under whatever name.
+    fn committed(&self, access: &mut dyn Access) -> Result<Option<Sequence>> {
+        let (mut catalog, is_same) =
+            (Catalog::new(access), |other: &Sequence| other.counters == self.sequence.counters);
+        Ok(match catalog.sequence(&self.sequence.name)?.filter(is_same) {
+            Some(named) => Some(named),
+            None => catalog.sequences()?.into_iter().find(is_same),
+        })
     }
 
     /// Fails if another transaction may have got one of the values. It leaves the counter alone, which the COMMIT checks.
