@@ -192,9 +192,7 @@ impl Leases {
                         || ran.ranges().iter().any(|span| lease.protects_part_of(span)))
             }
         };
-        // A lease that was given beside a last try's would let its own COMMIT go first. Most end long before they must.
-        let can_wait = |lease: &Lease| lease.until < it.deadline || lease.is_last_try && it.joining().is_some();
-        let is_in_way = |lease: &Lease| lease.lane == it.lane && can_wait(lease) && conflicts(lease);
+        let is_in_way = |lease: &Lease| lease.lane == it.lane && lease.is_worth_awaiting(it) && conflicts(lease);
         let (&locker, lease) = self.leases.iter_mut().find(|(_, lease)| is_in_way(lease))?;
         lease.is_awaited = true;
         if it.joining().is_some() {
@@ -206,7 +204,7 @@ impl Leases {
 
     /// The same for a transaction that is about to have the site to itself. It could not wait once its writes were known.
     pub fn blocker_of_any_write(&mut self, now: Moment, it: &mut Transaction) -> Option<Blocker> {
-        let is_in_way = |lease: &Lease| lease.is_retry && lease.is_respected_by(now, it) && lease.until < it.deadline;
+        let is_in_way = |lease: &Lease| lease.is_retry && lease.is_respected_by(now, it) && lease.is_worth_awaiting(it);
         let (&locker, lease) = self.leases.iter().find(|(_, lease)| !it.has_retry_lease && is_in_way(lease))?;
         lease.note_giving_way(now, it, &self.context.tuning);
         Some(Blocker::LeasedRow(locker))
@@ -272,6 +270,16 @@ impl Lease {
         if self.is_retry && self.has_commit_arrived {
             self.until = self.until.max(until);
         }
+    }
+
+    /// Nobody waits for a lease that may outlast their deadline, unless that could cost a block its last try. Most leases end
+    /// long before they must. A write that has no timeout of its own is so near its deadline only after a fault or under overload.
+    fn is_worth_awaiting(&self, it: &Transaction) -> bool {
+        let is_last_try_at_stake = match it.joining() {
+            Some(_) => self.is_last_try || it.is_last_try(),
+            None => self.is_last_try && it.has_timeout,
+        };
+        self.until < it.deadline || is_last_try_at_stake
     }
 
     /// A writer's patience may have run out while it waited for something else, such as a fence or the site. That must not cost

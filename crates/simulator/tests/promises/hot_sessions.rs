@@ -261,6 +261,52 @@ fn a_last_try_is_not_overtaken_by_a_retry_that_cannot_wait_for_all_its_lease() {
     assert_eq!(it.ask(first, "COMMIT"), "COMMIT");
 }
 
+/// The same in the other order: it is the last try that asks second.
+#[test]
+fn a_last_try_waits_for_all_the_lease_of_a_retry_that_would_spoil_it() {
+    let mut mix = Mix::quiet(plan_of(ONE_SITE));
+    mix.tuning.queue_max = millis(40);
+    let mut it = Sessions::start_on(mix, "A", &["A"]);
+    let [first, second, spoiler] = [(); 3].map(|()| it.open("A", 0));
+    let (read, write) = (format!("BEGIN; SELECT free FROM pools {}", row("A")), add_one("A"));
+    it.ask(spoiler, "INSERT INTO pools VALUES ('A', 2, 0)");
+    let write_other = write.replace("id = 1", "id = 2");
+    for sessions in [&[first][..], &[first, second]] {
+        sessions.iter().for_each(|&session| drop(it.ask(session, &read)));
+        it.ask(spoiler, &write);
+        for (&session, write) in sessions.iter().zip([&write_other, &write]) {
+            let replies = [it.ask(session, write), it.ask(session, "COMMIT")];
+            assert!(replies.contains(&"!40001".into()), "{replies:?}");
+        }
+    }
+    it.ask(second, &read);
+    it.cluster.send_query(first, &read).unwrap();
+    it.pass(millis(10));
+    it.ask(second, &write);
+    assert_eq!(it.ask(second, "COMMIT"), "COMMIT");
+    it.await_replies(first);
+    it.ask(first, &write_other);
+    assert_eq!(it.ask(first, "COMMIT"), "COMMIT");
+}
+
+#[test]
+fn a_last_try_is_not_overtaken_by_a_writer_whose_timeout_is_shorter_than_a_lease() {
+    let mut it = Sessions::start(ONE_SITE, "A", &["A"]);
+    let [block, hasty] = [(); 2].map(|()| it.open("A", 0));
+    let (read, write) = (format!("BEGIN; SELECT free FROM pools {}", row("A")), add_one("A"));
+    it.ask(hasty, "SET statement_timeout = 80");
+    let mut outcomes = Vec::new();
+    while outcomes.len() < 3 && outcomes.last() != Some(&"COMMIT".to_owned()) {
+        it.ask(block, &read);
+        it.cluster.send_query(hasty, &write).unwrap();
+        it.pass(millis(30));
+        it.ask(block, &write);
+        outcomes.push(it.ask(block, "COMMIT"));
+        assert!(it.await_replies(hasty).ends_with("UPDATE 1"));
+    }
+    assert_eq!(outcomes.last().unwrap(), "COMMIT", "{outcomes:?}");
+}
+
 #[test]
 fn a_writer_that_is_too_large_for_one_log_entry_gives_way_to_a_lease() {
     let mut mix = Mix::quiet(plan_of(ONE_SITE));
