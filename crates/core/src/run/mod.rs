@@ -85,6 +85,8 @@ pub(crate) enum Discipline {
 pub(crate) enum Usage {
     Undecided,
     ReadsReportCopy(Fragment),
+    /// The same with a lost site's rows. They may have been accepted since, so that another try would be allowed.
+    ReadsWithheld(Fragment),
     /// Even if its writes have cancelled out, as when it deletes a row that it has inserted.
     Writes,
 }
@@ -278,7 +280,11 @@ impl<'a> Run<'a> {
             if may_write || withheld == Some(Withheld::Sealed) && !self.may_salvage(fragment) {
                 return Err(self.refusal_to_read(fragment));
             }
-            self.usage = Usage::ReadsReportCopy(fragment);
+            self.usage = match holding.mode {
+                Mode::Report => Usage::ReadsReportCopy(fragment),
+                _ if matches!(self.usage, Usage::ReadsReportCopy(_)) => self.usage,
+                _ => Usage::ReadsWithheld(fragment),
+            };
         }
         Ok(holding)
     }
@@ -510,8 +516,10 @@ impl<'a> Run<'a> {
         if fragment == Fragment::NOTES && !key.starts_with(&Fragment::note_key(self.site(), &[])) {
             return Err(Stop::NotOwned(fragment));
         }
-        if let Usage::ReadsReportCopy(report_copy) = self.usage {
-            return Err(self.refusal_to_read(report_copy));
+        match self.usage {
+            Usage::ReadsReportCopy(report_copy) => return Err(self.refusal_to_read(report_copy)),
+            Usage::ReadsWithheld(withheld) => return Err(Stop::Withheld(withheld)),
+            Usage::Undecided | Usage::Writes => {}
         }
         self.usage = Usage::Writes;
         self.has_fenced_write |= self.fences_catalog_writes && fragment.is_catalog();

@@ -362,6 +362,71 @@ fn a_site_that_never_heard_of_the_fence_lets_the_others_fall_back() -> Script {
     Ok(())
 }
 
+/// TOP falls back and undoes the change, of which only LOW hears. MIDDLE is the only other site that may change the placement.
+#[test]
+fn a_site_leaves_the_fence_of_a_change_that_another_knows_to_have_been_replaced() -> Script {
+    let [mut old, mut new] = ["MIDDLE", "LOW"].map(with_pool_at);
+    for plan in [&mut old, &mut new] {
+        plan.settings.admin_sites = ["TOP".into(), "MIDDLE".into()].into();
+    }
+    let mut cluster = start_with(Mix::quiet(old.clone()))?;
+    let pool = cluster.place("notes", "POOL");
+    cluster.change_plan(TOP, &new);
+    assert!(cluster.run_until(millis(20_000), |it| it.stage_at(MIDDLE) == Some((1, Stage::Fence)))?);
+    cluster.separate(members(MIDDLE), everyone_but(MIDDLE))?;
+    assert!(cluster.run_until(millis(5000), |it| it.stage_at(TOP) == Some((1, Stage::Fill)))?);
+    let undone = Some((cluster.change_plan(TOP, &old), Stage::Settled));
+    assert!(cluster.run_until(millis(5000), |it| it.stage_at(LOW) == undone)?);
+    lose(&mut cluster, TOP)?;
+    assert_eq!(cluster.stage_at(MIDDLE), Some((1, Stage::Fence)));
+
+    mend(&mut cluster, MIDDLE, LOW)?;
+    cluster.run_for(millis(3000))?;
+    cluster.commit(members(MIDDLE)[0], pool, 1)?;
+    let mut retirement = retirement_from(&old, "TOP", "LOW");
+    retirement.last.settings.admin_sites.remove("TOP");
+    retire(&mut cluster, &retirement, &old, MIDDLE)?;
+    cluster.commit(members(MIDDLE)[0], pool, 2)?;
+    assert_eq!(keys(&cluster.scan(members(MIDDLE)[0], pool)), [1, 2]);
+    Ok(())
+}
+
+#[test]
+fn a_block_that_read_a_lost_sites_rows_before_they_were_accepted_is_told_to_try_again() -> Script {
+    let mut cluster = start_with(crate::cluster::mix().with_scripted_sql())?;
+    let session = cluster.open_session(members(LOW)[0]);
+    let ask = |cluster: &mut Simulation, query: &str| -> Result<String, Violation> {
+        cluster.send_query(session, query)?;
+        cluster.run_until(millis(5000), |it| it.replies(session).is_some())?;
+        Ok(cluster.replies(session).expect("it is answered"))
+    };
+    assert_eq!(
+        ask(&mut cluster, "CREATE TABLE notes (port text, id integer, PRIMARY KEY (port, id))")?,
+        "CREATE TABLE"
+    );
+    cluster.run_for(millis(1000))?;
+    lose(&mut cluster, TOP)?;
+    let (retirement, mut in_force) = (retirement_from(&plan(), "TOP", "LOW"), plan());
+    let (read, write) = ("BEGIN; SELECT id FROM notes WHERE port = 'TOP'", "INSERT INTO notes VALUES ('LOW', 1)");
+    while let Some(step) = retirement.next_step(&in_force, true) {
+        if step == RetirementStep::Accept {
+            assert_eq!(ask(&mut cluster, read)?, "BEGIN; SELECT 0");
+        }
+        let ends = [MIDDLE, LOW].map(|site| {
+            let status = cluster.status(cluster.leader(site).unwrap()).unwrap();
+            (site, status.placement.stream_ends.get("TOP").copied().unwrap_or(StreamEnd::NOTHING))
+        });
+        in_force = retirement.plan_for(step, &in_force, ends.into(), 0);
+        let settled = Some((cluster.change_plan(LOW, &in_force), Stage::Settled));
+        assert!(cluster.run_until(millis(30_000), |it| [MIDDLE, LOW].map(|site| it.stage_at(site)) == [settled; 2])?);
+        cluster.run_for(millis(500))?;
+    }
+    assert_eq!(ask(&mut cluster, write)?, "!55T02");
+    let again = ask(&mut cluster, &format!("ROLLBACK; {read}; {write}; COMMIT"))?;
+    assert_eq!(again, "ROLLBACK; BEGIN; SELECT 0; INSERT 0 1; COMMIT");
+    Ok(())
+}
+
 /// MIDDLE does not hear the proposal, so only LOW can have taken it up.
 #[test]
 fn a_site_that_alone_may_have_switched_holds_the_others_at_the_fence_until_it_is_retired() -> Script {

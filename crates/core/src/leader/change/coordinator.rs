@@ -115,7 +115,9 @@ impl Coordinator {
         }
         let others = || deciders(context, step).filter(|&site| site != context.site);
         others().for_each(|site| contacts.need(now, site));
-        others().all(|site| self.has_refused(site, step)).then(|| step.followed_by(Stage::Fill))
+        // One that has deferred waits for the coordinator's removal of a site that may have switched.
+        let is_replaced = step.vote == SwitchVote::Refused && others().any(|site| self.has_gone_on(site, step));
+        (is_replaced || others().all(|site| self.has_refused(site, step))).then(|| step.followed_by(Stage::Fill))
     }
 
     /// Whether no site but `lost` has taken up the switch that this one has proposed in `step`, and none will unless this one does.
@@ -161,6 +163,11 @@ impl Coordinator {
     fn has_refused(&self, site: SiteId, step: Step) -> bool {
         let its_step = self.reports.get(&site).and_then(|report| report.step);
         [SwitchVote::Refused, SwitchVote::Deferred].into_iter().any(|vote| its_step == Some(Step { vote, ..step }))
+    }
+
+    /// Whether `site` is in a later change. While this one has not switched, that can only have replaced the change of `step`.
+    fn has_gone_on(&self, site: SiteId, step: Step) -> bool {
+        self.reports.get(&site).and_then(|report| report.step).is_some_and(|its| its.change > step.change)
     }
 
     fn ready_at(&self, site: SiteId, step: Step) -> Option<Tick> {

@@ -29,6 +29,7 @@
 //! never switches first. It **proposes** the switch, the others make it, and it follows them. A site that loses touch with the
 //! coordinator before that **refuses**: it will switch only after another has. Once all but the coordinator have refused, nobody
 //! can be first, and they fall back. So does the coordinator when it hears of that. Each of these words is in its site's log.
+//! One that has refused also falls back if it finds another site in a later change, since no change ends without its switch.
 //! A joining site has no say in this and only follows, so a coordinator whose other sites are all joining switches by itself.
 //!
 //! # Undoing
