@@ -472,3 +472,31 @@ and [100,000 small rows were refused](bugs/promised_rows_refused_for_early_answe
 - `unanswered_draw_after_setval_is_refused.py` had stopped testing its exemption: it passed on a build without that. It now also has another client draw meanwhile, and fails on such a build.
 
 Six clients then sent 1,500 requests of six kinds, each until it had been answered three times, through 32 kills, pauses and wipes. None took effect twice, no answer differed, and no value was given twice.
+
+## The simulator's runs with a sudden loss or unique indexes, and five fixes that they led to
+
+Someone who had written none of it read these, and tried to break the fixes.
+
+| fix | judgement |
+| --- | --- |
+| `80dc0f9b`, a last try's lease | It closed one of three ways. [The other two](bugs/hasty_writer_spoils_last_try.md) are fixed. |
+| `adb0a0bf`, the choice of a coordinator | Staged on four real sites, `retire` was refused by a build from before it, and ended with it. It did not help [the only admin site left](bugs/site_stays_at_replaced_fence.md), which is fixed. |
+| `1535c4ed`, no digest for a removed site | It hides no true difference. It changes only the answer to a site that has been removed, whose question would be dropped if it came a moment later. |
+| `7ddcf4a9`, a forgotten feed | No break was found by reading. It takes out of the segments only the strands whose pages it deletes, so no page is left that is never trimmed. |
+| `1df2455f`, a short page | No break was found by reading. A full page has at least one row, so a second scan always suffices. |
+
+**The older kinds of run.**
+
+- `e8a15d05` left them as strict. `unreached()` demands every path that it did. Each new rule for lost writes needs a sudden loss, and each new code needs a client that makes a unique index.
+- `bdf18f6c` made them a little less strict, and rightly. A node that loses its log beside a foreign folder that it had set aside now counts like any other foreign disk, so such a site may need the operator sooner.
+  Healing unaided is promised for a minority of disks, and two of four are none. The site must still give advice, heal and keep every write.
+
+**The allowances in the new kinds.**
+
+- A lost write may go if it reached only a copy that was dropped or undone. The documents grant that, and `apply` warns of it.
+- `55000` was allowed for any write to a table that anybody had tried to give a unique index, and `23505` for any new index in a run that loses a site. The documents grant less.
+  Now a `55000` needs a write that repeats a value, and the lost site excuses no `23505` on a connection that has seen its rows gathered.
+- `42501` for a unique index at the switch of a handover is the refusal of a write to rows that the heir does not own yet. The documents named only writes, and now name this too.
+  The check allows it at any time of such a run, as it does for those writes, so it would miss one that lasts.
+- Not looked at, though nothing excuses it: after a sudden loss the usual clients do not check that unaccepted rows are refused, nor replay rows of which no copy was left, even from before the loss.
+  Which copies are left is taken from the plan. No test demands that `LostAtFence`, `LeftoverKept` or `TrialExpired` is reached; 200 seeds of `--mixed --unique` reached them 11, 7 and 148 times.

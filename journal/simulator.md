@@ -276,7 +276,7 @@ and that [a block's last try could be overtaken](bugs/last_try_is_overtaken_by_r
 
 With `--mixed --unique` the nodes build indexes, keep and end validations and clean up dropped tables. The transactions are the server's, but the loops that send them are the
 simulator's own (`sql/background.rs`). Clients make and drop unique indexes anywhere in a transaction, give rows equal values, and read ranges that an index can answer.
-No state of the replay may have a duplicate, each `23505` must fit some state, and after the heal every index must be built and every validation gone. Even seeds lose a site during a change.
+No state of the replay may have a duplicate, each `23505` and `55000` must fit some state, and after the heal every index must be built and every validation gone. Even seeds lose a site during a change.
 The first 80 seeds found that [a short page hid a duplicate](bugs/short_page_hides_duplicate.md), which no server's pages are short enough for.
 They also showed that at the switch of a handover, an heir that is to write all of a table's rows refuses a unique index on it with `42501`, as it refuses a write to those rows. That has no effect, and is allowed.
 

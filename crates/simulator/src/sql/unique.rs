@@ -39,7 +39,7 @@ impl Check<'_> {
         Ok(())
     }
 
-    /// Each `23505` must fit one of `states`, and no older one than its connection had seen.
+    /// Each `23505` and `55000` must fit one of `states`, and no older one than its connection had seen.
     pub fn check_duplicates_were_there(
         &self,
         states: &[(Position, Model)],
@@ -47,19 +47,36 @@ impl Check<'_> {
     ) -> Result<(), Violation> {
         let lost = self.loss.map(|(remains, _)| remains.site);
         for (number, request) in self.requests.iter().enumerate().filter(|(_, request)| Some(request.site) != lost) {
-            for attempt in request.attempts.iter().filter(|attempt| attempt.told.is_error("23505")) {
-                let makes_index = request.statements.iter().any(|it| matches!(it, Statement::CreateUnique(_)));
-                coverage.reach(if makes_index { Path::UniqueIndexRefused } else { Path::DuplicateRefused });
+            for attempt in &request.attempts {
                 let since = if attempt.warnings.is_empty() { attempt.previous } else { Position::MIN };
                 let first = states.partition_point(|(position, _)| *position <= since) - 1;
-                let fits = |(_, model): &(_, Model)| first_duplicate(model, &request.statements, |_| false).is_some();
-                // A lost site may have found one in rows that were lost with it.
-                let is_due = states[first..].iter().any(fits) || makes_index && lost.is_some();
+                let mut models = states[first..].iter().map(|(_, model)| model);
+                let is_due = if attempt.told.is_error("23505") {
+                    let makes_index = request.statements.iter().any(|it| matches!(it, Statement::CreateUnique(_)));
+                    coverage.reach(if makes_index { Path::UniqueIndexRefused } else { Path::DuplicateRefused });
+                    // A lost site may have found one in rows that were lost with it.
+                    models.any(|model| first_duplicate(model, &request.statements, |_| false).is_some())
+                        || makes_index && self.loss.is_some_and(|(_, it)| !it.is_gathered_by(since))
+                } else {
+                    !attempt.told.is_error("55000") || models.any(|model| repeats_value(model, &request.statements))
+                };
                 ensure!(is_due, Serializability, "Q{number} was told of a duplicate that never was: {request:#?}");
             }
         }
         Ok(())
     }
+}
+
+/// Whether one of `statements` leaves its row with a value that another row of that owner has.
+fn repeats_value(model: &Model, statements: &[Statement]) -> bool {
+    let mut model = model.clone();
+    statements.iter().any(|statement| {
+        model.run(statement, |_, _| true);
+        let Some((own, n)) = statement.written_key().and_then(|key| model.rows.get_key_value(key)) else {
+            return false;
+        };
+        model.rows.iter().any(|(key, other)| key != own && (key.table, &key.owner, other) == (own.table, &own.owner, n))
+    })
 }
 
 /// A row whose value another has in a unique index, in `model` or after any of `statements`.
