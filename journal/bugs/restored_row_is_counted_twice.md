@@ -4,7 +4,7 @@
 
 **Cause.** COPY counts its row toward the statement's 256 MiB, and the check before a write counted it again.
 
-**Fix.** That check counts nothing in a restore. The limits on a row's values and on a transaction's bytes still hold.
+**Fix.** In a restore, that check counts the row by itself. At first it counted nothing, which [left no bound](restoring_update_exhausts_memory.md).
 
 **Test.** `tests/defects/backups/restored_row_is_counted_twice.py`.
 

@@ -1,5 +1,7 @@
 //! `NOT NULL` and `CHECK`, and the errors for a row that breaks a constraint. The row is the one in the write's slots.
 
+use std::cell::Cell;
+
 use tidemark_value::{SqlError, Value};
 
 use super::scan::LARGE_ROW_BYTES;
@@ -14,10 +16,9 @@ impl Machine<'_> {
         // Many columns can share one large value, which is about to be copied for each of them and for each index.
         let bytes = self.row(write).iter().map(Value::footprint).sum::<usize>();
         if bytes > LARGE_ROW_BYTES {
-            // A restore's COPY holds its row already, which may be over half of what a statement may hold.
-            if !self.is_restoring() {
-                Held::new(self.memory).add(bytes)?;
-            }
+            // A restore's COPY holds its row already, which may be over half of what a statement may hold. So that counts by itself.
+            let alone = Cell::new(0);
+            Held::new(if self.is_restoring() { &alone } else { self.memory }).add(bytes)?;
             self.spend((1 + table.indexes.len()) * bytes / BYTES_PER_EIGHTH)?;
         }
         if let Some((column, _)) =
