@@ -241,7 +241,10 @@ impl Job {
         // The folder still lists the site if another is idle.
         let survivors = Topology::parse(&self.survivors.cluster.to_toml())?;
         let (folder, site) = (self.folder.clone(), self.retirement.site.clone());
-        tokio::task::spawn_blocking(move || work(&backup, &folder, survivors, &site)).await?
+        // The runtime would wait for a blocking task of its own, even after `--timeout`. The work may be cut short at any point.
+        let (done, outcome) = tokio::sync::oneshot::channel();
+        std::thread::spawn(move || done.send(work(&backup, &folder, survivors, &site)));
+        outcome.await.context("the loading of the backup has broken off")?
     }
 
     /// Another site, which has handed over its rows and has not been removed.
