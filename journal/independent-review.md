@@ -500,3 +500,24 @@ Someone who had written none of it read these, and tried to break the fixes.
   The check allows it at any time of such a run, as it does for those writes, so it would miss one that lasts.
 - Not looked at, though nothing excuses it: after a sudden loss the usual clients do not check that unaccepted rows are refused, nor replay rows of which no copy was left, even from before the loss.
   Which copies are left is taken from the plan. No test demands that `LostAtFence`, `LeftoverKept` or `TrialExpired` is reached; 200 seeds of `--mixed --unique` reached them 11, 7 and 148 times.
+
+## Dropped columns, a backup's request ids, and the order of schema changes
+
+Someone who had written none of it tried to break `69bbcd36`, `3cc92ca7` and `eeb65267`. Two bugs are fixed: [an UPDATE with no bound on its memory](bugs/restoring_update_exhausts_memory.md), which the last of them had made, and
+[a load that outlasted `--timeout`](bugs/backup_load_outlasts_timeout.md).
+
+- No value was erased by a DROP COLUMN that was rolled back, undone under a savepoint, or refused during a cut. A reader from before the drop still had the values, by the table and by its index.
+- `retire --backup` was killed while it loaded 3,000 request ids: alone, with the heir, and with its progress file emptied afterwards. The rows stayed sealed, and a second run ended the retirement, with the backup or without. With it, every repeat that was tried got its first answer.
+- The last change to `restored_row_outgrows_restore.py` is stricter. An error of its COPY that is neither `54000` nor a passing refusal used to skip the script, and now fails it. Its verdict is as it was.
+
+The same person reviewed [the order of schema changes](fencing-the-schema.md), and **found no lost write and no wrong answer**.
+
+- **Read:** `core/src/leader/schema` but for `trust.rs`, `core/src/site/schema.rs`, snapshots, the plan cache, trials, the building of indexes, rewrites, foreign keys, clean-up, and how they meet summaries and changes of placement.
+- **Replayed:** three sites with a group, home tables, copies and report copies, in one lane and in two. Each site sent random DDL beside reads and writes: columns, types, TRUNCATE, indexes, constraints, functions, views, savepoints, and rewrites of 4 MB.
+  Nodes were killed or paused, links were cut one way or both, `apply` changed the group and the order, or a site handed over. In 17 runs, about 120,000 transactions committed, 1,600 of them with DDL.
+  In the order of their positions, they ran on PostgreSQL 15 with the same rows: those of every statement in a block, and of the last in any other request. Errors were not compared.
+  Seven earlier runs stopped where PostgreSQL fails and we go on: it checks UNIQUE row by row, and checks a `NOT VALID` foreign key again when a transaction updates a row twice. The later runs allowed for both.
+- **Lost sites:** in 20 runs the site that made most changes was killed amid them, and retired. The survivors agreed, their indexes matched their tables, and every valid constraint held.
+- **Sequences:** in one run without faults, six nodes drew 22,000 ids beside restarts, renames and TRUNCATE. None was given twice between two restarts.
+- **Not covered:** joining sites, lost disks, and the extended protocol.
+- **Seen and left:** a table that takes another's name has [its own feed](bugs/feed_restarts_silently.md), and a reader of the earlier one is not told. The documents now say so.
