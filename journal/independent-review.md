@@ -521,3 +521,16 @@ The same person reviewed [the order of schema changes](fencing-the-schema.md), a
 - **Sequences:** in one run without faults, six nodes drew 22,000 ids beside restarts, renames and TRUNCATE. None was given twice between two restarts.
 - **Not covered:** joining sites, lost disks, and the extended protocol.
 - **Seen and left:** a table that takes another's name has [its own feed](bugs/feed_restarts_silently.md), and a reader of the earlier one is not told. The documents now say so.
+
+## Formats since `2ac84a1`, and the last fixes in SQL
+
+Someone who had written none of it read each change to a stored or sent record since `2ac84a1`. Six fields are new: `Table::has_wide_rows`, `RequestId::answered` and `locks`, `Header::locks`, `Supply::own_stock_ends` and
+`Returned::queued`. Each comes after its record's highest number, and has a default or is optional.
+
+- **A folder of `2ac84a1`** had five sites, a group, a home table, sequences, views, a function, a role and indexes. It had been through an `apply`, a handover and the loss of a port. All its nodes were killed under load, and started with the new build.
+  All 3,170 acknowledged requests were there, about 500 repeats took no second effect, no value of a sequence came twice, and `check` passed. A backup and another handover then worked. The older build's backup restored.
+  Views follow the fixes since: one has PostgreSQL's keys in its JSON, and after a restore a `nullif` of a `date` is a `date`.
+- **`43f1baec`** agreed with PostgreSQL 15 in 1,776 statements, which combine 37 outer joins with windows, groups, LATERAL and writes. Another 592 got `0A000`.
+- **`9b8fa75d`** agreed in 2,000 statements with one part that writes the table. After 2,000 more with several such parts, upserts and writing functions, no duplicate was left, and each index agreed with its table.
+- **`37b95219`** agreed in 510 comparisons with a `name`, and in 143 of 144 blocks under SET DEFAULT. In the other, PostgreSQL's primary key failed on the order of the rows.
+- **`ef01035e`** is as strict as before. No assertion, limit or fault has gone. The old order could let the change end before B was paused, and the test needs it not to. A paused node takes up the heal when it resumes.

@@ -102,6 +102,11 @@ pub trait Access {
     /// The keys in `fragment` that this transaction has put or deleted, rising.
     fn keys_written(&self, fragment: Fragment) -> Vec<Bytes>;
 
+    /// Whether `key` is among those.
+    fn has_written(&self, key: &[u8]) -> bool {
+        self.keys_written(Fragment::of(key)).iter().any(|written| written == key)
+    }
+
     /// Sets whether the writes to the catalog that follow are fenced, as they are at first. A transaction with any such write
     /// needs every site, and every later transaction at any site sees all that it wrote. One with none needs only a majority.
     fn fence_catalog_writes(&mut self, _are_fenced: bool) {}

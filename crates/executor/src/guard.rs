@@ -212,6 +212,10 @@ impl Access for Guard<'_> {
         in_storage(|| self.inner.keys_written(fragment))
     }
 
+    fn has_written(&self, key: &[u8]) -> bool {
+        in_storage(|| self.inner.has_written(key))
+    }
+
     fn fence_catalog_writes(&mut self, are_fenced: bool) {
         self.inner.fence_catalog_writes(are_fenced);
     }

@@ -39,18 +39,9 @@ fn no_call_takes_unbounded_memory_or_time() {
             "repeat('a', 1000000) ~~ ('%' || repeat('a', 10000) || 'b')",
         ],
     );
-    refused_with(
-        "22003",
-        &[
-            "10.0 ^ 100000",
-            "3::numeric ^ 2000000000",
-            "round(1.0, 3000)",
-            "exp(1000000.0)",
-            "1e1999 * 1e1999",
-            "'1e1000000000'::numeric",
-            "ln(1e-1999)",
-        ],
-    );
+    refused_with("22003", &["3::numeric ^ 2000000000", "exp(1000000.0)", "'1e1000000000'::numeric"]);
+    // PostgreSQL has answers to these.
+    refused_with("0A000", &["10.0 ^ 100000", "round(1.0, 3000)", "1e1999 * 1e1999", "ln(1e-1999)"]);
     refused_with("54001", &["(repeat('[', 100000) || repeat(']', 100000))::jsonb"]);
 }
 

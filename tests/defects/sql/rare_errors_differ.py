@@ -8,6 +8,9 @@ CASES = [("UPDATE c SET z = 1; UPDATE c SET z = 2", "23503"),
          ("ALTER TABLE p DROP CONSTRAINT one", "2BP01"),
          ("DO $$ DECLARE r record; n int; BEGIN IF n = 1 THEN SELECT 1 AS a INTO r; END IF; r.a := 2; END $$", "55000"),
          ("ALTER TABLE p ALTER note TYPE int USING note::int", -1),
+         ("DO $$ DECLARE r record; n int := 0; BEGIN IF n = 1 THEN SELECT 1 AS a INTO r; END IF; IF n = 1 AND r.a = 1 THEN END IF; END $$", "55000"),
+         ("CREATE TABLE q (k int CONSTRAINT early UNIQUE NOT NULL); ALTER TABLE q ADD PRIMARY KEY (k); CREATE TABLE d (k int REFERENCES q (k)); ALTER TABLE q DROP CONSTRAINT early", "2BP01"),
+         ("SELECT make_date(294277, 1, 1)::text", [("294277-01-01",)]),
          ("SELECT length(1e32765::text)", [(32766,)]),
          ("SELECT '294277-01-01'::date::text", [("294277-01-01",)])]
 

@@ -672,6 +672,10 @@ impl Access for Run<'_> {
         self.writes.within(fragment).map(|(key, ..)| key.clone()).collect()
     }
 
+    fn has_written(&self, key: &[u8]) -> bool {
+        self.writes.get(key).is_some()
+    }
+
     fn use_unaccepted_rows(&mut self, is_allowed: bool) {
         self.may_use_unaccepted = is_allowed;
     }

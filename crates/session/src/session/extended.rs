@@ -135,7 +135,7 @@ impl<H: Host> Session<H> {
     /// A write's parameter may be bad only for the type that it has in this node's older schema.
     async fn explain_bad_parameter(&mut self, prepared: &Prepared, error: SqlError) -> SqlError {
         let Kind::Query(statement, description) = &prepared.kind else { return error };
-        let is_due = description.can_write && error.code.as_str().starts_with("22");
+        let is_due = description.can_write && is_about_value(&error);
         let Some(parameters) = statement.declared.clone().filter(|_| is_due) else { return error };
         let asked = Statement { text: statement.text.clone(), parameters, results: None, declared: None };
         let (job, limit) = self.describe_job(Arc::new(asked));
@@ -153,7 +153,7 @@ impl<H: Host> Session<H> {
 
     /// Under a savepoint a client can act on the refusal of a value, so COMMIT checks that the inferred types are still the same.
     fn keep_bad_parameter(&mut self, statement: &Statement, error: &SqlError) -> Result<()> {
-        if !error.code.as_str().starts_with("22") || self.block.savepoints.innermost().is_none() {
+        if !is_about_value(error) || self.block.savepoints.innermost().is_none() {
             return Ok(());
         }
         let (parameters, declared) = (statement.parameters.clone(), statement.declared.clone());
@@ -397,4 +397,9 @@ fn missing_portal(error: SqlError, has_failed: bool) -> SqlError {
 
 fn violation(message: String) -> SqlError {
     SqlError::new(sqlstate::PROTOCOL_VIOLATION, message)
+}
+
+/// Whether a parameter's type has refused its value. `0A000` is for one that PostgreSQL would take.
+fn is_about_value(error: &SqlError) -> bool {
+    ["22", "0A"].iter().any(|class| error.code.as_str().starts_with(class))
 }

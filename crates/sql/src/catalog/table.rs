@@ -284,9 +284,17 @@ impl Table {
 
     /// Whether the primary key or a unique index has exactly these columns, in any order.
     pub fn is_unique(&self, columns: &[usize]) -> bool {
-        let same = |key: &[usize]| key.len() == columns.len() && key.iter().all(|column| columns.contains(column));
-        same(self.key_columns())
-            || self.indexes.iter().any(|it| it.is_in_force() && it.is_unique() && same(&it.columns))
+        are_same(self.key_columns(), columns) || self.first_unique_index(columns).is_some()
+    }
+
+    /// The index that a foreign key to `columns` depends on, which is the oldest. None if the primary key has them too, since
+    /// nothing says which of the two came first.
+    pub fn referenced_index(&self, columns: &[usize]) -> Option<&Index> {
+        self.first_unique_index(columns).filter(|_| self.primary_key().is_none_or(|(_, key)| !are_same(key, columns)))
+    }
+
+    fn first_unique_index(&self, columns: &[usize]) -> Option<&Index> {
+        self.indexes.iter().find(|it| it.is_in_force() && it.is_unique() && are_same(&it.columns, columns))
     }
 
     /// Whether its primary key or one of its UNIQUE constraints has this name.
@@ -343,6 +351,11 @@ impl Table {
     pub fn column(&self, name: &str) -> Option<usize> {
         self.columns.iter().position(|column| column.name == name)
     }
+}
+
+/// In any order.
+fn are_same(key: &[usize], columns: &[usize]) -> bool {
+    key.len() == columns.len() && key.iter().all(|column| columns.contains(column))
 }
 
 #[cfg(test)]

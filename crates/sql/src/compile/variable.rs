@@ -95,6 +95,13 @@ impl Compiler<'_> {
         Ok(place.clone())
     }
 
+    /// If `name` is a record's field, a read of it, which fails unless the record has a row with that field by then.
+    pub fn field_check(&self, name: &Name) -> Option<Expr> {
+        let (index, _) = self.find_variable(name).filter(|(_, field)| field.is_some())?;
+        let is_record = matches!(self.variables[index].kind, Kind::Record { .. });
+        Some(self.variable_value(name).filter(|_| is_record)?.ok()?.expr)
+    }
+
     /// The index of the variable, and the field of it, that `name` means.
     pub fn known_variable<'name>(&self, name: &'name Name) -> Checked<(usize, Option<&'name str>)> {
         self.find_variable(name).ok_or_else(|| syntax_error(format!("\"{name}\" is not a known variable")))

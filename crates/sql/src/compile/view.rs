@@ -89,8 +89,11 @@ impl Compiler<'_> {
             assignments.iter().any(|(column, _)| columns.contains(column) || *column == table.key[0])
         };
         let mut references = References::default();
-        for key in table.foreign_keys.iter().filter(|key| matches!(kind, WriteKind::Insert(_)) || assigns(&key.columns))
-        {
+        for key in &table.foreign_keys {
+            let may_check_again = !key.is_valid && kind.change().is_some();
+            if !(matches!(kind, WriteKind::Insert(_)) || assigns(&key.columns) || may_check_again) {
+                continue;
+            }
             let parent = self.catalog.named_table(&key.parent)?;
             references.outbound.push(Arc::new(Reference::new(key, table.clone(), parent)?));
         }

@@ -67,8 +67,8 @@ pub fn alter(name: &str, alterations: &[Alteration], statement: &mut Statement, 
             }
             Alteration::DropConstraint { name: constraint, cascade, .. } => {
                 let views = Watch::of_views(name, catalog)?;
-                drop_constraint(table, constraint, statement, catalog)?;
-                dependents::settle(name, None, &views, *cascade, catalog, statement.notices)?;
+                drop_constraint(table.clone(), constraint, statement, catalog)?;
+                dependents::settle(&table, None, &views, *cascade, catalog, statement.notices)?;
             }
             Alteration::ValidateConstraint(constraint) => validate(&table, constraint, statement, catalog)?,
             Alteration::SetDeferral(constraint, deferral) => {

@@ -97,7 +97,7 @@ pub fn drop(mut table: Table, at: usize, cascade: bool, statement: &mut Statemen
     }
     let sequences = catalog.sequences_of_column(&name, at)?;
     Removal { sequences, ..Removal::default() }.carry_out(cascade, catalog, statement.notices)?;
-    dependents::settle(&name, Some(at), &views, cascade, catalog, statement.notices)
+    dependents::settle(&*catalog.named_table(&name)?, Some(at), &views, cascade, catalog, statement.notices)
 }
 
 pub fn change(
@@ -212,6 +212,14 @@ fn set_type(
     (table.columns[at].of, table.columns[at].modifier) = (of, modifier);
     if before.identity.is_some() {
         alter_sequence(&table, at, &SequenceOptions { column_type: Some(of), ..SequenceOptions::default() }, catalog)?;
+    }
+    // PostgreSQL stores no default that is only a NULL of the column's own type, so it has none to convert.
+    if let Some(Expr::Cast(operand, written)) = before.default.as_deref().map(parse_expression).transpose()?
+        && *operand == Expr::Null
+        && before.modifier == Modifier::None
+        && resolve_type(&written)? == (before.of, Modifier::None)
+    {
+        table.columns[at].default = None;
     }
     let is_alike =
         of == before.of || is_string(of) && is_string(before.of) || of.is_integer() && before.of.is_integer();

@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use super::texts::{Holder, Watch};
 use super::{foreign_key, sequence};
-use crate::catalog::{Catalog, Sequence, Signature, Table};
+use crate::catalog::{Catalog, Index, Sequence, Signature, Table};
 use crate::compile::{Binding, Meaning};
 use crate::error::{Result, SqlError, fail, sqlstate, unsupported};
 use crate::run::require_no_deferred_checks;
@@ -117,17 +117,21 @@ impl Removal {
 }
 
 /// After a table has lost a `column`, or else a constraint: fails if a foreign key or one of the watched `views` needed that, or else
-/// drops those.
+/// drops those. `old` is the table with the indexes that it had.
 pub fn settle(
-    table: &str,
+    old: &Table,
     column: Option<usize>,
     views: &Watch,
     cascade: bool,
     catalog: &mut Catalog,
     notices: &mut Vec<Notice>,
 ) -> Result {
-    let parent = catalog.named_table(table)?;
-    let keys = catalog.references_to(&parent)?.into_iter().filter(|(_, key)| !parent.is_unique(&key.parent_columns));
+    let parent = catalog.named_table(&old.name)?;
+    let has_lost = |columns: &[usize]| {
+        let is_gone = |index: &Index| parent.indexes.iter().all(|other| other.name != index.name);
+        !parent.is_unique(columns) || old.referenced_index(columns).is_some_and(is_gone)
+    };
+    let keys = catalog.references_to(&parent)?.into_iter().filter(|(_, key)| has_lost(&key.parent_columns));
     let keys: Vec<_> = keys.map(|(table, key)| Dependent::ForeignKey { table, name: key.name }).collect();
     remove_all(&keys, cascade, catalog, notices)?;
     // A view that reads one which has changed is itself as it was, until that one has gone.

@@ -199,7 +199,7 @@ fn drop_relations(
         if let Some(table) = catalog.indexed_table(&name)? {
             index::drop((*table).clone(), &name, catalog)?;
             // A view can rest on a primary key, but on no index that can be dropped by itself.
-            dependents::settle(&table.name, None, &texts::Watch(vec![]), cascade, catalog, statement.notices)?;
+            dependents::settle(&table, None, &texts::Watch(vec![]), cascade, catalog, statement.notices)?;
         }
     }
     removal.carry_out(cascade, catalog, statement.notices)?;

@@ -117,7 +117,13 @@ impl<'run> Machine<'run> {
         }
         while next.cmp(last) != sign && offer(self, &mut [next.clone()])? {
             next = match add.call(self.context, &[next, step.clone()]) {
-                Err(error) if error.code == sqlstate::NUMERIC_VALUE_OUT_OF_RANGE => break,
+                // A `numeric` that is too large gets the second of these.
+                Err(error)
+                    if [sqlstate::NUMERIC_VALUE_OUT_OF_RANGE, sqlstate::FEATURE_NOT_SUPPORTED]
+                        .contains(&error.code) =>
+                {
+                    break;
+                }
                 sum => sum?,
             };
         }

@@ -71,7 +71,7 @@ impl<'run> Machine<'run> {
             self.try_kept_keys(write, key, None)?;
         }
         let Some(references) = &write.references else { return Ok(()) };
-        let changes = key_changes(references, Some((key, self.row(write))), None)?;
+        let changes = key_changes(references, Some((key, self.row(write))), None, self.access)?;
         self.add_key_changes(changes)
     }
 
@@ -82,7 +82,7 @@ impl<'run> Machine<'run> {
             self.try_kept_keys(write, old_key, Some((old_row, key)))?;
         }
         let Some(references) = &write.references else { return Ok(()) };
-        let changes = key_changes(references, old, Some((key, self.row(write))))?;
+        let changes = key_changes(references, old, Some((key, self.row(write))), self.access)?;
         self.add_key_changes(changes)
     }
 
@@ -291,7 +291,12 @@ fn deferred_checks(access: &mut dyn Access) -> Result<Vec<(Bytes, DeferredCheck)
 
 /// What a change from the `old` row to the `new` one does to foreign keys.
 #[inline(never)]
-fn key_changes(references: &References, old: Option<Written>, new: Option<Written>) -> Result<Vec<KeyChange>> {
+fn key_changes(
+    references: &References,
+    old: Option<Written>,
+    new: Option<Written>,
+    access: &dyn Access,
+) -> Result<Vec<KeyChange>> {
     let (owner_of, mut changes) = (|(key, _): Written| Fragment::of(key).owner, Vec::new());
     let is_kept = |columns: &[usize], same: fn(&Value, &Value) -> bool| {
         old.zip(new).is_some_and(|(old, new)| {
@@ -307,7 +312,11 @@ fn key_changes(references: &References, old: Option<Written>, new: Option<Writte
             changes.push(KeyChange { reference: reference.clone(), owner: owner_of(old), values, kind });
         }
     }
-    for reference in references.outbound.iter().filter(|reference| !is_kept(&reference.key.columns, Value::eq)) {
+    // As in PostgreSQL, a row is excused from a NOT VALID key only until its transaction has written it.
+    // A rewrite of the table does not count, since PostgreSQL may have needed none.
+    let is_excused =
+        |it: &Reference| it.key.is_valid || it.child.is_new() || !old.is_some_and(|(key, _)| access.has_written(key));
+    for reference in references.outbound.iter().filter(|it| !(is_kept(&it.key.columns, Value::eq) && is_excused(it))) {
         let Some(new) = new else { break };
         let values = reference.child_values(new.1)?;
         let nulls = values.iter().filter(|value| value.is_null()).count();

@@ -5,7 +5,7 @@ use std::str::FromStr;
 
 use num_bigint::BigInt;
 
-use super::{DIGITS_MAX, Numeric, Rounding, overflow, power_of_ten};
+use super::{DIGITS_MAX, Numeric, Rounding, overflow_by, power_of_ten};
 use crate::wire::trim;
 use crate::{Result, SqlError, Type, sqlstate, work};
 
@@ -101,7 +101,7 @@ impl FromStr for Numeric {
         }
         let scale = (fraction.len() as i64).saturating_sub(exponent);
         if count > 3 * DIGITS_MAX as usize || scale.unsigned_abs() > u64::from(DIGITS_MAX) {
-            return Err(overflow());
+            return Err(overflow_by((count as i64).saturating_sub(scale), scale));
         }
         if count <= 38 && scale >= 0 {
             let coefficient = digits().fold(0, |sum, digit| sum * 10 + i128::from(digit - b'0'));

@@ -172,6 +172,16 @@ fn power_of_ten(exponent: u32) -> BigInt {
     BigInt::from(10).pow(exponent)
 }
 
+/// For a value that PostgreSQL may well be able to hold.
 pub(crate) fn overflow() -> SqlError {
-    SqlError::new(sqlstate::NUMERIC_VALUE_OUT_OF_RANGE, "value overflows numeric format")
+    let hint = format!("A numeric has at most {DIGITS_MAX} digits on each side of the point. Round it, or use text.");
+    SqlError::unsupported("a numeric with so many digits", hint)
+}
+
+/// For a value with so many digits before and after the point.
+fn overflow_by(whole: i64, scale: i64) -> SqlError {
+    match whole > 131_072 || scale > 16_383 {
+        true => SqlError::new(sqlstate::NUMERIC_VALUE_OUT_OF_RANGE, "value overflows numeric format"),
+        false => overflow(),
+    }
 }

@@ -5,7 +5,7 @@ use num_integer::Integer;
 use num_traits::{Signed, ToPrimitive, Zero};
 
 use super::arithmetic::{inexact_scale, quotient};
-use super::{DIGITS_MAX, Numeric, Rounding, overflow, power_of_ten};
+use super::{DIGITS_MAX, Numeric, Rounding, overflow, overflow_by, power_of_ten};
 use crate::{Result, SqlError, sqlstate};
 
 const GUARD_DIGITS: u32 = 30;
@@ -144,7 +144,11 @@ pub(crate) fn check_power(base: f64, exponent: f64, exponent_is_whole: bool) -> 
 }
 
 fn result_magnitude(log10: f64) -> Result<i32> {
-    if log10 <= f64::from(DIGITS_MAX) { Ok(log10.max(-f64::from(DIGITS_MAX)) as i32) } else { Err(overflow()) }
+    if log10 <= f64::from(DIGITS_MAX) {
+        Ok(log10.max(-f64::from(DIGITS_MAX)) as i32)
+    } else {
+        Err(overflow_by(log10 as i64, 0))
+    }
 }
 
 /// Arithmetic on integers that stand for multiples of `1 / one`.

@@ -8,8 +8,11 @@ use std::fmt;
 use chrono::Datelike;
 use jiff::tz::{AmbiguousOffset, Offset, TimeZone};
 
-use super::{DAY, SECOND, Timestamp, out_of_range};
+use super::{DAY, SECOND, Timestamp, out_of_range, too_late};
 use crate::{Result, SqlError};
+
+/// The first day that PostgreSQL has no `date` for, counted from 2000-01-01.
+const POSTGRESQL_DAYS_END: i64 = 2_145_031_949;
 
 impl Timestamp {
     /// The start of its day.
@@ -38,7 +41,9 @@ impl Timestamp {
         if !self.is_finite() {
             return Ok(self);
         }
-        Self::checked(i128::from(self.0) + i128::from(days) * i128::from(DAY)).map_err(|_| out_of_range("date"))
+        let is_in_postgresql = (0..POSTGRESQL_DAYS_END).contains(&days.saturating_add(self.days().into()));
+        Self::checked(i128::from(self.0) + i128::from(days) * i128::from(DAY))
+            .map_err(|_| if is_in_postgresql { too_late() } else { out_of_range("date") })
     }
 
     /// What a clock in `zone` shows at this moment.

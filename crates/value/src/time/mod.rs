@@ -25,6 +25,11 @@ pub(crate) fn out_of_range(what: &str) -> SqlError {
     SqlError::new(sqlstate::DATETIME_FIELD_OVERFLOW, format!("{what} out of range"))
 }
 
+/// For a day past our last, which PostgreSQL has.
+fn too_late() -> SqlError {
+    SqlError::unsupported("a date or a timestamp so far in the future", "Use 'infinity'.")
+}
+
 /// Writes `HH:MM:SS`, and as much of a fraction as is not zero.
 pub(crate) fn write_clock(formatter: &mut fmt::Formatter<'_>, micros: u64) -> fmt::Result {
     let (seconds, mut fraction, mut width) = (micros / 1_000_000, micros % 1_000_000, 6);

@@ -32,6 +32,14 @@ impl Timestamp {
         }
         let fields = Fields::read(&text).ok_or_else(|| unreadable(input, of))?;
         let overflow = |what| SqlError::new(sqlstate::DATETIME_FIELD_OVERFLOW, format!("{what}: \"{input}\""));
+        // From the year in which our range ends, to PostgreSQL's last.
+        let late_years = 259_363..=if of == Type::Date { 5_874_897 } else { 294_276 };
+        if !fields.before_common_era
+            && late_years.contains(&fields.date[0])
+            && fields.date().is_none_or(|date| Self::on(date, 0).is_err())
+        {
+            return Err(super::too_late());
+        }
         let Some((date, micros)) = fields.date().zip(fields.time_of_day()) else {
             return Err(overflow("date/time field value out of range"));
         };

@@ -78,6 +78,11 @@ impl<'body, 'run> Body<'body, 'run> {
     }
 
     fn step(&mut self, written: &tree::Step, steps: &mut Vec<Step>) -> Result {
+        for name in assigned_names(written) {
+            if let Some(check) = self.compiler.field_check(name) {
+                steps.push(Step::Assign(plain_target(self.compiler.allocate(1)), check));
+            }
+        }
         let step = match written {
             tree::Step::Nothing => return Ok(()),
             tree::Step::Return(value) => return self.return_value(value.as_ref(), steps),
@@ -302,6 +307,16 @@ impl<'body, 'run> Body<'body, 'run> {
             }
             compiled => compiled.map(Ok),
         }
+    }
+}
+
+/// The targets that a step assigns to whatever its data. A FOREACH over an empty array assigns nothing.
+fn assigned_names(step: &tree::Step) -> &[Name] {
+    match step {
+        tree::Step::Assign { target, .. } | tree::Step::RowCount(target) => std::slice::from_ref(target),
+        tree::Step::Run { into: Some(into), .. } => &into.targets,
+        tree::Step::Loop { head: tree::LoopHead::Rows { targets, .. }, .. } => targets,
+        _ => &[],
     }
 }
 
