@@ -534,3 +534,14 @@ Someone who had written none of it read each change to a stored or sent record s
 - **`9b8fa75d`** agreed in 2,000 statements with one part that writes the table. After 2,000 more with several such parts, upserts and writing functions, no duplicate was left, and each index agreed with its table.
 - **`37b95219`** agreed in 510 comparisons with a `name`, and in 143 of 144 blocks under SET DEFAULT. In the other, PostgreSQL's primary key failed on the order of the rows.
 - **`ef01035e`** is as strict as before. No assertion, limit or fault has gone. The old order could let the change end before B was paused, and the test needs it not to. A paused node takes up the heal when it resumes.
+
+## A group's backup from a survivor, and the ids of an earlier loss
+
+Someone who had not written `81039969`, `88901846` and `7edec031` tried to break them.
+
+- Three bugs were found and fixed: [a sealed group lacked a survivor's write](bugs/backup_lacks_survivors_write_to_sealed_group.md), [a member that returned tore a transaction](bugs/backup_tears_group_when_member_returns.md),
+  and [a second removal opened a doubled row to writers](bugs/second_removal_opens_moved_row_to_writers.md). The last had been recorded as a cost. So had [the gaps in lost members' writes](bugs/backup_has_part_of_lost_members_transaction.md), which break P113 and are now an open bug.
+- **`tidemark.without_sites`** gave nothing to a role that is no administrator, directly or through an administrator's `SECURITY DEFINER` function. `RESET ALL`, `DISCARD ALL` and the end of a `SET LOCAL` each ended it.
+  An administrator's write that rested on such a read got `55T02`, in one piece and in a block. No pooler was run: a plain SET lasts for the connection, like any other.
+- `interruptions.rs` is stricter, by reading. B is started again only if its log has the message of a peer that has told it of its removal. If B stops for any other reason before that, the trial now fails.
+- `a_member_does_not_settle_away_a_groups_dropped_copy_that_was_shown` is as strict, by reading. What it waits for is still sampled before the retirement, and only asserted later, so that a lost row is reported first.

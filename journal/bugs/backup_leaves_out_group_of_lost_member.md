@@ -6,8 +6,8 @@
 
 **Fix.** The backup names the sites that are away (`tidemark.without_sites`, for administrators only). A member then reads the group at the backup's position by the usual rule, but does not wait for those sites' marks and fences.
 So it has all that the surviving members have written. It is read at the member that has had most of the absent ones' records. With one such site, that copy also has whatever any member has read.
-With two, or if one is heard from again during the backup, some of their writes may be missing although later ones are there. The group is always named as incomplete.
-Sealed rows are saved as the member has them. A member whose copy is still being filled is not asked.
+With two, [some of their writes may be missing although later ones are there](backup_has_part_of_lost_members_transaction.md). If one is heard from again, [the backup starts again](backup_tears_group_when_member_returns.md). The group is always named as incomplete.
+Sealed rows are saved too, [once the survivors' writes have come](backup_lacks_survivors_write_to_sealed_group.md). A member whose copy is still being filled is not asked.
 
 **Test.** `tests/defects/placement/backup_leaves_out_group_of_lost_member.py`, which also restores the backup. It was also tried with transfers going on at all three members, and the lost one first, second and third in the order.
 All nine backups had every write that a survivor had acknowledged, and the right total.

@@ -5,11 +5,11 @@ The only way on was a new cluster.
 
 **Cause.** The acceptance is a change of placement, which needs every site, and a placement has room for one loss.
 
-**Fix.** The removal of a lost site may replace a loss whose rows have been gathered at every survivor (`check_retirements`). That accepts those rows, so `retire` shows them and asks for `--accept`.
+**Fix.** The removal of a lost site may replace a loss whose rows have been gathered at every survivor (`check_retirements`). The second retirement ends by accepting those rows, so `retire` shows them and asks for `--accept`.
 The version floors rise for the second loss as for any other.
 
-[Shared ids](second_removal_accepts_moved_row_twice.md) are looked for afterwards.
+[Shared ids](second_removal_accepts_moved_row_twice.md) are looked for before that, and [writers are kept out](second_removal_opens_moved_row_to_writers.md) meanwhile.
 
 **Test.** `tests/defects/placement/loss_before_acceptance_leaves_no_way_out.py`.
 
-**Cost.** That `--accept` covers the second site's rows too, so neither can be mended first while writers are kept out. Ids that the first site's rows share with another owner's are named only after the second gathering, and only by the run that made the removal. A node of an earlier release refuses such a removal.
+**Cost.** That `--accept` covers the second site's rows too, so neither can be mended first while writers are kept out. A node of an earlier release refuses such a removal.

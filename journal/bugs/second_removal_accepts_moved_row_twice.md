@@ -5,9 +5,8 @@
 
 **Cause.** Only the command's memory said that the removal had accepted D's rows.
 
-**Fix.** Before each acceptance, `retire` compares the ids of every owner that has been lost before, which the placement remembers (`Losses::with_earlier`). It does so too if the second site has left nothing incomplete.
+**Fix.** Before each acceptance, `retire` compares the ids of all that an earlier loss has left unaccepted, which the placement remembers (`Loss::earlier`). It does so too if the second site has left nothing incomplete.
 
 **Test.** `tests/defects/placement/second_removal_accepts_moved_row_twice.py`.
 
-**Cost.** Each later loss reads those owners' ids again. Writers can use the first site's rows from the second removal on, so before such a row is named.
-Refusing the removal instead could leave no way out: the other row may be the second lost site's, and a deletion may cascade to its rows.
+**Cost.** None beyond [that of keeping the rows closed](second_removal_opens_moved_row_to_writers.md).

@@ -18,7 +18,7 @@
 //!    furthest has all that any survivor can have read. The copies that are behind it, and the heir's, are filled from it.
 //! 3. The furthest copy of some tables may still be behind the furthest end, or there may be no copy. Only read-only
 //!    transactions may use such rows, until the operator [accepts](PlacementSpec::with_loss_accepted) them. If another site is
-//!    lost before that, its removal accepts them.
+//!    lost before that, they wait for the acceptance of that loss.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -45,6 +45,9 @@ pub struct Loss {
     /// of a table that is no longer listed, or be that of the request ids which go with an idle site's rows.
     #[cbor(n(3), default)]
     pub leftovers: Copies,
+    /// What earlier losses had left unaccepted when this site was removed. It is accepted together with this loss.
+    #[cbor(n(4), default)]
+    pub earlier: BTreeSet<(LayoutId, OwnerId)>,
 }
 
 /// By layout and owner: the sites that have a copy.
@@ -143,6 +146,11 @@ impl Loss {
         ends.get(&source).is_some_and(is_furthest)
             && !self.leftovers.contains_key(&key)
             && self.fork_beside(key).is_none()
+    }
+
+    /// All that must wait for the acceptance, once the ends are agreed.
+    fn unaccepted(&self) -> impl Iterator<Item = (LayoutId, OwnerId)> {
+        self.holders.keys().filter(|&&key| !self.is_whole(key)).chain(&self.earlier).copied()
     }
 
     /// A holder that may have had another history of the lost site than the copy that is kept.
@@ -275,7 +283,7 @@ impl PlacementSpec {
         if let Some(name) = new.heirs.keys().find(|&name| !self.heirs.contains_key(name) && !self.has_site(name)) {
             return Err(format!("{name} has never been a site, and so cannot be retired"));
         }
-        // An acceptance needs every site. So the removal of another lost site may stand in for it.
+        // An acceptance needs every site. So the removal of another lost site may come first, and takes over what is unaccepted.
         let is_next_loss = new.loss.is_some() && self.site_removed_by(new).is_some();
         if let Some(loss) = self.loss.as_ref().filter(|loss| !(is_next_loss && loss.ends.is_some())) {
             // Only the order may change, since a copy that is dropped or added now would not be among the loss's holders.
@@ -324,7 +332,8 @@ impl Placement {
             dropped.iter().filter(|(key, _)| key.0 == LayoutId::PRIVATE && self.is_retired(SiteId(key.1.0)));
         let ids = Vec::from_iter(handed_over.map(|(key, sites)| ((LayoutId::REQUESTS, key.1), sites.clone())));
         dropped.extend(ids);
-        let loss = Loss { site: lost, holders, ends: None, leftovers: dropped };
+        let earlier = self.spec.loss.iter().flat_map(Loss::unaccepted).collect();
+        let loss = Loss { site: lost, holders, ends: None, leftovers: dropped, earlier };
         PlacementSpec { loss: Some(loss), ..self.spec.handed_over(site, heir).without(site) }
     }
 
@@ -368,12 +377,12 @@ impl Placement {
     }
 
     pub fn withheld(&self, fragment: Fragment) -> Option<Withheld> {
-        let loss = self.spec.loss.as_ref()?;
-        let key = Some(self.key_of(fragment)).filter(|key| loss.holders.contains_key(key))?;
-        match loss.ends {
-            None => Some(Withheld::Sealed),
-            Some(_) => (!loss.is_whole(key)).then_some(Withheld::Unaccepted),
+        let (loss, key) = (self.spec.loss.as_ref()?, self.key_of(fragment));
+        let is_lost = loss.holders.contains_key(&key);
+        if is_lost && loss.ends.is_none() {
+            return Some(Withheld::Sealed);
         }
+        (is_lost && !loss.is_whole(key) || loss.earlier.contains(&key)).then_some(Withheld::Unaccepted)
     }
 
     /// The mode that an operator is shown. An heir holds a retired site's rows as its own.

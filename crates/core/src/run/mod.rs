@@ -352,7 +352,12 @@ impl<'a> Run<'a> {
                     return self.move_back(limit);
                 }
             }
-            Discipline::Snapshot if self.may_salvage(read.keys.fragment()) => {}
+            Discipline::Snapshot if self.may_salvage(read.keys.fragment()) => {
+                let members = self.rows.placement.writers(read.keys.fragment().owner);
+                if let Some(limit) = self.frontier.limit_of_survivors(members, &self.away, holding, read, self.at) {
+                    return self.move_back(limit);
+                }
+            }
             Discipline::Snapshot => {
                 let fragment = read.keys.fragment();
                 let is_waived =

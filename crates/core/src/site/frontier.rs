@@ -194,6 +194,27 @@ impl Frontier {
         of_writers.chain(own).chain(before_fill)
     }
 
+    /// The read rule for a backup of sealed rows, which must have all that the `members` wrote that are not `away`.
+    pub fn limit_of_survivors(
+        &self,
+        members: &[SiteId],
+        away: &[SiteId],
+        holding: &Holding,
+        read: Read,
+        at: Position,
+    ) -> Option<Limit> {
+        if away.is_empty() || !members.contains(&self.site) {
+            return None;
+        }
+        let others = members.iter().filter(|&&it| it != self.site && !away.contains(&it));
+        let limits = others.filter_map(|&writer| {
+            let is_lazy = holding.marked_writers.contains(&writer);
+            let Obstacle { through, fence, lane } = read_rule(self.promises(writer), is_lazy, read, at)?;
+            Some(Limit { through, writer, fence, lane, fragment: read.keys.fragment() })
+        });
+        limits.min_by_key(|limit| limit.through)
+    }
+
     /// The read rule for the catalog. It is apart from the rest, because no clock or turn ever waits for these fences.
     pub fn catalog_limit(&self, keys: Keys, at: Position) -> Option<Limit> {
         let (writer, start) = self.changes.obstacle(keys, at)?;

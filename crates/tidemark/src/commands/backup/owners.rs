@@ -72,6 +72,22 @@ impl Owners {
         }
         Ok(owners)
     }
+
+    /// Nothing waits for a member that is away. So if its writes came while `site` was read, only the later pages have them.
+    pub fn require_silence(&self, site: &str, first: &State, last: &State) -> anyhow::Result<()> {
+        let is_read_here = |group: &str| self.read_at.get(site).is_some_and(|it| it.iter().any(|it| it == group));
+        for (group, records) in
+            first.records("remains").filter(|it| self.incomplete.contains(it.0) && is_read_here(it.0))
+        {
+            ensure!(
+                last.records("remains").any(|pair| pair == (group, records)),
+                too_early(format!(
+                    "{site} hears from a member of {group} that is named as away; include it, or stop it"
+                ))
+            );
+        }
+        Ok(())
+    }
 }
 
 #[cfg(test)]

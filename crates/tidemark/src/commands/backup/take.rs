@@ -155,7 +155,11 @@ async fn copy_all(
     let shares =
         sites.iter().map(|site| (site.name.clone(), owners.read_at.get(&site.name).cloned().unwrap_or_default()));
     let copy = |(reader, share)| copy_site(reader, share, out.to_owned(), copied.clone(), page_rows_max);
-    at_each(sites, readers.into_iter().zip(shares).collect(), copy).await?;
+    let readers = at_each(sites, readers.into_iter().zip(shares).collect(), copy).await?;
+    if !owners.incomplete.is_empty() {
+        let later = at_each(sites, readers, async |mut reader| Ok(State(reader.rows(STATE_QUERY).await?))).await?;
+        states.iter().zip(&later).try_for_each(|((site, first), last)| owners.require_silence(site, first, last))?;
+    }
     let copied = Arc::into_inner(copied).expect("every copy has ended");
     Ok((copied.into_inner().expect("nothing panics under this lock"), owners))
 }
@@ -167,7 +171,7 @@ async fn copy_site(
     out: PathBuf,
     copied: Arc<Mutex<Copied>>,
     page_rows_max: usize,
-) -> anyhow::Result<()> {
+) -> anyhow::Result<Reader> {
     let lock = || copied.lock().expect("nothing panics under this lock");
     for owner in &owners {
         let saved = requests::save(&mut reader, &site, owner, &out).await?;
@@ -190,7 +194,7 @@ async fn copy_site(
             }
         }
     }
-    Ok(())
+    Ok(reader)
 }
 
 /// Names the rows that are too long for a transaction even in binary.

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use tidemark_base::{Lineage, OwnerId, Placement, PlacementSpec};
+use tidemark_base::{OwnerId, Placement, PlacementSpec};
 
 use super::from_backup::Backup;
 use crate::commands::apply::standing::Standing;
@@ -15,8 +15,8 @@ pub struct Losses {
     incomplete: Vec<String>,
     /// Those tables and owners among the incomplete that no site has a copy of. A backup may have them, perhaps under another name.
     pub uncopied: Vec<(String, String)>,
-    /// The tables and owners of all the incomplete.
-    older: Vec<(String, String)>,
+    /// The tables and owners of all the incomplete, those that earlier losses have left included.
+    pub older: Vec<(String, String)>,
 }
 
 impl Losses {
@@ -27,6 +27,8 @@ impl Losses {
         let owners: BTreeSet<OwnerId> = loss.holders.keys().map(|&(_, owner)| owner).collect();
         for (table, &own) in &standing.layouts {
             let layout = if placement.layout_name(own).is_some() { own } else { own.unless_named() };
+            let earlier = loss.earlier.iter().filter(|key| key.0 == layout);
+            losses.older.extend(earlier.map(|key| (table.clone(), placement.owner_name(key.1).to_owned())));
             for &owner in owners.iter().filter(|&&owner| loss.holders.contains_key(&(layout, owner))) {
                 let key = if loss.leftovers.contains_key(&(own, owner)) { (own, owner) } else { (layout, owner) };
                 let name = placement.owner_name(owner);
@@ -34,7 +36,7 @@ impl Losses {
                     continue;
                 }
                 let rows = format!("  {table}, rows of {name}");
-                if loss.source(key).is_none() || !loss.is_whole(key) {
+                if !loss.is_whole(key) && !loss.earlier.contains(&(layout, owner)) {
                     losses.older.push((table.clone(), name.to_owned()));
                 }
                 if loss.source(key).is_none() {
@@ -63,21 +65,6 @@ impl Losses {
             }
         }
         losses
-    }
-
-    /// The tables and owners of all the incomplete, and then of all that were lost before. The removal may have accepted those, and
-    /// they can be compared with all other rows only after the gathering. By then nothing says whether it has.
-    pub fn with_earlier(&self, standing: &Standing) -> Vec<(String, String)> {
-        let (placement, mut all) = (&standing.in_force.placement, self.older.clone());
-        for (owner, floor) in placement.settled_version_floors().unwrap_or_default() {
-            let is_lost_now = placement.spec().loss.iter().any(|loss| loss.holders.keys().any(|key| key.1 == owner));
-            if !is_lost_now || floor > Lineage::VERSION_STEP {
-                let name = placement.owner_name(owner);
-                let pairs = standing.layouts.keys().map(|table| (table.clone(), name.to_owned()));
-                all.extend(pairs.filter(|pair| !self.older.contains(pair)));
-            }
-        }
-        all
     }
 
     /// Whether there is nothing that the operator must accept.

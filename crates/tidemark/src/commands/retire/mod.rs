@@ -199,10 +199,10 @@ impl Job {
                 self.with_backup(move |it, folder, survivors, site| it.load(folder, survivors, site, &wanted, rise))
                     .await?;
             }
-            let older = losses.with_earlier(&standing);
+            let older = &losses.older;
             if step == Some(RetirementStep::Accept) && (may_accept || losses.is_empty()) && !older.is_empty() {
                 let survivors = Topology::parse(&self.survivors.cluster.to_toml())?;
-                moved_rows::require_none(&self.folder.endpoints()?, &survivors, heir, &older).await?;
+                moved_rows::require_none(&self.folder.endpoints()?, &survivors, heir, older).await?;
             }
             match step {
                 Some(RetirementStep::Accept) if !may_accept && !losses.is_empty() => break Some(losses),
@@ -409,8 +409,8 @@ impl Job {
         lost.filter(|&lost| lost != self.retirement.site)
     }
 
-    /// The rows of an earlier loss cannot be accepted while this site is away. So its removal accepts them, if they have been gathered
-    /// everywhere and the operator agrees.
+    /// The rows of an earlier loss cannot be accepted while this site is away. So its retirement accepts them at its end, if they have
+    /// been gathered everywhere and the operator agrees.
     async fn check_earlier_loss(&self, standing: &Standing, arguments: &Arguments) -> anyhow::Result<()> {
         let Some(earlier) = self.earlier_loss(standing) else { return Ok(()) };
         let (spec, site) = (standing.in_force.placement.spec(), &self.retirement.site);
@@ -423,7 +423,7 @@ impl Job {
         );
         let losses = Losses::of(spec, standing, None);
         if !losses.is_empty() {
-            say!("The rows that {earlier} has left have yet to be accepted. Removing {site} accepts them as they are.");
+            say!("The rows that {earlier} has left have yet to be accepted. Retiring {site} accepts them as they are.");
             losses.show();
             ensure!(arguments.accept || !arguments.yes, "that needs --accept, which also covers the rows of {site}");
         }
