@@ -133,6 +133,8 @@ pub struct Consensus {
     started_at: Moment,
     /// Whether a census has let this process go on, and it has claimed its seat.
     has_claimed: bool,
+    /// By member: where this log ended when that member's seat last changed.
+    seated_after: Vec<EntryId>,
     syncs: Syncs,
     tick_at: Moment,
     /// When to stand for election without waiting for the timeout, because the leader is known to be gone.
@@ -189,6 +191,7 @@ impl Consensus {
             superseded: None,
             started_at: now,
             has_claimed: false,
+            seated_after: vec![EntryId::default(); size.into()],
             random,
             syncs,
             tick_at: now,

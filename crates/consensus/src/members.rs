@@ -214,6 +214,8 @@ impl Members {
         if envelope.to != Some(self.incarnation) {
             return false;
         }
+        // A process that is stopping can outlive its replacement's start, so its hellos do not show that it is the latest.
+        let is_stopping = hello.final_state.is_some();
         let rivals = &mut self.rivals[usize::from(member)];
         match &mut self.known[usize::from(member)] {
             Some(known) if known.incarnation == envelope.from => {
@@ -222,6 +224,7 @@ impl Members {
                 }
             }
             Some(known) if hello.echo <= known.known_since => return false,
+            _ if is_stopping => return false,
             slot => {
                 let is_next = rivals.keys().all(|&rival| rival == envelope.from);
                 let voucher = slot.as_ref().and_then(|known| known.hello.final_state).filter(|_| is_next);
@@ -234,8 +237,15 @@ impl Members {
             }
         }
         // The sender was alive after the moment that it echoes, so any other incarnation heard of by then is earlier.
-        rivals.retain(|&rival, heard_at| rival != envelope.from && *heard_at >= hello.echo);
+        rivals.retain(|&rival, heard_at| rival != envelope.from && (is_stopping || *heard_at >= hello.echo));
         true
+    }
+
+    /// `holder` has `member`'s seat. It is a rival of the known incarnation, unless that goes on to show that it is the later.
+    pub fn note_holder(&mut self, member: u8, holder: Incarnation) {
+        if !self.rivals[usize::from(member)].contains_key(&holder) {
+            self.hear_of(Moment(0), member, holder);
+        }
     }
 
     /// Addresses `hello` to the member's known incarnation, or else to a `newcomer` that sent one at the given moment.

@@ -1,14 +1,14 @@
 //! Takes in what other members send, and lets through to Raft only what the restart rule allows.
 
-use raft::StateRole;
 use raft::eraftpb::MessageType;
+use raft::{INVALID_ID, StateRole};
 use tidemark_base::Moment;
 
 use crate::early_appends::APPENDS_IN_FLIGHT;
 use crate::members::{Condition, Hello};
 use crate::seats::Seat;
 use crate::wire::{Message, RaftMessage};
-use crate::{Consensus, EntryId, Envelope, Incarnation, LogId, LogIndex, Term, raft_id};
+use crate::{Consensus, EntryId, Envelope, Incarnation, LogId, LogIndex, Seats, Term, raft_id};
 
 impl Consensus {
     /// Returns the sender if it has restarted, and asks for an admission entry to be proposed from now on.
@@ -57,7 +57,7 @@ impl Consensus {
     /// Takes in the table of a member of the same group.
     pub(crate) fn learn_seats(&mut self, seats: &[Seat], is_rival_running: bool) {
         let known = self.recovery.seats().of(self.config.member);
-        self.recovery.seats_mut().merge(seats);
+        self.change_seats(|table| table.merge(seats));
         let is_taken = self.recovery.seats().of(self.config.member).supersedes(known, self.incarnation());
         if is_taken && self.recovery.has_joined() {
             self.superseded = Some(is_rival_running);
@@ -69,7 +69,28 @@ impl Consensus {
     pub(crate) fn give_seat(&mut self, member: u8, incarnation: Incarnation) {
         if self.is_leader() && self.superseded.is_none() {
             let term = self.term();
-            self.recovery.seats_mut().give(member, incarnation, term);
+            self.change_seats(|table| table.give(member, incarnation, term));
+        }
+    }
+
+    /// Word of a new holder may come by way of a third member, while this node still talks to an earlier one.
+    fn change_seats(&mut self, change: impl FnOnce(&mut Seats)) {
+        let before = *self.recovery.seats();
+        change(self.recovery.seats_mut());
+        for member in self.members.others() {
+            let seat = self.recovery.seats().of(member);
+            if seat == before.of(member) {
+                continue;
+            }
+            self.seated_after[usize::from(member)] = self.report().last;
+            if self.members.incarnation_of(member).is_some_and(|known| !seat.is_held_by(known)) {
+                self.members.note_holder(member, seat.holder());
+                self.forget_progress(member);
+                // Raft cannot take back one vote. In a group of three, one vote has already decided the election.
+                if self.raft.raft.state == StateRole::Candidate && self.members.majority() > 2 {
+                    self.raft.raft.become_follower(self.raft.raft.term, INVALID_ID);
+                }
+            }
         }
     }
 
@@ -130,7 +151,7 @@ impl Consensus {
         // A claim counts only from the current incarnation, and even if one of the two has an empty disk.
         let known_seat = self.recovery.seats().of(member);
         if is_kin || report.state.log_id.is_none() || self.log_id().is_none() {
-            self.recovery.seats_mut().merge(claim.given());
+            self.change_seats(|table| table.merge(claim.given()));
         }
         if !was_known {
             self.forget_progress(member);

@@ -47,6 +47,8 @@ pub(crate) struct Recovery {
     admitted: Option<EntryId>,
     /// The end of the most advanced log, according to a census.
     best: Option<EntryId>,
+    /// The same, if a census let it join. An admission from before that lacks what another process has since acknowledged.
+    joined_at: EntryId,
     has_stopped: bool,
 }
 
@@ -60,6 +62,7 @@ impl Recovery {
             is_voter: false,
             admitted: None,
             best: None,
+            joined_at: EntryId::default(),
             has_stopped: false,
         }
     }
@@ -158,12 +161,14 @@ impl Recovery {
 
     pub fn admit(&mut self, entry: EntryId) {
         self.has_joined = true;
-        self.admitted.get_or_insert(entry);
+        self.admitted.get_or_insert(entry.max(self.joined_at));
         self.note_committed(entry);
     }
 
     pub fn resume(&mut self, resumption: Resumption) {
-        self.has_joined = true;
+        if !std::mem::replace(&mut self.has_joined, true) {
+            self.joined_at = resumption.best;
+        }
         self.best = Some(resumption.best);
         self.state.log_id = self.state.log_id.or(resumption.log_id);
         self.state.abandoned = self.state.abandoned.max(resumption.abandons_logs.then_some(resumption.term));

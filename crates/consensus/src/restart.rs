@@ -29,9 +29,17 @@ impl Consensus {
         let RecoveryState { log_id, loss, seats, .. } = self.recovery.state();
         if incarnation == self.incarnation() {
             self.handle_admitted(log_id, entry, loss, seats.given());
-        } else if self.members.incarnation_of(member) == Some(incarnation) && seats.of(member).is_held_by(incarnation) {
+        } else if self.members.incarnation_of(member) == Some(incarnation)
+            && seats.of(member).is_held_by(incarnation)
+            && entry > self.seated_after(member)
+        {
             self.send(member, Message::Admitted { log_id, entry, loss });
         }
+    }
+
+    /// Only a later entry than this can admit `member`. Since an earlier one, another process may have held its seat.
+    pub fn seated_after(&self, member: u8) -> EntryId {
+        self.seated_after[usize::from(member)]
     }
 
     /// Names the group. The id must come from a committed entry, so that every member gives the same one.
@@ -152,7 +160,8 @@ impl Consensus {
         self.learn_seats(seats, false);
         if !self.recovery.has_joined() {
             // It may have heard of a later holder than the sender had. It asks again, and is then given the seat anew.
-            if !self.recovery.seats().of(self.config.member).is_held_by(self.incarnation()) {
+            let seat = self.recovery.seats().of(self.config.member);
+            if !seat.is_held_by(self.incarnation()) || seats.get(usize::from(self.config.member)) != Some(&seat) {
                 return;
             }
             self.join(entry.term);

@@ -13,6 +13,9 @@
 //!
 //! A census has no leader. There the newcomer *claims* its seat in the same way, and joins only once every member that
 //! it counts has reported that it holds the seat.
+//!
+//! A member that learns of a new holder gives up all that rests on the earlier ones: their acknowledgements and votes,
+//! the final state of a graceful stop, and any admission that was proposed before.
 
 use minicbor::{Decode, Decoder, Encode, Encoder, decode, encode};
 
@@ -35,6 +38,10 @@ pub(crate) struct Seat {
 }
 
 impl Seat {
+    pub fn holder(self) -> Incarnation {
+        Incarnation(self.holder)
+    }
+
     pub fn is_held_by(self, incarnation: Incarnation) -> bool {
         self.holder == incarnation.0
     }

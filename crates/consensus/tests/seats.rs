@@ -15,6 +15,7 @@ use tidemark_consensus::{
 };
 
 const HEARTBEAT: Duration = Duration::from_millis(50);
+const MESSAGE_BYTES: usize = 1 << 10;
 const WRITE: &[u8] = b"acknowledged";
 
 /// Nothing is ever trimmed.
@@ -59,12 +60,14 @@ struct Group {
     now: Moment,
     recent_bytes: usize,
     processes: Vec<Process>,
+    /// Messages are lost from the first process of each pair to the second.
+    cuts: Vec<(usize, usize)>,
 }
 
 impl Group {
     /// Process `n` is member `n`.
     fn new(size: u8) -> Self {
-        let mut group = Self { size, now: Moment(1), recent_bytes: 1 << 30, processes: Vec::new() };
+        let mut group = Self { size, now: Moment(1), recent_bytes: 1 << 30, processes: Vec::new(), cuts: Vec::new() };
         let all: Vec<_> = (0..size).map(|member| group.start(member)).collect();
         group.run(&all);
         assert!(group.processes.iter().all(|it| it.consensus.is_voter()));
@@ -84,7 +87,7 @@ impl Group {
             heartbeat: HEARTBEAT,
             election: 6 * HEARTBEAT,
             silence: 10 * HEARTBEAT,
-            message_bytes: 1 << 20,
+            message_bytes: MESSAGE_BYTES,
             recent_bytes: self.recent_bytes,
             log_bytes_max: 1 << 30,
         };
@@ -111,6 +114,9 @@ impl Group {
                 for output in self.processes[index].poll(self.now) {
                     let Output::Send { to, envelope } = output else { continue };
                     let Some(&receiver) = running.iter().find(|&&it| self.processes[it].member == to) else { continue };
+                    if self.cuts.contains(&(index, receiver)) {
+                        continue;
+                    }
                     let consensus = &mut self.processes[receiver].consensus;
                     if let Some(incarnation) = consensus.handle_message(self.now, from, envelope, false)
                         && consensus.can_propose()
@@ -152,9 +158,10 @@ impl Process {
         for entry in self.consensus.committed_after(LogIndex(self.applied.len() as u64)) {
             self.consensus.identify(LogId(1)).unwrap();
             if let Ok([member, incarnation @ ..]) = <[u8; 9]>::try_from(&entry.data[..])
-                && self.consensus.is_leader()
+                && let incarnation = Incarnation(u64::from_le_bytes(incarnation))
+                && (self.consensus.is_leader() || incarnation == self.consensus.incarnation())
             {
-                self.consensus.admit(member, Incarnation(u64::from_le_bytes(incarnation)), entry.id);
+                self.consensus.admit(member, incarnation, entry.id);
             }
             self.applied.push(entry);
         }
@@ -241,6 +248,140 @@ fn a_process_that_joins_by_a_census_counts_only_once_the_others_know_that_it_hol
     let have_led = group.leader_among(&[twin, restarted]).is_some();
     group.run(&[old, bystander]);
     assert!(!have_led || group.leader_among(&[old, bystander]).is_none(), "two majorities that share no process");
+}
+
+/// The old machine stalls in its stop, is replaced, and later finishes the stop and starts again.
+#[test]
+fn a_graceful_stop_vouches_for_nothing_once_another_process_has_taken_the_seat() {
+    for has_keeper_met_twin in [true, false] {
+        let mut group = Group::new(3);
+        let keeper = group.leader_among(&[0, 1, 2]).unwrap();
+        let (old, other) = ((keeper + 1) % 3, (keeper + 2) % 3);
+        group.processes[old].consensus.stop(group.now);
+        assert!(group.processes[keeper].consensus.offer_leadership(group.now, &[other as u8]));
+        group.run(&[0, 1, 2]);
+        let twin = group.start(old as u8);
+        group.cuts.extend((!has_keeper_met_twin).then_some((twin, keeper)));
+        group.run(&[twin, keeper, other]);
+        group.write(&[twin, other]);
+
+        group.run(&[old, keeper]);
+        let again = group.start_on(old as u8, group.processes[old].disk.clone());
+        group.run(&[again, keeper]);
+        assert_eq!(group.leader_among(&[again, keeper]), None, "neither has the write");
+        group.run(&[again, keeper, other]);
+        assert!(group.processes[again].applied.iter().any(|entry| entry.data == WRITE));
+    }
+}
+
+/// Two disks of five are lost, one after the other, and two more members restart.
+#[test]
+fn a_leader_does_not_count_a_lost_disk_once_a_follower_has_reported_to_its_successor() {
+    let mut group = Group::new(5);
+    let leader = group.leader_among(&[0, 1, 2, 3, 4]).unwrap();
+    let [wiped, follower, third, fourth] = [1, 2, 3, 4].map(|step| (leader + step) % 5);
+    group.processes[leader].consensus.propose(WRITE.into());
+    group.run_for(2, &[leader, wiped]);
+
+    // The three newcomers each get a report from the leader, which hears no more of them, and one from the follower.
+    let mut newcomers = vec![group.start(wiped as u8)];
+    newcomers.extend([third, fourth].map(|it| group.start_on(it as u8, group.processes[it].disk.clone())));
+    group.run_for(1, &[&newcomers[..], &[leader]].concat());
+    group.cuts.extend(newcomers.iter().map(|&it| (it, leader)));
+    group.run_for(1, &[&newcomers[..], &[leader]].concat());
+    group.run_for(40, &[&newcomers[..], &[follower]].concat());
+
+    group.run_for(40, &[leader, follower]);
+    let has_write = |process: &Process| process.applied.iter().any(|entry| entry.data == WRITE);
+    let was_acknowledged = has_write(&group.processes[leader]);
+    newcomers.push(group.start(leader as u8));
+    group.run(&newcomers);
+    assert!(!was_acknowledged || group.leader_among(&newcomers).is_none(), "a leader that lacks the write");
+    group.run(&[&newcomers[..], &[follower]].concat());
+    assert!(group.leader_among(&[&newcomers[..], &[follower]].concat()).is_some());
+}
+
+/// A newcomer that has missed its admission, while a second process has since held the seat and acknowledged a write.
+struct Overtaken {
+    group: Group,
+    /// The newcomer, the leader and the third member.
+    running: [usize; 3],
+    admission: EntryId,
+    /// What the leader sent when the admission was committed.
+    missed: Vec<Output>,
+}
+
+impl Overtaken {
+    fn new() -> Self {
+        let mut group = Group::new(3);
+        let leader = group.leader_among(&[0, 1, 2]).unwrap();
+        let (member, other) = ((leader + 1) % 3, (leader + 2) % 3);
+        let first = group.start(member as u8);
+        let (running, name) = ([first, leader, other], group.processes[first].consensus.incarnation().0.to_le_bytes());
+        let admission = loop {
+            group.run_for(1, &running);
+            if let Some(entry) = group.processes[leader].applied.iter().find(|entry| entry.data.ends_with(&name)) {
+                break entry.id;
+            }
+        };
+        let missed = group.processes[leader].poll(group.now);
+        let second = group.start(member as u8);
+        group.run(&[second, leader, other]);
+        // So much that the write is not among the first entries that the newcomer gets.
+        for _ in 0..300 {
+            group.processes[leader].consensus.propose(vec![0; MESSAGE_BYTES].into());
+        }
+        group.write(&[second, leader]);
+        Self { group, running, admission, missed }
+    }
+
+    /// The third member's disk is full, and the leader cannot reach it. So only a census can let the newcomer join.
+    fn with_census() -> Self {
+        let mut this = Self::new();
+        let [_, leader, other] = this.running;
+        this.group.processes[other].consensus.is_disk_full = true;
+        this.group.cuts.push((leader, other));
+        this
+    }
+
+    fn step(&mut self) {
+        self.group.run_for(1, &self.running);
+        let Process { consensus, disk, .. } = &self.group.processes[self.running[0]];
+        assert!(!consensus.is_voter() || disk.entries.iter().any(|entry| entry.data == WRITE), "it votes too soon");
+    }
+}
+
+#[test]
+fn a_leader_does_not_repeat_an_admission_from_before_the_seat_changed_hands() {
+    let mut it = Overtaken::new();
+    let [first, leader, _] = it.running;
+    let (member, incarnation) = (it.group.processes[first].member, it.group.processes[first].consensus.incarnation());
+    for _ in 0..200 {
+        it.step();
+        it.group.processes[leader].consensus.admit(member, incarnation, it.admission);
+    }
+    assert!(it.group.processes[first].consensus.is_voter());
+}
+
+#[test]
+fn a_process_does_not_vote_on_finding_such_an_admission_in_the_log() {
+    let mut it = Overtaken::with_census();
+    (0..200).for_each(|_| it.step());
+    assert!(it.group.processes[it.running[0]].consensus.is_voter());
+}
+
+#[test]
+fn a_process_that_has_claimed_its_seat_ignores_such_an_admission_that_comes_late() {
+    for delay in 0..30 {
+        let mut it = Overtaken::with_census();
+        let [first, leader, _] = it.running;
+        (0..delay).for_each(|_| it.step());
+        for output in std::mem::take(&mut it.missed) {
+            let Output::Send { envelope, .. } = output else { continue };
+            it.group.processes[first].consensus.handle_message(it.group.now, leader as u8, envelope, false);
+        }
+        (0..100).for_each(|_| it.step());
+    }
 }
 
 /// A minority of the members has two machines each, of which either may run. Any process may restart on its own disk.

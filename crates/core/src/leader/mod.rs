@@ -181,9 +181,12 @@ impl Leader {
         self.clocks.excuse_silence(now, away);
     }
 
-    /// Proposes to admit a member's run, or returns the entry that already has.
-    pub fn admit(&mut self, member: u8, incarnation: Incarnation) -> Option<EntryId> {
-        if let Some(&(_, entry)) = self.admissions.get(&member).filter(|(known, _)| *known == incarnation) {
+    /// Proposes to admit a member's run, or returns the entry that already has, if that comes `after` the given one.
+    pub fn admit(&mut self, member: u8, incarnation: Incarnation, after: EntryId) -> Option<EntryId> {
+        if let Some(&(known, entry)) = self.admissions.get(&member)
+            && known == incarnation
+            && entry.is_none_or(|entry| entry > after)
+        {
             return entry;
         }
         self.admissions.insert(member, (incarnation, None));

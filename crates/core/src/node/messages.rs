@@ -149,7 +149,8 @@ impl Node {
     }
 
     pub(super) fn admit(&mut self, member: u8, incarnation: Incarnation) {
-        if let Some(entry) = self.leader.as_mut().and_then(|leader| leader.admit(member, incarnation)) {
+        let after = self.consensus.seated_after(member);
+        if let Some(entry) = self.leader.as_mut().and_then(|leader| leader.admit(member, incarnation, after)) {
             self.consensus.admit(member, incarnation, entry);
         }
     }
