@@ -138,10 +138,9 @@ impl Consensus {
             let has_outlived_predecessors = hello.echo.since(self.started_at) > 2 * self.config.silence;
             self.learn_seats(seats.given(), hello.reaches_seat_holder && has_outlived_predecessors);
         }
-        let is_superseded = is_kin
-            && hello.has_joined
+        let is_superseded = hello.has_joined
             && self.recovery.seats().of(member).supersedes(report.state.seats.of(member), envelope.from);
-        if is_superseded || !self.members.hear(now, member, envelope, hello) {
+        if is_superseded && is_kin || !self.members.hear(now, member, envelope, hello) {
             self.send_hello(now, member, Some((envelope.from, hello.sent)));
             return None;
         }
@@ -162,7 +161,8 @@ impl Consensus {
         if !was_known || self.recovery.seats().of(member) != known_seat {
             self.send_hello(now, member, None);
         }
-        let may_admit = hello.has_joined || self.members.has_announced(member);
+        // One that was replaced before it knew its group's id learns of that from the leader's next message.
+        let may_admit = !is_superseded && (hello.has_joined || self.members.has_announced(member));
         // Neither one stray hello nor a late one of an incarnation that has died may take the seat from its holder.
         if !(hello.wants_admission && may_admit && was_known && self.members.is_reachable(now, member)) {
             return None;

@@ -62,15 +62,24 @@ struct Group {
     processes: Vec<Process>,
     /// Messages are lost from the first process of each pair to the second.
     cuts: Vec<(usize, usize)>,
+    passes_only_hellos: bool,
 }
 
 impl Group {
     /// Process `n` is member `n`.
     fn new(size: u8) -> Self {
-        let mut group = Self { size, now: Moment(1), recent_bytes: 1 << 30, processes: Vec::new(), cuts: Vec::new() };
-        let all: Vec<_> = (0..size).map(|member| group.start(member)).collect();
-        group.run(&all);
+        let mut group = Self::unfounded(size);
+        group.run(&Vec::from_iter(0..usize::from(size)));
         assert!(group.processes.iter().all(|it| it.consensus.is_voter()));
+        group
+    }
+
+    fn unfounded(size: u8) -> Self {
+        let (processes, cuts, passes_only_hellos) = Default::default();
+        let mut group = Self { size, now: Moment(1), recent_bytes: 1 << 30, processes, cuts, passes_only_hellos };
+        for member in 0..size {
+            group.start(member);
+        }
         group
     }
 
@@ -114,7 +123,7 @@ impl Group {
                 for output in self.processes[index].poll(self.now) {
                     let Output::Send { to, envelope } = output else { continue };
                     let Some(&receiver) = running.iter().find(|&&it| self.processes[it].member == to) else { continue };
-                    if self.cuts.contains(&(index, receiver)) {
+                    if self.cuts.contains(&(index, receiver)) || self.passes_only_hellos && !envelope.is_hello() {
                         continue;
                     }
                     let consensus = &mut self.processes[receiver].consensus;
@@ -382,6 +391,29 @@ fn a_process_that_has_claimed_its_seat_ignores_such_an_admission_that_comes_late
         }
         (0..100).for_each(|_| it.step());
     }
+}
+
+/// It is a voter with an empty log, which does not yet say what group it belongs to.
+#[test]
+fn a_process_that_was_replaced_during_the_founding_is_not_given_the_seat_back() {
+    let (mut group, old) = (Group::unfounded(3), 2);
+    while !group.processes[old].consensus.is_voter() {
+        group.run_for(1, &[0, 1, old]);
+    }
+    let twin = group.start(2);
+    group.run(&[0, 1]);
+    group.run(&[0, 1, twin]);
+    let leader = group.leader_among(&[0, 1]).unwrap();
+    group.write(&[leader, twin]);
+
+    // Any other message would tell it that it has been replaced.
+    group.passes_only_hellos = true;
+    group.run_for(40, &[0, 1, old]);
+    group.passes_only_hellos = false;
+    let rivals = [old, 1 - leader];
+    group.run(&rivals);
+    assert_eq!(group.leader_among(&rivals), None, "neither has the write");
+    assert_eq!(group.processes[old].ended, Some(DiskError::Superseded { is_rival_running: false }));
 }
 
 /// A minority of the members has two machines each, of which either may run. Any process may restart on its own disk.
