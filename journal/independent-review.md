@@ -545,3 +545,26 @@ Someone who had not written `81039969`, `88901846` and `7edec031` tried to break
   An administrator's write that rested on such a read got `55T02`, in one piece and in a block. No pooler was run: a plain SET lasts for the connection, like any other.
 - `interruptions.rs` is stricter, by reading. B is started again only if its log has the message of a peer that has told it of its removal. If B stops for any other reason before that, the trial now fails.
 - `a_member_does_not_settle_away_a_groups_dropped_copy_that_was_shown` is as strict, by reading. What it waits for is still sampled before the retirement, and only asserted later, so that a lost row is reported first.
+
+## Three changes to the checks of the promises
+
+Someone who had not written `662abb59`, `bd6517c9` and `9c7001ce` read them. `bd6517c9` only adds a check.
+
+- **`retire_and_apply.py`: the old check was wrong.** It demanded more than the list as first saved. P1 covers a minority of a site, and X22 says that retiring a lost port loses what it had not sent, with no exception for a group's rows.
+  `retire` says so before it acts, with or without `--yes`: "All that it has committed and that has reached no other site will be LOST". The new check excuses only writes that the lost port itself answered, in the same half second as before.
+  It is stricter in that it now keeps what either surviving member had read of the group.
+- **`Model.notice_skip`: as strict.** It excuses one new thing, a compare-and-set that failed on the right version. Only for a lost owner, not before `retire` began, and only if a raised number bears the jump out later.
+  Until the jump is first seen, one wrong failure of that kind could be taken for it. But the model then demands raised numbers in every later answer.
+- **`mixed.py`: as strict.** A rollback never checked a deferred key, so a right refusal would have been called wrong. PostgreSQL must still refuse the write, now at any point up to its commit.
+
+## The restart rule, the disks and a node's start
+
+Someone who had written none of it read all of `crates/consensus`, the log, folder, snapshots, cache and write-back of `crates/store`, the start, stop and disk threads of `crates/server`, and the core's `storage` and `node/disks.rs`.
+The consensus crate was also driven at random, by a program that was not kept: groups of three to five with two machines for a member, old and empty disks, hung and full ones, graceful stops, and links cut or held one way.
+
+It found **four ways to lose an acknowledged write**, all fixed. Each was shown on the consensus crate driven by hand, and none on real processes. Three need two processes for one member, and one needs a site of five with two lost disks.
+
+- [An old admission](bugs/old_admission_lets_replaced_process_vote.md), [a graceful stop](bugs/graceful_stop_vouches_for_replaced_disk.md) and [the founding](bugs/process_replaced_at_founding_votes_empty.md) each got past the seats.
+- [A leader counted a lost disk](bugs/leader_counts_lost_disk_after_census.md) after a census.
+
+In the order of syncs, the log's recovery, snapshots, trimming and full disks it found no lost write and no wrong answer. Those were only read. The simulator still gives each node one machine.
