@@ -562,9 +562,10 @@ Someone who had not written `662abb59`, `bd6517c9` and `9c7001ce` read them. `bd
 Someone who had written none of it read all of `crates/consensus`, the log, folder, snapshots, cache and write-back of `crates/store`, the start, stop and disk threads of `crates/server`, and the core's `storage` and `node/disks.rs`.
 The consensus crate was also driven at random, by a program that was not kept: groups of three to five with two machines for a member, old and empty disks, hung and full ones, graceful stops, and links cut or held one way.
 
-It found **four ways to lose an acknowledged write**, all fixed. Each was shown on the consensus crate driven by hand, and none on real processes. Three need two processes for one member, and one needs a site of five with two lost disks.
+It found **five ways to lose an acknowledged write**, all fixed. Each was shown on the consensus crate driven by hand, and none on real processes. Four need two processes for one member, and one needs a site of five with two lost disks.
 
-- [An old admission](bugs/old_admission_lets_replaced_process_vote.md), [a graceful stop](bugs/graceful_stop_vouches_for_replaced_disk.md) and [the founding](bugs/process_replaced_at_founding_votes_empty.md) each got past the seats.
+- [An old admission](bugs/old_admission_lets_replaced_process_vote.md), [a graceful stop](bugs/graceful_stop_vouches_for_replaced_disk.md) and [a replacement during the founding](bugs/process_replaced_at_founding_votes_empty.md) each got past the seats.
+- [Two machines could each found the site](bugs/twins_each_found_the_site.md) with another member.
 - [A leader counted a lost disk](bugs/leader_counts_lost_disk_after_census.md) after a census.
 
 In the order of syncs, the log's recovery, snapshots, trimming and full disks it found no lost write and no wrong answer. Those were only read. The simulator still gives each node one machine.

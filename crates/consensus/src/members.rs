@@ -176,9 +176,11 @@ impl Members {
         self.size() != 3 || self.others().all(is_told)
     }
 
-    /// Where other members say that this node's previous incarnation stopped.
-    pub fn vouchers(&self) -> impl Iterator<Item = FinalState> {
-        self.known.iter().flatten().filter_map(|known| known.hello.voucher)
+    /// Where other members say that this node's previous incarnation stopped. Only those count that knew its `seat`
+    /// as it is now, since another process may have taken that since they spoke.
+    pub fn vouchers(&self, seat: Seat) -> impl Iterator<Item = FinalState> {
+        let hellos = self.known.iter().flatten().map(|known| &known.hello);
+        hellos.filter(move |it| it.condition.report.state.seats.of(self.own) == seat).filter_map(|it| it.voucher)
     }
 
     pub fn is_admitted(&self, member: u8) -> bool {
@@ -241,8 +243,11 @@ impl Members {
         true
     }
 
-    /// `holder` has `member`'s seat. It is a rival of the known incarnation, unless that goes on to show that it is the later.
+    /// `holder` has `member`'s seat, and is not the known incarnation. It is a rival until that one shows that it is the later.
     pub fn note_holder(&mut self, member: u8, holder: Incarnation) {
+        if let Some(known) = &mut self.known[usize::from(member)] {
+            known.voucher = None;
+        }
         if !self.rivals[usize::from(member)].contains_key(&holder) {
             self.hear_of(Moment(0), member, holder);
         }

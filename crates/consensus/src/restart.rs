@@ -217,15 +217,16 @@ impl Consensus {
     }
 
     fn has_voucher(&self) -> bool {
+        let seat = self.recovery.seats().of(self.config.member);
         #[cfg(debug_assertions)]
         if crate::Mistake::TrustAnyDiskAfterStop.is_planted() {
-            return self.members.vouchers().next().is_some();
+            return self.members.vouchers(seat).next().is_some();
         }
         #[cfg(debug_assertions)]
         if crate::Mistake::IgnoreGracefulStop.is_planted() {
             return false;
         }
-        self.members.vouchers().any(|state| state == self.final_state())
+        self.members.vouchers(seat).any(|state| state == self.final_state())
     }
 
     /// The reports of this node, and of each other that it has heard from and that is not declared lost.
@@ -267,8 +268,7 @@ impl Consensus {
         for (_, report) in &reports {
             self.learn_seats(report.state.seats.given(), false);
         }
-        // A group that has yet to be founded has nothing that an earlier process could undo.
-        if !self.recovery.has_joined() && resumption.log_id.is_some() && !self.claim_seat(now, resumption.term) {
+        if !self.recovery.has_joined() && !self.claim_seat(now, resumption.term) {
             return;
         }
         if resumption.may_have_lost_entries {

@@ -138,6 +138,18 @@ impl Group {
         }
     }
 
+    /// Passes on messages that were held back.
+    fn deliver(&mut self, from: usize, receiver: usize, outputs: Vec<Output>) {
+        let (from, process) = (self.processes[from].member, &mut self.processes[receiver]);
+        for output in outputs {
+            if let Output::Send { to, envelope } = output
+                && to == process.member
+            {
+                process.consensus.handle_message(self.now, from, envelope, false);
+            }
+        }
+    }
+
     fn leader_among(&self, some: &[usize]) -> Option<usize> {
         some.iter().copied().find(|&it| self.processes[it].ended.is_none() && self.processes[it].consensus.is_leader())
     }
@@ -283,6 +295,37 @@ fn a_graceful_stop_vouches_for_nothing_once_another_process_has_taken_the_seat()
     }
 }
 
+/// The machine restarts after a graceful stop, but stalls before it hears from the keeper, and is replaced.
+#[test]
+fn a_voucher_is_void_once_another_process_has_taken_the_seat() {
+    for is_delayed in [false, true] {
+        let mut group = Group::new(3);
+        let keeper = group.leader_among(&[0, 1, 2]).unwrap();
+        let (old, other) = ((keeper + 1) % 3, (keeper + 2) % 3);
+        group.processes[old].consensus.stop(group.now);
+        assert!(group.processes[keeper].consensus.offer_leadership(group.now, &[other as u8]));
+        group.run(&[0, 1, 2]);
+        let again = group.start_on(old as u8, group.processes[old].disk.clone());
+        let incarnation = group.processes[again].consensus.incarnation();
+        while group.processes[keeper].consensus.incarnation_of(old as u8) != Some(incarnation) {
+            group.run_for(1, &[keeper, again]);
+        }
+        let mut missed = group.processes[keeper].poll(group.now);
+        missed.truncate(1);
+        let twin = group.start(old as u8);
+        group.cuts.push((twin, keeper));
+        group.run(&[twin, keeper, other]);
+        group.write(&[twin, other]);
+
+        if is_delayed {
+            group.run_for(15, &[again, other]);
+            group.deliver(keeper, again, missed);
+        }
+        group.run(&[again, keeper]);
+        assert_eq!(group.leader_among(&[again, keeper]), None, "neither has the write");
+    }
+}
+
 /// Two disks of five are lost, one after the other, and two more members restart.
 #[test]
 fn a_leader_does_not_count_a_lost_disk_once_a_follower_has_reported_to_its_successor() {
@@ -385,12 +428,24 @@ fn a_process_that_has_claimed_its_seat_ignores_such_an_admission_that_comes_late
         let mut it = Overtaken::with_census();
         let [first, leader, _] = it.running;
         (0..delay).for_each(|_| it.step());
-        for output in std::mem::take(&mut it.missed) {
-            let Output::Send { envelope, .. } = output else { continue };
-            it.group.processes[first].consensus.handle_message(it.group.now, leader as u8, envelope, false);
-        }
+        it.group.deliver(leader, first, std::mem::take(&mut it.missed));
         (0..100).for_each(|_| it.step());
     }
+}
+
+#[test]
+fn twins_do_not_each_found_the_group_with_another_member() {
+    let mut group = Group::unfounded(3);
+    let twin = group.start(0);
+    group.passes_only_hellos = true;
+    // Each twin takes its census before the other two have heard each other.
+    for pair in [[0, 1], [0, 2], [0, 1], [twin, 1], [twin, 2], [twin, 1], [1, 2], [twin, 1], [twin, 2], [1, 2]] {
+        group.run_for(40, &pair);
+    }
+    group.passes_only_hellos = false;
+    let halves = [[0, 1], [twin, 2]];
+    halves.iter().for_each(|half| group.run(half));
+    assert_eq!(halves.iter().filter_map(|half| group.leader_among(half)).count(), 1);
 }
 
 /// It is a voter with an empty log, which does not yet say what group it belongs to.
