@@ -568,4 +568,6 @@ It found **five ways to lose an acknowledged write**, all fixed. Each was shown 
 - [Two machines could each found the site](bugs/twins_each_found_the_site.md) with another member.
 - [A leader counted a lost disk](bugs/leader_counts_lost_disk_after_census.md) after a census.
 
+After the fixes, no two processes committed different entries in 24,000 random runs with faults from the first moment. In 127 of them the group asked for an operator, since most disks looked new or emptied (see X3).
+
 In the order of syncs, the log's recovery, snapshots, trimming and full disks it found no lost write and no wrong answer. Those were only read. The simulator still gives each node one machine.
