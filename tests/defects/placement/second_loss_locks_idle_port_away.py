@@ -36,6 +36,13 @@ def run_until(folder, words, holds, victim):
         command.wait()
 
 
+def placement_at_b(folder):
+    try:
+        return status(folder, "B")["nodes"][0].get("placement", {})
+    except KeyError:
+        not_staged("B's retirement ended before the switch was seen")
+
+
 def answer(site, text, **login):
     """A busy site may refuse anything for a while, so only an answer or a lack of rights is final."""
     deadline = time.monotonic() + 30
@@ -63,14 +70,14 @@ def faults_after_two_losses(case):
         ]:
             await_true(lambda: not isinstance(attempt(connect(sites[site]), text), str), f"{text} failed")
         tidemark(folder, "fault", "slow", "C", "300", check=True)  # So that each step takes a while.
-        change = lambda: status(folder, "B")["nodes"][0].get("placement", {}).get("change") or {}
+        change = lambda: placement_at_b(folder).get("change") or {}
         run_until(folder, ["retire", "B", "--heir", "A", "--yes"], lambda: change().get("stage") == "switch", sites["A"])
         if case == "removed":
             run_until(folder, ["retire", "A", "--heir", "C", "--yes"], lambda: change().get("number", 0) > 1, sites["C"])
         else:
             os.kill(sites["C"]["nodes"][0]["pid"], signal.SIGKILL)
         time.sleep(2)
-        placement = status(folder, "B")["nodes"][0].get("placement", {})
+        placement = placement_at_b(folder)
         stands = (placement.get("change") or {}).get("number"), (placement.get("change") or {}).get("stage")
         has_settled = case == "removed" and placement.get("stream_ends", {}).get("A", {}).get("has_settled")
         if has_settled or stands not in ([(2, "settled"), (3, "announce")] if case == "removed" else [(1, "switch")]):
