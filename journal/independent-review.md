@@ -571,3 +571,16 @@ It found **five ways to lose an acknowledged write**, all fixed. Each was shown 
 After the fixes, no two processes committed different entries in 24,000 random runs with faults from the first moment. In 127 of them the group asked for an operator, since most disks looked new or emptied (see X3).
 
 In the order of syncs, the log's recovery, snapshots, trimming and full disks it found no lost write and no wrong answer. Those were only read. The simulator still gives each node one machine.
+
+## Renewed sequences, and repeats that hear `40003`
+
+Someone who had not written `e50e0a88` tried to break it. Three random runs had every site draw, set, restart and roll back 21 sequences of seven kinds at once, through a join, a cut, a retirement and a restore
+into other sites. One began on a folder of a build from before that commit. None of 28,000 values was given twice. Blocks that set a sequence, draw and roll back, as Django's tests do, ran in 52 settings on both builds, eight of them 300 times.
+Requests with large early answers were repeated in seven ways, and none took effect twice.
+
+That found [a new refusal](bugs/draw_after_far_setval_is_refused.md) and [a gap in the fix](bugs/setval_leaves_falling_sequence_one_value.md), both fixed, and [an older bug](bugs/repeat_past_failed_lock_is_disowned.md), which is open. Of the scripts that it changed:
+
+- `like_request_is_told_it_committed.py` is as strict. Each case still demands one code, and `40003` is the one that P6 allows. The large request must now commit, and another under its id must still write nothing.
+- `unanswered_draw_after_setval_is_refused.py` is stricter: it keeps its case and its guard, and adds one. The new case depends on a race, so it can miss the bug, but cannot fail without a `40001`.
+- `setval_leaves_site_without_values.py` is stricter. It keeps its three sequences, no longer excuses a refusal, and checks each value. It now retries `42P01`, but only for a minute, and then does not pass.
+- `draw_after_setval_is_refused_by_own_stock.py` could pass though no block had filled a stock after its snapshot. It says NOT STAGED again in that case.

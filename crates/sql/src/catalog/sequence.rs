@@ -119,9 +119,10 @@ impl Sequence {
         self.divide_from(self.rising(self.divided_through) + 1, first, placement);
     }
 
-    /// The sites that have no block beyond the floor.
+    /// The sites that have no block beyond the floor. The lowest `integer` is left over as a block of its own, which does not count.
     pub fn passed_sites(&self, placement: &Placement) -> Vec<SiteId> {
-        let passed = |&site: &SiteId| self.undrawn(site, Some(self.floor)).is_empty();
+        let is_left_over = |block: &Block| [block.first, block.last] == [i64::from(i32::MIN); 2];
+        let passed = |&site: &SiteId| self.undrawn(site, Some(self.floor)).iter().all(is_left_over);
         placement.sites().filter(passed).collect()
     }
 

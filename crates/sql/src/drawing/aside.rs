@@ -60,7 +60,13 @@ impl Demand {
             return Ok(());
         }
         let counter = Counter { value, is_called: false };
-        let is_lacking = self.committed(access)?.is_some_and(|it| !it.belongs_to(access.site(), counter));
+        let is_lacking = self.committed(access)?.is_some_and(|it| {
+            // What its transaction has only brought within reach is divided as it would be without a renewal.
+            let mut divided =
+                Sequence { floor: self.sequence.floor, min: self.sequence.min, max: self.sequence.max, ..it };
+            divided.divide_rest(access.site(), access.placement());
+            !divided.belongs_to(access.site(), counter)
+        });
         let what = "drawing in an open transaction whose setval has passed all of this site's values";
         if is_lacking { Err(unsupported(what, "Commit the setval first.").into()) } else { Ok(()) }
     }
