@@ -584,3 +584,16 @@ That found [a new refusal](bugs/draw_after_far_setval_is_refused.md) and [a gap 
 - `unanswered_draw_after_setval_is_refused.py` is stricter: it keeps its case and its guard, and adds one. The new case depends on a race, so it can miss the bug, but cannot fail without a `40001`.
 - `setval_leaves_site_without_values.py` is stricter. It keeps its three sequences, no longer excuses a refusal, and checks each value. It now retries `42P01`, but only for a minute, and then does not pass.
 - `draw_after_setval_is_refused_by_own_stock.py` could pass though no block had filled a stock after its snapshot. It says NOT STAGED again in that case.
+
+## Fetches after a change, a store's extra time, and a restore's COPY
+
+Someone who had written none of `518959df`, `a39a08df` and `95a5a762` tried to break them.
+
+- **`518959df`** was compared with PostgreSQL 15 in about 30 blocks, with views, held cursors and PL/pgSQL loops. [Several changes escaped it, and it refused two harmless loops](bugs/cursor_misses_other_changes.md). Those are fixed.
+  It still refuses, needlessly, after a `FOR UPDATE`, a write to an unrelated table, or a read of a table that the same block has made.
+- **`a39a08df`** cannot keep a hung store in office: the allowance is capped at 4 s however many values wait, and the time that it is taken from grows until a batch is written.
+  For 15 s, rows of 9 MB went to a site of three beside small writes, on a busy machine. The slowest small write took 0.15 s, against 0.55 s on `2ac84a1`, and there was no error and no new leader. That is one run of each.
+- **Its unit test** `a_stall_is_excused_…` had to be replaced, since the old one required the early end that was the bug. The new one is as strict: it has exact values for no excuse, one, two, the end of each, and the cap.
+  The simulator's new test also requires the handover once the value has been flushed.
+- **Its sentence in `docs/guarantees.md`** weakens no promise. P59 names no time, the cap of 4 s was already in the code, and no answer or saved write depends on it. It is a cost in availability, and is recorded as one.
+- **`95a5a762`** was read. The two other places that go by `tidemark.restoring` ask for the same right, or are in DDL, which only an administrator reaches.

@@ -10,6 +10,5 @@ So it was with `current_setting` and a SET, with a portal that is fetched in par
 **Test.** `tests/defects/sessions/cursor_function_misses_later_write.py`.
 
 **Cost.** The refusal does not ask which table was written or which setting changed, and `VOLATILE` is the default. So a loop that fetches through such a function and writes must now declare it `STABLE`.
-A cursor's query is described once more at a fetch that follows a write.
 
-**What it does not cover.** A cursor is not refused if its query no longer compiles at the fetch, as under another `search_path`.
+**Review.** [Other changes escaped it](cursor_misses_other_changes.md), and it refused two harmless loops.

@@ -1,14 +1,17 @@
-# Portals in parts and deferred keys differ a little from PostgreSQL (open)
+# Portals in parts and deferred keys differed a little from PostgreSQL
 
-**How it shows.** Random sessions were compared with PostgreSQL 15 (P92, P96). No valid key was left with an orphan.
+**How it showed.** Random sessions were compared with PostgreSQL 15 (P92, P96). No valid key was left with an orphan.
 
-- When a write with RETURNING is fetched in parts, its tag counts all its rows. PostgreSQL counts only the last part.
-- A `FOR UPDATE` portal shows a row that its transaction has changed since the first part, as it was. PostgreSQL skips it.
-- A deferred key that a wider parent column shows to be broken fails at COMMIT, and not at that statement. With `SET DEFAULT` [it now fails at once](set_default_check_is_deferred.md).
-- TRUNCATE of a child gets `55006` while a check for a changed parent is pending. PostgreSQL allows it.
+- When a write with RETURNING was fetched in parts, its tag counted all its rows. PostgreSQL counts only the last part.
+- A deferred key that a wider parent column shows to be broken failed at COMMIT, and not at that statement. So did [one with `SET DEFAULT`](set_default_check_is_deferred.md).
+- While a check for a changed parent was pending, DDL on the child got `55006`, and DDL on the parent went through. In PostgreSQL it is the other way round.
+- A `FOR UPDATE` portal showed a row that PostgreSQL skips. That is [still open](locking_cursor_shows_changed_row.md).
 
-**Cause.** A portal computes all its rows, and its tag, when it is first executed. The others were not traced.
+**Cause.** A portal kept the tag of its whole answer. A deferred check knew only its child, and a change of type that rewrites no row did not look for such checks.
 
-**What was tried.** No fix yet.
+**Fix.** The tag counts the last part, and a write's portal that is executed after its end gets `0A000`. A deferred check notes which table was written, and DDL on that one gets `55006`.
+Other DDL on its child, a rename of either table that it has noted, and any change of the parent key's type get `0A000`.
 
-**Test.** `tests/defects/sessions/portal_tags_and_deferred_errors_differ.py`, which is expected to fail. It says OK on PostgreSQL.
+**Test.** `tests/defects/sessions/portal_tags_and_deferred_errors_differ.py`.
+
+**Cost.** Such DDL needs `SET CONSTRAINTS ALL IMMEDIATE` first, but only if a row had no parent when it was checked. Deferred checks are never stored, so no format changes.

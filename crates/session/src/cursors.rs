@@ -29,14 +29,26 @@ pub struct Cursors {
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Change {
     Write,
+    /// `nextval` or `setval`.
+    Sequence,
+    /// DDL, or another `search_path`.
+    Names,
+    /// Of any setting.
     Setting,
+    /// Of `TimeZone` or `IntervalStyle`.
+    Format,
 }
 
 impl Change {
+    pub const ALL: [Self; 5] = [Self::Write, Self::Sequence, Self::Names, Self::Setting, Self::Format];
+
     pub fn shows_in(self, query: &Description) -> bool {
         match self {
             Self::Write => query.sees_later_writes,
+            Self::Sequence => query.reads_sequences,
+            Self::Names => query.looks_up_names,
             Self::Setting => query.reads_settings,
+            Self::Format => query.assumes_formats,
         }
     }
 }
@@ -46,9 +58,11 @@ impl Change {
 pub struct Declared {
     answer: Cursor,
     /// Its query, which has its columns before it has run if it was prepared.
-    pub query: Arc<Statement>,
-    /// Those since it was declared, and before its transaction ended, that are not yet known to be harmless.
-    pub changes: Arc<Mutex<Vec<Change>>>,
+    query: Arc<Statement>,
+    /// Of that query, when it was declared. Without one, any [`Change`] may show in it.
+    description: Option<Arc<Description>>,
+    /// Whether its transaction has since made a [`Change`] that its rows could have shown.
+    is_outdated: Arc<Mutex<bool>>,
     /// The number of the current row. It is 0 before the first, and one more than there are rows after the last.
     position: Arc<Mutex<i128>>,
     /// The furthest that it can be once the motions that wait for a call have been made, however many rows there are.
@@ -76,6 +90,7 @@ impl Cursors {
         &mut self,
         Declaration { name, holds, scrolls, .. }: &Declaration,
         query: Arc<Statement>,
+        description: Option<Arc<Description>>,
     ) -> Result<Cursor> {
         if self.by_name.contains_key(name) {
             return Err(SqlError::new(sqlstate::DUPLICATE_CURSOR, format!("cursor \"{name}\" already exists")));
@@ -87,7 +102,8 @@ impl Cursors {
         let declared = Declared {
             answer: answer.clone(),
             query,
-            changes: Arc::default(),
+            description,
+            is_outdated: Arc::default(),
             position: Arc::default(),
             reach: Arc::default(),
             holds: *holds,
@@ -126,7 +142,7 @@ impl Cursors {
 
     /// Whether the open transaction may have declared any.
     pub fn has_unsettled(&self) -> bool {
-        self.declared > self.settled && !self.is_empty()
+        self.declared > self.settled && !(self.is_empty() && self.closed.is_empty())
     }
 
     /// `cause` is where the answer of the call that makes the change is kept.
@@ -135,10 +151,7 @@ impl Cursors {
         for cursor in
             all.filter(|it| it.number >= self.settled && cause.is_none_or(|own| !Arc::ptr_eq(own, &it.answer)))
         {
-            let mut changes = cursor.changes.lock();
-            if !changes.contains(&change) {
-                changes.push(change);
-            }
+            *cursor.is_outdated.lock() |= cursor.description.as_ref().is_none_or(|query| change.shows_in(query));
         }
     }
 
@@ -173,6 +186,15 @@ impl Declared {
     /// The columns that its query must give, or fail.
     pub fn promised_columns(&self) -> Option<&[Column]> {
         self.query.results.as_deref()
+    }
+
+    /// Refuses a motion that could have shown a [`Change`]. A loop that has had all its rows may still ask for more, and gets none.
+    /// If it `is_moving`, earlier motions have yet to be made.
+    pub fn check_changes(&self, motion: &Motion, is_moving: bool) -> Result<()> {
+        let is_past_end =
+            || self.answer.lock().as_ref().is_some_and(|it| *self.position.lock() > it.rows().len() as i128);
+        let stays = || !is_moving && matches!(motion.way, Way::Over(1..)) && is_past_end();
+        if *self.is_outdated.lock() && !stays() { Err(errors::fetch_after_change()) } else { Ok(()) }
     }
 
     /// Whether it can make this `motion` later, whatever rows its query gives. If so, it expects to.

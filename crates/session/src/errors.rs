@@ -107,8 +107,8 @@ pub fn outcome_unknown() -> SqlError {
 }
 
 pub fn fetch_after_change() -> SqlError {
-    let what = "a fetch from a query that reads through a VOLATILE function after a write, or has current_setting after a SET,";
-    SqlError::unsupported(what, "Fetch all the rows first, or declare the function STABLE.")
+    let what = "a fetch after a write or a SET that the functions in its query could see";
+    SqlError::unsupported(what, "Fetch all the rows first, or declare a function that reads tables STABLE.")
 }
 
 pub fn already_committed(position: Position) -> SqlError {

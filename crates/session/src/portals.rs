@@ -87,7 +87,7 @@ impl Portals {
             && !statement.is_write()
         {
             self.bound_queries.push(name.clone());
-            self.watched.extend((it.sees_later_writes || it.reads_settings).then(|| name.clone()));
+            self.watched.extend(Change::ALL.iter().any(|change| change.shows_in(it)).then(|| name.clone()));
         }
         let (progress, search_path) = (PortalProgress::Bound(values), search_path.map(str::to_owned));
         self.by_name.insert(name, Portal { prepared, formats, progress, number: self.bound, search_path, sent });

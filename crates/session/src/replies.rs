@@ -431,11 +431,16 @@ impl Replies {
         }
         let columns = unfetched.columns.as_deref().unwrap_or_default();
         self.write_rows(&rows, |out, row| reply::data_row(out, row, columns, &fetch.formats), host).await;
+        // As in PostgreSQL, a tag counts only the last part.
+        let count = rows.len() as u64;
         match unfetched.tag {
             _ if rows.len() == fetch.rows_max => reply::bare(&mut self.output, reply::PORTAL_SUSPENDED),
-            Some(Tag::Select(_)) => reply::command_complete(&mut self.output, Tag::Select(rows.len() as u64)),
+            Some(Tag::Select(_)) => reply::command_complete(&mut self.output, Tag::Select(count)),
+            Some(Tag::Insert(_)) => reply::command_complete(&mut self.output, Tag::Insert(count)),
+            Some(Tag::Update(_)) => reply::command_complete(&mut self.output, Tag::Update(count)),
+            Some(Tag::Delete(_)) => reply::command_complete(&mut self.output, Tag::Delete(count)),
             Some(tag) => reply::command_complete(&mut self.output, tag),
-            None => reply::command_complete(&mut self.output, format_args!("FETCH {}", rows.len())),
+            None => reply::command_complete(&mut self.output, format_args!("FETCH {count}")),
         }
         *fetch.cursor.lock() = Some(unfetched);
     }

@@ -29,6 +29,12 @@ pub struct Description {
     pub sees_later_writes: bool,
     /// Whether it, or any function that it may call, has `current_setting`.
     pub reads_settings: bool,
+    /// Whether it may read a sequence's last value. Any system table counts.
+    pub reads_sequences: bool,
+    /// Whether it calls a user's function, or one that reads the schema. In PostgreSQL those find what a name means at each row.
+    pub looks_up_names: bool,
+    /// Whether it is right only in UTC, or in the default `IntervalStyle`.
+    pub assumes_formats: bool,
 }
 
 #[derive(Clone, Debug, Encode, Decode)]

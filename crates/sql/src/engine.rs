@@ -195,6 +195,7 @@ impl Engine {
             unit.writes |= routine.unit.writes;
             unit.draws |= routine.unit.draws;
             unit.reads_settings |= routine.unit.reads_settings;
+            unit.reads_sequences |= routine.unit.reads_sequences || routine.unit.reads_system_tables;
             unit.locks_rows |= routine.unit.locks_rows;
             let links = links_of(&routine.unit.callees, &routine.search_path, &mut reached);
             routines.push((routine, links));
@@ -207,6 +208,9 @@ impl Engine {
             (description.draws, description.reads_settings) = (unit.draws, unit.reads_settings);
             description.sees_later_writes = routines.iter().any(|(it, _)| it.volatile)
                 && routines.iter().any(|(it, _)| !it.unit.requirements.is_empty() || it.unit.reads_system_tables);
+            description.reads_sequences = unit.reads_sequences || unit.reads_system_tables;
+            description.looks_up_names = unit.looks_up_names || !routines.is_empty();
+            description.assumes_formats = unit.assumes.utc || unit.assumes.interval_style;
             let has_effects = description.can_write || unit.draws || unit.calls_advisory_locks;
             description.is_lookup =
                 unit.reads_system_tables && unit.requirements.is_empty() && routines.is_empty() && !has_effects;

@@ -31,9 +31,10 @@ with cluster("[sites]\nA = 1\n", "--memory", "128") as (_, sites):
     sql(a := connect(sites["A"]), """SET statement_timeout = '60s'; CREATE TABLE p (k int PRIMARY KEY, n int); INSERT INTO p VALUES (1, 1), (2, 2);
         CREATE TABLE c (k int PRIMARY KEY, r int DEFAULT 1 REFERENCES p ON DELETE SET DEFAULT DEFERRABLE INITIALLY DEFERRED); INSERT INTO c VALUES (1, 1)""")
     cases = [(in_parts("UPDATE p SET n = 0 RETURNING n", "SET LOCAL lock_timeout = 0"), ["BEGIN", "0", "SET", "0", "UPDATE 1"]),
-             (in_parts("SELECT n FROM p ORDER BY k FOR UPDATE", "UPDATE p SET n = 0 WHERE k = 2"), ["BEGIN", "1", "UPDATE 1", "SELECT 0"]),
+             (in_parts("INSERT INTO p VALUES (3, 0), (4, 0) RETURNING n", "SET LOCAL lock_timeout = 0"), ["BEGIN", "0", "SET", "0", "INSERT 0 1"]),
              (in_block("DELETE FROM p WHERE k = 1"), ["23503"]),
              (in_block("INSERT INTO c VALUES (2, 3)", "ALTER TABLE p ALTER k TYPE bigint"), [1, "23503"]),
-             (in_block("UPDATE p SET k = 3 WHERE k = 1", "TRUNCATE c"), [1, -1])]
+             (in_block("UPDATE p SET k = 3 WHERE k = 1", "TRUNCATE c"), [1, -1]),
+             (in_block("UPDATE p SET k = 3 WHERE k = 1", "ALTER TABLE p ADD note text"), [1, "55006"])]
 wrong = [f"{got}, not {expected}" for got, expected in cases if got != expected and "0A000" not in got]
 verdict(wrong, wrong or "as in PostgreSQL, or refused")

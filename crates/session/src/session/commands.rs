@@ -7,7 +7,6 @@ use tidemark_value::{Result, SqlError, Type, Value, sqlstate};
 use super::{Failure, Session};
 use crate::Host;
 use crate::block::BlockStatus;
-use crate::cursors::Change;
 use crate::history::RECEIPT_SETTINGS;
 use crate::protocol::reply::{self, Formats};
 use crate::replies::{Shown, Style};
@@ -85,7 +84,7 @@ impl<H: Host> Session<H> {
             Command::Reset(None) => self.reset_all().map(|()| "RESET")?,
             Command::Discard(discard) => self.discard(*discard)?,
             Command::Declare(declaration) => {
-                return Ok(self.declare(declaration, Statement::plain(&declaration.query), Vec::new())?);
+                return Ok(Box::pin(self.declare(declaration, Statement::plain(&declaration.query), Vec::new())).await?);
             }
             Command::Fetch(motion) => return Ok(self.fetch_in_string(motion).await?),
             Command::Close(name) => {
@@ -159,8 +158,10 @@ impl<H: Host> Session<H> {
         self.block.transaction.iter_mut().for_each(|transaction| transaction.roll_back_to(savepoint.calls));
         self.portals.close_after(savepoint.portals);
         self.cursors.close_after(savepoint.cursors);
+        let before = self.settings.changed.clone();
         self.settings.restore(&savepoint.settings);
         self.block.read_only = savepoint.read_only;
+        self.note_settings(before.as_deref());
         self.runner.locks.may_have_undone = true;
         self.release_undone_locks();
     }
@@ -200,8 +201,8 @@ impl<H: Host> Session<H> {
     }
 
     fn reset_all(&mut self) -> Result<()> {
-        self.note_change(Change::Setting, None);
-        self.settings.reset_all()
+        let before = self.settings.changed.clone();
+        self.settings.reset_all().map(|()| self.note_settings(before.as_deref()))
     }
 
     /// No value means the default.
@@ -220,7 +221,10 @@ impl<H: Host> Session<H> {
                 (self.exchange.has_set_request_id, self.block.has_set_request_id) = (true, true);
                 self.settings.set(name, value, local)
             }
-            _ => self.settings.set(name, value, local).map(|()| self.note_change(Change::Setting, None)),
+            _ => {
+                let before = self.settings.changed.clone();
+                self.settings.set(name, value, local).map(|()| self.note_settings(before.as_deref()))
+            }
         }
     }
 

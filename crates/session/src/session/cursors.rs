@@ -15,7 +15,7 @@ use crate::transaction::Ending;
 use crate::{Host, errors};
 
 impl<H: Host> Session<H> {
-    pub(super) fn declare(
+    pub(super) async fn declare(
         &mut self,
         declaration: &Declaration,
         query: Arc<Statement>,
@@ -28,7 +28,12 @@ impl<H: Host> Session<H> {
         // No row may ever be fetched, so none may have an effect.
         let call = Call { rows_max: Some(0), ..Call::new(query.clone(), Input::Parameters(values)) };
         self.replies.check_may_keep_more()?;
-        let answer = self.cursors.declare(declaration, query)?;
+        // Later its text may mean something else. If it does not compile, its call says so.
+        let description = match self.describe(query.clone()).await {
+            Err(error) if error.code.as_str().starts_with("57") => return Err(error),
+            described => described.ok(),
+        };
+        let answer = self.cursors.declare(declaration, query, description)?;
         self.add_call(call, Style::Keep(answer))?;
         reply::command_complete(&mut self.replies.output, "DECLARE CURSOR");
         Ok(())
@@ -77,7 +82,7 @@ impl<H: Host> Session<H> {
     /// sent in one piece must not, so it does not go on.
     async fn cursor_for(&mut self, motion: &Motion) -> Result<Declared> {
         let cursor = self.cursor(&motion.cursor)?;
-        Box::pin(self.check_changes(&cursor)).await?;
+        cursor.check_changes(motion, self.replies.has_gaps())?;
         if !self.replies.has_gaps() || cursor.admit(motion) {
             return Ok(cursor);
         }
@@ -89,25 +94,6 @@ impl<H: Host> Session<H> {
         cursor.check(motion)?;
         let what = "a motion that might go back in a NO SCROLL cursor, in a transaction that is sent in one piece";
         Err(SqlError::unsupported(what, "Declare the cursor with SCROLL."))
-    }
-
-    /// Refuses to move a cursor whose rows could have shown what its transaction has done since they were computed.
-    async fn check_changes(&mut self, cursor: &Declared) -> Result<()> {
-        let changes = cursor.changes.lock().clone();
-        if changes.is_empty() {
-            return Ok(());
-        }
-        match self.describe(cursor.query.clone()).await {
-            Ok(query) if changes.iter().any(|change| change.shows_in(&query)) => {
-                return Err(errors::fetch_after_change());
-            }
-            // A held cursor may outlast its tables, and any may have been declared under another `search_path`.
-            Err(error) if !["0A", "3F", "42"].iter().any(|class| error.code.as_str().starts_with(class)) => {
-                return Err(error);
-            }
-            _ => cursor.changes.lock().clear(),
-        }
-        Ok(())
     }
 
     async fn answer_motion(&mut self, cursor: Declared, motion: &Motion, formats: Option<&Formats>) -> Result<()> {

@@ -245,7 +245,7 @@ impl<H: Host> Session<H> {
                 return Err(SqlError::unsupported(what, "Execute the statement directly after binding it.").into());
             }
             (Kind::Declare(declaration, query), PortalProgress::Bound(values)) => {
-                self.declare(declaration, query.clone(), values)?
+                Box::pin(self.declare(declaration, query.clone(), values)).await?
             }
             (Kind::Fetch(motion, columns), PortalProgress::Bound(_)) => {
                 let fetched = Box::pin(self.fetch_in_portal(motion, columns.as_deref(), &formats, rows_max.is_some()));
@@ -289,12 +289,8 @@ impl<H: Host> Session<H> {
                 let what = "a write between the Bind and the Execute of a query that can write or lock rows";
                 return Err(SqlError::unsupported(what, "Execute the query directly after binding it.").into());
             }
-            (_, PortalProgress::Done) if prepared.columns().is_some() => {
-                reply::command_complete(&mut self.replies.output, "SELECT 0");
-            }
             (_, PortalProgress::Done) => {
-                let message = format!("portal \"{name}\" cannot be run");
-                return Err(SqlError::new(sqlstate::OBJECT_NOT_IN_PREREQUISITE_STATE, message).into());
+                reply::command_complete(&mut self.replies.output, tag_after_end(&prepared, &name)?)
             }
         }
         Ok(())
@@ -391,6 +387,19 @@ fn formats(codes: &[i16], count: usize, what: &str) -> Result<Formats> {
 }
 
 /// A block's portals go when it fails, and that is the better explanation.
+/// The answer to executing a portal again after its end.
+fn tag_after_end(prepared: &Prepared, name: &str) -> Result<&'static str> {
+    match &prepared.kind {
+        _ if prepared.columns().is_none() => {
+            Err(SqlError::new(sqlstate::OBJECT_NOT_IN_PREREQUISITE_STATE, format!("portal \"{name}\" cannot be run")))
+        }
+        Kind::Query(statement, it) if it.can_write && statement.looks_like_write() => {
+            Err(SqlError::unsupported("executing a write's portal after its end", "Bind it again."))
+        }
+        _ => Ok("SELECT 0"),
+    }
+}
+
 fn missing_portal(error: SqlError, has_failed: bool) -> SqlError {
     if has_failed { errors::in_failed_transaction() } else { error }
 }

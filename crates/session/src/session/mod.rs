@@ -11,6 +11,7 @@ mod repeats;
 mod rollback;
 mod simple;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -18,8 +19,10 @@ use tidemark_base::{Access, MemoryPool, Moment, Position, Workload};
 use tidemark_core::Refusal;
 use tidemark_core::Sender;
 use tidemark_executor::{Call, Identity, Input, Nesting, Program, Statement, catch_panic};
+use tidemark_sql::Description;
 use tidemark_sql::SetCounters;
-use tidemark_value::{Result, SqlError, SqlState, sqlstate};
+use tidemark_sql::setting::LOGIN_TIME_ZONE;
+use tidemark_value::{ChangedSettings, Result, SqlError, SqlState, sqlstate};
 
 use self::extended::Unsent;
 use crate::block::{Block, BlockStatus};
@@ -294,17 +297,23 @@ impl<H: Host> Session<H> {
             let message = format!("{what} cannot run inside a transaction block");
             return Err(SqlError::new(sqlstate::ACTIVE_SQL_TRANSACTION, message));
         }
-        if self.portals.has_bound_queries() && self.may_write(&call) {
+        if self.portals.has_bound_queries() && self.peek_at(&call).is_none_or(|it| it.can_write) {
             for EarlyCall { statement, parameters, cursor } in
                 self.portals.start_before_write(self.settings.search_path())
             {
                 self.add_call(Call::new(statement, Input::Parameters(parameters)), Style::Keep(cursor))?;
             }
         }
-        if (self.cursors.has_unsettled() || self.portals.is_watching()) && self.may_write(&call) {
+        if self.is_watching_changes() {
             let kept =
                 if let Style::Keep(cursor) | Style::Fetch(Fetch { cursor, .. }) = &style { Some(cursor) } else { None };
-            self.note_change(Change::Write, kept);
+            let (writes, draws) = self.peek_at(&call).map_or((true, true), |it| (it.can_write, it.draws));
+            let changes = [
+                (Change::Write, writes),
+                (Change::Sequence, writes || draws),
+                (Change::Names, call.statement.changes_schema()),
+            ];
+            changes.into_iter().filter(|it| it.1).for_each(|(change, _)| self.note_change(change, kept));
         }
         let settings = self.settings.changed.iter().flat_map(|changed| changed.iter());
         self.block
@@ -344,24 +353,45 @@ impl<H: Host> Session<H> {
         Ok(())
     }
 
+    fn is_watching_changes(&self) -> bool {
+        self.cursors.has_unsettled() || self.portals.is_watching()
+    }
+
+    /// Notes how the settings differ from what they were `before`.
+    fn note_settings(&mut self, before: Option<&ChangedSettings>) {
+        if !self.is_watching_changes() {
+            return;
+        }
+        let now = self.settings.changed.clone();
+        let [before, now] = [before, now.as_deref()].map(|all| BTreeSet::from_iter(all.into_iter().flatten()));
+        for (name, _) in before.symmetric_difference(&now) {
+            self.note_change(Change::Setting, None);
+            match name.as_str() {
+                "search_path" => self.note_change(Change::Names, None),
+                "intervalstyle" | LOGIN_TIME_ZONE => self.note_change(Change::Format, None),
+                _ => {}
+            }
+        }
+    }
+
     /// See [`Cursors::note_change`].
     fn note_change(&mut self, change: Change, cause: Option<&Cursor>) {
         self.cursors.note_change(change, cause);
         self.portals.note_change(change, cause);
     }
 
-    /// False only if a quick look shows that `call` cannot write.
-    fn may_write(&self, call: &Call) -> bool {
+    /// Describes `call`, if a quick look is enough.
+    fn peek_at(&self, call: &Call) -> Option<Arc<Description>> {
         let (engine, statement) = (&self.runner.shared.executor.engine, &*call.statement);
-        let is_read = |access: &mut dyn Access| {
+        let look = |access: &mut dyn Access| {
             let describe = || {
                 let role = self.runner.identity.as_ref().map(|identity| identity.name.as_str());
                 engine.set_search_path(self.settings.search_path(), role, access)?;
                 engine.describe(&statement.text, &statement.parameters, access)
             };
-            catch_panic(describe).is_ok_and(|description| !description.can_write)
+            catch_panic(describe).ok()
         };
-        statement.text.len() > INLINE_BYTES_MAX || self.runner.peek(is_read) != Some(true)
+        if statement.text.len() > INLINE_BYTES_MAX { None } else { self.runner.peek(look)? }
     }
 
     fn begin_transaction(&mut self) -> Box<Transaction> {

@@ -164,6 +164,7 @@ impl Compiler<'_> {
             _ if let Some(function) = system::resolve_function(name, &types)? => {
                 self.has_system_call = true;
                 self.unit.reads_settings |= name == "current_setting";
+                self.unit.looks_up_names |= name != "current_setting";
                 Typed::new(Expr::System(function, self.convert_all(arguments, &function.parameters)?), function.result)
             }
             // A type's name is also a function that casts to it.

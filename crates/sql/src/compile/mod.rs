@@ -349,6 +349,7 @@ impl<'run> Compiler<'run> {
     fn cast(&mut self, typed: Typed, to: Type, context: CastContext) -> Result<Option<Expr>> {
         let Some(cast) = Cast::resolve(typed.of, to, context) else { return Ok(None) };
         self.note_cast(&typed, to);
+        self.unit.looks_up_names |= system::reference_lookup(to).is_some();
         let needs_lookup = typed.of != to;
         // An integer compares alike in every type. See `builtin` for where its type matters.
         if typed.of != to && context != CastContext::Explicit && !typed.of.is_integer() {

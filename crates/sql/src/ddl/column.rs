@@ -19,7 +19,7 @@ use crate::compile::{
     writable_column,
 };
 use crate::error::{Checked, Error, Result, SqlError, fail, sqlstate, syntax_error, unsupported};
-use crate::run::{ROW_FOOTPRINT_MAX, evaluate, require_no_deferred_checks};
+use crate::run::{ROW_FOOTPRINT_MAX, evaluate, require_unneeded_by_checks};
 use crate::syntax::schema_tree::{ColumnChange, ColumnDefinition, SequenceOptions};
 use crate::syntax::tree::{Expr, Name, TypeName};
 use crate::syntax::{COLUMNS_MAX, parse_expression};
@@ -247,13 +247,13 @@ fn set_type(
         require_no_older_ids(&old, "computing new ids for the rows", catalog)?;
     }
     let is_in_place = is_plain && keeps_values((before.of, before.modifier), (of, modifier));
+    // Even in place, PostgreSQL may check the key again, and so find an orphan before its deferred check does.
+    for (child, _) in catalog.references_to(&old)?.iter().filter(|(_, key)| key.parent_columns.contains(&at)) {
+        require_unneeded_by_checks(child, catalog.access)?;
+    }
     if is_in_place {
         catalog.put_table(table)?;
     } else {
-        // A deferred check keeps its values in the types of the parent's columns.
-        for (child, _) in catalog.references_to(&old)?.iter().filter(|(_, key)| key.parent_columns.contains(&at)) {
-            require_no_deferred_checks(child, catalog.access)?;
-        }
         let key = old.declared_key.clone().unwrap_or_else(|| old.key.clone());
         arrange_key(&mut table, Some((old.key_name.clone(), key)), Ownership::of(&old), catalog)?;
         let computed = Vec::from_iter(using.map(|using| (at, using)));

@@ -121,6 +121,8 @@ pub struct Unit {
     pub calls_advisory_locks: bool,
     pub reads_system_tables: bool,
     pub reads_settings: bool,
+    pub reads_sequences: bool,
+    pub looks_up_names: bool,
     /// Whether a part of a PL/pgSQL body did not compile, and fails if it is reached.
     pub has_failing_step: bool,
     pub assumes: Assumptions,

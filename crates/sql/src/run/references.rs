@@ -58,6 +58,9 @@ struct DeferredCheck {
     values: Vec<Value>,
     #[n(4)]
     is_for_parent: bool,
+    /// The parent or the child, whichever was written.
+    #[n(5)]
+    written: String,
 }
 
 /// A row's key and values.
@@ -216,7 +219,8 @@ impl<'run> Machine<'run> {
             return self.require_no_child(reference, owner, &values, is_for_parent);
         }
         let (child, name) = (reference.child.name.clone(), key.name.clone());
-        let check = encoding::encode(&DeferredCheck { child, name, owner, values, is_for_parent });
+        let written = if is_for_parent { reference.parent.name.clone() } else { child.clone() };
+        let check = encoding::encode(&DeferredCheck { child, name, owner, values, is_for_parent, written });
         scratch.set([&[DEFERRED], &check[..]].concat().into(), Some(Bytes::new()));
         Ok(())
     }
@@ -262,13 +266,22 @@ pub fn has_deferred_checks(access: &mut dyn Access) -> bool {
     access.has_scratch() && access.scratch().with_prefix(&[DEFERRED]).next().is_some()
 }
 
-/// Refuses to change a table under a deferred check, as PostgreSQL does.
+/// Refuses to change a table whose writes have left a deferred check, as PostgreSQL does. Then see [`require_unneeded_by_checks`].
 pub fn require_no_deferred_checks(table: &str, access: &mut dyn Access) -> Result {
-    if deferred_checks(access)?.iter().any(|(_, check)| check.child == table) {
+    if deferred_checks(access)?.iter().any(|(_, check)| check.written == table) {
         let message = format!("cannot change table \"{table}\" because it has pending trigger events");
         return Err(fail(sqlstate::OBJECT_IN_USE, message)
             .with_hint("Run SET CONSTRAINTS ALL IMMEDIATE first.")
             .into());
+    }
+    require_unneeded_by_checks(table, access)
+}
+
+/// A deferred check finds its tables by their names, and keeps its values in the types of the parent's columns.
+pub fn require_unneeded_by_checks(table: &str, access: &mut dyn Access) -> Result {
+    if deferred_checks(access)?.iter().any(|(_, check)| check.child == table || check.written == table) {
+        let what = format!("this change while a foreign key of \"{table}\" has a deferred check");
+        return Err(crate::error::unsupported(&what, "Run SET CONSTRAINTS ALL IMMEDIATE first.").into());
     }
     Ok(())
 }
