@@ -18,7 +18,7 @@ impl Machine<'_> {
         if bytes > LARGE_ROW_BYTES {
             // A restore's COPY holds its row already, which may be over half of what a statement may hold. So that counts by itself.
             let alone = Cell::new(0);
-            Held::new(if self.is_restoring() { &alone } else { self.memory }).add(bytes)?;
+            Held::new(if self.is_restoring_rows() { &alone } else { self.memory }).add(bytes)?;
             self.spend((1 + table.indexes.len()) * bytes / BYTES_PER_EIGHTH)?;
         }
         if let Some((column, _)) =

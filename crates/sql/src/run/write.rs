@@ -17,7 +17,7 @@ use super::scan::{Reading, refusal};
 use super::{ALL, Buffer, Held, Machine, Sink};
 
 use crate::error::{Checked, Result, fail, sqlstate};
-use crate::plan::{Change, Conflict, Expr, Insert, Scan, Slot, Write, WriteKind};
+use crate::plan::{Action, Change, Conflict, Expr, Insert, Scan, Slot, Write, WriteKind};
 use crate::setting::{RESTORING, changed};
 
 /// An array is far larger in memory, and in COPY's formats, than it is in the store. A row within this, and the defaults of
@@ -423,7 +423,7 @@ impl<'run> Machine<'run> {
     fn encode_value(&mut self, write: &Write) -> Result<Bytes> {
         // A dropped column's value stays in the row, but no backup has it, and no client could shorten it.
         let footprints = write.table.visible_columns().map(|(at, _)| self.row(write)[at].footprint());
-        if footprints.sum::<usize>() > ROW_FOOTPRINT_MAX && !(write.table.has_wide_rows && self.is_restoring()) {
+        if footprints.sum::<usize>() > ROW_FOOTPRINT_MAX && !(write.table.has_wide_rows && self.is_restoring_rows()) {
             let message = format!("the values of one row exceed {} MiB", ROW_FOOTPRINT_MAX >> 20);
             let hint = format!(
                 "Each element of an array counts as {} bytes or more. Spread them over rows.",
@@ -437,7 +437,12 @@ impl<'run> Machine<'run> {
         Ok(Bytes::copy_from_slice(&self.scratch))
     }
 
-    pub fn is_restoring(&self) -> bool {
+    /// A restore sends its rows by COPY, which reserves memory for each. Any other statement has a client's limits.
+    pub fn is_restoring_rows(&self) -> bool {
+        matches!(self.plan.action, Action::Copy(_)) && self.is_restoring()
+    }
+
+    fn is_restoring(&self) -> bool {
         self.access.may_see_verifiers() && changed(self.context.session.settings.as_deref(), RESTORING) == Some("on")
     }
 }
