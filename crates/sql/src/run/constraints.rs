@@ -10,6 +10,9 @@ use crate::catalog::{Check, Privilege, Table};
 use crate::error::{Error, Result, fail, sqlstate};
 use crate::plan::Write;
 
+/// One row's index entries need no memory reserved for them up to this size.
+const LARGE_ENTRIES_BYTES: usize = 1 << 20;
+
 impl Machine<'_> {
     pub fn check(&mut self, write: &Write) -> Result {
         let table = &write.table;
@@ -19,6 +22,14 @@ impl Machine<'_> {
             // A restore's COPY holds its row already, which may be over half of what a statement may hold. So that counts by itself.
             let alone = Cell::new(0);
             Held::new(if self.is_restoring_rows() { &alone } else { self.memory }).add(bytes)?;
+            // An index entry that is too long is refused only after all of them have been made.
+            let indexed = table.indexes.iter().flat_map(|index| &index.key);
+            let entry_bytes = indexed.map(|&column| self.row(write)[column].footprint()).sum::<usize>();
+            if entry_bytes > LARGE_ENTRIES_BYTES {
+                let mut held = Held::new(self.memory);
+                held.add(entry_bytes)?;
+                self.reserve_memory()?;
+            }
             self.spend((1 + table.indexes.len()) * bytes / BYTES_PER_EIGHTH)?;
         }
         if let Some((column, _)) =
