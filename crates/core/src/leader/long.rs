@@ -322,7 +322,7 @@ impl LongRuns {
         if lacks_memory || !goes_first && (is_too_soon || !has_place && !is_spare) || self.alone.is_some() {
             // One that has fenced the catalog keeps writers off its tables, so it gets no more time.
             let may_queue = long.computes && transaction.time_for_fencing.is_zero() && !lacks_memory;
-            let do_places_move = self.running.iter().any(|run| now.since(run.since) <= tuning.exclusive_time_max);
+            let do_places_move = self.running.iter().any(|it| now <= it.since + it.crowd * tuning.exclusive_time_max);
             long.is_queued = may_queue && (needs_new_turn || !has_place && do_places_move);
             if long.is_crowded_out || long.is_queued {
                 (long.waiting_since, transaction.may_wait_for_room_until) = (Some(now), now + allowance);

@@ -486,6 +486,8 @@ impl Scheduler {
             Next::WaitForCapacity => Decision::Wait(Blocker::Capacity),
             // Those that have the memory may be waiting behind its fences, here or through other sites. A rest would outlast their patience.
             Next::WaitWithoutFences => {
+                // It must run again, and no budget counts what its last run has staged.
+                self.stager.discard(id, env.pending);
                 self.early.fences.release(&mut it.claim, env.pending, &mut self.transactions.waiting);
                 self.late.fences.release(&mut it.late_claim, env.pending, &mut self.transactions.waiting);
                 Decision::Wait(Blocker::Capacity)

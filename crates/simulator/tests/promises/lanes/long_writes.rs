@@ -143,3 +143,36 @@ fn writes_that_have_queued_for_long_go_on_to_the_next_leader() -> Script {
     cluster.inject(Fault::Kill(leader))?;
     all_commit(cluster, &ids)
 }
+
+/// Each is staged, and loses to a small write while it waits for its fence. No budget counts those pieces any longer.
+#[test]
+fn large_writes_leave_no_pieces_staged_while_they_queue() -> Script {
+    let mut cluster = start()?;
+    let (mut ids, leader) = (form_queue(&mut cluster, 6, millis(900))?, cluster.roles(LOW)[0]);
+    let (notes, berths) = (place(&cluster, "notes", LOW), place(&cluster, "berths", LOW));
+    let staged = |cluster: &Simulation| cluster.status(leader).map_or(0, |status| status.updates_staged);
+    keep_note_hot(&mut cluster, &ids, millis(3000))?;
+    for _ in 0..4 {
+        let wide = (100..105).map(|key| Op::Put { place: berths, key, padding: 60_000 });
+        let before = staged(&cluster);
+        ids.push(
+            cluster
+                .submit(leader, [Op::Get(notes, 3)].into_iter().chain(computing(millis(150))).chain(wide).collect())?,
+        );
+        assert!(cluster.run_until(millis(3000), |cluster| staged(cluster) > before)?);
+        cluster.submit(leader, vec![Op::put(notes, 3)])?;
+        keep_note_hot(&mut cluster, &ids, millis(600))?;
+    }
+    assert!(ids[6..].iter().all(|&id| cluster.outcome(id).is_none()), "they queue");
+    assert_eq!(staged(&cluster), 0);
+    all_commit(cluster, &ids)
+}
+
+/// So long do runs of 0.4 s take, four at a time on one processor.
+#[test]
+fn writes_wait_for_a_thread_behind_runs_that_may_be_slow_only_side_by_side() -> Script {
+    let mut cluster = start()?;
+    let ids = form_queue(&mut cluster, 24, millis(1600))?;
+    cluster.run_for(millis(12_000))?;
+    all_commit(cluster, &ids)
+}
