@@ -597,3 +597,18 @@ Someone who had written none of `518959df`, `a39a08df` and `95a5a762` tried to b
   The simulator's new test also requires the handover once the value has been flushed.
 - **Its sentence in `docs/guarantees.md`** weakens no promise. P59 names no time, the cap of 4 s was already in the code, and no answer or saved write depends on it. It is a cost in availability, and is recorded as one.
 - **`95a5a762`** was read. The two other places that go by `tidemark.restoring` ask for the same right, or are in DDL, which only an administrator reaches.
+
+## The second look at the queue of long writes
+
+Someone who had not written `336c2417` tried to break it. No wrong answer, lost write or second run was found.
+
+- **Repeats and cancels.** A repeat is good for one term, a node leads a term only once, and that leader remembers every sequence that is still open. A cancel names a sequence that is never used again, and finds only a
+  transaction that has not committed. The simulator's checks held in 20 trials with large requests queued for 5 to 125 s, while the leader was killed, paused or cut off, with and without a cancel.
+- **Two gaps are fixed**: [staged pieces piled up](bugs/queued_large_writes_stay_staged.md), and [writes behind crowded runs were refused](bugs/writes_behind_crowded_runs_are_refused.md).
+- **What is left costs only time.** A queued request of over 64 KiB seldom goes on to the next leader. Its node last heard of it up to 30 s ago, so it gets `40003`, or is refused with no effect.
+  If its cancel is lost, that too is made good only after up to 30 s.
+- **`queued_long_writes_are_refused.py` was looser than at `2ac84a13`.** That one was wrong, since a read that is timed afterwards says nothing of how slow the runs were. But in the new one, any run of a second excused every refusal,
+  even if the node's own other runs had slowed it, which is a bug. It now has the rule of `crowded_long_writes_are_refused.py`. Workload and limits are unchanged, and it still fails without the fix.
+- **Chance.** The simulator's tests have none. Both scripts passed four times of four at a load of 170 on 32 cores. They excuse slow runs, but not a node whose own thread or log stands still for about 2 s.
+- **The simulator's check of the 2 s is narrower than the queue.** It takes a write for long only if it has `Op::Compute`. Seed 207 once had one that read 100 changes of a group's feed, which the leader counted as over 30,000 units.
+  It queued for 19 s and committed, and the check failed. The check has not been changed. The report named a wrong answer, but only because that failure had cut off the write's receipt.

@@ -16,7 +16,7 @@ without running, which gets it a new turn. That cannot commit it: it lacks a cop
 
 **Test.** `simulator/tests/promises/lanes/long_writes.rs`, and `tests/defects/reads/queued_long_writes_are_refused.py`.
 
-**What is left.** The promised second is by the clock. The script says `NOT STAGED` if a write is refused and the node's log shows a run of a second.
+**What is left.** The promised second is by the clock. The script says `NOT STAGED` if a write is refused and the node's log shows a run that took a second even for its share of the processors.
 A review found four gaps, which are fixed: [crowded runs](crowded_long_writes_are_refused.md), [large writes](large_write_is_left_out_of_queue.md),
 [large requests](queued_large_request_ends_unknown.md) and [a lost cancel](lost_cancel_leaves_write_queued.md).
 

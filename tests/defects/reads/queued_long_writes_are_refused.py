@@ -2,8 +2,8 @@
 """Of many writes that each compute for under a second from a hot row, and arrive together, most got 57014.
 
 The site gives such runs a fifth of its time, and each waited for 15 s at most (crates/core/src/leader/long.rs).
-Promise: P131. Correct: all of them commit. The promise is void if the machine is so busy that a run takes a second. No client can time
-the runs, so the node logs them. A refusal is a defect, however early it comes, unless that log shows such a run.
+Promise: P131. Correct: all of them commit. The promise is void if the machine is so busy that a run takes a second even for its share of
+the processors. No client can time the runs, so the node logs them. A refusal is a defect, however early it comes, unless that log shows such a run.
 """
 import os, re, threading, time
 from collections import Counter
@@ -34,8 +34,10 @@ with cluster("[sites]\nA = 1\n") as (folder, sites):
     # A run that the node has given up on is logged only once it has stopped.
     timed(size)
     logs = "".join(path.read_text() for path in Path(folder, "logs").glob("*.log"))
-    slowest = max(map(int, re.findall(r"a long run has ended millis=(\d+)", logs)), default=0)
+    runs = re.findall(r"millis=(\d+) computed_millis=(\d+) crowd=(\d+) has_site=(\w+)", logs)
+    is_slow = lambda millis, computed, crowd, has_site: int(computed) >= 1000 or int(millis) >= 1000 * (1 if has_site == "true" else int(crowd))
+    slowest = max((int(run[0]) for run in runs), default=0)
     seen = f"the answers, and how often each came: {dict(Counter(answers))}; the slowest run took {slowest} ms"
-    if "57014" in answers and set(answers) <= {1, "57014"} and slowest >= 1000:
+    if "57014" in answers and set(answers) <= {1, "57014"} and any(is_slow(*run) for run in runs):
         not_staged(seen)
     verdict(set(answers) != {1}, seen)
