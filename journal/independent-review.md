@@ -612,3 +612,11 @@ Someone who had not written `336c2417` tried to break it. No wrong answer, lost 
 - **Chance.** The simulator's tests have none. Both scripts passed four times of four at a load of 170 on 32 cores. They excuse slow runs, but not a node whose own thread or log stands still for about 2 s.
 - **The simulator's check of the 2 s is narrower than the queue.** It takes a write for long only if it has `Op::Compute`. Seed 207 once had one that read 100 changes of a group's feed, which the leader counted as over 30,000 units.
   It queued for 19 s and committed, and the check failed. The check has not been changed. The report named a wrong answer, but only because that failure had cut off the write's receipt.
+
+## The new refusals, with real drivers
+
+Someone who had written none of `45e08ee1`, `9984a472` and `d7a82d04` ran the same programs on PostgreSQL 15, on a build from before those, and on one after, each with one node.
+There were 490 Django migrations that mix `RunPython` with a change of the schema, about 420 JDBC loops with a fetch size or RETURNING, and about 240 cases of `iterator()`, `loaddata`, `TestCase` and the cursors of asyncpg and psycopg.
+
+That found needless refusals of [two kinds of loop](bugs/loop_over_tables_is_refused.md) and of [a rename](bugs/parent_with_deferred_check_cannot_be_renamed.md), which are fixed.
+What else is newly refused either fails in PostgreSQL too, or is in [the list of refused fetches](../docs/sql.md). A [repeat that overlaps its first attempt](bugs/overlapping_repeat_hears_lock_timeout.md) was reproduced, and is open.

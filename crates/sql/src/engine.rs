@@ -195,7 +195,7 @@ impl Engine {
             unit.writes |= routine.unit.writes;
             unit.draws |= routine.unit.draws;
             unit.reads_settings |= routine.unit.reads_settings;
-            unit.reads_sequences |= routine.unit.reads_sequences || routine.unit.reads_system_tables;
+            unit.reads_sequences |= routine.unit.reads_sequences;
             unit.locks_rows |= routine.unit.locks_rows;
             let links = links_of(&routine.unit.callees, &routine.search_path, &mut reached);
             routines.push((routine, links));
@@ -206,9 +206,10 @@ impl Engine {
         if !matches!(action, Action::Explain(_)) {
             (description.can_write, description.locks_rows) = (unit.writes || unit.locks_rows, unit.locks_rows);
             (description.draws, description.reads_settings) = (unit.draws, unit.reads_settings);
-            description.sees_later_writes = routines.iter().any(|(it, _)| it.volatile)
-                && routines.iter().any(|(it, _)| !it.unit.requirements.is_empty() || it.unit.reads_system_tables);
-            description.reads_sequences = unit.reads_sequences || unit.reads_system_tables;
+            let reads = |it: &Routine| !it.unit.requirements.is_empty() || it.unit.reads_system_tables;
+            description.sees_later_writes = routines.iter().any(|(it, _)| reads(it))
+                && routines.iter().any(|(it, links)| it.volatile && (reads(it) || !links.is_empty()));
+            description.reads_sequences = unit.reads_sequences;
             description.looks_up_names = unit.looks_up_names || !routines.is_empty();
             description.assumes_formats = unit.assumes.utc || unit.assumes.interval_style;
             let has_effects = description.can_write || unit.draws || unit.calls_advisory_locks;

@@ -11,7 +11,7 @@ use super::{already_exists, alter, column};
 use crate::catalog::{Catalog, Commented, Table, View};
 use crate::catalog::{literal, name_beside, own_name, parse_name, quoted, shown_name, split_name};
 use crate::error::{Result, SqlError, fail, sqlstate};
-use crate::run::{require_no_mode, require_unneeded_by_checks};
+use crate::run::{move_deferred_checks, require_no_mode, require_unneeded_by_checks};
 use crate::syntax::Word;
 
 /// Gives a table, an index, a view or a sequence another of the catalog's names.
@@ -114,6 +114,7 @@ fn relation_edits(words: &[(Range<usize>, Word)], old: &str, new: &str) -> Vec<E
 /// Returns the indexes and sequences that must follow it to another schema.
 fn table(old: &str, new: &str, catalog: &mut Catalog) -> Result<Vec<String>> {
     require_unneeded_by_checks(old, catalog.access)?;
+    move_deferred_checks(old, new, catalog.access)?;
     let mut table = catalog.table_to_change(old)?;
     super::ownership::require_placed_as(&table, new, catalog)?;
     catalog.free_key_name(&table)?;

@@ -51,7 +51,9 @@ use tidemark_value::{Cast, CastContext, Context, Modifier, Type, Value, work};
 pub use expr::evaluate_constant;
 use memory::{Buffer, Held, LARGE_VALUE_BYTES, LargeValues};
 use references::KeyChanges;
-pub use references::{has_deferred_checks, require_no_deferred_checks, require_no_mode, require_unneeded_by_checks};
+pub use references::{
+    has_deferred_checks, move_deferred_checks, require_no_deferred_checks, require_no_mode, require_unneeded_by_checks,
+};
 use snapshot::Snapshots;
 pub use write::ROW_FOOTPRINT_MAX;
 

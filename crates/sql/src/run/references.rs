@@ -277,11 +277,21 @@ pub fn require_no_deferred_checks(table: &str, access: &mut dyn Access) -> Resul
     require_unneeded_by_checks(table, access)
 }
 
-/// A deferred check finds its tables by their names, and keeps its values in the types of the parent's columns.
+/// A deferred check finds its key by the child's name, and keeps its values in the types of the parent's columns.
 pub fn require_unneeded_by_checks(table: &str, access: &mut dyn Access) -> Result {
-    if deferred_checks(access)?.iter().any(|(_, check)| check.child == table || check.written == table) {
+    if deferred_checks(access)?.iter().any(|(_, check)| check.child == table) {
         let what = format!("this change while a foreign key of \"{table}\" has a deferred check");
         return Err(crate::error::unsupported(&what, "Run SET CONSTRAINTS ALL IMMEDIATE first.").into());
+    }
+    Ok(())
+}
+
+/// A parent takes the checks that its writes have left to its `new` name.
+pub fn move_deferred_checks(old: &str, new: &str, access: &mut dyn Access) -> Result {
+    for (key, check) in deferred_checks(access)?.into_iter().filter(|(_, check)| check.written == old) {
+        let check = encoding::encode(&DeferredCheck { written: new.to_owned(), ..check });
+        access.scratch().set(key, None);
+        access.scratch().set([&[DEFERRED], &check[..]].concat().into(), Some(Bytes::new()));
     }
     Ok(())
 }

@@ -1,0 +1,35 @@
+#!/usr/bin/python3
+"""A loop that lists the tables through a cursor, and works on each, gets 0A000 at its second fetch (P95, P96).
+
+So does one with a STABLE function that reads, beside a VOLATILE one that only computes. No write changes the rows of either.
+Nor can a write hide DDL from a cursor, since a function or a DO block cannot run any.
+"""
+from common import attempt, cluster, connect, sql, verdict
+
+LISTS = ["tablename FROM pg_tables WHERE schemaname = 'public'", "table_name FROM information_schema.tables WHERE table_schema = 'public'"]
+WORK = ["DELETE FROM a", "SELECT nextval('s')", "TRUNCATE a", "GRANT SELECT ON a TO PUBLIC", "ALTER TABLE a ADD note text"]
+FUNCTIONS = """CREATE FUNCTION counted() RETURNS bigint STABLE LANGUAGE plpgsql AS 'BEGIN RETURN (SELECT count(*) FROM a); END';
+    CREATE FUNCTION twice(n bigint) RETURNS bigint LANGUAGE plpgsql AS 'BEGIN RETURN 2 * n; END';
+    CREATE FUNCTION afresh() RETURNS bigint LANGUAGE sql AS 'SELECT counted() FROM generate_series(1, 1)'"""
+HIDDEN = ["DO $$ BEGIN DROP TABLE a; END $$", "DO $$ BEGIN EXECUTE 'DROP TABLE a'; END $$", "DO $$ BEGIN TRUNCATE a; END $$",
+          "CREATE FUNCTION f() RETURNS void LANGUAGE sql AS 'DROP TABLE a'; SELECT f()",
+          "CREATE FUNCTION f() RETURNS void LANGUAGE plpgsql AS 'BEGIN DROP TABLE a; END'; SELECT f()"]
+
+with cluster("[sites]\nA = 1\n", "--memory", "128") as (_, sites):
+    client, wrong = connect(sites["A"]), []
+    sql(client, "SET statement_timeout = '60s'; CREATE TABLE a (n int); CREATE TABLE b (n int); CREATE SEQUENCE s")
+    for tables in LISTS:
+        for work in WORK:
+            for text in "BEGIN", f"DECLARE c CURSOR FOR SELECT {tables} ORDER BY 1", "FETCH 1 c", work:
+                sql(client, text)
+            if (told := attempt(client, "FETCH 1 c")) != [("b",)]:
+                wrong.append(f"{tables.split()[2]} after {work} gave {told}")
+            sql(client, "ROLLBACK")
+    sql(client, FUNCTIONS)
+    for output, due in ("twice(counted())", [[(0,)]]), ("afresh()", [[(1,)], "0A000"]):
+        for text in "BEGIN", f"DECLARE c CURSOR FOR SELECT {output}", "INSERT INTO a VALUES (1)":
+            sql(client, text)
+        wrong += [f"{output} gave {told}"] if (told := attempt(client, "FETCH 1 c")) not in due else []
+        sql(client, "ROLLBACK")
+    wrong += [f"{text} gave {told}" for text in HIDDEN if (told := attempt(client, text)) != "0A000"]
+    verdict(bool(wrong), "; ".join(wrong) or "every loop went on")
