@@ -4,8 +4,8 @@
 Cause: an idle site refused every read (`readable` in crates/core/src/run/mod.rs). Correct: `backup --without` saves the rows, with their request
 ids and B's counter, and an administrator can export them. Everything else is still refused. Run it with `at_once` or `removed` for one case.
 """
-import os, signal, subprocess, sys, time
-from common import BIN, attempt, cluster, connect, not_staged, sql, status, tidemark, verdict
+import json, os, signal, subprocess, sys, time, tomllib, urllib.request
+from common import BIN, attempt, cluster, connect, not_staged, tidemark, verdict
 
 TOML = """[sites]\nA = 1\nB = 1\nC = 1\nD = 1
 [links]\nA = { B = 20, C = 20, D = 20 }\nB = { C = 20, D = 20 }\nC = { D = 20 }
@@ -36,11 +36,15 @@ def run_until(folder, words, holds, victim):
         command.wait()
 
 
-def placement_at_b(folder):
+def placement_at(folder, site):
+    """Asks the node itself, since on a busy machine `tidemark status` can take longer than the switch."""
+    with open(f"{folder}/secrets.toml", "rb") as file:
+        token = tomllib.load(file)["admin_token"]
+    request = urllib.request.Request(f"http://{site['nodes'][0]['admin']}/status", headers={"Authorization": f"Bearer {token}"})
     try:
-        return status(folder, "B")["nodes"][0].get("placement", {})
-    except KeyError:
-        not_staged("B's retirement ended before the switch was seen")
+        return json.load(urllib.request.build_opener(urllib.request.ProxyHandler({})).open(request, timeout=60))["placement"]
+    except OSError:
+        return {}
 
 
 def answer(site, text, **login):
@@ -70,14 +74,14 @@ def faults_after_two_losses(case):
         ]:
             await_true(lambda: not isinstance(attempt(connect(sites[site]), text), str), f"{text} failed")
         tidemark(folder, "fault", "slow", "C", "300", check=True)  # So that each step takes a while.
-        change = lambda: placement_at_b(folder).get("change") or {}
+        change = lambda: placement_at(folder, sites["B"]).get("change") or {}
         run_until(folder, ["retire", "B", "--heir", "A", "--yes"], lambda: change().get("stage") == "switch", sites["A"])
         if case == "removed":
             run_until(folder, ["retire", "A", "--heir", "C", "--yes"], lambda: change().get("number", 0) > 1, sites["C"])
         else:
             os.kill(sites["C"]["nodes"][0]["pid"], signal.SIGKILL)
         time.sleep(2)
-        placement = placement_at_b(folder)
+        placement = placement_at(folder, sites["B"])
         stands = (placement.get("change") or {}).get("number"), (placement.get("change") or {}).get("stage")
         has_settled = case == "removed" and placement.get("stream_ends", {}).get("A", {}).get("has_settled")
         if has_settled or stands not in ([(2, "settled"), (3, "announce")] if case == "removed" else [(1, "switch")]):

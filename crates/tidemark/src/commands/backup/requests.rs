@@ -101,18 +101,20 @@ impl Rebuild<'_, Cluster> {
     }
 }
 
-/// Restores the ids that one site answered for, or else all. Returns the cluster's roles. The ids of any others are left out.
+/// Restores the ids that some sites answered for, or else all. Of equal ids, that of the first site is kept.
+/// Returns the cluster's roles. The ids of any others are left out.
 pub fn restore(
     manifest: &Manifest,
     backup: &Path,
-    only_of: Option<&str>,
+    only_of: Option<&[String]>,
     cluster: &mut Cluster,
 ) -> anyhow::Result<BTreeSet<String>> {
     let schema = State(cluster.read(SCHEMA_QUERY)?);
     let roles = BTreeSet::from_iter(schema.records("role").map(|(name, _)| name).chain([""]).map(str::to_owned));
-    let mut all = Vec::from_iter(manifest.request_ids.iter().filter(|it| only_of.is_none_or(|site| site == it.site)));
+    let place = |ids: &RequestIds| only_of.map_or(Some(0), |sites| sites.iter().position(|site| *site == ids.site));
+    let mut all = Vec::from_iter(manifest.request_ids.iter().filter(|it| place(it).is_some()));
     // As in the old cluster, a site's own use of an id hides an inherited one.
-    all.sort_by_key(|it| it.site != it.owner);
+    all.sort_by_key(|it| (place(it), it.site != it.owner));
     for RequestIds { site, owner, file, .. } in all {
         let topology = &cluster.topology;
         let mut targets = BTreeSet::from_iter([site, owner].into_iter().flat_map(|name| topology.writers(name)));

@@ -52,10 +52,19 @@ impl Backup {
 
     /// Gives the heir the request ids that `site` answered for. That does no harm if it has them already. It must come first: the
     /// operator may go on with only some of the rows, or load them by hand.
-    pub fn load_request_ids(&self, folder: &Folder, survivors: Topology, site: &str) -> anyhow::Result<()> {
+    ///
+    /// `owners` are those whose rows `site` could write. It may have become the heir of one of them after the backup.
+    pub fn load_request_ids(
+        &self,
+        folder: &Folder,
+        survivors: Topology,
+        site: &str,
+        mut owners: Vec<String>,
+    ) -> anyhow::Result<()> {
+        owners.insert(0, site.to_owned());
         let path = folder.endpoints_file().with_file_name(format!("retire-{site}.requests"));
         let mut cluster = Cluster::new(folder.endpoints()?, survivors, Progress::open(&path, "request ids")?)?;
-        requests::restore(&self.manifest, &self.path, Some(site), &mut cluster)?;
+        requests::restore(&self.manifest, &self.path, Some(&owners), &mut cluster)?;
         cluster.progress.finish()
     }
 

@@ -191,7 +191,7 @@ impl Job {
             let losses = Losses::of(standing.in_force.placement.spec(), &standing, self.backup.as_deref());
             // An earlier run may have gathered the rows without the backup.
             if step == Some(RetirementStep::Accept) && !has_request_ids {
-                self.with_backup(Backup::load_request_ids).await?;
+                self.load_request_ids(&standing).await?;
             }
             if step == Some(RetirementStep::Accept) && !losses.uncopied.is_empty() {
                 let wanted = losses.uncopied.clone();
@@ -232,6 +232,13 @@ impl Job {
         Ok(())
     }
 
+    async fn load_request_ids(&self, standing: &Standing) -> anyhow::Result<()> {
+        let placement = &standing.in_force.placement;
+        let keys = placement.spec().loss.iter().flat_map(|loss| loss.holders.keys());
+        let owners = Vec::from_iter(keys.map(|key| placement.owner_name(key.1).to_owned()));
+        self.with_backup(|it, folder, survivors, site| it.load_request_ids(folder, survivors, site, owners)).await
+    }
+
     /// Does `work`, which blocks, if there is a backup. It is given the survivors, and the name of the lost site.
     async fn with_backup(
         &self,
@@ -267,7 +274,7 @@ impl Job {
         self.settle_schema(step).await.context("the sites cannot agree on the schema")?;
         // Whole rows are open to writers as soon as they have been gathered.
         if step == RetirementStep::Gather {
-            self.with_backup(Backup::load_request_ids).await?;
+            self.load_request_ids(standing).await?;
         }
         // Every survivor has removed the site before the ends are gathered, so they are final. Each checks its own again.
         let (ends, dropped) = self.remains(standing).await?;
