@@ -620,3 +620,18 @@ There were 490 Django migrations that mix `RunPython` with a change of the schem
 
 That found needless refusals of [two kinds of loop](bugs/loop_over_tables_is_refused.md) and of [a rename](bugs/parent_with_deferred_check_cannot_be_renamed.md), which are fixed.
 What else is newly refused either fails in PostgreSQL too, or is in [the list of refused fetches](../docs/sql.md). A [repeat that overlaps its first attempt](bugs/overlapping_repeat_hears_lock_timeout.md) was reproduced, and is open.
+
+## Losses in a row, and backups between them
+
+Someone who had not written `6a13450c` or `c595a47f` tried to break them, in 26 runs of five sites and two groups under load. Up to three sites were lost in turn, and `retire` was killed at random steps.
+Some runs restarted survivors, slowed one, or changed the schema meanwhile. `backup --without` succeeded at every step. Where it was judged, it had every write that a survivor had acknowledged, and each group's total was right.
+The next retirement went through whenever the earlier rows had been gathered, and was otherwise refused as documented. A doubled row stayed closed to writers through a third loss.
+
+Two older bugs were found and fixed: [a request took effect again after its port's heir was lost](bugs/request_repeats_after_heir_is_lost.md), and [a restore hid a doubled row](bugs/restore_hides_moved_row_that_is_there_twice.md). Of the changed scripts:
+
+- `second_loss_locks_idle_port_away.py` was as strict after `c595a47f`, which only turned a crash of the script, with no fault staged, into NOT STAGED. It now asks B's node itself instead of starting `tidemark status` for each look.
+  Its faults, delays and assertions are unchanged. It staged both cases in all of nine runs, four of them on two cores shared with 16 busy loops. The old one staged its first case there too, so no gain was measured. A miss is still possible.
+- `draw_after_setval_is_refused_by_own_stock.py` is as strict after `9984a472`. A wrong answer is reported before the guard is asked. It passes, and still fails on `2ac84a1`.
+- `portal_tags_and_deferred_errors_differ.py` gained two cases in `45e08ee1`. PostgreSQL 15 passes it, and `2ac84a1` fails all six. Two pass by `0A000`, which it always allowed.
+  The case that moved to `locking_cursor_shows_changed_row.py` had become a cursor's on the way, so no script had the portal. It is there now, and PostgreSQL passes that script too.
+- `rare_errors_differ.py` is stricter after `d7a82d04`. PostgreSQL 15 passes it, and only the three new cases fail here. As it is expected to fail, it cannot guard the six that are fixed; `tests/sql` has cases of each kind.

@@ -1,7 +1,8 @@
 //! `tidemark restore`: checks all of a backup and the target, and only then makes the schema and loads the rows.
 //!
 //! If an object or a row is rejected, all the rest is restored, and the command then fails with a list of what is missing.
-//! It also fails, at the end, if it cannot be sure that something from an earlier release has come back as it was.
+//! It also fails, at the end, if it cannot be sure that something from an earlier release has come back as it was,
+//! or if incomplete rows share ids with another owner's.
 //! Every statement and batch has a request id, as in `load`, so the same command resumes.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -20,6 +21,7 @@ use super::manifest::{Definition, Manifest, State, Table};
 use super::schema::{Destination, Rebuild};
 use super::{SCHEMA_QUERY, STATE_QUERY, crossings, doubts, requests};
 use crate::commands::load::{CannotResume, Format, Job, Loaded, Progress, send_file};
+use crate::commands::retire::moved_rows;
 use crate::local::FolderArgument;
 use crate::output::{note, say};
 
@@ -30,6 +32,8 @@ const NAMED_KINDS: [&str; 6] = ["schema", "table", "sequence", "function", "view
 const PLAIN_INDEX: &str = "CREATE INDEX ";
 const ROW_TOO_WIDE: &str = "the values of one row exceed";
 const DOUBTS_HEADING: &str = "These may give wrong answers. Compare them with the old cluster, and mend them by hand:";
+const SHARED_HEADING: &str = "These rows have ids that other owners' rows have too, and have probably moved there. \
+                              Delete them before any application writes, and mind what that cascades to:";
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -66,7 +70,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     let mut manifest =
         verified.with_context(|| format!("{shown} is damaged or unfinished, so nothing was restored"))?;
     let doubts = doubts::find(&manifest, &arguments.backup)?.join("\n");
-    let advice = if doubts.is_empty() { String::new() } else { format!("\n{DOUBTS_HEADING}\n{doubts}") };
+    let mut advice = if doubts.is_empty() { String::new() } else { format!("\n{DOUBTS_HEADING}\n{doubts}") };
     if arguments.check {
         let unreadable = |table: &Table| Some(format!("table {}: {:#}", table.name, manifest.parts_of(table).err()?));
         let flaws =
@@ -103,19 +107,23 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     let postponed_logins = requests::postpone_logins(&mut manifest);
     let mut restore =
         Restore { manifest: &manifest, destination: Cluster::new(endpoints, topology, progress)?, missing: vec![] };
-    restore.all(&arguments, &postponed_logins).map_err(|error| match error.is::<CannotResume>() {
+    let shared = restore.all(&arguments, &postponed_logins).and_then(|()| restore.shared_ids());
+    let shared = shared.map_err(|error| match error.is::<CannotResume>() {
         true => anyhow!("{error:#}\nRestore into a new cluster, started without --schema."),
         false => anyhow!("{error:#}\nRun the same command again to restore the rest."),
     })?;
     // Another run would take it on trust that the rows are still those of the backup.
     restore.destination.progress.finish()?;
+    if !shared.is_empty() {
+        advice += &format!("\n{SHARED_HEADING}\n{}", shared.join("\n"));
+    }
     let missing = if restore.missing.is_empty() { &manifest.flaws } else { &restore.missing };
     ensure!(
         missing.is_empty(),
         "all the rest is restored, but these are not, and must be made by hand:\n{}{advice}",
         missing.join("\n")
     );
-    ensure!(doubts.is_empty(), "all is restored: {}.{advice}", manifest.summary());
+    ensure!(advice.is_empty(), "all is restored: {}.{advice}", manifest.summary());
     say!("Restored {}, in {:.1} s.", manifest.summary(), began.elapsed().as_secs_f64());
     Ok(())
 }
@@ -144,6 +152,16 @@ impl Restore<'_> {
             self.missing.extend(dropped.map(|object| format!("{object}: it was dropped during the restore")));
         }
         Ok(())
+    }
+
+    /// An owner's incomplete rows may be from before one of them moved to another owner.
+    fn shared_ids(&self) -> anyhow::Result<Vec<String>> {
+        let Cluster { endpoints, topology, runtime, .. } = &self.destination;
+        let owners = Vec::from_iter(self.manifest.incomplete.intersection(&self.manifest.owners).map(String::as_str));
+        if owners.is_empty() {
+            return Ok(Vec::new());
+        }
+        runtime.block_on(moved_rows::find(endpoints, topology, &topology.admin_sites[0], |_| owners.clone()))
     }
 
     /// A row that is older than an index may have a value that is too long for it. Rows matter more than indexes, so an index

@@ -8,7 +8,7 @@
 
 mod from_backup;
 mod losses;
-mod moved_rows;
+pub mod moved_rows;
 
 use std::collections::BTreeMap;
 use std::path::PathBuf;

@@ -1,4 +1,4 @@
-//! Finds the rows that a lost site's retirement would leave twice.
+//! Finds the rows that a lost site's retirement would leave twice. A backup of incomplete rows may have them too.
 //!
 //! An UPDATE can give a row another owner. If the old owner's rows then come from a backup or an older copy, the row is there under both.
 //! Where the owner is outside the primary key, that breaks the key, and no write would notice.
@@ -24,15 +24,36 @@ pub async fn require_none(
     heir: &str,
     incomplete: &[(String, String)],
 ) -> anyhow::Result<()> {
+    let owners_in = |table: &Table| {
+        let of_table = incomplete.iter().filter(|(name, _)| is_named(&table.name, name));
+        Vec::from_iter(of_table.map(|(_, owner)| owner.as_str()))
+    };
+    let found = find(endpoints, survivors, heir, owners_in).await?;
+    if !found.is_empty() {
+        bail!(
+            "nothing is accepted, since these rows have ids that other owners' rows have too. They have probably moved there:\n{}\n\
+             Delete them at their heir after `SET {USE_UNACCEPTED_ROWS} = on`. Mind what that cascades to",
+            found.join("\n")
+        );
+    }
+    Ok(())
+}
+
+/// A line for each table and pair of owners that share ids, if one of the two is among its `incomplete`. The schema is that of `site`.
+pub async fn find<'a>(
+    endpoints: &Endpoints,
+    survivors: &Topology,
+    site: &str,
+    incomplete: impl Fn(&Table) -> Vec<&'a str>,
+) -> anyhow::Result<Vec<String>> {
     let mut sites = BTreeMap::new();
     for site in &survivors.sites {
         sites.insert(site.clone(), Writer::new(endpoints.direct(site)?, 0));
     }
-    let dump = sites.get_mut(heir).context("the heir is no site")?.read(SCHEMA_QUERY).await;
+    let dump = sites.get_mut(site).with_context(|| format!("{site} is no site"))?.read(SCHEMA_QUERY).await;
     let (schema, mut found) = (Manifest::new(String::new(), dump.context("cannot read the schema")?.rows)?, Vec::new());
     for table in schema.tables.iter().filter(|it| schema.parts_of(it).is_ok_and(|parts| parts.has_owner_outside_key)) {
-        let owners = incomplete.iter().filter(|(name, _)| is_named(&table.name, name));
-        let owners = Vec::from_iter(owners.map(|(_, owner)| owner.as_str()));
+        let owners = incomplete(table);
         for (at, owner) in owners.iter().enumerate() {
             // Of two rows only one is named, or both would be deleted.
             let others = Vec::from_iter(survivors.owners().filter(|other| !owners[..=at].contains(&other.as_str())));
@@ -50,14 +71,7 @@ pub async fn require_none(
             }
         }
     }
-    if !found.is_empty() {
-        bail!(
-            "nothing is accepted, since these rows have ids that other owners' rows have too. They have probably moved there:\n{}\n\
-             Delete them at their heir after `SET {USE_UNACCEPTED_ROWS} = on`. Mind what that cascades to",
-            found.join("\n")
-        );
-    }
-    Ok(())
+    Ok(found)
 }
 
 /// As literals, for each of the `others` that has any. If there are many, only the first of them.
