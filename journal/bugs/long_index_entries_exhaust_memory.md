@@ -4,7 +4,7 @@
 
 **Cause.** All of a row's index entries are made before any is refused as too long. Their time was accounted for, but not their memory.
 
-**Fix.** If they will come to over 1 MiB, they first count toward the statement's 256 MiB, and memory is reserved for them.
+**Fix.** If they will come to over 1 MiB, they first count toward the statement's 256 MiB, and memory is reserved for them. A restore [needs another way](row_too_long_for_many_indexes_is_not_restored.md).
 
 **Test.** `tests/defects/memory/long_index_entries_exhaust_memory.py`.
 

@@ -195,6 +195,11 @@ impl IndexEntry {
         self.key.len() <= KEY_BYTES_MAX
     }
 
+    /// Stands for an entry that does not fit. It is still too long, but takes little memory.
+    pub fn cut_short(self) -> Self {
+        Self { key: Bytes::copy_from_slice(&self.key[..=KEY_BYTES_MAX]), unique_bytes: None }
+    }
+
     pub fn value(row_key: &Bytes) -> Bytes {
         row_key.slice(Fragment::BYTES..)
     }

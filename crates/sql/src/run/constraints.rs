@@ -22,10 +22,11 @@ impl Machine<'_> {
             // A restore's COPY holds its row already, which may be over half of what a statement may hold. So that counts by itself.
             let alone = Cell::new(0);
             Held::new(if self.is_restoring_rows() { &alone } else { self.memory }).add(bytes)?;
-            // An index entry that is too long is refused only after all of them have been made.
+            // An index entry that is too long is refused only after all of them have been made. A restore must be told
+            // which index it is, so its entries are cut short instead.
             let indexed = table.indexes.iter().flat_map(|index| &index.key);
             let entry_bytes = indexed.map(|&column| self.row(write)[column].footprint()).sum::<usize>();
-            if entry_bytes > LARGE_ENTRIES_BYTES {
+            if entry_bytes > LARGE_ENTRIES_BYTES && !self.is_restoring_rows() {
                 let mut held = Held::new(self.memory);
                 held.add(entry_bytes)?;
                 self.reserve_memory()?;

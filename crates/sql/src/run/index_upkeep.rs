@@ -21,7 +21,11 @@ impl Machine<'_> {
             return Entries::new();
         }
         self.owed += 16 * indexes.len();
-        indexes.map(|at| (at, write.table.indexes[at].entry(Fragment::of(key).owner, self.row(write)))).collect()
+        let entry = |at: usize| match write.table.indexes[at].entry(Fragment::of(key).owner, self.row(write)) {
+            entry if !entry.fits() && self.is_restoring_rows() => entry.cut_short(),
+            entry => entry,
+        };
+        indexes.map(|at| (at, entry(at))).collect()
     }
 
     pub fn remove_entries(&mut self, entries: Entries) -> Result {
