@@ -635,3 +635,20 @@ Two older bugs were found and fixed: [a request took effect again after its port
 - `portal_tags_and_deferred_errors_differ.py` gained two cases in `45e08ee1`. PostgreSQL 15 passes it, and `2ac84a1` fails all six. Two pass by `0A000`, which it always allowed.
   The case that moved to `locking_cursor_shows_changed_row.py` had become a cursor's on the way, so no script had the portal. It is there now, and PostgreSQL passes that script too.
 - `rare_errors_differ.py` is stricter after `d7a82d04`. PostgreSQL 15 passes it, and only the three new cases fail here. As it is expected to fail, it cannot guard the six that are fixed; `tests/sql` has cases of each kind.
+
+## A replaced fence, a last try's lease, two bounds on memory, and a stricter check of duplicates
+
+Someone who had written none of it tried to break these.
+
+| fix | judgement |
+| --- | --- |
+| `191e6ee9`, leaving a replaced fence | No break was found. A later change is begun only by a site that knows that nobody can switch, or once every survivor has switched or deferred. A site that has only refused is neither, unless it is the one removed, and then it gets no reports. 306 scripted runs on three sites cut links at random around the fence, and undid, replaced or removed. In 23 cases a site fell back beside a later change, and none did in a change in which any site had switched. The 229 runs without a removal all settled, with every acknowledged write. |
+| `bfbc1ba5`, a last try's lease | No break was found. Beside three writers with timeouts of 5 to 250 ms, at its site or at another of its group, each of 108 blocks committed by its third try, and the writers went on. |
+| `c4988b58`, wide rows only by COPY | No break was found. A row of 137 MiB of arrays and one of 75 MB of text came back by `restore`, by `retire --backup`, and from a second backup. |
+| `8a60b24d`, long index entries | It made `restore` [leave out a row](bugs/row_too_long_for_many_indexes_is_not_restored.md), which is fixed. With 30 failed indexes on 50 MB, the restoring node then took 453 MiB. |
+
+**`e2f35cc8`'s check in `sql/unique.rs` is stricter, and sound.** By reading, it accepts nothing that it refused before: a lost site excuses fewer `23505`, and `55000` has a condition on top of the old one.
+140 new seeds of `--mixed --unique` passed it, with 486 writes refused for an index on trial. It still does not ask whether an index was on trial at that moment.
+
+**Its sentence on a handover did promise less.** It called a change of the schema that holds the heir's rows a write, and so allowed `42501`. That is right for TRUNCATE and a rewrite, which write the rows, but not for a new constraint.
+With the port lost at `switch` the refusal lasts, and P129 promises `55T01`. The sentence is replaced, and this is [an open bug](bugs/heir_refuses_constraint_with_wrong_code.md).
