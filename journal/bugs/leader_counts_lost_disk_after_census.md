@@ -9,6 +9,7 @@ since it takes two lost disks.
 **Fix.** A member that has reported to a newcomer knows of its claim to the seat, and every message carries the seats. Whoever learns so of a new holder now forgets the earlier one's acknowledgements,
 before it handles the message. In a group of more than three, a candidate gives up its election, since it may have that process's vote.
 
-**Test.** `a_leader_does_not_count_a_lost_disk_once_a_follower_has_reported_to_its_successor`, in `consensus/tests/seats.rs`. The candidate's case was only reasoned about.
+**Test.** `a_leader_does_not_count_a_lost_disk_once_a_follower_has_reported_to_its_successor`, in `consensus/tests/seats.rs`. Beside it,
+`a_candidate_does_not_count_a_lost_disks_vote_once_a_voter_has_reported_to_its_successor` finds two leaders in one term without the fix.
 
 **Cost.** Rarely, one more election timeout in a site of more than three. No format or message changes.

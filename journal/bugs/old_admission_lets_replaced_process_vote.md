@@ -12,5 +12,6 @@ the seat as it knows it. One that joined by a census needs that census's best lo
 
 **Test.** In `consensus/tests/seats.rs`, one for each way: `a_process_does_not_vote_on_finding_such_an_admission_in_the_log`,
 `a_leader_does_not_repeat_an_admission_from_before_the_seat_changed_hands` and `a_process_that_has_claimed_its_seat_ignores_such_an_admission_that_comes_late`.
+The new proposal: `an_admission_from_before_the_seat_changed_hands_is_proposed_again_once`, in `core/src/leader/mod.rs`.
 
 **Cost.** One more entry before a node serves, if its claim crosses its admission. No format or message changes.

@@ -353,6 +353,46 @@ fn a_leader_does_not_count_a_lost_disk_once_a_follower_has_reported_to_its_succe
     assert!(group.leader_among(&[&newcomers[..], &[follower]].concat()).is_some());
 }
 
+/// The same faults, during an election.
+#[test]
+fn a_candidate_does_not_count_a_lost_disks_vote_once_a_voter_has_reported_to_its_successor() {
+    let mut group = Group::new(5);
+    let candidate = group.leader_among(&[0, 1, 2, 3, 4]).unwrap();
+    let others = Vec::from_iter((0..5).filter(|&it| it != candidate));
+    let [third, fourth, wiped, voter] = others[..] else { unreachable!() };
+    // The leader stands again. These two have the last turns, so they let it.
+    let before = group.processes[candidate].consensus.term();
+    group.processes[candidate].consensus.step_down(group.now);
+    for it in [wiped, voter] {
+        group.processes[it].consensus.handle_disconnect(group.now, candidate as u8);
+    }
+    group.run_for(1, &[candidate, wiped, voter]);
+    let term = group.processes[candidate].consensus.term();
+    assert!(term > before);
+    let is_for_voter = |output: &Output| matches!(output, Output::Send { to, .. } if usize::from(*to) == voter);
+    let (held, sent) = (0..2).flat_map(|_| group.processes[candidate].poll(group.now)).partition(is_for_voter);
+    group.deliver(candidate, wiped, sent);
+    group.run_for(2, &[candidate, wiped]);
+    assert_eq!(group.processes[wiped].disk.state.hard_state.term, term, "it has voted");
+
+    // The three newcomers each get a report from the candidate, which hears no more of them, and one from the voter.
+    let mut newcomers = vec![group.start(wiped as u8)];
+    newcomers.extend([third, fourth].map(|it| group.start_on(it as u8, group.processes[it].disk.clone())));
+    group.run_for(1, &[&newcomers[..], &[candidate]].concat());
+    group.cuts.extend(newcomers.iter().map(|&it| (it, candidate)));
+    group.run_for(1, &[&newcomers[..], &[candidate]].concat());
+    group.run_for(40, &[&newcomers[..], &[voter]].concat());
+
+    group.deliver(candidate, voter, held);
+    group.run_for(2, &[candidate, voter]);
+    assert_eq!(group.processes[voter].disk.state.hard_state.term, term, "it has voted");
+    let has_led = group.processes[candidate].consensus.is_leader();
+    newcomers.push(group.start(candidate as u8));
+    group.run(&newcomers);
+    let rival = group.leader_among(&newcomers).expect("they are a majority");
+    assert!(!has_led || group.processes[rival].consensus.term() != term, "two leaders in one term");
+}
+
 /// A newcomer that has missed its admission, while a second process has since held the seat and acknowledged a write.
 struct Overtaken {
     group: Group,

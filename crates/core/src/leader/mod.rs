@@ -608,3 +608,52 @@ fn may_forget_us(context: &Context, ping: &Ping) -> bool {
     let change = |step: Option<Step>| step.map(|step| step.change);
     context.placement().is_joining(context.site) && change(ping.placement.step) < change(context.step())
 }
+
+#[cfg(test)]
+mod tests {
+    use tidemark_base::{Access, Executor, Placement, PlacementSpec, Plan, Stop, Verdict};
+
+    use super::*;
+    use crate::{MemoryStore, Tuning};
+
+    struct NoPrograms;
+
+    impl Executor for NoPrograms {
+        fn run(&self, _: &[u8], _: &mut dyn Access) -> Result<Verdict, Stop> {
+            unreachable!("no request is made")
+        }
+    }
+
+    fn leader() -> Leader {
+        let placement = Placement::new(PlacementSpec { sites: [("A".into(), 3)].into(), ..PlacementSpec::default() });
+        let site = placement.site_named("A").unwrap();
+        let state = SiteState::load(&MemoryStore::default(), &placement, site).unwrap();
+        let (relays, settings, addresses) = Default::default();
+        let lags = vec![Duration::ZERO];
+        let plan = Plan { placement, round_trips: vec![lags.clone()], relays, lags, settings, addresses };
+        let context = Context::new(Arc::new(plan), site, Tuning::default(), Arc::new(NoPrograms));
+        Leader::new(Arc::new(context), Moment(1), Tick(1), &state, StreamId::new(Tick(1), 1))
+    }
+
+    /// Consensus passes on no admission from before the seat last changed, so the member would ask for ever.
+    #[test]
+    fn an_admission_from_before_the_seat_changed_hands_is_proposed_again_once() {
+        let (mut leader, run) = (leader(), Incarnation(7));
+        let entry = |index| EntryId { term: Term(1), index: LogIndex(index) };
+        // The entry that admits the member, and how many were proposed.
+        let ask = |leader: &mut Leader, after| {
+            let known = leader.admit(1, run, entry(after));
+            leader.pending.hurry();
+            let events = leader.pending.seal(Moment(1), Duration::ZERO).unwrap_or_default();
+            (known, events.iter().filter(|event| matches!(event, Event::Admit { .. })).count())
+        };
+        assert_eq!(ask(&mut leader, 4), (None, 1));
+        leader.note_admitted(1, run, entry(5));
+        assert_eq!(ask(&mut leader, 4), (Some(entry(5)), 0));
+
+        assert_eq!(ask(&mut leader, 5), (None, 1));
+        assert_eq!(ask(&mut leader, 5), (None, 0));
+        leader.note_admitted(1, run, entry(6));
+        assert_eq!(ask(&mut leader, 5), (Some(entry(6)), 0));
+    }
+}
