@@ -572,6 +572,21 @@ After the fixes, no two processes committed different entries in 24,000 random r
 
 In the order of syncs, the log's recovery, snapshots, trimming and full disks it found no lost write and no wrong answer. Those were only read. The simulator still gives each node one machine.
 
+### Those five fixes, and two changed tests
+
+Someone who had written none of `829325ce`, `dcf754b2` and `f8d41151` tried to break them. One was incomplete: [a candidate still counted a lost disk's vote](bugs/candidate_counts_vote_of_lost_disk.md). That is fixed.
+
+- **Real processes.** Sites of 1, 3 and 5 nodes were founded 1,070 times before that fix and 334 times after it: staggered, with a node late, and with nodes killed, paused or wiped at the first moment.
+  About half went on to rolling restarts, graceful stops beside a dead node, wiped and old disks, or a restart of all. In 165 an earlier build had founded the site, and was replaced node by node or all at once.
+  Every node served again, none asked for an operator, and no acknowledged row was lost. A cluster of an earlier build that was killed under load started with all its rows too.
+- **The consensus crate, at random,** with faults only around the founding and 6,000 runs each. With every disk kept, all healed, before the fixes and after. With a minority of old or empty disks,
+  56 asked for an operator before and 39 after (X3). In 9,000 longer runs, most with two machines for a member, no entries differed. Neither kind of run found the bug above.
+- **The harness of `consensus/tests/seats.rs`: as strict.** The earlier file passes unchanged on the new code. Three mistakes were planted (no process is superseded, a claim is not awaited, a dead rival counts as running),
+  and each failed the same earlier tests under both harnesses. Cuts and held messages are off unless a test asks. A process that admits itself from its own log does what the core does, and only votes sooner.
+  The harness proposes one admission for each term and process, so a new proposal has a test of its own in the core.
+- **`value/tests/expressions.rs` (`d7a82d04`): the old test was wrong, and the new one is as strict.** PostgreSQL 15 answers the four expressions that now expect `0A000`, which is what P93 asks for,
+  and says "value overflows numeric format" for the three that keep `22003`. All seven must still be refused, each with one code.
+
 ## Renewed sequences, and repeats that hear `40003`
 
 Someone who had not written `e50e0a88` tried to break it. Three random runs had every site draw, set, restart and roll back 21 sequences of seven kinds at once, through a join, a cut, a retirement and a restore

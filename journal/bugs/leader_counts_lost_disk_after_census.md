@@ -7,7 +7,7 @@ The leader, which could not hear those three, then committed the entry with that
 since it takes two lost disks.
 
 **Fix.** A member that has reported to a newcomer knows of its claim to the seat, and every message carries the seats. Whoever learns so of a new holder now forgets the earlier one's acknowledgements,
-before it handles the message. In a group of more than three, a candidate gives up its election, since it may have that process's vote.
+before it handles the message. In a group of more than three, a candidate gives up its election, if it has that process's vote ([see also](candidate_counts_vote_of_lost_disk.md)).
 
 **Test.** `a_leader_does_not_count_a_lost_disk_once_a_follower_has_reported_to_its_successor`, in `consensus/tests/seats.rs`. Beside it,
 `a_candidate_does_not_count_a_lost_disks_vote_once_a_voter_has_reported_to_its_successor` finds two leaders in one term without the fix.

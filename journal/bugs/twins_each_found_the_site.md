@@ -9,4 +9,5 @@ Both processes had joined in the first census, and each made a majority with ano
 
 **Test.** `twins_do_not_each_found_the_group_with_another_member`, in `consensus/tests/seats.rs`.
 
-**Cost.** One more round trip within the site at its very first start. No format or message changes.
+**Cost.** One more round trip within the site at its very first start. If a node dies within it, the others wait for that node, as they do for one that has yet to start.
+No format or message changes.

@@ -3,12 +3,12 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use raft::StateRole;
 use raft::eraftpb::{self, MessageType};
+use raft::{INVALID_ID, StateRole};
 use tidemark_base::Moment;
 
 use crate::wire::{self, Message, RaftMessage};
-use crate::{Consensus, DiskError, EntryId, HardState, LogEntry, LogIndex, LogWrite, Output, Term};
+use crate::{Consensus, DiskError, EntryId, HardState, LogEntry, LogIndex, LogWrite, Output, Term, raft_id};
 
 /// How many times the usual length of log is kept for a member that is catching up.
 const CATCH_UP_FACTOR: u64 = 32;
@@ -313,6 +313,17 @@ impl Consensus {
             }
         }
         Ok(())
+    }
+
+    /// A member's next process may vote again in the same term. Raft cannot take back one vote, so the candidate gives up.
+    /// In a group of three, one vote has already decided the election.
+    pub(crate) fn forget_vote(&mut self, member: u8) {
+        let (raft, from) = (&mut self.raft.raft, raft_id(member));
+        let is_held = self.syncs.held_votes.iter().any(|vote| vote.from == from && vote.term == raft.term);
+        let has_voted = is_held || raft.prs().votes().get(&from) == Some(&true);
+        if has_voted && raft.state == StateRole::Candidate && self.members.majority() > 2 {
+            raft.become_follower(raft.term, INVALID_ID);
+        }
     }
 
     /// Gives a vote to a candidate whose last entries are not synced, as after an earlier term that it led on the same bad disk.

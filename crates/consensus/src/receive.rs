@@ -1,7 +1,7 @@
 //! Takes in what other members send, and lets through to Raft only what the restart rule allows.
 
+use raft::StateRole;
 use raft::eraftpb::MessageType;
-use raft::{INVALID_ID, StateRole};
 use tidemark_base::Moment;
 
 use crate::early_appends::APPENDS_IN_FLIGHT;
@@ -86,10 +86,7 @@ impl Consensus {
             if self.members.incarnation_of(member).is_some_and(|known| !seat.is_held_by(known)) {
                 self.members.note_holder(member, seat.holder());
                 self.forget_progress(member);
-                // Raft cannot take back one vote. In a group of three, one vote has already decided the election.
-                if self.raft.raft.state == StateRole::Candidate && self.members.majority() > 2 {
-                    self.raft.raft.become_follower(self.raft.raft.term, INVALID_ID);
-                }
+                self.forget_vote(member);
             }
         }
     }
@@ -154,6 +151,7 @@ impl Consensus {
         }
         if !was_known {
             self.forget_progress(member);
+            self.forget_vote(member);
             // Nothing from a member's earlier run may reach Raft from now on.
             self.early_appends = Default::default();
             self.recovery.member_restarted();

@@ -356,6 +356,15 @@ fn a_leader_does_not_count_a_lost_disk_once_a_follower_has_reported_to_its_succe
 /// The same faults, during an election.
 #[test]
 fn a_candidate_does_not_count_a_lost_disks_vote_once_a_voter_has_reported_to_its_successor() {
+    lose_a_disk_that_has_voted(false);
+}
+
+#[test]
+fn a_candidate_does_not_count_a_lost_disks_vote_once_it_has_met_the_successor() {
+    lose_a_disk_that_has_voted(true);
+}
+
+fn lose_a_disk_that_has_voted(does_candidate_hear: bool) {
     let mut group = Group::new(5);
     let candidate = group.leader_among(&[0, 1, 2, 3, 4]).unwrap();
     let others = Vec::from_iter((0..5).filter(|&it| it != candidate));
@@ -375,11 +384,11 @@ fn a_candidate_does_not_count_a_lost_disks_vote_once_a_voter_has_reported_to_its
     group.run_for(2, &[candidate, wiped]);
     assert_eq!(group.processes[wiped].disk.state.hard_state.term, term, "it has voted");
 
-    // The three newcomers each get a report from the candidate, which hears no more of them, and one from the voter.
+    // The three newcomers each get a report from the candidate, and then claim their seats at the voter.
     let mut newcomers = vec![group.start(wiped as u8)];
     newcomers.extend([third, fourth].map(|it| group.start_on(it as u8, group.processes[it].disk.clone())));
     group.run_for(1, &[&newcomers[..], &[candidate]].concat());
-    group.cuts.extend(newcomers.iter().map(|&it| (it, candidate)));
+    group.cuts.extend(newcomers.iter().map(|&it| (it, candidate)).filter(|_| !does_candidate_hear));
     group.run_for(1, &[&newcomers[..], &[candidate]].concat());
     group.run_for(40, &[&newcomers[..], &[voter]].concat());
 
