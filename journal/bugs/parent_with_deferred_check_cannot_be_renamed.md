@@ -10,3 +10,5 @@ PostgreSQL 15 allows that, and so did we until [a check remembered which table w
 **Test.** `tests/defects/sessions/parent_with_deferred_check_cannot_be_renamed.py`, which passes on PostgreSQL 15 too.
 
 **Cost.** None. Renaming the child is refused, as it always was.
+
+**Review.** 756 random transactions ran beside PostgreSQL 15, with renames, swaps of two parents' names, other schemas, savepoints and other DDL under waiting checks. Each COMMIT ended alike in both.

@@ -1,10 +1,11 @@
-# `pg_sequences.last_value` is always NULL (open)
+# `pg_sequences.last_value` was always NULL
 
-**How it shows.** After a `nextval` that column is still NULL, which in PostgreSQL 15 means that the sequence is unused (P92, P93). `SELECT last_value FROM` the sequence itself gives this site's counter.
+**How it showed.** After a `nextval` that column was still NULL, which in PostgreSQL 15 means that the sequence is unused (P92, P93).
 
 **Cause.** The system tables are made from the schema alone, and a sequence's counters are no part of it.
 
-**What was considered.** Nothing was built. Refusing the column would also refuse `SELECT * FROM pg_sequences`. To fill it, the system tables would have to read this site's counters,
-and a cursor over that view would have to [count as reading a sequence](loop_over_tables_is_refused.md).
+**Fix.** Each row gets this site's counter as it is read, from the same code as the sequence's own row. A cursor that reads the column counts as reading a sequence.
 
-**Test.** `tests/defects/sql/pg_sequences_lacks_last_value.py`, which is expected to fail.
+**Test.** `tests/defects/sql/pg_sequences_lacks_last_value.py`.
+
+**Cost.** A query of `pg_sequences` reads one counter for each sequence. A cursor that reads `last_value`, by `*` too, gets `0A000` after a write or a draw. Like the sequence's row, it shows nothing of other sites' draws.

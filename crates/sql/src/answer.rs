@@ -29,7 +29,7 @@ pub struct Description {
     pub sees_later_writes: bool,
     /// Whether it, or any function that it may call, has `current_setting`.
     pub reads_settings: bool,
-    /// Whether it may read a sequence's last value. No system table shows one.
+    /// Whether it may read a sequence's last value. Of the system tables, only a column of `pg_sequences` shows one.
     pub reads_sequences: bool,
     /// Whether it calls a user's function, or one that reads the schema. In PostgreSQL those find what a name means at each row.
     pub looks_up_names: bool,

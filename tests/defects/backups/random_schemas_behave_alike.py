@@ -22,7 +22,8 @@ RELATIONS = """SELECT c.relkind, quote_ident(n.nspname) || '.' || quote_ident(c.
     FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace LEFT JOIN pg_attribute a ON a.attrelid = c.oid AND a.attnum > 0 AND NOT a.attisdropped
     WHERE n.nspname IN ('public', 'shop', 'Odd one') ORDER BY 2, a.attnum"""
 CONSTRAINTS = "SELECT conrelid::regclass::text, quote_ident(conname), pg_get_constraintdef(oid), convalidated, obj_description(oid, 'pg_constraint') FROM pg_constraint ORDER BY 1, 2"
-CATALOGS = [RELATIONS, CONSTRAINTS, "SELECT kind, name, text FROM tidemark.schema_dump", "SELECT * FROM pg_indexes", "SELECT * FROM pg_sequences",
+CATALOGS = [RELATIONS, CONSTRAINTS, "SELECT kind, name, text FROM tidemark.schema_dump", "SELECT * FROM pg_indexes",
+    "SELECT schemaname, sequencename, sequenceowner, data_type, start_value, min_value, max_value, increment_by, cycle, cache_size FROM pg_sequences",
     "SELECT rolname, rolsuper, rolcanlogin, rolconnlimit FROM pg_roles", "SELECT proname, provolatile, prosecdef, proisstrict, prosrc FROM pg_proc WHERE proname LIKE 'fn%'",
     """SELECT table_schema, table_name, column_name, data_type, character_maximum_length, numeric_scale, is_nullable, is_identity, identity_generation
        FROM information_schema.columns WHERE table_schema IN ('public', 'shop', 'Odd one')"""]

@@ -67,7 +67,9 @@ impl Compiler<'_> {
                 let source =
                     Source::Function { generator: Generator::System(table), arguments: vec![], ordinality: false };
                 let schema = name.qualifier.clone().or_else(|| Some("pg_catalog".to_owned()));
-                (source, Relation { schema, ..self.relation(&name.name, table.columns()) })
+                let relation = Relation { schema, ..self.relation(&name.name, table.columns()) };
+                self.computed_columns.extend(table.computed_columns().map(|(at, how)| (relation.first + at, how)));
+                (source, relation)
             }
             tree::Source::Table(name) if let Some(found) = self.view_or_sequence(name, written, around)? => found,
             tree::Source::Table(name) => {

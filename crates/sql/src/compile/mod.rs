@@ -108,6 +108,8 @@ struct Compiler<'run> {
     nullable_rows: Vec<(Slot, Option<Slot>)>,
     /// The first slot of each row of a table or a view whose columns have aliases, and the names that those hide.
     aliased_rows: Vec<(Slot, Vec<String>)>,
+    /// The slots of the system tables' columns that PostgreSQL computes at each fetch.
+    computed_columns: Vec<(Slot, system::Computed)>,
     /// Those of the references that were operands of a comparison.
     comparisons: Vec<summary::Compared>,
     /// Counted in the same way: all volatile calls, and what decides whether a statement keeps a snapshot.
@@ -226,6 +228,7 @@ impl<'run> Compiler<'run> {
             references: vec![],
             nullable_rows: vec![],
             aliased_rows: vec![],
+            computed_columns: vec![],
             comparisons: vec![],
             volatile_calls: 0,
             has_system_call: false,

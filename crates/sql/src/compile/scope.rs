@@ -12,6 +12,7 @@ use crate::catalog::{Table, VERSION, own_name, split_name};
 use crate::error::{Checked, Result, SqlError, fail, sqlstate, syntax_error};
 use crate::plan::{AggregateCall, Expr, Slot};
 use crate::syntax::tree::{self, Name};
+use crate::system::Computed;
 
 /// Those that every table has in PostgreSQL.
 const SYSTEM_COLUMNS: [&str; 6] = ["tableoid", "ctid", "xmin", "xmax", "cmin", "cmax"];
@@ -201,6 +202,11 @@ impl Compiler<'_> {
             scope.ungrouped.get_or_insert_with(|| format!("{}.{}", relation.name, column.name));
         }
         self.references.push(slot);
+        match self.computed_columns.iter().find(|(other, _)| *other == slot) {
+            Some((_, Computed::FromSchema)) => self.unit.looks_up_names = true,
+            Some((_, Computed::FromCounter)) => self.unit.reads_sequences = true,
+            None => {}
+        }
         let typed = Typed { expr: Expr::Slot(slot), of: column.of, modifier: column.modifier };
         let stored = relation.stored(path.column);
         // `_version` moves when its table gains a column.

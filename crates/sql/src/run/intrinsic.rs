@@ -77,10 +77,14 @@ impl<'run> Machine<'run> {
 
     /// The one row of `SELECT * FROM sequence`, which shows this site's counter.
     pub fn sequence_state(&mut self, sequence: &Sequence, offer: Offer<'_, 'run>) -> Result {
+        let counter = self.counter_in_row(sequence)?;
+        offer(self, &mut [counter.value.into(), Value::Int(0), counter.is_called.into()]).map(drop)
+    }
+
+    pub fn counter_in_row(&mut self, sequence: &Sequence) -> Result<Counter> {
         let next = sequence.undrawn(self.access.site(), None).first().map(|block| block.first);
         let unmoved = next.map_or(sequence.floor, |value| Counter { value, is_called: false });
-        let counter = self.shown_counter(sequence)?.unwrap_or(unmoved);
-        offer(self, &mut [counter.value.into(), Value::Int(0), counter.is_called.into()]).map(drop)
+        Ok(self.shown_counter(sequence)?.unwrap_or(unmoved))
     }
 
     /// The rows of `tidemark.sequence_blocks`: the values that this site may yet draw, and those that no site has yet.

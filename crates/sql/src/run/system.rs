@@ -6,10 +6,10 @@ use tidemark_value::Value;
 use super::expr::Values;
 use super::generator::Offer;
 use super::{Held, Machine};
-use crate::catalog::search_path;
+use crate::catalog::{Catalog, full_name, search_path};
 use crate::error::Result;
 use crate::plan::Expr;
-use crate::system::{Caller, Inspector, SystemFunction, SystemTable};
+use crate::system::{Caller, Computed, Inspector, SystemFunction, SystemTable};
 
 impl<'run> Machine<'run> {
     pub fn system_rows(&mut self, table: &'static SystemTable, offer: Offer<'_, 'run>) -> Result {
@@ -19,10 +19,18 @@ impl<'run> Machine<'run> {
             held.add(bytes)?;
             Ok(access.hold(memory.get())?)
         })?;
+        let counter_column = table.computed_columns().find(|(_, how)| *how == Computed::FromCounter);
         let mut copy = Vec::new();
         for row in rows.iter() {
             self.spend(row.len() / 2)?;
             copy.clone_from(row);
+            if let Some((at, _)) = counter_column
+                && let [Value::Text(schema), Value::Text(name), ..] = &row[..]
+                && let Some(sequence) = Catalog::new(self.access).sequence(&full_name(schema, name))?
+            {
+                let counter = self.counter_in_row(&sequence)?;
+                copy[at] = if counter.is_called { counter.value.into() } else { Value::Null };
+            }
             if !offer(self, &mut copy)? {
                 break;
             }

@@ -28,7 +28,7 @@ pub use functions::{SystemFunction, is_function, reference_lookup, resolve_funct
 pub use load::table_oid;
 pub use objects::DATABASE_NAME;
 use objects::Objects;
-pub use tables::{SystemTable, find_table};
+pub use tables::{Computed, SystemTable, find_table};
 use tidemark_base::Access;
 use tidemark_value::Value;
 

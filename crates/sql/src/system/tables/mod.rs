@@ -27,6 +27,15 @@ pub struct SystemTable {
     rows: fn(&Objects, &mut Rows),
 }
 
+/// How PostgreSQL fills a column anew at each fetch, whatever the query's snapshot holds.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Computed {
+    /// By `pg_get_indexdef` or its kin.
+    FromSchema,
+    /// From the sequence that the row's first two columns name. That is no part of the schema, so the rows lack it until they are run.
+    FromCounter,
+}
+
 /// The rows of a table, as they are being made.
 pub struct Rows {
     layout: &'static Layout,
@@ -74,6 +83,19 @@ pub(super) fn as_relations() -> &'static [Relation] {
 impl SystemTable {
     pub fn columns(&self) -> Vec<Column> {
         self.layout().columns.clone()
+    }
+
+    pub fn computed_columns(&self) -> impl Iterator<Item = (usize, Computed)> {
+        self.layout().columns.iter().enumerate().filter_map(|(at, column)| match (self.name, column.name.as_str()) {
+            ("pg_indexes", "indexdef")
+            | ("pg_views", "definition")
+            | ("columns", "column_default")
+            | ("views", "view_definition")
+            | ("check_constraints", "check_clause")
+            | ("parameters", "parameter_default") => Some((at, Computed::FromSchema)),
+            ("pg_sequences", "last_value") => Some((at, Computed::FromCounter)),
+            _ => None,
+        })
     }
 
     pub(super) fn rows(&self, objects: &Objects) -> Vec<Vec<Value>> {
