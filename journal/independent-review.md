@@ -668,10 +668,14 @@ Someone who had written none of it tried to break these.
 **Its sentence on a handover did promise less.** It called a change of the schema that holds the heir's rows a write, and so allowed `42501`. That is right for TRUNCATE and a rewrite, which write the rows, but not for a new constraint.
 With the port lost at `switch` the refusal lasts, and P129 promises `55T01`. The sentence is replaced, and this is [an open bug](bugs/heir_refuses_constraint_with_wrong_code.md).
 
-## Three more changes to scripts
+## Five more changes to scripts
 
 Someone who had written none of them read each.
 
 - **`queued_long_writes_are_refused.py`** (`3cdc0257`) excuses fewer refusals than before: only where the node's log shows a run that took a second even for its share of the processors.
 - **`second_loss_locks_idle_port_away.py`** asks the node for its placement instead of running `tidemark status`. Its faults and assertions are the same.
 - **`locking_cursor_shows_changed_row.py`** only gains a case.
+- **`pg_sequences_lacks_last_value.py`** accepts no refusal of the plain query now, and gains cases. Its fix shows no role anything new, since every role could already read a sequence's own row.
+- **`random_schemas_behave_alike.py`** leaves out `pg_sequences.last_value`, which was always NULL when it was compared. It still compares `nextval`.
+
+One difference from PostgreSQL was seen meanwhile, and belongs with [`rare_errors_differ`](bugs/rare_errors_differ.md), whose script does not have it: `ALTER INDEX` on a missing index gets `42704` instead of `42P01`.
