@@ -593,7 +593,7 @@ Someone who had not written `e50e0a88` tried to break it. Three random runs had 
 into other sites. One began on a folder of a build from before that commit. None of 28,000 values was given twice. Blocks that set a sequence, draw and roll back, as Django's tests do, ran in 52 settings on both builds, eight of them 300 times.
 Requests with large early answers were repeated in seven ways, and none took effect twice.
 
-That found [a new refusal](bugs/draw_after_far_setval_is_refused.md) and [a gap in the fix](bugs/setval_leaves_falling_sequence_one_value.md), both fixed, and [an older bug](bugs/repeat_past_failed_lock_is_disowned.md), which is open. Of the scripts that it changed:
+That found [a new refusal](bugs/draw_after_far_setval_is_refused.md) and [a gap in the fix](bugs/setval_leaves_falling_sequence_one_value.md), both fixed, and [an older bug](bugs/repeat_past_failed_lock_is_disowned.md), since fixed. Of the scripts that it changed:
 
 - `like_request_is_told_it_committed.py` is as strict. Each case still demands one code, and `40003` is the one that P6 allows. The large request must now commit, and another under its id must still write nothing.
 - `unanswered_draw_after_setval_is_refused.py` is stricter: it keeps its case and its guard, and adds one. The new case depends on a race, so it can miss the bug, but cannot fail without a `40001`.
@@ -634,7 +634,7 @@ Someone who had written none of `45e08ee1`, `9984a472` and `d7a82d04` ran the sa
 There were 490 Django migrations that mix `RunPython` with a change of the schema, about 420 JDBC loops with a fetch size or RETURNING, and about 240 cases of `iterator()`, `loaddata`, `TestCase` and the cursors of asyncpg and psycopg.
 
 That found needless refusals of [two kinds of loop](bugs/loop_over_tables_is_refused.md) and of [a rename](bugs/parent_with_deferred_check_cannot_be_renamed.md), which are fixed.
-What else is newly refused either fails in PostgreSQL too, or is in [the list of refused fetches](../docs/sql.md). A [repeat that overlaps its first attempt](bugs/overlapping_repeat_hears_lock_timeout.md) was reproduced, and is open.
+What else is newly refused either fails in PostgreSQL too, or is in [the list of refused fetches](../docs/sql.md). A [repeat that overlaps its first attempt](bugs/overlapping_repeat_hears_lock_timeout.md) was reproduced, and has since been fixed.
 
 ## Losses in a row, and backups between them
 

@@ -1,12 +1,15 @@
-# The repeat of a block that went on past a failed lock gets `55T06` (open)
+# The repeat of a block that went on past a failed lock got `55T06`
 
-**How it shows.** Under a request id, a block's first query waits for an advisory lock under a savepoint, and gets `55P03`. The block rolls back to the savepoint, writes and commits.
-Its true repeat gets `55T06` at that query, where P74 promises `55T05`. If it goes on from the savepoint, its next query gets `55T05`. Nothing takes effect twice under the id.
+**How it showed.** Under a request id, a block's first query waited for an advisory lock under a savepoint, and got `55P03`. The block rolled back to the savepoint, wrote and committed.
+Its true repeat got `55T06` at that query, where P74 promises `55T05`. So it was after a statement timeout, and if a query had been sent behind one that failed. Nothing took effect twice under the id.
 
-**Cause.** A call that fails while its session waits for it is not kept in the transaction, so the id's fingerprint lacks it. The repeat is judged by its first query, which is that call.
-A statement timeout or a cancel request would probably do the same; that was not run.
+**Cause.** A call that fails while its session waits for it, or that is never reached, is not kept in the transaction. So the id's fingerprint lacked it, and the repeat is judged by its first queries.
 
-**What was tried.** Ignoring the mismatch once the repeat's own lock has failed changed nothing: the id is checked before the lock is asked for. Nor could it help once the lock is free.
-The fingerprint would have to keep such calls, and still match a repeat in which they succeed. That was not built.
+**Fix.** The transaction keeps a digest of each call that it drops (`DroppedCalls`). The id has one more fingerprint, in which those count as calls that were rolled back.
+A repeat may match either, so it does not matter at which attempt the call failed. An earlier try, to ignore the mismatch once the repeat's own lock had failed, changed nothing: the id is checked before the lock is asked for.
 
-**Test.** `tests/defects/sessions/repeat_past_failed_lock_is_disowned.py`, which is expected to fail.
+**Tests.** `repeat_past_failed_lock_is_disowned.py` and `repeat_of_dropped_calls_is_disowned.py` in `tests/defects/sessions`.
+
+**Cost.** Under an id, each call of a block with savepoints is hashed once more. The id and its record have a new field, of 17 bytes a call, if any call was dropped.
+
+**What it does not cover.** The new fingerprint has the values as they were read. If a dropped call's parameter has since changed to a type with other values, the repeat gets `55T06` at that call.

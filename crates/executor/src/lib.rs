@@ -23,6 +23,6 @@ pub use program::{
     Answer, Call, CopyData, Digest, End, Input, Nesting, Program, Report, Statement, error_digest, footprint,
     sent_digest,
 };
-pub use request_id::{EarlyAnswers, RequestId};
+pub use request_id::{DroppedCalls, EarlyAnswers, RequestId};
 pub use rights::{Identity, grantee_of, rights_of};
 pub use run::Run;

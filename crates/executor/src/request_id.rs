@@ -55,7 +55,24 @@ pub struct RequestId {
     answered: usize,
     #[cbor(n(12), default)]
     locks: Vec<LockUse>,
+    #[n(13)]
+    with_dropped: Option<WithDropped>,
 }
+
+/// The calls that a block has sent under savepoints, but that are not in its program: each timed out, was cancelled or refused, or came
+/// behind one that failed. At another attempt they may run. Each has the number of the program's calls that came before it.
+#[derive(Clone, Debug, Default)]
+pub struct DroppedCalls(Vec<(usize, Digest)>);
+
+impl DroppedCalls {
+    pub fn add(&mut self, after: usize, calls: &[Call]) {
+        self.0.extend(calls.iter().filter(|call| !call.is_lookup).map(|call| (after, digest_with(call, &call.input))));
+    }
+}
+
+/// A fingerprint and its [`Header::rollbacks`], in which the [`DroppedCalls`] count as calls that were rolled back.
+#[derive(Clone, Debug, Encode, Decode)]
+struct WithDropped(#[n(0)] Fingerprint, #[n(1)] Option<Digest>);
 
 /// The index of a call, what it has asked of an advisory lock, and whether that succeeded.
 type LockUse = (usize, LockCall, bool);
@@ -175,6 +192,9 @@ struct Header {
     /// Of the calls that came before any BEGIN.
     #[cbor(n(8), default)]
     locks: Vec<LockUse>,
+    /// Set if it dropped any call.
+    #[n(9)]
+    with_dropped: Option<WithDropped>,
 }
 
 impl RequestId {
@@ -182,13 +202,20 @@ impl RequestId {
     ///
     /// A driver looks a type up once on each connection, so a repeat may differ from the first attempt in that. It sends a Sync
     /// after the look-up, which ends any transaction but a block. So the first `before_block` calls are all the client's own.
-    pub fn new(name: String, calls: &[Call], in_force: &[bool], before_block: usize) -> Self {
+    pub fn new(name: String, calls: &[Call], in_force: &[bool], before_block: usize, dropped: &DroppedCalls) -> Self {
         let is_own = |at: usize| at < before_block || !calls[at].is_lookup;
         let counted = || (0..calls.len()).filter(|&at| is_own(at)).map(|at| (&calls[at], &in_force[at]));
         let supplies = calls[..before_block].iter().enumerate().filter_map(|(at, it)| Some((at, it.supply.as_ref()?)));
         let locks = supplies.flat_map(|(at, supply)| supply.locks.iter().map(move |it| (at, it.0, it.1))).collect();
-        let undone =
-            Vec::from_iter(counted().enumerate().filter(|(_, (_, is_in_force))| !**is_in_force).map(|it| it.0));
+        let rollbacks = rollbacks_of(counted().map(|(_, is_in_force)| *is_in_force));
+        let with_dropped = (!dropped.0.is_empty()).then(|| {
+            let kept = (0..calls.len()).filter(|&at| is_own(at));
+            let kept = kept.map(|at| (at, digest_with(&calls[at], &calls[at].input), in_force[at]));
+            let mut all = Vec::from_iter(dropped.0.iter().map(|&(at, digest)| (at, digest, false)).chain(kept));
+            // It is stable, so a call that was dropped stays before the one that took its place.
+            all.sort_by_key(|it| it.0);
+            WithDropped(Fingerprint(all.iter().map(|it| it.1).collect()), rollbacks_of(all.iter().map(|it| it.2)))
+        });
         let with_pings = (0..calls.len()).filter(|&at| is_own(at) || calls[at].statement.is_ping());
         let with_pings = Vec::from_iter(with_pings.map(|at| &calls[at]));
         let calls = Vec::from_iter(counted().map(|(call, _)| call));
@@ -205,7 +232,8 @@ impl RequestId {
             read: None,
             is_whole: false,
             early_answers: EarlyAnswers::default(),
-            rollbacks: (!undone.is_empty()).then(|| digest(&undone)),
+            rollbacks,
+            with_dropped,
         }
     }
 
@@ -213,7 +241,7 @@ impl RequestId {
     /// and [`End::RequestIdTaken`] if it had none.
     pub fn for_recall(name: String, text: &str) -> Self {
         let signature = Signature { text: short_hash(text), call: 0, parameters: Vec::new() };
-        Self { signatures: vec![signature], ..Self::new(name, &[], &[], 0) }
+        Self { signatures: vec![signature], ..Self::new(name, &[], &[], 0, &DroppedCalls::default()) }
     }
 
     pub fn whole_if(self, is_whole: bool) -> Self {
@@ -233,6 +261,12 @@ impl RequestId {
     pub fn for_read(self, position: Position, lag: Duration, answers: &[Answer]) -> Self {
         let (encoded_answers, lag_micros) = (self.encode_kept(answers), Some(lag.as_micros() as u64));
         Self { read: Some(Box::new(FinishedRead { position, encoded_answers, lag_micros })), ..self }
+    }
+
+    /// What an advisory lock's holder keeps of the id with this `name`.
+    pub fn hash(name: &str, identity: Option<&Identity>) -> u64 {
+        let role = identity.map_or(0, |identity| identity.serial);
+        u64::from_be_bytes(*digest(&(role, name)).first_chunk().expect("a digest has 16 bytes"))
     }
 
     /// Each role has ids of its own.
@@ -291,9 +325,13 @@ impl RequestId {
             )),
         ];
         let pairs = || pairs.iter().flatten();
-        let is_identical = pairs().any(|(own, first)| own == first) && self.rollbacks == first.rollbacks;
+        let own_sent = self.with_dropped.as_ref().map_or((&self.fingerprint, self.rollbacks), |it| (&it.0, it.1));
+        let first_sent = first.with_dropped.as_ref().map_or((&first.fingerprint, first.rollbacks), |it| (&it.0, it.1));
+        let is_identical =
+            pairs().any(|(own, first)| own == first) && self.rollbacks == first.rollbacks || own_sent == first_sent;
+        let begins_alike = pairs().any(|(own, first)| own.is_prefix_of(first)) || own_sent.0.is_prefix_of(first_sent.0);
         let may_go_on = !commits && !self.is_whole;
-        let is_repeat = is_identical || may_go_on && pairs().any(|(own, first)| own.is_prefix_of(first));
+        let is_repeat = is_identical || may_go_on && begins_alike;
         let answers = (is_repeat && self.repeats_answers).then(|| encoding::decode(answers).ok()).flatten();
         let mut answers: Vec<Answer> = answers.unwrap_or_default();
         answers.truncate(self.fingerprint.0.len());
@@ -335,6 +373,7 @@ impl RequestId {
             across_types: self.across_types.clone(),
             with_pings: self.with_pings.clone(),
             locks: self.locks.clone(),
+            with_dropped: self.with_dropped.clone(),
             lag_micros: read.and_then(|read| read.lag_micros),
         };
         let answers = read.map_or_else(|| self.encode_kept(answers), |read| read.encoded_answers.clone());
@@ -438,6 +477,12 @@ fn shortened(digits: String) -> String {
     };
     let float = digits.parse::<f64>().ok().filter(is_exact);
     float.map_or(digits, |float| float.to_string())
+}
+
+/// For [`Header::rollbacks`], from whether each call is in force.
+fn rollbacks_of(in_force: impl Iterator<Item = bool>) -> Option<Digest> {
+    let undone = Vec::from_iter(in_force.enumerate().filter(|(_, is_in_force)| !is_in_force).map(|it| it.0));
+    (!undone.is_empty()).then(|| digest(&undone))
 }
 
 fn digest_with(call: &Call, input: &impl Encodable) -> Digest {

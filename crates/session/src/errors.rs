@@ -131,6 +131,13 @@ pub fn may_be_repeat(position: Position, lacks_lock: bool) -> SqlError {
         .with_hint(format!("Keep the id. {hint}"))
 }
 
+/// For an attempt that cannot get an advisory lock from another under the same id. Its client must keep that id.
+pub fn overlapping_attempt() -> SqlError {
+    let message = "another attempt under this request id holds the advisory lock, and may yet commit";
+    SqlError::new(sqlstate::STATEMENT_COMPLETION_UNKNOWN, message)
+        .with_hint("Keep the id. Repeat the request once that attempt has ended, or has released the lock.")
+}
+
 pub fn request_id_taken(position: Position) -> SqlError {
     let message = "this request id belongs to a transaction with other statements, parameters or settings";
     SqlError::new(sqlstate::REQUEST_ID_TAKEN, message)

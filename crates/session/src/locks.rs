@@ -39,11 +39,24 @@ pub struct Locks<Repetition> {
 struct Hold {
     lock: Lock,
     is_for_transaction: bool,
+    /// A hash of the request id under which it was taken.
+    request: Option<u64>,
     /// If it was taken for the transaction, the index of the call that did.
     call: Option<usize>,
     /// The calls of the run under way that have taken it and released it, by index.
     taken_by: Option<usize>,
     released_by: Option<usize>,
+}
+
+/// A [`LockCall`], and what the transaction that makes it has set.
+#[derive(Clone, Copy)]
+pub struct LockDemand {
+    /// That of the transaction's call that asks.
+    pub index: usize,
+    pub call: LockCall,
+    pub timeout: Option<Duration>,
+    /// A hash of its request id.
+    pub request: Option<u64>,
 }
 
 /// What came of a [`LockCall`].
@@ -122,30 +135,31 @@ impl<Repetition> Locks<Repetition> {
         self.is_row_stale |= self.holds.len() < before;
     }
 
-    fn claim(&mut self, holder: u64, wanted: Option<Lock>, awaited: Option<Lock>, now: Tick) -> Program {
+    /// One that wants no further lock.
+    fn claim(&mut self, holder: u64) -> Claim {
         self.claims += 1;
-        let (_, held) = self.held();
-        let claim = Claim { holder, holding: Holding { number: self.claims, held, awaited }, wanted, now };
-        Program::of(Call::new(Statement::plain(""), Input::Claim(Box::new(claim))))
+        let ((_, held), requests) = (self.held(), self.holds.iter().filter_map(|hold| hold.request).collect());
+        let holding = Holding { number: self.claims, held, awaited: None, requests };
+        Claim { holder, holding, wanted: None, now: Tick(0), request: None }
     }
 }
 
 impl<H: Host> Runner<H> {
-    /// `index` is that of the transaction's call that asks.
-    pub async fn call_lock(
-        &mut self,
-        index: usize,
-        call: LockCall,
-        lock_timeout: Option<Duration>,
-        limit: &mut TimeLimit,
-    ) -> Result<LockResult> {
+    pub async fn call_lock(&mut self, demand: LockDemand, limit: &mut TimeLimit) -> Result<LockResult> {
+        let LockDemand { index, call, request, .. } = demand;
         let has_succeeded = match call {
             LockCall::Take { lock, is_for_transaction, waits } => {
-                let taken_at = self.take_lock(lock, waits, lock_timeout, *limit).await;
+                let mut overlaps = false;
+                let taken_at = match self.take_lock(lock, waits, demand, *limit, &mut overlaps).await {
+                    // Neither an error nor `false` may pass for the outcome of a request that can still commit.
+                    Ok(None) | Err(_) if overlaps => Err(errors::overlapping_attempt()),
+                    taken_at => taken_at,
+                };
                 if let Ok(Some(_)) = taken_at {
                     self.locks.holds.push(Hold {
                         lock,
                         is_for_transaction,
+                        request,
                         call: is_for_transaction.then_some(index),
                         taken_by: Some(index),
                         released_by: None,
@@ -195,7 +209,7 @@ impl<H: Host> Runner<H> {
 
     async fn has_kept_locks(&mut self) -> bool {
         let Some(holder) = self.locks.holder else { return false };
-        let program = self.locks.claim(holder, None, None, Tick(0));
+        let program = program_of(self.locks.claim(holder));
         let outcome = self.host.submit(request_for(&program)).await.outcome;
         // The old renewal has too low a number now.
         self.renew_locks();
@@ -205,7 +219,7 @@ impl<H: Host> Runner<H> {
     /// Tells the site of the locks that have been given up. If it cannot be told, the next renewal does, or they run out.
     pub async fn settle_locks(&mut self) {
         let Some(holder) = self.locks.holder.filter(|_| self.locks.is_row_stale) else { return };
-        let program = self.locks.claim(holder, None, None, Tick(0));
+        let program = program_of(self.locks.claim(holder));
         if !matches!(self.host.submit(request_for(&program)).await.outcome, Outcome::Finished(_)) {
             self.host.submit_and_forget(request_for(&program));
         }
@@ -217,7 +231,7 @@ impl<H: Host> Runner<H> {
     pub fn abandon_locks(&mut self) {
         self.locks.release_if(|_| true);
         if let Some(holder) = self.locks.holder {
-            let program = self.locks.claim(holder, None, None, Tick(0));
+            let program = program_of(self.locks.claim(holder));
             self.host.submit_and_forget(request_for(&program));
         }
         self.locks = Locks::default();
@@ -225,17 +239,18 @@ impl<H: Host> Runner<H> {
 
     fn renew_locks(&mut self) {
         (self.locks.holder, _) = self.locks.held();
-        let program = self.locks.holder.map(|holder| self.locks.claim(holder, None, None, Tick(0)));
+        let program = self.locks.holder.map(|holder| program_of(self.locks.claim(holder)));
         self.locks.renewal = program.map(|program| self.host.repeat(program, RENEW_INTERVAL));
     }
 
-    /// Gives the position at which it was granted, if it was.
+    /// Gives the position at which it was granted, if it was. `overlaps` is set while its holder has the same request id.
     async fn take_lock(
         &mut self,
         lock: Lock,
         waits: bool,
-        lock_timeout: Option<Duration>,
+        LockDemand { timeout: lock_timeout, request, .. }: LockDemand,
         limit: TimeLimit,
+        overlaps: &mut bool,
     ) -> Result<Option<Position>> {
         if self.locks.holds.len() >= HOLDS_MAX {
             let message = format!("a session may hold at most {HOLDS_MAX} advisory locks");
@@ -246,25 +261,35 @@ impl<H: Host> Runner<H> {
         let (holder, mut now) = (*self.locks.holder.get_or_insert_with(|| self.host.random()), None);
         let began = self.host.now();
         loop {
-            let program = self.locks.claim(holder, Some(lock), waits.then_some(lock), now.unwrap_or(Tick(0)));
-            let submission = self.submit(request_for(&program), limit).await;
+            let mut claim =
+                Claim { wanted: Some(lock), now: now.unwrap_or(Tick(0)), request, ..self.locks.claim(holder) };
+            claim.holding.awaited = waits.then_some(lock);
+            let submission = self.submit(request_for(&program_of(claim)), limit).await;
             match submission.outcome {
                 _ if submission.was_cancelled => return Err(errors::cancelled()),
-                Outcome::Finished(finished) => match result_of(&finished.answer)? {
-                    ClaimResult::Granted => return Ok(Some(finished.position)),
+                Outcome::Finished(finished) => {
+                    let result = result_of(&finished.answer)?;
+                    *overlaps = matches!(result, ClaimResult::Overlap { .. });
+                    match result {
+                        ClaimResult::Granted => return Ok(Some(finished.position)),
+                        ClaimResult::Deadlock | ClaimResult::Overlap { is_deadlock: true } => {
+                            return Err(SqlError::new(sqlstate::DEADLOCK_DETECTED, "deadlock detected"));
+                        }
+                        ClaimResult::Lost => return Err(locks_lost()),
+                        ClaimResult::Busy | ClaimResult::Overlap { is_deadlock: false } => {}
+                    }
                     // The first try learns the site's time, and so the second can tell whether the holder is gone.
-                    ClaimResult::Busy if now.replace(finished.position.tick).is_none() => continue,
-                    ClaimResult::Busy if !waits => return Ok(None),
-                    ClaimResult::Busy if lock_timeout.is_some_and(|most| self.host.now().since(began) >= most) => {
+                    if now.replace(finished.position.tick).is_none() {
+                        continue;
+                    }
+                    if !waits {
+                        return Ok(None);
+                    }
+                    if lock_timeout.is_some_and(|most| self.host.now().since(began) >= most) {
                         let message = "canceling statement due to lock timeout";
                         return Err(SqlError::new(sqlstate::LOCK_NOT_AVAILABLE, message));
                     }
-                    ClaimResult::Busy => {}
-                    ClaimResult::Deadlock => {
-                        return Err(SqlError::new(sqlstate::DEADLOCK_DETECTED, "deadlock detected"));
-                    }
-                    ClaimResult::Lost => return Err(locks_lost()),
-                },
+                }
                 Outcome::Refused(refusal) => return Err(self.explain_refusal(&refusal)),
                 Outcome::Unknown => {}
             }
@@ -275,6 +300,10 @@ impl<H: Host> Runner<H> {
             }
         }
     }
+}
+
+fn program_of(claim: Claim) -> Program {
+    Program::of(Call::new(Statement::plain(""), Input::Claim(Box::new(claim))))
 }
 
 fn result_of(answer: &[u8]) -> Result<ClaimResult> {

@@ -161,10 +161,16 @@ impl<H: Host> Runner<H> {
                         Err(Cancelled) => State::failed(errors::cancelled()),
                     }
                 }
-                State::Drawing(drawing) if let Some((index, call)) = drawing.lock_call() => {
-                    match Box::pin(self.call_lock(index, call, drawing.lock_timeout(index), &mut limit)).await {
-                        Ok(result) => drawing.resume_after_lock(call, result, self.locks.held(), self.host.now()),
-                        Err(error) => drawing.fail_on_lock(call, error, self.host.now()),
+                State::Drawing(drawing) if let Some(demand) = drawing.lock_demand() => {
+                    match Box::pin(self.call_lock(demand, &mut limit)).await {
+                        Ok(result) => {
+                            drawing.resume_after_lock(demand.call, result, self.locks.held(), self.host.now())
+                        }
+                        Err(error) => {
+                            // Its time may be up, and it has yet to ask whether its request id is used.
+                            limit.began = self.host.now();
+                            drawing.fail_on_lock(demand.call, error, self.host.now())
+                        }
                     }
                 }
                 State::Drawing(drawing) => match Box::pin(self.draw(&drawing.demands, drawing.drawer(), limit)).await {

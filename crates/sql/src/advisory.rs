@@ -8,7 +8,7 @@
 //! A long write runs again if a row that it read has changed. So the time and number of the latest claim are in a second row,
 //! the session's **lease**, which holds no locks and which no write reads.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -51,7 +51,7 @@ pub enum LockCall {
 }
 
 /// A session's row. This is a disk format.
-#[derive(Clone, Debug, Default, Encode, Decode)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Encode, Decode)]
 pub struct Holding {
     /// Counts the session's claims, so that one which comes late changes nothing.
     #[n(0)]
@@ -60,6 +60,9 @@ pub struct Holding {
     pub held: Vec<Lock>,
     #[n(2)]
     pub awaited: Option<Lock>,
+    /// Hashes of the request ids under which it took the locks that it holds.
+    #[cbor(n(3), default)]
+    pub requests: BTreeSet<u64>,
 }
 
 /// Sets a session's row, and adds `wanted` to it if that is free. Making it twice does no harm.
@@ -74,6 +77,9 @@ pub struct Claim {
     /// A time that the site's clock has passed.
     #[n(3)]
     pub now: Tick,
+    /// A hash of the request id under which it wants the lock.
+    #[n(4)]
+    pub request: Option<u64>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
@@ -87,6 +93,12 @@ pub enum ClaimResult {
     /// The locks that it says that it holds have been taken from it.
     #[n(3)]
     Lost,
+    /// In place of `Busy` or `Deadlock`, if the lock's holder is another attempt under the same request id.
+    #[n(4)]
+    Overlap {
+        #[n(0)]
+        is_deadlock: bool,
+    },
 }
 
 type Holdings = BTreeMap<Bytes, Holding>;
@@ -133,13 +145,19 @@ impl Claim {
         let mut result = ClaimResult::Granted;
         if let Some(wanted) = self.wanted {
             let others = self.living_others(&key, wanted, access)?;
-            if !others.values().any(|other| other.blocks(wanted)) {
+            let blockers = || others.values().filter(|other| other.blocks(wanted));
+            let overlaps = self.request.is_some_and(|own| blockers().any(|other| other.requests.contains(&own)));
+            if blockers().next().is_none() {
                 holding.held.push(wanted);
+                holding.requests.extend(self.request);
                 holding.awaited = None;
             } else if holding.is_in_circle(others) {
                 (result, holding.awaited) = (ClaimResult::Deadlock, None);
             } else {
                 result = ClaimResult::Busy;
+            }
+            if overlaps {
+                result = ClaimResult::Overlap { is_deadlock: result == ClaimResult::Deadlock };
             }
         }
         if !holding.held.is_empty() {
@@ -147,7 +165,7 @@ impl Claim {
             holding.held.dedup();
             access
                 .put(lease_key, encoding::encode(&Holding { number: holding.number, ..Holding::default() }).into())?;
-            if stored.is_none_or(|stored| stored.held != holding.held || stored.awaited != holding.awaited) {
+            if stored.is_none_or(|stored| Holding { number: holding.number, ..stored } != holding) {
                 access.put(key, encoding::encode(&holding).into())?;
             }
         } else if stored.is_some() {

@@ -147,7 +147,7 @@ impl Transaction {
             }
             Progress::Refused(Refusal::Stopped(
                 stop @ (Stop::NotHeld(_) | Stop::NotOwned(_) | Stop::Withheld(_) | Stop::TooLarge),
-            )) if rights.may_write() && !self.has_checked_request_id && self.has_request_id() => {
+            )) if rights.may_write() && self.request_id_checked_for.is_none() && self.has_request_id() => {
                 return Progress::Done(LocalResult::StoppedUnlessRepeat(stop));
             }
             ran => done!(ran),

@@ -41,7 +41,7 @@ use std::time::Duration;
 
 use tidemark_base::{Moment, Position, Workload};
 use tidemark_core::{Freshness, ReadRequest};
-use tidemark_executor::{Answer, Call, EarlyAnswers, Program, Read, Statement, errors};
+use tidemark_executor::{Answer, Call, DroppedCalls, EarlyAnswers, Program, Read, Statement, errors};
 use tidemark_sql::advisory::{Lock, LockCall};
 use tidemark_value::{Result, SqlError, Timestamp, sqlstate};
 
@@ -69,14 +69,16 @@ pub struct Transaction {
     /// Its request id is added only on the way to the leader.
     program: Program,
     request_id: Option<String>,
-    /// Whether the leader has been asked if the id is used.
-    has_checked_request_id: bool,
+    /// The position of the latest run after which the leader was asked if the id is used.
+    request_id_checked_for: Option<Position>,
     /// Whether it ends as the transaction that used the id did not: in ROLLBACK, or in a statement that that one did not have.
     pub ends_unlike_first: bool,
     /// Whether an id was waiting for a later call when one was added.
     awaits_request_id: bool,
     /// How many of its calls were run before any BEGIN.
     calls_before_block: usize,
+    /// Kept for a repeat, if it has a request id.
+    dropped_calls: DroppedCalls,
     /// Kept for a repeat, if it has a request id and no BEGIN.
     early_answers: EarlyAnswers,
     /// Whether its client has been given answers of the transaction that used its id. None of its calls may run any more.
@@ -158,10 +160,11 @@ impl Transaction {
             location,
             program,
             request_id: None,
-            has_checked_request_id: false,
+            request_id_checked_for: None,
             ends_unlike_first: false,
             awaits_request_id: false,
             calls_before_block: 0,
+            dropped_calls: DroppedCalls::default(),
             early_answers: EarlyAnswers::default(),
             is_repeating: false,
             has_gone_back: false,

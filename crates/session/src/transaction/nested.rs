@@ -61,6 +61,10 @@ impl Transaction {
         spare.program.calls.extend_from_slice(&self.program.calls[first_new..self.answered]);
         spare.schema_changes = self.schema_changes.iter().copied().filter(|&index| index < self.answered).collect();
         spare.request_id.clone_from(&self.request_id);
+        spare.dropped_calls.clone_from(&self.dropped_calls);
+        if self.has_request_id() {
+            spare.dropped_calls.add(self.answered, self.unanswered());
+        }
         spare.program.filled_stocks.clone_from(&self.program.filled_stocks);
         (spare.is_repeating, spare.calls_before_block) =
             (self.is_repeating, self.calls_before_block.min(self.answered));
@@ -80,6 +84,10 @@ impl Transaction {
         ran_on_snapshot: bool,
     ) {
         let failed = self.answered + answers.len();
+        if self.has_request_id() {
+            let kept = failed + usize::from(is_repeatable);
+            self.dropped_calls.add(kept, self.program.calls.get(kept..).unwrap_or_default());
+        }
         let failed_call = self.program.calls.drain(failed..).next().filter(|_| is_repeatable);
         self.schema_changes.retain(|&index| index < failed);
         let interactive = self.interactive.get_or_insert_with(|| Box::new(Interactive::new(&self.demands, true)));

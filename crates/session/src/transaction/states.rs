@@ -18,7 +18,7 @@ use super::refresh::{Refresh, Refreshed};
 use super::retry_hint::Remedy;
 use super::{Cause, Conclusion, Ending, QUEUED_ROWS_MAX, Receipt, Results, Transaction};
 use crate::job::{Attempt, Job, Progress};
-use crate::locks::LockResult;
+use crate::locks::{LockDemand, LockResult};
 use crate::sequences::Drawn;
 use crate::validation::Verdicts;
 use crate::{Submission, errors, request_for};
@@ -241,7 +241,7 @@ impl CheckingRequestId {
     /// The request had no calls, so whatever became of it, the transaction has written nothing.
     pub fn resume(self, submission: Submission) -> State {
         let Self { mut execution, run } = self;
-        let lacks_lock = matches!(run, Some(Err(Cause::Error(_))));
+        let lock_error = if let Some(Err(Cause::Error(error))) = &run { Some(error.clone()) } else { None };
         let proceed = |execution: Execution| match run {
             Some(Ok(run)) => execution.proceed(run),
             Some(Err(cause)) => State::Concluded(Conclusion::Failed(None, cause)),
@@ -262,6 +262,7 @@ impl CheckingRequestId {
                 }
                 _ => return proceed(execution),
             },
+            _ if lock_error.as_ref().is_some_and(outranks_refusal) => return proceed(execution),
             _ if submission.was_cancelled => return State::failed(errors::cancelled()),
             Outcome::Refused(refusal) => refusal,
             Outcome::Unknown => Refusal::Unreachable(execution.transaction.location.site),
@@ -269,7 +270,7 @@ impl CheckingRequestId {
         // A block that may go on to write must not be shown the effects of its own first attempt as if they were
         // another's. A transaction that only reads has no effects, and reads go on while the leader is out of reach.
         let may_write = execution.ending == Ending::StayOpen && !execution.transaction.is_read_only();
-        match may_write || lacks_lock || execution.transaction.is_repeating {
+        match may_write || lock_error.is_some() || execution.transaction.is_repeating {
             true => State::refused(refusal),
             false => proceed(execution),
         }
@@ -361,7 +362,8 @@ impl Refreshing {
             Some(Refreshed { interactive, report, receipt }) => {
                 let own = execution.transaction.interactive.as_mut().expect("it has run on a snapshot");
                 own.take_snapshot_of(interactive);
-                execution.proceed(FinishedRun { report, receipt })
+                let rights = execution.rights;
+                execution.check_request_id(FinishedRun { report, receipt }, rights)
             }
             None => execution.conclude(run),
         }
@@ -369,14 +371,16 @@ impl Refreshing {
 }
 
 impl Drawing {
-    /// The call of an advisory lock that it needs, unless it came to that by way of a guess, after the index of the call that asks.
-    pub fn lock_call(&self) -> Option<(usize, LockCall)> {
+    /// The call of an advisory lock that it needs, unless it came to that by way of a guess.
+    pub fn lock_demand(&self) -> Option<LockDemand> {
         let (index, shortfall) = self.shortfalls.first().filter(|(_, shortfall)| !shortfall.lacks_values())?;
-        Some((*index, shortfall.lock?))
+        let (call, Transaction { request_id, program, .. }) = (shortfall.lock?, &*self.execution.transaction);
+        let request = request_id.as_ref().map(|name| RequestId::hash(name, program.identity.as_deref()));
+        Some(LockDemand { index: *index, call, timeout: self.lock_timeout(*index), request })
     }
 
     /// The `lock_timeout` that the call with this index was sent under.
-    pub fn lock_timeout(&self, index: usize) -> Option<std::time::Duration> {
+    fn lock_timeout(&self, index: usize) -> Option<std::time::Duration> {
         use tidemark_sql::setting::{changed, parse_duration};
         let settings = self.execution.transaction.program.calls.get(index)?.settings.as_deref();
         parse_duration("lock_timeout", changed(settings, "lock_timeout")?).ok()
@@ -403,8 +407,8 @@ impl Drawing {
     /// A repeat must not fail on a lock that its first attempt got, as if that had failed too. So the leader is asked first.
     pub fn fail_on_lock(mut self, call: LockCall, error: SqlError, now: Moment) -> State {
         let transaction = &mut self.execution.transaction;
-        let is_taken = [sqlstate::LOCK_NOT_AVAILABLE, sqlstate::DEADLOCK_DETECTED].contains(&error.code);
-        if !(is_taken && transaction.has_request_id() && transaction.may_be_repeat()) {
+        let of_waits = [sqlstate::LOCK_NOT_AVAILABLE, sqlstate::DEADLOCK_DETECTED];
+        if !(transaction.has_request_id() && (of_waits.contains(&error.code) || outranks_refusal(&error))) {
             return State::failed(error);
         }
         let ended = transaction.wall_clock_at(now);
@@ -502,15 +506,18 @@ impl Execution {
         State::AtLeader(AtLeader(Self { was_sent: true, ..self }), request)
     }
 
-    /// After a run on this node, the leader is asked about the request id twice at most: before the client's first
-    /// answer under it, and to use the id up if the transaction commits without having written. The calls are never sent.
+    /// After a run on this node, the leader is asked about the request id before the client's first answer under it, and to use
+    /// the id up if the transaction commits without having written. The calls are never sent.
+    ///
+    /// It is asked again whenever the snapshot has moved on, since an attempt that overlaps this one may have committed in between.
     fn check_request_id(mut self, run: FinishedRun, rights: Rights) -> State {
         self.rights = rights;
         let commits = self.ending == Ending::Commit && matches!(run.report.end, End::Done);
+        let position = Some(run.receipt.position);
         // A reader has no effects to repeat, and may not fill the disk with ids.
-        let is_due = rights.may_write() && (commits || !self.transaction.has_checked_request_id);
+        let is_due = rights.may_write() && (commits || self.transaction.request_id_checked_for < position);
         let Some(request_id) = is_due.then(|| self.request_id()).flatten() else { return self.proceed(run) };
-        self.transaction.has_checked_request_id = true;
+        self.transaction.request_id_checked_for = position;
         let answers = &run.report.answers;
         let mut program = self.transaction.program.with_calls(Vec::new());
         let early = &self.transaction.early_answers;
@@ -546,6 +553,7 @@ impl Execution {
             &program.calls,
             &self.transaction.calls_in_force(),
             *calls_before_block,
+            &self.transaction.dropped_calls,
         );
         let id = id.whole_if(self.ending == Ending::Commit);
         Some(if self.is_block || self.ending == Ending::Rollback { id } else { id.with_answers(*answered) })
@@ -698,4 +706,9 @@ impl Execution {
             }
         })
     }
+}
+
+/// Whether this error from a wait for a lock stands even if the leader cannot say that the request id is unused.
+fn outranks_refusal(error: &SqlError) -> bool {
+    [sqlstate::STATEMENT_COMPLETION_UNKNOWN, sqlstate::QUERY_CANCELED].contains(&error.code)
 }
