@@ -9,4 +9,4 @@ when another passes them on, until it adopts a change from after the demotion. B
 
 **Test.** `tests/defects/schema/lost_admin_site_wedges_schema.py`.
 
-**Cost.** A new event in the log. Until the next change, which `retire` makes itself, the key of a site that was listed can still vouch for a change.
+**Cost.** A new event in the log. Until the next change, which `retire` and [`apply`](former_admin_site_changes_roles.md) make themselves, the key of a site that was listed can still vouch for a change.

@@ -118,6 +118,13 @@ async fn carry_out(folder: &Folder, standing: &Standing, target: Target) -> anyh
             .await
             .context("the new sites have no vote on the schema; run this again")?;
     }
+    // Each site believes one that it has taken off the list until the next change of the schema. Their lists may have differed,
+    // and an earlier run may have been cut short, so this does not ask whether the list has changed.
+    if target.plan.placement.sites().any(|site| !target.plan.may_administer(site)) {
+        let doubt = "a site that has left the admin_sites may still be believed; run this again";
+        voters::renew(&roster, &target.plan).await.context(doubt)?;
+        voters::await_adoption(&roster).await.context(doubt)?;
+    }
     if target.is_new || standing.unfinished.is_some() {
         say!("Placement {} is in force at every site.", target.number());
     }

@@ -161,7 +161,7 @@ impl Restore<'_> {
         if owners.is_empty() {
             return Ok(Vec::new());
         }
-        runtime.block_on(moved_rows::find(endpoints, topology, &topology.admin_sites[0], |_| owners.clone()))
+        runtime.block_on(moved_rows::find(endpoints, topology, |_| owners.clone()))
     }
 
     /// A row that is older than an index may have a value that is too long for it. Rows matter more than indexes, so an index

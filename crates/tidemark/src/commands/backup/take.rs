@@ -9,7 +9,8 @@ use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
-use tidemark_harness::{Failure, Target};
+use tidemark_base::Position;
+use tidemark_harness::{Failure, Target, Topology};
 use tokio::task::JoinSet;
 
 use super::manifest::{Manifest, State, Table};
@@ -28,6 +29,8 @@ const PAGE_ROWS_MAX: usize = 4096;
 /// What a page that is too large is refused with.
 const PROGRAM_LIMIT_EXCEEDED: &str = "54000";
 const OUT_OF_MEMORY: &str = "53200";
+/// The kinds of record in `tidemark.schema_state` that follow from the catalog alone, and go into the manifest.
+const SHARED_KINDS: [&str; 4] = ["identity", "shape", "version base", "crossing"];
 /// What a restore may write as one row. A client's row has at most 70 MiB of values, and added columns bring at most 1 MiB more.
 const ROW_BYTES_MAX: usize = 72 << 20;
 
@@ -59,10 +62,10 @@ struct Copied {
 
 pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let (folder, out, began) = (arguments.folder.open()?, &arguments.backup, Instant::now());
-    let (endpoints, in_folder, without) = (folder.endpoints()?, folder.topology()?.sites, &arguments.without);
+    let (endpoints, in_folder, without) = (folder.endpoints()?, folder.topology()?, &arguments.without);
     let site = |name: &String| Ok(Site { name: name.clone(), target: endpoints.direct(name)? });
     let sites =
-        in_folder.iter().filter(|name| !without.contains(name)).map(site).collect::<anyhow::Result<Vec<_>>>()?;
+        in_folder.sites.iter().filter(|name| !without.contains(name)).map(site).collect::<anyhow::Result<Vec<_>>>()?;
     let cluster = folder.cluster_id()?;
     let workspace = Workspace::claim(out)?;
 
@@ -100,10 +103,12 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     Ok(())
 }
 
-/// Each attempt begins with another node of each site. `in_folder` has the sites that the operator's folder knows.
+/// Each attempt begins with another node of each site. `in_folder` is what the operator's folder knows.
+///
+/// A site may have been taken over. So it is believed only about its own rows, and no text of its own goes to another.
 async fn copy_all(
     sites: &[Site],
-    (without, in_folder): (&[String], &[String]),
+    (without, in_folder): (&[String], &Topology),
     out: &Path,
     attempt: usize,
     page_rows_max: usize,
@@ -118,11 +123,11 @@ async fn copy_all(
     let presents = at_each(sites, connections, async |(mut connection, site)| {
         let answer = ask(&mut connection, "SET tidemark.max_lag = 0; SELECT 1; SHOW tidemark.position").await?;
         let position = answer.outcomes.last().and_then(|outcome| outcome.value()).context("it gave no position")?;
-        Ok(((connection, site), position.to_owned()))
+        Ok(((connection, site), position.parse::<Position>()?))
     });
     let (connections, presents): (Vec<_>, Vec<_>) = presents.await?.into_iter().unzip();
     // The latest, so that the backup has all that any site had acknowledged when it began.
-    let position = presents.into_iter().max().context("the cluster has no site")?;
+    let position = presents.into_iter().max().context("the cluster has no site")?.to_string();
     let open = |(connection, target)| Reader::open(connection, target, attempt, position.clone(), without.to_vec());
     let readers = at_each(sites, connections, open).await?;
     // The same text would not do: a table that has been dropped and made anew has that too.
@@ -137,7 +142,8 @@ async fn copy_all(
     });
     let (readers, answers): (Vec<_>, Vec<_>) = answers.await?.into_iter().unzip();
     let (first_dump, first_state, _) = &answers[0];
-    if let Some(other) = answers.iter().position(|(dump, ..)| dump != first_dump) {
+    let is_alike = |state: &State| SHARED_KINDS.iter().all(|kind| state.records(kind).eq(first_state.records(kind)));
+    if let Some(other) = answers.iter().position(|(dump, state, _)| dump != first_dump || !is_alike(state)) {
         return Err(too_early(format!("{} and {} dump other schemas", sites[0].name, sites[other].name)).into());
     }
     let (mut manifest, mut states) = (Manifest::new(position, first_dump.clone())?, Vec::new());
@@ -146,7 +152,7 @@ async fn copy_all(
         manifest.add_site(&site.name, &state, blocks)?;
         states.push((site.name.as_str(), state));
     }
-    let owners = Owners::of(&states, without, in_folder)?;
+    let owners = Owners::of(&states, without, &in_folder.sites)?;
     manifest.lacking.clone_from(&owners.lacking);
     manifest.incomplete.extend(owners.incomplete.iter().cloned());
 
@@ -154,7 +160,9 @@ async fn copy_all(
     let copied = Arc::new(Mutex::new(Copied { manifest, tables_to_measure: Vec::new() }));
     let shares =
         sites.iter().map(|site| (site.name.clone(), owners.read_at.get(&site.name).cloned().unwrap_or_default()));
-    let copy = |(reader, share)| copy_site(reader, share, out.to_owned(), copied.clone(), page_rows_max);
+    let groups = Vec::from_iter(in_folder.groups.iter().map(|(group, _)| group.clone()));
+    let copy =
+        |(reader, share)| copy_site(reader, share, groups.clone(), out.to_owned(), copied.clone(), page_rows_max);
     let readers = at_each(sites, readers.into_iter().zip(shares).collect(), copy).await?;
     if !owners.incomplete.is_empty() {
         let later = at_each(sites, readers, async |mut reader| Ok(State(reader.rows(STATE_QUERY).await?))).await?;
@@ -168,12 +176,14 @@ async fn copy_all(
 async fn copy_site(
     mut reader: Reader,
     (site, owners): (String, Vec<String>),
+    groups: Vec<String>,
     out: PathBuf,
     copied: Arc<Mutex<Copied>>,
     page_rows_max: usize,
 ) -> anyhow::Result<Reader> {
     let lock = || copied.lock().expect("nothing panics under this lock");
-    for owner in &owners {
+    // A group has no request ids. Any that one member made up would be restored at the others.
+    for owner in owners.iter().filter(|owner| !groups.contains(owner)) {
         let saved = requests::save(&mut reader, &site, owner, &out).await?;
         lock().manifest.request_ids.extend(saved);
     }

@@ -202,7 +202,7 @@ impl Job {
             let older = &losses.older;
             if step == Some(RetirementStep::Accept) && (may_accept || losses.is_empty()) && !older.is_empty() {
                 let survivors = Topology::parse(&self.survivors.cluster.to_toml())?;
-                moved_rows::require_none(&self.folder.endpoints()?, &survivors, heir, older).await?;
+                moved_rows::require_none(&self.folder.endpoints()?, &survivors, older).await?;
             }
             match step {
                 Some(RetirementStep::Accept) if !may_accept && !losses.is_empty() => break Some(losses),

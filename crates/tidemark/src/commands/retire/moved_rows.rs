@@ -21,14 +21,13 @@ const SHOWN_IDS_MAX: usize = 1000;
 pub async fn require_none(
     endpoints: &Endpoints,
     survivors: &Topology,
-    heir: &str,
     incomplete: &[(String, String)],
 ) -> anyhow::Result<()> {
     let owners_in = |table: &Table| {
         let of_table = incomplete.iter().filter(|(name, _)| is_named(&table.name, name));
         Vec::from_iter(of_table.map(|(_, owner)| owner.as_str()))
     };
-    let found = find(endpoints, survivors, heir, owners_in).await?;
+    let found = find(endpoints, survivors, owners_in).await?;
     if !found.is_empty() {
         bail!(
             "nothing is accepted, since these rows have ids that other owners' rows have too. They have probably moved there:\n{}\n\
@@ -39,17 +38,18 @@ pub async fn require_none(
     Ok(())
 }
 
-/// A line for each table and pair of owners that share ids, if one of the two is among its `incomplete`. The schema is that of `site`.
+/// A line for each table and pair of owners that share ids, if one of the two is among its `incomplete`.
 pub async fn find<'a>(
     endpoints: &Endpoints,
     survivors: &Topology,
-    site: &str,
     incomplete: impl Fn(&Table) -> Vec<&'a str>,
 ) -> anyhow::Result<Vec<String>> {
     let mut sites = BTreeMap::new();
     for site in &survivors.sites {
         sites.insert(site.clone(), Writer::new(endpoints.direct(site)?, 0));
     }
+    // Its names go into statements for every site, so it must come from one that may change the schema anyway.
+    let site = &survivors.admin_sites[0];
     let dump = sites.get_mut(site).with_context(|| format!("{site} is no site"))?.read(SCHEMA_QUERY).await;
     let (schema, mut found) = (Manifest::new(String::new(), dump.context("cannot read the schema")?.rows)?, Vec::new());
     for table in schema.tables.iter().filter(|it| schema.parts_of(it).is_ok_and(|parts| parts.has_owner_outside_key)) {
