@@ -499,7 +499,7 @@ Someone who had written none of it read these, and tried to break the fixes.
 - `42501` for a unique index at the switch of a handover is the refusal of a write to rows that the heir does not own yet. The documents named only writes, and now name this too.
   The check allows it at any time of such a run, as it does for those writes, so it would miss one that lasts.
 - Not looked at, though nothing excuses it: after a sudden loss the usual clients do not check that unaccepted rows are refused, nor replay rows of which no copy was left, even from before the loss.
-  Which copies are left is taken from the plan. No test demands that `LostAtFence`, `LeftoverKept` or `TrialExpired` is reached; 200 seeds of `--mixed --unique` reached them 11, 7 and 148 times.
+  Which copies are left is taken from the plan. 200 seeds of `--mixed --unique` reached `LostAtFence`, `LeftoverKept` and `TrialExpired` 11, 7 and 148 times, and `tests/seeds.rs` now searches for each.
 
 ## Dropped columns, a backup's request ids, and the order of schema changes
 
@@ -626,7 +626,7 @@ Someone who had not written `336c2417` tried to break it. No wrong answer, lost 
   even if the node's own other runs had slowed it, which is a bug. It now has the rule of `crowded_long_writes_are_refused.py`. Workload and limits are unchanged, and it still fails without the fix.
 - **Chance.** The simulator's tests have none. Both scripts passed four times of four at a load of 170 on 32 cores. They excuse slow runs, but not a node whose own thread or log stands still for about 2 s.
 - **The simulator's check of the 2 s is narrower than the queue.** It takes a write for long only if it has `Op::Compute`. Seed 207 once had one that read 100 changes of a group's feed, which the leader counted as over 30,000 units.
-  It queued for 19 s and committed, and the check failed. The check has not been changed. The report named a wrong answer, but only because that failure had cut off the write's receipt.
+  It queued for 19 s and committed, and the check failed. The check [was wrong, and has been replaced](bugs/simulator_takes_long_write_for_ordinary.md). The report named a wrong answer, but only because that failure had cut off the write's receipt.
 
 ## The new refusals, with real drivers
 

@@ -9,6 +9,10 @@ use tidemark_core::{Finished, Freshness, Outcome, Queueing};
 use crate::program::{Program, Transcript};
 use crate::settlements::Settlements;
 
+/// A write that stays within both of these may not queue behind long ones. The core has the same bounds, but is not asked.
+pub const ORDINARY_UNITS_MAX: u64 = 30_000;
+pub const ORDINARY_BYTES_MAX: usize = 256 << 10;
+
 #[derive(Default)]
 pub struct History {
     /// By the program's id, which is also its ticket.
@@ -18,6 +22,9 @@ pub struct History {
     pub receipts: BTreeMap<u64, Receipt>,
     /// The transactions that have had a background run turned away for lack of memory, and so have had to queue for it.
     pub refused_memory: BTreeSet<u64>,
+    /// The transactions that have been seen to do over [`ORDINARY_UNITS_MAX`] of work, or to produce over [`ORDINARY_BYTES_MAX`].
+    pub long: BTreeSet<u64>,
+    pub background_runs: Vec<BackgroundRun>,
     /// The highest position that each site has acknowledged.
     pub acknowledged: BTreeMap<SiteId, Position>,
     pub settlements: Settlements,
@@ -54,6 +61,14 @@ pub struct Read {
     /// Whether it was a BEGIN...COMMIT that wrote, and so may not have used report copies.
     pub can_write: bool,
     pub transcript: Transcript,
+}
+
+pub struct BackgroundRun {
+    pub site: SiteId,
+    pub began: Duration,
+    /// If it had the site to itself, this includes its staging.
+    pub took: Duration,
+    pub had_site: bool,
 }
 
 pub struct Receipt {

@@ -17,7 +17,8 @@ use crate::clock::Clock;
 use crate::coverage::Path;
 use crate::disk::Disk;
 use crate::fault::{Fault, Return};
-use crate::program::{REFUSED_MEMORY, STALLED};
+use crate::history::{BackgroundRun, ORDINARY_BYTES_MAX, ORDINARY_UNITS_MAX};
+use crate::program::{REFUSED_MEMORY, RUNS, STALLED};
 use crate::readers::Reader;
 use crate::simulation::{Event, Simulation};
 use crate::sql::{Address, SessionTask};
@@ -71,6 +72,8 @@ pub struct Process {
     pub writers: Writers,
     /// The snapshot that the node last asked for.
     pub transfer: Option<Transfer>,
+    /// Which of the history's background runs has the site to itself here.
+    run_with_site: Option<usize>,
     wake: Option<Duration>,
     /// Polls in a row that did nothing, yet asked for another at once.
     spins: u32,
@@ -96,6 +99,7 @@ pub enum Task {
 /// How long an input may wait for others before the node is polled.
 pub const POLL_DELAY_MAX: Duration = Duration::from_micros(500);
 const POLL_TIME: Duration = Duration::from_micros(20);
+const THREAD_DELAY_MAX: Duration = Duration::from_millis(30);
 const SPINS_MAX: u32 = 2000;
 
 impl Machine {
@@ -116,6 +120,7 @@ impl Process {
             older_view: None,
             open: BTreeSet::new(),
             retention: Retention::default(),
+            run_with_site: None,
             wake: None,
             spins: 0,
             writers: Writers::new(applied),
@@ -155,12 +160,21 @@ impl Simulation {
                     (Duration::from_millis(self.dice.pick(&[0, 1, 1, 3, 20])), Cell::new(Duration::ZERO));
                 STALLED.take();
                 REFUSED_MEMORY.take();
-                let is_brief = job.is_brief();
+                RUNS.take();
+                let (is_brief, has_site, looks) = (job.is_brief(), job.has_site(), Cell::new(0));
                 let result = job.run(&|| {
+                    looks.set(looks.get() + 1);
                     took.set(took.get() + STALLED.take());
                     began + took.replace(took.get() + step)
                 });
                 self.history.refused_memory.extend(REFUSED_MEMORY.take().filter(|_| !is_brief));
+                // A run looks at the clock when it begins and ends, and after every 10,000 units.
+                let is_long = looks.get() >= 2 + ORDINARY_UNITS_MAX / 10_000;
+                self.history.long.extend(RUNS.take().into_iter().filter(|_| is_long).map(|it| it.0));
+                if !is_brief && !has_site {
+                    let (site, began, took) = (node.site, self.now, took.get() + THREAD_DELAY_MAX);
+                    self.history.background_runs.push(BackgroundRun { site, began, took, had_site: false });
+                }
                 if result.is_out_of_memory() {
                     self.note_memory_shortage(node.site);
                 }
@@ -195,9 +209,13 @@ impl Simulation {
     pub(crate) fn poll(&mut self, node: NodeId) -> Result<(), Violation> {
         let (now, mut outputs) = (self.now, Vec::new());
         let process = self.process(node);
+        RUNS.take();
         if let Err(error) = process.node.poll(process.clock.read(now), &mut outputs) {
             return self.disk_failed(node, &error);
         }
+        self.note_runs_on_own_thread();
+        self.note_run_with_site(node);
+        let process = self.process(node);
         let wake = process.clock.reaches(process.node.wake_at());
         process.spins = if wake <= now && outputs.is_empty() { process.spins + 1 } else { 0 };
         let spins = process.spins;
@@ -209,6 +227,26 @@ impl Simulation {
         );
         self.wake_by(node, wake.max(now + POLL_TIME));
         outputs.into_iter().try_for_each(|output| self.carry_out(node, output))
+    }
+
+    fn note_runs_on_own_thread(&mut self) {
+        let has_full_budget = self.mix.tuning.serial_units_max >= ORDINARY_UNITS_MAX;
+        // A value is in the answer, in the receipt and in its row.
+        let is_long = |bytes: Option<usize>| bytes.map_or(has_full_budget, |bytes| 3 * bytes > ORDINARY_BYTES_MAX);
+        self.history.long.extend(RUNS.take().into_iter().filter(|it| is_long(it.1)).map(|it| it.0));
+    }
+
+    fn note_run_with_site(&mut self, node: NodeId) {
+        let (now, next) = (self.now, self.history.background_runs.len());
+        let process = self.process(node);
+        let earlier = process.run_with_site;
+        process.run_with_site = process.node.is_held_by_long_run().then(|| earlier.unwrap_or(next));
+        let (has_begun, runs) = (process.run_with_site == Some(next), &mut self.history.background_runs);
+        if let Some(index) = earlier {
+            runs[index].took = now - runs[index].began;
+        } else if has_begun {
+            runs.push(BackgroundRun { site: node.site, began: now, took: Duration::ZERO, had_site: true });
+        }
     }
 
     /// Ends a run of the node as the server would. Only a disk that really is at fault may be found corrupt.
@@ -285,7 +323,7 @@ impl Simulation {
             }
             Output::RunInBackground(job) => {
                 self.coverage.reach(if job.is_brief() { Path::Prefetched } else { Path::RanInBackground });
-                let delay = self.dice.millis(0..=30);
+                let delay = self.dice.millis(0..=THREAD_DELAY_MAX.as_millis() as u64);
                 self.assign(node, delay, Task::RunInBackground(job));
             }
         }

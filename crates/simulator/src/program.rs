@@ -4,7 +4,7 @@
 //! write also stores that transcript in a private *receipt* row. The receipt commits if and only if the transaction
 //! does, so the data itself says what became of a request whose outcome was lost.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -24,6 +24,8 @@ thread_local! {
     pub(crate) static STALLED: Cell<Duration> = const { Cell::new(Duration::ZERO) };
     /// The last program that was refused memory since this was last reset.
     pub(crate) static REFUSED_MEMORY: Cell<Option<u64>> = const { Cell::new(None) };
+    /// The programs that have run since this was last reset, each with the size of its answer if it did not run out of time.
+    pub(crate) static RUNS: RefCell<Vec<(u64, Option<usize>)>> = const { RefCell::new(Vec::new()) };
 }
 
 pub const COUNTER_START: u8 = b'T';
@@ -285,6 +287,8 @@ impl Executor for Interpreter {
         if verdict == Err(Stop::OutOfMemory) {
             REFUSED_MEMORY.set(Some(program.id));
         }
+        let bytes = verdict.as_ref().map_or(0, |it| it.answer.len());
+        RUNS.with_borrow_mut(|runs| runs.push((program.id, (verdict != Err(Stop::OutOfTime)).then_some(bytes))));
         verdict
     }
 

@@ -1,7 +1,7 @@
 //! Random runs. `TIDEMARK_SEEDS` sets how many.
 
 use tidemark_simulator::{
-    Path, run_even_seed, run_mixed_seed, run_mixed_unique_seed, run_seed, run_seeds, run_seeds_with,
+    Failure, Path, Report, run_even_seed, run_mixed_seed, run_mixed_unique_seed, run_seed, run_seeds, run_seeds_with,
     run_sql_reshaping_seed, run_sudden_loss_seed,
 };
 
@@ -64,4 +64,16 @@ fn unique_indexes_hold_while_everything_changes() {
     for path in [Path::UniqueIndexMade, Path::UniqueIndexRefused, Path::DuplicateRefused, Path::WriteRefusedByTrial] {
         assert!(summary.coverage.count(path) > 0, "{path:?} was not reached: {summary}");
     }
+}
+
+/// Any change to the core changes what each seed does. So each search, which ends at its first find, may go on for many times as
+/// long as it needs on average.
+#[test]
+fn the_rarest_paths_of_losses_and_of_unique_indexes_are_reached() {
+    let reaches = |run_seed: fn(u64) -> Result<Report, Failure>, path| {
+        (0..1000).any(|seed| run_seed(seed).unwrap().coverage.count(path) > 0)
+    };
+    assert!(reaches(run_sudden_loss_seed, Path::LostAtFence));
+    assert!(reaches(run_sudden_loss_seed, Path::LeftoverKept));
+    assert!(reaches(run_mixed_unique_seed, Path::TrialExpired));
 }

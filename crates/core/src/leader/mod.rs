@@ -194,6 +194,10 @@ impl Leader {
         None
     }
 
+    pub fn is_held_by_long_run(&self) -> bool {
+        self.scheduler.is_held_by_long_run()
+    }
+
     /// Puts an event in the log that concerns neither rows nor the clock.
     pub fn propose(&mut self, event: Event) {
         self.pending.record(event);

@@ -212,6 +212,11 @@ impl Node {
         &self.context.base_plan
     }
 
+    /// Whether a long transaction has the site to itself.
+    pub fn is_held_by_long_run(&self) -> bool {
+        self.leader.as_ref().is_some_and(Leader::is_held_by_long_run)
+    }
+
     /// The plan that the last change leads to, whether or not that has ended. `None` if there has been no change.
     pub fn plan_aimed_at(&self) -> Option<&PlanSpec> {
         self.context.change.as_ref().map(|(change, _)| &change.new)

@@ -6,7 +6,7 @@ use tidemark_base::{Fragment, LayoutId, NodeId, Placement, SiteId};
 use tidemark_core::{Outcome, Queueing, Refusal};
 
 use super::{Violation, ensure};
-use crate::history::Submission;
+use crate::history::{BackgroundRun, Submission};
 use crate::machine::Machine;
 use crate::network::links;
 use crate::program::{Op, Place, Transcript, decode};
@@ -102,7 +102,7 @@ impl Simulation {
         Ok(())
     }
 
-    /// Nothing is promised while a site depends on a node that is paused or has a slow disk, or for time spent computing.
+    /// Nothing is promised while a site depends on a node that is paused or has a slow disk.
     fn check_punctuality(&self, submission: &Submission, outcome: &Outcome) -> Result<(), Violation> {
         let Submission { node, began, timeout, program, .. } = submission;
         let wait_max = self.mix.tuning.wait_max;
@@ -119,9 +119,13 @@ impl Simulation {
             let queueing = wait_max * self.history.submissions.values().filter(is_rival).count() as u32;
             limit += wait_max + queueing.min(self.mix.tuning.background_time_max / 2);
         }
-        let is_excused =
-            self.had_to_wait_for_slow_node(*node, *began) || program.ops.iter().any(|op| matches!(op, Op::Compute(_)));
         let took = self.now - *began;
+        let computes = program.ops.iter().any(|op| matches!(op, Op::Compute(_)));
+        // A long write also queues behind its site's other long ones, which is no wait for another node.
+        if took > limit && timeout.is_none() && (computes || self.history.long.contains(&program.id)) {
+            limit += self.time_for_long_runs(submission);
+        }
+        let is_excused = self.had_to_wait_for_slow_node(*node, *began);
         // Without a timeout of its own it may queue for memory for longer, but only while that queue is moving.
         let is_in_moving_queue = || {
             timeout.is_none()
@@ -137,6 +141,19 @@ impl Simulation {
             self.name(*node)
         );
         Ok(())
+    }
+
+    /// For how long its site's background runs, its own included, can have kept a long write waiting. After one that had the site
+    /// to itself, the site rests for four times as long.
+    fn time_for_long_runs(&self, submission: &Submission) -> Duration {
+        let runs = self.history.background_runs.iter().filter(|run| run.site == submission.node.site);
+        let (mut rested_at, mut time) = (Duration::ZERO, Duration::ZERO);
+        for &BackgroundRun { began, took, had_site, .. } in runs {
+            let (from, span) = if had_site { (rested_at.max(began), 5 * took) } else { (began, took) };
+            rested_at = if had_site { from + span } else { rested_at };
+            time += (from + span).saturating_sub(submission.began).min(span);
+        }
+        time
     }
 
     /// One slow follower is no excuse, unless it is the client's own `node`, or the others were no majority without it.

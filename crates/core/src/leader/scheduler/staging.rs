@@ -37,6 +37,11 @@ impl Scheduler {
         self.stager.has_work()
     }
 
+    /// Whether a run has the site to itself, or keeps it while it is staged.
+    pub fn is_held_by_long_run(&self) -> bool {
+        self.execution.long.has_site()
+    }
+
     /// Whether all that the run has in pieces is in the log. If not, staging begins or goes on.
     pub(super) fn is_staged(&mut self, now: Moment, id: TransactionId, it: &mut Transaction, ran: &mut Ran) -> bool {
         let Some(packed) = &mut ran.packed else { return true };

@@ -81,8 +81,7 @@ fn a_write_that_is_long_only_by_its_size_queues_like_those_that_compute() -> Scr
         let mut cluster = start()?;
         let (mut ids, notes) = (form_queue(&mut cluster, count, millis(200))?, place(&cluster, "notes", LOW));
         let wide = (100..105).map(|key| Op::Put { place: notes, key, padding: 60_000 });
-        // One unit of work tells the checker that it is a long transaction, which may take over 2 s.
-        let ops = from_hot_note(&cluster, wide.chain([Op::Compute(1), Op::Stall(millis(50))]), "notes", 9);
+        let ops = from_hot_note(&cluster, wide.chain([Op::Stall(millis(50))]), "notes", 9);
         ids.push(cluster.submit(cluster.roles(LOW)[0], ops)?);
         all_commit(cluster, &ids)?;
     }
@@ -175,4 +174,41 @@ fn writes_wait_for_a_thread_behind_runs_that_may_be_slow_only_side_by_side() -> 
     let ids = form_queue(&mut cluster, 24, millis(1600))?;
     cluster.run_for(millis(12_000))?;
     all_commit(cluster, &ids)
+}
+
+/// In pages of one change, a short feed is as much work to read as a long one is on a server.
+fn start_with_long_feed() -> Result<(Simulation, Op), tidemark_simulator::Violation> {
+    let mut mix = mix();
+    mix.tuning.page_bytes = 1;
+    let mut cluster = start_on(mix)?;
+    let place = place(&cluster, "notes", LOW);
+    for _ in 0..4 {
+        let id = cluster.submit(members(LOW)[0], (100..150).map(|key| Op::put(place, key)).collect())?;
+        finished(&mut cluster, id)?;
+    }
+    Ok((cluster, Op::Changes { place, after_seq: 0, limit: 200 }))
+}
+
+/// It has no [`Op::Compute`], so the checker must find out for itself that it is long.
+#[test]
+fn a_write_that_is_long_only_by_the_feed_that_it_reads_queues_like_those_that_compute() -> Script {
+    let (mut cluster, feed) = start_with_long_feed()?;
+    let (mut ids, began) = (form_queue(&mut cluster, 30, millis(200))?, cluster.now());
+    let id = cluster.submit(cluster.roles(LOW)[0], from_hot_note(&cluster, [feed], "notes", 9))?;
+    ids.push(id);
+    keep_note_hot(&mut cluster, &[id], millis(60_000))?;
+    assert!(took(&cluster, id, began) > millis(15_000), "{:?}", took(&cluster, id, began));
+    all_commit(cluster, &ids)
+}
+
+/// The queue is no reason to overrun a client's own timeout.
+#[test]
+fn a_queued_write_that_reads_a_feed_ends_by_its_timeout() -> Script {
+    let (mut cluster, feed) = start_with_long_feed()?;
+    let (ahead, began) = (form_queue(&mut cluster, 10, millis(200))?, cluster.now());
+    let ops = from_hot_note(&cluster, [feed], "notes", 9);
+    let id = cluster.submit_with(cluster.roles(LOW)[0], ops, Terms::within(millis(1500)))?;
+    keep_note_hot(&mut cluster, &[id], millis(5000))?;
+    assert!(took(&cluster, id, began) < millis(1700), "{:?}", took(&cluster, id, began));
+    all_commit(cluster, &ahead)
 }
