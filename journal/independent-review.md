@@ -666,7 +666,7 @@ Someone who had written none of it tried to break these.
 140 new seeds of `--mixed --unique` passed it, with 486 writes refused for an index on trial. It still does not ask whether an index was on trial at that moment.
 
 **Its sentence on a handover did promise less.** It called a change of the schema that holds the heir's rows a write, and so allowed `42501`. That is right for TRUNCATE and a rewrite, which write the rows, but not for a new constraint.
-With the port lost at `switch` the refusal lasts, and P129 promises `55T01`. The sentence is replaced, and this is [an open bug](bugs/heir_refuses_constraint_with_wrong_code.md).
+With the port lost at `switch` the refusal lasts, and P129 promises `55T01`. The sentence is replaced, and this was [a bug](bugs/heir_refuses_constraint_with_wrong_code.md), which has been fixed since.
 
 ## Five more changes to scripts
 

@@ -278,7 +278,7 @@ With `--mixed --unique` the nodes build indexes, keep and end validations and cl
 simulator's own (`sql/background.rs`). Clients make and drop unique indexes anywhere in a transaction, give rows equal values, and read ranges that an index can answer.
 No state of the replay may have a duplicate, each `23505` and `55000` must fit some state, and after the heal every index must be built and every validation gone. Even seeds lose a site during a change.
 The first 80 seeds found that [a short page hid a duplicate](bugs/short_page_hides_duplicate.md), which no server's pages are short enough for.
-They also showed that at the switch of a handover, an heir that is to write all of a table's rows refuses a unique index on it with `42501`, as it refuses a write to those rows. That has no effect, and is allowed.
+They also showed that at the switch of a handover, an heir that is to write all of a table's rows refused a unique index on it with `42501`. That [is fixed](bugs/heir_refuses_constraint_with_wrong_code.md), and no longer excused.
 
 These are runs of their own, so that the seeds of plain `--mixed` stay what they were.
 

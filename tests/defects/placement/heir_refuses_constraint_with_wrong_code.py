@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""A port is lost at the step `switch` of its handover. Its heir refuses a constraint on the port's home table with `42501`, as if it had no right to make one.
+"""A port is lost at the step `switch` of its handover. Its heir refused a constraint on the port's home table with `42501`, as if it had no right to make one.
 
 Correct: `55T01`, as for any other change of the schema while a site is away (P129).
 """

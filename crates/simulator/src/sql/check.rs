@@ -97,7 +97,6 @@ impl Check<'_> {
                 let is_allowed =
                     |placement| request.statements.iter().all(|it| may_write(placement, attempt.node.site, it));
                 !self.placements.iter().copied().all(is_allowed)
-                    || self.may_index_passing_rows(attempt, request, message)
             }
             "55T03" => {
                 self.placements.iter().any(|placement| {
@@ -117,13 +116,6 @@ impl Check<'_> {
             "57014" if message.contains("user request") => attempt.was_cancelled,
             _ => REFUSALS.contains(&code),
         }
-    }
-
-    /// A site that is to write all of a table's rows proves a unique index on them itself. At the switch it is refused, as a write is.
-    fn may_index_passing_rows(&self, attempt: &Attempt, request: &Request, message: &str) -> bool {
-        let writes_all = |it: &&Placement| it.owners().all(|owner| it.writers(owner) == [attempt.node.site]);
-        let is_named = |it: &Statement| matches!(it, Statement::CreateUnique(table) if message.ends_with(table));
-        self.placements.iter().any(writes_all) && request.statements.iter().any(is_named)
     }
 
     /// A block or an old view cannot go on reading all that its site held, once one of those copies has been dropped.

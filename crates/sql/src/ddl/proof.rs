@@ -5,7 +5,7 @@
 //! migration relies on when it fills a column and makes it NOT NULL. Otherwise each owner tries its own rows, in a
 //! [`Validation`].
 
-use tidemark_base::{Fragment, OwnerId};
+use tidemark_base::{Fragment, OwnerId, Stop};
 use tidemark_value::{SqlError, Value};
 
 use super::{Statement, texts};
@@ -150,8 +150,16 @@ pub fn hold_if_here(table: &Table, catalog: &mut Catalog) -> Result<bool> {
     if table.is_new() || owners.iter().any(|&owner| placement.writers(owner) != [site]) {
         return Ok(table.is_new());
     }
-    owners.into_iter().try_for_each(|owner| catalog.access.hold_fragment(Fragment { table: table.id, owner }))?;
-    Ok(true)
+    match owners.into_iter().try_for_each(|owner| catalog.access.hold_fragment(Fragment { table: table.id, owner })) {
+        // The placement names it as their writer, so they are on their way to or from another site, and neither may write them.
+        Err(Stop::NotOwned(_)) => Err(changing_hands(table).into()),
+        held => Ok(held.map(|()| true)?),
+    }
+}
+
+fn changing_hands(table: &Table) -> SqlError {
+    fail(sqlstate::SITE_UNREACHABLE, format!("the rows of table {} are passing from one site to another", table.name))
+        .with_hint("Nothing was written. Retry when the change of placement has ended, which needs every site. See `tidemark status`.")
 }
 
 /// The table's owners that this site writes.
