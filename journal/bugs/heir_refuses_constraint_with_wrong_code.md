@@ -9,6 +9,6 @@ and `hold_fragment` was refused like a write. The same went for the port that ha
 **Fix.** `hold_if_here` turns that refusal into `55T01`, which says that the rows are passing to another site. It does not wait for `settled`: the rows take no writes meanwhile either.
 
 **Test.** `tests/defects/placement/heir_refuses_constraint_with_wrong_code.py`. The simulator no longer excuses `42501` for a unique index.
-With the port lost at `switch`, 22 kinds of DDL were also tried by hand at the heir, TRUNCATE, rewrites and foreign keys among them. All got `55T01`.
+With the port lost at `switch`, 22 statements of DDL were also tried by hand at the heir, TRUNCATE, rewrites and foreign keys among them. All got `55T01`.
 
 **Cost.** None in speed, format or protocol. Such a statement can get `55T01` for a few round trips although every site is up.
