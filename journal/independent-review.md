@@ -392,7 +392,7 @@ About 5,000 random PL/pgSQL functions were compared too. No row was lost. No nod
 
 Someone who had not written `e6dd8cb1`, `c7393049` and the tests beside them tried to break them. Six bugs are fixed: [copied rows that opened before the ids were in](bugs/copied_rows_open_before_backups_ids.md),
 [advice that deleted both rows of a pair](bugs/moved_row_is_named_under_both_owners.md), [a renamed table that was skipped](bugs/unrecognised_renamed_table_is_skipped.md), [tables matched by name](bugs/table_matched_by_name_is_loaded_wrongly.md),
-[a row counted twice](bugs/restored_row_is_counted_twice.md) and [dropped values](bugs/dropped_values_get_update_refused.md). [One](bugs/older_row_of_arrays_and_bytea_is_left_out.md) is open.
+[a row counted twice](bugs/restored_row_is_counted_twice.md) and [dropped values](bugs/dropped_values_get_update_refused.md). [One](bugs/older_row_of_arrays_and_bytea_is_left_out.md) was fixed later.
 With those fixes, a port was killed at ten moments of a transaction that drops a column and updates a row. Each `retire --backup` ended, the repeat got its first answer, and no holder read a NULL in that column.
 
 | test | judgement |

@@ -1,11 +1,16 @@
-# Open: an earlier release's row of arrays and `bytea` can be too long to restore
+# An earlier release's row of arrays and `bytea` was too long to restore
 
-**How it shows.** A backup has a row with 50 MB of `bytea` and 3,600,000 small elements of `bigint[]`. `restore` brings back all the rest, names the row's line, and fails (P115). The row stays in the backup's file.
+**How it showed.** A backup had a row with 50 MB of `bytea` and 3,600,000 small elements of `bigint[]`. `restore` brought back all the rest, named the row's line, and failed (P115).
 No client can write such a row [now](row_of_arrays_cannot_be_restored.md).
 
 **Cause.** `bytea` doubles as text, and a small element takes up to twelve times as much in binary. A COPY has one format for all its columns, and a transaction may be sent 80 MiB.
 
-**What was tried.** With that limit raised, the script's row came back. One with eight million elements then met the next limit, the 128 MiB that a session may hold for a transaction, from which the memory of clients is budgeted.
-So that was no cure, and was not kept. A cure would send such a row a column at a time, which needs the table's NOT NULL and the resuming of a restore to allow for half a row.
+**Fix.** A row that is over 72 MiB in both formats is sent in binary with its arrays *packed*: their elements are encoded as the store encodes them (`wire::write_packed_array`).
+The row is then about as long as it was in the store, whatever its types. Only an administrator's COPY under `tidemark.restoring` takes a packed array. It converts each element through the column's own binary format,
+so no value of another type can get in, and it reserves memory for one element in each byte. `retire --backup` loads rows in the same way, and `backup` measures them so.
 
-**Test.** `tests/defects/backups/older_row_of_arrays_and_bytea_is_left_out.py`, which is expected to fail.
+Raising the limit was tried earlier, and only met the next one. A format for each column would not do either: an array of long numbers, or of `bytea`, can be much larger in both formats than in the store.
+
+**Test.** `tests/defects/backups/older_row_of_arrays_and_bytea_is_left_out.py`, and `only_a_restore_may_pack_an_array_…` in `executor/src/copy_reader.rs`.
+
+**Cost.** A form of array in binary COPY that PostgreSQL does not have, which a node of an earlier build refuses. The backup's format is unchanged. A restore's binary COPY of arrays reserves about twice as much memory, within the same 256 MiB.

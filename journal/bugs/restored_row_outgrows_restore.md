@@ -15,4 +15,4 @@ The backup does not carry the mark: each restore finds it out from the rows.
 **Cost.** One more field in a table's entry in the catalog; an older entry reads as unmarked. Such a row is sent twice. The mark stays until the table is truncated or rewritten, or until an administrator who has shortened the rows
 sets `tidemark.has_wide_rows = off`. If that word is false, `backup` names the row as before.
 
-**What it does not cover.** An earlier release let a row of [arrays and `bytea`](row_of_arrays_cannot_be_restored.md) come to over 80 MiB in both of COPY's formats. No such row can be written now. `backup` names one, and `restore` leaves it out. That is [an open bug](older_row_of_arrays_and_bytea_is_left_out.md).
+**What it does not cover.** An earlier release let a row of [arrays and `bytea`](row_of_arrays_cannot_be_restored.md) come to over 80 MiB in both of COPY's formats. No such row can be written now. That was [another bug](older_row_of_arrays_and_bytea_is_left_out.md).

@@ -28,6 +28,7 @@ pub struct CopyReader<'a> {
     /// The field last read, without its quotes and escapes.
     field: Vec<u8>,
     row_bytes_max: usize,
+    takes_packed_arrays: bool,
 }
 
 impl<'a> CopyReader<'a> {
@@ -41,17 +42,24 @@ impl<'a> CopyReader<'a> {
             line_end: None,
             field: Vec::new(),
             row_bytes_max: ROW_BYTES_MAX,
+            takes_packed_arrays: false,
         }
     }
 
     pub fn allow_restored_rows(&mut self) {
         self.row_bytes_max = RESTORED_ROW_BYTES_MAX;
+        self.takes_packed_arrays = self.options.format == CopyFormat::Binary;
     }
 
     /// About the most that any one row can take once it is converted, so that this can be reserved beforehand.
     /// Zero if no column grows much, or if there is too little data to matter. It refuses a row that is sure to be too large,
     /// since converting that would take more than the limit on a row before the limit was noticed.
     pub fn room_needed(&self) -> Result<usize> {
+        // An element of a packed array may be one byte, where any other takes two or more.
+        let growth = |of: Type| match of {
+            Type::Array(_) if self.takes_packed_arrays => growth(of).max(size_of::<Value>() + 1),
+            _ => growth(of),
+        };
         let growth_max = self.types.iter().copied().map(growth).max().unwrap_or(1);
         let for_all = self.rest.len() * growth_max;
         if growth_max == 1 || for_all < 1 << 20 {
@@ -227,7 +235,16 @@ impl<'a> CopyReader<'a> {
         let mut bytes = 0;
         let fields = self.types.iter().map(|&of| match self.take(4)?.get_u32() {
             u32::MAX => Ok(Value::Null),
-            length => counted(wire::read_binary(of, self.take(length as usize)?)?, &mut bytes, self.row_bytes_max),
+            length => {
+                let field = self.take(length as usize)?;
+                let value = match (of, field.strip_prefix(wire::PACKED_ARRAY)) {
+                    (Type::Array(of), Some(packed)) if self.takes_packed_arrays => {
+                        wire::read_packed_array(of.into(), packed)
+                    }
+                    _ => wire::read_binary(of, field),
+                };
+                counted(value?, &mut bytes, self.row_bytes_max)
+            }
         });
         fields.collect::<Result<_>>().map(Some)
     }
@@ -312,6 +329,30 @@ mod tests {
             let room = rows.room_needed().unwrap();
             assert!(room >= rows.next().unwrap().unwrap()[0].footprint(), "{room} bytes for {of:?}");
         }
+    }
+
+    #[test]
+    fn only_a_restore_may_pack_an_array_and_its_elements_are_checked_and_have_room() {
+        let options = CopyOptions { format: CopyFormat::Binary, ..options() };
+        let read = |is_restoring: bool, of: Element, elements: &[Value]| {
+            let (mut field, types) = (Vec::new(), [Type::Array(of)]);
+            wire::write_packed_array(elements, &mut field);
+            let data = [BINARY_SIGNATURE, &[0; 8], &[0, 1], &(field.len() as u32).to_be_bytes(), &field].concat();
+            let mut rows = CopyReader::new("t", &options, &types, &data);
+            if is_restoring {
+                rows.allow_restored_rows();
+            }
+            let room = rows.room_needed().unwrap();
+            rows.next().unwrap().map(|mut row| (row.remove(0), room))
+        };
+        let mut many = vec![Value::Int(1); 100_000];
+        many.extend([Value::Null, Value::Int(i64::MIN)]);
+        let (array, room) = read(true, Element::Int8, &many).unwrap();
+        assert!(array.as_array() == Some(&many) && room >= array.footprint());
+        assert!(read(false, Element::Int8, &many).is_err());
+        assert!(read(true, Element::Int8, &["one".into()]).is_err());
+        assert!(read(true, Element::Jsonb, &[Value::Jsonb("{".into())]).is_err());
+        assert!(read(true, Element::Bytea, &[many.into()]).is_err());
     }
 
     #[test]

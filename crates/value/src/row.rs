@@ -102,6 +102,12 @@ impl<'a> Reader<'a> {
         self.split().and_then(|(tag, payload)| decode(tag, payload)).ok_or_else(|| SqlError::corrupt("row"))
     }
 
+    /// The next of an array's elements, unless it is malformed or an array itself.
+    #[inline]
+    pub(crate) fn read_element(&mut self) -> Option<Value> {
+        self.split().filter(|&(tag, _)| tag != ARRAY).and_then(|(tag, payload)| decode(tag, payload))
+    }
+
     /// Passes the next column without allocating, and returns its encoding, which can be copied into another row.
     /// Past the end, that is NULL's.
     #[inline]
@@ -172,8 +178,7 @@ fn decode_uncommon(tag: u8, payload: &[u8]) -> Option<Value> {
         ARRAY => {
             let (mut elements, mut reader) = (Vec::new(), Reader(payload));
             while !reader.is_empty() {
-                let (tag, payload) = reader.split().filter(|&(tag, _)| tag != ARRAY)?;
-                elements.push(decode(tag, payload)?);
+                elements.push(reader.read_element()?);
             }
             elements.into()
         }

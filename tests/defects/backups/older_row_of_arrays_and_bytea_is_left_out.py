@@ -1,9 +1,9 @@
 #!/usr/bin/python3
-"""An earlier release let a client write a row with arrays and `bytea` that is over 80 MiB in both of COPY's formats. `restore` names it, and leaves it out.
+"""An earlier release let a client write a row with arrays and `bytea` that is over 80 MiB in both of COPY's formats. `restore` named it, and left it out.
 
-Correct: the row comes back (P115).
+Correct: the row comes back, and another backup saves it as it was (P115).
 """
-import hashlib, os
+import filecmp, hashlib, os
 from common import attempt, cluster, connect, not_staged, tidemark, verdict
 
 TOML = "[sites]\nA = 1\n"
@@ -28,4 +28,10 @@ with cluster(TOML, "--memory", "128") as (folder, sites), cluster(TOML, "--memor
     if restore.returncode and "1 were rejected" not in restore.stderr:
         not_staged(f"the restore failed: {restore.stderr.strip()}")
     rows = attempt(connect(new_sites["A"]), "SET statement_timeout = '120s'; SELECT count(*) FROM scans")
-    verdict((restore.returncode, rows) != (0, [(1,)]), f"restore exits with {restore.returncode}, the table has {rows} rows, and it says {restore.stderr.strip()[-170:]!r}")
+    if (restore.returncode, rows) != (0, [(1,)]):
+        verdict(True, f"restore exits with {restore.returncode}, the table has {rows} rows, and it says {restore.stderr.strip()[-170:]!r}")
+    again = tidemark(new_folder, "backup", f"{new_folder}-backup")
+    if "no backup was made" in again.stderr:
+        not_staged(f"the second backup failed: {again.stderr.strip()}")
+    is_same = filecmp.cmp(f"{backup}/table-1.txt", f"{new_folder}-backup/table-1.txt", shallow=False)
+    verdict(again.returncode != 0 or not is_same, f"the row is back, another backup exits with {again.returncode}, and has the same row: {is_same}")

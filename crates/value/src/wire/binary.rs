@@ -3,9 +3,11 @@
 use super::{byte_of_char, char_of_byte, read_text, read_utf8};
 use crate::numeric::{DIGITS_MAX, Rounding};
 use crate::time::{DAY, out_of_range};
-use crate::{Inet, Interval, Numeric, Result, SqlError, Timestamp, Type, Value, array, sqlstate};
+use crate::{Inet, Interval, Numeric, Result, SqlError, Timestamp, Type, Value, array, row, sqlstate};
 
 const JSONB_VERSION: u8 = 1;
+/// Begins a [packed array](write_packed_array), where any other has its number of dimensions.
+pub const PACKED_ARRAY: &[u8] = b"pack";
 
 const IPV4: u8 = 2;
 const IPV6: u8 = 3;
@@ -95,6 +97,29 @@ pub fn write_binary(value: &Value, of: Type, out: &mut Vec<u8>) {
         Value::Bytea(bytes) => out.extend_from_slice(bytes),
         Value::Array(elements) => write_array(elements, 1, of.element().unwrap_or(Type::Text), out),
     }
+}
+
+/// Writes an array with its elements as they are stored, where a small number takes one byte instead of twelve.
+/// PostgreSQL has no such format. It lets a restore send any row that the store could hold.
+pub fn write_packed_array(elements: &[Value], out: &mut Vec<u8>) {
+    out.extend(PACKED_ARRAY);
+    elements.iter().for_each(|element| row::encode(element, out));
+}
+
+/// `elements` follow [`PACKED_ARRAY`]. Each goes through its binary format, so it is of type `of` whatever was sent.
+pub fn read_packed_array(of: Type, elements: &[u8]) -> Result<Value> {
+    let (mut reader, mut binary) = (row::Reader::new(elements), Vec::new());
+    array::collect(std::iter::from_fn(|| {
+        (!reader.is_empty()).then(|| match reader.read_element().ok_or_else(malformed)? {
+            Value::Null => Ok(Value::Null),
+            element => {
+                binary.clear();
+                write_binary(&element, of, &mut binary);
+                drop(element);
+                read_binary(of, &binary)
+            }
+        })
+    }))
 }
 
 fn read_timestamp(bytes: &[u8]) -> Result<Timestamp> {

@@ -5,7 +5,7 @@ mod binary;
 mod text_input;
 mod text_output;
 
-pub use binary::{read_binary, write_binary};
+pub use binary::{PACKED_ARRAY, read_binary, read_packed_array, write_binary, write_packed_array};
 pub(crate) use text_input::{read_bytea_escaped, read_hex};
 pub use text_input::{read_number_literal, read_text};
 pub use text_output::write_text;

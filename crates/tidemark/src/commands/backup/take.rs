@@ -19,7 +19,7 @@ use super::pages::Pages;
 use super::reader::{self, Reader, too_early};
 use super::workspace::Workspace;
 use super::{SCHEMA_QUERY, STATE_QUERY, ask, rehearsal, requests};
-use crate::commands::load::binary;
+use crate::commands::load::binary::{self, ROW_BYTES_MAX};
 use crate::local::FolderArgument;
 use crate::output::{note, say};
 
@@ -31,8 +31,6 @@ const PROGRAM_LIMIT_EXCEEDED: &str = "54000";
 const OUT_OF_MEMORY: &str = "53200";
 /// The kinds of record in `tidemark.schema_state` that follow from the catalog alone, and go into the manifest.
 const SHARED_KINDS: [&str; 4] = ["identity", "shape", "version base", "crossing"];
-/// What a restore may write as one row. A client's row has at most 70 MiB of values, and added columns bring at most 1 MiB more.
-const ROW_BYTES_MAX: usize = 72 << 20;
 
 #[derive(clap::Args)]
 pub struct Arguments {
