@@ -32,6 +32,7 @@ impl Run<'_> {
     pub fn program(self, program: &Program, from: usize, access: &mut dyn Access) -> Result<Report, Stop> {
         let (mut answers, mut answer_bytes) = (Vec::new(), 0);
         let (mut draws, mut shortfalls, mut asides) = (Draws::new(&program.filled_stocks), Vec::new(), Vec::new());
+        draws.feeds_read.clone_from(&program.feeds_read);
         let mut has_written_rows = false;
         let grantee = match Error::apart(rights::grantee_of(program.identity.as_deref(), self.rights, access))? {
             Ok(grantee) => grantee,

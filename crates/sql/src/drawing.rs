@@ -15,17 +15,20 @@
 //! What it draws after a `setval` may be shown before that is kept. So those values are first [set aside](Aside), and others skip them.
 
 mod aside;
+mod last_values;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use bytes::Bytes;
 use minicbor::{Decode, Encode};
-use tidemark_base::{Access, Fragment, adapter, encoding};
+use tidemark_base::{Access, Fragment, OwnerId, adapter, encoding};
 use tidemark_value::{Timestamp, Value};
 
 pub(crate) use self::aside::furthest_counter;
 use self::aside::{Aside, called, overlap};
+pub use self::last_values::LastValues;
+use crate::FeedsRead;
 use crate::advisory::LockCall;
 use crate::catalog::{self, Block, Catalog, Counter, Sequence, Series};
 use crate::ddl::require_forward;
@@ -93,18 +96,6 @@ pub struct CountersSeen {
     /// The rows that it showed of `tidemark.copies`, which change with time alone.
     #[n(2)]
     copies: Option<Vec<Vec<Value>>>,
-}
-
-/// What `currval` and `lastval` answer: each sequence's serial with its last value and [`Sequence::made_by`], and the serial
-/// that was last drawn from.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Encode, Decode)]
-pub struct LastValues {
-    #[n(0)]
-    by_serial: BTreeMap<u32, (i64, Option<u64>)>,
-    #[n(1)]
-    latest: Option<u32>,
-    #[cbor(n(2), default)]
-    pub set: SetCounters,
 }
 
 /// Where a transaction has left the counters that it has set or drawn from directly, by [`set_key`].
@@ -210,6 +201,8 @@ pub struct Draws {
     counters_seen: Option<Box<CountersSeen>>,
     /// What it has drawn after a `setval`, and has not been set aside.
     asides: Vec<Demand>,
+    /// Its session's, from before the transaction.
+    pub feeds_read: Option<Arc<FeedsRead>>,
 }
 
 impl Supply {
@@ -261,28 +254,6 @@ impl Shortfall {
     /// Whether its statement has gone on with a guess.
     pub fn lacks_values(&self) -> bool {
         self.lacks_last_values || !self.demands.is_empty()
-    }
-}
-
-impl LastValues {
-    pub fn is_empty(&self) -> bool {
-        self.by_serial.is_empty() && self.set.is_empty()
-    }
-
-    /// The part that a replay must give again.
-    pub fn lasting(&self) -> Self {
-        Self { set: SetCounters { wanted: self.set.wanted.clone(), ..SetCounters::default() }, ..self.clone() }
-    }
-
-    /// `DISCARD SEQUENCES`.
-    pub fn discard(&mut self) {
-        (self.by_serial, self.latest) = Default::default();
-    }
-
-    pub fn update(&mut self, later: &Self) {
-        self.by_serial.extend(&later.by_serial);
-        self.latest = later.latest.or(self.latest);
-        self.set.update(&later.set);
     }
 }
 
@@ -473,6 +444,10 @@ impl Draws {
     pub(crate) fn shown_copies(&mut self, found: Vec<Vec<Value>>) -> Vec<Vec<Value>> {
         let shown = self.supply.counters_seen.as_ref().and_then(|seen| seen.copies.clone());
         shown.unwrap_or_else(|| self.counters_seen.get_or_insert_default().copies.get_or_insert(found).clone())
+    }
+
+    pub(crate) fn note_feed(&mut self, feed: (String, OwnerId), serial: u32) {
+        self.current.feeds_read.get_or_insert_default().insert(feed, serial);
     }
 
     /// Fails the replay of a `setval` if others have drawn as far as `wanted` since it was answered.

@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""When another table takes a table's name, a consumer of the change feed that goes on from its last `seq` misses changes, and gets no error.
+"""When another table takes a table's name, a consumer of the change feed that goes on from its last `seq` on a new connection misses changes, and gets no error.
 
 Correct: the consumer's replica equals the table, or it gets 55T04 (P30). A new consumer still counts 1, 2, 3 from 0 (P29).
 The script crashes if docs/sql.md's way to notice it, by the table's OID, does not work.
@@ -39,6 +39,8 @@ with cluster("[sites]\nA = 1\n", "--memory", "256") as (folder, sites):
         oid, seen = follow(table, 0)
         assert follow(table, 10) == (oid, [])
         run(replacement)
+        a = connect(sites["A"])
+        sql(a, "SET statement_timeout = '120s'; SET tidemark.max_lag = 0")
         new_oid, more = follow(table, 10)
         assert new_oid != oid
         if [seq for seq, _ in follow(table, 0)[1]] != list(range(1, 16)):

@@ -558,7 +558,12 @@ impl<H: Host> Session<H> {
         let answers = results.map_or_else(Vec::new, |Results { answers, last_values, receipt, warning, .. }| {
             self.history.note_seen(receipt.position);
             let drawn = answers.iter().flat_map(|answer| &answer.last_values).chain(&last_values);
-            drawn.for_each(|it| self.runner.last_values.update(it));
+            for values in drawn {
+                self.runner.last_values.update(values);
+                if let Some(read) = &values.feeds_read {
+                    Arc::make_mut(self.runner.feeds_read.get_or_insert_default()).update(read);
+                }
+            }
             warning.inspect(|warning| self.replies.warn_before_answers(warning, self.settings.notice_level));
             answers
         });

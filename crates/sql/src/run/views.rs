@@ -1,6 +1,7 @@
 //! What the store tells of itself: `tidemark.copies`, `tidemark.changes`, `tidemark.schema_dump` and `tidemark.schema_state`.
 
-use tidemark_base::{Access, Change, Changes, Fragment, Operation};
+use bytes::Bytes;
+use tidemark_base::{Access, Change, Changes, Fragment, Operation, OwnerId};
 use tidemark_value::{Value, json};
 
 use super::generator::Offer;
@@ -11,6 +12,8 @@ use crate::error::{Result, fail, sqlstate};
 const CHANGES_PAGE: u64 = 512;
 /// How many times over a row is in memory while it is turned into JSON.
 const COPIES_OF_JSON: usize = 3;
+/// In the transaction's scratch: it has read this replaced table's feed from the start.
+const FEED_RESTARTED: &[u8] = b"feed";
 
 impl<'run> Machine<'run> {
     pub fn copies(&mut self, offer: Offer<'_, 'run>) -> Result {
@@ -56,6 +59,7 @@ impl<'run> Machine<'run> {
         with_rows: bool,
         offer: Offer<'_, 'run>,
     ) -> Result {
+        self.require_same_table(table, fragment.owner, after)?;
         // A lost site may have shown numbers that no survivor has heard of, so its removal has moved the whole feed above them.
         // A reader that has seen no change has seen none of those.
         let floor = table.floor(fragment, self.access.placement());
@@ -80,6 +84,30 @@ impl<'run> Machine<'run> {
                 }
             }
             left = if page.is_full { left - page.rows.len() as u64 } else { 0 };
+        }
+        Ok(())
+    }
+
+    /// Refuses to go on from `after` if the connection last read this feed when another table had the name. Only one transaction is
+    /// refused, since the consumer may have started again on another connection.
+    fn require_same_table(&mut self, table: &Table, owner: OwnerId, after: u64) -> Result {
+        // A new table has no changes yet, and may be rolled back.
+        let Some(draws) = self.draws.as_mut().filter(|_| !table.is_new()) else { return Ok(()) };
+        let (feed, serial) = ((table.name.clone(), owner), table.oid_serial());
+        let earlier = draws.feeds_read.as_ref().and_then(|read| read.get(&feed));
+        if earlier != Some(serial) {
+            draws.note_feed(feed, serial);
+        }
+        if earlier.is_none_or(|earlier| earlier == serial) {
+            return Ok(());
+        }
+        let key = Bytes::from([FEED_RESTARTED, &serial.to_be_bytes(), &owner.0.to_be_bytes()].concat());
+        if after == 0 {
+            self.access.scratch().set(key, Some(Bytes::new()));
+        } else if self.access.scratch().get(&key).is_none() {
+            let message = format!("table {} is not the one whose changes this connection last read", table.name);
+            let hint = "Another has taken its name. Read the table afresh, and follow its changes from there.";
+            return Err(fail(sqlstate::CHANGES_TRIMMED, message).with_hint(hint).into());
         }
         Ok(())
     }
