@@ -679,3 +679,15 @@ Someone who had written none of them read each.
 - **`random_schemas_behave_alike.py`** leaves out `pg_sequences.last_value`, which was always NULL when it was compared. It still compares `nextval`.
 
 One difference from PostgreSQL was seen meanwhile, and belongs with [`rare_errors_differ`](bugs/rare_errors_differ.md), whose script does not have it: `ALTER INDEX` on a missing index gets `42704` instead of `42P01`.
+
+## Long index entries in a restore, shared ids, and who may restore
+
+Someone who had written none of `970fb2e4`, `a72bc238` and `95a5a762` ran attacks on each.
+
+- **`970fb2e4`: no break was found.** Rows of 60 MB of text, of 30 MB of zero bytes, and of values just too long for an entry came back under up to three failed indexes, one of which named a column 31 times.
+  The rows, the list of indexes, a query and a unique index were as before. The restoring node took at most 530 of its 1,024 MiB.
+  `retire --backup` postpones no index, since other sites are using it. It names the index and the row, and loaded the row once the index had been dropped.
+- **`a72bc238` was incomplete:** it [named only the first thousand rows](bugs/restore_names_only_some_moved_rows.md), which is fixed. It was right about ids of `uuid`, `text` and an identity, quoted names, ids at the ends of its pages,
+  two incomplete owners, and a target in which a port had become a group. A backup of the restored cluster does not call the rows incomplete, so they must be mended before one is made.
+- **`95a5a762`: no break was found.** A writer set `tidemark.restoring` by `SET`, `SET LOCAL`, another spelling, `set_config` and at login, and also used a definer's function, directly and as a column's default.
+  Its `"char"` beyond ASCII was refused each time, as was a [packed array](bugs/older_row_of_arrays_and_bytea_is_left_out.md) in its COPY. At each of three nodes, an administrator whose right was revoked was refused at once, and its open block got `40001`.

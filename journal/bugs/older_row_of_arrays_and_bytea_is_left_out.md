@@ -12,5 +12,7 @@ so no value of another type can get in, and it reserves memory for one element i
 Raising the limit was tried earlier, and only met the next one. A format for each column would not do either: an array of long numbers, or of `bytea`, can be much larger in both formats than in the store.
 
 **Test.** `tests/defects/backups/older_row_of_arrays_and_bytea_is_left_out.py`, and `only_a_restore_may_pack_an_array_…` in `executor/src/copy_reader.rs`.
+Run once each: rows of 8 and of 10.4 million elements, of 7.2 million long numbers, of large `bytea[]`, and with arrays of 22 types came back by `restore`, and one by `retire --backup`.
+A second backup had the same bytes, and no node took over 513 MiB in the restore.
 
 **Cost.** A form of array in binary COPY that PostgreSQL does not have, which a node of an earlier build refuses. The backup's format is unchanged. A restore's binary COPY of arrays reserves about twice as much memory, within the same 256 MiB.

@@ -8,6 +8,9 @@
 **Fix.** At its end, `restore` makes the same comparison for each incomplete owner (`moved_rows::find`). It names the rows to delete, and fails.
 It deletes nothing itself, since that may cascade, and it does not refuse the backup, which may be the only one. As with all else that a restore lists, the operator must keep applications away until it is mended.
 
+At first `restore --check` called such a backup whole. That broke no promise, since every row does come back, but it foretells all else for which a restore of a sound backup fails.
+So it now compares the ids in the files (`doubts::shared_ids`), names each such table, and fails too.
+
 **Test.** `tests/defects/placement/restore_hides_moved_row_that_is_there_twice.py`.
 
-**Cost.** Such a restore reads those owners' ids once more. `restore --check` does not look for shared ids.
+**Cost.** Such a restore reads those owners' ids once more. If a backup has incomplete rows, `--check` reads such tables twice more, and takes eight bytes for each row of one.

@@ -2,7 +2,7 @@
 """A row moves from D to its group after a backup. D is lost, and its rows come from that backup. Another backup is made before they are accepted.
 
 Its restore reported success, with two rows under one primary key (P82). Cause: only `retire` compared the ids of incomplete rows.
-Correct: `restore` brings back all the rows, names the older of the two, and fails.
+Correct: `restore` brings back all the rows, names the older of the two, and fails. `restore --check` foretells that, and passes the earlier backup.
 """
 import time
 from common import attempt, cluster, connect, not_staged, tidemark, verdict
@@ -36,6 +36,9 @@ with cluster(TOML, "--memory", "128") as (folder, sites):
     insist("retire", "D", "--heir", "A", "--yes", "--backup", before, "--timeout", "120")
     insist("backup", after := f"{folder}-after")
     tidemark(folder, "down")
+    checks = [tidemark(folder, "restore", backup, "--check") for backup in (before, after)]
+    if [it.returncode for it in checks] != [0, 1] or f"table boxes: 1 in all, such as id {moved[0][0]} of" not in checks[1].stderr:
+        verdict(True, f"--check says {[it.stdout + it.stderr for it in checks]}")
     with cluster(TOML, "--memory", "128") as (folder, sites):
         runs = (tidemark(folder, "restore", after) for _ in range(3))
         if not (restored := next((it for it in runs if "Run the same command again" not in it.stderr), None)):

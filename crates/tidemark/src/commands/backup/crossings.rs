@@ -55,7 +55,7 @@ fn find(
 }
 
 /// Visits the owner and these columns of each row that has no NULL in them.
-fn each_key(
+pub(super) fn each_key(
     folder: &Path,
     table: &Table,
     columns: &[&String],

@@ -1,11 +1,14 @@
-//! What a restore brings back, but cannot promise to answer as it should. All of it comes from earlier releases.
+//! What a restore brings back, but cannot promise to answer as it should. It comes from earlier releases, or from incomplete rows.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
+use std::hash::{BuildHasher, RandomState};
 use std::io::{BufRead, BufReader};
 use std::path::Path;
 
 use tidemark_value::Type;
 
+use super::crossings::each_key;
 use super::manifest::{Manifest, Table};
 use super::rehearsal;
 
@@ -21,6 +24,32 @@ pub fn find(manifest: &Manifest, backup: &Path) -> anyhow::Result<Vec<String>> {
         doubts.extend(chars_beyond_ascii(table, &parts.column_types, backup)?);
     }
     Ok(doubts)
+}
+
+/// A line for each table in which an incomplete owner has an id that another has too. It takes eight bytes for each of a table's rows.
+/// A restore asks the cluster instead, and names all the rows.
+pub fn shared_ids(manifest: &Manifest, backup: &Path) -> anyhow::Result<Vec<String>> {
+    let has_incomplete_rows = !manifest.incomplete.is_disjoint(&manifest.owners);
+    let may_share = |table: &&Table| manifest.parts_of(table).is_ok_and(|parts| parts.has_owner_outside_key);
+    let (hasher, mut found) = (RandomState::new(), Vec::new());
+    for table in manifest.tables.iter().filter(|_| has_incomplete_rows).filter(may_share) {
+        let (column, mut hashes) = (&table.columns[table.key[1]], Vec::new());
+        each_key(backup, table, &[column], |_, id| hashes.push(hasher.hash_one(id)))?;
+        hashes.sort_unstable();
+        let repeated = BTreeSet::from_iter(hashes.windows(2).filter(|pair| pair[0] == pair[1]).map(|pair| pair[0]));
+        let mut owners_of = BTreeMap::<String, Vec<String>>::new();
+        each_key(backup, table, &[column], |owner, id| {
+            if repeated.contains(&hasher.hash_one(id)) {
+                owners_of.entry(id[0].to_owned()).or_default().push(owner.to_owned());
+            }
+        })?;
+        owners_of.retain(|_, owners| owners.len() > 1 && owners.iter().any(|it| manifest.incomplete.contains(it)));
+        if let Some((id, owners)) = owners_of.first_key_value() {
+            let (count, owners) = (owners_of.len(), owners.join(" and "));
+            found.push(format!("table {}: {count} in all, such as {column} {id} of {owners}", table.name));
+        }
+    }
+    Ok(found)
 }
 
 /// They are loaded, so that no row is lost, but are compared as their text in octal.

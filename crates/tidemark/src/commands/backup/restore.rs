@@ -72,12 +72,18 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     let doubts = doubts::find(&manifest, &arguments.backup)?.join("\n");
     let mut advice = if doubts.is_empty() { String::new() } else { format!("\n{DOUBTS_HEADING}\n{doubts}") };
     if arguments.check {
+        let shared = doubts::shared_ids(&manifest, &arguments.backup)?.join("\n");
+        if !shared.is_empty() {
+            advice += &format!(
+                "\nThese have ids that two owners both have, and a restore names the rows to delete:\n{shared}"
+            );
+        }
         let unreadable = |table: &Table| Some(format!("table {}: {:#}", table.name, manifest.parts_of(table).err()?));
         let flaws =
             BTreeSet::from_iter(manifest.flaws.iter().cloned().chain(manifest.tables.iter().filter_map(unreadable)));
         let flaws = Vec::from_iter(flaws).join("\n");
         ensure!(flaws.is_empty(), "{shown} is undamaged, but a restore would not bring back:\n{flaws}{advice}");
-        ensure!(doubts.is_empty(), "{shown} is undamaged, and a restore would bring back all of it.{advice}");
+        ensure!(advice.is_empty(), "{shown} is undamaged, and a restore would bring back all of it.{advice}");
         say!("{shown} is whole: {}.", manifest.summary());
         return Ok(());
     }
@@ -161,7 +167,8 @@ impl Restore<'_> {
         if owners.is_empty() {
             return Ok(Vec::new());
         }
-        runtime.block_on(moved_rows::find(endpoints, topology, |_| owners.clone()))
+        // All of them, since a restore that has ended cannot be run again.
+        runtime.block_on(moved_rows::find(endpoints, topology, |_| owners.clone(), usize::MAX))
     }
 
     /// A row that is older than an index may have a value that is too long for it. Rows matter more than indexes, so an index

@@ -15,6 +15,7 @@ use crate::commands::backup::SCHEMA_QUERY;
 use crate::commands::backup::manifest::{Manifest, Table};
 
 const PAGE_ROWS: usize = 1000;
+/// `retire` is refused until none is left, so each run can show the next.
 const SHOWN_IDS_MAX: usize = 1000;
 
 /// Fails if an id in one of the `incomplete` tables and owners is another owner's too.
@@ -27,7 +28,7 @@ pub async fn require_none(
         let of_table = incomplete.iter().filter(|(name, _)| is_named(&table.name, name));
         Vec::from_iter(of_table.map(|(_, owner)| owner.as_str()))
     };
-    let found = find(endpoints, survivors, owners_in).await?;
+    let found = find(endpoints, survivors, owners_in, SHOWN_IDS_MAX).await?;
     if !found.is_empty() {
         bail!(
             "nothing is accepted, since these rows have ids that other owners' rows have too. They have probably moved there:\n{}\n\
@@ -38,11 +39,13 @@ pub async fn require_none(
     Ok(())
 }
 
-/// A line for each table and pair of owners that share ids, if one of the two is among its `incomplete`.
+/// Lines for each table and pair of owners that share ids, if one of the two is among its `incomplete`.
+/// It stops at about `ids_max` for each table and incomplete owner.
 pub async fn find<'a>(
     endpoints: &Endpoints,
     survivors: &Topology,
     incomplete: impl Fn(&Table) -> Vec<&'a str>,
+    ids_max: usize,
 ) -> anyhow::Result<Vec<String>> {
     let mut sites = BTreeMap::new();
     for site in &survivors.sites {
@@ -57,30 +60,31 @@ pub async fn find<'a>(
         for (at, owner) in owners.iter().enumerate() {
             // Of two rows only one is named, or both would be deleted.
             let others = Vec::from_iter(survivors.owners().filter(|other| !owners[..=at].contains(&other.as_str())));
-            let shared = shared_ids(table, owner, &others, survivors, &mut sites).await;
+            let shared = shared_ids(table, owner, &others, survivors, &mut sites, ids_max).await;
             for (other, ids) in shared.with_context(|| format!("cannot compare the ids of {}", table.name))? {
                 let [owner_column, id_column] = [0, 1].map(|at| &table.columns[table.key[at]]);
-                let condition = format!("{owner_column} = {} AND {id_column} IN ({})", literal(owner), ids.join(", "));
+                let rows = format!("{} WHERE {owner_column} = {} AND {id_column}", table.name, literal(owner));
                 let doubt = match owners.contains(&other.as_str()) {
                     true => {
                         format!(" -- or else those of {other}, which are incomplete too. Keep the newer of each pair")
                     }
                     false => String::new(),
                 };
-                found.push(format!("  {} WHERE {condition}{doubt}", table.name));
+                found.extend(ids.chunks(PAGE_ROWS).map(|ids| format!("  {rows} IN ({}){doubt}", ids.join(", "))));
             }
         }
     }
     Ok(found)
 }
 
-/// As literals, for each of the `others` that has any. If there are many, only the first of them.
+/// As literals, for each of the `others` that has any.
 async fn shared_ids(
     table: &Table,
     owner: &str,
     others: &[&String],
     survivors: &Topology,
     sites: &mut BTreeMap<String, Writer>,
+    ids_max: usize,
 ) -> anyhow::Result<BTreeMap<String, Vec<String>>> {
     let [owner_column, id] = [0, 1].map(|at| &table.columns[table.key[at]]);
     let mut read = async |owner: &str, ending: &str| {
@@ -91,7 +95,7 @@ async fn shared_ids(
         anyhow::Ok(Vec::from_iter(rows.iter().flatten().flatten().map(|it| literal(it))))
     };
     let (mut shared, mut after) = (BTreeMap::<_, Vec<_>>::new(), String::new());
-    while shared.values().map(Vec::len).sum::<usize>() < SHOWN_IDS_MAX {
+    while shared.values().map(Vec::len).sum::<usize>() < ids_max {
         let page = read(owner, &format!("{after} ORDER BY {id} LIMIT {PAGE_ROWS}")).await?;
         let Some(last) = page.last() else { break };
         after = format!("AND {id} > {last}");
