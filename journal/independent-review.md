@@ -691,3 +691,30 @@ Someone who had written none of `970fb2e4`, `a72bc238` and `95a5a762` ran attack
   two incomplete owners, and a target in which a port had become a group. A backup of the restored cluster does not call the rows incomplete, so they must be mended before one is made.
 - **`95a5a762`: no break was found.** A writer set `tidemark.restoring` by `SET`, `SET LOCAL`, another spelling, `set_config` and at login, and also used a definer's function, directly and as a column's default.
   Its `"char"` beyond ASCII was refused each time, as was a [packed array](bugs/older_row_of_arrays_and_bytea_is_left_out.md) in its COPY. At each of three nodes, an administrator whose right was revoked was refused at once, and its open block got `40001`.
+
+## The peer and admin ports, and a node that has been taken over
+
+Someone who had written none of it attacked deployed clusters with TLS and `admin_sites`, with no credential or with one node's folder. **It found three holes, which are fixed, and a way to stop nodes, which is not.**
+
+| what a node outside the `admin_sites` could do | now |
+| --- | --- |
+| [Become a superuser during a `backup`](bugs/backup_runs_sql_from_any_node.md), and set parts of the manifest that are not its own. | Fixed. |
+| [Become a superuser as the heir of a lost port](bugs/retire_runs_sql_from_heir.md). | Fixed. |
+| [Go on changing roles after `apply` had taken it off the list](bugs/former_admin_site_changes_roles.md). | Fixed. |
+| [Make another site's leader exit, or exhaust its memory](bugs/lying_node_stops_other_sites.md). | Open. |
+| Move every site's positions 900 years on, with one ping. `now()` and a request id were not affected. | Left: a wrong clock does the same. |
+| Tell `retire` that it has the last copy of a lost port's rows. They are then shown as incomplete, "from the copy at" its site, and need `--accept`. | Left, and now documented. We did not go on to supply forged rows. |
+
+What held:
+
+- **The peer port** shut out a caller with no certificate, with another cluster's, with another node's name, or from a removed site, whose open connection was closed too. Another site got no snapshot.
+  Frames that were too long, unfinished, damaged or nested ten million deep stopped no node, and nor did random bytes.
+- **Rows.** Packets and reseeds for another site's rows, its request ids or the catalog, or in a third site's name, changed nothing that we could read. Nor did false ends for another site's feeds. Digests came only for what the asker's site holds.
+- **A relay changed about 3,000 of one site's messages** in some 80 runs under SQL load, with indexes, foreign keys, groups, feeds and DDL: numbers, lists, keys and values. No node panicked. A few exited, all by the open bug.
+  Damaged rows gave `XX001`, and the comparison of copies reported them.
+- **The admin port** opened nothing to 91 pairs of method and path with no token, the node secret or a token's digest, and each token opened only its own. Oversized requests were refused. 720 mutated plans, sent with the right token, stopped no node.
+- **Rights across sites.** REVOKE, DROP ROLE with a new superuser of that name, `tidemark.sites` and a lost membership held for tables, feeds and definer functions on open connections, and at the COMMIT of an open block.
+  A site that was cut off kept the old rights and showed no later row, as documented. It took the changes from a site outside the list as soon as it met one.
+- **SQL.** 33 statements, aimed at what has changed since `2ac84a1`, ran with all of a restore's settings on, as a role with no rights, one with a few grants, a reader and a writer, and as a superuser outside the `admin_sites`. None gained a right, and no error showed a hidden value.
+
+Only read, and not run: forged changes of placement at the peer port, which are taken only from a listed coordinator. Not attacked: a lying member of the same site, which Raft trusts, the live page, and the bounds on crowds of strangers.
