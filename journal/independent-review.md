@@ -668,6 +668,19 @@ Someone who had written none of it tried to break these.
 **Its sentence on a handover did promise less.** It called a change of the schema that holds the heir's rows a write, and so allowed `42501`. That is right for TRUNCATE and a rewrite, which write the rows, but not for a new constraint.
 With the port lost at `switch` the refusal lasts, and P129 promises `55T01`. The sentence is replaced, and this was [a bug](bugs/heir_refuses_constraint_with_wrong_code.md), which has been fixed since.
 
+## The leaps of `draws`
+
+The first form of `tests/promises/draws.py` met [a bug](bugs/setval_leaves_site_without_values.md), and its `setval` leaps were then made smaller. That changed a failing test's workload,
+where the system was at fault. The bug got a script of its own and was fixed, but the check stayed weaker: it no longer passed a site's blocks on purpose, beside faults, a handover and a restore.
+
+Someone who had written neither put large leaps back, and judged as follows before running it. The first form was never committed, so its exact leaps are not known. The new ones cover every case that the bug's entry names:
+past the highest value that any site has shown, to 8e15, and by 1e6 to 1e15. The small leaps, the faults, the timing and every assertion stay.
+
+- **`2200H` is always wrong.** A sequence takes at most 20 far leaps, and its reserve has room for about 40.
+- **Two refusals are allowed, by their text.** Both are in [tables.md](../docs/tables.md#sequences), and P93 allows `0A000`: a `setval` for which the reserve has no room, and a draw in an open block from values that only its own `setval` has brought.
+  Neither shows a value. After the first, the client goes on from its lower value, so a refusal that had an effect would show as values given twice. Any other `0A000` now fails the check, where before it was only counted.
+- **It also asks more:** after a committed `setval`, its client's next draw may not be lower. A run in which no far leap commits says NOT STAGED.
+
 ## Five more changes to scripts
 
 Someone who had written none of them read each.

@@ -1,7 +1,8 @@
 """P3, P89, P115, P136: no value of a sequence is shown twice, while every node draws and one client at each site sets it forward.
 
 Blocks draw before and after a setval, under savepoints and beside DDL, and then commit, roll back, fail or hang up. Meanwhile nodes fail, a port is added,
-one hands over and one is lost. A backup is restored at the end, and must give nothing that was shown before it began.
+one hands over and one is lost. Some setvals leap far, or past every site's values: no site may run out, and only two documented refusals are allowed.
+A backup is restored at the end, and must give nothing that was shown before it began.
 """
 import argparse, collections, json, random, threading, time
 from random import choice
@@ -16,6 +17,9 @@ shown, history, wrong, counts, stopping, heirs, struck, threads = {}, [], [], co
 threading.excepthook = lambda failure: wrong.append(f"the check itself failed: {failure.exc_value!r}")
 # Far more than the clients can draw while a setval is on its way, so that each one goes forward.
 LEAP = 20000
+# One that passes all of a site's blocks halves the reserve, which has room for about 40. So after this many, no site has an excuse to run out.
+FAR_LEAPS_MAX = 20
+NO_ROOM, NOT_YET = "has no values left", "whose setval has passed all of this site's values"
 CHANGES = ["ALTER SEQUENCE {s} INCREMENT 1", "ALTER SEQUENCE {s} INCREMENT 3", "ALTER SEQUENCE {s} CACHE 20", "ALTER SEQUENCE {s} RENAME TO aside; ALTER SEQUENCE aside RENAME TO {s}", "CREATE TABLE gone (k int); DROP TABLE gone"]
 
 
@@ -47,11 +51,11 @@ def send(connection, entry, text):
 
 def client(site, sets):
     """Only one client sets a sequence, so that its values rise."""
-    connection, highest = None, 0
+    connection, highest, settled, far_leaps = None, 0, 0, 0
     while not stopping.wait(random.random() * (0.3 if sets else 0.15)):
         s = sets or choice(["a", "b", "c"])
         history.append(entry := dict(site=site, sequence=s, steps=[]))
-        single = f"SELECT nextval('{s}') AS drawn"
+        single, is_far = f"SELECT nextval('{s}') AS drawn", False
         draw = lambda: choice([single, f"INSERT INTO kept SELECT '{site}', '{s}', nextval('{s}') RETURNING n AS drawn"] * 2 + [f"{single} FROM generate_series(1, 40)"])
         try:
             connection = connection or connect(site)
@@ -60,19 +64,31 @@ def client(site, sets):
                 continue
             texts = [draw() for _ in range(random.randrange(1, 4))] + ["SAVEPOINT p", "ROLLBACK TO p"] * (random.random() < 0.3)
             if sets:
-                highest = max(highest, *send(connection, entry, single)) + LEAP
+                drawn, = send(connection, entry, single)
+                wrong.extend([f"P92: a committed setval to {settled} came before {entry}"] * (drawn < settled))
+                before, highest = highest, max(highest, drawn) + LEAP
+                if is_far := far_leaps < FAR_LEAPS_MAX and random.random() < 0.07:
+                    anywhere = max(value for name, value in list(shown) if name == s)
+                    far_leaps, highest = far_leaps + 1, max(highest, choice([anywhere + LEAP, highest + 10 ** random.randrange(6, 16), 8 * 10**15]))
                 texts += [f"SELECT setval('{s}', {highest}, {choice(['true', 'false'])})"] + [choice(CHANGES).format(s=s)] * (random.random() < 0.15)
             random.shuffle(texts)
             texts = ["BEGIN; SAVEPOINT p", *texts, choice(["COMMIT"] * 3 + ["ROLLBACK", "SELECT 1 / (random() * 0)::int", ""])]
             for text in ["; ".join(texts)] if random.random() < 0.3 else texts:
                 send(connection, entry, text), time.sleep(random.random() * 0.03)
             counts["setvals"] += bool(sets)
+            if sets and texts[-1] == "COMMIT":
+                settled, counts["far setvals"] = highest, counts["far setvals"] + is_far
             if connection.in_block():
                 connection = connection.close()
         except Error as error:
             entry["error"] = str(error)[:150]
             counts[error.code] += 1
             wrong.extend([f"P89: {entry}"] * (error.code in ("23505", "2200H") or (error.code or "")[:2] == "XX"))
+            if error.code == "0A000" and NO_ROOM in str(error):
+                # It has no effect, so a lower value still goes forward. If it had one, values would repeat.
+                highest, counts["no room"] = before, counts["no room"] + 1
+            elif error.code == "0A000" and not (sets and NOT_YET in str(error)):
+                wrong.append(f"P92: {entry}")
             connection = connection and connection.close()
 
 
@@ -121,6 +137,6 @@ with cluster(cluster_file("ABC"), "--memory", "128") as (folder, _):
             wrong += [f"P89, P115: the restored {name} gives {min(values & before)} again"] if values & before else []
             before |= values
 print(*wrong[:10], sep="\n")
-if not wrong and not counts["setvals"]:
-    not_staged(f"no block with a setval came to its end: {dict(counts)}")
+if not wrong and not counts["far setvals"]:
+    not_staged(f"no block with a far setval committed: {dict(counts)}")
 verdict(wrong, f"{len(wrong)} broken {[what[:150] for what in wrong[:2]]}; {len(shown)} values; {dict(counts)}")
