@@ -7,6 +7,7 @@ lib, Notice = ctypes.CDLL("libpq.so.5"), ctypes.CFUNCTYPE(None, c_void_p, c_char
 P, S, I = c_void_p, c_char_p, c_int
 for name, (result, *arguments) in dict(
     connectdb=(P, S), status=(I, P), errorMessage=(S, P), finish=(None, P), setNoticeProcessor=(P, P, Notice, P), sendQuery=(I, P, S),
+    sendPrepare=(I, P, S, S, I, P), sendQueryPrepared=(I, P, S, I, P, P, P, I),
     sendQueryParams=(I, P, S, I, P, P, P, P, I), getResult=(P, P), resultStatus=(I, P), resultErrorField=(S, P, I), ntuples=(I, P), nfields=(I, P),
     fname=(S, P, I), getvalue=(S, P, I, I), getisnull=(I, P, I, I), cmdStatus=(S, P), clear=(None, P), transactionStatus=(I, P),
 ).items():
@@ -14,16 +15,16 @@ for name, (result, *arguments) in dict(
 
 
 class Error(Exception):
-    """`code` is None if the connection was lost."""
+    """`code` is None if the connection was lost. `answers` are those that came before it."""
 
     def __init__(self, code, message):
         super().__init__(f"{code}: {message}")
-        self.code = code
+        self.code, self.answers = code, []
 
 
 class Connection:
     def __init__(self, dsn):
-        self.handle, self.notices = lib.PQconnectdb(dsn.encode()), []
+        self.handle, self.notices, self.prepared = lib.PQconnectdb(dsn.encode()), [], {}
         if lib.PQstatus(self.handle):
             message = lib.PQerrorMessage(self.handle).decode()
             self.close()
@@ -46,6 +47,16 @@ class Connection:
         else:
             values = (S * len(parameters))(*[value.encode() for value in parameters])
             sent = lib.PQsendQueryParams(self.handle, text.encode(), len(parameters), None, values, None, None, 0)
+        return self.receive(sent)
+
+    def run_prepared(self, text):
+        """Prepares it once, and then only executes it."""
+        if text not in self.prepared:
+            self.receive(lib.PQsendPrepare(self.handle, name := os.urandom(8).hex().encode(), text.encode(), 0, None))
+            self.prepared[text] = name
+        return self.receive(lib.PQsendQueryPrepared(self.handle, self.prepared[text], 0, None, None, None, 0))
+
+    def receive(self, sent):
         answers, error = [], None if sent else Error(None, "not sent")
         while result := lib.PQgetResult(self.handle):
             if lib.PQresultStatus(result) > 4:
@@ -57,6 +68,7 @@ class Connection:
                 answers.append([lib.PQcmdStatus(result).decode(), [lib.PQfname(result, c).decode() for c in columns], rows])
             lib.PQclear(result)
         if error:
+            error.answers = answers
             raise error
         return answers
 
