@@ -1,4 +1,4 @@
-"""What locks.py, generations.py and large_writes.py share: three ports with a group, every kind of fault, changes of placement, and a retirement.
+"""What locks.py, generations.py, large_writes.py and overlaps.py share: three ports with a group, every kind of fault, changes of placement, and a retirement.
 
 With --storm each port also has short faults of its own, all the time. With --lose the port is lost, and does not hand over.
 With --power the faults are power cuts of a node, a port or all, which throw away whatever was not synced. The record goes to PREFIX.jsonl.
