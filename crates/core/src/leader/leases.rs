@@ -175,15 +175,15 @@ impl Leases {
     /// The lease that a transaction must wait for, although its run could commit now.
     ///
     /// That is one that protects a row which it would write or, if it asks for a retry's lease, one that would change its own
-    /// reads. The COMMIT of a retry therefore never waits for another lease, and that of any other block with a lease waits only
-    /// for retries. A writer runs as soon as the lease has ended, ahead of the next block in line. It may then meet a lease on
+    /// reads. The COMMIT of a retry therefore waits only if it [spoils](Lease::spoils) a last try, and that of any other block with a
+    /// lease waits only for retries. A writer runs as soon as the lease has ended, ahead of the next block in line. It may then meet a lease on
     /// another of its rows, so it gives way to only about two, and then only to a few of blocks that have lost twice.
     pub fn blocker(&mut self, now: Moment, it: &mut Transaction, ran: &Ran) -> Option<Blocker> {
-        let own = it.locker().and_then(|locker| self.leases.get(&locker)).map(|lease| lease.is_retry);
-        if self.leases.is_empty() || own == Some(true) {
-            return None;
-        }
+        let own = it.locker().and_then(|locker| self.leases.get(&locker));
         let conflicts = |lease: &Lease| match it.joining() {
+            _ if let Some(own) = own.filter(|own| own.is_retry) => {
+                it.joining().is_none() && lease.is_respected_by(now, it) && own.spoils(lease, ran)
+            }
             _ if own.is_some() && !lease.is_retry => false,
             Some((_, rows)) => lease.protects(rows.iter()) || it.is_retry && has_any(&ran.reads, lease.rows.iter()),
             None => {
@@ -193,7 +193,8 @@ impl Leases {
             }
         };
         let is_in_way = |lease: &Lease| lease.lane == it.lane && lease.is_worth_awaiting(it) && conflicts(lease);
-        let (&locker, lease) = self.leases.iter_mut().find(|(_, lease)| is_in_way(lease))?;
+        let (&locker, _) = self.leases.iter().find(|(_, lease)| is_in_way(lease))?;
+        let lease = self.leases.get_mut(&locker).expect("it was just found");
         lease.is_awaited = true;
         if it.joining().is_some() {
             return Some(Blocker::Lease(locker));
@@ -293,6 +294,19 @@ impl Lease {
             writer.last_tries_to_await -= 1;
         }
         writer.gives_way_until = writer.gives_way_until.min(now + 2 * tuning.retry_lease_max);
+    }
+
+    /// Whether `ran`, the COMMIT of this retry, would cost another block its last try. Their leases were granted side by side, but
+    /// this block may have written other rows than its rehearsal, which may even have been another block's. Waiting ends its lease,
+    /// so a last try that has kept to its own rows does not wait.
+    fn spoils(&self, other: &Self, ran: &Ran) -> bool {
+        let is_foreseen = |span: &Span| {
+            self.is_last_try && (span.fragment().table.is_index() || self.rows.iter().any(|row| span.contains(row)))
+        };
+        let mut written = ran.writes.keys().map(|key| Span::prefix(key)).chain(ran.ranges().iter().cloned());
+        other.is_last_try
+            && !std::ptr::eq(self, other)
+            && written.any(|span| other.protects_part_of(&span) && !is_foreseen(&span))
     }
 
     /// A block that has not lost yet may well have read other columns than writers change, so only its own rows count.

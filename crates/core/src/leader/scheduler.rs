@@ -581,9 +581,9 @@ impl Scheduler {
                 Decision::End(Outcome::Refused(env.outlook().too_late(it)))
             }
             Ok(_) if !env.outlook().has_heard_from_peers(it) => Decision::Wait(Blocker::Ping),
-            // A run that has had the site to itself would be lost if it waited.
+            // A run that has had the site to itself would be lost if it waited, so it has waited before, unless it has a lease.
             Ok(_)
-                if (ran.memo.is_some() || self.execution.long.is_prepared(id))
+                if (ran.memo.is_some() || self.execution.long.is_prepared(id) || self.leases.covers_retry(it))
                     && let Some(lease) = self.leases.blocker(env.now, it, &ran) =>
             {
                 Decision::Wait(lease)

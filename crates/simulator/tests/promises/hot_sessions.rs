@@ -289,6 +289,38 @@ fn a_last_try_waits_for_all_the_lease_of_a_retry_that_would_spoil_it() {
     assert_eq!(it.ask(first, "COMMIT"), "COMMIT");
 }
 
+/// The second block has its lease for row 3, and then writes the row that the first has read. It may be a last try itself, or
+/// its COMMIT may be so large that it gets the site to itself.
+#[test]
+fn a_last_try_is_not_overtaken_by_a_retry_that_writes_another_row_than_before() {
+    for (losses, rows) in [(1, 0), (2, 0), (1, 30)] {
+        let mut mix = Mix::quiet(plan_of(ONE_SITE));
+        mix.tuning.piece_bytes = 1000;
+        let mut it = Sessions::start_on(mix, "A", &["A"]);
+        let [first, second, spoiler] = [(); 3].map(|()| it.open("A", 0));
+        it.ask(spoiler, "INSERT INTO pools VALUES ('A', 2, 0), ('A', 3, 0)");
+        let on = |id: u8, query: &str| query.replace("id = 1", &format!("id = {id}"));
+        let (read, write) = (format!("BEGIN; SELECT free FROM pools {}", row("A")), add_one("A"));
+        let mut lose = |session, read_id, written_id| {
+            it.ask(session, &on(read_id, &read));
+            it.cluster.send_query(spoiler, &on(read_id, &write)).unwrap();
+            it.await_replies(spoiler);
+            let replies = [it.ask(session, &on(written_id, &write)), it.ask(session, "COMMIT")];
+            assert!(replies.contains(&"!40001".into()), "{replies:?}");
+        };
+        (0..2).for_each(|_| lose(first, 1, 2));
+        (0..losses).for_each(|_| lose(second, 3, 3));
+        it.ask(first, &read);
+        it.ask(second, &on(3, &read));
+        it.ask(second, &format!("{write}; INSERT INTO pools SELECT 'A', 9 + i, 0 FROM generate_series(1, {rows}) i"));
+        it.cluster.send_query(second, "COMMIT").unwrap();
+        it.pass(millis(80));
+        it.ask(first, &on(2, &write));
+        assert_eq!(it.ask(first, "COMMIT"), "COMMIT", "beside try {} with {rows} more rows", losses + 1);
+        assert_eq!(it.await_replies(second), "COMMIT");
+    }
+}
+
 #[test]
 fn a_last_try_is_not_overtaken_by_a_writer_whose_timeout_is_shorter_than_a_lease() {
     let mut it = Sessions::start(ONE_SITE, "A", &["A"]);
