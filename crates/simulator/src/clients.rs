@@ -137,6 +137,11 @@ impl Simulation {
                     Contract,
                     "T{id} finished at {position}, ahead of its node's view"
                 );
+                if self.history.submissions[&id].program.changes_schema() {
+                    let plan = self.process(node).node.plan().clone();
+                    let removed = self.mix.plan.placement.sites().filter(|&site| plan.placement.is_removed(site));
+                    self.history.made_without.extend(removed.map(|site| (id, site)));
+                }
                 self.use_place(node, id);
                 self.coverage.reach_if(!finished.waited_for.is_empty(), Path::CommittedAfterWaiting);
                 if self.history.submissions[&id].writes() {

@@ -25,6 +25,8 @@ pub struct History {
     /// The transactions that have been seen to do over [`ORDINARY_UNITS_MAX`] of work, or to produce over [`ORDINARY_BYTES_MAX`].
     pub long: BTreeSet<u64>,
     pub background_runs: Vec<BackgroundRun>,
+    /// Each change of the schema, with each site that had been removed from the cluster when it was acknowledged.
+    pub made_without: BTreeSet<(u64, SiteId)>,
     /// The highest position that each site has acknowledged.
     pub acknowledged: BTreeMap<SiteId, Position>,
     pub settlements: Settlements,

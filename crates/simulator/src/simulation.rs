@@ -196,6 +196,17 @@ impl Simulation {
             // A failure may have cut a node's outputs short, so a panic from here on says nothing, and would hide it.
             let _ = std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| self.run_for(Duration::from_secs(2))));
         }
+        self.check_history()?;
+        recovery?;
+        if self.mix.faults.has_finale && !self.mix.has_sql {
+            self.play_finale()?;
+        }
+        let trace_hash = self.hasher.finish();
+        Ok(Report { coverage: self.coverage, events: self.events_made, simulated: self.now, trace_hash })
+    }
+
+    /// Judges all that clients have been told so far.
+    pub fn check_history(&mut self) -> Result<(), Violation> {
         match self.mix.has_sql {
             _ if self.has_open_loss() => {}
             true => self.check_sql()?,
@@ -211,12 +222,7 @@ impl Simulation {
                 )?;
             }
         }
-        recovery?;
-        if self.mix.faults.has_finale && !self.mix.has_sql {
-            self.play_finale()?;
-        }
-        let trace_hash = self.hasher.finish();
-        Ok(Report { coverage: self.coverage, events: self.events_made, simulated: self.now, trace_hash })
+        Ok(())
     }
 
     /// Goes on under `plan`, without the machines of `site`, which must be down.

@@ -136,7 +136,7 @@ impl Simulation {
         ensure!(
             took <= limit || is_excused || is_in_moving_queue(),
             Availability,
-            "T{}, sent to {} at {began:?} with timeout {timeout:?}, took {took:?} to end with {outcome:?}",
+            "T{}, sent to {} at {began:?} with timeout {timeout:?}, took {took:?}, with a limit of {limit:?}, to end with {outcome:?}",
             program.id,
             self.name(*node)
         );

@@ -6,7 +6,8 @@
 //!
 //! - the schema under which any row that it reads was written, and the change that wrote it, if one did;
 //! - a change that was acknowledged before it began, unless its site was named as absent. A read on a view may miss one
-//!   that was acknowledged within the lag that it is told;
+//!   that was acknowledged within the lag that it is told. A site that had been removed by then hears of no change, and no answer
+//!   can name it. It may still show its catalog, so that an administrator can log in, but is excused for nothing else;
 //! - a change whose position its client named in `tidemark.after`;
 //! - what an earlier transaction saw that followed all older schemas, at its site or everywhere;
 //! - an earlier change that held a fragment that it writes.
@@ -28,8 +29,8 @@ pub(super) struct Schemas<'a> {
     catalogs: Vec<Model<'a>>,
     /// For each commit, a change that it is known to have run under, or to have made.
     ran_under: BTreeMap<Position, usize>,
-    /// When each change was acknowledged, and without which sites.
-    acknowledged: Vec<(usize, Duration, Vec<SiteId>)>,
+    /// When each change was acknowledged, without which sites, and its id.
+    acknowledged: Vec<(usize, Duration, Vec<SiteId>, u64)>,
     followed_at: BTreeMap<SiteId, usize>,
     followed_everywhere: usize,
     held: BTreeMap<Fragment, usize>,
@@ -60,7 +61,7 @@ impl<'a> Schemas<'a> {
         let of_catalog: Vec<_> = it.transcript.iter().filter(|seen| seen.fragment().is_schema()).cloned().collect();
         let newest = self.catalogs.len() - 1;
         let is_change = it.commits && of_catalog.iter().any(Observation::is_write);
-        let oldest = if is_change { newest } else { self.oldest_allowed(it) };
+        let oldest = if is_change { newest } else { self.oldest_allowed(it, history) };
         let mut tries = (oldest..=newest).rev().map(|number| (number, self.catalogs[number].run(&of_catalog)));
         let (number, writes) = match tries.next().expect("no bound is above the newest change") {
             (number, Ok(writes)) => (number, writes),
@@ -76,11 +77,11 @@ impl<'a> Schemas<'a> {
             next.commit(it.position, writes);
             self.catalogs.push(next);
             known = newest + 1;
-            if let Some((at, Outcome::Finished(finished))) =
-                it.id.and_then(|id| history.submissions[&id].ended.as_ref())
+            if let Some(id) = it.id
+                && let Some((at, Outcome::Finished(finished))) = &history.submissions[&id].ended
             {
                 coverage.reach_if(!finished.absent.is_empty(), Path::SchemaChangedWithoutSome);
-                self.acknowledged.push((known, *at, finished.absent.clone()));
+                self.acknowledged.push((known, *at, finished.absent.clone(), id));
             }
         }
         if it.commits {
@@ -100,13 +101,17 @@ impl<'a> Schemas<'a> {
         Ok(())
     }
 
-    fn oldest_allowed(&self, it: &Use) -> usize {
+    fn oldest_allowed(&self, it: &Use, history: &History) -> usize {
         let rows = it.transcript.iter().flat_map(rows_seen);
         let by_rows = rows.filter_map(|row| self.ran_under.get(&row.position).copied());
         let writes = it.transcript.iter().filter(|seen| it.commits && seen.is_write());
         let by_holds = writes.filter_map(|write| self.held.get(&write.fragment()).copied());
-        let is_known =
-            |(_, at, absent): &&(_, Duration, Vec<SiteId>)| *at < it.current_at && !absent.contains(&it.site);
+        let is_like_login = it.id.is_none() && it.transcript.iter().all(|seen| seen.fragment().is_schema());
+        let is_known = |(_, at, absent, id): &&(_, Duration, Vec<SiteId>, u64)| {
+            let is_excused =
+                absent.contains(&it.site) || is_like_login && history.made_without.contains(&(*id, it.site));
+            *at < it.current_at && !is_excused
+        };
         let by_answer = self.acknowledged.iter().rfind(is_known).map(|(number, ..)| *number);
         let by_name =
             it.after.filter(|after| after.is_prepared()).and_then(|after| self.ran_under.get(&after).copied());

@@ -8,6 +8,7 @@ use tidemark_plan::{Retirement, RetirementStep};
 use tidemark_simulator::{Fault, Mix, Observation, Op, Place, Simulation};
 
 use crate::cluster::*;
+use crate::retirements::retirement_from;
 
 #[test]
 fn a_change_that_outlives_its_site_keeps_its_rows_whether_they_are_few_or_in_pieces() -> Script {
@@ -286,4 +287,28 @@ fn change_to(cluster: &mut Simulation, plan: &Plan) -> Script {
         |it: &Simulation| [MIDDLE, LOW].map(|site| it.stage_at(site)) == [Some((number, Stage::Settled)); 2];
     assert!(cluster.run_until(millis(30_000), is_settled)?, "change {number} does not end");
     Ok(())
+}
+
+/// TOP has handed over, and is cut off just before it would hear that it may erase its rows.
+#[test]
+fn a_removed_site_that_still_has_its_rows_shows_only_its_old_catalog() -> Script {
+    let (old, mut cluster) = (plan(), start()?);
+    let notes = cluster.place("notes", "TOP");
+    cluster.commit(members(TOP)[0], notes, 1)?;
+    let retirement = retirement_from(&old, "TOP", "MIDDLE");
+    let handed_over = retirement.plan_for(RetirementStep::HandOver, &old, BTreeMap::new(), 0);
+    let settled = Some((cluster.change_plan(MIDDLE, &handed_over), Stage::Settled));
+    assert!(cluster.run_until(millis(30_000), |it| it.stage_at(MIDDLE) == settled)?);
+    cluster.separate(members(TOP), everyone_but(TOP))?;
+    cluster.run_for(millis(1000))?;
+    let removal = retirement.plan_for(RetirementStep::Remove, &handed_over, BTreeMap::new(), 0);
+    let settled = Some((cluster.change_plan(MIDDLE, &removal), Stage::Settled));
+    assert!(cluster.run_until(millis(30_000), |it| it.stage_at(LOW) == settled)?);
+    let outcome = cluster.write(members(MIDDLE)[0], vec![Op::CreateOrDropRole(1)])?;
+    assert!(matches!(&outcome, Outcome::Finished(it) if it.absent.is_empty()), "{outcome:?}");
+    cluster.run_for(millis(3000))?;
+    let node = members(TOP)[0];
+    assert_eq!(keys(&cluster.read(node, vec![Op::ListRoles], Freshness::default()).unwrap()), [0; 0]);
+    assert!(cluster.is_silent(node, notes));
+    cluster.check_history()
 }
