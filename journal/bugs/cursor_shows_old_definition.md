@@ -1,7 +1,7 @@
 # A cursor showed a definition from before its transaction's DDL
 
 **How it showed.** A cursor was open on `pg_indexes`, and its transaction renamed a column. The next fetch had the old name in `indexdef`, where PostgreSQL 15 has the new one (P96).
-So with a view's definition, a column's default and a CHECK's clause.
+So with a view's definition, a column's or a parameter's default and a CHECK's clause.
 
 **Cause.** In PostgreSQL those columns call `pg_get_indexdef` or its kin at each fetch. Here a cursor's rows are made at once, and since [loops over system tables were allowed](loop_over_tables_is_refused.md) nothing refused the fetch.
 

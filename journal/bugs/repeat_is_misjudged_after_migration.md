@@ -22,4 +22,4 @@ the node cannot tell that from other parameters. A repeat that was described wit
 
 **Found in review.** The digits of a float were those that SQL shows, so 2500000 as a `real` (`2.5e+06`) was another request. So was the float 0.1 as the `numeric` of 55 digits that it is.
 Both now have one form, and are cases of `repeat_across_types.py`. A long form is kept as its digest, since a float may have over 300 digits, and a `numeric` is compared only to the places that it has.
-`the_plain_form_of_a_float_is_short_and_is_that_of_its_exact_digits` in `executor/src/request_id.rs` tests the length and the comparison. No test bounds the time that this takes.
+`the_plain_form_of_a_float_is_short_and_is_that_of_its_exact_digits` in `executor/src/request_id.rs` tests the length and the comparison. `a_tiny_numeric_is_compared_with_a_float_in_less_time_than_writing_that_out_takes` bounds its time.

@@ -543,4 +543,19 @@ mod tests {
         }
         assert_eq!(shortened(format!("{:.54}", 0.1)), format!("{:.54}", 0.1));
     }
+
+    /// Each side counts its best of many short rounds, so a busy machine changes nothing.
+    #[test]
+    fn a_tiny_numeric_is_compared_with_a_float_in_less_time_than_writing_that_out_takes() {
+        let time = |work: &dyn Fn() -> String| {
+            let began = std::time::Instant::now();
+            std::hint::black_box(work());
+            began.elapsed()
+        };
+        let (float, digits) = (std::hint::black_box(1e-300), format!("{:.300}", 1e-300));
+        let round = |_| (time(&|| shortened(digits.clone())), time(&|| format!("{float:.1074}")));
+        let (compared, written_out): (Vec<_>, Vec<_>) = (0..2000).map(round).unzip();
+        let [compared, written_out] = [compared, written_out].map(|times| times.into_iter().min().unwrap());
+        assert!(2 * compared < written_out, "{compared:?} against {written_out:?}");
+    }
 }

@@ -5,13 +5,15 @@ A cursor over the other columns of those tables must go on.
 """
 from common import attempt, cluster, connect, sql, verdict
 
-SCHEMA = """CREATE TABLE t (id serial, berth int CONSTRAINT few CHECK (berth < 9)); CREATE INDEX i ON t (berth); CREATE VIEW v AS SELECT berth FROM t"""
+SCHEMA = """CREATE TABLE t (id serial, berth int CONSTRAINT few CHECK (berth < 9)); CREATE INDEX i ON t (berth); CREATE VIEW v AS SELECT berth FROM t;
+    CREATE FUNCTION f(n bigint DEFAULT nextval('t_id_seq')) RETURNS bigint AS 'SELECT n' LANGUAGE sql"""
 CHANGES = "ALTER TABLE t RENAME berth TO moved; ALTER SEQUENCE t_id_seq RENAME TO moved"
 # A column that the changes alter, one that they do not, and where both are.
 CASES = [("indexdef", "indexname", "pg_indexes WHERE indexname = 'i'"), ("definition", "viewname", "pg_views WHERE viewname = 'v'"),
          ("*", "tablename", "pg_indexes WHERE indexname = 'i'"), ("d", "c", "pg_views AS it (a, b, c, d) WHERE b = 'v'"),
          ("column_default", "data_type", "information_schema.columns WHERE table_name = 't' AND column_name = 'id'"),
          ("view_definition", "table_name", "information_schema.views WHERE table_name = 'v'"),
+         ("parameter_default", "parameter_name", "information_schema.parameters WHERE parameter_name = 'n'"),
          ("check_clause", "constraint_name", "information_schema.check_constraints WHERE constraint_name = 'few'")]
 
 
