@@ -23,13 +23,16 @@ use crate::executor::ANSWER_BYTES_MAX;
 use crate::program::{Digest, digest, encode};
 use crate::{Answer, Call, End, Identity, Input, Report, errors};
 
+/// Half of what a record may have before it counts towards a role's quota.
+const SHORT_ANSWERS_BYTES_MAX: usize = 4 << 10;
+
 #[derive(Clone, Debug, Encode, Decode)]
 pub struct RequestId {
     #[n(0)]
     name: String,
     #[n(1)]
     fingerprint: Fingerprint,
-    /// Whether it wants the first attempt's answers, and leaves its own for a repeat. A block does neither.
+    /// Whether it wants the first attempt's answers, and leaves its own for a repeat. A block wants none.
     #[n(2)]
     repeats_answers: bool,
     /// Set if the transaction only read, and so has already run on the client's node.
@@ -57,6 +60,9 @@ pub struct RequestId {
     locks: Vec<LockUse>,
     #[n(13)]
     with_dropped: Option<WithDropped>,
+    /// Set for a block that leaves its answers if they are short, for a repeat without BEGIN.
+    #[cbor(n(14), default)]
+    leaves_short_answers: bool,
 }
 
 /// The calls that a block has sent under savepoints, but that are not in its program: each timed out, was cancelled or refused, or came
@@ -95,6 +101,12 @@ pub struct EarlyAnswers {
 impl EarlyAnswers {
     /// They are written with the transaction, so they must leave room for the 32 MiB of rows that it is promised.
     const BYTES_MAX: usize = 16 << 20;
+
+    /// Whether it stays small with these `answers`. Only so much is kept on the mere chance that a repeat will want it.
+    pub fn is_short_with(&self, answers: &[Answer]) -> bool {
+        // An answer with no rows has no footprint, but still takes a few bytes.
+        self.bytes() + answers.iter().map(|it| it.footprint() + 16).sum::<usize>() <= SHORT_ANSWERS_BYTES_MAX
+    }
 
     pub fn count(&self) -> usize {
         self.count
@@ -227,6 +239,7 @@ impl RequestId {
             across_types: Fingerprint::across_types(&calls),
             with_pings: (with_pings.len() > calls.len()).then(|| Fingerprint::of(&with_pings)),
             repeats_answers: false,
+            leaves_short_answers: false,
             answered: 0,
             locks,
             read: None,
@@ -255,6 +268,11 @@ impl RequestId {
     /// For a transaction without BEGIN, of whose calls so many have been `answered`.
     pub fn with_answers(self, answered: usize) -> Self {
         Self { repeats_answers: true, answered, ..self }
+    }
+
+    /// The same for a block whose calls could all have been sent without BEGIN, and have had the same answers.
+    pub fn leaving_short_answers(self, answered: usize) -> Self {
+        Self { leaves_short_answers: true, answered, ..self }
     }
 
     /// For a program without calls, which records that a read-only transaction gave `answers` at `position`.
@@ -329,10 +347,13 @@ impl RequestId {
         let first_sent = first.with_dropped.as_ref().map_or((&first.fingerprint, first.rollbacks), |it| (&it.0, it.1));
         let is_identical =
             pairs().any(|(own, first)| own == first) && self.rollbacks == first.rollbacks || own_sent == first_sent;
-        let begins_alike = pairs().any(|(own, first)| own.is_prefix_of(first)) || own_sent.0.is_prefix_of(first_sent.0);
+        // The answers are those of the calls that were not dropped.
+        let fits_answers = pairs().any(|(own, first)| own.is_prefix_of(first));
+        let begins_alike = fits_answers || own_sent.0.is_prefix_of(first_sent.0);
         let may_go_on = !commits && !self.is_whole;
         let is_repeat = is_identical || may_go_on && begins_alike;
-        let answers = (is_repeat && self.repeats_answers).then(|| encoding::decode(answers).ok()).flatten();
+        let answers =
+            (is_repeat && fits_answers && self.repeats_answers).then(|| encoding::decode(answers).ok()).flatten();
         let mut answers: Vec<Answer> = answers.unwrap_or_default();
         answers.truncate(self.fingerprint.0.len());
         if let Some(needs_lock) = self.check_locks(&first.locks, may_go_on, &mut answers) {
@@ -381,8 +402,10 @@ impl RequestId {
     }
 
     fn encode_kept(&self, answers: &[Answer]) -> Bytes {
-        let has_all = self.repeats_answers && self.early_answers.count == self.answered;
-        self.early_answers.encode_with(if has_all { answers } else { &[] })
+        let early = &self.early_answers;
+        let has_all = early.count == self.answered;
+        let leaves_answers = self.repeats_answers || self.leaves_short_answers && early.is_short_with(answers);
+        early.encode_with(if has_all && leaves_answers { answers } else { &[] })
     }
 }
 
@@ -423,7 +446,7 @@ impl Signature {
         all
     }
 
-    /// A block keeps no `answers`, and so has no columns. Its repeat fails before it needs any.
+    /// A block may have kept no `answers`, and so have no columns. Its repeat fails before it needs any.
     fn recalled(&self, answers: &[u8]) -> End {
         let answers: Vec<Answer> = encoding::decode(answers).unwrap_or_default();
         End::Prepared(self.parameters.clone(), answers.into_iter().nth(self.call).and_then(|answer| answer.columns))

@@ -27,7 +27,7 @@ with cluster("[sites]\nA = 1\n", "--memory", "128") as (_, sites):
     sql(admin, "SELECT pg_advisory_unlock(1)")
     wrong += [f"{id} is not answered once the lock is free" for id in cases if request(site, id, *flushed(*cases[id])) != firsts[id]]
 
-    late = (query("RESET tidemark.request_id"), b"Z"), *flushed("SELECT count(*) FROM log", "SET tidemark.request_id = 'late'", ADD)
+    late = (query("RESET tidemark.request_id"), b"Z"), *flushed("SELECT count(*), repeat('x', 5000) FROM log", "SET tidemark.request_id = 'late'", ADD)
     firsts["late"], told["late"] = request(site, "late", *late), request(site, "late", *late)
     wrong += [f"{id} got {first}" for id, first in firsts.items() if isinstance(first, str)]
     wrong += [f"the repeat of {id} got {code}" for id, code in told.items() if code != "40003"]

@@ -69,8 +69,8 @@ with cluster("[sites]\nA = 1\n", "--memory", "256") as (_, sites):
     expect("another with the catalogs", request(site, "string", *flushed(ADD, CATALOG)), "55T06")
     for text in f"{ADD}; ROLLBACK", f"{ADD}; {READ}; ROLLBACK", f"BEGIN; {ADD}; ROLLBACK":
         expect(text, request(site, "string", (query(text), b"Z")), "55T06")
-    # A block leaves no answers, so nobody can tell yet.
-    commit("block", *at_once("BEGIN", ADD, READ, "COMMIT"))
+    # A block leaves no long answers, so nobody can tell yet.
+    commit("block", *at_once("BEGIN", ADD, "SELECT repeat('x', 5000), random()", "COMMIT"))
     expect("another than a block", request(site, "block", *flushed(ADD, OTHER)), "40003")
     for _ in range(2):
         told = request(site, "late block", *flushed(ADD, CATALOG, "BEGIN", READ, "COMMIT"))

@@ -33,9 +33,9 @@ with cluster("[sites]\nA = 1\n", "--memory", "128") as (_, sites):
     twice("described first", unname, prepare, (query(name("described first")), b"Z"), execute, between="ALTER TABLE log ADD note text")
     portal = (parse + bind + message(b"D", b"P\0") + run, b"Z")
     twice("portal", portal, between="ALTER TABLE log ADD more text")
-    block = request(site, "block", *at_once("BEGIN", ADD, "COMMIT"))
+    block = request(site, "block", *at_once("BEGIN", long := f"{ADD}, repeat('x', 5000)", "COMMIT"))
     firsts["block"] = block if isinstance(block, str) else [reply for reply in block if reply not in (b"BEGIN\0", b"COMMIT\0")]
-    again["block"] = request(site, "block", *flushed(ADD))
+    again["block"] = request(site, "block", *flushed(long))
     twice("named late", unname, *flushed(RANDOM, name("named late"), ADD))
     twice("lock", *at_once("SELECT pg_try_advisory_lock(1)", ADD, "SELECT pg_advisory_unlock(1)"), between="SELECT pg_advisory_lock(1)")
     steps = flushed(RANDOM, ADD)

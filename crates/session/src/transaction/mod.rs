@@ -80,7 +80,7 @@ pub struct Transaction {
     calls_before_block: usize,
     /// Kept for a repeat, if it has a request id.
     dropped_calls: DroppedCalls,
-    /// Kept for a repeat, if it has a request id and no BEGIN.
+    /// Kept for a repeat that has no BEGIN.
     early_answers: EarlyAnswers,
     /// Whether its client has been given answers of the transaction that used its id. None of its calls may run any more.
     is_repeating: bool,
@@ -398,8 +398,17 @@ impl Transaction {
     }
 
     /// Keeps answers that its client is given before the end, if a repeat could use them. Its run has found memory for them.
-    fn keep_early_answers(&mut self, answers: &[Answer]) {
-        if (self.has_request_id() || self.awaits_request_id) && self.early_answers.count() == self.answered {
+    ///
+    /// A block's repeat may come without BEGIN, and another transaction may yet be given an id. Those keep only short answers.
+    fn keep_early_answers(&mut self, answers: &[Answer], is_block: bool) {
+        let is_short = || self.early_answers.is_short_with(answers);
+        let is_wanted = match (self.has_request_id() || self.awaits_request_id, is_block) {
+            (true, false) => true,
+            (true, true) => is_short() && self.unanswered().iter().all(is_same_without_begin),
+            (false, false) => is_short(),
+            (false, true) => false,
+        };
+        if is_wanted && self.early_answers.count() == self.answered {
             let others = self.memory.bytes().saturating_sub(self.early_answers.bytes());
             self.early_answers.add(answers);
             self.memory.force(others + self.early_answers.bytes());
@@ -461,4 +470,9 @@ impl Transaction {
             && self.program.calls.iter().map(Call::bytes).sum::<usize>() <= INLINE_BYTES_MAX
             && self.schema_changes.is_empty()
     }
+}
+
+/// Whether a block's `call` has an answer that a repeat without BEGIN may be given. An id knows nothing of a block's look-ups or locks.
+fn is_same_without_begin(call: &Call) -> bool {
+    !call.is_lookup && call.nesting.is_none() && call.supply.as_ref().is_none_or(|supply| supply.locks.is_empty())
 }

@@ -556,7 +556,12 @@ impl Execution {
             &self.transaction.dropped_calls,
         );
         let id = id.whole_if(self.ending == Ending::Commit);
-        Some(if self.is_block || self.ending == Ending::Rollback { id } else { id.with_answers(*answered) })
+        Some(match self.ending {
+            Ending::Rollback => id,
+            _ if !self.is_block => id.with_answers(*answered),
+            _ if program.calls.iter().all(super::is_same_without_begin) => id.leaving_short_answers(*answered),
+            _ => id,
+        })
     }
 
     /// Queues for the rows that a run on this node wants, unless it has done so already.
@@ -698,9 +703,7 @@ impl Execution {
                 Conclusion::Open(self.transaction, results)
             }
             (None, Ending::StayOpen) => {
-                if !self.is_block {
-                    transaction.keep_early_answers(&results.answers);
-                }
+                transaction.keep_early_answers(&results.answers, self.is_block);
                 transaction.note_answered(&mut results.answers);
                 Conclusion::Open(self.transaction, results)
             }
