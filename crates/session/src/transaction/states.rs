@@ -448,6 +448,9 @@ impl Validating {
             Ok(Verdicts { failure: Some(error), .. }) if !may_doubt(&error) => error,
             Ok(Verdicts { position, failure }) => {
                 self.execution.doubted_failure = self.execution.doubted_failure.take().or(failure);
+                // A run that a stalled copy sent back would not find the verdicts, and would ask for them again.
+                let freshness = &mut self.execution.transaction.demands.read.freshness;
+                *freshness = freshness.and(Freshness { max_lag: None, after: Some(position) });
                 self.execution.transaction.restart_from(position);
                 return State::Running(Running(self.execution));
             }
