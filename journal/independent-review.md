@@ -731,3 +731,12 @@ What held:
 - **SQL.** 33 statements, aimed at what has changed since `2ac84a1`, ran with all of a restore's settings on, as a role with no rights, one with a few grants, a reader and a writer, and as a superuser outside the `admin_sites`. None gained a right, and no error showed a hidden value.
 
 Only read, and not run: forged changes of placement at the peer port, which are taken only from a listed coordinator. Not attacked: a lying member of the same site, which Raft trusts, the live page, and the bounds on crowds of strangers.
+
+## A lost heir's request ids, and a feed that is filled again
+
+Someone who had written neither attacked `2ce261c8` and `7ddcf4a9` on real processes. Neither broke.
+
+- **`2ce261c8`.** In 12 runs on five sites and a group, three ports were retired in a row, alive or lost. The third had inherited from both others and was always lost, and the backup was from before the first or the second.
+  `retire` was killed at a random moment in about half of the steps. All 270 requests in those backups got their first answer when repeated, and had one row each.
+- **`7ddcf4a9`.** A build kept feeds for 40 s instead of an hour. A copy that was being added heard more than the one that was kept, its writer was lost, and it was filled again, as the heir or by a later `apply`.
+  In seven runs, four with a restart of that site, every copy gave the next change the same `seq` once the old segments had gone. With the fix turned off, both ways of filling it gave another.
