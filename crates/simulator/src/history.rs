@@ -62,6 +62,9 @@ pub struct Read {
     pub used_older_view: bool,
     /// Whether it was a BEGIN...COMMIT that wrote, and so may not have used report copies.
     pub can_write: bool,
+    /// Whether it read only the catalog, at a site that had handed its rows over. Such a site lets clients log in, but then
+    /// refuses an ordinary one every statement.
+    pub is_idle_login: bool,
     pub transcript: Transcript,
 }
 

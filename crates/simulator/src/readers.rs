@@ -213,7 +213,10 @@ impl Simulation {
         let ReadRequest { freshness, previous, .. } = reader.request;
         let (began, went_back) = (reader.began, went_back_for.is_some());
         let can_write = transcript.iter().any(Observation::is_write);
+        let is_idle = self.process(node).node.plan().placement.is_retired(node.site);
+        let is_idle_login = is_idle && transcript.iter().all(|seen| seen.fragment().is_schema());
         self.history.reads.push_mut(Read {
+            is_idle_login,
             node,
             freshness,
             previous,

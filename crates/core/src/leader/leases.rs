@@ -274,13 +274,9 @@ impl Lease {
     }
 
     /// Nobody waits for a lease that may outlast their deadline, unless that could cost a block its last try. Most leases end
-    /// long before they must. A write that has no timeout of its own is so near its deadline only after a fault or under overload.
+    /// long before they must.
     fn is_worth_awaiting(&self, it: &Transaction) -> bool {
-        let is_last_try_at_stake = match it.joining() {
-            Some(_) => self.is_last_try || it.is_last_try(),
-            None => self.is_last_try && it.has_timeout,
-        };
-        self.until < it.deadline || is_last_try_at_stake
+        self.until < it.deadline || self.is_last_try || it.joining().is_some() && it.is_last_try()
     }
 
     /// A writer's patience may have run out while it waited for something else, such as a fence or the site. That must not cost
@@ -290,6 +286,10 @@ impl Lease {
     }
 
     fn note_giving_way(&self, now: Moment, writer: &mut Transaction, tuning: &Tuning) {
+        // This is no wait for another site, and must not get the writer refused.
+        if self.until >= writer.deadline {
+            writer.extend_deadline(self.until.since(now));
+        }
         if now >= writer.gives_way_until {
             writer.last_tries_to_await -= 1;
         }

@@ -20,6 +20,7 @@ struct Turn<'a> {
     /// A transaction that does not commit sees the writer at its own position, if there is one.
     commits: bool,
     can_write: bool,
+    is_idle_login: bool,
     /// `None` if it ran on a view.
     id: Option<u64>,
     node: NodeId,
@@ -70,10 +71,18 @@ pub fn check(
             continue;
         }
         check_ownership(turn, placements, &model, coverage).map_err(blame)?;
-        let Turn { position, commits, id, current_at, after, transcript, .. } = *turn;
+        let Turn { position, commits, id, current_at, after, transcript, is_idle_login, .. } = *turn;
         schemas
-            .run(&Use { site: turn.node.site, position, id, current_at, commits, after, transcript }, history, coverage)
+            .run(
+                &Use { site: turn.node.site, position, id, current_at, commits, is_idle_login, after, transcript },
+                history,
+                coverage,
+            )
             .map_err(blame)?;
+        // Once the others have settled, they ask that site for no fence. It has shown the catalog as it was after some change.
+        if is_idle_login {
+            continue;
+        }
         let writes =
             model.run(transcript.iter().filter(|seen| !seen.is_of_roles()).filter(has_model)).map_err(blame)?;
         if turn.commits {
@@ -102,6 +111,7 @@ fn turns_in_order<'a>(
             position: receipt.position,
             commits: true,
             can_write: true,
+            is_idle_login: false,
             id: Some(id),
             node: submission.node,
             current_at: submission.began,
@@ -116,6 +126,7 @@ fn turns_in_order<'a>(
             position,
             commits: false,
             can_write: true,
+            is_idle_login: false,
             id,
             node,
             current_at: submission.began,
@@ -130,6 +141,7 @@ fn turns_in_order<'a>(
             position,
             commits: false,
             can_write,
+            is_idle_login: read.is_idle_login,
             id: None,
             node,
             current_at: began.saturating_sub(read.lag + clock_error),

@@ -45,6 +45,8 @@ pub(super) struct Use<'a> {
     /// When it began. For a read on a view, that is less the lag that it was told.
     pub current_at: Duration,
     pub commits: bool,
+    /// See [`crate::Read::is_idle_login`].
+    pub is_idle_login: bool,
     pub after: Option<Position>,
     pub transcript: &'a [Observation],
 }
@@ -106,10 +108,9 @@ impl<'a> Schemas<'a> {
         let by_rows = rows.filter_map(|row| self.ran_under.get(&row.position).copied());
         let writes = it.transcript.iter().filter(|seen| it.commits && seen.is_write());
         let by_holds = writes.filter_map(|write| self.held.get(&write.fragment()).copied());
-        let is_like_login = it.id.is_none() && it.transcript.iter().all(|seen| seen.fragment().is_schema());
         let is_known = |(_, at, absent, id): &&(_, Duration, Vec<SiteId>, u64)| {
             let is_excused =
-                absent.contains(&it.site) || is_like_login && history.made_without.contains(&(*id, it.site));
+                absent.contains(&it.site) || it.is_idle_login && history.made_without.contains(&(*id, it.site));
             *at < it.current_at && !is_excused
         };
         let by_answer = self.acknowledged.iter().rfind(is_known).map(|(number, ..)| *number);

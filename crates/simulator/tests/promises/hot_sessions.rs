@@ -339,6 +339,26 @@ fn a_last_try_is_not_overtaken_by_a_writer_whose_timeout_is_shorter_than_a_lease
     assert_eq!(outcomes.last().unwrap(), "COMMIT", "{outcomes:?}");
 }
 
+/// The writer has less time to wait than a lease may last, as one has that has waited for the site or for a fence.
+#[test]
+fn a_last_try_is_not_overtaken_by_a_writer_that_has_used_up_most_of_its_time() {
+    let mut mix = Mix::quiet(plan_of(ONE_SITE));
+    mix.tuning.wait_max = millis(90);
+    let mut it = Sessions::start_on(mix, "A", &["A"]);
+    let [block, writer] = [(); 2].map(|()| it.open("A", 0));
+    let (read, write) = (format!("BEGIN; SELECT free FROM pools {}", row("A")), add_one("A"));
+    let tries = [30, 30, 150].map(|pause| {
+        it.ask(block, &read);
+        it.cluster.send_query(writer, &write).unwrap();
+        it.pass(millis(pause));
+        it.ask(block, &write);
+        let has_won = it.ask(block, "COMMIT") == "COMMIT";
+        assert!(it.await_replies(writer).ends_with("UPDATE 1"));
+        has_won
+    });
+    assert!(tries.contains(&true));
+}
+
 #[test]
 fn a_writer_that_is_too_large_for_one_log_entry_gives_way_to_a_lease() {
     let mut mix = Mix::quiet(plan_of(ONE_SITE));

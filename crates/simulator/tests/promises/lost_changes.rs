@@ -304,11 +304,15 @@ fn a_removed_site_that_still_has_its_rows_shows_only_its_old_catalog() -> Script
     let removal = retirement.plan_for(RetirementStep::Remove, &handed_over, BTreeMap::new(), 0);
     let settled = Some((cluster.change_plan(MIDDLE, &removal), Stage::Settled));
     assert!(cluster.run_until(millis(30_000), |it| it.stage_at(LOW) == settled)?);
-    let outcome = cluster.write(members(MIDDLE)[0], vec![Op::CreateOrDropRole(1)])?;
-    assert!(matches!(&outcome, Outcome::Finished(it) if it.absent.is_empty()), "{outcome:?}");
+    for change in [Op::CreateOrDropRole(1), Op::CreateOrDrop { name: 1, layout: cluster.placement().layout("notes") }] {
+        let outcome = cluster.write(members(MIDDLE)[0], vec![change])?;
+        assert!(matches!(&outcome, Outcome::Finished(it) if it.absent.is_empty()), "{outcome:?}");
+    }
     cluster.run_for(millis(3000))?;
     let node = members(TOP)[0];
-    assert_eq!(keys(&cluster.read(node, vec![Op::ListRoles], Freshness::default()).unwrap()), [0; 0]);
+    for list in [Op::ListRoles, Op::ListTables] {
+        assert_eq!(keys(&cluster.read(node, vec![list], Freshness::default()).unwrap()), [0; 0]);
+    }
     assert!(cluster.is_silent(node, notes));
     cluster.check_history()
 }
