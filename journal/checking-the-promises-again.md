@@ -16,7 +16,7 @@ The check now treats both kinds alike. It also demands that the group's rows whi
 
 **A site's age does not follow the wall clock.** So `a_day_later` has to move the clock that counts a node's running time, and does that in sites of one node.
 
-**Small differences from PostgreSQL 15 that were seen, and were left at the time.** [Four have since been fixed](bugs/portal_tags_and_deferred_errors_differ.md), and the last is [an open bug](bugs/locking_cursor_shows_changed_row.md).
+**Small differences from PostgreSQL 15 that were seen, and were left at the time.** [Four have since been fixed](bugs/portal_tags_and_deferred_errors_differ.md), and so has [the last](bugs/locking_cursor_shows_changed_row.md).
 
 - When a write with RETURNING is fetched from a portal in parts, its tag counts all its rows. PostgreSQL counts only the last part. Executed again after its end, it can have another tag.
 - DDL beside an open cursor, or beside deferred checks that are pending, is sometimes accepted where PostgreSQL says `55006`, and sometimes the other way round.

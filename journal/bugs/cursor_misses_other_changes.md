@@ -12,6 +12,6 @@ And two harmless loops got `0A000`: one that has had all its rows and asks once 
 
 **Cost.** One description for each DECLARE. A loop over a query with a user's function can no longer run DDL or change its `search_path` between fetches.
 
-**What it does not cover.** `FOR UPDATE` is [an open bug](locking_cursor_shows_changed_row.md). A function or a DO block counts as a plain write, which is enough: DDL in either gets `0A000`.
+**What it does not cover.** `FOR UPDATE` was [fixed later](locking_cursor_shows_changed_row.md). A function or a DO block counts as a plain write, which is enough: DDL in either gets `0A000`.
 
 **Review.** It [refused loops over the system tables](loop_over_tables_is_refused.md).

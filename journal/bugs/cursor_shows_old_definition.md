@@ -10,3 +10,5 @@ So with a view's definition, a column's or a parameter's default and a CHECK's c
 **Test.** `tests/defects/sessions/cursor_shows_old_definition.py`.
 
 **Cost.** A loop that reads those columns, by `*` too, cannot run DDL or change its `search_path` between fetches. One that reads only names and types still can.
+
+**Review.** [`USING` and `pg_settings` escaped it](cursor_misses_change_in_system_table.md).

@@ -1,14 +1,29 @@
-# A FOR UPDATE cursor shows a row that its transaction has changed (open)
+# A FOR UPDATE cursor showed a row that its transaction had changed
 
-**How it shows.** A block opens a cursor or portal with `FOR UPDATE`, changes a row that it has yet to fetch, and fetches it. It gets the row as it was, as from a cursor without `FOR UPDATE`.
-PostgreSQL 15 skips that row (P92, P96). No other transaction is involved.
+**How it showed.** A block opened a cursor or portal with `FOR UPDATE`, changed a row that it had yet to fetch, and fetched it. It got the row as it was.
+PostgreSQL 15 skips that row (P92, P96). So it was with a `FOR` loop, and with a query whose function changes one of its rows. No other transaction is involved.
 
-**Cause.** All rows are computed when the query is called. PostgreSQL locks each as it is fetched, and then notices the change.
+**Cause.** All rows are computed from the query's snapshot. PostgreSQL locks each as it is fetched, and then notices the change.
 
-**What was tried.** We refused such a fetch after any write, as [for a `VOLATILE` function](cursor_function_misses_later_write.md). That ended the wrong answer, but it also refused the ordinary loop,
-which updates each row that it has fetched and then fetches more. Django's `select_for_update().iterator()` and JDBC with a fetch size work that way. That is worse than the bug, so it was undone.
+**A first attempt** refused such a fetch after any write. That also refused the ordinary loop, which updates each row that it has fetched and then fetches more,
+as Django's `select_for_update().iterator()` and JDBC with a fetch size do. It was undone.
 
-An exact fix must know which stored rows each row of the answer came from, through joins and sorts, and check at each fetch that none has been written. An answer carries no such keys, and that was not built.
-Running the query again and comparing would not do: it misses an update that leaves the selected columns alone.
+**Fix.** Such a fetch gets `0A000`, but only if a row that lies ahead has changed (`crates/sql/src/run/locked_rows.rs`). Skipping the row would not do, since under `LIMIT` another must take its place.
 
-**Test.** `tests/defects/sessions/locking_cursor_shows_changed_row.py`, which is expected to fail. It also requires the ordinary loop to work.
+- A query carries the keys of the tables that it locks as hidden outputs, through joins and sorts.
+- A cursor or portal leaves those of its unfetched rows in the transaction's scratch. A write that comes upon one says in its answer which row of which call it has changed, and the session compares that with the cursor's position.
+  If the write has not been answered yet, the fetch waits for it. TRUNCATE, DROP and a rewrite count as changing every row.
+- That part of the answer is in its digest. So if the write finds other rows at COMMIT, the block gets `40001`.
+- A `FOR` loop, or a query that calls a function, checks each row's keys against what has been written since it began.
+
+**Test.** `tests/defects/sessions/locking_cursor_shows_changed_row.py`. It also requires the ordinary loop to work. PostgreSQL 15 passes all of it but the replay, which it does not have.
+
+**Cost.** These are refused too, though they may be harmless:
+
+- A fetch through a view or a subquery, whose keys are not carried, after any write to that table.
+- A fetch after any write, in a transaction that is sent in one piece. Its answers are not known before it has committed.
+- A fetch after a change that was rolled back to a savepoint, or one that stops short of the changed row.
+- A portal that was bound before a savepoint and first executed after it, once that is rolled back.
+
+A query with `FOR UPDATE` decodes its keys. Each unfetched row holds about 170 bytes more until its transaction ends, and twice that once it is written. A `FOR` loop with `FOR UPDATE` keeps the old contents of what its body writes.
+An answer has two new optional fields, which are also stored for a request id.

@@ -5,7 +5,7 @@
 - When a write with RETURNING was fetched in parts, its tag counted all its rows. PostgreSQL counts only the last part.
 - A deferred key that a wider parent column shows to be broken failed at COMMIT, and not at that statement. So did [one with `SET DEFAULT`](set_default_check_is_deferred.md).
 - While a check for a changed parent was pending, DDL on the child got `55006`, and DDL on the parent went through. In PostgreSQL it is the other way round.
-- A `FOR UPDATE` portal showed a row that PostgreSQL skips. That is [still open](locking_cursor_shows_changed_row.md).
+- A `FOR UPDATE` portal showed a row that PostgreSQL skips. That was [fixed later](locking_cursor_shows_changed_row.md).
 
 **Cause.** A portal kept the tag of its whole answer. A deferred check knew only its child, and a change of type that rewrites no row did not look for such checks.
 

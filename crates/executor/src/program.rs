@@ -250,6 +250,12 @@ pub struct Answer {
     /// Calls of advisory locks that only an earlier run of it made, on other rows. Its session must undo them.
     #[n(6)]
     pub unused_locks: Option<Vec<LockCall>>,
+    /// If it is of a cursor or a portal that locks rows: the number by which later answers name it in their `changed_rows`.
+    #[n(7)]
+    pub watched_as: Option<u64>,
+    /// See [`tidemark_sql::take_changed_rows`].
+    #[n(8)]
+    pub changed_rows: Option<BTreeMap<u64, u64>>,
     // The rest is not sent: only the session, which runs on snapshots itself, has any use for it.
     #[cbor(skip)]
     pub locks_rows: bool,
@@ -463,7 +469,8 @@ impl Answer {
         // Their origins are left out. A table that the transaction makes has another OID if anything else has taken one meanwhile.
         let columns =
             self.columns.as_ref().map(|all| Vec::from_iter(all.iter().map(|it| (&it.name, it.of, it.modifier))));
-        digest(&(columns, &self.rows, &self.tag, &self.notices, last_values, &self.unused_locks))
+        let shown = digest(&(columns, &self.rows, &self.tag, &self.notices, last_values, &self.unused_locks));
+        self.changed_rows.as_ref().map_or(shown, |changed| digest(&(shown, changed)))
     }
 }
 

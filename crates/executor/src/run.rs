@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use tidemark_base::{Access, Fragment, Stop};
 use tidemark_sql::setting::{RESTORING, USE_UNACCEPTED_ROWS, WITHOUT_SITES, changed};
-use tidemark_sql::{Caller, Draws, Engine, Error, Grantee, Group, Notice, Rights, Severity, Tag};
+use tidemark_sql::{Caller, Draws, Engine, Error, Grantee, Group, Notice, Rights, Severity, Tag, take_changed_rows};
 use tidemark_value::{Context, SessionFacts, SqlError, Timestamp, Type, Value, wire};
 
 use super::guard::{Guard, Notes};
@@ -54,7 +54,7 @@ impl Run<'_> {
             if self.is_on_snapshot || call.seen.is_some() {
                 guard.keep_notes();
             }
-            let result = catch_panic(|| self.call(call, grantee.as_ref(), &mut draws, &mut context, &mut guard));
+            let result = catch_panic(|| self.call(call, index, grantee.as_ref(), &mut draws, &mut context, &mut guard));
             has_written_rows |= guard.has_written_rows;
             shortfalls.extend(draws.take_shortfall().map(|shortfall| (index, shortfall)));
             asides.extend(draws.take_asides().filter(|_| call.seen.is_none()).map(|it| (index, it)));
@@ -131,6 +131,7 @@ impl Run<'_> {
     fn call(
         self,
         call: &Call,
+        index: usize,
         grantee: Option<&Grantee>,
         draws: &mut Draws,
         context: &mut Context,
@@ -144,9 +145,12 @@ impl Run<'_> {
             return Err(errors::read_only(verb).into());
         }
         rights::check(&call.statement, self.rights)?;
+        // Those of a call that failed, and whose writes were undone.
+        take_changed_rows(access);
         self.engine.set_search_path(call.search_path(), context.session.user.as_deref(), access)?;
         access.spend(u32::try_from(call.bytes() / BYTES_PER_UNIT).unwrap_or(u32::MAX))?;
-        let caller = Caller { rows_max: call.rows_max, draws: Some(draws), grantee, level: Some(self.rights.level) };
+        let (rows_max, call_number) = (call.rows_max, index as u64);
+        let caller = Caller { rows_max, call_number, draws: Some(draws), grantee, level: Some(self.rights.level) };
         // The node that read the values may have had an older schema. A statement that does not compile fails below.
         if let Some(declared) = &call.statement.declared
             && let Ok(description) = Error::apart(self.engine.describe(&call.statement.text, declared, access))?
@@ -179,6 +183,8 @@ impl Run<'_> {
             notices,
             last_values,
             unused_locks: draws.take_unused_locks(),
+            watched_as: (locks_rows && rows_max.is_some()).then_some(call_number),
+            changed_rows: Some(take_changed_rows(access)).filter(|it| !it.is_empty()),
             locks_rows,
             can_write,
             counters_seen,

@@ -2,6 +2,7 @@
 //! only step through memory. The answer must hold at COMMIT like any other.
 //!
 //! PostgreSQL computes each row when it is fetched. So a motion is refused after a [`Change`] that such a row could have shown.
+//! So is one of a `FOR UPDATE` cursor once a row that it has yet to reach has been changed, which the answer to that write tells.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -51,6 +52,10 @@ impl Change {
             Self::Format => query.assumes_formats,
         }
     }
+
+    pub fn may_hit_locked_row(self, query: &Description) -> bool {
+        self == Self::Write && query.locks_rows
+    }
 }
 
 /// A clone is the same cursor.
@@ -63,6 +68,8 @@ pub struct Declared {
     description: Option<Arc<Description>>,
     /// Whether its transaction has since made a [`Change`] that its rows could have shown.
     is_outdated: Arc<Mutex<bool>>,
+    /// Whether it locks rows, and a call that can write has come since.
+    precedes_write: Arc<Mutex<bool>>,
     /// The number of the current row. It is 0 before the first, and one more than there are rows after the last.
     position: Arc<Mutex<i128>>,
     /// The furthest that it can be once the motions that wait for a call have been made, however many rows there are.
@@ -104,6 +111,7 @@ impl Cursors {
             query,
             description,
             is_outdated: Arc::default(),
+            precedes_write: Arc::default(),
             position: Arc::default(),
             reach: Arc::default(),
             holds: *holds,
@@ -152,6 +160,8 @@ impl Cursors {
             all.filter(|it| it.number >= self.settled && cause.is_none_or(|own| !Arc::ptr_eq(own, &it.answer)))
         {
             *cursor.is_outdated.lock() |= cursor.description.as_ref().is_none_or(|query| change.shows_in(query));
+            *cursor.precedes_write.lock() |=
+                cursor.description.as_ref().is_some_and(|it| change.may_hit_locked_row(it));
         }
     }
 
@@ -195,6 +205,17 @@ impl Declared {
             || self.answer.lock().as_ref().is_some_and(|it| *self.position.lock() > it.rows().len() as i128);
         let stays = || !is_moving && matches!(motion.way, Way::Over(1..)) && is_past_end();
         if *self.is_outdated.lock() && !stays() { Err(errors::fetch_after_change()) } else { Ok(()) }
+    }
+
+    pub fn precedes_write(&self) -> bool {
+        *self.precedes_write.lock()
+    }
+
+    /// Refuses to go on if a row that it locks has been changed ahead of it, by a call that has been answered.
+    pub fn check_locked_rows(&self) -> Result<()> {
+        let passed = *self.position.lock() as u64;
+        let has_changed = self.answer.lock().as_ref().is_some_and(|it| it.has_changed_row_after(passed));
+        if has_changed { Err(errors::fetch_of_changed_row()) } else { Ok(()) }
     }
 
     /// Whether it can make this `motion` later, whatever rows its query gives. If so, it expects to.

@@ -111,6 +111,11 @@ pub fn fetch_after_change() -> SqlError {
     SqlError::unsupported(what, "Fetch all the rows first, or declare a function that reads tables STABLE.")
 }
 
+pub fn fetch_of_changed_row() -> SqlError {
+    let what = "a fetch with FOR UPDATE after a write that may have changed a row yet to be fetched";
+    SqlError::unsupported(what, "Change only rows that you have fetched, and name their table in the query's own FROM.")
+}
+
 pub fn already_committed(position: Position) -> SqlError {
     let message = format!("a transaction with this request id has already committed at position {position}");
     SqlError::new(sqlstate::ALREADY_COMMITTED, message).with_detail(position.to_string())

@@ -35,6 +35,10 @@ pub struct Portal {
     pub search_path: Option<String>,
     /// See [`tidemark_executor::Call::sent`].
     pub sent: Option<Digest>,
+    /// How many calls came before its own, if it is being fetched.
+    pub earlier_calls: usize,
+    /// Whether it locks rows, and a call that can write has come since its own.
+    pub precedes_write: bool,
 }
 
 pub enum PortalProgress {
@@ -87,10 +91,15 @@ impl Portals {
             && !statement.is_write()
         {
             self.bound_queries.push(name.clone());
-            self.watched.extend(Change::ALL.iter().any(|change| change.shows_in(it)).then(|| name.clone()));
+            let is_watched = it.locks_rows || Change::ALL.iter().any(|change| change.shows_in(it));
+            self.watched.extend(is_watched.then(|| name.clone()));
         }
         let (progress, search_path) = (PortalProgress::Bound(values), search_path.map(str::to_owned));
-        self.by_name.insert(name, Portal { prepared, formats, progress, number: self.bound, search_path, sent });
+        let (number, earlier_calls, precedes_write) = (self.bound, 0, false);
+        self.by_name.insert(
+            name,
+            Portal { prepared, formats, progress, number, search_path, sent, earlier_calls, precedes_write },
+        );
         self.bound += 1;
         Ok(())
     }
@@ -98,7 +107,8 @@ impl Portals {
     /// For an Execute. It leaves the portal [`PortalProgress::Done`], and returns what it was.
     pub fn start(&mut self, name: &str) -> Result<Portal> {
         self.bound_queries.pop_if(|bound| bound == name);
-        let Portal { prepared, formats, progress, number, search_path, sent } = self.get_mut(name)?;
+        let Portal { prepared, formats, progress, number, search_path, sent, earlier_calls, precedes_write } =
+            self.get_mut(name)?;
         let progress = std::mem::replace(progress, PortalProgress::Done);
         Ok(Portal {
             prepared: prepared.clone(),
@@ -107,6 +117,8 @@ impl Portals {
             number: *number,
             search_path: search_path.take(),
             sent: *sent,
+            earlier_calls: *earlier_calls,
+            precedes_write: *precedes_write,
         })
     }
 
@@ -156,11 +168,25 @@ impl Portals {
     /// `cause` is where the answer of the call that makes the change is kept.
     pub fn note_change(&mut self, change: Change, cause: Option<&Cursor>) {
         for name in &self.watched {
-            if let Some(Portal { prepared, progress, .. }) = self.by_name.get_mut(name)
-                && matches!(&prepared.kind, Kind::Query(_, description) if change.shows_in(description))
+            if let Some(Portal { prepared, progress, precedes_write, .. }) = self.by_name.get_mut(name)
+                && let Kind::Query(_, description) = &prepared.kind
                 && matches!(&*progress, PortalProgress::Fetching(it) if cause.is_none_or(|own| !Arc::ptr_eq(own, it)))
             {
-                *progress = PortalProgress::Outdated;
+                *precedes_write |= change.may_hit_locked_row(description);
+                if change.shows_in(description) {
+                    *progress = PortalProgress::Outdated;
+                }
+            }
+        }
+    }
+
+    /// For a rollback to after the first `kept` calls. A portal outlasts its own call if it was bound before the savepoint, but
+    /// nothing watches the rows that it locks any more.
+    pub fn note_rollback(&mut self, kept: usize) {
+        for portal in self.by_name.values_mut().filter(|portal| portal.earlier_calls >= kept) {
+            if matches!((&portal.prepared.kind, &portal.progress), (Kind::Query(_, it), PortalProgress::Fetching(_)) if it.locks_rows)
+            {
+                portal.progress = PortalProgress::Outdated;
             }
         }
     }

@@ -10,6 +10,7 @@
 //! If the UPDATE then fails, all from its gap on is discarded, and the error takes its place. So the client sees what a
 //! server that ran each statement at once would have sent. Nothing is sent while there are gaps.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
@@ -39,6 +40,8 @@ pub struct Replies {
     memory: Arc<MemoryPool>,
     /// For all the answers that cursors and portals keep. Each by itself may be too small for the pool to count.
     kept: Arc<Mutex<Reservation>>,
+    /// The [`Unfetched::last_changed`] of this transaction's answers, by [`Answer::watched_as`].
+    watched: BTreeMap<u64, Arc<Mutex<u64>>>,
 }
 
 enum Gap {
@@ -112,6 +115,8 @@ pub struct Unfetched {
     rows: std::vec::IntoIter<Vec<Value>>,
     /// A FETCH has no rows of its own, but those of its cursor. The flag is `has_iso_intervals`.
     passed: Option<(Passed, bool)>,
+    /// The number of the last row that its query has locked and a later call has changed, or 0.
+    last_changed: Arc<Mutex<u64>>,
     _memory: Kept,
 }
 
@@ -137,6 +142,11 @@ impl Unfetched {
     pub fn rows(&self) -> &[Vec<Value>] {
         self.rows.as_slice()
     }
+
+    /// Whether PostgreSQL would skip a row that follows the first `passed` of those that are left.
+    pub fn has_changed_row_after(&self, passed: u64) -> bool {
+        matches!(self.tag, Some(Tag::Select(count)) if *self.last_changed.lock() > count - self.rows.len() as u64 + passed)
+    }
 }
 
 impl Style {
@@ -154,7 +164,12 @@ impl Style {
 
 impl Replies {
     pub fn new(memory: Arc<MemoryPool>) -> Self {
-        Self { output: Vec::new(), gaps: Vec::new(), kept: Arc::new(Mutex::new(memory.reserve())), memory }
+        let kept = Arc::new(Mutex::new(memory.reserve()));
+        Self { output: Vec::new(), gaps: Vec::new(), kept, watched: BTreeMap::new(), memory }
+    }
+
+    pub fn end_transaction(&mut self) {
+        self.watched.clear();
     }
 
     /// An answer that has come cannot be refused, so this is asked before the query of a cursor or a portal is called.
@@ -173,6 +188,7 @@ impl Replies {
             tag,
             rows: rows.into_iter(),
             passed: None,
+            last_changed: Arc::default(),
             _memory: Kept { total: self.kept.clone(), bytes },
         }
     }
@@ -382,6 +398,11 @@ impl Replies {
     }
 
     async fn write_answer(&mut self, mut answer: Answer, gap: AnswerGap, has_tag: bool, host: &mut impl Host) {
+        for (call, row) in answer.changed_rows.iter().flatten() {
+            if let Some(mut last) = self.watched.get(call).map(|it| it.lock()) {
+                *last = (*last).max(*row);
+            }
+        }
         if gap.has_iso_intervals {
             show_rows_in_iso_8601(&mut answer.rows, |column| gap.style.is_text(column));
         }
@@ -407,7 +428,9 @@ impl Replies {
                 return reply::command_complete(&mut self.output, Tag::Copy(answer.rows.len() as u64));
             }
             Style::Keep(ref cursor) | Style::Fetch(Fetch { ref cursor, .. }) => {
-                *cursor.lock() = Some(self.keep(answer.columns, Some(answer.tag), answer.rows));
+                let kept = self.keep(answer.columns, Some(answer.tag), answer.rows);
+                self.watched.extend(answer.watched_as.map(|call| (call, kept.last_changed.clone())));
+                *cursor.lock() = Some(kept);
                 if let Style::Fetch(fetch) = &gap.style {
                     Box::pin(self.write_fetch(fetch, host)).await;
                 }

@@ -27,7 +27,7 @@ pub struct Description {
     pub is_lookup: bool,
     /// Whether it may call a `VOLATILE` function that reads tables. In PostgreSQL that sees what is written between two fetches.
     pub sees_later_writes: bool,
-    /// Whether it, or any function that it may call, has `current_setting`.
+    /// Whether it, or any function that it may call, has `current_setting` or reads a value in `pg_settings`.
     pub reads_settings: bool,
     /// Whether it may read a sequence's last value. Of the system tables, only a column of `pg_sequences` shows one.
     pub reads_sequences: bool,

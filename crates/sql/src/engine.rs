@@ -39,6 +39,8 @@ pub struct Caller<'run> {
     /// Set for a client that fetches this many rows at first, and may never ask for the rest. All the rows are computed at
     /// once, so a query that would write after the last of those gets `0A000`.
     pub rows_max: Option<u32>,
+    /// Its place in its transaction, by which [`crate::take_changed_rows`] names it.
+    pub call_number: u64,
     /// Without it, `nextval` moves its counter as part of the transaction.
     pub draws: Option<&'run mut Draws>,
     /// Set for a role whose rights are [limited](crate::Rights::is_limited).

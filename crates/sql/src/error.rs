@@ -60,3 +60,9 @@ pub fn too_complex() -> SqlError {
     fail(sqlstate::STATEMENT_TOO_COMPLEX, "statement is too complex")
         .with_hint("Nest less deeply, or split it into several.")
 }
+
+/// For an expression or a statement that names a field of a record without such a row, and has ended without reading it. In PostgreSQL
+/// that fails only until the connection has planned it once.
+pub fn unread_field() -> SqlError {
+    unsupported("naming a field of a record that has no such row", "Test for the row in an IF of its own.")
+}

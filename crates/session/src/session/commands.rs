@@ -157,6 +157,7 @@ impl<H: Host> Session<H> {
         let savepoint = self.block.savepoints.innermost().expect("the caller has seen one");
         self.block.transaction.iter_mut().for_each(|transaction| transaction.roll_back_to(savepoint.calls));
         self.portals.close_after(savepoint.portals);
+        self.portals.note_rollback(savepoint.calls);
         self.cursors.close_after(savepoint.cursors);
         let before = self.settings.changed.clone();
         self.settings.restore(&savepoint.settings);

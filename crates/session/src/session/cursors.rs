@@ -83,6 +83,10 @@ impl<H: Host> Session<H> {
     async fn cursor_for(&mut self, motion: &Motion) -> Result<Declared> {
         let cursor = self.cursor(&motion.cursor)?;
         cursor.check_changes(motion, self.replies.has_gaps())?;
+        if cursor.precedes_write() {
+            self.await_writes().await?;
+        }
+        cursor.check_locked_rows()?;
         if !self.replies.has_gaps() || cursor.admit(motion) {
             return Ok(cursor);
         }
@@ -94,6 +98,19 @@ impl<H: Host> Session<H> {
         cursor.check(motion)?;
         let what = "a motion that might go back in a NO SCROLL cursor, in a transaction that is sent in one piece";
         Err(SqlError::unsupported(what, "Declare the cursor with SCROLL."))
+    }
+
+    /// Only their answers tell whether writes have changed a row that a cursor or a portal locks. A transaction that is sent in one
+    /// piece cannot have those before its end, as above.
+    pub(super) async fn await_writes(&mut self) -> Result<()> {
+        if !self.replies.has_gaps() {
+            return Ok(());
+        }
+        if self.block.transaction.as_ref().is_some_and(|transaction| !transaction.has_answered()) {
+            let what = "a fetch with FOR UPDATE after a write, in a transaction that is sent in one piece";
+            return Err(SqlError::unsupported(what, "Fetch the rows before the first write."));
+        }
+        Box::pin(self.execute_calls(Ending::StayOpen)).await
     }
 
     async fn answer_motion(&mut self, cursor: Declared, motion: &Motion, formats: Option<&Formats>) -> Result<()> {

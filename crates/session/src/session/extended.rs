@@ -228,7 +228,7 @@ impl<H: Host> Session<H> {
         if has_failed && let Ok(portal) = self.portals.get_mut(&name) {
             self.block.check_accepts(portal.prepared.command())?;
         }
-        let Portal { prepared, formats, progress, search_path, sent, .. } =
+        let Portal { prepared, formats, progress, search_path, sent, precedes_write, .. } =
             self.portals.start(&name).map_err(|error| missing_portal(error, has_failed))?;
         self.block.check_accepts(prepared.command())?;
         let fetch =
@@ -265,7 +265,9 @@ impl<H: Host> Session<H> {
                     _ if rows_max.is_some() && description.columns.is_some() => {
                         self.replies.check_may_keep_more()?;
                         let cursor = Cursor::default();
-                        self.portals.get_mut(&name)?.progress = PortalProgress::Fetching(cursor.clone());
+                        let portal = self.portals.get_mut(&name)?;
+                        portal.progress = PortalProgress::Fetching(cursor.clone());
+                        portal.earlier_calls = self.block.transaction.as_ref().map_or(0, |it| it.call_count());
                         Style::Fetch(fetch(cursor, formats))
                     }
                     Unsent::Described(offset) if name.is_empty() && description.columns.is_some() => {
@@ -282,6 +284,7 @@ impl<H: Host> Session<H> {
             }
             (_, PortalProgress::Fetching(cursor)) => {
                 self.portals.get_mut(&name)?.progress = PortalProgress::Fetching(cursor.clone());
+                self.check_locked_rows(&cursor, precedes_write).await?;
                 Box::pin(self.replies.fetch(fetch(cursor, formats), &mut self.runner.host)).await;
             }
             (_, PortalProgress::Outdated) => return Err(errors::fetch_after_change().into()),
@@ -294,6 +297,15 @@ impl<H: Host> Session<H> {
             }
         }
         Ok(())
+    }
+
+    /// Refuses more rows of a portal if one that it locks has been changed.
+    async fn check_locked_rows(&mut self, rest: &Cursor, precedes_write: bool) -> Result<()> {
+        if precedes_write {
+            self.await_writes().await?;
+        }
+        let has_changed = rest.lock().as_ref().is_some_and(|rest| rest.has_changed_row_after(0));
+        if has_changed { Err(errors::fetch_of_changed_row()) } else { Ok(()) }
     }
 
     pub(super) fn close(&mut self, frame: Frame) -> Result<()> {

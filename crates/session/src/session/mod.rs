@@ -307,7 +307,10 @@ impl<H: Host> Session<H> {
         if self.is_watching_changes() {
             let kept =
                 if let Style::Keep(cursor) | Style::Fetch(Fetch { cursor, .. }) = &style { Some(cursor) } else { None };
-            let (writes, draws) = self.peek_at(&call).map_or((true, true), |it| (it.can_write, it.draws));
+            // A quick look does not show what the transaction's own DDL has made of a function.
+            let has_ddl = self.block.transaction.as_ref().is_some_and(|it| it.has_schema_changes());
+            let description = self.peek_at(&call).filter(|it| !(has_ddl && it.looks_up_names));
+            let (writes, draws) = description.map_or((true, true), |it| (it.can_write, it.draws));
             let changes = [
                 (Change::Write, writes),
                 (Change::Sequence, writes || draws),
@@ -490,6 +493,7 @@ impl<H: Host> Session<H> {
         self.runner.release(self.block.transaction.as_deref());
         self.block.reset(status);
         self.portals.clear();
+        self.replies.end_transaction();
         self.cursors.end_transaction(has_committed);
     }
 

@@ -307,6 +307,10 @@ impl Transaction {
         if self.has_unanswered() { self.demands.timeout } else { settings.statement_timeout }
     }
 
+    pub fn has_schema_changes(&self) -> bool {
+        !self.schema_changes.is_empty()
+    }
+
     /// Its DDL so far, if it has any.
     pub fn schema_changes(&self) -> Option<Program> {
         (!self.schema_changes.is_empty()).then(|| self.program_of(self.schema_changes.iter().copied()))

@@ -278,6 +278,7 @@ impl<'run> Catalog<'run> {
     }
 
     pub fn drop_table(&mut self, table: &Table) -> Result<(), Stop> {
+        crate::run::note_all_rows_gone(table.id, self.access);
         for index in &table.indexes {
             self.free_name(index)?;
             self.discard_rows(index.id)?;

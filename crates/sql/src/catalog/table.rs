@@ -287,10 +287,12 @@ impl Table {
         are_same(self.key_columns(), columns) || self.first_unique_index(columns).is_some()
     }
 
-    /// The index that a foreign key to `columns` depends on, which is the oldest. None if the primary key has them too, since
-    /// nothing says which of the two came first.
-    pub fn referenced_index(&self, columns: &[usize]) -> Option<&Index> {
-        self.first_unique_index(columns).filter(|_| self.primary_key().is_none_or(|(_, key)| !are_same(key, columns)))
+    /// The own names of the indexes that a foreign key to `columns` may depend on. If it named those columns, that is the oldest, and
+    /// if not, the primary key's. The catalog does not say which it did. A key that the rows are stored by is as old as its table.
+    pub fn referenced_indexes(&self, columns: &[usize]) -> Vec<&str> {
+        let primary = self.primary_key().filter(|(_, key)| are_same(key, columns)).map(|(name, _)| name);
+        let oldest = self.first_unique_index(columns).filter(|_| primary.is_none() || self.has_row_ids());
+        primary.into_iter().chain(oldest.map(|index| own_name(&index.name))).collect()
     }
 
     fn first_unique_index(&self, columns: &[usize]) -> Option<&Index> {

@@ -105,7 +105,7 @@ impl Compiler<'_> {
         let (mut select, columns) = self.query(bare.as_ref().unwrap_or(written), &[], &outside)?;
         if kind == SubqueryKind::Exists && !select.distinct {
             (select.outputs, select.sort, select.width, select.stops_early) = (vec![], vec![], 0, true);
-            select.late = None;
+            (select.late, select.locks) = (None, None);
         }
         let outer: Vec<_> =
             self.references[first_reference..].iter().copied().filter(|&slot| slot < first_slot).collect();

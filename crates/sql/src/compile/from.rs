@@ -79,6 +79,7 @@ impl Compiler<'_> {
                 self.narrow_for_view(&mut table);
                 self.uses.reads += 1;
                 let relation = self.table_relation(&table, None)?;
+                self.tables_read.push((relation.first, table.id));
                 (Source::Table(Scan::whole(table, relation.first)), relation)
             }
             tree::Source::Function { name, arguments, ordinality } => {

@@ -5,6 +5,7 @@
 
 use std::ops::Range;
 
+use tidemark_base::TableId;
 use tidemark_value::{CastContext, Modifier, common_type};
 
 use super::join_order::{Joined, Part, Sources, plan_join};
@@ -25,6 +26,7 @@ struct Names {
     relations: Vec<Relation>,
     merged: Vec<Slot>,
     listed: Vec<Slot>,
+    locked: Vec<(Slot, TableId)>,
 }
 
 /// Where in `FROM` a part stands.
@@ -61,14 +63,14 @@ impl Compiler<'_> {
     ) -> Result<Sources> {
         let place = Place { earlier: &[], locking, filter, is_alone: true, is_nullable: false };
         let side = written.map(|written| self.side(written, place)).transpose()?;
-        let (sources, Names { relations, merged, listed }) =
+        let (sources, Names { relations, merged, listed, locked }) =
             side.map(|side| (side.sources, side.names)).unwrap_or_default();
         let is_missing = |name: &&String| relations.iter().all(|relation| relation.name != **name);
         if let Some(name) = locking.iter().flat_map(|locking| &locking.tables).find(is_missing) {
             let message = format!("relation \"{name}\" in FOR UPDATE clause not found in FROM clause");
             return Err(fail(sqlstate::UNDEFINED_TABLE, message).into());
         }
-        *self.scope() = Scope { merged, listed, ..Scope::new(relations, "WHERE") };
+        *self.scope() = Scope { merged, listed, locked, ..Scope::new(relations, "WHERE") };
         Ok(sources)
     }
 
@@ -101,7 +103,7 @@ impl Compiler<'_> {
     fn single(&mut self, written: &tree::From, place: Place) -> Result<(Sources, Names)> {
         *self.scope() = Names::scope(if written.lateral { place.earlier } else { &[] }, "FROM");
         let (first_slot, first_reference) = (self.allocate(0), self.references.len());
-        let calls = (self.volatile_calls, self.uses.calls);
+        let (calls, first_table) = ((self.volatile_calls, self.uses.calls), self.tables_read.len());
         let (source, relation) = self.from(written, Where { filter: place.filter, is_alone: place.is_alone })?;
         let presence = (place.is_nullable && relation.table.is_none()).then(|| self.allocate(1));
         self.nullable_rows.extend(place.is_nullable.then_some((relation.first, presence)));
@@ -120,6 +122,7 @@ impl Compiler<'_> {
             let hint = "Write FOR UPDATE OF the other tables.";
             return Err(unsupported("FOR UPDATE on the nullable side of an outer join", hint).into());
         }
+        let locked = locking.map_or_else(Vec::new, |_| self.tables_read[first_table..].to_vec());
         let reads = if place.earlier.is_empty() { vec![] } else { self.references[first_reference..].to_vec() };
         let joined = Joined {
             memo,
@@ -127,7 +130,7 @@ impl Compiler<'_> {
             for_update: locking.is_some(),
             ..Joined::new(Part::Source(source), relation.slots(), reads)
         };
-        let names = Names { listed: relation.visible().collect(), relations: vec![relation], merged: vec![] };
+        let names = Names { listed: relation.visible().collect(), relations: vec![relation], merged: vec![], locked };
         Ok((Sources::of(joined), names))
     }
 
@@ -214,7 +217,7 @@ impl Compiler<'_> {
             let value = |side: usize| Typed::new(Expr::Slot(pair[side]), names.of(pair[side]).of);
             let common = common_type("JOIN/USING", &[value(0).of, value(1).of])?;
             terms.push(Expr::Compare(Comparison::Equal, self.comparable(value(0), value(1))?.0));
-            self.references.extend(pair);
+            pair.iter().for_each(|&slot| self.refer_to(slot));
             for (relation, index, column) in pair.map(|slot| locate(&names.relations, slot)) {
                 self.bind(|| Binding::Place(relation));
                 self.bind(|| names.relations[relation].stored(index).unwrap_or(Binding::Place(index)));
@@ -283,6 +286,7 @@ impl Names {
         }
         self.merged.extend(other.merged);
         self.listed.extend(other.listed);
+        self.locked.extend(other.locked);
         Ok(self)
     }
 

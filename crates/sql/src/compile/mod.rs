@@ -47,7 +47,7 @@ mod window;
 mod with;
 mod write;
 
-use tidemark_base::Access;
+use tidemark_base::{Access, TableId};
 use tidemark_value::{Cast, CastContext, Context, Modifier, Timestamp, Type, Value, work};
 
 pub use routine::{compile_function, failing_routine};
@@ -99,6 +99,8 @@ struct Compiler<'run> {
     /// Innermost last, as are the `variables`.
     scopes: Vec<Scope>,
     variables: Vec<Variable>,
+    /// The slot of each record whose fields the current expression or statement names, with the shape that they are in.
+    named_records: Vec<(Slot, usize)>,
     named_queries: Vec<with::Visible>,
     /// Whether a column hides a variable of the same name, as in SQL functions. If not, the name is ambiguous.
     columns_win: bool,
@@ -110,6 +112,10 @@ struct Compiler<'run> {
     aliased_rows: Vec<(Slot, Vec<String>)>,
     /// The slots of the system tables' columns that PostgreSQL computes at each fetch.
     computed_columns: Vec<(Slot, system::Computed)>,
+    /// Every table in a `FROM` so far, with the first slot of its row.
+    tables_read: Vec<(Slot, TableId)>,
+    /// Those that `FOR UPDATE` applies to, in the statement being compiled. None unless that is a query.
+    tables_locked: Option<Vec<TableId>>,
     /// Those of the references that were operands of a comparison.
     comparisons: Vec<summary::Compared>,
     /// Counted in the same way: all volatile calls, and what decides whether a statement keeps a snapshot.
@@ -223,12 +229,15 @@ impl<'run> Compiler<'run> {
             parameters: vec![],
             scopes: vec![],
             variables: vec![],
+            named_records: vec![],
             named_queries: vec![],
             columns_win: false,
             references: vec![],
             nullable_rows: vec![],
             aliased_rows: vec![],
             computed_columns: vec![],
+            tables_read: vec![],
+            tables_locked: None,
             comparisons: vec![],
             volatile_calls: 0,
             has_system_call: false,
@@ -271,7 +280,7 @@ impl<'run> Compiler<'run> {
         }
         let earlier = self.uses;
         if let tree::Data::Select(select) = data {
-            let (mut select, columns) = self.select(select, hints)?;
+            let (mut select, columns) = self.whole_query(select, hints)?;
             select.keeps_snapshot = self.uses.may_read_after_call(earlier);
             return Ok((Data::Select(select), Some(columns)));
         }

@@ -134,7 +134,14 @@ impl Compiler<'_> {
             let calls = self.uses.calls;
             let (statement, columns) = self.statement(&data, if index + 1 == texts.len() { &types } else { &[] })?;
             self.ends_in_query_with_calls = matches!(statement, Data::Select(_)) && self.uses.calls > calls;
-            all.push(Rows { statement, targets: vec![], shape: None, found: unused, row_count: unused });
+            all.push(Rows {
+                statement,
+                lacks_record: None,
+                targets: vec![],
+                shape: None,
+                found: unused,
+                row_count: unused,
+            });
             last_columns = columns;
         }
         let run = |rows| Step::Run(Box::new(rows), RowsAllowed::Any);

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use tidemark_base::TableId;
 use tidemark_value::{Modifier, Type};
 
 use super::sets::{Sets, is_field};
@@ -24,6 +25,8 @@ pub struct Scope {
     pub merged: Vec<Slot>,
     /// The columns that `*` stands for.
     pub listed: Vec<Slot>,
+    /// The tables that its own `FOR UPDATE` applies to, each with the first slot of its row.
+    pub locked: Vec<(Slot, TableId)>,
     /// The clause being compiled, unless that is one in which aggregates are allowed.
     pub clause: Option<&'static str>,
     pub aggregates: Vec<AggregateCall>,
@@ -63,6 +66,7 @@ impl Scope {
             relations,
             merged: vec![],
             listed,
+            locked: vec![],
             clause,
             aggregates: vec![],
             grouped_columns: vec![],
@@ -136,13 +140,24 @@ impl Compiler<'_> {
         compiled
     }
 
+    /// Notes that the column in `slot` is read.
+    pub fn refer_to(&mut self, slot: Slot) {
+        self.references.push(slot);
+        match self.computed_columns.iter().find(|(other, _)| *other == slot) {
+            Some((_, Computed::Schema)) => self.unit.looks_up_names = true,
+            Some((_, Computed::Counter)) => self.unit.reads_sequences = true,
+            Some((_, Computed::Settings)) => self.unit.reads_settings = true,
+            None => {}
+        }
+    }
+
     pub fn name(&mut self, name: &Name) -> Checked<Typed> {
         match (self.find_column(name)?, self.variable_value(name)) {
             (Some(_), Some(_)) if !self.columns_win => {
                 Err(ambiguous(name).with_detail("It could refer to either a PL/pgSQL variable or a table column."))
             }
             (Some(path), _) => Ok(self.column(path)),
-            (None, Some(variable)) => variable,
+            (None, Some(variable)) => variable.inspect(|_| self.note_record(name)),
             (None, None) => Err(match &name.qualifier {
                 Some(table) if self.find_relation(table).is_none() => missing_relation(table),
                 None if self.find_relation(&name.name).is_some() => {
@@ -201,16 +216,11 @@ impl Compiler<'_> {
         if scope.clause.is_none() && !scope.grouped_columns.contains(&slot) {
             scope.ungrouped.get_or_insert_with(|| format!("{}.{}", relation.name, column.name));
         }
-        self.references.push(slot);
-        match self.computed_columns.iter().find(|(other, _)| *other == slot) {
-            Some((_, Computed::FromSchema)) => self.unit.looks_up_names = true,
-            Some((_, Computed::FromCounter)) => self.unit.reads_sequences = true,
-            None => {}
-        }
         let typed = Typed { expr: Expr::Slot(slot), of: column.of, modifier: column.modifier };
         let stored = relation.stored(path.column);
         // `_version` moves when its table gains a column.
         let is_version = relation.table.as_ref().is_some_and(|table| path.column == table.columns.len());
+        self.refer_to(slot);
         self.bind(|| {
             Binding::Column(if is_version { ColumnPath { column: usize::MAX, ..path } } else { path }, typed.of)
         });

@@ -95,6 +95,24 @@ impl Compiler<'_> {
         Ok(place.clone())
     }
 
+    pub fn note_record(&mut self, name: &Name) {
+        if let Some((index, _)) = self.find_variable(name)
+            && let Kind::Record { slot, current: Some(shape), .. } = self.variables[index].kind
+            && !self.named_records.contains(&(slot, shape))
+        {
+            self.named_records.push((slot, shape));
+        }
+    }
+
+    /// Whether a record that has been named since the last call lacks the row that its fields are in. See [`crate::error::unread_field`].
+    pub fn take_record_test(&mut self) -> Option<Expr> {
+        let lacks = |(slot, shape): (Slot, usize)| {
+            Expr::Not(Box::new(Expr::Same(Box::new([Expr::Slot(slot), Expr::Constant((shape as i64).into())]))))
+        };
+        let tests = Vec::from_iter(self.named_records.drain(..).map(lacks));
+        (!tests.is_empty()).then_some(Expr::Or(tests))
+    }
+
     /// If `name` is a record's field, a read of it, which fails unless the record has a row with that field by then.
     pub fn field_check(&self, name: &Name) -> Option<Expr> {
         let (index, _) = self.find_variable(name).filter(|(_, field)| field.is_some())?;

@@ -5,6 +5,8 @@
 
 use std::sync::Arc;
 
+use tidemark_base::Fragment;
+
 use super::ownership::{
     Ownership, arrange_key, id_sequence, require_drawn_ids, require_generated_id, require_no_older_ids,
 };
@@ -15,7 +17,7 @@ use super::{Statement, column, dependents, excuse, foreign_key, index, rewrite, 
 use crate::catalog::{Catalog, Check, PUBLIC, Table, own_name, search_path};
 use crate::compile::{Binding, Setting, check_table, meaning};
 use crate::error::{Error, Result, SqlError, fail, sqlstate, unsupported};
-use crate::run::require_no_deferred_checks;
+use crate::run::{note_copied, note_retyped, require_no_deferred_checks};
 use crate::syntax::COLUMNS_MAX;
 use crate::syntax::schema_tree::{Alteration, ColumnChange, Constraints, IndexDefinition, IndexKind, TableOptions};
 
@@ -55,6 +57,7 @@ pub fn alter(name: &str, alterations: &[Alteration], statement: &mut Statement, 
                 if let ColumnChange::SetType { using, .. } = change {
                     require_old_values(at, using.as_deref(), &table, &retyped, catalog)?;
                     retyped.push(at);
+                    note_retyped(&table, catalog.access);
                 }
                 let changed = Error::apart(column::change(table, at, change, statement, catalog))?;
                 changed.map_err(|error| blame_order(error, change, &alterations, retyped.len()))?;
@@ -299,7 +302,14 @@ pub fn drop_stored_key(mut table: Table, statement: &mut Statement, catalog: &mu
     }
     let old = table.clone();
     arrange_key(&mut table, None, Ownership::of(&old), catalog)?;
-    rewrite::rewrite(&old, table, old.id.layout, &[], statement, catalog)
+    let has_written = |owner| !catalog.access.keys_written(Fragment { table: old.id, owner }).is_empty();
+    let has_own_rows = old.owners(catalog.access.placement()).into_iter().any(has_written);
+    rewrite::rewrite(&old, table, old.id.layout, &[], statement, catalog)?;
+    // PostgreSQL writes no row for this, which shows under a NOT VALID foreign key.
+    if !has_own_rows && old.foreign_keys.iter().any(|key| !key.is_valid) {
+        note_copied(catalog.named_table(&old.name)?.id, catalog.access);
+    }
+    Ok(())
 }
 
 fn validate(table: &Table, name: &str, statement: &mut Statement, catalog: &mut Catalog) -> Result {

@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use super::texts::{Holder, Watch};
 use super::{foreign_key, sequence};
-use crate::catalog::{Catalog, Index, Sequence, Signature, Table};
+use crate::catalog::{Catalog, Sequence, Signature, Table, own_name};
 use crate::compile::{Binding, Meaning};
 use crate::error::{Result, SqlError, fail, sqlstate, unsupported};
 use crate::run::require_no_deferred_checks;
@@ -127,12 +127,19 @@ pub fn settle(
     notices: &mut Vec<Notice>,
 ) -> Result {
     let parent = catalog.named_table(&old.name)?;
-    let has_lost = |columns: &[usize]| {
-        let is_gone = |index: &Index| parent.indexes.iter().all(|other| other.name != index.name);
-        !parent.is_unique(columns) || old.referenced_index(columns).is_some_and(is_gone)
-    };
-    let keys = catalog.references_to(&parent)?.into_iter().filter(|(_, key)| has_lost(&key.parent_columns));
-    let keys: Vec<_> = keys.map(|(table, key)| Dependent::ForeignKey { table, name: key.name }).collect();
+    let is_gone = |name: &&str| parent.key_name != *name && parent.indexes.iter().all(|it| own_name(&it.name) != *name);
+    let mut keys = Vec::new();
+    for (table, key) in catalog.references_to(&parent)? {
+        let indexes = old.referenced_indexes(&key.parent_columns);
+        let has_lost_any = indexes.iter().any(is_gone);
+        if !parent.is_unique(&key.parent_columns) || has_lost_any && indexes.iter().all(is_gone) {
+            keys.push(Dependent::ForeignKey { table, name: key.name });
+        } else if has_lost_any {
+            let what =
+                format!("dropping one of two equal keys, on either of which foreign key {} may depend", key.name);
+            return Err(unsupported(what, "Drop the foreign key first, and add it again afterwards.").into());
+        }
+    }
     remove_all(&keys, cascade, catalog, notices)?;
     // A view that reads one which has changed is itself as it was, until that one has gone.
     let mut gone = Vec::from_iter(column.map(|at| Binding::Stored(parent.oid_serial(), at)));

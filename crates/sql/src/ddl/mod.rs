@@ -192,7 +192,15 @@ fn drop_relations(
 ) -> Result<Tag> {
     let mut removal = Removal::default();
     for name in names {
-        let Some(name) = existing(kind, name, if_exists, statement, catalog)? else { continue };
+        let found = crate::Error::apart(existing(kind, name, if_exists, statement, catalog))?;
+        // Only DROP has a code of its own for a missing index.
+        let found = found.map_err(|error| match (kind, error.code) {
+            (RelationKind::Index, sqlstate::UNDEFINED_TABLE) => {
+                missing(sqlstate::UNDEFINED_OBJECT, "index", &name.name)
+            }
+            _ => error,
+        });
+        let Some(name) = found? else { continue };
         removal.tables.extend(catalog.table(&name)?);
         removal.sequences.extend(catalog.sequence(&name)?);
         removal.views.extend(catalog.view(&name)?.map(|view| view.name));
@@ -293,16 +301,16 @@ fn find_relation(kind: RelationKind, name: &Name, catalog: &mut Catalog) -> Resu
     }
     let found = catalog.locate(name)?;
     let other = found.as_deref().unwrap_or_default();
-    let (word, code, is_of_kind) = match kind {
-        RelationKind::Table => ("table", sqlstate::UNDEFINED_TABLE, catalog.table(other)?.is_some()),
-        RelationKind::Index => ("index", sqlstate::UNDEFINED_OBJECT, catalog.indexed_table(other)?.is_some()),
-        RelationKind::View => ("view", sqlstate::UNDEFINED_TABLE, catalog.view(other)?.is_some()),
-        RelationKind::Sequence => ("sequence", sqlstate::UNDEFINED_TABLE, catalog.sequence(other)?.is_some()),
+    let (word, is_of_kind) = match kind {
+        RelationKind::Table => ("table", catalog.table(other)?.is_some()),
+        RelationKind::Index => ("index", catalog.indexed_table(other)?.is_some()),
+        RelationKind::View => ("view", catalog.view(other)?.is_some()),
+        RelationKind::Sequence => ("sequence", catalog.sequence(other)?.is_some()),
     };
     Ok(match found {
         Some(found) if is_of_kind => Ok(found),
         Some(_) => Err(fail(sqlstate::WRONG_OBJECT_TYPE, format!("\"{}\" is no {word}", name.name))),
-        None => Err(missing(code, word, &name.name)),
+        None => Err(missing(sqlstate::UNDEFINED_TABLE, word, &name.name)),
     })
 }
 

@@ -18,7 +18,7 @@ use tidemark_value::ChangedSettings;
 pub use expr::{Builtin, Comparison, Expr, Intrinsic, Operation, Subquery, SubqueryKind};
 pub use query::{
     AggregateCall, Bound, Branch, Choice, Combination, Expansion, FullJoin, Generator, Grouping, Hashing, Input,
-    LateOutputs, Lookup, Needs, Probe, Recursion, Scan, Select, SetCall, SortKey, Source, Stored,
+    LateOutputs, Locks, Lookup, Needs, Probe, Recursion, Scan, Select, SetCall, SortKey, Source, Stored,
 };
 pub use reference::{Reference, References};
 pub use routine::{Head, Raise, Routine, Rows, RowsAllowed, Step, Target};

@@ -6,7 +6,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use tidemark_base::{Direction, Summary};
+use tidemark_base::{Direction, Summary, TableId};
 use tidemark_value::{Aggregate, Cast, Function};
 
 use super::{Comparison, Data, Expr, Slot, Windows};
@@ -25,6 +25,8 @@ pub struct Select {
     /// Only if it is a whole statement: see [`super::Data::keeps_snapshot`].
     pub keeps_snapshot: bool,
     pub for_update: bool,
+    /// Set if it has `FOR UPDATE` or is a whole statement with one inside, unless that statement is a write.
+    pub locks: Option<Box<Locks>>,
     pub grouping: Option<Grouping>,
     pub expansion: Option<Box<Expansion>>,
     /// The first `width` are the result. The rest are only for sorting.
@@ -58,6 +60,7 @@ impl Select {
             filter: None,
             keeps_snapshot: false,
             for_update: false,
+            locks: None,
             grouping: None,
             expansion: None,
             late: None,
@@ -71,6 +74,18 @@ impl Select {
             memos: vec![],
         }
     }
+}
+
+/// Which stored rows a query locks for each row of its result.
+#[derive(Default)]
+pub struct Locks {
+    /// The tables in its own `FROM`. The columns of their keys are among its outputs, in this order, from `first_output` on.
+    pub keyed: Vec<Arc<Table>>,
+    pub first_output: usize,
+    /// Those that it locks through a view or a subquery.
+    pub unkeyed: Vec<TableId>,
+    /// If it is a whole statement, those that its subqueries lock with a `FOR UPDATE` of their own.
+    pub nested: Vec<TableId>,
 }
 
 /// What is computed from the rows or groups of a query before its outputs, in this order.

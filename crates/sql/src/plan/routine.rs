@@ -81,6 +81,8 @@ pub struct Target {
 /// A statement, and the variables that its rows go to.
 pub struct Rows {
     pub statement: Data,
+    /// True if a record that the statement names has no row with those fields.
+    pub lacks_record: Option<Expr>,
     pub targets: Vec<Target>,
     /// If the targets are a record's fields: the record's slot, and the number of this shape.
     pub shape: Option<(Slot, i64)>,

@@ -1,4 +1,4 @@
-//! Runs `FOR row IN query LOOP` when the query calls a user's function, which shows how far the query has run.
+//! Runs `FOR row IN query LOOP` when the query calls a user's function or has `FOR UPDATE`, which shows how far the query has run.
 //!
 //! PostgreSQL fetches a batch of rows, runs the body for each, and fetches no more once the loop is left. So
 //! `FOR r IN SELECT book(id) FROM requests LOOP EXIT; END LOOP` makes ten bookings in a function, and one in a `DO`.
@@ -51,8 +51,7 @@ impl Machine<'_> {
             run_body(machine, std::mem::replace(&mut batch, Buffer::new(machine.memory)))
         };
         self.frame = query_frame;
-        let outcome =
-            self.while_wanted(&mut take_row, |machine, sink| machine.data(&rows.statement, ALL, sink).map(drop));
+        let outcome = self.while_wanted(&mut take_row, |machine, sink| machine.statement_of(rows, ALL, sink).map(drop));
         // If the loop was left, no rows are waiting.
         let outcome = outcome.and_then(|()| run_body(self, batch));
         (self.frame, self.snapshots.in_use) = (loop_frame, loop_uses_snapshot);

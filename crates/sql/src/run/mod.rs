@@ -11,6 +11,7 @@
 //! - Queries: `select` filters, sorts and limits them, `group` aggregates them, and `expansion` adds sets and `window` functions.
 //! - Writes: `write` and `joined_write`, with `constraints`, `references` and `index_upkeep`.
 //! - `snapshot` stands between all of these and the store, and hides from a statement what was written since it began.
+//!   `locked_rows` notices writes to the rows that a `FOR UPDATE` has yet to hand out.
 //! - `expr` evaluates expressions, and `routine` the steps of a function, with `cursor` for some of its loops.
 
 mod combination;
@@ -26,6 +27,7 @@ mod index_upkeep;
 mod intrinsic;
 mod join;
 mod joined_write;
+mod locked_rows;
 mod lookup;
 mod memory;
 mod references;
@@ -49,16 +51,18 @@ use tidemark_base::{Access, Stop};
 use tidemark_value::{Cast, CastContext, Context, Modifier, Type, Value, work};
 
 pub use expr::evaluate_constant;
+pub use locked_rows::{note_all_rows_gone, take_changed_rows};
 use memory::{Buffer, Held, LARGE_VALUE_BYTES, LargeValues};
 use references::KeyChanges;
 pub use references::{
-    has_deferred_checks, move_deferred_checks, require_no_deferred_checks, require_no_mode, require_unneeded_by_checks,
+    has_deferred_checks, move_deferred_checks, note_copied, note_retyped, require_no_deferred_checks, require_no_mode,
+    require_unneeded_by_checks,
 };
 use snapshot::Snapshots;
 pub use write::ROW_FOOTPRINT_MAX;
 
 use crate::error::{Checked, Error, Result, SqlError, fail, sqlstate, unsupported};
-use crate::plan::{Action, Data, Expr, Plan, Slot, WriteKind};
+use crate::plan::{Action, Data, Expr, Plan, Select, Slot, WriteKind};
 use crate::stack;
 use crate::system::Inspector;
 use crate::{
@@ -125,6 +129,8 @@ struct Machine<'run> {
     compared: Option<RowVersion>,
     /// How many more rows of the result the client is sure to fetch, if it has set a limit.
     rows_left: Option<u32>,
+    /// See [`Caller::call_number`].
+    call_number: u64,
     /// How many INSERT, UPDATE and DELETE statements have begun.
     writes_begun: u64,
     /// Set while the error with which [`Self::while_wanted`] ends a query is on its way up.
@@ -136,7 +142,7 @@ pub fn run(
     plan: &Plan,
     engine: &Engine,
     parameter_sets: impl IntoIterator<Item = impl AsRef<[Value]>>,
-    Caller { rows_max, draws, grantee, level }: Caller,
+    Caller { rows_max, call_number, draws, grantee, level }: Caller,
     context: &mut Context,
     access: &mut dyn Access,
 ) -> Result<Answer> {
@@ -145,7 +151,7 @@ pub fn run(
     let mut machine = Machine::new(plan, context, access, &memory);
     (machine.founder, machine.engine, machine.draws, machine.rows_left) =
         (engine.founder(), Some(engine), draws, rows_max);
-    (machine.told, machine.level) = (grantee, level.unwrap_or(Group::Administrator));
+    (machine.told, machine.level, machine.call_number) = (grantee, level.unwrap_or(Group::Administrator), call_number);
     // Before anything is read: such a statement's errors show rows, and its validations are run by the node itself.
     if matches!(plan.action, Action::Schema(_) | Action::Role(_)) && machine.level != Group::Administrator {
         return Err(Group::Administrator.denied().into());
@@ -293,6 +299,7 @@ impl<'run> Machine<'run> {
             unvalidated: Vec::new(),
             compared: None,
             rows_left: None,
+            call_number: 0,
             writes_begun: 0,
             is_ending_query: false,
         }
@@ -308,6 +315,11 @@ impl<'run> Machine<'run> {
                     machine.rows_left = machine.rows_left.map(|left| left.saturating_sub(1));
                     result.push(row)
                 })?;
+                if let Data::Select(Select { locks: Some(locks), .. }) = data
+                    && self.rows_left == Some(0)
+                {
+                    self.watch_tables(locks, *count);
+                }
                 Ok(match data.main() {
                     _ if matches!(action, Action::Copy(_)) => Tag::Copy(*count),
                     Data::Select(_) | Data::With(_) | Data::Refused(..) => Tag::Select(*count),

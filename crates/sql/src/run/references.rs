@@ -12,18 +12,22 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use minicbor::{Decode, Encode};
-use tidemark_base::{Access, Fragment, OwnerId, encoding};
+use tidemark_base::{Access, Fragment, OwnerId, TableId, encoding};
 use tidemark_value::Value;
 
 use super::{Held, Machine};
 use crate::catalog::{self, Catalog, Deferral, ReferentialAction, Table, name_beside};
-use crate::error::{Result, fail, sqlstate};
+use crate::error::{Result, fail, sqlstate, unsupported};
 use crate::plan::{Reference, References, Write};
 use crate::syntax::tree::Name;
 
 /// In the transaction's scratch: a check that has been deferred, and what SET CONSTRAINTS has said of a name or of all.
 const DEFERRED: u8 = b'd';
 const MODE: u8 = b'm';
+/// Likewise. Before the serial of a table, it says that its rows were only copied there. Before a key, that one has since been written.
+const COPIED: &[u8] = b"copied";
+/// Likewise, before the first serial of a table in which the type of a column has changed.
+const RETYPED: &[u8] = b"retyped";
 
 /// The notes of the statements under way, the innermost last.
 pub struct KeyChanges<'run> {
@@ -41,8 +45,19 @@ pub struct KeyChange {
 
 enum Kind {
     ChildWritten,
+    /// It keeps a `NOT VALID` key, and it is not known whether PostgreSQL would check that. See [`Earlier::Rewritten`].
+    ChildKeptAfterRewrite,
     ParentDeleted,
     ParentUpdated(Vec<Value>),
+}
+
+/// Who wrote the row that an UPDATE replaces.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Earlier {
+    Committed,
+    Own,
+    /// Its own transaction, if PostgreSQL would have rewritten the table for the DDL that it has run.
+    Rewritten,
 }
 
 /// That an owner has no child with these values, unless they have a parent.
@@ -74,7 +89,7 @@ impl<'run> Machine<'run> {
             self.try_kept_keys(write, key, None)?;
         }
         let Some(references) = &write.references else { return Ok(()) };
-        let changes = key_changes(references, Some((key, self.row(write))), None, self.access)?;
+        let changes = key_changes(references, Some((key, self.row(write))), None, Earlier::Committed)?;
         self.add_key_changes(changes)
     }
 
@@ -85,8 +100,34 @@ impl<'run> Machine<'run> {
             self.try_kept_keys(write, old_key, Some((old_row, key)))?;
         }
         let Some(references) = &write.references else { return Ok(()) };
-        let changes = key_changes(references, old, Some((key, self.row(write))), self.access)?;
+        let has_invalid_key = references.outbound.iter().any(|it| !it.key.is_valid);
+        let earlier = old.filter(|_| has_invalid_key).map_or(Earlier::Committed, |(key, _)| self.earlier(write, key));
+        let changes = key_changes(references, old, Some((key, self.row(write))), earlier)?;
         self.add_key_changes(changes)
+    }
+
+    fn earlier(&mut self, write: &Write, key: &[u8]) -> Earlier {
+        let table = &write.table;
+        if self.access.has_scratch() && self.access.scratch().get(&retyped_key(table)).is_some() {
+            Earlier::Rewritten
+        } else if is_copied(table.id, self.access) {
+            let is_written = self.access.scratch().get(&[COPIED, key].concat()).is_some();
+            if is_written { Earlier::Own } else { Earlier::Committed }
+        } else if table.is_new() && table.first_serial.is_some() {
+            Earlier::Rewritten
+        } else if self.access.has_written(key) {
+            Earlier::Own
+        } else {
+            Earlier::Committed
+        }
+    }
+
+    /// Must precede each put. See [`note_copied`].
+    #[inline]
+    pub fn note_put(&mut self, key: &[u8]) {
+        if is_copied(Fragment::of(key).table, self.access) {
+            self.access.scratch().set([COPIED, key].concat().into(), Some(Bytes::new()));
+        }
     }
 
     pub fn add_key_changes(&mut self, changes: Vec<KeyChange>) -> Result {
@@ -110,6 +151,11 @@ impl<'run> Machine<'run> {
                         self.orphaned(&reference, owner, values, false)?;
                     }
                     continue;
+                }
+                Kind::ChildKeptAfterRewrite if self.has_parent(&reference, owner, &values)? => continue,
+                Kind::ChildKeptAfterRewrite => {
+                    let what = "updating a row that breaks a NOT VALID foreign key, after this change of its table";
+                    return Err(unsupported(what, "Commit the ALTER TABLE first, or mend the key.").into());
                 }
                 Kind::ParentDeleted => (rules.on_delete, &[][..]),
                 // The row has moved to another owner, with the same key.
@@ -312,13 +358,32 @@ fn deferred_checks(access: &mut dyn Access) -> Result<Vec<(Bytes, DeferredCheck)
     keys.into_iter().map(decode).collect()
 }
 
+/// Says that the rows of a new `table` are only copies of committed ones, and do not count as its transaction's own.
+pub fn note_copied(table: TableId, access: &mut dyn Access) {
+    access.scratch().set([COPIED, &table.serial.to_be_bytes()].concat().into(), Some(Bytes::new()));
+}
+
+/// PostgreSQL rewrites a table for some changes of type that need no rewrite here.
+pub fn note_retyped(table: &Table, access: &mut dyn Access) {
+    access.scratch().set(retyped_key(table), Some(Bytes::new()));
+}
+
+fn retyped_key(table: &Table) -> Bytes {
+    [RETYPED, &table.oid_serial().to_be_bytes()].concat().into()
+}
+
+#[inline]
+fn is_copied(table: TableId, access: &mut dyn Access) -> bool {
+    access.has_scratch() && access.scratch().get(&[COPIED, &table.serial.to_be_bytes()].concat()).is_some()
+}
+
 /// What a change from the `old` row to the `new` one does to foreign keys.
 #[inline(never)]
 fn key_changes(
     references: &References,
     old: Option<Written>,
     new: Option<Written>,
-    access: &dyn Access,
+    earlier: Earlier,
 ) -> Result<Vec<KeyChange>> {
     let (owner_of, mut changes) = (|(key, _): Written| Fragment::of(key).owner, Vec::new());
     let is_kept = |columns: &[usize], same: fn(&Value, &Value) -> bool| {
@@ -336,20 +401,19 @@ fn key_changes(
         }
     }
     // As in PostgreSQL, a row is excused from a NOT VALID key only until its transaction has written it.
-    // A rewrite of the table does not count, since PostgreSQL may have needed none.
-    let is_excused =
-        |it: &Reference| it.key.is_valid || it.child.is_new() || !old.is_some_and(|(key, _)| access.has_written(key));
+    let is_excused = |it: &Reference| it.key.is_valid || earlier == Earlier::Committed;
     for reference in references.outbound.iter().filter(|it| !(is_kept(&it.key.columns, Value::eq) && is_excused(it))) {
         let Some(new) = new else { break };
         let values = reference.child_values(new.1)?;
         let nulls = values.iter().filter(|value| value.is_null()).count();
         // Under MATCH FULL, a key that is only partly NULL needs a parent, and can have none.
         if nulls == 0 || reference.key.rules.matches_fully && nulls < values.len() {
+            let is_in_doubt = earlier == Earlier::Rewritten && is_kept(&reference.key.columns, Value::eq);
             changes.push(KeyChange {
                 reference: reference.clone(),
                 owner: owner_of(new),
                 values,
-                kind: Kind::ChildWritten,
+                kind: if is_in_doubt { Kind::ChildKeptAfterRewrite } else { Kind::ChildWritten },
             });
         }
     }
@@ -374,7 +438,8 @@ fn in_safe_order(notes: Vec<KeyChange>) -> Result<VecDeque<KeyChange>> {
     if notes.len() < 2 || notes.iter().all(|note| taken_key(note).is_none()) {
         return Ok(notes.into());
     }
-    let parents = notes.iter().enumerate().filter(|(_, note)| !matches!(note.kind, Kind::ChildWritten));
+    let parents =
+        notes.iter().enumerate().filter(|(_, note)| matches!(note.kind, Kind::ParentDeleted | Kind::ParentUpdated(_)));
     let givers: BTreeMap<_, _> = parents.map(|(at, note)| (place(note, &note.values), at)).collect();
     // For each note, the one from which it was reached.
     let (mut reached_from, mut order) = (vec![None; notes.len()], Vec::new());

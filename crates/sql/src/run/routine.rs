@@ -4,9 +4,9 @@ use bytes::Bytes;
 use tidemark_value::{CastContext, ERROR_TEXT_BYTES_MAX, Modifier, SqlError, SqlState, Value, array};
 
 use super::expr::Values;
-use super::{ALL, Buffer, Machine, effort};
+use super::{ALL, Buffer, Machine, Sink, effort};
 use crate::catalog::{Catalog, Privilege, replace_search_path, search_path};
-use crate::error::{Checked, Error, Result, fail, sqlstate, unsupported};
+use crate::error::{Checked, Error, Result, fail, sqlstate, unread_field, unsupported};
 use crate::plan::{Expr, Head, Raise, Routine, Rows, RowsAllowed, Step, Target};
 use crate::setting::changed;
 use crate::stack;
@@ -189,7 +189,7 @@ impl<'run> Machine<'run> {
         };
         // The statement may still read the variables, so they are assigned only at its end.
         let mut first = Values::new();
-        let count = self.data(&rows.statement, wanted, &mut |_, row| {
+        let count = self.statement_of(rows, wanted, &mut |_, row| {
             if first.is_empty() {
                 row.iter_mut().for_each(|value| first.push(std::mem::take(value)));
             }
@@ -243,7 +243,7 @@ impl<'run> Machine<'run> {
             Head::Rows(rows) => {
                 // The body may change the variables and the rows that the statement reads, so that runs to its end first.
                 let mut buffer = Buffer::new(self.memory);
-                let count = self.data(&rows.statement, ALL, &mut |_, row| buffer.push(row))?;
+                let count = self.statement_of(rows, ALL, &mut |_, row| buffer.push(row))?;
                 self.set(rows.row_count, count.cast_signed());
                 if count == 0 {
                     self.assign_row(rows, &mut [])?;
@@ -255,6 +255,16 @@ impl<'run> Machine<'run> {
                 })
             }
         }
+    }
+
+    /// As [`Self::data`], for a step's statement.
+    #[inline]
+    pub fn statement_of(&mut self, rows: &Rows, wanted: u64, sink: Sink<'_, 'run>) -> Result<u64> {
+        if rows.lacks_record.is_some() && self.passes(rows.lacks_record.as_ref())? {
+            // If it reads the field, it fails as in PostgreSQL.
+            return self.data(&rows.statement, wanted, &mut |_, _| Ok(())).and(Err(unread_field().into()));
+        }
+        self.data(&rows.statement, wanted, sink)
     }
 
     fn integers(&mut self, reverse: bool, bounds: &[Expr; 3]) -> Result<impl Iterator<Item = i64> + use<>> {

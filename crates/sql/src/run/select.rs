@@ -34,6 +34,9 @@ impl<'run> Machine<'run> {
             if let Some(late) = select.late.as_ref().filter(|_| seen <= end) {
                 machine.complete(late, row)?;
             }
+            if let Some(locks) = select.locks.as_ref().filter(|_| seen <= end) {
+                machine.lock_row(select, locks, row, seen.saturating_sub(offset).max(1))?;
+            }
             if offset < seen && seen <= end { sink(machine, &mut row[..select.width]) } else { Ok(()) }
         };
         if select.sort.is_empty() && !select.distinct {

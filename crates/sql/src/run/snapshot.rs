@@ -13,6 +13,7 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use tidemark_base::{Direction, Row, Span, Summary};
 
+use super::locked_rows::note_write;
 use super::scan::refusal;
 use super::{Held, Machine};
 use crate::error::Result;
@@ -47,6 +48,16 @@ impl Snapshots<'_> {
     #[inline]
     pub fn hides_write_of(&self, key: &[u8]) -> bool {
         self.current().is_some_and(|snapshot| snapshot.earlier.contains_key(key))
+    }
+
+    /// The same for any key that begins with `prefix`.
+    pub fn hides_write_in(&self, prefix: &[u8]) -> bool {
+        let next = self.current().and_then(|snapshot| snapshot.earlier.range(Bytes::copy_from_slice(prefix)..).next());
+        next.is_some_and(|(key, _)| key.starts_with(prefix))
+    }
+
+    pub fn hides_any_write(&self) -> bool {
+        self.current().is_some_and(|snapshot| !snapshot.earlier.is_empty())
     }
 
     #[inline]
@@ -150,6 +161,8 @@ impl Machine<'_> {
         if self.snapshots.is_any_kept() {
             self.preserve(&key)?;
         }
+        note_write(&key, self.access);
+        self.note_put(&key);
         Ok(self.access.put(key, value)?)
     }
 
@@ -158,6 +171,7 @@ impl Machine<'_> {
         if self.snapshots.is_any_kept() {
             self.preserve(&key)?;
         }
+        note_write(&key, self.access);
         Ok(self.access.delete(key)?)
     }
 

@@ -19,7 +19,7 @@ impl<'run> Machine<'run> {
             held.add(bytes)?;
             Ok(access.hold(memory.get())?)
         })?;
-        let counter_column = table.computed_columns().find(|(_, how)| *how == Computed::FromCounter);
+        let counter_column = table.computed_columns().find(|(_, how)| *how == Computed::Counter);
         let mut copy = Vec::new();
         for row in rows.iter() {
             self.spend(row.len() / 2)?;

@@ -16,7 +16,7 @@ pub(super) fn register(catalog: &mut Catalog) {
         .add("+", &[TIME, DATE], WALL_TIME, |_, a| a[1].timestamp()?.add(lasting(a[0].time()?)).map(Value::WallTime));
     catalog.add_impure("localtime", Volatility::Stable, TIME, |context, _| Ok(Value::Time(context.now.time_of_day())));
     catalog.add("make_time", &[INT4, INT4, FLOAT], TIME, |_, a| {
-        Ok(Value::Time(Timestamp::make([2000, 1, 1, a[0].int()?, a[1].int()?], a[2].float()?)?.0))
+        Ok(Value::Time(Timestamp::make([2000, 1, 1, a[0].int()?, a[1].int()?], a[2].float()?, Type::Time)?.0))
     });
     catalog.add("extract", &[TEXT, TIME], NUMERIC, |_, a| Ok(extract_from_time(a[1].time()?, a[0].str()?)?.into()));
     catalog.add("date_part", &[TEXT, TIME], FLOAT, |_, a| {

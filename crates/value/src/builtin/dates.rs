@@ -34,11 +34,15 @@ pub(super) fn register(catalog: &mut Catalog) {
         Ok(a[1].timestamp()?.truncate_in(a[0].str()?, a[2].str()?)?.into())
     });
     catalog.add("make_date", &[INT4, INT4, INT4], DATE, |_, a| {
-        Timestamp::make([a[0].int()?, a[1].int()?, a[2].int()?, 0, 0], 0.0).map(Value::Date)
+        Timestamp::make([a[0].int()?, a[1].int()?, a[2].int()?, 0, 0], 0.0, Type::Date).map(Value::Date)
     });
     catalog.add("make_timestamp", &[INT4, INT4, INT4, INT4, INT4, FLOAT], WALL_TIME, |_, a| {
-        Timestamp::make([a[0].int()?, a[1].int()?, a[2].int()?, a[3].int()?, a[4].int()?], a[5].float()?)
-            .map(Value::WallTime)
+        Timestamp::make(
+            [a[0].int()?, a[1].int()?, a[2].int()?, a[3].int()?, a[4].int()?],
+            a[5].float()?,
+            Type::Timestamp,
+        )
+        .map(Value::WallTime)
     });
     catalog.add("timezone", &[TEXT, TIMESTAMP], WALL_TIME, |_, a| {
         a[1].timestamp()?.wall_time(a[0].str()?).map(Value::WallTime)

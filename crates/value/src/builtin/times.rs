@@ -32,7 +32,12 @@ pub(super) fn register(catalog: &mut Catalog) {
     catalog.add("to_char", &[INTERVAL, TEXT], TEXT, |_, a| Ok(a[0].interval()?.format(a[1].str()?)?.into()));
     catalog.add("to_timestamp", &[FLOAT], TIMESTAMP, from_epoch);
     catalog.add("make_timestamptz", &[INT4, INT4, INT4, INT4, INT4, FLOAT], TIMESTAMP, |_, a| {
-        Ok(Timestamp::make([a[0].int()?, a[1].int()?, a[2].int()?, a[3].int()?, a[4].int()?], a[5].float()?)?.into())
+        Ok(Timestamp::make(
+            [a[0].int()?, a[1].int()?, a[2].int()?, a[3].int()?, a[4].int()?],
+            a[5].float()?,
+            Type::Timestamptz,
+        )?
+        .into())
     });
     let parameters = [INT4, INT4, INT4, INT4, INT4, INT4, FLOAT];
     for count in 0..=parameters.len() {

@@ -5,7 +5,7 @@
 
 use super::pattern::{PATTERN_BYTES_MAX, keyword_at};
 use super::{HOUR, MINUTE, Timestamp};
-use crate::{Result, SqlError, sqlstate};
+use crate::{Result, SqlError, Type, sqlstate};
 
 #[derive(Default)]
 struct Fields {
@@ -29,9 +29,14 @@ impl Timestamp {
         let hour = if fields.has_short_clock { hour % 12 + 12 * i64::from(fields.is_afternoon) } else { hour };
         let fields_fit = hour < 24 && second < 60 && east_hours < 16 && east_minutes < 60;
         let date_and_clock = [if year == 0 { -1 } else { year }, month.max(1), day.max(1), hour, minute];
-        let shown = Self::make(date_and_clock, second as f64).ok().filter(|_| fields_fit).ok_or_else(|| {
-            SqlError::new(sqlstate::DATETIME_FIELD_OVERFLOW, format!("date/time field value out of range: \"{text}\""))
-        })?;
+        let shown = Self::make(date_and_clock, second as f64, Type::Timestamp).ok().filter(|_| fields_fit).ok_or_else(
+            || {
+                SqlError::new(
+                    sqlstate::DATETIME_FIELD_OVERFLOW,
+                    format!("date/time field value out of range: \"{text}\""),
+                )
+            },
+        )?;
         let offset = east_hours * HOUR + east_minutes * MINUTE;
         Ok((Self(shown.0 + micros), if fields.is_west { -offset } else { offset }))
     }

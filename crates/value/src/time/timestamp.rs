@@ -5,13 +5,16 @@ use std::fmt;
 use chrono::{Datelike, Months, NaiveDate};
 use minicbor::{Decode, Encode};
 
-use super::{DAY, Interval, out_of_range};
+use super::{DAY, Interval, out_of_range, too_late};
 use crate::Result;
 
 const UNIX_MICROS_AT_2000: i64 = 946_684_800_000_000;
 const COMMON_ERA_DAY_AT_2000: i64 = 730_120;
 /// From 4714-11-24 BC, as in PostgreSQL, to about the year 260,000, where the calendar library ends.
 const DAYS: std::ops::Range<i64> = -2_451_545..94_000_000;
+/// The first day and the first year that PostgreSQL has no timestamp for.
+const POSTGRESQL_DAYS_END: i128 = 106_751_983;
+const POSTGRESQL_YEARS_END: i64 = 294_277;
 
 /// Microseconds since 2000-01-01 UTC, as in PostgreSQL. The extremes stand for the infinities.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Encode, Decode)]
@@ -36,8 +39,11 @@ impl Timestamp {
 
     /// A finite timestamp, if `micros` is in range.
     pub(crate) fn checked(micros: i128) -> Result<Self> {
-        let micros = i64::try_from(micros).ok().filter(|micros| DAYS.contains(&micros.div_euclid(DAY)));
-        micros.map(Self).ok_or_else(|| out_of_range("timestamp"))
+        match i64::try_from(micros) {
+            Ok(micros) if DAYS.contains(&micros.div_euclid(DAY)) => Ok(Self(micros)),
+            _ if (0..POSTGRESQL_DAYS_END * i128::from(DAY)).contains(&micros) => Err(too_late()),
+            _ => Err(out_of_range("timestamp")),
+        }
     }
 
     /// `micros` after the start of `date`.
@@ -52,8 +58,10 @@ impl Timestamp {
         }
         let months = Months::new(interval.months.unsigned_abs());
         let date = self.date();
+        let year = i64::from(date.year()) + (i64::from(date.month0()) + i64::from(interval.months)).div_euclid(12);
+        let beyond = || if (0..POSTGRESQL_YEARS_END).contains(&year) { too_late() } else { out_of_range("timestamp") };
         let date = if interval.months < 0 { date.checked_sub_months(months) } else { date.checked_add_months(months) };
-        let start = Self::on(date.ok_or_else(|| out_of_range("timestamp"))?, self.time_of_day())?;
+        let start = Self::on(date.ok_or_else(beyond)?, self.time_of_day())?;
         Self::checked(i128::from(start.0) + Interval { months: 0, ..interval }.span())
     }
 

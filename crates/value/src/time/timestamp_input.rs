@@ -32,14 +32,7 @@ impl Timestamp {
         }
         let fields = Fields::read(&text).ok_or_else(|| unreadable(input, of))?;
         let overflow = |what| SqlError::new(sqlstate::DATETIME_FIELD_OVERFLOW, format!("{what}: \"{input}\""));
-        // From the year in which our range ends, to PostgreSQL's last.
-        let late_years = 259_363..=if of == Type::Date { 5_874_897 } else { 294_276 };
-        if !fields.before_common_era
-            && late_years.contains(&fields.date[0])
-            && fields.date().is_none_or(|date| Self::on(date, 0).is_err())
-        {
-            return Err(super::too_late());
-        }
+        fields.require_early_enough(of)?;
         let Some((date, micros)) = fields.date().zip(fields.time_of_day()) else {
             return Err(overflow("date/time field value out of range"));
         };
@@ -47,11 +40,12 @@ impl Timestamp {
             let message = format!("time zone displacement out of range: \"{input}\"");
             return Err(SqlError::new(sqlstate::INVALID_TIME_ZONE_DISPLACEMENT_VALUE, message));
         };
-        match of {
-            Type::Date => Self::on(date, 0).map_err(|_| overflow("date out of range")),
-            Type::Timestamp => Self::on(date, micros).map_err(|_| overflow("timestamp out of range")),
-            _ => Self::on(date, micros - offset).map_err(|_| overflow("timestamp out of range")),
-        }
+        let (read, what) = match of {
+            Type::Date => (Self::on(date, 0), "date out of range"),
+            Type::Timestamp => (Self::on(date, micros), "timestamp out of range"),
+            _ => (Self::on(date, micros - offset), "timestamp out of range"),
+        };
+        read.map_err(|error| if error == super::too_late() { error } else { overflow(what) })
     }
 
     /// Whether `input` is a time with no offset, and so depends on the time zone that it is read in.
@@ -59,8 +53,8 @@ impl Timestamp {
         Fields::read(&trim(input).to_ascii_lowercase()).is_some_and(|fields| !fields.has_zone)
     }
 
-    /// `make_timestamptz`. A negative year is BC.
-    pub(crate) fn make([year, month, day, hours, minutes]: [i64; 5], seconds: f64) -> Result<Self> {
+    /// `make_timestamptz` and its kin. A negative year is BC.
+    pub(crate) fn make([year, month, day, hours, minutes]: [i64; 5], seconds: f64, of: Type) -> Result<Self> {
         let overflow = |message| SqlError::new(sqlstate::DATETIME_FIELD_OVERFLOW, message);
         let clock = (hours, minutes, if seconds <= 60.0 { (seconds * 1e6).round_ties_even() as i64 } else { -1 });
         let fields = Fields {
@@ -70,6 +64,7 @@ impl Timestamp {
             offset: None,
             has_zone: false,
         };
+        fields.require_early_enough(of)?;
         let date = fields
             .date()
             .ok_or_else(|| overflow(format!("date field value out of range: {year}-{month:02}-{day:02}")))?;
@@ -156,6 +151,16 @@ impl Fields {
         let year = i32::try_from(year).ok().filter(|&year| year != 0)?;
         let year = if self.before_common_era { 1 - year } else { year };
         NaiveDate::from_ymd_opt(year, month.try_into().ok()?, day.try_into().ok()?)
+    }
+
+    fn require_early_enough(&self, of: Type) -> Result<()> {
+        // From the year in which our range ends, to PostgreSQL's last.
+        let late_years = 259_363..=if of == Type::Date { 5_874_897 } else { 294_276 };
+        let is_late = !self.before_common_era && late_years.contains(&self.date[0]);
+        if is_late && self.date().is_none_or(|date| Timestamp::on(date, 0).is_err()) {
+            return Err(super::too_late());
+        }
+        Ok(())
     }
 
     /// Takes `24:00:00` and a leap second, as PostgreSQL does.

@@ -64,7 +64,7 @@ impl Body<'_, '_> {
                 let Uses { calls, reads } = self.compiler.uses;
                 let mut rows = Box::new(Rows { row_count, ..self.rows(statement, targets)?.0 });
                 match &mut rows.statement {
-                    Data::Select(select) if self.compiler.uses.calls > calls => {
+                    Data::Select(select) if self.compiler.uses.calls > calls || select.locks.is_some() => {
                         // The body may write while it is still reading.
                         select.keeps_snapshot = self.compiler.uses.reads > reads;
                         Head::Cursor(rows)

@@ -13,7 +13,7 @@ use tidemark_value::{Cast, CastContext, Modifier, Type};
 use super::variable::{Kind, Place, RowPlaces};
 use super::{Compiler, Typed, Uses};
 use crate::Column;
-use crate::error::{Checked, Error, Result, fail, sqlstate, syntax_error};
+use crate::error::{Checked, Error, Result, fail, sqlstate, syntax_error, unread_field};
 use crate::plan::{Expr, Rows, RowsAllowed, Slot, Step, Target};
 use crate::stack;
 use crate::syntax::procedure_tree::{self as tree, Block};
@@ -203,8 +203,17 @@ impl<'body, 'run> Body<'body, 'run> {
 
     /// A statement whose rows go to the variables `names`, and its columns.
     fn rows(&mut self, statement: &Data, names: &[Name]) -> Result<(Rows, Option<Vec<Column>>)> {
+        self.compiler.named_records.clear();
         let (statement, columns) = self.compiler.statement(statement, &[])?;
-        let mut rows = Rows { statement, targets: vec![], shape: None, found: self.found, row_count: self.row_count };
+        let lacks_record = self.compiler.take_record_test();
+        let mut rows = Rows {
+            statement,
+            lacks_record,
+            targets: vec![],
+            shape: None,
+            found: self.found,
+            row_count: self.row_count,
+        };
         if !names.is_empty() {
             let columns =
                 columns.as_ref().ok_or_else(|| syntax_error("INTO used with a command that cannot return data"))?;
@@ -271,6 +280,7 @@ impl<'body, 'run> Body<'body, 'run> {
     fn lazy_expr(&mut self, compile: impl FnOnce(&mut Self) -> Result<Expr>) -> Result<Expr> {
         let earlier = self.compiler.uses;
         self.compiler.constant_refusal = None;
+        self.compiler.named_records.clear();
         let expr = self.lazily(compile)?.unwrap_or_else(Expr::Fail);
         Ok(self.as_statement(expr, earlier))
     }
@@ -279,6 +289,7 @@ impl<'body, 'run> Body<'body, 'run> {
     fn settled(&mut self, written: &Written) -> Result<Typed> {
         let earlier = self.compiler.uses;
         self.compiler.constant_refusal = None;
+        self.compiler.named_records.clear();
         let typed = self.compiler.settled(written)?;
         Ok(Typed { expr: self.as_statement(typed.expr, earlier), ..typed })
     }
@@ -287,6 +298,16 @@ impl<'body, 'run> Body<'body, 'run> {
     fn as_statement(&mut self, expr: Expr, earlier: Uses) -> Expr {
         let expr = match self.compiler.constant_refusal.take() {
             Some(refusal) => Expr::Let(self.compiler.allocate(1), Box::new([expr, Expr::Fail(refusal)])),
+            None => expr,
+        };
+        let expr = match self.compiler.take_record_test() {
+            Some(lacks) => {
+                let value = self.compiler.allocate(1);
+                Expr::Let(
+                    value,
+                    Box::new([expr, Expr::Case(vec![lacks, Expr::Fail(unread_field()), Expr::Slot(value)])]),
+                )
+            }
             None => expr,
         };
         if self.compiler.uses.may_read_after_call(earlier) { Expr::Statement(Box::new(expr)) } else { expr }

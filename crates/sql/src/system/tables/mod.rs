@@ -27,13 +27,15 @@ pub struct SystemTable {
     rows: fn(&Objects, &mut Rows),
 }
 
-/// How PostgreSQL fills a column anew at each fetch, whatever the query's snapshot holds.
+/// From what PostgreSQL fills a column anew at each fetch, whatever the query's snapshot holds.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Computed {
     /// By `pg_get_indexdef` or its kin.
-    FromSchema,
+    Schema,
     /// From the sequence that the row's first two columns name. That is no part of the schema, so the rows lack it until they are run.
-    FromCounter,
+    Counter,
+    /// From the session's settings, though only at the first fetch.
+    Settings,
 }
 
 /// The rows of a table, as they are being made.
@@ -92,8 +94,9 @@ impl SystemTable {
             | ("columns", "column_default")
             | ("views", "view_definition")
             | ("check_constraints", "check_clause")
-            | ("parameters", "parameter_default") => Some((at, Computed::FromSchema)),
-            ("pg_sequences", "last_value") => Some((at, Computed::FromCounter)),
+            | ("parameters", "parameter_default") => Some((at, Computed::Schema)),
+            ("pg_sequences", "last_value") => Some((at, Computed::Counter)),
+            ("pg_settings", "setting" | "source") => Some((at, Computed::Settings)),
             _ => None,
         })
     }
