@@ -381,7 +381,7 @@ About 5,000 random PL/pgSQL functions were compared too. No row was lost. No nod
 - **`c468803e`** let no bad row through: not in 435 migrations that were compared with PostgreSQL, nor in 383 beside bad writes at two sites, of which 148 committed.
   But a migration could still [lose to its own trial](bugs/migration_loses_to_its_own_trial.md), which is fixed.
 - **`e51abe81`** was tried with 31 failing statements, each sent in four ways, with and without a change of the schema. [Errors of class 22 did not hold](bugs/literal_error_need_not_hold_at_commit.md), which is fixed.
-- Also seen, though none gives a wrong row or breaks a constraint. The first two are [an open bug](bugs/rare_errors_differ.md), but for [`SET DEFAULT`](bugs/set_default_check_is_deferred.md), which is fixed.
+- Also seen, though none gives a wrong row or breaks a constraint. The first two have [since been fixed](bugs/rare_errors_differ.md), [`SET DEFAULT`](bugs/set_default_check_is_deferred.md) among them.
   PostgreSQL promises nothing about the third.
   - PostgreSQL fails in some places where we go on: on an UPDATE that keeps a key which already breaks a `NOT VALID` foreign key, at once on `SET DEFAULT` under a deferred key,
     on dropping one of two equal UNIQUE constraints under a foreign key, and on some uses of a record variable.
@@ -740,3 +740,12 @@ Someone who had written neither attacked `2ce261c8` and `7ddcf4a9` on real proce
   `retire` was killed at a random moment in about half of the steps. All 270 requests in those backups got their first answer when repeated, and had one row each.
 - **`7ddcf4a9`.** A build kept feeds for 40 s instead of an hour. A copy that was being added heard more than the one that was kept, its writer was lost, and it was filled again, as the heir or by a later `apply`.
   In seven runs, four with a restart of that site, every copy gave the next change the same `seq` once the old segments had gone. With the fix turned off, both ways of filling it gave another.
+
+## Cursors over system tables, and short pages
+
+Someone who had written neither tried to break each.
+
+| fix | judgement |
+| --- | --- |
+| `82e4d39a`, definitions and `last_value` in a cursor | 448 queries, one for each column of 31 system tables and 13 that reach a column in other ways, each ran as a cursor across ten changes, beside PostgreSQL 15. [`USING` and `pg_settings` escaped it](bugs/cursor_misses_change_in_system_table.md), which is fixed. `last_value` was PostgreSQL's after each of 14 steps, with `setval`, RESTART, a rename, another schema and a rollback. |
+| `1df2455f`, a rival on a short page | No break was found. 25 random scripts of 80 statements, with upserts and changed keys, gave the same answers with pages of 1 byte, 60 bytes and 256 KiB; 607 were refused as duplicates. The scripts validate no index. 60 new seeds of `--mixed --unique` do, and passed. By reading, every other scan in the SQL layer follows its pages, or wants only one row. |
