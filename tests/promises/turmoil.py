@@ -179,9 +179,12 @@ class Turmoil:
 
     def insist(self, *words):
         self.note(*words)
-        if not any((done := tidemark(self.folder, *words, "--timeout", "40")).returncode == 0 for _ in range(5)):
-            self.wrong.append(f"P118, P120: {words[0]} never ended: {(done.stdout + done.stderr)[-300:]}")
-        self.counts[words[0]] += 1
+        for _ in range(5):
+            if not (done := tidemark(self.folder, *words, "--timeout", "40")).returncode:
+                return self.counts.update(words[:1])
+            # A port that is still down would be retired as lost by the next try.
+            self.note("failed", (done.stdout + done.stderr)[-300:]), wait_for_voters(self.folder, 5 if self.options.lose else 60)
+        self.wrong.append(f"P118, P120: {words[0]} never ended: {(done.stdout + done.stderr)[-300:]}")
 
     def run(self, long_pauses=False):
         self.spawn(self.nemesis, long_pauses), [self.spawn(self.storm, site) for site in "ABC" * self.options.storm]
