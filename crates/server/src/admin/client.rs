@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::{Context, anyhow, ensure};
 use bytes::Bytes;
-use http_body_util::{BodyExt, Full};
+use http_body_util::{BodyExt, Full, Limited};
 use hyper::{Method, Request, header};
 use hyper_util::rt::TokioIo;
 use tidemark_base::{PlanSpec, encoding};
@@ -13,6 +13,9 @@ use tokio::net::TcpStream;
 
 use crate::tls::Stream;
 use crate::{Activity, Faults, NodeStatus, Plans, Trust};
+
+/// Far more than any status or plan. A node that has been taken over could send without end.
+const ANSWER_BYTES_MAX: usize = 64 << 20;
 
 /// The node has answered that the request is wrong, so there is no use in sending it again.
 #[derive(Debug, thiserror::Error)]
@@ -130,7 +133,8 @@ impl AdminClient {
         let answer = async move {
             let response = sender.send_request(request).await?;
             let status = response.status();
-            let body = response.into_body().collect().await?.to_bytes();
+            let body = Limited::new(response.into_body(), ANSWER_BYTES_MAX).collect().await;
+            let body = body.map_err(anyhow::Error::from_boxed)?.to_bytes();
             let complaint = || format!("{status}: {}", String::from_utf8_lossy(&body).trim());
             ensure!(!status.is_client_error(), AdminRefusal(complaint()));
             ensure!(status.is_success(), complaint());
