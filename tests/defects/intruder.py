@@ -159,7 +159,9 @@ class Peer:
         exactly(self.stream, 32)
 
     def send(self, message):
-        payload = encode(message)
+        self.send_encoded(encode(message))
+
+    def send_encoded(self, payload):
         self.stream.sendall(struct.pack("<II", len(payload), zlib.crc32(payload)) + payload)
 
     def receive(self):

@@ -11,12 +11,14 @@
 //! ```
 //!
 //! Decoding is safe against hostile bytes. It allocates only for bytes that are there, and never on the word of a
-//! length. It skips without recursion, and no type may contain itself without a bound on the depth.
+//! length. It skips without recursion, and no type may contain itself without a bound on the depth. But a few bytes can
+//! stand for a large struct, so [`memory_to_decode`] tells beforehand what a long message would take.
 
 use std::cell::{Cell, RefCell};
 use std::convert::Infallible;
 
 use bytes::Bytes;
+use minicbor::data::Type;
 pub use minicbor::decode::Error;
 use minicbor::encode::Write;
 use minicbor::{Decoder, Encoder};
@@ -32,6 +34,10 @@ impl<T: for<'b> minicbor::Decode<'b, ()>> Decodable for T {}
 
 /// A value up to this size is encoded only once.
 const SCRATCH_BYTES: usize = 64 << 10;
+/// About the most that our types take in memory for each number, string or array of their encoding.
+const ITEM_BYTES: usize = 32;
+/// A map's value may be another tree, and a tree takes a whole node for its first element.
+const MAP_ENTRY_BYTES: usize = 384;
 
 thread_local! {
     static SCRATCH: Cell<Box<[u8]>> = Cell::new(vec![0; SCRATCH_BYTES].into());
@@ -100,6 +106,24 @@ pub fn decode_sharing<T: Decodable>(source: &Bytes) -> Result<T, Error> {
 pub fn decode_first<T: Decodable>(bytes: &[u8]) -> Result<(T, &[u8]), Error> {
     let mut decoder = Decoder::new(bytes);
     Ok((decoder.decode()?, &bytes[decoder.position()..]))
+}
+
+/// About the most memory that decoding `bytes` can take, besides a copy of their strings. This itself takes none.
+pub fn memory_to_decode(bytes: &[u8]) -> Result<usize, Error> {
+    let (mut decoder, mut memory) = (Decoder::new(bytes), 0usize);
+    while decoder.position() < bytes.len() {
+        // An array or a map is only a head, and its elements are the items that follow.
+        let entries = match decoder.datatype()? {
+            Type::Array => decoder.array().map(|_| 0)?,
+            Type::Map => decoder.map()?.and_then(|length| usize::try_from(length).ok()).unwrap_or(usize::MAX),
+            Type::ArrayIndef | Type::MapIndef | Type::Tag => {
+                return Err(Error::message("no release writes such an item"));
+            }
+            _ => decoder.skip().map(|()| 0)?,
+        };
+        memory = memory.saturating_add(entries.saturating_mul(MAP_ENTRY_BYTES)).saturating_add(ITEM_BYTES);
+    }
+    Ok(memory)
 }
 
 /// A byte string that is being decoded.
@@ -185,6 +209,15 @@ mod tests {
         let source = Bytes::from(encode(&Row("value".into())));
         let is_shared = |Row(value)| value == "value" && source.as_ptr_range().contains(&value.as_ptr());
         assert!(is_shared(decode_sharing(&source).unwrap()) && !is_shared(decode(&source).unwrap()));
+    }
+
+    #[test]
+    fn the_memory_to_decode_goes_by_the_items_and_not_by_their_bytes() {
+        let value =
+            ("x".repeat(1000), vec![Some(1), None, Some(u64::MAX)], std::collections::BTreeMap::from([(1, true)]));
+        assert_eq!(memory_to_decode(&encode(&value)).unwrap(), 9 * ITEM_BYTES + MAP_ENTRY_BYTES);
+        assert_eq!(memory_to_decode(&[&[0xbb][..], &[0xff; 8]].concat()).unwrap(), usize::MAX);
+        assert!(memory_to_decode(&[0x9f, 0xff]).is_err() && memory_to_decode(&[0xbf, 0xff]).is_err());
     }
 
     #[test]

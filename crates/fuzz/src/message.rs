@@ -25,8 +25,8 @@ pub fn feed(bytes: &[u8]) -> bool {
     let framed = [&header, bytes].concat();
     let mut parsed = None;
     let memory = allocation_counter::measure(|| {
-        drop(frame::parse::<Message>(bytes));
-        parsed = frame::parse::<Message>(&framed).ok();
+        drop(frame::parse::<Message>(bytes, frame::Source::OtherSite));
+        parsed = frame::parse::<Message>(&framed, frame::Source::OtherSite).ok();
     });
     assert!(memory.bytes_max <= RESERVED_BYTES_MAX + GROWTH_MAX * bytes.len() as u64, "{memory:?}");
     let Some(parsed) = parsed else { return false };
@@ -34,7 +34,8 @@ pub fn feed(bytes: &[u8]) -> bool {
     assert_eq!(length, framed.len());
     let mut again = Vec::new();
     frame::append(&message, &mut again).expect("it was small enough to come");
-    let (copy, _) = frame::parse::<Message>(&again).expect("it was just written").expect("all of it");
+    let (copy, _) =
+        frame::parse::<Message>(&again, frame::Source::OtherSite).expect("it was just written").expect("all of it");
     assert_eq!(format!("{copy:?}"), format!("{message:?}"));
     true
 }

@@ -5,7 +5,7 @@ use std::io;
 use tidemark_base::NodeId;
 use tidemark_base::encoding::Decodable;
 
-use super::frame;
+use super::frame::{self, Source};
 use super::wire::{READ_BYTES, Wire};
 use crate::poller::{Poller, Token};
 
@@ -14,6 +14,7 @@ const IDLE_BUFFER_BYTES_MAX: usize = 2 << 20;
 
 pub struct Connection {
     pub peer: NodeId,
+    source: Source,
     token: Token,
     wire: Wire,
     /// Starts at the start of a frame.
@@ -26,10 +27,10 @@ pub struct Connection {
 }
 
 impl Connection {
-    pub fn new(peer: NodeId, token: Token, wire: Wire, poller: &Poller) -> io::Result<Self> {
+    pub fn new(peer: NodeId, source: Source, token: Token, wire: Wire, poller: &Poller) -> io::Result<Self> {
         wire.socket.set_nonblocking(true)?;
         poller.add(&wire.socket, token)?;
-        Ok(Self { peer, token, wire, input: Vec::new(), output: Vec::new(), written: 0, is_watched: false })
+        Ok(Self { peer, source, token, wire, input: Vec::new(), output: Vec::new(), written: 0, is_watched: false })
     }
 
     /// Where to append frames.
@@ -55,10 +56,10 @@ impl Connection {
 
     /// Reads once, so that no peer can keep the thread from the others. Returns the number of bytes.
     pub fn receive<T: Decodable>(&mut self, mut deliver: impl FnMut(T)) -> io::Result<usize> {
-        frame::expect_rest(&mut self.input);
+        frame::expect_rest(&mut self.input, self.source);
         let received = self.wire.receive(&mut self.input)?;
         let mut parsed = 0;
-        while let Some((message, size)) = frame::parse(&self.input[parsed..])? {
+        while let Some((message, size)) = frame::parse(&self.input[parsed..], self.source)? {
             deliver(message);
             parsed += size;
         }

@@ -10,12 +10,25 @@ const HEADER_BYTES: usize = 8;
 const PAYLOAD_BYTES_MAX: usize = 256 << 20;
 /// From this size on, one copy of a payload costs less than a copy of each key and value in it.
 const SHARED_BYTES_MIN: usize = 256;
+/// The largest messages between sites are a change of the schema and its fence. A change has at most 16 MiB, and so about
+/// 1,300,000 writes. That makes a fence of 40 MiB, or 200 MiB to decode.
+const OTHER_SITE_PAYLOAD_BYTES_MAX: usize = 64 << 20;
+const OTHER_SITE_DECODED_BYTES_MAX: usize = 256 << 20;
+/// No shorter payload can take that much, so it is not gone through twice.
+const WEIGHED_BYTES_MIN: usize = 1 << 20;
+
+/// Whose frames they are. A node of another site may have been taken over, and must not fill our memory with one message.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Source {
+    OwnSite,
+    OtherSite,
+}
 
 /// Leaves `buffer` as it was if the value is too large for any peer to take.
 pub fn append(value: &impl Encodable, buffer: &mut Vec<u8>) -> io::Result<()> {
     let start = buffer.len();
     encoding::append_after(value, buffer, |buffer, length| {
-        reserve(buffer, HEADER_BYTES + check_length(length)?);
+        reserve(buffer, HEADER_BYTES + check_length(length, PAYLOAD_BYTES_MAX)?);
         buffer.extend([0; HEADER_BYTES]);
         io::Result::Ok(())
     })?;
@@ -26,25 +39,31 @@ pub fn append(value: &impl Encodable, buffer: &mut Vec<u8>) -> io::Result<()> {
 }
 
 /// Makes room for all of the frame that `input` starts with, once its header is there.
-pub fn expect_rest(input: &mut Vec<u8>) {
-    if let Some(Ok((length, _))) = input.first_chunk().map(|header| parse_header(*header)) {
+pub fn expect_rest(input: &mut Vec<u8>, source: Source) {
+    if let Some(Ok((length, _))) = input.first_chunk().map(|header| parse_header(*header, source)) {
         reserve(input, (HEADER_BYTES + length).saturating_sub(input.len()));
     }
 }
 
 /// The value in the first frame of `bytes`, and that frame's size. `None` if it has not all come yet.
-pub fn parse<T: Decodable>(bytes: &[u8]) -> io::Result<Option<(T, usize)>> {
+pub fn parse<T: Decodable>(bytes: &[u8], source: Source) -> io::Result<Option<(T, usize)>> {
     let Some((header, rest)) = bytes.split_first_chunk() else { return Ok(None) };
-    let (length, checksum) = parse_header(*header)?;
+    let (length, checksum) = parse_header(*header, source)?;
     let Some(payload) = rest.get(..length) else { return Ok(None) };
+    if source == Source::OtherSite && length >= WEIGHED_BYTES_MIN {
+        let memory = encoding::memory_to_decode(payload).map_err(no_message)?;
+        if memory > OTHER_SITE_DECODED_BYTES_MAX {
+            return Err(invalid(format!("a frame of {length} bytes has too many items")));
+        }
+    }
     Ok(Some((decode(payload, checksum)?, HEADER_BYTES + length)))
 }
 
-/// Waits for one frame.
+/// Waits for one frame from a member of this site.
 pub fn read<T: Decodable>(stream: &mut impl Read) -> io::Result<T> {
     let mut header = [0; HEADER_BYTES];
     stream.read_exact(&mut header)?;
-    let (length, checksum) = parse_header(header)?;
+    let (length, checksum) = parse_header(header, Source::OwnSite)?;
     let mut payload = vec![0; length];
     stream.read_exact(&mut payload)?;
     decode(&payload, checksum)
@@ -57,17 +76,14 @@ fn reserve(buffer: &mut Vec<u8>, bytes: usize) {
     }
 }
 
-fn parse_header(header: [u8; HEADER_BYTES]) -> io::Result<(usize, u32)> {
+fn parse_header(header: [u8; HEADER_BYTES], source: Source) -> io::Result<(usize, u32)> {
+    let length_max = if source == Source::OwnSite { PAYLOAD_BYTES_MAX } else { OTHER_SITE_PAYLOAD_BYTES_MAX };
     let header = u64::from_le_bytes(header);
-    Ok((check_length(header as u32 as usize)?, (header >> 32) as u32))
+    Ok((check_length(header as u32 as usize, length_max)?, (header >> 32) as u32))
 }
 
-fn check_length(length: usize) -> io::Result<usize> {
-    if length <= PAYLOAD_BYTES_MAX {
-        Ok(length)
-    } else {
-        Err(invalid(format!("a frame of {length} bytes is too large")))
-    }
+fn check_length(length: usize, length_max: usize) -> io::Result<usize> {
+    if length <= length_max { Ok(length) } else { Err(invalid(format!("a frame of {length} bytes is too large"))) }
 }
 
 fn decode<T: Decodable>(payload: &[u8], checksum: u32) -> io::Result<T> {
@@ -76,7 +92,11 @@ fn decode<T: Decodable>(payload: &[u8], checksum: u32) -> io::Result<T> {
     }
     let is_small = payload.len() < SHARED_BYTES_MIN;
     let decoded = if is_small { encoding::decode(payload) } else { encoding::decode_sharing(&payload.to_vec().into()) };
-    decoded.map_err(|error| invalid(format!("a frame holds no message: {error}")))
+    decoded.map_err(no_message)
+}
+
+fn no_message(error: encoding::Error) -> io::Error {
+    invalid(format!("a frame holds no message: {error}"))
 }
 
 fn invalid(reason: String) -> io::Error {
@@ -85,6 +105,8 @@ fn invalid(reason: String) -> io::Error {
 
 #[cfg(test)]
 mod tests {
+    use minicbor::bytes::ByteArray;
+
     use super::*;
 
     const FRAME: [u8; 11] = [3, 0, 0, 0, 0x0f, 0xfe, 0x58, 0x2d, 0x62, b'h', b'i'];
@@ -107,13 +129,32 @@ mod tests {
     #[test]
     fn a_partial_frame_waits_and_a_damaged_one_is_never_delivered() {
         for length in 0..FRAME.len() {
-            assert!(parse::<String>(&FRAME[..length]).unwrap().is_none());
+            assert!(parse::<String>(&FRAME[..length], Source::OtherSite).unwrap().is_none());
         }
         for bit in 0..FRAME.len() * 8 {
             let mut damaged = FRAME;
             damaged[bit / 8] ^= 1 << (bit % 8);
-            assert!(!matches!(parse::<String>(&damaged), Ok(Some(_))));
+            assert!(!matches!(parse::<String>(&damaged, Source::OtherSite), Ok(Some(_))));
         }
-        assert!(parse::<String>(&[0xff; HEADER_BYTES]).is_err());
+        assert!(parse::<String>(&[0xff; HEADER_BYTES], Source::OwnSite).is_err());
+    }
+
+    #[test]
+    fn another_site_may_send_the_largest_change_of_the_schema_and_not_much_more() {
+        fn is_taken<T: Encodable + Decodable>(value: &T, source: Source) -> bool {
+            let mut buffer = Vec::new();
+            append(value, &mut buffer).unwrap();
+            parse::<T>(&buffer, source).is_ok()
+        }
+        // Each is encoded as the deletion of one of the shortest keys of the catalog is.
+        let deletions = |count| vec![(ByteArray::from([0; 13]), 2u8, u32::MAX, ByteArray::from([])); count];
+        assert!(is_taken(&deletions((16 << 20) / 13), Source::OtherSite));
+        assert!(
+            !is_taken(&deletions(2_000_000), Source::OtherSite) && is_taken(&deletions(2_000_000), Source::OwnSite)
+        );
+        let header = [&(65u32 << 20).to_le_bytes()[..], &[0; 4]].concat();
+        assert!(
+            parse::<String>(&header, Source::OtherSite).is_err() && parse::<String>(&header, Source::OwnSite).is_ok()
+        );
     }
 }

@@ -18,8 +18,9 @@ use tidemark_base::{Moment, NodeId, Plan, SiteId};
 use tracing::{debug, info, warn};
 
 use super::connection::Connection;
+use super::frame::{self, Source};
 use super::link::Link;
-use super::{LinkFaults, Wire, frame};
+use super::{LinkFaults, Wire};
 use crate::config::Config;
 use crate::poller::{Poller, Token};
 use crate::secrets::random_bytes;
@@ -228,7 +229,8 @@ impl Network {
         let token = Token(self.next_token);
         self.next_token += 1;
         self.activate(peer);
-        match Connection::new(peer, token, wire, &self.poller) {
+        let source = if peer.site == self.config.node.site { Source::OwnSite } else { Source::OtherSite };
+        match Connection::new(peer, source, token, wire, &self.poller) {
             Ok(connection) => {
                 debug!(peer = self.config.name_of(peer), "connected");
                 self.connections.insert(token, connection);
