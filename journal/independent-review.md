@@ -749,3 +749,26 @@ Someone who had written neither tried to break each.
 | --- | --- |
 | `82e4d39a`, definitions and `last_value` in a cursor | 448 queries, one for each column of 31 system tables and 13 that reach a column in other ways, each ran as a cursor across ten changes, beside PostgreSQL 15. [`USING` and `pg_settings` escaped it](bugs/cursor_misses_change_in_system_table.md), which is fixed. `last_value` was PostgreSQL's after each of 14 steps, with `setval`, RESTART, a rename, another schema and a rollback. |
 | `1df2455f`, a rival on a short page | No break was found. 25 random scripts of 80 statements, with upserts and changed keys, gave the same answers with pages of 1 byte, 60 bytes and 256 KiB; 607 were refused as duplicates. The scripts validate no index. 60 new seeds of `--mixed --unique` do, and passed. By reading, every other scan in the SQL layer follows its pages, or wants only one row. |
+
+## The commands beside a node that lies, the live page, and crowds of strangers
+
+Someone who had not written `22321824` attacked it, and the ground that the attack on the peer and admin ports had left. **It found no way to gain a right, and no crash. It found two ways to fill
+memory**, both with a node's key. [The live page kept an endless answer](bugs/endless_status_fills_pages_memory.md), which is fixed. [Pieces that are never committed](bugs/lying_node_stops_other_sites.md) stay open,
+with the false claim. [One large message](bugs/one_peer_message_fills_memory.md) is now bounded.
+
+- **Answers that go into SQL, a path or a command.** This was read, not run. `backup`, `restore` and `retire` quote what a site alone has said, and take names and statements from an admin site or from all sites at once.
+  `load` pastes a column's name as it comes, but only into a query for the site that gave it. `apply` takes plans from admin sites alone. `deploy` asks no node, and `check`, `status` and the benchmark paste no answer.
+  Files are named by a number or in hex, and no command starts a shell. `demo` pastes positions, from a cluster of its own.
+  A backup made `--without` every admin site has its schema on the others' word. One site can spoil a sequence's state in a backup, as it can its own rows.
+- **`backup` in honest use.** About 70 backups were made while a group and a site were added, a live port and a lost one were retired, a site was cut off, and a change was stuck. None found that the sites disagreed.
+  Those that were refused had a retired site in their list or named one in `--without`, as before that commit.
+- **`apply` in honest use.** With `admin_sites`, it ended as before that commit: with a site away, undoing a stuck change, after being killed at eight random moments, moving the list to another site, and beside an open block with DDL.
+  It now needs the client port of the first admin site, and fails with "run this again" if a site is lost in its last second.
+- **Forged changes of placement.** A site outside the list sent 168, in its own name, an admin site's and an unknown one's, for each stage, some with a false list in the old plan. None was taken. With the site listed, the same script's change was.
+- **Floods.** Three addresses made 7,000 to 9,000 calls to each port in 12 s: silent, random, with half a handshake, or with unfinished logins and requests. From another address, no login and write or `status` took 0.2 s,
+  and a restarted site was back within 0.3 s. The node stayed under 110 MiB, and logged 17 kB.
+- **The live page** refused all of 550 requests that lacked the key or had a foreign `Host` or `Origin`, and a fault on a deployed cluster. It and `status` ran 769 times beside a node that mutated its status, and neither panicked.
+  Its scripts put no answer through HTML. It does not bound its own connections, and listens on loopback unless told otherwise.
+
+**Moving positions ahead and lying to `retire` break no promise of `a4fe59d`.** Its `guarantees.md` listed both "positions that tell the date" and "safety from a node that lies" as not promised, and P111 covers only posing as another node
+and writing in the site's own name. A liar can likewise make a site switch early in a change that the operator has begun, since that step is taken from any site; this was only read.
