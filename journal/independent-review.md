@@ -772,3 +772,16 @@ with the false claim. [One large message](bugs/one_peer_message_fills_memory.md)
 
 **Moving positions ahead and lying to `retire` break no promise of `a4fe59d`.** Its `guarantees.md` listed both "positions that tell the date" and "safety from a node that lies" as not promised, and P111 covers only posing as another node
 and writing in the site's own name. A liar can likewise make a site switch early in a change that the operator has begun, since that step is taken from any site; this was only read.
+
+## The seats once more, and on real processes
+
+Someone who had written none of it tried to break `63c7dc59` and the fixes of the seats before it.
+
+- **`63c7dc59` held.** But a claim to a seat was not saved, which gave [three ways to lose an acknowledged write](bugs/claim_to_seat_is_forgotten.md). Each needs two machines for one node.
+  They are fixed, except for [one beside a disk that takes no write](bugs/replaced_keeper_vouches_for_full_disk.md), which is open. [An empty node could also stay out for good](bugs/empty_node_is_never_admitted.md), which is fixed.
+- **The consensus crate, at random,** by a program that was not kept. It ran changing subsets of a group of 3, 4 or 5 for a few steps each, with restarts, graceful stops, hung disks and cuts.
+  With several machines for a member, 9 of 30,000 runs failed before the fixes, and none of 12,000 after. With only restarts, or only old and empty disks, all of 2,000 runs each healed, before and after.
+- **Real processes under load,** in sites of 3, 4 and 5, for about 45 minutes in all, before and during the fixes: old and empty disks, two machines for a node, loss of power, pauses and hung disks.
+  Of about 175,000 acknowledged writes none was lost, and no refused one took effect. No read with `max_lag = 0` was stale, none at a restarted node was older than its start, and every site healed.
+  Those runs did not hit the bugs above, whose windows are short.
+- **The store's log, folder, snapshots and write-back,** and the server's disk threads, were read. Nothing was found.

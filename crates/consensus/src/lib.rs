@@ -133,6 +133,8 @@ pub struct Consensus {
     started_at: Moment,
     /// Whether a census has let this process go on, and it has claimed its seat.
     has_claimed: bool,
+    /// The members, and their incarnations, that had not saved that claim when this process joined by it.
+    forgetful: Vec<(u8, Option<Incarnation>)>,
     /// By member: where this log ended when that member's seat last changed.
     seated_after: Vec<EntryId>,
     syncs: Syncs,
@@ -191,6 +193,7 @@ impl Consensus {
             superseded: None,
             started_at: now,
             has_claimed: false,
+            forgetful: Vec::new(),
             seated_after: vec![EntryId::default(); size.into()],
             random,
             syncs,

@@ -22,7 +22,7 @@ use crate::census::Report;
 use crate::recovery::FinalState;
 use crate::seats::Seat;
 use crate::wire::Message;
-use crate::{Output, StoreCondition};
+use crate::{LogId, Output, StoreCondition};
 
 /// Two other incarnations are as bad for a voucher as any greater number.
 const RIVALS_MAX: usize = 3;
@@ -103,6 +103,22 @@ pub(crate) struct Condition {
     #[n(5)]
     #[cbor(default)]
     pub is_disk_hung: bool,
+    /// It will soon have synced the seats of its report, and a claim must wait for that.
+    #[n(6)]
+    #[cbor(default)]
+    pub is_saving_seats: bool,
+}
+
+impl Condition {
+    pub fn can_save(self) -> bool {
+        !self.is_disk_full && !self.is_disk_hung
+    }
+
+    /// Whether its next process may know nothing of a claim, although its disk is not one that a census of `group` counts as lost.
+    pub fn may_forget(self, group: Option<LogId>) -> bool {
+        let state = self.report.state;
+        !self.can_save() || state.log_id.is_none() && (group.is_none() || state.is_complete)
+    }
 }
 
 pub(crate) struct Members {

@@ -33,6 +33,8 @@ pub(crate) struct Syncs {
     stuck_heartbeats: u32,
     /// The last write that had a term or a vote.
     hard_state_write: u64,
+    /// The last write that had new seats.
+    seats_write: u64,
     /// Twice the heartbeats for which that write was under way, less those that have passed since.
     vote_heartbeats: u32,
     /// Where the log ended at each of the last few heartbeats, the oldest first.
@@ -61,6 +63,7 @@ impl Syncs {
             announced: 0,
             stuck_heartbeats: 0,
             hard_state_write: 0,
+            seats_write: 0,
             vote_heartbeats: 0,
             recent_ends: [0; 4],
             held_votes: Vec::new(),
@@ -78,7 +81,11 @@ impl Syncs {
     }
 
     fn is_hard_state_synced(&self) -> bool {
-        self.hard_state_write < self.waiting.front().map_or(self.last_number + 1, |waiting| waiting.write)
+        self.is_synced(self.hard_state_write)
+    }
+
+    fn is_synced(&self, write: u64) -> bool {
+        write < self.waiting.front().map_or(self.last_number + 1, |waiting| waiting.write)
     }
 
     pub fn note_heartbeat(&mut self, last_index: u64) {
@@ -96,7 +103,7 @@ impl Consensus {
     /// Appends the messages to send and the writes to make.
     pub fn drain(&mut self, outputs: &mut Vec<Output>) {
         outputs.append(&mut self.outbox);
-        if !self.raft.has_ready() && self.syncs.next.trim.is_none() {
+        if !self.raft.has_ready() && self.syncs.next.trim.is_none() && !self.must_write_seats() {
             return;
         }
         // Before its first entry leaves, so that whoever has that entry knows which process leads.
@@ -273,6 +280,19 @@ impl Consensus {
         self.is_log_hung() || self.store.stalled_for >= SLOW_SYNC_MAX
     }
 
+    /// A claim to a seat comes with no entry, and must outlast a restart. See [`crate::seats`] for the other disks.
+    fn saves_seats(&self) -> bool {
+        self.members.size() > 1 && self.log_id().is_some() && !self.is_disk_full && !self.is_disk_hung()
+    }
+
+    fn must_write_seats(&self) -> bool {
+        self.saves_seats() && self.recovery.has_unwritten_seats()
+    }
+
+    pub(crate) fn is_saving_seats(&self) -> bool {
+        self.must_write_seats() || self.saves_seats() && !self.syncs.is_synced(self.syncs.seats_write)
+    }
+
     /// After a census only the best log can win, and it may be on a disk that is hung, or has no room even for a vote. Its node
     /// then stands without saving its vote for itself, passes its entries on, and hands over.
     ///
@@ -349,10 +369,16 @@ impl Consensus {
         mut messages: Vec<Output>,
         outputs: &mut Vec<Output>,
     ) {
-        let (syncs, last_entry) = (&mut self.syncs, write.entries.last().map(|entry| entry.id).or(write.reset));
-        if write.reset.is_some() || write.trim.is_some() || write.hard_state.is_some() || !write.entries.is_empty() {
-            write.recovery = self.recovery.take_change();
+        let last_entry = write.entries.last().map(|entry| entry.id).or(write.reset);
+        let is_due =
+            last_entry.is_some() || write.trim.is_some() || write.hard_state.is_some() || self.must_write_seats();
+        let syncs = &mut self.syncs;
+        if is_due {
             syncs.last_number += 1;
+            if self.recovery.has_unwritten_seats() {
+                syncs.seats_write = syncs.last_number;
+            }
+            write.recovery = self.recovery.take_change();
             write.number = syncs.last_number;
             outputs.push(Output::WriteLog(write));
         } else if syncs.waiting.is_empty() {

@@ -26,8 +26,16 @@ impl Consensus {
             return self.handle_hello(now, member, &envelope, hello);
         }
         let known = envelope.seats.get(usize::from(member)).copied().unwrap_or_default();
-        if !self.members.accepts(member, &envelope) || self.recovery.seats().of(member).supersedes(known, envelope.from)
-        {
+        if !self.members.accepts(member, &envelope) {
+            return None;
+        }
+        if self.recovery.seats().of(member).supersedes(known, envelope.from) {
+            // This node may be alone in knowing of that holder, and nobody takes in its table until it has the group's id.
+            if let Message::Admitted { log_id: Some(log_id), .. } = envelope.message
+                && !self.reports_other_log(member, log_id)
+            {
+                let _ = self.recovery.identify(log_id);
+            }
             return None;
         }
         if self.recovery.has_joined() {
@@ -119,6 +127,7 @@ impl Consensus {
             is_leaving: self.is_leaving,
             is_disk_full: self.is_disk_full,
             is_disk_hung: self.is_disk_hung(),
+            is_saving_seats: self.is_saving_seats(),
             store: self.store,
             is_following: matches!(self.raft.raft.state, StateRole::Follower | StateRole::PreCandidate),
         }
@@ -181,6 +190,7 @@ impl Consensus {
 
     pub(crate) fn handle_raft(&mut self, member: u8, message: RaftMessage) {
         let Some(message) = message.into_raft(raft_id(member), self.raft.raft.id) else { return };
+        self.withdraw_if_forgotten(member);
         let is_allowed = match message.get_msg_type() {
             MessageType::MsgRequestVote | MessageType::MsgRequestPreVote => {
                 self.recovery.may_vote_for(EntryId { term: Term(message.log_term), index: LogIndex(message.index) })

@@ -176,6 +176,11 @@ impl Recovery {
         self.note_loss(resumption.may_have_lost_entries.then_some(loss));
     }
 
+    /// Takes back what a census has allowed.
+    pub fn leave(&mut self) {
+        (self.has_joined, self.is_voter, self.best) = (false, false, None);
+    }
+
     /// Another member has confirmed that this disk is exactly as the previous incarnation left it.
     pub fn resume_after_graceful_stop(&mut self) {
         (self.has_joined, self.is_voter, self.state.is_complete) = (true, true, true);
@@ -195,7 +200,11 @@ impl Recovery {
         self.has_stopped = true;
     }
 
-    /// The state to add to a write that is being made anyway, if it has changed. It never needs a write of its own:
+    pub fn has_unwritten_seats(&self) -> bool {
+        self.written.seats != self.state.seats
+    }
+
+    /// The state to add to a write, if it has changed. Only the seats may need a write of their own:
     /// the entries that it speaks of are in the same write or in a later one.
     pub fn take_change(&mut self) -> Option<RecoveryState> {
         (std::mem::replace(&mut self.written, self.state) != self.state).then_some(self.state)

@@ -5,7 +5,8 @@ use std::time::Duration;
 use raft::INVALID_ID;
 use tidemark_base::Moment;
 
-use crate::census::{self, Obstacle, Report};
+use crate::census::{self, Obstacle, Report, Resumption};
+use crate::members::Condition;
 use crate::recovery::FinalState;
 use crate::seats::Seat;
 use crate::wire::Message;
@@ -28,7 +29,10 @@ impl Consensus {
     pub fn admit(&mut self, member: u8, incarnation: Incarnation, entry: EntryId) {
         let RecoveryState { log_id, loss, seats, .. } = self.recovery.state();
         if incarnation == self.incarnation() {
-            self.handle_admitted(log_id, entry, loss, seats.given());
+            // One that has [withdrawn](Self::withdraw_if_forgotten) may hold an entry from before it claimed again.
+            if self.recovery.has_joined() {
+                self.handle_admitted(log_id, entry, loss, seats.given());
+            }
         } else if self.members.incarnation_of(member) == Some(incarnation)
             && seats.of(member).is_held_by(incarnation)
             && entry > self.seated_after(member)
@@ -258,7 +262,7 @@ impl Consensus {
         let (reports, suspected_at) = (self.reports(), self.loss_suspected_at.take());
         let expected = 1 + self.members.others().filter(|member| !self.config.lost_members.contains(member)).count();
         // A census is safe beside any number of voters, and needless only if they can admit this node. A full or hung disk may save nothing.
-        let can_save = |member| self.members.condition(member).is_some_and(|it| !it.is_disk_full && !it.is_disk_hung);
+        let can_save = |member| self.members.condition(member).is_some_and(Condition::can_save);
         let voters = reports.iter().filter(|&&(member, report)| report.is_voter && can_save(member)).count();
         let is_claiming = self.has_claimed && !self.recovery.has_joined();
         if reports.len() < expected || voters >= self.members.majority() && !is_claiming {
@@ -268,7 +272,7 @@ impl Consensus {
         for (_, report) in &reports {
             self.learn_seats(report.state.seats.given(), false);
         }
-        if !self.recovery.has_joined() && !self.claim_seat(now, resumption.term) {
+        if !self.recovery.has_joined() && !self.claim_seat(now, resumption) {
             return;
         }
         if resumption.may_have_lost_entries {
@@ -293,21 +297,48 @@ impl Consensus {
         for (_, report) in &reports {
             self.recovery.note_loss(report.state.loss);
         }
+        if !self.recovery.has_joined() {
+            let may_forget =
+                |&member: &u8| self.members.condition(member).is_some_and(|it| it.may_forget(resumption.log_id));
+            let forgetful = self.members.others().filter(may_forget);
+            self.forgetful = forgetful.map(|member| (member, self.incarnation_of(member))).collect();
+        }
         self.recovery.resume(resumption);
         self.join(resumption.term);
         self.campaign_soon(now, self.config.member);
     }
 
-    /// Takes this member's seat, and says whether every member that the census counts has heard of that.
-    fn claim_seat(&mut self, now: Moment, term: Term) -> bool {
+    /// Takes this member's seat, and says whether every member that the census counts has saved that, or at least heard of it.
+    fn claim_seat(&mut self, now: Moment, resumption: Resumption) -> bool {
         let (own, incarnation) = (self.config.member, self.incarnation());
         if !self.recovery.seats().of(own).is_held_by(incarnation) {
-            self.recovery.seats_mut().give(own, incarnation, term);
+            self.recovery.seats_mut().give(own, incarnation, resumption.term);
             self.has_claimed = true;
             self.members.others().for_each(|member| self.send_hello(now, member, None));
         }
-        let seat = self.recovery.seats().of(own);
-        self.reports().iter().all(|(_, report)| report.state.seats.of(own) == seat)
+        let seats = self.recovery.seats();
+        let is_in_doubt = |member, report: &Report| {
+            let is_replaced = |process| seats.of(member).supersedes(report.state.seats.of(member), process);
+            let other = self.members.condition(member).zip(self.members.incarnation_of(member));
+            other.is_some_and(|(it, process)| {
+                it.is_saving_seats || it.may_forget(resumption.log_id) && is_replaced(process)
+            })
+        };
+        self.reports().iter().all(|(member, it)| it.state.seats.of(own) == seats.of(own) && !is_in_doubt(*member, it))
+    }
+
+    /// Leaves Raft until another census or an admission, if `member` did not save this process's claim and has restarted since.
+    /// An admission has put the claim on enough other disks.
+    pub(crate) fn withdraw_if_forgotten(&mut self, member: u8) {
+        let has_forgotten = |&(other, process): &(u8, _)| other == member && process != self.incarnation_of(member);
+        if self.wants_admission() && self.forgetful.iter().any(has_forgotten) {
+            let (incarnation, term) = (self.incarnation(), self.term());
+            self.forgetful.clear();
+            self.recovery.leave();
+            self.recovery.seats_mut().give_anew(self.config.member, incarnation, term);
+            self.has_claimed = true;
+            self.raft.raft.become_follower(term.0, INVALID_ID);
+        }
     }
 
     /// Starts to take part, in no term before `term`. It may have voted in that one and forgotten, so it does not again.

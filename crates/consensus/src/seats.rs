@@ -12,7 +12,9 @@
 //! and learns of a later holder ends. If it starts again it is a newcomer, and catches up like any other.
 //!
 //! A census has no leader. There the newcomer *claims* its seat in the same way, and joins only once every member that
-//! it counts has reported that it holds the seat.
+//! it counts has reported that it holds the seat, and has synced that. A member whose disk is full, hung or new does not
+//! save it, and may forget it at a restart. So its report does not count once it is known to have been replaced, and a
+//! newcomer that has yet to be admitted claims again before it takes part with that member's next process.
 //!
 //! A member that learns of a new holder gives up all that rests on the earlier ones: their acknowledgements and votes,
 //! the final state of a graceful stop, and any admission that was proposed before.
@@ -79,7 +81,14 @@ impl Seats {
 
     /// For the leader of `term`, or for a claim after a census that found no later term.
     pub(crate) fn give(&mut self, member: u8, incarnation: Incarnation, term: Term) {
-        if let Some(seat) = self.0.get_mut(usize::from(member)).filter(|seat| !seat.is_held_by(incarnation)) {
+        if !self.of(member).is_held_by(incarnation) {
+            self.give_anew(member, incarnation, term);
+        }
+    }
+
+    /// Raises the rank even if `incarnation` holds the seat already, so that no earlier report shows it.
+    pub(crate) fn give_anew(&mut self, member: u8, incarnation: Incarnation, term: Term) {
+        if let Some(seat) = self.0.get_mut(usize::from(member)) {
             *seat = Seat { rank: seat.rank.saturating_add(1).max(term.0 << COUNT_BITS), holder: incarnation.0 };
         }
     }

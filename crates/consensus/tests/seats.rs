@@ -87,6 +87,11 @@ impl Group {
         self.start_on(member, Disk::default())
     }
 
+    /// Starts another process on a copy of that one's disk.
+    fn restart(&mut self, process: usize) -> usize {
+        self.start_on(self.processes[process].member, self.processes[process].disk.clone())
+    }
+
     fn start_on(&mut self, member: u8, disk: Disk) -> usize {
         let config = Config {
             member,
@@ -561,4 +566,130 @@ fn twins_that_take_turns_never_commit_different_entries() {
         let agreed = ids(&group.processes[running[0]]);
         assert!(group.processes.iter().all(|process| agreed.starts_with(&ids(process))), "seed {seed}");
     }
+}
+
+/// Starts a second process for the `old` member. It hears from the `others`, and then claims the seat at `witnesses` alone.
+fn claim_at(group: &mut Group, old: usize, witnesses: &[usize], others: &[usize]) -> usize {
+    let twin = group.restart(old);
+    // There is no election and no entry, with which the claim would be saved anyway.
+    group.passes_only_hellos = true;
+    for &other in others.iter().chain(witnesses) {
+        group.run_for(20, &[twin, other]);
+    }
+    group.passes_only_hellos = false;
+    twin
+}
+
+/// Lets the `writers` commit if they can. The `rivals` lack that write, and must then elect nobody.
+fn assert_no_rival_majority(group: &mut Group, writers: &[usize], rivals: &[usize]) {
+    group.run(writers);
+    let Some(leader) = group.leader_among(writers) else { return };
+    group.processes[leader].consensus.propose(WRITE.into());
+    group.run(writers);
+    assert!(group.processes[leader].applied.iter().any(|entry| entry.data == WRITE));
+    group.run(rivals);
+    assert_eq!(group.leader_among(rivals), None, "a leader that lacks the write");
+}
+
+/// A member hears the claim and restarts, and the old process returns before the third member has heard it.
+fn restart_one_witness(is_disk_full: bool) {
+    let mut group = Group::new(3);
+    let third = group.leader_among(&[0, 1, 2]).unwrap();
+    let (old, witness) = ((third + 1) % 3, group.restart((third + 2) % 3));
+    group.processes[witness].consensus.is_disk_full = is_disk_full;
+    let twin = claim_at(&mut group, old, &[witness], &[third, witness]);
+
+    let again = group.restart(witness);
+    group.run(&[old, again, third]);
+    assert_no_rival_majority(&mut group, &[old, again], &[twin, third]);
+    group.run(&[twin, again, third]);
+    assert!(group.processes[twin].consensus.is_voter());
+}
+
+#[test]
+fn a_claim_outlasts_the_restart_of_a_member_that_has_heard_it() {
+    restart_one_witness(false);
+}
+
+#[test]
+fn a_census_does_not_count_a_full_disks_report_once_its_process_has_been_replaced() {
+    restart_one_witness(true);
+}
+
+/// Both other members hear the claim and restart, and the old process returns.
+fn restart_both_witnesses(is_disk_full: bool) {
+    let mut group = Group::new(3);
+    let old = (group.leader_among(&[0, 1, 2]).unwrap() + 1) % 3;
+    let witnesses = [1, 2].map(|step| group.restart((old + step) % 3));
+    witnesses.iter().for_each(|&it| group.processes[it].consensus.is_disk_full = is_disk_full);
+    let twin = claim_at(&mut group, old, &witnesses, &witnesses);
+    assert!(group.processes[twin].consensus.is_voter());
+
+    let [first, second] = witnesses.map(|it| group.restart(it));
+    group.run(&[old, first, second]);
+    assert_no_rival_majority(&mut group, &[old, first], &[twin, second]);
+    group.run(&[twin, first, second]);
+    assert!(group.processes[twin].consensus.is_voter() && group.leader_among(&[twin, first, second]).is_some());
+}
+
+#[test]
+fn a_claim_outlasts_the_restart_of_all_other_members() {
+    restart_both_witnesses(false);
+}
+
+#[test]
+fn a_process_claims_again_if_no_disk_could_save_its_claim() {
+    restart_both_witnesses(true);
+}
+
+/// The keeper is replaced by a census. The member that it would vouch for hears the claim, and restarts once more.
+fn replace_the_keeper(is_disk_full: bool) {
+    let mut group = Group::new(3);
+    let keeper = group.leader_among(&[0, 1, 2]).unwrap();
+    let (stopped, third) = ((keeper + 1) % 3, (keeper + 2) % 3);
+    group.processes[stopped].consensus.stop(group.now);
+    group.run(&[0, 1, 2]);
+    let witness = group.restart(stopped);
+    group.processes[witness].consensus.is_disk_full = is_disk_full;
+    let twin = claim_at(&mut group, keeper, &[third, witness], &[third, witness]);
+    group.write(&[twin, third]);
+
+    let again = group.restart(witness);
+    group.run(&[keeper, again]);
+    assert!(!group.processes[again].consensus.is_voter(), "neither has the write");
+}
+
+#[test]
+fn a_keeper_that_has_been_replaced_vouches_for_nothing() {
+    replace_the_keeper(false);
+}
+
+/// An open bug: see `journal/bugs/replaced_keeper_vouches_for_full_disk.md`.
+#[test]
+#[should_panic(expected = "neither has the write")]
+fn a_keeper_that_has_been_replaced_still_vouches_for_a_disk_that_could_save_nothing() {
+    replace_the_keeper(true);
+}
+
+#[test]
+fn an_empty_node_that_alone_remembers_a_claim_is_still_admitted() {
+    let mut group = Group::new(3);
+    // Processes of member 1 claim its seat in turn, and die. The third member cannot save that.
+    let (empty, third) = (group.start(0), group.restart(2));
+    group.processes[third].consensus.is_disk_full = true;
+    for _ in 0..3 {
+        claim_at(&mut group, 1, &[empty], &[third, empty]);
+    }
+    let mut running = [0, group.restart(1), group.restart(third)];
+    group.run(&running);
+    let leader = group.leader_among(&running).unwrap();
+    assert!(leader == running[1] || group.processes[leader].consensus.offer_leadership(group.now, &[1]));
+    group.run(&running);
+
+    running[0] = empty;
+    for _ in 0..3 {
+        group.run(&running);
+        running = running.map(|it| if group.processes[it].ended.is_some() { group.restart(it) } else { it });
+    }
+    assert!(group.processes[empty].consensus.is_voter());
 }
