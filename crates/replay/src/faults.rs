@@ -39,8 +39,11 @@ pub enum Fault {
 }
 
 /// Deals the faults from a shuffled deck until `end`, so that a long enough run meets every kind.
+///
+/// The `first`, if there is one, comes before the deck, and lasts the `longest` time.
 pub fn strike_until(
     cluster: &Cluster,
+    mut first: Option<Fault>,
     faults: &[Fault],
     longest: Duration,
     end: Instant,
@@ -54,24 +57,27 @@ pub fn strike_until(
             eprintln!("{:6.1?}  {lanes}", cluster.elapsed());
             last_lanes = lanes;
         }
-        if Instant::now() >= end {
+        if first.is_none() && Instant::now() >= end {
             return Ok(());
         }
         if deck.is_empty() {
             deck = faults.to_vec();
             deck.shuffle(&mut random);
         }
-        strike(cluster, deck.pop().unwrap_or(Fault::None), longest, &mut random)?;
+        let shares: &[u32] = if first.is_some() { &[100] } else { &[2, 12, 25, 50, 100] };
+        let fault = first.take().or_else(|| deck.pop()).unwrap_or(Fault::None);
+        strike(cluster, fault, longest, shares, &mut random)?;
         cluster.await_recovery()?;
     }
 }
 
-fn strike(cluster: &Cluster, fault: Fault, longest: Duration, random: &mut ChaCha8Rng) -> Result<()> {
+/// It lasts one of these `shares` of the `longest` time, in percent.
+fn strike(cluster: &Cluster, fault: Fault, longest: Duration, shares: &[u32], random: &mut ChaCha8Rng) -> Result<()> {
     let node = cluster.nodes.choose(random).expect("a cluster has a node");
     let (name, site) = (&node.name, &node.site);
     let other = cluster.topology.sites.choose(random).filter(|other| *other != site);
     let leader = cluster.leader(site)?.unwrap_or(name.clone());
-    let duration = longest * *[2, 12, 25, 50, 100].choose(random).expect("it is not empty") / 100;
+    let duration = longest * *shares.choose(random).expect("it is not empty") / 100;
     // The commands that make the fault, and those that end it.
     let cut = |sides: String| (vec![format!("partition {sides}")], vec!["heal".to_owned()]);
     let stop =

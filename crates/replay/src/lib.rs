@@ -81,6 +81,10 @@ pub struct Options {
     #[arg(long, value_enum, value_delimiter = ',', default_values_t = Fault::value_variants().to_vec())]
     faults: Vec<Fault>,
 
+    /// A fault that is dealt before all others, and lasts as long as any may
+    #[arg(long, value_enum)]
+    first_fault: Option<Fault>,
+
     /// How long a fault may last. Most are shorter
     #[arg(long, value_name = "SECONDS", default_value_t = 6)]
     longest_fault: u64,
@@ -167,8 +171,9 @@ impl Run<'_> {
             let longest = Duration::from_secs(options.longest_fault);
             let ready = if options.await_late_lane { self.cluster.await_late_lane() } else { Ok(()) };
             let end = Instant::now() + Duration::from_secs(options.seconds);
-            let struck =
-                ready.and_then(|()| faults::strike_until(self.cluster, &options.faults, longest, end, self.random(0)));
+            let struck = ready.and_then(|()| {
+                faults::strike_until(self.cluster, options.first_fault, &options.faults, longest, end, self.random(0))
+            });
             is_over.store(true, Ordering::Relaxed);
             struck
         })?;

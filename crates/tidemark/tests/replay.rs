@@ -3,9 +3,10 @@
 use clap::Parser;
 use tidemark_replay::Options;
 
+/// So short a run deals only a few faults, and might otherwise have no cut.
 #[test]
 fn random_sql_under_faults_gives_the_answers_of_postgresql() {
-    replay(&[]);
+    replay(&["--first-fault", "cut-site"]);
 }
 
 /// Left to choose, the sites keep one lane under so light a load.
