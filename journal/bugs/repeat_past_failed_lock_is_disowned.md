@@ -12,4 +12,4 @@ A repeat may match either, so it does not matter at which attempt the call faile
 
 **Cost.** Under an id, each call of a block with savepoints is hashed once more. The id and its record have a new field, of 17 bytes a call, if any call was dropped.
 
-**What it does not cover.** The new fingerprint has the values as they were read. If a dropped call's parameter has since changed to a type with other values, the repeat gets `55T06` at that call.
+**Found in review.** At first this [did not hold across a migration](dropped_call_is_disowned_after_migration.md).

@@ -70,7 +70,8 @@ impl SqlExecutor {
         if program.commit && matches!(report.end, End::Done) {
             let record = request_id.record(&report.answers);
             if let Some(identity) = program.identity.as_deref().filter(|_| rights.is_limited)
-                && let Err(error) = crate::quota::charge(identity, record.len(), program.now, access)?
+                && let Err(error) =
+                    crate::quota::charge(identity, request_id.charged_bytes(&record), program.now, access)?
             {
                 return Ok(Report::failed(error));
             }

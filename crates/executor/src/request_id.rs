@@ -9,6 +9,7 @@
 //! has fingerprints that depend less on types, and the [`Signature`]s by which a session can read a repeat as it read the first.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -23,7 +24,7 @@ use crate::executor::ANSWER_BYTES_MAX;
 use crate::program::{Digest, digest, encode};
 use crate::{Answer, Call, End, Identity, Input, Report, errors};
 
-/// Half of what a record may have before it counts towards a role's quota.
+/// The most that is kept of a block's answers, or of those from before a SET.
 const SHORT_ANSWERS_BYTES_MAX: usize = 4 << 10;
 
 #[derive(Clone, Debug, Encode, Decode)]
@@ -63,22 +64,54 @@ pub struct RequestId {
     /// Set for a block that leaves its answers if they are short, for a repeat without BEGIN.
     #[cbor(n(14), default)]
     leaves_short_answers: bool,
+    #[n(15)]
+    with_lookups: Option<Fingerprint>,
 }
 
 /// The calls that a block has sent under savepoints, but that are not in its program: each timed out, was cancelled or refused, or came
 /// behind one that failed. At another attempt they may run. Each has the number of the program's calls that came before it.
 #[derive(Clone, Debug, Default)]
-pub struct DroppedCalls(Vec<(usize, Digest)>);
+pub struct DroppedCalls(Vec<(usize, Arc<Call>)>);
 
 impl DroppedCalls {
     pub fn add(&mut self, after: usize, calls: &[Call]) {
-        self.0.extend(calls.iter().filter(|call| !call.is_lookup).map(|call| (after, digest_with(call, &call.input))));
+        self.0.extend(calls.iter().filter(|call| !call.is_lookup).map(|call| (after, Arc::new(call.clone()))));
     }
 }
 
-/// A fingerprint and its [`Header::rollbacks`], in which the [`DroppedCalls`] count as calls that were rolled back.
+/// The like-named fields of a [`Header`], if the [`DroppedCalls`] count as calls that were rolled back.
 #[derive(Clone, Debug, Encode, Decode)]
-struct WithDropped(#[n(0)] Fingerprint, #[n(1)] Option<Digest>);
+struct WithDropped {
+    #[n(0)]
+    fingerprint: Fingerprint,
+    #[n(1)]
+    rollbacks: Option<Digest>,
+    #[n(2)]
+    as_sent: Option<Fingerprint>,
+    #[n(3)]
+    across_types: Option<Fingerprint>,
+    /// Of the dropped calls alone. Those have no answers, so each names a call beyond the last.
+    #[cbor(n(4), default)]
+    signatures: Vec<Signature>,
+}
+
+/// A fingerprint, and its forms [`Header::as_sent`] and [`Header::across_types`].
+#[derive(Clone, Copy)]
+struct Forms<'a>(&'a Fingerprint, Option<&'a Fingerprint>, Option<&'a Fingerprint>);
+
+impl<'a> Forms<'a> {
+    /// Those that may be compared, each with the same form of the `first` attempt's.
+    fn paired(self, first: Self, has_other_types: bool) -> impl Iterator<Item = (&'a Fingerprint, &'a Fingerprint)> {
+        let across_types = has_other_types.then_some((self.2.unwrap_or(self.0), first.2.unwrap_or(first.0)));
+        [Some((self.0, first.0)), self.1.zip(first.1), across_types].into_iter().flatten()
+    }
+
+    /// These and their `rollbacks`, unless there are `dropped` calls to count too.
+    fn or_with(self, rollbacks: Option<Digest>, dropped: Option<&'a WithDropped>) -> (Self, Option<Digest>) {
+        let of = |it: &'a WithDropped| Self(&it.fingerprint, it.as_sent.as_ref(), it.across_types.as_ref());
+        dropped.map_or((self, rollbacks), |it| (of(it), it.rollbacks))
+    }
+}
 
 /// The index of a call, what it has asked of an advisory lock, and whether that succeeded.
 type LockUse = (usize, LockCall, bool);
@@ -207,6 +240,9 @@ struct Header {
     /// Set if it dropped any call.
     #[n(9)]
     with_dropped: Option<WithDropped>,
+    /// The fingerprint of all its calls, if it left out a catalog query. An attempt that runs that before any BEGIN counts it.
+    #[n(10)]
+    with_lookups: Option<Fingerprint>,
 }
 
 impl RequestId {
@@ -221,15 +257,23 @@ impl RequestId {
         let locks = supplies.flat_map(|(at, supply)| supply.locks.iter().map(move |it| (at, it.0, it.1))).collect();
         let rollbacks = rollbacks_of(counted().map(|(_, is_in_force)| *is_in_force));
         let with_dropped = (!dropped.0.is_empty()).then(|| {
-            let kept = (0..calls.len()).filter(|&at| is_own(at));
-            let kept = kept.map(|at| (at, digest_with(&calls[at], &calls[at].input), in_force[at]));
-            let mut all = Vec::from_iter(dropped.0.iter().map(|&(at, digest)| (at, digest, false)).chain(kept));
+            let kept = (0..calls.len()).filter(|&at| is_own(at)).map(|at| (at, &calls[at], in_force[at]));
+            let mut all = Vec::from_iter(dropped.0.iter().map(|(at, call)| (*at, &**call, false)).chain(kept));
             // It is stable, so a call that was dropped stays before the one that took its place.
             all.sort_by_key(|it| it.0);
-            WithDropped(Fingerprint(all.iter().map(|it| it.1).collect()), rollbacks_of(all.iter().map(|it| it.2)))
+            let sent = Vec::from_iter(all.iter().map(|it| it.1));
+            let signatures = Signature::all(&Vec::from_iter(dropped.0.iter().map(|it| &*it.1)));
+            WithDropped {
+                fingerprint: Fingerprint::of(&sent),
+                rollbacks: rollbacks_of(all.iter().map(|it| it.2)),
+                as_sent: Fingerprint::as_sent(&sent),
+                across_types: Fingerprint::across_types(&sent),
+                signatures: signatures.into_iter().map(|it| Signature { call: calls.len(), ..it }).collect(),
+            }
         });
         let with_pings = (0..calls.len()).filter(|&at| is_own(at) || calls[at].statement.is_ping());
         let with_pings = Vec::from_iter(with_pings.map(|at| &calls[at]));
+        let with_lookups = (calls.len() > with_pings.len()).then(|| Fingerprint::of(&Vec::from_iter(calls)));
         let calls = Vec::from_iter(counted().map(|(call, _)| call));
         Self {
             name,
@@ -247,6 +291,7 @@ impl RequestId {
             early_answers: EarlyAnswers::default(),
             rollbacks,
             with_dropped,
+            with_lookups,
         }
     }
 
@@ -322,34 +367,32 @@ impl RequestId {
             return Ok(Some(Report::failed(errors::internal("the record of this request id cannot be read"))));
         };
         let position = first.read_at.unwrap_or(row.position);
-        let by_text = BTreeMap::from_iter(first.signatures.iter().rev().map(|it| (it.text, it)));
+        let of_first = first.signatures.iter().chain(first.with_dropped.iter().flat_map(|it| &it.signatures));
+        let by_text = BTreeMap::from_iter(of_first.rev().map(|it| (it.text, it)));
         let in_first = |own: &Signature| by_text.get(&own.text);
         if let ([], [asked]) = (&self.fingerprint.0[..], &self.signatures[..]) {
             let end = in_first(asked).map_or(End::RequestIdTaken(position), |it| it.recalled(answers));
             return Ok(Some(Report::new(Vec::new(), end)));
         }
-        let has_other_types =
-            self.signatures.iter().any(|own| in_first(own).is_some_and(|it| it.parameters != own.parameters));
-        let pairs = [
-            Some((&self.fingerprint, &first.fingerprint)),
-            self.as_sent.as_ref().zip(first.as_sent.as_ref()),
-            Some((
-                self.with_pings.as_ref().unwrap_or(&self.fingerprint),
-                first.with_pings.as_ref().unwrap_or(&first.fingerprint),
-            )),
-            has_other_types.then_some((
-                self.across_types.as_ref().unwrap_or(&self.fingerprint),
-                first.across_types.as_ref().unwrap_or(&first.fingerprint),
-            )),
-        ];
-        let pairs = || pairs.iter().flatten();
-        let own_sent = self.with_dropped.as_ref().map_or((&self.fingerprint, self.rollbacks), |it| (&it.0, it.1));
-        let first_sent = first.with_dropped.as_ref().map_or((&first.fingerprint, first.rollbacks), |it| (&it.0, it.1));
-        let is_identical =
-            pairs().any(|(own, first)| own == first) && self.rollbacks == first.rollbacks || own_sent == first_sent;
+        let mut signatures = self.signatures.iter().chain(self.with_dropped.iter().flat_map(|it| &it.signatures));
+        let has_other_types = signatures.any(|own| in_first(own).is_some_and(|it| it.parameters != own.parameters));
+        let own_kept = Forms(&self.fingerprint, self.as_sent.as_ref(), self.across_types.as_ref());
+        let first_kept = Forms(&first.fingerprint, first.as_sent.as_ref(), first.across_types.as_ref());
+        let with_pings = (
+            self.with_pings.as_ref().unwrap_or(&self.fingerprint),
+            first.with_pings.as_ref().unwrap_or(&first.fingerprint),
+        );
+        let with_lookups =
+            (self.with_lookups.as_ref().unwrap_or(with_pings.0), first.with_lookups.as_ref().unwrap_or(with_pings.1));
+        let kept = || own_kept.paired(first_kept, has_other_types).chain([with_pings, with_lookups]);
+        let (own_sent, own_undone) = own_kept.or_with(self.rollbacks, self.with_dropped.as_ref());
+        let (first_sent, first_undone) = first_kept.or_with(first.rollbacks, first.with_dropped.as_ref());
+        let sent = || own_sent.paired(first_sent, has_other_types);
+        let is_identical = kept().any(|(own, first)| own == first) && self.rollbacks == first.rollbacks
+            || sent().any(|(own, first)| own == first) && own_undone == first_undone;
         // The answers are those of the calls that were not dropped.
-        let fits_answers = pairs().any(|(own, first)| own.is_prefix_of(first));
-        let begins_alike = fits_answers || own_sent.0.is_prefix_of(first_sent.0);
+        let fits_answers = kept().any(|(own, first)| own.is_prefix_of(first));
+        let begins_alike = fits_answers || sent().any(|(own, first)| own.is_prefix_of(first));
         let may_go_on = !commits && !self.is_whole;
         let is_repeat = is_identical || may_go_on && begins_alike;
         let answers =
@@ -395,10 +438,16 @@ impl RequestId {
             with_pings: self.with_pings.clone(),
             locks: self.locks.clone(),
             with_dropped: self.with_dropped.clone(),
+            with_lookups: self.with_lookups.clone(),
             lag_micros: read.and_then(|read| read.lag_micros),
         };
         let answers = read.map_or_else(|| self.encode_kept(answers), |read| read.encoded_answers.clone());
         [encode(&header), answers].concat().into()
+    }
+
+    /// How much of its `record` counts towards a role's quota. A block did not ask for its short answers to be kept.
+    pub(crate) fn charged_bytes(&self, record: &[u8]) -> usize {
+        record.len().saturating_sub(if self.repeats_answers { 0 } else { SHORT_ANSWERS_BYTES_MAX })
     }
 
     fn encode_kept(&self, answers: &[Answer]) -> Bytes {

@@ -28,6 +28,8 @@ with cluster("[sites]\nA = 1\n", "--memory", "128") as (_, sites):
             expect(f"the block of {id} itself", request(site, id, *send("BEGIN", *texts, "COMMIT")), "55T05")
     late = (query("RESET tidemark.request_id"), b"Z"), *flushed("SELECT 2 + 2", "SET tidemark.request_id = 'late'", ADD)
     expect("a repeat that is named late", *[request(site, "late", *late) for _ in range(2)])
+    late = (query("RESET tidemark.request_id"), b"Z"), *flushed(READ, "SET tidemark.request_id = 'other count'", ADD)
+    expect("one that has had another answer by then", [request(site, "other count", *late) for _ in range(2)][1], "55T05")
 
     block("lock", TRY, ADD), block("catalogs", "SELECT count(*) FROM pg_class", ADD), block("undone", "SAVEPOINT a", ADD, "ROLLBACK TO a", ADD)
     sql(admin, "SELECT pg_advisory_lock(1)")
@@ -36,5 +38,5 @@ with cluster("[sites]\nA = 1\n", "--memory", "128") as (_, sites):
         attempt(client, text)
     for id, text in ("lock", TRY), ("catalogs", ADD), ("undone", ADD), ("dropped", WAIT):
         expect(f"what begins like the block of {id}", request(site, id, *flushed(text)), "40003")
-    expect("the count of rows", sql(admin, READ), [(7,)])
+    expect("the count of rows", sql(admin, READ), [(8,)])
     verdict(bool(wrong), "; ".join(wrong) or "each repeat got its first answer")
