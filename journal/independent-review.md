@@ -785,3 +785,27 @@ Someone who had written none of it tried to break `63c7dc59` and the fixes of th
   Of about 175,000 acknowledged writes none was lost, and no refused one took effect. No read with `max_lag = 0` was stale, none at a restarted node was older than its start, and every site healed.
   Those runs did not hit the bugs above, whose windows are short.
 - **The store's log, folder, snapshots and write-back,** and the server's disk threads, were read. Nothing was found.
+
+## Repeats that overlap, dropped calls, and short answers
+
+Someone who had written neither read `b37f2fee` and `76647b26`, and attacked them and the rest of the request ids on real processes. **No request took effect twice, none was given another's answer, and no data was lost.**
+Three errors were wrong, and are fixed. The two that are a `55T06` are wrong answers, since a client may act on that by booking again.
+
+| what a client was told | since |
+| --- | --- |
+| [`55T06` for the true repeat of a request with a catalog query](bugs/catalog_query_makes_repeat_another_request.md) | before both |
+| [`55T06` for that of a block with a dropped call, after a migration](bugs/dropped_call_is_disowned_after_migration.md) | before both; `b37f2fee` had left it |
+| [`54000` for a block whose short answers took it over its role's quota](bugs/short_answers_count_against_quota.md) | `76647b26` |
+
+- **Random requests.** About 900 had up to six statements: writes, random and long answers, draws, locks, FOR UPDATE, constants and catalog queries, under two roles, with the SET, BEGIN and Flushes at random places.
+  Each was repeated three times, at any node and in other shapes, and was changed by a statement and sent again. Every repeat that was answered had the first's rows, and every id had its rows once.
+  No changed request was told that it had committed, except a block that had so far sent only what the first began with.
+- **Older ids.** Some of those first ran on the build from before both changes. They were repeated after an upgrade of its folder, after a restore of its backup and of a later one, and at the heir of a retired port. Only the first find above showed.
+- **Locks.** With its site's majority paused, a repeat that was cancelled got `40003` in 3 s, and another id `57014`. With the first attempt's node killed, a try got `40003`, and a wait committed once the lock had run out.
+  A session's own locks, and a try with no id, were as before. The checks `overlaps`, `locks` and `pipelines` found nothing broken.
+  By reading: a lock that was taken before its request's SET has no id, so a repeat can get a plain `55P03` for it, as for a third session's.
+- **`76647b26` stays.** An answer is given only to a request whose calls match, kept answers end before any call that could shift them, and a record grows by at most 4 KiB and expires as before.
+- **Changed scripts.** `committed_request_hears_plain_error.py`, `like_request_is_told_it_committed.py` and `repeat_gets_no_answer.py` are as strict: each demands the same codes of an id that has no answers.
+  The short form of the second is in `repeat_lacks_short_answer.py`. That of the first was there only with an answer that never changes, and one that does has been added.
+  The new case of `cursor_shows_old_definition.py` only adds demands, and cannot pass on an empty result.
+- **Cuts.** A 20 s run of the replay test deals about three faults, and need not have had a cut. The run in one lane now begins with one of 6 s, which chance could already have dealt it.
