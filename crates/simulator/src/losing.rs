@@ -31,12 +31,13 @@ pub(crate) struct SuddenLoss {
 
 impl SuddenLoss {
     /// Whether what `site` has been sent of `key` must be kept. A copy whose adding was undone, or that had been dropped, may have
-    /// had more than any holder. That is lost, and the replay shows if anybody had read it.
-    pub fn counts(&self, site: SiteId, key: &[u8]) -> bool {
-        let (Some(placement), fragment) = (&self.gathered, Fragment::of(key)) else { return true };
+    /// had more than any holder. That is lost, and the replay shows if anybody had read it. If no copy is left, all that was ever sent
+    /// may have been read, even at a site whose stream has ended in the middle of a later reseed, and so not `is_clean`.
+    pub fn counts(&self, site: SiteId, is_clean: bool, key: &[u8]) -> bool {
+        let (Some(placement), fragment) = (&self.gathered, Fragment::of(key)) else { return is_clean };
         let left = placement.spec().loss.as_ref().and_then(|loss| loss.leftovers.get(&self.key_of(fragment)));
         let has_copy = |it| placement.held_before_loss(it, fragment) || left.is_some_and(|left| left.contains(&it));
-        has_copy(site) || !placement.sites().any(has_copy)
+        is_clean && has_copy(site) || !placement.sites().any(has_copy)
     }
 
     /// The survivors that held `fragment` in the plan that was in force, and so were sent all writes to it.

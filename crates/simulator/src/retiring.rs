@@ -122,7 +122,8 @@ impl Simulation {
     pub(crate) fn remains(&self) -> Option<Remains> {
         let (loss, mut newest) = (self.retiring.loss.clone()?, BTreeMap::<_, Position>::new());
         let is_clean = |site| loss.ends.as_ref().is_some_and(|ends| ends.get(&site).is_none_or(|end| end.is_clean));
-        let counts = |site, key| is_clean(site) && self.retiring.sudden.as_ref().is_none_or(|it| it.counts(site, key));
+        let counts =
+            |site, key| self.retiring.sudden.as_ref().map_or(is_clean(site), |it| it.counts(site, is_clean(site), key));
         for ((_, key), &position) in self.retiring.newest.iter().filter(|((site, key), _)| counts(*site, key)) {
             let newest = newest.entry(key.clone()).or_default();
             *newest = position.max(*newest);
