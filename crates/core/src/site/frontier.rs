@@ -10,7 +10,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use minicbor::{Decode, Encode};
 use tidemark_base::{
-    Fragment, Holding, Keys, Lane, Operation, OwnerId, Placement, Position, Rank, SiteId, Span, TableId, Tick, adapter,
+    Fragment, Holding, Keys, Lane, Operation, OwnerId, Placement, Position, Rank, SiteId, Span, Stage, TableId, Tick,
+    adapter,
 };
 use tidemark_wire::change::Step;
 use tidemark_wire::event::Event;
@@ -353,9 +354,12 @@ impl Frontier {
         let starts_afresh = starts_joining(next, step.stage, site);
         let is_received =
             |spans: &[Span]| !starts_afresh && spans.iter().any(|span| next.receives(site, span.fragment()));
+        // Nor of the outcome of rows that it prepared under a change which it then undid, without this site. Those that are still
+        // undecided keep their writer from the fill, and so from the switch.
+        let is_kept = |spans: &[Span]| step.stage != Stage::Clear || spans.iter().any(|it| !is_gone(it.fragment()));
         for Inbox { promises, .. } in self.inboxes.iter_mut() {
             Arc::make_mut(&mut promises.fences).retain(|fence| is_received(&fence.spans));
-            promises.prepared.take_if(|rows| !is_received(&rows.spans));
+            promises.prepared.take_if(|rows| !is_received(&rows.spans) || !is_kept(&rows.spans));
         }
         // A site that no longer holds a fragment would not hear the request for its grant again. One that is only no longer an
         // eager peer may have granted a late start already, and reads as if nothing were written before that.
