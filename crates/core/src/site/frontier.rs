@@ -591,6 +591,29 @@ mod tests {
 
     use super::*;
 
+    /// The writer may have prepared them under an earlier change that added the same copy, and undone that change by itself.
+    #[test]
+    fn prepared_rows_of_a_new_copy_are_cleared_with_it() {
+        let with = |tables: &[&str]| PlacementSpec {
+            sites: ["A", "B"].map(|site| (site.into(), 1)).into(),
+            copies: tables.iter().map(|&it| (it.into(), [("B".into(), ["A".into()].into())].into())).collect(),
+            ..PlacementSpec::default()
+        };
+        let old = Placement::new(with(&["berths"]));
+        let next = Placement::between(&old, &old.followed_by(with(&["berths", "slots"])), Stage::Clear);
+        let [site, writer] = Vec::from_iter(old.sites())[..] else { unreachable!() };
+        let change = tidemark_wire::change::ChangeId { number: 1, coordinator: writer };
+        let step = Step { change, serial: 1, stage: Stage::Clear, after: Tick(0), vote: Default::default() };
+        for (table, is_kept) in [("berths", true), ("slots", false)] {
+            let table = TableId { layout: next.layout(table), serial: 1 };
+            let spans = [Fragment { table, owner: old.owner_of(writer) }.span()].into();
+            let mut frontier = Frontier::new(site, old.rank(site));
+            frontier.inboxes.get_mut(writer).promises.prepared = Some(PreparedRows { position: Position::MIN, spans });
+            frontier.adopt(&next, step);
+            assert_eq!(frontier.inbox(writer).promises.prepared.is_some(), is_kept);
+        }
+    }
+
     #[test]
     fn prepared_rows_are_remembered_only_if_their_outcome_will_come() {
         let sites = ["A", "B"].map(|site| (site.into(), 1)).into();

@@ -126,12 +126,13 @@ impl Simulation {
             limit += self.time_for_long_runs(submission);
         }
         let is_excused = self.had_to_wait_for_slow_node(*node, *began);
-        // Without a timeout of its own it may queue for memory for longer, but only while that queue is moving.
+        // Without a timeout of its own it may queue for memory for longer, but only while that queue is moving, or those
+        // that have the memory are themselves queued behind long runs.
         let is_in_moving_queue = || {
             timeout.is_none()
                 && self.history.refused_memory.contains(&program.id)
                 && took <= limit + self.mix.tuning.background_time_max / 2
-                && self.longest_standstill_of_memory_queue(submission) <= limit
+                && self.longest_standstill_of_memory_queue(submission) <= limit + self.time_for_long_runs(submission)
         };
         ensure!(
             took <= limit || is_excused || is_in_moving_queue(),
