@@ -628,6 +628,13 @@ Someone who had not written `336c2417` tried to break it. No wrong answer, lost 
 - **The simulator's check of the 2 s is narrower than the queue.** It takes a write for long only if it has `Op::Compute`. Seed 207 once had one that read 100 changes of a group's feed, which the leader counted as over 30,000 units.
   It queued for 19 s and committed, and the check failed. The check [was wrong, and has been replaced](bugs/simulator_takes_long_write_for_ordinary.md). The report named a wrong answer, but only because that failure had cut off the write's receipt.
 
+Someone who had written neither then tried to break `d4223a74` and `1535c4ed`, and found no break.
+
+- **`d4223a74`.** By reading: pieces are discarded only where `LongRuns::next` has already dropped the prepared run, and a run that is kept for its turn cannot commit. Waits for a thread still end 15 s after the last older write.
+  2,700 seeds in which three writes in ten were long showed no wrong answer and no pieces left. Two waited for memory for longer than the check allowed, behind [queued writes that keep theirs](bugs/simulator_takes_long_write_for_ordinary.md).
+- **`1535c4ed`.** A script had a third member of a group remove the asker and write the group's rows, while the responder had not heard of the removal. That write is refused until the loss is accepted.
+  By reading, an asker that only drops its copy begins its pass again at each step, before the owner stops asking it for fences.
+
 ## The new refusals, with real drivers
 
 Someone who had written none of `45e08ee1`, `9984a472` and `d7a82d04` ran the same programs on PostgreSQL 15, on a build from before those, and on one after, each with one node.

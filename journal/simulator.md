@@ -291,6 +291,20 @@ These are runs of their own, so that the seeds of plain `--mixed` stay what they
 
 Scripts can drive real sessions too (`sql/script.rs`). `hot_sessions.rs` does, for what `tidemark/tests/hot_rows.rs` could show only by repeating a round until one passed.
 
+## The search at `e5d60b41`
+
+The search before it had two failures in 16,580 seeds. Its seeds were not noted as such. Going by their numbers and dates they were 300176044, where [the simulator was wrong](bugs/simulator_overlooks_forgotten_foreign_folder.md),
+and 320102000, [a false alarm](bugs/removed_site_raises_false_alarm.md). Both causes are fixed, and have scripts. This one ran every kind of seed, from 500,000,000 on:
+
+| seeds | cause |
+| --- | --- |
+| `--mixed --unique` 500430000 | A last try lost to [a retry that wrote other rows](bugs/last_try_is_overtaken_by_other_rows.md). Fixed. |
+| `--mixed --unique` 501186010 | A last try lost to [a writer near its deadline](bugs/last_try_is_overtaken_by_late_writer.md). Fixed. |
+| `--reshape` 501712036; 501804070 | [Prepared rows stayed for good](bugs/prepared_rows_outlast_skipped_undoing.md). Fixed. |
+| 500470059, 501300045 | The check [took a long write for an ordinary one](bugs/simulator_takes_long_write_for_ordinary.md). |
+| `--retire` 500888007, 501284004 | The check [expected a removed site to follow the catalog](bugs/simulator_expects_removed_site_to_follow_roles.md). |
+| `--mixed --unique` 501618002 | The model [forgot a write that had been read](bugs/simulator_forgets_write_that_was_read.md). |
+
 ## What it cannot see
 
 The server, RocksDB, SQL and request ids are outside it. Readers come between a batch and its view and use old views, but

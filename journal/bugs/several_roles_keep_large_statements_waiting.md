@@ -17,7 +17,11 @@ Stopping a run was then built at the leader, in two forms. A role that had no ru
 | 1 s, doubled each time that it is stopped | fails at the third update | not run |
 
 So the form that passes lets one hostile role do what now takes two, and it was not kept. The leader cannot tell an endless loop from an honest statement that needs another second, and a run cannot give back its memory without losing its work.
-Either the newcomer waits or that work is lost. Loops that only compute could be paused instead, each on a thread of its own. That was not tried.
+Either the newcomer waits or that work is lost.
+
+Pausing was built too: 24 spare places, each with a thread, of which four ran at a time. A run that held under 1 MiB gave up its turn every few milliseconds. It was tried once, on a very busy machine.
+Beside seven loops that only compute, all 20 updates committed. Beside 20 loops the seventeenth got `57014`, beside 30 the first, and beside two that hold memory the first, as before.
+So it only raises the number of roles that it takes, and it was not kept. With no bound on the paused runs there would be [a thread for each role](many_roles_take_a_thread_each.md) again.
 
 `ALTER ROLE ... SET statement_timeout` shortens each wait, and DROP ROLE ends it.
 
