@@ -203,6 +203,8 @@ pub struct Draws {
     asides: Vec<Demand>,
     /// Its session's, from before the transaction.
     pub feeds_read: Option<Arc<FeedsRead>>,
+    /// Those that a statement of this run has listed for the session. Nothing counts the lists, so no other repeats them.
+    feeds_noted: BTreeMap<(String, OwnerId), u32>,
 }
 
 impl Supply {
@@ -447,7 +449,9 @@ impl Draws {
     }
 
     pub(crate) fn note_feed(&mut self, feed: (String, OwnerId), serial: u32) {
-        self.current.feeds_read.get_or_insert_default().insert(feed, serial);
+        if self.feeds_noted.insert(feed.clone(), serial) != Some(serial) {
+            self.current.feeds_read.get_or_insert_default().insert(feed, serial);
+        }
     }
 
     /// Fails the replay of a `setval` if others have drawn as far as `wanted` since it was answered.

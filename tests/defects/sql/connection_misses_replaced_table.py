@@ -10,11 +10,13 @@ REMAKE = "DROP TABLE t; " + FILL.format("t")
 ASK = "SELECT count(*) FROM tidemark.changes('t', 'A', {}, 5)"
 ON, FROM_START, FIVE = ASK.format(10), ASK.format(0), [(5,)]
 WRITE = f"INSERT INTO counts {ON}"
+SCHEMA, ON_IN_SCHEMA = "CREATE SCHEMA s; " + FILL.format("s.t"), ON.replace("'t'", "'s.t'")
 # Each has steps, with what they must answer. A step without an answer runs on another connection.
 CASES = {
     "remade": [REMAKE, (ON, "55T04"), (FROM_START, FIVE), (ON, FIVE)],
     "swapped": [FILL.format("new") + "; DROP TABLE t; ALTER TABLE new RENAME TO t", (ON, "55T04")],
     "set aside": ["ALTER TABLE t RENAME TO old; " + FILL.format("t"), (ON, "55T04")],
+    "new schema": [SCHEMA, (ON_IN_SCHEMA, FIVE), "DROP SCHEMA s CASCADE; " + SCHEMA, (ON_IN_SCHEMA, "55T04")],
     "started again elsewhere": [REMAKE, (ON, "55T04"), (ON, FIVE)],
     "started again at once": [REMAKE, (f"{FROM_START}; {WRITE}", 1), (ON, FIVE)],
     "a write": [REMAKE, (WRITE, "55T04"), (WRITE, 1)],
