@@ -816,3 +816,27 @@ Three errors were wrong, and are fixed. The two that are a `55T06` are wrong ans
   The short form of the second is in `repeat_lacks_short_answer.py`. That of the first was there only with an answer that never changes, and one that does has been added.
   The new case of `cursor_shows_old_definition.py` only adds demands, and cannot pass on an empty result.
 - **Cuts.** A 20 s run of the replay test deals about three faults, and need not have had a cut. The run in one lane now begins with one of 6 s, which chance could already have dealt it.
+
+## Packed arrays, a connection's feeds, and backups and the feed as a whole
+
+Someone who had written none of it ran attacks on real processes. **No new lost data or wrong answer was found.** One fix had brought [a bug in the use of memory](bugs/feeds_in_answers_take_uncounted_memory.md), which is fixed.
+
+- **`d3bf1777`: no break was found.** 12,500 random packed arrays for 25 types, and one of 70 MiB, stopped no node. What was taken reads back as its own text, except for `"char"`, where that cast is refused.
+  An administrator who packs a value of another type may get a valid one that means something else, as with any binary input. A writer was refused at each of three nodes.
+  A row that had to be packed, with edge values of all 25 types, came back with the same bytes.
+- **`c164dc5f`: the refusal came exactly once** in 31 forms at each of three nodes: blocks, savepoints, writes, request ids, cursors, COPY, functions, a view, sequences, locks and DDL.
+  A repeat got its first answer. TRUNCATE, a rewrite, a DROP that was rolled back and a move to another schema and back caused no such refusal. A table that was replaced under an open block gave `40001` or its old answers, and then `55T04`.
+  A consumer that sends its old `seq` again, or gets a repeat's answer on a new connection, can still have [the open gap](bugs/replaced_table_leaves_gap_in_feed.md).
+- **`12b85056`: no break was found**, with 2,100 ids under three owners, a quoted table, and ids with quotes, backslashes and line ends. `--check` compares ids as text, so it misses `1.0` beside `1.00`, and `0` beside `-0`.
+  Only `accepts_ids` lets such a pair in, and the restore itself names it.
+- **Values.** 515,062 rows with edge values of 25 types, as columns, arrays and keys across the ends of pages, had the same binary form after a restore, and the feed showed what the tables had.
+  So did 112 rows whose values were computed, sent in binary, or changed in type, apart from feeds that a rewrite had ended.
+- **The feed beside DDL.** Replicas that were built from it equalled their tables in 549 checks, between random writes, savepoints, TRUNCATE, rewrites and changes of the key.
+- **All together.** Three sites and a group moved rows and sums between owners, beside DDL and 13 kills. All 80 backups balanced and had no id twice, and 6,957 reads of five consumers matched the rows.
+  The last backup was restored, and gave no id again. Cuts, handovers and retirements were not part of this.
+
+| the script that changed | judgement |
+| --- | --- |
+| `older_row_of_arrays_and_bytea_is_left_out.py` | Stricter. The old assertion comes first, and only the added one can end in NOT STAGED. |
+| `restore_hides_moved_row_that_is_there_twice.py` | Stricter. It only gains an assertion. |
+| `replaced_table_leaves_gap_in_feed.py` | It now connects again, which is the bug that remains. Three of its four cases on one connection had moved to `connection_misses_replaced_table.py`, but not the dropped schema. That is there now, so the two together are as strict. |

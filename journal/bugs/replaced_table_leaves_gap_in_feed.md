@@ -14,7 +14,7 @@ The script has both kinds of consumer. A cure must give up P29, or make callers 
 A second reader checked this, and looked for a way round. The two consumers differ only in their pasts, so the store would have to know those:
 
 - **By connection.** That [was built](connection_misses_replaced_table.md), and closes the gap for a consumer that keeps its connection. What remains is a consumer whose connection has not read that feed of the earlier table,
-  or has forgotten it, or has since read the new one for somebody else. That is the case of the proof.
+  or has forgotten it, or has since read the new one for somebody else. That is the case of the proof. The refusal comes once, so a consumer that then sends its old `seq` again has the gap too.
 - **By what has been shown.** The store could refuse 10 until somebody has been shown the new table's change 10. That fails as soon as the second consumer exists. Each read would also have to be recorded at every copy, even one that is cut off.
 - **By time.** Refusing the earlier table's numbers for a while refuses the second consumer too, and the first may come back later still.
 
