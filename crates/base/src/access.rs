@@ -129,6 +129,11 @@ pub trait Access {
     /// Sets which sites a snapshot does not wait for when it reads a group's rows, from here on.
     fn read_without(&mut self, _sites: Vec<SiteId>) {}
 
+    /// Whether `fragment`, at this run's position, is what a lost site has left, and may disagree with its table's other fragments.
+    fn may_be_torn(&self, _fragment: Fragment) -> bool {
+        false
+    }
+
     /// Whether this site can show a group's `fragment` [without those sites](Self::read_without). If so, how many of their records
     /// it has had. Of two members, the one with more has the better copy.
     fn remains_of(&self, _fragment: Fragment) -> Option<u64> {

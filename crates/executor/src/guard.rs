@@ -220,6 +220,10 @@ impl Access for Guard<'_> {
         self.inner.fence_catalog_writes(are_fenced);
     }
 
+    fn may_be_torn(&self, fragment: Fragment) -> bool {
+        self.inner.may_be_torn(fragment)
+    }
+
     fn remains_of(&self, fragment: Fragment) -> Option<u64> {
         in_storage(|| self.inner.remains_of(fragment))
     }

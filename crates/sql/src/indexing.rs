@@ -23,7 +23,7 @@ pub const PAGE_ROWS: usize = 256;
 /// Stands for the count of rows in a part that is built. A builder passes it back once the part's holders have all that it wrote.
 pub const ALL_ROWS: i64 = i64::MAX;
 /// A step goes on to no further page once its entries come to this.
-const STEP_BYTES: usize = 1 << 20;
+pub const STEP_BYTES: usize = 1 << 20;
 
 /// How far one owner has built one index. This is a disk format.
 #[derive(Clone, Default, Encode, Decode)]

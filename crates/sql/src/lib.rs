@@ -27,6 +27,7 @@ mod engine;
 mod error;
 mod feeds_read;
 mod indexing;
+mod mending;
 mod naming;
 mod plan;
 mod role;

@@ -26,7 +26,7 @@ use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 
 use super::{Holding, Mode, Placement, PlacementSpec};
-use crate::{Fragment, LayoutId, OwnerId, SiteId};
+use crate::{Fragment, LayoutId, OwnerId, SiteId, TableId};
 
 /// What is unsettled about a site that has been lost.
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
@@ -383,6 +383,21 @@ impl Placement {
             return Some(Withheld::Sealed);
         }
         (is_lost && !loss.is_whole(key) || loss.earlier.contains(&key)).then_some(Withheld::Unaccepted)
+    }
+
+    /// Whether `fragment` comes from a copy that may have part of a transaction, such as a row without its index entries.
+    pub fn may_be_torn(&self, fragment: Fragment) -> bool {
+        let Some(loss) = self.spec.loss.as_ref().filter(|_| self.withheld(fragment).is_some()) else { return false };
+        let (key, exact) = (self.key_of(fragment), (fragment.table.layout, fragment.owner));
+        loss.ends.is_none() || loss.earlier.contains(&key) || loss.source(key).or(loss.source(exact)).is_some()
+    }
+
+    /// The owners of which some rows have been gathered, and [may be torn](Self::may_be_torn).
+    pub fn torn_owners(&self) -> impl Iterator<Item = OwnerId> {
+        let gathered = self.spec.loss.iter().filter(|loss| loss.ends.is_some());
+        let keys = gathered.flat_map(|loss| loss.holders.keys().chain(loss.leftovers.keys()).chain(&loss.earlier));
+        let fragments = keys.map(|&(layout, owner)| Fragment { table: TableId { layout, serial: 0 }, owner });
+        fragments.filter(|&fragment| self.may_be_torn(fragment)).map(|fragment| fragment.owner)
     }
 
     /// The mode that an operator is shown. An heir holds a retired site's rows as its own.

@@ -659,6 +659,10 @@ impl Access for Run<'_> {
         self.away = sites;
     }
 
+    fn may_be_torn(&self, fragment: Fragment) -> bool {
+        self.placement().may_be_torn(fragment) || self.frontier.new_copies.was_torn(self.at, fragment.owner)
+    }
+
     fn remains_of(&self, fragment: Fragment) -> Option<u64> {
         let placement = self.placement();
         let is_readable = match placement.is_sealed(fragment) {

@@ -23,6 +23,9 @@ pub(crate) struct NewCopies {
     /// The site that hands its rows over to this one in the present change.
     #[n(3)]
     predecessor: Option<SiteId>,
+    /// By owner: the last step before a lost site's incomplete rows were accepted. Their indexes had been mended by then.
+    #[n(4)]
+    torn_until: Option<BTreeMap<OwnerId, Tick>>,
 }
 
 #[derive(Clone, Copy, Debug, Default, Encode, Decode)]
@@ -72,6 +75,11 @@ impl NewCopies {
         self.any_is_newer_than(at)
             && layout >= LayoutId::PRIVATE
             && [layout, layout.unless_named(), LayoutId::PRIVATE].into_iter().any(is_newer)
+    }
+
+    /// Whether rows of `owner` that have been accepted since may have disagreed with their indexes at `at`.
+    pub fn was_torn(&self, at: Position, owner: OwnerId) -> bool {
+        self.torn_until.as_ref().and_then(|ticks| ticks.get(&owner)).is_some_and(|&until| at.tick <= until)
     }
 
     /// What this site has from `source` in the present change, if that is a handover to it and the fill is done.
@@ -133,6 +141,9 @@ impl NewCopies {
             self.fills.clear();
         }
         self.predecessor = next.predecessor_of(site);
+        for owner in next.torn_owners() {
+            self.torn_until.get_or_insert_default().insert(owner, step.after);
+        }
         #[cfg(debug_assertions)]
         if crate::Mistake::ReadNewCopyInThePast.is_planted() {
             return;

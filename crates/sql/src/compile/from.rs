@@ -37,6 +37,7 @@ const SEQUENCE_BLOCKS: [(&str, Type); 4] =
     [("sequence_name", Type::Text), ("site", Type::Text), ("first_value", Type::Int8), ("last_value", Type::Int8)];
 const BUILD_INDEX_ARGUMENTS: [Type; 4] = [Type::Text, Type::Text, Type::Int8, Type::Int8];
 const BUILD_INDEX: [(&str, Type); 2] = [("rows_built", Type::Int8), ("advanced", Type::Bool)];
+const MEND_INDEXES: [(&str, Type); 2] = [("next_key", Type::Bytea), ("duplicate", Type::Text)];
 
 const SCHEMA_DUMP: [(&str, Type); 3] = [("kind", Type::Text), ("name", Type::Text), ("text", Type::Text)];
 const REQUEST_IDS: [(&str, Type); 4] =
@@ -210,6 +211,11 @@ impl Compiler<'_> {
             self.unit.writes = true;
             let arguments = self.convert_arguments(arguments, &BUILD_INDEX_ARGUMENTS, missing)?;
             return Ok((Generator::BuildIndex, arguments, columns(&BUILD_INDEX)));
+        }
+        if is_ours(name, "mend_indexes") {
+            self.unit.writes = true;
+            let arguments = self.convert_arguments(arguments, &[Type::Bytea], missing)?;
+            return Ok((Generator::MendIndexes, arguments, columns(&MEND_INDEXES)));
         }
         match name.name.as_str() {
             "generate_series" if is_builtin_schema(name) => Ok(self.series(label, arguments, missing)?),

@@ -230,6 +230,7 @@ pub enum Generator {
     /// A table of `pg_catalog` or `information_schema`.
     System(&'static SystemTable),
     BuildIndex,
+    MendIndexes,
     /// A sequence that is read as a table.
     Sequence(Arc<Sequence>),
     SequenceBlocks,

@@ -48,6 +48,10 @@ impl<'run> Machine<'run> {
                 self.require_group("build an index")?;
                 self.build_index(index, owner, *rows, *pages, offer)
             }
+            (Generator::MendIndexes, [Value::Bytea(from)]) => {
+                self.require_group("mend an index")?;
+                self.mend_indexes(from, offer)
+            }
             (&Generator::Changes { with_rows }, [Value::Text(table), owner, Value::Int(after), Value::Int(most)]) => {
                 let (Ok(after), Ok(most)) = (u64::try_from(*after), u64::try_from(*most)) else {
                     return Err(SqlError::invalid_parameter("after_seq and max_rows must not be negative").into());

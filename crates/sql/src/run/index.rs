@@ -1,7 +1,7 @@
 //! Reads rows through an index, and shows and advances the building of indexes.
 //!
 //! The planner chooses an index only once it is built. A run at an older position, such as that of a stalled copy, may still
-//! meet a part that is not, and then scans the owner's rows for the same answer.
+//! meet a part that is not, and then scans the owner's rows for the same answer. So does one that reads a lost site's incomplete rows.
 
 use bytes::Bytes;
 use tidemark_base::{Direction, Fragment, OwnerId, SchemaBarrier, Span};
@@ -14,7 +14,7 @@ use super::{Held, Machine};
 use crate::catalog::{Catalog, Index};
 use crate::error::{Result, unsupported};
 use crate::indexing::{self, ALL_ROWS, Stage};
-use crate::validation;
+use crate::{mending, validation};
 
 impl<'run> Machine<'run> {
     /// Visits the first `wanted` rows whose entries are in `pieces`, which are in the order of the reading.
@@ -34,8 +34,8 @@ impl<'run> Machine<'run> {
             let progress = indexing::progress(index, owner, self.access)
                 .map_err(|error| refused(error, reading.writes_named_owners()))?;
             let scanned = match progress.stage {
-                Stage::Built => None,
-                Stage::Building | Stage::Failed => {
+                Stage::Built if !self.access.may_be_torn(Fragment { table: index.id, owner }) => None,
+                Stage::Built | Stage::Building | Stage::Failed => {
                     Some(self.scan_for_entries(reading, index, owner, &spans, &mut held)?)
                 }
             };
@@ -115,6 +115,22 @@ impl<'run> Machine<'run> {
             offer(self, &mut [progress.rows.cast_signed().into(), advanced.into()])?;
         } else if validation::lacks_verdict(index, owner, &progress, self.access)? {
             offer(self, &mut [ALL_ROWS.into(), true.into()])?;
+        }
+        Ok(())
+    }
+
+    /// `tidemark.mend_indexes`. It gives a row, and one more for each duplicate, unless there was nothing left to do.
+    pub fn mend_indexes(&mut self, from: &[u8], offer: Offer<'_, 'run>) -> Result {
+        if self.snapshots.is_any_kept() {
+            return Err(
+                unsupported("mending an index inside another statement", "Make it a statement of its own.").into()
+            );
+        }
+        let Some(step) = mending::step(from, self.access)? else { return Ok(()) };
+        for duplicate in [Value::Null].into_iter().chain(step.duplicates.iter().map(Value::text)) {
+            if !offer(self, &mut [Value::Bytea(step.next[..].into()), duplicate])? {
+                break;
+            }
         }
         Ok(())
     }

@@ -7,6 +7,7 @@
 //! retirement, and is removed afterwards. The folder lists both until that is done.
 
 mod from_backup;
+mod indexes;
 mod losses;
 pub mod moved_rows;
 
@@ -200,9 +201,13 @@ impl Job {
                     .await?;
             }
             let older = &losses.older;
-            if step == Some(RetirementStep::Accept) && (may_accept || losses.is_empty()) && !older.is_empty() {
+            if step == Some(RetirementStep::Accept) && !older.is_empty() {
                 let survivors = Topology::parse(&self.survivors.cluster.to_toml())?;
-                moved_rows::require_none(&self.folder.endpoints()?, &survivors, older).await?;
+                let duplicates = indexes::mend(&self.folder.endpoints()?, &survivors).await?;
+                if may_accept || losses.is_empty() {
+                    indexes::require_none(&duplicates)?;
+                    moved_rows::require_none(&self.folder.endpoints()?, &survivors, older).await?;
+                }
             }
             match step {
                 Some(RetirementStep::Accept) if !may_accept && !losses.is_empty() => break Some(losses),

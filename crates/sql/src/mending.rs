@@ -1,0 +1,104 @@
+//! Makes the indexes of a lost site's incomplete rows agree with those rows again.
+//!
+//! A reseed or a fill brings a table's rows first, and its indexes' entries afterwards. If the writer is lost in between, the copy
+//! that is kept has entries for values that its rows no longer have, and lacks others. So until such rows are accepted, readers do
+//! without their entries, and `tidemark retire` first goes through them with `tidemark.mend_indexes`.
+//!
+//! That follows the order of the keys. Each row gets the entries that it lacks, and then each entry that fits no row is removed.
+
+use bytes::Bytes;
+use tidemark_base::{Access, Direction, Fragment, OwnerId, Span};
+use tidemark_value::Value;
+
+use crate::catalog::{Catalog, Index, IndexEntry, Table};
+use crate::error::Result;
+use crate::indexing::{self, PAGE_ROWS, STEP_BYTES};
+
+/// What one step has done.
+pub struct Step {
+    /// The key at which the next one begins.
+    pub next: Bytes,
+    /// In words, the values of unique indexes that it found in two rows. One of the two is then older than the other.
+    pub duplicates: Vec<String>,
+}
+
+/// Takes a step from the key `from` on, unless nothing is left for this site to do. A group's part falls to its first member.
+pub fn step(from: &[u8], access: &mut dyn Access) -> Result<Option<Step>> {
+    let tables = Catalog::new(access).tables()?;
+    let (placement, site) = (access.placement(), access.site());
+    let mut parts = Vec::new();
+    for table in tables.iter().filter(|table| in_force(table).next().is_some()) {
+        for owner in table.owners(placement) {
+            let rows = Fragment { table: table.id, owner };
+            if placement.may_be_torn(rows) && placement.writers(owner).first() == Some(&site) {
+                let entries = |index: &Index| index.entries_in(Fragment { table: index.id, owner }.span());
+                parts.push((rows.span(), table, owner, None));
+                parts.extend(in_force(table).map(|index| (entries(index), table, owner, Some(index))));
+            }
+        }
+    }
+    let left = parts.into_iter().filter(|(span, ..)| &span.end[..] > from);
+    let Some((span, table, owner, index)) = left.min_by_key(|(span, ..)| span.start.clone()) else { return Ok(None) };
+    let span = Span { start: span.start.max(Bytes::copy_from_slice(from)), ..span };
+    let page = access.scan(&span, Direction::Forward, 4 * PAGE_ROWS)?;
+    let (mut step, mut bytes) = (Step { next: span.end, duplicates: Vec::new() }, 0);
+    let mut row = vec![Value::Null; table.columns.len()];
+    for (key, stored) in &page.rows {
+        access.spend(4 + row.len() as u32)?;
+        if let Some(index) = index {
+            step.duplicates.extend(check_entry(table, index, (key, &stored.value), &mut row, access)?);
+            bytes += key.len();
+        } else {
+            table.decode(key, &stored.value, access.placement(), &mut row)?;
+            bytes += add_entries(table, owner, key, &row, access)?;
+        }
+        step.next = Span::after(key);
+        if bytes >= STEP_BYTES {
+            break;
+        }
+    }
+    Ok(Some(step))
+}
+
+/// A validation has ended with the loss, since it needs every site.
+fn in_force(table: &Table) -> impl Iterator<Item = &Index> {
+    table.indexes.iter().filter(|index| index.is_in_force())
+}
+
+/// Returns the size of the row's entries.
+fn add_entries(table: &Table, owner: OwnerId, key: &Bytes, row: &[Value], access: &mut dyn Access) -> Result<usize> {
+    let mut bytes = 0;
+    for index in in_force(table) {
+        let entry = index.entry(owner, row);
+        bytes += entry.key.len() + key.len();
+        if !entry.fits() {
+            indexing::give_up(index, owner, access)?;
+        } else if access.get(&entry.key)?.is_none() {
+            access.put(entry.key, IndexEntry::value(key))?;
+        }
+    }
+    Ok(bytes)
+}
+
+/// Removes the entry unless it is its row's. Those before it have been checked, so one with the same values is a duplicate.
+fn check_entry(
+    table: &Table,
+    index: &Index,
+    (key, value): (&Bytes, &Bytes),
+    row: &mut [Value],
+    access: &mut dyn Access,
+) -> Result<Option<String>> {
+    let (row_key, owner) = (table.indexed_row(key, value), Fragment::of(key).owner);
+    let stored = access.get(&row_key)?;
+    stored.iter().try_for_each(|stored| table.decode(&row_key, &stored.value, access.placement(), row))?;
+    let Some(entry) = stored.map(|_| index.entry(owner, row)).filter(|entry| entry.key == key) else {
+        access.delete(key.clone())?;
+        return Ok(None);
+    };
+    let Some(length) = entry.unique_bytes else { return Ok(None) };
+    let earlier = Span { start: key.slice(..length), end: key.clone() };
+    if earlier.is_empty() || access.scan(&earlier, Direction::Forward, 1)?.rows.is_empty() {
+        return Ok(None);
+    }
+    Ok(Some(format!("{}: {}", table.name, table.describe_values(&index.columns, row))))
+}
