@@ -840,3 +840,20 @@ Someone who had written none of it ran attacks on real processes. **No new lost 
 | `older_row_of_arrays_and_bytea_is_left_out.py` | Stricter. The old assertion comes first, and only the added one can end in NOT STAGED. |
 | `restore_hides_moved_row_that_is_there_twice.py` | Stricter. It only gains an assertion. |
 | `replaced_table_leaves_gap_in_feed.py` | It now connects again, which is the bug that remains. Three of its four cases on one connection had moved to `connection_misses_replaced_table.py`, but not the dropped schema. That is there now, so the two together are as strict. |
+
+## `apply` and `retire` beside constraints, and DDL at a handover
+
+Someone who had written none of it read both commands and the placements between, and attacked them on real processes.
+
+- **`88db108d` held.** With the port lost at `switch`, the heir gave `55T01`, and the same statement succeeded once the port was back, or the handover had been undone at an earlier step. Repeats of three
+  committed changes were still recognised at `switch`. The refusal only replaces another, so it admits nothing. The simulator's check lost one excuse for `42501` and gained none: `55T01` was allowed there before. So it is only stricter.
+- **`00995a2d` held.** With a site slowed by 1.7 s, blocks that had read its stale copy added a CHECK, NOT NULL and unique indexes. None got the false `55000`. A duplicate gave `23505`, a changed answer `40001`,
+  and a write that would have broken a proved CHECK `55000`. Their COMMITs got `55T02` while the copy was that far behind, and left nothing.
+- **The proof on [a backup without two members](bugs/backup_has_part_of_lost_members_transaction.md) is sound** for the backup: A's bytes do not depend on B's row 1. It does not show that no protocol could prevent the case, and says so.
+  The operator was told too little. Any number of transactions can be torn, and one lost member is enough [if it was reseeding](bugs/backup_has_part_of_a_reseed.md). That was staged, and is open.
+- **A wrong answer, fixed:** [a lost port's rows disagreed with their indexes](bugs/lost_ports_rows_disagree_with_index.md). The first fix left an older block with the wrong row, which is fixed too. Nobody else has attacked it.
+- **Under load.** Each of seven seeds added a site, changed a group and its copies, and retired two ports in a row. In three the second was lost, in two nodes were killed and wiped, and the commands were killed at random.
+  Meanwhile clients added CHECK and UNIQUE beside writes that break them, raced a foreign key, truncated and rewrote a home table, drew ids and repeated requests.
+  No constraint was seen broken, no child lacked its parent, no id came twice, no survivor's acknowledged row was missing, and every feed matched its table. The check at first wanted a feed to begin at 1 after a loss, where it is documented to rise by 2^34.
+
+Not tried: full, slow or damaged disks during a change, and `retire --backup` beyond its own scripts.
