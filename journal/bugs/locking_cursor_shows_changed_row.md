@@ -20,10 +20,12 @@ as Django's `select_for_update().iterator()` and JDBC with a fetch size do. It w
 
 **Cost.** These are refused too, though they may be harmless:
 
-- A fetch through a view or a subquery, whose keys are not carried, after any write to that table.
+- A fetch whose `FOR UPDATE` is in a subquery, whose keys are not carried, after any write to that table.
 - A fetch after any write, in a transaction that is sent in one piece. Its answers are not known before it has committed.
 - A fetch after a change that was rolled back to a savepoint, or one that stops short of the changed row.
 - A portal that was bound before a savepoint and first executed after it, once that is rolled back.
 
-A query with `FOR UPDATE` decodes its keys. Each unfetched row holds about 170 bytes more until its transaction ends, and twice that once it is written. A `FOR` loop with `FOR UPDATE` keeps the old contents of what its body writes.
+A query with `FOR UPDATE` decodes its keys. Each unfetched row holds about 170 bytes more until its transaction ends, and twice that once it is written. A `FOR` loop with `FOR UPDATE` keeps the keys that its body writes.
 An answer has two new optional fields, which are also stored for a request id.
+
+**Review.** It [refused the ordinary loop over a view](locking_loop_over_view_is_refused.md), and [a loop over wide rows ran out of memory](locking_loop_keeps_old_rows.md).

@@ -18,3 +18,5 @@
 
 **Cost.** An UPDATE of a table with a `NOT VALID` key looks each row up among its transaction's writes. An expression that names a record's field tests that record once more.
 `IF has_row AND r.a = 1` is refused while `r` has never been assigned, as it fails on a new connection to PostgreSQL. No format has changed.
+
+**Review.** It [refused a field that the record did have](field_of_other_shape_is_refused.md).

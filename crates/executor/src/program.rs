@@ -90,6 +90,11 @@ pub struct Call {
     /// Whether the session had any cursor of DECLARE open.
     #[cbor(n(13), default)]
     pub has_cursors: bool,
+    /// This and the next are set only for the statements that need them. See [`tidemark_value::SessionFacts`].
+    #[n(16)]
+    pub is_in_block: Option<bool>,
+    #[n(17)]
+    pub tables_in_use: Option<Vec<String>>,
     /// Set if it was made under a savepoint.
     #[n(8)]
     pub nesting: Option<Nesting>,
@@ -390,7 +395,7 @@ impl Statement {
         self.starts_with(&["INSERT", "UPDATE", "DELETE", "COPY"]).is_some() || self.changes_schema()
     }
 
-    pub(crate) fn starts_with(&self, words: &[&'static str]) -> Option<&'static str> {
+    pub fn starts_with(&self, words: &[&'static str]) -> Option<&'static str> {
         let first = self.text.split(|character: char| !character.is_ascii_alphabetic()).next()?;
         words.iter().copied().find(|word| word.eq_ignore_ascii_case(first))
     }
@@ -410,6 +415,8 @@ impl Call {
             won: None,
             settings: None,
             has_cursors: false,
+            is_in_block: None,
+            tables_in_use: None,
             nesting: None,
             supply: None,
             statement_of: None,

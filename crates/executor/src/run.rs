@@ -315,5 +315,7 @@ fn session_facts(program: &Program, call: &Call) -> SessionFacts {
         process_id: program.process_id,
         settings: call.settings.clone(),
         has_cursors: call.has_cursors,
+        is_in_block: call.is_in_block == Some(true),
+        tables_in_use: call.tables_in_use.clone().unwrap_or_default(),
     }
 }

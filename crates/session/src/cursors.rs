@@ -165,6 +165,11 @@ impl Cursors {
         }
     }
 
+    /// Those of the open transaction. A cursor that has outlasted its own no longer uses its tables.
+    pub fn open_queries(&self) -> impl Iterator<Item = &Description> {
+        self.by_name.values().filter(|it| it.number >= self.settled).filter_map(|it| it.description.as_deref())
+    }
+
     pub fn is_empty(&self) -> bool {
         self.by_name.is_empty()
     }

@@ -113,7 +113,7 @@ pub fn fetch_after_change() -> SqlError {
 
 pub fn fetch_of_changed_row() -> SqlError {
     let what = "a fetch with FOR UPDATE after a write that may have changed a row yet to be fetched";
-    SqlError::unsupported(what, "Change only rows that you have fetched, and name their table in the query's own FROM.")
+    SqlError::unsupported(what, "Change only rows that you have fetched, and put FOR UPDATE on the outermost query.")
 }
 
 pub fn already_committed(position: Position) -> SqlError {

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use rustc_hash::FxHashMap;
 use tidemark_executor::{Digest, Statement};
+use tidemark_sql::Description;
 use tidemark_value::{Result, SqlError, Value, sqlstate};
 
 use crate::cursors::Change;
@@ -157,6 +158,14 @@ impl Portals {
             }
         }
         calls
+    }
+
+    /// Those of the portals that are being fetched in parts.
+    pub fn open_queries(&self) -> impl Iterator<Item = &Description> {
+        self.by_name.values().filter_map(|portal| match (&portal.prepared.kind, &portal.progress) {
+            (Kind::Query(statement, it), PortalProgress::Fetching(_)) if !statement.is_write() => Some(&**it),
+            _ => None,
+        })
     }
 
     /// Whether [`Self::note_change`] may have anything to do.

@@ -1,5 +1,6 @@
 //! What the engine tells its caller about a statement, before and after running it.
 
+use std::collections::BTreeSet;
 use std::fmt;
 use std::sync::Arc;
 
@@ -35,6 +36,8 @@ pub struct Description {
     pub looks_up_names: bool,
     /// Whether it is right only in UTC, or in the default `IntervalStyle`.
     pub assumes_formats: bool,
+    /// The tables in its own `FROM` clauses and those of its views.
+    pub tables: BTreeSet<String>,
 }
 
 #[derive(Clone, Debug, Encode, Decode)]

@@ -73,7 +73,7 @@ pub struct Declaration {
     pub query: String,
     /// `WITH HOLD`: it outlasts its transaction, if that commits.
     pub holds: bool,
-    /// False after `NO SCROLL`.
+    /// False after `NO SCROLL`, and with `FOR UPDATE`.
     pub scrolls: bool,
 }
 

@@ -16,6 +16,10 @@ pub struct SessionFacts {
     /// Those that differ from their defaults.
     pub settings: Option<Arc<ChangedSettings>>,
     pub has_cursors: bool,
+    /// For a `DO`: whether it came in a transaction block, or in a string of several statements.
+    pub is_in_block: bool,
+    /// For a `TRUNCATE`: the tables that open cursors and portals read.
+    pub tables_in_use: Vec<String>,
 }
 
 /// Make a new one, from the same two numbers, for each run of a transaction. Making one costs nothing.

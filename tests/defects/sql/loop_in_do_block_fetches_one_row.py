@@ -8,4 +8,11 @@ with cluster("[sites]\nA = 1\n", "--memory", "128") as (_, sites):
     client = connect(sites["A"])
     sql(client, "SET statement_timeout = '60s'; CREATE SEQUENCE s; CREATE FUNCTION draw() RETURNS bigint LANGUAGE sql AS $$ SELECT nextval('s') $$")
     calls = attempt(client, f"{LOOP}; SELECT currval('s')")
-verdict(calls not in ([(10,)], "0A000"), f"the number of calls was {calls}")
+    # Unlike a sequence's values, rows show what the run that commits has done.
+    sql(client, "CREATE TABLE log (n int); CREATE OR REPLACE FUNCTION draw() RETURNS bigint LANGUAGE sql AS 'INSERT INTO log VALUES (1) RETURNING 1::bigint'")
+    rows = []
+    for texts in [LOOP], ["BEGIN", LOOP, "COMMIT"], ["BEGIN", f"/* first */ {LOOP}", "COMMIT"]:
+        for text in texts:
+            sql(client, text)
+        rows.append(sql(client, "DELETE FROM log"))
+verdict(calls not in ([(10,)], "0A000") or rows != [1, 10, 10], f"the number of calls was {calls}, and alone and in blocks {rows}")

@@ -324,6 +324,9 @@ impl<H: Host> Session<H> {
         let nesting = self.block.savepoints.innermost().map(|_| Nesting::default());
         let call = Call { read_only: self.block.fix_read_only(self.settings.default_read_only), nesting, ..call };
         let call = Call { settings: self.settings.changed.clone(), has_cursors: !self.cursors.is_empty(), ..call };
+        let is_in_block = call.statement.starts_with(&["DO"]).map(|_| self.block.status != BlockStatus::None);
+        let tables_in_use = call.statement.starts_with(&["TRUNCATE"]).and_then(|_| self.tables_in_use());
+        let call = Call { is_in_block, tables_in_use, ..call };
         let call = Call { is_lookup: call.is_lookup || self.may_be_pools_ping(&call.statement), ..call };
         let transaction = self.block.transaction.take().unwrap_or_else(|| self.begin_transaction());
         self.block.transaction = Some(transaction);
@@ -354,6 +357,13 @@ impl<H: Host> Session<H> {
             confirms_commit: false,
         });
         Ok(())
+    }
+
+    /// Those that the open cursors and portals read, if there are any.
+    fn tables_in_use(&self) -> Option<Vec<String>> {
+        let queries = self.cursors.open_queries().chain(self.portals.open_queries());
+        let tables = BTreeSet::from_iter(queries.flat_map(|query| &query.tables));
+        (!tables.is_empty()).then(|| tables.into_iter().cloned().collect())
     }
 
     fn is_watching_changes(&self) -> bool {

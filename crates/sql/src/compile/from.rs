@@ -81,6 +81,7 @@ impl Compiler<'_> {
                 self.uses.reads += 1;
                 let relation = self.table_relation(&table, None)?;
                 self.tables_read.push((relation.first, table.id));
+                self.table_names.insert(table.name.clone());
                 (Source::Table(Scan::whole(table, relation.first)), relation)
             }
             tree::Source::Function { name, arguments, ordinality } => {
@@ -98,9 +99,10 @@ impl Compiler<'_> {
                     terms,
                     spreads_rows: column_aliases.is_empty(),
                     drops_outputs: false,
+                    takes_keys: self.keys.are_wanted,
                 };
                 let (select, columns) = self.query(select, &[], &outside)?;
-                (Source::Select(Box::new(select)), self.relation("", columns))
+                self.subquery_source("", select, columns)
             }
             tree::Source::Values(rows) => self.values(rows)?,
             tree::Source::Combination(combination) => {

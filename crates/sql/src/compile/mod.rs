@@ -26,6 +26,7 @@ mod intrinsic;
 mod join;
 mod join_order;
 mod joined_write;
+mod locking;
 mod narrowing;
 mod operator;
 mod output;
@@ -46,6 +47,8 @@ mod view;
 mod window;
 mod with;
 mod write;
+
+use std::collections::BTreeSet;
 
 use tidemark_base::{Access, TableId};
 use tidemark_value::{Cast, CastContext, Context, Modifier, Timestamp, Type, Value, work};
@@ -99,8 +102,8 @@ struct Compiler<'run> {
     /// Innermost last, as are the `variables`.
     scopes: Vec<Scope>,
     variables: Vec<Variable>,
-    /// The slot of each record whose fields the current expression or statement names, with the shape that they are in.
-    named_records: Vec<(Slot, usize)>,
+    /// The slot of each record whose fields the current expression or statement names, with the shapes that have that field.
+    named_records: Vec<(Slot, Vec<usize>)>,
     named_queries: Vec<with::Visible>,
     /// Whether a column hides a variable of the same name, as in SQL functions. If not, the name is ambiguous.
     columns_win: bool,
@@ -114,8 +117,10 @@ struct Compiler<'run> {
     computed_columns: Vec<(Slot, system::Computed)>,
     /// Every table in a `FROM` so far, with the first slot of its row.
     tables_read: Vec<(Slot, TableId)>,
+    table_names: BTreeSet<String>,
     /// Those that `FOR UPDATE` applies to, in the statement being compiled. None unless that is a query.
     tables_locked: Option<Vec<TableId>>,
+    keys: locking::Keys,
     /// Those of the references that were operands of a comparison.
     comparisons: Vec<summary::Compared>,
     /// Counted in the same way: all volatile calls, and what decides whether a statement keeps a snapshot.
@@ -215,9 +220,10 @@ pub fn compile_statement(text: &str, declared: &[Type], access: &mut dyn Access)
         let message = format!("could not determine data type of parameter ${}", index + 1);
         return Err(fail(sqlstate::INDETERMINATE_DATATYPE, message).into());
     }
+    let tables = std::mem::take(&mut compiler.table_names);
     let unit = compiler.finish(text);
     // What it may do is known only once its functions are linked in.
-    let description = Description { parameters, columns, ..Description::default() };
+    let description = Description { parameters, columns, tables, ..Description::default() };
     Ok(Compiled { action, description, unit })
 }
 
@@ -237,7 +243,9 @@ impl<'run> Compiler<'run> {
             aliased_rows: vec![],
             computed_columns: vec![],
             tables_read: vec![],
+            table_names: BTreeSet::new(),
             tables_locked: None,
+            keys: locking::Keys::default(),
             comparisons: vec![],
             volatile_calls: 0,
             has_system_call: false,

@@ -35,6 +35,8 @@ pub struct Outside<'outside> {
     pub spreads_rows: bool,
     /// As `EXISTS` does, unless they have aggregates.
     pub drops_outputs: bool,
+    /// See [`Compiler::pass_keys_up`].
+    pub takes_keys: bool,
 }
 
 /// `column operator value`, for at least one of the values.

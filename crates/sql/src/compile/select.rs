@@ -3,23 +3,21 @@
 use std::collections::BTreeSet;
 use std::ops::Range;
 
-use tidemark_base::{Direction, TableId};
+use tidemark_base::Direction;
 use tidemark_value::Type;
 
 use super::aggregate::require_order;
 use super::join_order::Sources;
 use super::narrowing::Outside;
 use super::output::{Item, Output};
-use super::scope::{Relation, Scope};
+use super::scope::Scope;
 use super::summary::plan_summaries;
 use super::terms::{conjunction, drop_unused_outputs, having_to_where, push_down, take_guard, terms_of};
 use super::{Binding, Compiler};
 use crate::Column;
 use crate::catalog::Privilege;
 use crate::error::{Checked, Result, fail, sqlstate, unsupported};
-use crate::plan::{
-    AggregateCall, Expansion, Expr, Grouping, LateOutputs, Locks, Select, SetCall, Slot, SortKey, Source,
-};
+use crate::plan::{AggregateCall, Expansion, Expr, Grouping, LateOutputs, Select, SetCall, Slot, SortKey, Source};
 use crate::role::Requirement;
 use crate::syntax::tree::{self, Expr as Written, Order};
 
@@ -39,7 +37,9 @@ impl Compiler<'_> {
     /// The same for a whole statement.
     pub fn whole_query(&mut self, written: &tree::Select, hints: &[Type]) -> Result<(Select, Vec<Column>)> {
         let outer = std::mem::replace(&mut self.tables_locked, (!self.shares_statement).then(Vec::new));
+        let wanted = std::mem::replace(&mut self.keys.are_wanted, written.locking.is_some() && !self.shares_statement);
         let compiled = self.select(written, hints);
+        self.keys.are_wanted = wanted;
         let mut nested = std::mem::replace(&mut self.tables_locked, outer).unwrap_or_default();
         let (mut select, columns) = compiled?;
         // Its own come last.
@@ -128,6 +128,9 @@ impl Compiler<'_> {
             return Err(unsupported("FOR UPDATE with aggregates or DISTINCT", "Select the rows themselves.").into());
         }
         let locks = self.locks(&locked, &relations, &mut outputs.exprs);
+        if outside.takes_keys && !groups && !written.distinct && distinct_on.is_empty() && expansion.is_none() {
+            self.pass_keys_up(&relations, &mut outputs.exprs);
+        }
         let [filter, having] = move_having(filter, having, &keys, &aggregates);
         let (source, row, [guard, filter]) =
             self.one_source(sources, filter, first_reference, self.nodes - first_node)?;
@@ -159,27 +162,6 @@ impl Compiler<'_> {
         self.count_copies()?;
         postpone_volatile_outputs(&mut select);
         Ok((select, columns))
-    }
-
-    /// Adds to `outputs` the keys of the `locked` tables that are among a query's own `relations`.
-    fn locks(
-        &mut self,
-        locked: &[(Slot, TableId)],
-        relations: &[Relation],
-        outputs: &mut Vec<Expr>,
-    ) -> Option<Box<Locks>> {
-        self.tables_locked.as_mut().filter(|_| !locked.is_empty())?.extend(locked.iter().map(|&(_, table)| table));
-        let mut locks = Locks { first_output: outputs.len(), ..Locks::default() };
-        for &(first, id) in locked {
-            let Some(table) = relations.iter().find_map(|it| it.table.as_ref().filter(|_| it.first == first)) else {
-                locks.unkeyed.push(id);
-                continue;
-            };
-            self.references.extend(table.key.iter().map(|column| first + column));
-            outputs.extend(table.key.iter().map(|column| Expr::Slot(first + column)));
-            locks.keyed.push(table.clone());
-        }
-        Some(Box::new(locks))
     }
 
     /// All of `FROM` as one source, with the slots of its row and what it leaves of the `filter`: the guard, and the rest.

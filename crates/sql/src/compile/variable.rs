@@ -14,6 +14,8 @@ use crate::syntax::tree::Name;
 
 /// Each assignment to a record searches all the shapes that it has been given.
 const SHAPES_MAX: usize = 1000;
+/// How many of those are searched for a field that is named, besides the current one.
+const OTHER_SHAPES_MAX: usize = 8;
 
 #[derive(Clone)]
 pub struct Variable {
@@ -96,18 +98,23 @@ impl Compiler<'_> {
     }
 
     pub fn note_record(&mut self, name: &Name) {
-        if let Some((index, _)) = self.find_variable(name)
-            && let Kind::Record { slot, current: Some(shape), .. } = self.variables[index].kind
-            && !self.named_records.contains(&(slot, shape))
+        if let Some((index, Some(field))) = self.find_variable(name)
+            && let Kind::Record { slot, shapes, current: Some(current) } = &self.variables[index].kind
         {
-            self.named_records.push((slot, shape));
+            let has_field = |&shape: &usize| shapes[shape].iter().any(|place| place.column.name == field);
+            let others = (0..shapes.len()).rev().take(OTHER_SHAPES_MAX).filter(|it| it != current).filter(has_field);
+            let named = (*slot, Vec::from_iter([*current].into_iter().chain(others)));
+            if !self.named_records.contains(&named) {
+                self.named_records.push(named);
+            }
         }
     }
 
-    /// Whether a record that has been named since the last call lacks the row that its fields are in. See [`crate::error::unread_field`].
+    /// Whether a record that has been named since the last call lacks a row with that field. See [`crate::error::unread_field`].
     pub fn take_record_test(&mut self) -> Option<Expr> {
-        let lacks = |(slot, shape): (Slot, usize)| {
-            Expr::Not(Box::new(Expr::Same(Box::new([Expr::Slot(slot), Expr::Constant((shape as i64).into())]))))
+        let lacks = |(slot, shapes): (Slot, Vec<usize>)| {
+            let has = |shape| Expr::Same(Box::new([Expr::Slot(slot), Expr::Constant((shape as i64).into())]));
+            Expr::Not(Box::new(Expr::Or(shapes.into_iter().map(has).collect())))
         };
         let tests = Vec::from_iter(self.named_records.drain(..).map(lacks));
         (!tests.is_empty()).then_some(Expr::Or(tests))

@@ -54,12 +54,13 @@ impl Compiler<'_> {
                     from.column_aliases.iter().chain(own_names).cloned().collect()
                 };
                 terms.retain(|term| column_names.contains(&term.column));
-                let outside = Outside { column_names: &column_names, terms: &terms, ..Outside::default() };
+                let takes_keys = self.keys.are_wanted;
+                let outside = Outside { column_names: &column_names, terms: &terms, takes_keys, ..Outside::default() };
                 let (mut select, _) = self.unbound(|compiler| compiler.view_query(&view, &outside))?;
                 // It may have gained columns since the view that reads it was made.
                 select.width = view.columns.len();
-                let relation = Relation { schema, ..self.relation(&name.name, view.columns) };
-                return Ok(Some((Source::Select(Box::new(select)), relation)));
+                let (source, relation) = self.subquery_source(&name.name, select, view.columns);
+                return Ok(Some((source, Relation { schema, ..relation })));
             }
             if let Some(sequence) = self.catalog.sequence(&candidate)? {
                 self.bind(|| Binding::Relation(sequence.serial));

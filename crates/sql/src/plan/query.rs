@@ -79,13 +79,15 @@ impl Select {
 /// Which stored rows a query locks for each row of its result.
 #[derive(Default)]
 pub struct Locks {
-    /// The tables in its own `FROM`. The columns of their keys are among its outputs, in this order, from `first_output` on.
+    /// The tables in its `FROM`, and in the views and subqueries there. The columns of their keys are among its outputs, in this order, from `first_output` on.
     pub keyed: Vec<Arc<Table>>,
     pub first_output: usize,
-    /// Those that it locks through a view or a subquery.
+    /// Those that it locks through a view or a subquery which does not pass their keys up.
     pub unkeyed: Vec<TableId>,
     /// If it is a whole statement, those that its subqueries lock with a `FOR UPDATE` of their own.
     pub nested: Vec<TableId>,
+    /// Set under a `FOR` loop if it can read all its rows before it hands out the first. Its snapshot then needs only keys.
+    pub reads_ahead: bool,
 }
 
 /// What is computed from the rows or groups of a query before its outputs, in this order.

@@ -1,7 +1,7 @@
 //! Runs `FOR row IN query LOOP` when the query calls a user's function or has `FOR UPDATE`, which shows how far the query has run.
 //!
 //! PostgreSQL fetches a batch of rows, runs the body for each, and fetches no more once the loop is left. So
-//! `FOR r IN SELECT book(id) FROM requests LOOP EXIT; END LOOP` makes ten bookings in a function, and one in a `DO`.
+//! `FOR r IN SELECT book(id) FROM requests LOOP EXIT; END LOOP` makes ten bookings in a function, and one in a `DO` that stands alone.
 //!
 //! The body runs inside the query's callback. It may assign to variables that the query reads, so the query runs in a
 //! copy of the frame.
@@ -12,7 +12,7 @@ use crate::error::{Result, fail, sqlstate};
 use crate::plan::{Rows, Step};
 use crate::stack;
 
-/// In a function. A `DO` fetches one row at a time.
+/// Wherever PostgreSQL could not commit. A `DO` that is in no block fetches one row at a time.
 const FIRST_BATCH_ROWS: usize = 10;
 const BATCH_ROWS: usize = 50;
 
@@ -39,8 +39,11 @@ impl Machine<'_> {
             (machine.frame, machine.snapshots.in_use) = query;
             Ok(true)
         };
-        let (mut batch_rows, later_batch_rows) =
-            if self.call_depth == 0 { (1, 1) } else { (FIRST_BATCH_ROWS, BATCH_ROWS) };
+        let (mut batch_rows, later_batch_rows) = if self.call_depth == 0 && !self.context.session.is_in_block {
+            (1, 1)
+        } else {
+            (FIRST_BATCH_ROWS, BATCH_ROWS)
+        };
         let mut batch = Buffer::new(self.memory);
         let mut take_row = |machine: &mut Self, row: &mut [_]| {
             batch.push(row)?;

@@ -56,6 +56,9 @@ impl Machine<'_> {
     /// `row` is about to be the one with this `number` in the result of `select`. Those that `OFFSET` passes count as the first.
     #[inline(never)]
     pub fn lock_row(&mut self, select: &Select, locks: &Locks, row: &[Value], number: u64) -> Result {
+        if locks.reads_ahead {
+            self.snapshots.end_reading();
+        }
         let is_whole_call = matches!(&self.plan.action, Action::Data(Data::Select(it)) if std::ptr::eq(it, select));
         let is_watched = is_whole_call && self.rows_left == Some(0);
         if !is_watched && !self.snapshots.hides_any_write() {

@@ -39,7 +39,7 @@ impl<'run> Machine<'run> {
             }
             if offset < seen && seen <= end { sink(machine, &mut row[..select.width]) } else { Ok(()) }
         };
-        if select.sort.is_empty() && !select.distinct {
+        if select.sort.is_empty() && !select.distinct && !select.locks.as_ref().is_some_and(|it| it.reads_ahead) {
             self.project(select, end, &mut deliver)?;
         } else {
             self.sorted(select, end, &mut deliver)?;

@@ -30,6 +30,8 @@ pub struct Snapshots<'run> {
 struct Snapshot<'run> {
     /// Each key that has been written since the statement began, with the row that it had then.
     earlier: BTreeMap<Bytes, Option<Row>>,
+    /// Nothing will read through it any more, so the rows are left out.
+    has_only_keys: bool,
     held: Held<'run>,
 }
 
@@ -56,6 +58,13 @@ impl Snapshots<'_> {
         next.is_some_and(|(key, _)| key.starts_with(prefix))
     }
 
+    /// Says that the current statement has read all that it will. Those around it may still need the rows.
+    pub fn end_reading(&mut self) {
+        if let [outer @ .., own] = &mut self.stack[..] {
+            own.has_only_keys = outer.last().is_none_or(|outer| outer.has_only_keys);
+        }
+    }
+
     pub fn hides_any_write(&self) -> bool {
         self.current().is_some_and(|snapshot| !snapshot.earlier.is_empty())
     }
@@ -69,6 +78,7 @@ impl Snapshots<'_> {
 impl Snapshot<'_> {
     fn record(&mut self, key: Bytes, row: Option<Row>) -> Result {
         if !self.earlier.contains_key(&key) {
+            let row = row.filter(|_| !self.has_only_keys);
             let value_bytes = row.as_ref().map_or(0, |row| row.value.len());
             self.held.add(size_of::<(Bytes, Option<Row>)>() + key.len() + value_bytes)?;
             self.earlier.insert(key, row);
@@ -95,7 +105,11 @@ impl Machine<'_> {
 
     /// Keeps the earlier contents of the keys that are written from now on.
     pub fn begin_recording(&mut self) {
-        self.snapshots.stack.push(Snapshot { earlier: BTreeMap::new(), held: Held::new(self.memory) });
+        self.snapshots.stack.push(Snapshot {
+            earlier: BTreeMap::new(),
+            has_only_keys: false,
+            held: Held::new(self.memory),
+        });
     }
 
     pub fn end_recording(&mut self) -> BTreeMap<Bytes, Option<Row>> {
@@ -177,7 +191,8 @@ impl Machine<'_> {
 
     #[inline(never)]
     fn preserve(&mut self, key: &Bytes) -> Result {
-        let row = self.access.get(key).map_err(|stop| refusal(stop, true))?;
+        let has_only_keys = self.snapshots.stack.last().is_some_and(|snapshot| snapshot.has_only_keys);
+        let row = if has_only_keys { None } else { self.access.get(key).map_err(|stop| refusal(stop, true))? };
         self.snapshots.stack.last_mut().map_or(Ok(()), |snapshot| snapshot.record(key.clone(), row))
     }
 }

@@ -67,6 +67,10 @@ impl Body<'_, '_> {
                     Data::Select(select) if self.compiler.uses.calls > calls || select.locks.is_some() => {
                         // The body may write while it is still reading.
                         select.keeps_snapshot = self.compiler.uses.reads > reads;
+                        if let Some(locks) = &mut select.locks {
+                            let is_plain = self.compiler.uses.calls == calls && select.late.is_none();
+                            locks.reads_ahead = is_plain && select.keeps_snapshot && locks.nested.is_empty();
+                        }
                         Head::Cursor(rows)
                     }
                     _ => Head::Rows(rows),

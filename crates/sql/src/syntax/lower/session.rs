@@ -88,14 +88,19 @@ impl Lowering<'_> {
 
     fn declaration(
         self,
-        pg::DeclareCursorStmt { portalname, options, query: _ }: &pg::DeclareCursorStmt,
+        pg::DeclareCursorStmt { portalname, options, query }: &pg::DeclareCursorStmt,
     ) -> Checked<Declaration> {
-        // The bits of `CURSOR_OPT_BINARY`, `CURSOR_OPT_NO_SCROLL` and `CURSOR_OPT_HOLD`.
-        let [is_binary, never_scrolls, holds] = [0x1, 0x4, 0x20].map(|bit| options & bit != 0);
+        // The bits of `CURSOR_OPT_BINARY`, `_SCROLL`, `_NO_SCROLL`, `_INSENSITIVE` and `_HOLD`.
+        let [is_binary, must_scroll, never_scrolls, is_insensitive, holds] =
+            [0x1, 0x2, 0x4, 0x8, 0x20].map(|bit| options & bit != 0);
+        let locks = matches!(query.as_ref().and_then(|it| it.node.as_ref()),
+            Some(NodeEnum::SelectStmt(select)) if !select.locking_clause.is_empty() && !select.from_clause.is_empty());
+        let what = "FOR UPDATE in a cursor that is SCROLL, INSENSITIVE or WITH HOLD";
+        refuse(&[(locks && (must_scroll || is_insensitive || holds), what)], "Declare a plain cursor inside a block.")?;
         refuse(&[(is_binary, "a BINARY cursor")], "Ask for binary results when you fetch.")?;
         let start = self.end_of_first(0..self.text.len(), &["for"])?;
         let query = self.text_until_closed(start..self.text.len()).to_owned();
-        Ok(Declaration { name: portalname.clone(), query, holds, scrolls: !never_scrolls })
+        Ok(Declaration { name: portalname.clone(), query, holds, scrolls: !never_scrolls && !locks })
     }
 
     fn transaction(self, written: &pg::TransactionStmt) -> Checked<Command> {

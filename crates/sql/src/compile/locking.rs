@@ -1,0 +1,92 @@
+//! Carries the keys of the rows that `FOR UPDATE` locks up to the query's outputs, for [`crate::run`] to watch.
+
+use std::sync::Arc;
+
+use tidemark_base::TableId;
+use tidemark_value::Type;
+
+use super::Compiler;
+use super::scope::Relation;
+use crate::Column;
+use crate::catalog::Table;
+use crate::plan::{Expr, Locks, Select, Slot, Source};
+
+#[derive(Default)]
+pub struct Keys {
+    /// Whether the statement being compiled is a query with a `FOR UPDATE` of its own.
+    pub are_wanted: bool,
+    /// Those of the subquery that has just been compiled. Their places are among its outputs.
+    passed_up: Vec<Key>,
+    /// Those that are in the rows of subqueries. Their places are slots.
+    carried: Vec<Key>,
+}
+
+#[derive(Clone)]
+struct Key {
+    table: Arc<Table>,
+    /// The first slot of the table's own row, which tells two uses of one table apart.
+    row: Slot,
+    /// Where its columns are.
+    places: Vec<usize>,
+}
+
+impl Compiler<'_> {
+    /// Adds to `outputs` the keys of the `locked` tables, as far as a query's own `relations` have them.
+    pub fn locks(
+        &mut self,
+        locked: &[(Slot, TableId)],
+        relations: &[Relation],
+        outputs: &mut Vec<Expr>,
+    ) -> Option<Box<Locks>> {
+        self.tables_locked.as_mut().filter(|_| !locked.is_empty())?.extend(locked.iter().map(|&(_, table)| table));
+        let (mut locks, keys) = (Locks { first_output: outputs.len(), ..Locks::default() }, self.keys_in(relations));
+        for &(row, id) in locked {
+            match keys.iter().find(|key| key.row == row) {
+                Some(key) => locks.keyed.push(self.output_key(key, outputs).table),
+                None => locks.unkeyed.push(id),
+            }
+        }
+        Some(Box::new(locks))
+    }
+
+    /// Adds to the `outputs` of a subquery in `FROM` the keys of its tables. Each of its rows must come from one row of each.
+    /// [`Self::subquery_source`] must follow.
+    pub fn pass_keys_up(&mut self, relations: &[Relation], outputs: &mut Vec<Expr>) {
+        self.keys.passed_up = self.keys_in(relations).iter().map(|key| self.output_key(key, outputs)).collect();
+    }
+
+    /// The outputs that follow `columns`, up to the last key that `select` passes up, become columns without names, which no query sees.
+    pub fn subquery_source(&mut self, name: &str, mut select: Select, mut columns: Vec<Column>) -> (Source, Relation) {
+        let mut keys = std::mem::take(&mut self.keys.passed_up);
+        if let Some(last) = keys.iter().flat_map(|key| &key.places).max() {
+            select.width = last + 1;
+            columns.resize(select.width, Column::new("", Type::Unknown));
+        }
+        let relation = self.relation(name, columns);
+        keys.iter_mut().flat_map(|key| &mut key.places).for_each(|place| *place += relation.first);
+        self.keys.carried.extend(keys);
+        (Source::Select(Box::new(select)), relation)
+    }
+
+    /// Leaves out those that an outer join may make NULL.
+    fn keys_in(&self, relations: &[Relation]) -> Vec<Key> {
+        let mut keys = Vec::new();
+        for relation in relations.iter().filter(|it| self.nullable_rows.iter().all(|(row, _)| *row != it.first)) {
+            let row = relation.first;
+            if let Some(table) = &relation.table {
+                keys.push(Key { table: table.clone(), row, places: table.key.iter().map(|at| row + at).collect() });
+            }
+            let is_carried = |key: &&Key| key.places.iter().any(|slot| relation.slots().contains(slot));
+            keys.extend(self.keys.carried.iter().filter(is_carried).cloned());
+        }
+        keys
+    }
+
+    /// Returns it with its places among the `outputs`.
+    fn output_key(&mut self, key: &Key, outputs: &mut Vec<Expr>) -> Key {
+        let first = outputs.len();
+        self.references.extend(&key.places);
+        outputs.extend(key.places.iter().copied().map(Expr::Slot));
+        Key { places: (first..outputs.len()).collect(), ..key.clone() }
+    }
+}
