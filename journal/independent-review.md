@@ -860,19 +860,20 @@ Not tried: full, slow or damaged disks during a change, and `retire --backup` be
 
 ## Changed rows under FOR UPDATE, and rare errors
 
-Someone who had not written `2b422547` attacked it, above all for ordinary work that it refuses. About 170 cases ran beside PostgreSQL 15 and the build before it: functions, `DO` blocks and cursors
-over tables, views, joins and subqueries, with writes to the current row and to others, and records that lack a row. **None lost data or gave a wrong row.** Three kinds of sound work had begun to fail, and are fixed:
+Someone who had not written `2b422547` attacked it, above all for ordinary work that it refuses. About 400 cases ran beside PostgreSQL 15 and the build before it: functions, `DO` blocks and cursors
+over tables, views, joins and subqueries, with writes to the current row and to others, and records that lack a row. **None lost data. One wrong answer had escaped it:** [a loop over a stored `WITH` query](bugs/locking_with_query_shows_changed_row.md), which is fixed. Three kinds of sound work had begun to fail, and are fixed:
 
 - [A loop over a view that updates its current row](bugs/locking_loop_over_view_is_refused.md) got `0A000`.
 - [A loop that deletes wide rows](bugs/locking_loop_keeps_old_rows.md) got `54000`, within the promised 100,000 rows.
 - [A field that the record did have](bugs/field_of_other_shape_is_refused.md) got `0A000`.
 
 What held: the loop that updates its current row in a function or a `DO`, also in one piece and on 100,000 rows; Django's `select_for_update().iterator()` with savepoints, and its held cursor;
-asyncpg's cursor; a block beside a rival on other rows, which got no `40001`. JDBC's loop was not run, though it sends what asyncpg does. `SKIP LOCKED` is refused as before.
+asyncpg's cursor; a block beside a rival on other rows, which got no `40001`. JDBC's loop was not run. `SKIP LOCKED` is refused as before.
 
 Left as clean refusals, where PostgreSQL goes on:
 
 - A cursor whose `FOR UPDATE` is in a subquery or a `WITH`, after a write to that table. A `FOR` loop over the same query works.
+- A change to a row ahead, where PostgreSQL happens to have locked all the rows at once, as under a sorted subquery.
 - FETCH after a write, in a transaction that is sent in one piece. Its client cannot have used the rows. If the earlier build committed such a request, its repeat gets that `0A000` too, and has no second effect.
 
 After `r := NULL`, naming `r.a` gets `42703`, where PostgreSQL says `55000`. That is older than this change.

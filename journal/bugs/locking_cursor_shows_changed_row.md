@@ -28,4 +28,4 @@ as Django's `select_for_update().iterator()` and JDBC with a fetch size do. It w
 A query with `FOR UPDATE` decodes its keys. Each unfetched row holds about 170 bytes more until its transaction ends, and twice that once it is written. A `FOR` loop with `FOR UPDATE` keeps the keys that its body writes.
 An answer has two new optional fields, which are also stored for a request id.
 
-**Review.** It [refused the ordinary loop over a view](locking_loop_over_view_is_refused.md), and [a loop over wide rows ran out of memory](locking_loop_keeps_old_rows.md).
+**Review.** It [refused the ordinary loop over a view](locking_loop_over_view_is_refused.md), and [a loop over wide rows ran out of memory](locking_loop_keeps_old_rows.md). [A stored `WITH` query escaped it](locking_with_query_shows_changed_row.md).

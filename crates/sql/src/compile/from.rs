@@ -60,7 +60,10 @@ impl Compiler<'_> {
             }
             tree::Source::Table(name) if let Some(index) = self.find_named_query(name) => {
                 self.bind(|| Binding::Place(index));
+                let first_table = self.tables_read.len();
                 let (source, columns) = self.named_query(index)?;
+                // As in PostgreSQL, a FOR UPDATE outside it locks none of its rows.
+                self.tables_read.truncate(first_table);
                 (source, self.relation(&name.name, columns))
             }
             tree::Source::Table(name) if let Some(table) = system::find_table(name) => {

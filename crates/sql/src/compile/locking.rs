@@ -9,7 +9,7 @@ use super::Compiler;
 use super::scope::Relation;
 use crate::Column;
 use crate::catalog::Table;
-use crate::plan::{Expr, Locks, Select, Slot, Source};
+use crate::plan::{Data, Expr, Locks, Select, Slot, Source};
 
 #[derive(Default)]
 pub struct Keys {
@@ -66,6 +66,17 @@ impl Compiler<'_> {
         keys.iter_mut().flat_map(|key| &mut key.places).for_each(|place| *place += relation.first);
         self.keys.carried.extend(keys);
         (Source::Select(Box::new(select)), relation)
+    }
+
+    /// Makes a stored `WITH` query keep the keys of the rows that it locks, and returns its width without them. It has locked the tables
+    /// from `first_locked` on, its own last.
+    pub fn store_keys(&self, statement: &mut Data, first_locked: usize) -> Option<usize> {
+        let locked = self.tables_locked.as_ref().map(|all| &all[first_locked..]).filter(|it| !it.is_empty())?;
+        let Data::Select(select) = statement else { return None };
+        let (width, locks) = (select.width, select.locks.get_or_insert_default());
+        locks.unkeyed.extend(locked.iter().rev().skip(locks.keyed.len() + locks.unkeyed.len()));
+        select.width = width.max(locks.first_output + locks.keyed.iter().map(|table| table.key.len()).sum::<usize>());
+        Some(width)
     }
 
     /// Leaves out those that an outer join may make NULL.

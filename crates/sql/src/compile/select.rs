@@ -114,19 +114,16 @@ impl Compiler<'_> {
             let keys = sort.iter().map(|key| key.index).chain(distinct_on.iter().copied());
             require_set_in_keys(keys.map(|index| &outputs.exprs[index]), &sets)?;
         }
-        if written.locking.is_some() && (windows.is_some() || !sets.is_empty()) {
-            return Err(unsupported("FOR UPDATE with window functions or sets", "Lock the rows in a subquery.").into());
-        }
-        let expansion = (windows.is_some() || !sets.is_empty()).then(|| Box::new(Expansion { windows, sets }));
+        let has_expansion = windows.is_some() || !sets.is_empty();
+        refuse_locking(written, has_expansion, "window functions or sets", "Lock the rows in a subquery.")?;
+        let expansion = has_expansion.then(|| Box::new(Expansion { windows, sets }));
         let groups = !keys.is_empty() || !aggregates.is_empty() || having.is_some();
         if let (true, Some(column)) = (groups, ungrouped) {
             let message =
                 format!("column \"{column}\" must appear in the GROUP BY clause or be used in an aggregate function");
             return Err(fail(sqlstate::GROUPING_ERROR, message).into());
         }
-        if written.locking.is_some() && (groups || written.distinct) {
-            return Err(unsupported("FOR UPDATE with aggregates or DISTINCT", "Select the rows themselves.").into());
-        }
+        refuse_locking(written, groups || written.distinct, "aggregates or DISTINCT", "Select the rows themselves.")?;
         let locks = self.locks(&locked, &relations, &mut outputs.exprs);
         if outside.takes_keys && !groups && !written.distinct && distinct_on.is_empty() && expansion.is_none() {
             self.pass_keys_up(&relations, &mut outputs.exprs);
@@ -255,6 +252,10 @@ impl Compiler<'_> {
         self.scope().windows.refused_in = None;
         Ok(having)
     }
+}
+
+fn refuse_locking(written: &tree::Select, has_it: bool, what: &str, hint: &str) -> Checked<()> {
+    if written.locking.is_some() && has_it { Err(unsupported(format!("FOR UPDATE with {what}"), hint)) } else { Ok(()) }
 }
 
 /// `WHERE` and `HAVING`, with the terms that need no group tested before the rows are grouped.

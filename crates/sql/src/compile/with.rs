@@ -160,7 +160,7 @@ impl Compiler<'_> {
         let (first_slot, first_reference) = (self.allocate(0), self.references.len());
         let (volatile_calls, deepest) = (self.volatile_calls, replace(&mut self.deepest, self.depth));
 
-        let working_uses = self.working_uses();
+        let (working_uses, first_locked) = (self.working_uses(), self.tables_locked.as_ref().map_or(0, Vec::len));
 
         let (hidden_queries, hidden_scopes) = (self.named_queries.split_off(sees), self.scopes.split_off(scopes));
         let was_in_named_query = replace(&mut self.in_named_query, true);
@@ -180,12 +180,14 @@ impl Compiler<'_> {
             query.materialized || self.volatile_calls > volatile_calls || self.working_uses() > working_uses;
         match (statement, columns) {
             (Data::Select(select), Some(columns)) if !runs_once => Ok(Some((select, columns))),
-            (statement, columns) => {
+            (mut statement, columns) => {
+                let locking_width = self.store_keys(&mut statement, first_locked);
                 let mut outer = self.references[first_reference..].to_vec();
                 outer.retain(|&slot| slot < first_slot);
                 outer.sort_unstable();
                 outer.dedup();
-                let plan = Arc::new(Stored { name: query.name.clone(), memo: self.allocate(1), statement });
+                let plan =
+                    Arc::new(Stored { name: query.name.clone(), memo: self.allocate(1), statement, locking_width });
                 self.memos.iter_mut().for_each(|memos| memos.push(plan.memo));
                 self.named_queries[index].state = State::Stored(StoredQuery { plan, columns, outer, height });
                 Ok(None)

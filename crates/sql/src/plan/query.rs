@@ -158,6 +158,8 @@ pub struct Stored {
     /// It is NULL until the statement has run, and then has its rows.
     pub memo: Slot,
     pub statement: Data,
+    /// If it locks rows: how many columns it has. Those that it keeps beyond them end in the keys of its [`Locks`].
+    pub locking_width: Option<usize>,
 }
 
 /// `seed UNION [ALL] step`, in which the step runs again until it gives no new row.

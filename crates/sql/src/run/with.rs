@@ -35,6 +35,13 @@ impl<'run> Machine<'run> {
         let mut unread = self.slot(stored.memo).as_array().map_or(0, <[Value]>::len);
         let outcome = self.rows_in_slot(stored.memo, &mut |machine, row| {
             unread -= 1;
+            // PostgreSQL would lock the row only now.
+            if let (Some(width), Data::Select(select)) = (stored.locking_width, &stored.statement)
+                && let Some(locks) = &select.locks
+            {
+                machine.lock_row(select, locks, row, 1)?;
+                return offer(machine, &mut row[..width]);
+            }
             offer(machine, row)
         });
         if needs_all_rows && unread > 0 && (outcome.is_ok() || self.is_ending_query) {
