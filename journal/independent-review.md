@@ -785,7 +785,7 @@ and writing in the site's own name. A liar can likewise make a site switch early
 Someone who had written none of it tried to break `63c7dc59` and the fixes of the seats before it.
 
 - **`63c7dc59` held.** But a claim to a seat was not saved, which gave [three ways to lose an acknowledged write](bugs/claim_to_seat_is_forgotten.md). Each needs two machines for one node.
-  They are fixed, except for [one beside a disk that takes no write](bugs/replaced_keeper_vouches_for_full_disk.md), which is open. [An empty node could also stay out for good](bugs/empty_node_is_never_admitted.md), which is fixed.
+  They are fixed, [one beside a disk that takes no write](bugs/replaced_keeper_vouches_for_full_disk.md) only later. [An empty node could also stay out for good](bugs/empty_node_is_never_admitted.md), which is fixed.
 - **The consensus crate, at random,** by a program that was not kept. It ran changing subsets of a group of 3, 4 or 5 for a few steps each, with restarts, graceful stops, hung disks and cuts.
   With several machines for a member, 9 of 30,000 runs failed before the fixes, and none of 12,000 after. With only restarts, or only old and empty disks, all of 2,000 runs each healed, before and after.
 - **Real processes under load,** in sites of 3, 4 and 5, for about 45 minutes in all, before and during the fixes: old and empty disks, two machines for a node, loss of power, pauses and hung disks.

@@ -13,7 +13,7 @@ In 30,000 random runs with several machines for a member, four committed differe
 
 **Fix.** A member now writes a change of the seats at once, and a claim waits until it has synced that. A full or hung disk must not keep a site down, so it is not waited for, and a new one is not written to.
 Such a member's report does not count once its process is known to have been replaced. If it restarts before the claimant has been admitted, the claimant leaves Raft and claims again.
-[The third way is still open beside a full or hung disk](replaced_keeper_vouches_for_full_disk.md).
+[The third way needed more beside a full or hung disk](replaced_keeper_vouches_for_full_disk.md).
 
 **Test.** In `consensus/tests/seats.rs`: `a_claim_outlasts_the_restart_of_a_member_that_has_heard_it`, `a_claim_outlasts_the_restart_of_all_other_members`, `a_keeper_that_has_been_replaced_vouches_for_nothing`,
 `a_census_does_not_count_a_full_disks_report_once_its_process_has_been_replaced` and `a_process_claims_again_if_no_disk_could_save_its_claim`.

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use minicbor::{Decode, Encode};
 use tidemark_base::adapter;
 
-use crate::Seats;
+use crate::{Incarnation, Seats};
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum DiskError {
@@ -90,6 +90,12 @@ pub struct RecoveryState {
     /// The latest entry of this log that the node knew to be committed. Those up to it need not be in memory.
     #[cbor(n(6), default)]
     pub held: EntryId,
+    /// The member, and its process, that may vouch for this disk after a graceful stop. No other is believed.
+    #[n(7)]
+    pub keeper: Option<(u8, Incarnation)>,
+    /// A process of this member that has stopped gracefully, and so makes no majority with anyone.
+    #[n(8)]
+    pub stopped: Option<Incarnation>,
 }
 
 /// Where a group's history forks from what its lost disks hold.

@@ -192,11 +192,11 @@ impl Members {
         self.size() != 3 || self.others().all(is_told)
     }
 
-    /// Where other members say that this node's previous incarnation stopped. Only those count that knew its `seat`
+    /// Which processes say where this node's previous incarnation stopped. Only those count that knew its `seat`
     /// as it is now, since another process may have taken that since they spoke.
-    pub fn vouchers(&self, seat: Seat) -> impl Iterator<Item = FinalState> {
-        let hellos = self.known.iter().flatten().map(|known| &known.hello);
-        hellos.filter(move |it| it.condition.report.state.seats.of(self.own) == seat).filter_map(|it| it.voucher)
+    pub fn vouchers(&self, seat: Seat) -> impl Iterator<Item = (Incarnation, FinalState)> {
+        let knows_seat = move |it: &&Member| it.hello.condition.report.state.seats.of(self.own) == seat;
+        self.known.iter().flatten().filter(knows_seat).filter_map(|it| Some((it.incarnation, it.hello.voucher?)))
     }
 
     pub fn is_admitted(&self, member: u8) -> bool {

@@ -103,7 +103,7 @@ impl Consensus {
     /// Appends the messages to send and the writes to make.
     pub fn drain(&mut self, outputs: &mut Vec<Output>) {
         outputs.append(&mut self.outbox);
-        if !self.raft.has_ready() && self.syncs.next.trim.is_none() && !self.must_write_seats() {
+        if !self.raft.has_ready() && self.syncs.next.trim.is_none() && !self.must_write_state() {
             return;
         }
         // Before its first entry leaves, so that whoever has that entry knows which process leads.
@@ -217,6 +217,7 @@ impl Consensus {
             // Raft knows that already, unless `step_with_unsynced_log` has had it forget the write.
             if let Some(EntryId { term, index }) = waiting.last_entry {
                 self.raft.raft.on_persist_entries(index.0, term.0);
+                self.recovery.forget_keeper();
             }
             self.outbox.append(&mut waiting.messages);
         }
@@ -281,12 +282,16 @@ impl Consensus {
     }
 
     /// A claim to a seat comes with no entry, and must outlast a restart. See [`crate::seats`] for the other disks.
-    fn saves_seats(&self) -> bool {
+    pub(crate) fn saves_seats(&self) -> bool {
         self.members.size() > 1 && self.log_id().is_some() && !self.is_disk_full && !self.is_disk_hung()
     }
 
     fn must_write_seats(&self) -> bool {
         self.saves_seats() && self.recovery.has_unwritten_seats()
+    }
+
+    pub(crate) fn must_write_state(&self) -> bool {
+        self.must_write_seats() || self.saves_seats() && self.recovery.has_unwritten_stop()
     }
 
     pub(crate) fn is_saving_seats(&self) -> bool {
@@ -371,7 +376,7 @@ impl Consensus {
     ) {
         let last_entry = write.entries.last().map(|entry| entry.id).or(write.reset);
         let is_due =
-            last_entry.is_some() || write.trim.is_some() || write.hard_state.is_some() || self.must_write_seats();
+            last_entry.is_some() || write.trim.is_some() || write.hard_state.is_some() || self.must_write_state();
         let syncs = &mut self.syncs;
         if is_due {
             syncs.last_number += 1;

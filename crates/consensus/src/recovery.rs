@@ -18,11 +18,14 @@
 //! be restarted while another is dead. A group of five does not need this, because three others can admit the node.
 //! Nor would it be safe there: they could do so without the keeper's knowledge, and the keeper would later vouch for
 //! a disk that had been rolled back.
+//!
+//! The keeper's machine may be replaced, and return knowing nothing of that. Only the stopped node's disk can then show
+//! it. So that disk names its keeper, and the keeper's successor does not join by a census while the disk cannot save.
 
 use minicbor::{Decode, Encode};
 
 use crate::census::Resumption;
-use crate::{EntryId, HardState, LogId, LogIndex, Loss, LostLog, RecoveryState, Seats};
+use crate::{EntryId, HardState, Incarnation, LogId, LogIndex, Loss, LostLog, RecoveryState, Seats};
 
 /// All that a voter had promised when it stopped gracefully.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
@@ -184,6 +187,17 @@ impl Recovery {
     /// Another member has confirmed that this disk is exactly as the previous incarnation left it.
     pub fn resume_after_graceful_stop(&mut self) {
         (self.has_joined, self.is_voter, self.state.is_complete) = (true, true, true);
+        self.forget_keeper();
+    }
+
+    /// The keeper of the last stop has heard this process, or the log has gone past its final state.
+    pub fn forget_keeper(&mut self) {
+        self.state.keeper.take_if(|_| !self.has_stopped);
+    }
+
+    pub fn note_stop(&mut self, keeper: Option<(u8, Incarnation)>, stopped: Option<Incarnation>) {
+        self.state.keeper = self.state.keeper.or(keeper);
+        self.state.stopped = stopped.or(self.state.stopped);
     }
 
     /// The best log may have been partly in that member's memory, and then nobody would ever match it.
@@ -204,7 +218,11 @@ impl Recovery {
         self.written.seats != self.state.seats
     }
 
-    /// The state to add to a write, if it has changed. Only the seats may need a write of their own:
+    pub fn has_unwritten_stop(&self) -> bool {
+        (self.written.keeper, self.written.stopped) != (self.state.keeper, self.state.stopped)
+    }
+
+    /// The state to add to a write, if it has changed. Only the seats and a stop may need a write of their own:
     /// the entries that it speaks of are in the same write or in a later one.
     pub fn take_change(&mut self) -> Option<RecoveryState> {
         (std::mem::replace(&mut self.written, self.state) != self.state).then_some(self.state)

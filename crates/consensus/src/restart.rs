@@ -73,7 +73,16 @@ impl Consensus {
         // A member that has only just died still counts as within reach, so the one heard from last is the safer.
         let merit = |&member: &u8| (self.leader() == Some(member), self.members.answered_at(member));
         let keeper = self.members.others().filter(is_fit).max_by_key(merit);
-        let keeper = keeper.filter(|_| self.is_voter() && self.members.size() == 3);
+        let can_record = self.members.size() == 3 && self.saves_seats();
+        // An earlier stop's keeper must stay in this node's reports for as long as it could vouch.
+        let keeper = keeper.filter(|_| self.is_voter() && can_record && self.recovery.state().keeper.is_none());
+        if can_record {
+            // Likewise, an earlier stop stays on record while a disk that cannot save names that process as its keeper.
+            let is_needed =
+                self.recovery.state().stopped.is_some_and(|it| self.unsaved_keepers().any(|kept| kept.1 == it));
+            let process = keeper.and_then(|member| Some((member, self.incarnation_of(member)?)));
+            self.recovery.note_stop(process, (!is_needed).then_some(self.incarnation()));
+        }
         self.stop = Some(Stop { at: now, keeper: keeper.map(|member| (member, self.final_state())) });
         self.recovery.stop();
         if self.is_leader() {
@@ -85,7 +94,8 @@ impl Consensus {
     /// Whether a stop has done all that it can: the log is synced, and the keeper has the final state.
     pub fn has_stopped(&self) -> bool {
         let is_kept = |stop: &Stop| stop.keeper.is_none_or(|(member, _)| self.members.has_heard_since(member, stop.at));
-        self.stop.as_ref().is_some_and(is_kept) && !self.raft.has_ready() && self.syncs.is_idle()
+        let is_synced = !self.raft.has_ready() && !self.must_write_state() && self.syncs.is_idle();
+        self.stop.as_ref().is_some_and(is_kept) && is_synced
     }
 
     /// Why the group has no leader and what an operator can do about it, unless it will elect one by itself.
@@ -93,6 +103,12 @@ impl Consensus {
         let reports = self.reports();
         if !self.recovery.has_joined() && census::forked(&reports).contains(&self.config.member) {
             return Some(self.describe(&Obstacle::Forked { members: vec![self.config.member] }));
+        }
+        if let Some(member) = self.awaited_disk().filter(|_| self.has_claimed && !self.recovery.has_joined()) {
+            return Some(format!(
+                "the disk of {} is full or hung, and must record that this node has restarted. Give it room or mend it",
+                self.names(&[member])
+            ));
         }
         let is_present = |&member: &u8| self.members.is_reachable(now, member);
         let voters = self.members.others().filter(is_present).filter(|&member| self.members.is_voter(member)).count();
@@ -230,7 +246,23 @@ impl Consensus {
         if crate::Mistake::IgnoreGracefulStop.is_planted() {
             return false;
         }
-        self.members.vouchers(seat).any(|state| state == self.final_state())
+        let keeper = self.recovery.state().keeper;
+        keeper.is_some_and(|(_, process)| self.members.vouchers(seat).any(|it| it == (process, self.final_state())))
+    }
+
+    /// Each member whose disk cannot save and names a process of this member as its keeper, with that process.
+    fn unsaved_keepers(&self) -> impl Iterator<Item = (u8, Incarnation)> {
+        self.members.others().filter(|member| !self.config.lost_members.contains(member)).filter_map(|member| {
+            let (keeper, process) = self.members.condition(member).filter(|it| !it.can_save())?.report.state.keeper?;
+            (keeper == self.config.member).then_some((member, process))
+        })
+    }
+
+    /// A member that must save this process's claim and cannot. Were it to forget, an earlier process that may still run
+    /// could vouch for it, and the two would be a majority.
+    fn awaited_disk(&self) -> Option<u8> {
+        let may_run = |process| process != self.incarnation() && Some(process) != self.recovery.state().stopped;
+        self.unsaved_keepers().find(|&(_, process)| may_run(process)).map(|(member, _)| member)
     }
 
     /// The reports of this node, and of each other that it has heard from and that is not declared lost.
@@ -324,7 +356,9 @@ impl Consensus {
                 it.is_saving_seats || it.may_forget(resumption.log_id) && is_replaced(process)
             })
         };
-        self.reports().iter().all(|(member, it)| it.state.seats.of(own) == seats.of(own) && !is_in_doubt(*member, it))
+        let has_heard =
+            |(member, it): &(u8, Report)| it.state.seats.of(own) == seats.of(own) && !is_in_doubt(*member, it);
+        self.reports().iter().all(has_heard) && self.awaited_disk().is_none()
     }
 
     /// Leaves Raft until another census or an admission, if `member` did not save this process's claim and has restarted since.

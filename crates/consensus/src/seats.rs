@@ -14,7 +14,8 @@
 //! A census has no leader. There the newcomer *claims* its seat in the same way, and joins only once every member that
 //! it counts has reported that it holds the seat, and has synced that. A member whose disk is full, hung or new does not
 //! save it, and may forget it at a restart. So its report does not count once it is known to have been replaced, and a
-//! newcomer that has yet to be admitted claims again before it takes part with that member's next process.
+//! newcomer that has yet to be admitted claims again before it takes part with that member's next process. The claim
+//! does wait for such a disk if an earlier holder could still [vouch](crate::recovery) for it.
 //!
 //! A member that learns of a new holder gives up all that rests on the earlier ones: their acknowledgements and votes,
 //! the final state of a graceful stop, and any admission that was proposed before.

@@ -53,6 +53,8 @@ struct Process {
     disk: Disk,
     applied: Vec<LogEntry>,
     ended: Option<DiskError>,
+    /// No write is reported as synced.
+    is_hung: bool,
 }
 
 struct Group {
@@ -109,7 +111,7 @@ impl Group {
         let mut consensus =
             Consensus::start(config, Arc::new(disk.clone()), EntryId::default(), self.now, random).unwrap();
         consensus.store = StoreCondition { is_usable: true, ..StoreCondition::default() };
-        self.processes.push(Process { member, consensus, disk, applied: Vec::new(), ended: None });
+        self.processes.push(Process { member, consensus, disk, applied: Vec::new(), ended: None, is_hung: false });
         self.processes.len() - 1
     }
 
@@ -191,7 +193,9 @@ impl Process {
             }
             self.applied.push(entry);
         }
-        self.consensus.log_synced(u64::MAX);
+        if !self.is_hung {
+            self.consensus.log_synced(u64::MAX);
+        }
         outputs
     }
 }
@@ -652,11 +656,19 @@ fn replace_the_keeper(is_disk_full: bool) {
     let witness = group.restart(stopped);
     group.processes[witness].consensus.is_disk_full = is_disk_full;
     let twin = claim_at(&mut group, keeper, &[third, witness], &[third, witness]);
-    group.write(&[twin, third]);
+    group.run(&[twin, third]);
+    let has_gone_on = group.leader_among(&[twin, third]).is_some();
+    assert!(has_gone_on || is_disk_full);
+    if has_gone_on {
+        group.write(&[twin, third]);
+    }
 
     let again = group.restart(witness);
     group.run(&[keeper, again]);
-    assert!(!group.processes[again].consensus.is_voter(), "neither has the write");
+    assert!(!has_gone_on || !group.processes[again].consensus.is_voter(), "neither has the write");
+    if !has_gone_on {
+        assert_no_rival_majority(&mut group, &[keeper, again], &[twin, third]);
+    }
 }
 
 #[test]
@@ -664,11 +676,38 @@ fn a_keeper_that_has_been_replaced_vouches_for_nothing() {
     replace_the_keeper(false);
 }
 
-/// An open bug: see `journal/bugs/replaced_keeper_vouches_for_full_disk.md`.
 #[test]
-#[should_panic(expected = "neither has the write")]
-fn a_keeper_that_has_been_replaced_still_vouches_for_a_disk_that_could_save_nothing() {
+fn a_keeper_that_has_been_replaced_makes_no_majority_with_a_disk_that_could_save_nothing() {
     replace_the_keeper(true);
+}
+
+/// The disk of a node that has stopped gracefully fills, and the whole site is restarted twice.
+#[test]
+fn a_full_disk_holds_up_a_census_only_while_its_keeper_may_still_run() {
+    for is_graceful in [true, false] {
+        let mut group = Group::new(3);
+        let keeper = group.leader_among(&[0, 1, 2]).unwrap();
+        let mut running = [(keeper + 1) % 3, keeper, (keeper + 2) % 3];
+        group.processes[running[0]].consensus.stop(group.now);
+        for _ in 0..2 {
+            group.run(&running);
+            if is_graceful {
+                running.iter().for_each(|&it| group.processes[it].consensus.stop(group.now));
+                group.run(&running);
+            }
+            running = [(keeper + 1) % 3, running[1], running[2]].map(|it| group.restart(it));
+            group.processes[running[0]].consensus.is_disk_full = true;
+            group.processes[running[0]].is_hung = true;
+            group.run(&running);
+            let successor = &group.processes[running[1]].consensus;
+            assert_eq!(successor.is_voter(), is_graceful);
+            assert_eq!(successor.advice(group.now).is_some_and(|it| it.contains("full or hung")), !is_graceful);
+        }
+        group.processes[running[0]].consensus.is_disk_full = false;
+        group.processes[running[0]].is_hung = false;
+        group.write(&running);
+        assert!(running.iter().all(|&it| group.processes[it].consensus.is_voter()));
+    }
 }
 
 #[test]

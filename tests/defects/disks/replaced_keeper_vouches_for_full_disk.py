@@ -59,8 +59,13 @@ with tempfile.TemporaryDirectory() as tmp:
         open(f"{tmp}/full", "w").close()
         start(stopped, stopped, TIDEMARK_DISK_FAULTS=tmp)
         start("new", keeper)
-        if answer(nodes[third], "INSERT INTO notes VALUES ('A', 1) ON CONFLICT DO NOTHING", 60) is None:
-            not_staged("the site did not go on with the new machine")
+        # The site may wait for the full disk. It must then say so, and go on once there is room.
+        write, deadline = "INSERT INTO notes VALUES ('A', 1) ON CONFLICT DO NOTHING", time.monotonic() + 90
+        while answer(nodes[third], write, 1) is None:
+            if time.monotonic() > deadline:
+                verdict(True, "the site did not go on with the new machine")
+            if os.path.exists(f"{tmp}/full") and f"the disk of {stopped} is full or hung" in json.dumps(status(operator, "A")):
+                os.remove(f"{tmp}/full")
 
         stop(stopped, signal.SIGKILL)
         for machine in "new", third:
