@@ -793,6 +793,16 @@ Someone who had written none of it tried to break `63c7dc59` and the fixes of th
   Those runs did not hit the bugs above, whose windows are short.
 - **The store's log, folder, snapshots and write-back,** and the server's disk threads, were read. Nothing was found.
 
+## The saved claim, and the keeper beside a full disk
+
+Someone who had not written `42e0d082` tried to break it, and fixed [the case that it left open](bugs/replaced_keeper_vouches_for_full_disk.md).
+
+- **By reading:** a claim heard by a stopping process, a disk that turns full or hung between two reports, a restart of each witness before and after the admission, and an id taken from a replaced leader. Nothing new was found.
+- **At random,** in the consensus crate, with full and hung disks, graceful stops and several machines for a member. 6,000 runs of `42e0d082` found nothing, not even the known bug, so such runs are weak evidence.
+  Steered towards a replaced keeper, 200 of 1,200 runs failed. With the fix none did, and all healed.
+- **Real processes:** a site of three was upgraded node by node. It was stopped at once, stopped in turn and killed, and each time started with one disk full, for each of the three. Then two nodes were restarted in turn beside a dead one.
+  It took a write within 1.2 s every time, and had every row.
+
 ## Repeats that overlap, dropped calls, and short answers
 
 Someone who had written neither read `b37f2fee` and `76647b26`, and attacked them and the rest of the request ids on real processes. **No request took effect twice, none was given another's answer, and no data was lost.**

@@ -17,7 +17,7 @@ A stop also records which process stopped. So the successor of a keeper that sto
 
 **Cost.**
 
-- A site of three waits if a node stops gracefully, its disk then fills or hangs, and its keeper crashes or is replaced before the node has synced a new entry or been vouched for and saved that.
+- A site of three waits if a node stops gracefully, its disk then fills or hangs, and its keeper crashes, is replaced or stops without recording that, before the node has synced a new entry or been vouched for and saved that.
   The keeper's successor says which disk it waits for. The site goes on once that takes a write, or its node starts empty.
 - Nobody vouches for a node that was stopped on a full or hung disk, by an earlier release, or a second time before its log has grown or its keeper has vouched. It needs both other nodes, as after a crash.
   So do not upgrade a site of three beside a dead node.
