@@ -98,6 +98,7 @@ pub struct Config {
 
 /// Work for the caller.
 #[derive(Debug)]
+#[expect(clippy::large_enum_variant, reason = "outputs are few, and are carried out at once")]
 pub enum Output {
     /// The message may be lost, repeated or reordered.
     Send { to: u8, envelope: Envelope },
