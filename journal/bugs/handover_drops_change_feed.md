@@ -10,7 +10,7 @@ The holder first learns from the stream where each strand stands, as before. The
 feed begins (`Feed::prepend`). So a reseed, a trim or a new leader in between can shorten a feed, but cannot leave a hole in it. A long value travels in pieces.
 A change that falls back from the fence no longer tells the holder again where the feeds stand, since that made it drop them.
 
-**What is left.** A holder that is reseeded still loses the feed up to there (X18). That holds for an heir too, if it falls a gibibyte behind after its fill.
+**What is left.** A holder that is reseeded still loses the feed up to there (X18). An heir [is now sent it again](reseeded_heir_lacks_feed.md).
 
 **Test.** `tests/defects/placement/handover_drops_change_feed.py`, and `a_groups_feed_passes_whole_to_its_next_member_although_the_change_falls_back`.
 `retire_and_apply.py` now wants the whole feed at the heir.

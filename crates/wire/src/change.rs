@@ -9,7 +9,7 @@ use tidemark_base::{Fragment, Placement, PlanSpec, Position, Sequence, SiteId, S
 
 use crate::piece::{COUNT_MAX, StageId};
 use crate::schema::ChangeNumber;
-use crate::stream::{FeedEnd, Item, ReseedProgress, Write};
+use crate::stream::{FeedEnd, Item, ReseedProgress, StreamNumber, Write};
 
 /// Of two changes, the one with the greater id replaces the other.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Encode, Decode)]
@@ -110,6 +110,34 @@ pub struct PlacementReport {
     /// Whether it is waiting to remove a lost site. With a step that proposes the switch, that asks for [`SwitchVote::Deferred`].
     #[cbor(n(11), default)]
     pub wants_deferral: bool,
+    /// From an heir to the site that hands over to it. An earlier release sends none.
+    #[n(12)]
+    pub feeds: Option<InheritedFeeds>,
+}
+
+/// How much an heir has of the change feeds of the site that hands over to it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
+pub enum InheritedFeeds {
+    /// The fill is not over.
+    #[n(0)]
+    Filling,
+    /// All, up to this record of the stream.
+    #[n(1)]
+    Through(#[n(0)] StreamNumber),
+    /// A reseed has dropped them, and they must be sent again.
+    #[n(2)]
+    Dropped(#[n(0)] Refill),
+}
+
+/// A fill of the feeds alone.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct Refill {
+    /// The record of the stream at which the reseed ended. It is the base of the chunks.
+    #[n(0)]
+    pub base: StreamNumber,
+    /// The last that the heir has stored in its present step.
+    #[n(1)]
+    pub last_chunk: Option<ReseedProgress>,
 }
 
 /// What the other sites must know of one at the switch, to end a change without a site that has been lost.
@@ -144,6 +172,9 @@ pub struct FillChunk {
     /// Whether the feeds have yet to end. An earlier release sends none.
     #[cbor(n(6), default)]
     pub is_feed_due: bool,
+    /// If the chunk is of a [`Refill`]. Each step starts that again.
+    #[n(7)]
+    pub refill_in: Option<Step>,
 }
 
 /// Consecutive changes that one sequence of one writer has made to a fragment. A fill sends the latest first.
@@ -242,7 +273,9 @@ impl FillChunk {
             Item::Piece { piece, .. } => !piece.fragment().is_schema() && is_due(piece.fragment()),
             Item::Notice { .. } | Item::Discard { .. } => false,
         };
+        let has_rows = self.end.is_some() || self.items.iter().any(|item| matches!(item, Item::Update(_)));
         self.items.iter().all(is_possible)
+            && !(has_rows && self.refill_in.is_some())
             && self.feed.iter().all(|it| it.is_well_formed() && is_fed(it.strand.0))
             && self.end.iter().all(|end| {
                 end.feeds.iter().all(|&((fragment, ..), end)| is_due(fragment) && end.count <= COUNT_MAX)

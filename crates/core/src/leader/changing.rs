@@ -13,7 +13,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use tidemark_base::{Fragment, Moment, OwnerId, Plan, SiteId, Span, Stage, TableId, Tick};
-use tidemark_wire::change::{Adoption, Change, FillChunk, PlacementReport, Step, SwitchVote};
+use tidemark_wire::change::{Adoption, Change, FillChunk, InheritedFeeds, PlacementReport, Step, SwitchVote};
 use tidemark_wire::event::Event;
 use tidemark_wire::schema::SchemaEvent;
 use tidemark_wire::stream::ReseedProgress;
@@ -76,16 +76,25 @@ impl Leader {
     }
 
     pub fn handle_fill(&mut self, host: &Host, source: SiteId, chunk: FillChunk) {
-        let (fill, progress) = (self.pending.frontier.new_copies.fill_from(source), chunk.progress);
-        let follows_on = match progress.chunk.checked_sub(1) {
-            Some(chunk) => fill.last_chunk == Some(ReseedProgress { chunk, ..progress }),
-            None => fill.last_chunk < Some(progress),
+        let (frontier, step, progress) = (&self.pending.frontier, self.context.step(), chunk.progress);
+        let fill = frontier.new_copies.fill_from(source);
+        let (last_chunk, is_due) = match frontier.new_copies.feeds_from(source, frontier.inbox(source)) {
+            Some(InheritedFeeds::Dropped(refill)) if chunk.refill_in.is_some() => {
+                (refill.last_chunk, chunk.refill_in == step && progress.base == refill.base)
+            }
+            _ => {
+                let is_filling = step.is_some_and(|step| step.change == chunk.change && step.stage == Stage::Fill);
+                (fill.last_chunk, is_filling && !fill.is_over() && chunk.refill_in.is_none())
+            }
         };
-        let is_due = self.context.step().is_some_and(|step| step.change == chunk.change && step.stage == Stage::Fill);
+        let follows_on = match progress.chunk.checked_sub(1) {
+            Some(chunk) => last_chunk == Some(ReseedProgress { chunk, ..progress }),
+            None => last_chunk < Some(progress),
+        };
         let is_genuine = || chunk.is_from(source, self.context.site, self.context.placement());
         let is_due = is_due && !self.lacks_schema(chunk.schema);
         let must_drop = self.must_drop(host, &chunk.items) || !chunk.feed.is_empty() && self.takes_nothing(host);
-        if is_due && follows_on && !fill.is_over() && is_genuine() && !must_drop {
+        if is_due && follows_on && is_genuine() && !must_drop {
             self.pending.record(Event::Fill { source, chunk });
         }
     }

@@ -323,6 +323,9 @@ impl Frontier {
                 {
                     Arc::make_mut(&mut self.new_copies).note_reseed(*writer, end.exact_from);
                 }
+                if let Some(end) = &chunk.end {
+                    Arc::make_mut(&mut self.new_copies).note_dropped_feeds(*writer, end.through);
+                }
             }
             Event::Fill { source, chunk } => {
                 Arc::make_mut(&mut self.new_copies).note_chunk(*source, chunk);

@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 
 use minicbor::{Decode, Encode};
 use tidemark_base::{Fragment, LayoutId, OwnerId, Placement, Position, SiteId, Stage, Tick};
-use tidemark_wire::change::{FillChunk, Step};
-use tidemark_wire::stream::{Item, ReseedProgress};
+use tidemark_wire::change::{FillChunk, InheritedFeeds, Refill, Step};
+use tidemark_wire::stream::{Item, ReseedProgress, StreamNumber};
 
 use super::inboxes::{Inbox, Inheritance};
 
@@ -26,7 +26,16 @@ pub(crate) struct NewCopies {
     /// By owner: the last step before a lost site's incomplete rows were accepted. Their indexes had been mended by then.
     #[n(4)]
     torn_until: Option<BTreeMap<OwnerId, Tick>>,
+    /// Set while this site lacks the predecessor's feeds because of a reseed.
+    #[n(5)]
+    refill: Option<Refill>,
+    /// How often that has happened in the present change.
+    #[cbor(n(6), default)]
+    refill_count: u32,
 }
+
+/// An heir that is reseeded more often than this may never have the feeds while its predecessor writes. It gets them at `Fence`.
+const REFILLS_BEFORE_FENCE_MAX: u32 = 2;
 
 #[derive(Clone, Copy, Debug, Default, Encode, Decode)]
 pub(crate) struct Fill {
@@ -57,6 +66,19 @@ impl Fill {
 impl NewCopies {
     pub fn fill_from(&self, source: SiteId) -> Fill {
         self.fills.get(&source).copied().unwrap_or_default()
+    }
+
+    /// `None` unless `source` is handing over to this site.
+    pub fn feeds_from(&self, source: SiteId, inbox: &Inbox) -> Option<InheritedFeeds> {
+        (self.predecessor == Some(source)).then(|| match self.fill_from(source).is_over() {
+            true => self.refill.map_or(InheritedFeeds::Through(inbox.received), InheritedFeeds::Dropped),
+            false => InheritedFeeds::Filling,
+        })
+    }
+
+    /// Whether the change should stay at `Fill`, where `source` still writes, until that has sent its feeds again.
+    pub fn awaits_refill(&self, source: SiteId) -> bool {
+        self.predecessor == Some(source) && self.refill.is_some() && self.refill_count <= REFILLS_BEFORE_FENCE_MAX
     }
 
     pub fn rows_filled(&self) -> u64 {
@@ -109,6 +131,11 @@ impl NewCopies {
     }
 
     pub(super) fn note_chunk(&mut self, source: SiteId, chunk: &FillChunk) {
+        if chunk.refill_in.is_some() {
+            let Some(refill) = self.refill else { return };
+            self.refill = chunk.is_feed_due.then_some(Refill { last_chunk: Some(chunk.progress), ..refill });
+            return;
+        }
         let fill = self.fills.entry(source).or_default();
         let earlier_rows = if chunk.progress.chunk == 0 { 0 } else { fill.rows };
         let rows = chunk.items.iter().filter(|item| matches!(item, Item::Update(_))).count() as u64;
@@ -136,10 +163,20 @@ impl NewCopies {
         fill.exact_from = fill.exact_from.max(exact_from.tick.next());
     }
 
+    /// A reseed by `source` has ended at the record `base` of its stream, and has dropped the feeds up to there.
+    pub(super) fn note_dropped_feeds(&mut self, source: SiteId, base: StreamNumber) {
+        if self.predecessor == Some(source) {
+            self.refill = Some(Refill { base, last_chunk: None });
+            self.refill_count = self.refill_count.saturating_add(1);
+        }
+    }
+
     pub(super) fn adopt(&mut self, next: &Placement, step: Step, site: SiteId) {
         if step.stage < Stage::Fill {
             self.fills.clear();
+            (self.refill, self.refill_count) = (None, 0);
         }
+        self.refill.iter_mut().for_each(|refill| refill.last_chunk = None);
         self.predecessor = next.predecessor_of(site);
         for owner in next.torn_owners() {
             self.torn_until.get_or_insert_default().insert(owner, step.after);

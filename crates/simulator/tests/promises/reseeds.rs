@@ -3,11 +3,12 @@
 use std::cell::Cell;
 use std::rc::Rc;
 
-use tidemark_base::{Placement, PlacementSpec, Plan, encoding};
+use tidemark_base::{Placement, PlacementSpec, Plan, SiteId, Stage, encoding};
 use tidemark_core::Outcome;
-use tidemark_simulator::{Mix, Op, Path, Simulation, Terms};
+use tidemark_plan::{Retirement, RetirementStep};
+use tidemark_simulator::{Fault, Mix, Observation, Op, Path, Simulation, Terms};
 
-use crate::cluster::{LOW, Script, TOP, Words, everyone_but, members, millis, mix, plan, start_with};
+use crate::cluster::{LOW, MIDDLE, Script, TOP, Words, everyone_but, members, millis, mix, plan, start_with};
 
 #[test]
 fn a_reseed_ends_although_its_writer_fills_the_stream_many_times_meanwhile() -> Script {
@@ -105,4 +106,54 @@ fn watch_messages_between_sites(cluster: &mut Simulation) -> Rc<Cell<usize>> {
         }
     });
     largest
+}
+
+/// MIDDLE hands over to LOW, which is cut off at `stage` until it has fallen off the stream. MIDDLE writes for as long as it may.
+/// Some time after the heal, a site's leader crashes.
+fn reseed_heir(stage: Stage, crash: Option<(SiteId, u64)>) -> Script {
+    let mut mix = Mix::quiet(plan());
+    (mix.tuning.stream_bytes_max, mix.tuning.packet_bytes, mix.tuning.in_flight_bytes_max) = (3000, 500, 4000);
+    let (old, mut cluster) = (plan(), start_with(mix)?);
+    let notes = cluster.place("notes", "MIDDLE");
+    let last = Placement::new(old.placement.spec().handed_over("MIDDLE", "LOW").without("MIDDLE"));
+    let retirement = Retirement { site: "MIDDLE".into(), heir: "LOW".into(), last: old.with_placement(last, &old) };
+    let mut written = 0;
+    let mut write = |cluster: &mut Simulation| {
+        let leader = cluster.leader(MIDDLE).unwrap_or(members(MIDDLE)[0]);
+        let put = vec![Op::Put { place: notes, key: 0, padding: 100 }];
+        let id = cluster.submit_with(leader, put, Terms::within(millis(200)))?;
+        written += u64::from(matches!(cluster.await_outcome(id)?, Outcome::Finished(_)));
+        cluster.run_for(millis(30))
+    };
+    (0..10).try_for_each(|_| write(&mut cluster))?;
+    cluster.inject(Fault::SlowSite(TOP, millis(200)))?;
+    cluster.change_plan(TOP, &retirement.plan_for(RetirementStep::HandOver, &old, Default::default(), 1));
+    assert!(cluster.run_until(millis(20_000), |it| it.stage_at(LOW) == Some((1, stage)))?);
+    cluster.separate(members(LOW), everyone_but(LOW))?;
+    (0..250).try_for_each(|_| write(&mut cluster))?;
+    cluster.inject(Fault::SlowSite(TOP, millis(0)))?;
+    cluster.heal()?;
+    for round in 0..1000 {
+        if let Some(leader) = crash.filter(|&(_, at)| at == round).and_then(|(site, _)| cluster.leader(site)) {
+            cluster.inject(Fault::Crash(leader))?;
+        }
+        if cluster.stage_at(LOW) != Some((1, Stage::Settled)) {
+            write(&mut cluster)?;
+        }
+    }
+    assert_eq!(cluster.stage_at(LOW), Some((1, Stage::Settled)), "{stage:?} {crash:?}");
+    cluster.run_for(millis(3000))?;
+    let (read, heir) = (vec![Op::Changes { place: notes, after_seq: 0, limit: 2000 }], cluster.leader(LOW).unwrap());
+    let read = cluster.read(heir, read, Default::default()).expect("reads go on");
+    let [Observation::Fed { changes, .. }] = &read.transcript[..] else { panic!("{stage:?} {crash:?}: {read:?}") };
+    assert!(changes.len() as u64 >= written && cluster.coverage().count(Path::Reseeded) > 0);
+    Ok(())
+}
+
+#[test]
+fn an_heir_that_is_reseeded_gets_the_whole_feed_whichever_leader_fails() -> Script {
+    let crashes = [MIDDLE, LOW].into_iter().flat_map(|site| [5, 15, 30, 45].map(|round| Some((site, round))));
+    crashes
+        .chain([None])
+        .try_for_each(|crash| [Stage::Fill, Stage::Fence].into_iter().try_for_each(|it| reseed_heir(it, crash)))
 }

@@ -8,6 +8,9 @@
 //! The change feeds follow the rows, which matter more if this site is lost. They wait until the holder has the stream up to this
 //! step, which tells it where they end.
 //!
+//! A reseed drops the holder's feeds. An heir then asks for a [`Refill`], of the feeds alone, since this site will drop its own. That
+//! goes on at `Fence`, where this site writes no more, so it ends whatever the load.
+//!
 //! The scan runs on the node's own thread, a fraction of a millisecond at a time, and only while no transaction is waiting to
 //! run. A new leader starts it again.
 
@@ -16,10 +19,12 @@ use std::ops::ControlFlow;
 use std::time::Duration;
 
 use tidemark_base::{Fragment, Moment, Placement, Position, SiteId, Stage};
-use tidemark_wire::change::{ChangeId, EarlierChanges, FillChunk, FillEnd, PlacementReport};
+use tidemark_wire::change::{
+    ChangeId, EarlierChanges, FillChunk, FillEnd, InheritedFeeds, PlacementReport, Refill, Step,
+};
 use tidemark_wire::message::Body;
 use tidemark_wire::piece::StageId;
-use tidemark_wire::stream::{FeedEnd, Item, ReseedProgress, Write};
+use tidemark_wire::stream::{FeedEnd, Item, ReseedProgress, StreamNumber, Write};
 
 use crate::leader::contacts::Contacts;
 use crate::leader::host::Host;
@@ -27,7 +32,7 @@ use crate::leader::reseed::{Scan, StepSize, Window, carry_version};
 use crate::leader::sender::Sender;
 use crate::replica::Replica;
 use crate::site::{Strand, read_pages_backward};
-use crate::{DiskError, Output, Term, Tuning};
+use crate::{DiskError, LogIndex, Output, Term, Tuning};
 
 /// For the pace, a row of more than this many bytes counts as several.
 const BYTES_PER_ROW: usize = 256;
@@ -45,7 +50,10 @@ struct Pass {
     is_wanted: bool,
     /// That of the next chunk.
     progress: ReseedProgress,
-    /// The scan waits until these large updates are in the store.
+    /// If it is a refill.
+    refill_in: Option<Step>,
+    /// The scan waits until this entry and these large updates are in the store.
+    base_entry: LogIndex,
     uninstalled: Vec<Position>,
     scan: Scan,
     /// The strands that are left to send, each with the last change that is. `None` until the holder has the stream.
@@ -59,27 +67,39 @@ struct Pass {
 
 impl Fills {
     pub fn hear(&mut self, term: Term, holder: SiteId, report: &PlacementReport, replica: &Replica) {
+        if let Some(InheritedFeeds::Dropped(refill)) = report.feeds {
+            return self.hear_of_refill(term, holder, report.step, refill, replica);
+        }
         let Replica { context, state, view, .. } = replica;
         let is_due =
             context.stage() == Stage::Fill && report.step == context.step() && report.step == view.context.step();
         let is_wanted = report.wants_fill && is_due;
         if is_wanted && context.placement().filled_by(context.site).any(|site| site == holder) {
-            self.passes.entry(holder).or_insert_with(|| Pass {
-                is_wanted,
-                progress: ReseedProgress { term, base: state.placing.adopted_at, chunk: 0 },
-                uninstalled: view.large_updates.iter().map(|update| update.position).collect(),
-                feeds: None,
-                has_sent_all: false,
-                scan: Scan::new(None, Position::MIN),
-                scanned_at: Moment(0),
-                window: Window::default(),
-                made_at: VecDeque::new(),
-            });
+            self.passes.entry(holder).or_insert_with(|| Pass::new(term, state.placing.adopted_at, replica));
         }
         if let Some(pass) = self.passes.get_mut(&holder) {
-            pass.is_wanted = is_wanted;
-            report.filled.into_iter().for_each(|progress| pass.window.confirm(progress));
-            pass.made_at.drain(..pass.made_at.len() - pass.window.chunk_count());
+            pass.hear(is_wanted && pass.refill_in.is_none(), report.filled);
+        }
+    }
+
+    fn hear_of_refill(&mut self, term: Term, heir: SiteId, step: Option<Step>, refill: Refill, replica: &Replica) {
+        let Replica { context, state, view, .. } = replica;
+        let is_due = matches!(context.stage(), Stage::Fill | Stage::Fence)
+            && step == context.step()
+            && step == view.context.step()
+            && context.placement().filled_by(context.site).any(|site| site == heir);
+        if is_due && self.passes.get(&heir).is_none_or(|it| it.refill_in.is_none() || it.progress.base < refill.base) {
+            let pass = Pass {
+                refill_in: step,
+                base_entry: state.applied.index,
+                uninstalled: state.installs.updates().map(|update| update.position).collect(),
+                feeds: Some(strands_to_send(heir, replica)),
+                ..Pass::new(term, refill.base, replica)
+            };
+            self.passes.insert(heir, pass);
+        }
+        if let Some(pass) = self.passes.get_mut(&heir) {
+            pass.hear(is_due, refill.last_chunk);
         }
     }
 
@@ -126,11 +146,35 @@ impl Fills {
 }
 
 impl Pass {
+    fn new(term: Term, base: StreamNumber, replica: &Replica) -> Self {
+        Self {
+            is_wanted: true,
+            progress: ReseedProgress { term, base, chunk: 0 },
+            refill_in: None,
+            base_entry: replica.stored,
+            uninstalled: replica.view.large_updates.iter().map(|update| update.position).collect(),
+            feeds: None,
+            has_sent_all: false,
+            scan: Scan::new(None, Position::MIN),
+            scanned_at: Moment(0),
+            window: Window::default(),
+            made_at: VecDeque::new(),
+        }
+    }
+
+    /// What the holder has `stored` counts only while it wants this pass, since another's chunks may be numbered alike.
+    fn hear(&mut self, is_wanted: bool, stored: Option<ReseedProgress>) {
+        self.is_wanted = is_wanted;
+        stored.into_iter().filter(|_| is_wanted).for_each(|progress| self.window.confirm(progress));
+        self.made_at.drain(..self.made_at.len() - self.window.chunk_count());
+    }
+
     /// The window is small, since the stream shares the link. It is a whole one while no chunk can have queued on that.
-    fn may_scan(&self, now: Moment, holder: SiteId, Replica { context, view, .. }: &Replica) -> bool {
+    fn may_scan(&self, now: Moment, holder: SiteId, Replica { context, view, stored, .. }: &Replica) -> bool {
         let prompt = context.plan.round_trip(context.site, holder) + context.tuning.heartbeat;
         let is_link_free = self.made_at.front().is_none_or(|&oldest| now.since(oldest) <= prompt);
         !self.has_sent_all
+            && *stored >= self.base_entry
             && (!self.scan.is_finished() || self.feeds.is_some())
             && self.window.bytes() < context.tuning.in_flight_bytes_max / if is_link_free { 1 } else { 8 }
             && !view.large_updates.iter().any(|update| self.uninstalled.contains(&update.position))
@@ -140,7 +184,7 @@ impl Pass {
     fn step(&mut self, change: ChangeId, holder: SiteId, replica: &Replica) -> Result<StepSize, DiskError> {
         let (size, mut read, mut found) =
             (step_size(&replica.context.tuning), StepSize { versions: 0, bytes: 0 }, Vec::new());
-        let Some(feeds) = self.feeds.as_mut().filter(|_| self.scan.is_finished()) else {
+        let Some(feeds) = self.feeds.as_mut().filter(|_| self.scan.is_finished() || self.refill_in.is_some()) else {
             return self.scan(change, holder, replica).map(|()| self.scan.read);
         };
         let is_spent = |read: &StepSize| read.versions >= size.versions || read.bytes >= size.bytes;
@@ -165,7 +209,8 @@ impl Pass {
         let mut send = |items: Vec<Item>, feed: Vec<EarlierChanges>, is_feed_due: bool| {
             let bytes = items.iter().map(Item::bytes).chain(feed.iter().map(EarlierChanges::bytes)).sum();
             if bytes > 0 || !is_feed_due {
-                let chunk = FillChunk { change, progress: self.progress, items, end: None, schema, feed, is_feed_due };
+                let (progress, refill_in) = (self.progress, self.refill_in);
+                let chunk = FillChunk { change, progress, items, end: None, schema, feed, is_feed_due, refill_in };
                 self.window.push(self.progress, chunk, bytes);
                 self.progress.chunk += 1;
             }
@@ -205,7 +250,16 @@ impl Pass {
         let (mut items, mut bytes) = (Vec::new(), 0);
         let mut close = |items, bytes, end| {
             let (progress, schema) = (self.progress, state.frontier.changes.adopted);
-            let chunk = FillChunk { change, progress, items, end, schema, feed: Vec::new(), is_feed_due: true };
+            let chunk = FillChunk {
+                change,
+                progress,
+                items,
+                end,
+                schema,
+                feed: Vec::new(),
+                is_feed_due: true,
+                refill_in: None,
+            };
             self.window.push(progress, chunk, bytes);
             self.progress.chunk += 1;
         };

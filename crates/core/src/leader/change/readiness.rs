@@ -5,7 +5,7 @@
 use std::collections::BTreeSet;
 
 use tidemark_base::{Lane, Loss, Moment, SiteId, Stage, Tick};
-use tidemark_wire::change::{PlacementReport, Switched};
+use tidemark_wire::change::{InheritedFeeds, PlacementReport, Switched};
 use tidemark_wire::stream::StreamNumber;
 
 use crate::context::Context;
@@ -28,6 +28,8 @@ pub(in crate::leader) struct Readiness {
     read_by_droppers: StreamNumber,
     /// At `Switch`: the other writers of each dropped copy that this site holds or sends to.
     writers_of_dropped: BTreeSet<SiteId>,
+    /// At `Fence`: this site's heir, until it is known to have the feeds. This site writes no more, so no later reseed drops them.
+    unfed_heir: Option<SiteId>,
 }
 
 /// What keeps a site from being ready.
@@ -36,6 +38,8 @@ enum Wait {
     /// Or it drops a copy itself, and has yet to switch.
     Stream(SiteId),
     Fill(SiteId),
+    /// Its heir has yet to say that it has the change feeds.
+    Feeds(SiteId),
     /// The site has no snapshot yet at which its new copies of this source's rows are complete.
     Snapshot(SiteId),
     /// Some copy is so far behind that a read of it could not use the site's new copies too.
@@ -65,7 +69,9 @@ impl Readiness {
             .filter(|(holder, writers)| *holder == site || writers.contains(&site))
             .flat_map(|(_, writers)| writers.iter().copied().filter(|&writer| writer != site))
             .collect();
-        Self { holders, sources: placement.sources(site), droppers, writers_of_dropped, ..Self::default() }
+        let is_heir = |&holder: &SiteId| placement.predecessor_of(holder) == Some(site);
+        let unfed_heir = placement.filled_by(site).find(is_heir).filter(|_| context.stage() == Stage::Fence);
+        Self { holders, sources: placement.sources(site), droppers, writers_of_dropped, unfed_heir, ..Self::default() }
     }
 
     /// A new leader hears of each switch anew, and so only waits for more.
@@ -74,6 +80,8 @@ impl Readiness {
         if (its.change, its.stage) >= (own.change, Stage::Switch) && self.droppers.remove(&from) {
             self.read_by_droppers = replica.state.outbox.last;
         }
+        let is_whole = |feeds| matches!(feeds, InheritedFeeds::Through(it) if it >= replica.state.placing.adopted_at);
+        self.unfed_heir.take_if(|heir| *heir == from && its.change == own.change && report.feeds.is_none_or(is_whole));
     }
 
     /// The sites whose switch this one has yet to hear of.
@@ -99,8 +107,9 @@ impl Readiness {
     ) -> PlacementReport {
         let (context, stored) = (&replica.view.context, &replica.view.frontier);
         let (number, step) = (context.placement().spec().number, context.step());
+        let feeds = stored.new_copies.feeds_from(site, stored.inbox(site));
         if step.is_none() || step != replica.context.step() {
-            return PlacementReport { number, step, ..PlacementReport::default() };
+            return PlacementReport { number, step, feeds, ..PlacementReport::default() };
         }
         let is_silent = |site: &SiteId| contacts.is_silent(now, *site);
         let unfinished =
@@ -130,6 +139,7 @@ impl Readiness {
             is_hindered: self.holders.iter().chain(&self.sources).any(is_silent),
             wants_fill,
             wants_deferral: false,
+            feeds,
             filled: stored.new_copies.fill_from(site).last_chunk.filter(|_| wants_fill),
         }
     }
@@ -140,6 +150,7 @@ impl Readiness {
             Wait::Stream(holder) if self.droppers.contains(&holder) => format!("{} to switch", name(holder)),
             Wait::Stream(holder) => format!("{} to confirm its stream", name(holder)),
             Wait::Fill(source) => format!("rows from {}", name(source)),
+            Wait::Feeds(heir) => format!("{} to have its change feeds", name(heir)),
             Wait::Snapshot(source) => format!("the stream from {} to catch up", name(source)),
             Wait::SlowCopy => "its slowest copy to catch up".to_owned(),
             Wait::Lane => "its late lane to let go of a group's rows".to_owned(),
@@ -165,7 +176,8 @@ impl Readiness {
         #[cfg(debug_assertions)]
         let behind = if crate::Mistake::StepAheadOfStream.is_planted() { BTreeSet::new() } else { behind };
 
-        let is_filled = |source| state.frontier.new_copies.fill_from(source).is_over();
+        let new_copies = &state.frontier.new_copies;
+        let is_filled = |source| new_copies.fill_from(source).is_over() && !new_copies.awaits_refill(source);
         let sources = self.sources.iter().filter(|&&source| context.stage() == Stage::Fill && !is_filled(source));
         let is_written = |&fragment| context.holding(fragment).is_some_and(|holding| holding.is_writable());
         let lane = (!state.frontier.own.late.keys().all(is_written)).then_some(Wait::Lane);
@@ -180,7 +192,8 @@ impl Readiness {
         let loss = context.change.as_ref().and_then(|(change, _)| change.new.placement.loss.as_ref());
         let end = loss.is_some_and(is_misstated).then_some(Wait::StreamEnd);
         let owes_vote = context.stage() == Stage::Switch && state.frontier.changes.owes_vote(context.placement());
-        let own = [lane, end, owes_vote.then_some(Wait::Voters)].into_iter().flatten();
+        let own =
+            [lane, end, self.unfed_heir.map(Wait::Feeds), owes_vote.then_some(Wait::Voters)].into_iter().flatten();
         behind.into_iter().map(Wait::Stream).chain(of_sources).chain(own).collect()
     }
 }
