@@ -891,3 +891,17 @@ After `r := NULL`, naming `r.a` gets `42703`, where PostgreSQL says `55000`. Tha
 **The two scripts that it changed are at least as strict as before.** `locking_cursor_shows_changed_row.py` still has the change behind and ahead of a cursor, and the portal in one piece.
 Its change ahead is now `SET n = n`, which is harder to notice. It no longer looks at the portal's first row and the UPDATE's tag, which the bug did not concern. PostgreSQL fails only its replay, as it says.
 `rare_errors_differ.py` keeps every case and its allowed answers, and adds some that may not be refused. PostgreSQL passes it.
+
+## The far leaps of `draws`, the driver, and an excuse in `generations`
+
+Someone who had written none of these changes read each. After the tightening, `draws`, `generations` and `large_writes` ran once and passed. Their other variants were not run again.
+
+- **`draws.py`** (`f6174557`) is stricter than before, and both refusals that it allows are in [tables.md](../docs/tables.md#sequences). But it took them from any statement of a client that sets the sequence.
+  Now "no room" must answer a `setval`, and the other must follow one in the same transaction. How often they come is still not bounded.
+- **`pq.py`** (`0ecbeb5d`) only gains prepared statements, and the answers that came before an error. Every error is raised as before. `073d37d2` and `8861d890` change no existing check.
+- **`generations.py`** excused any `42501` that named site B, at any node and time, and in runs without a handover. The inferred cause is right by the code: from `fence` on, the port's own rows
+  are a copy there (`Placement::between`), so a write gets "site B may not write", and after the switch "site B has been retired". The failed run's record was not read.
+  The documents allow both: P43 and the table of errors give `42501` for rows that a site does not own, and operating.md says that the port takes no writes then, and now names the code.
+  **The excuse was too loose.** It now holds only at B, for those two messages, and once a live handover has been begun. That is still earlier than `fence`, which the check does not watch for.
+- **`turmoil.py`** (`22a49597`) waits for every node before it repeats a failed command. That is right for a handover, since `retire --yes` takes a port that is down for lost, and the judges allow no loss there.
+  But it also gave `apply` and a lost port's retirement more time, for no such reason. Only a handover waits now.

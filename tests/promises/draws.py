@@ -84,10 +84,11 @@ def client(site, sets):
             entry["error"] = str(error)[:150]
             counts[error.code] += 1
             wrong.extend([f"P89: {entry}"] * (error.code in ("23505", "2200H") or (error.code or "")[:2] == "XX"))
-            if error.code == "0A000" and NO_ROOM in str(error):
+            has_set = ["setval" in step[1] for step in entry["steps"]]
+            if error.code == "0A000" and NO_ROOM in str(error) and has_set[-1]:
                 # It has no effect, so a lower value still goes forward. If it had one, values would repeat.
                 highest, counts["no room"] = before, counts["no room"] + 1
-            elif error.code == "0A000" and not (sets and NOT_YET in str(error)):
+            elif error.code == "0A000" and not (any(has_set) and NOT_YET in str(error)):
                 wrong.append(f"P92: {entry}")
             connection = connection and connection.close()
 

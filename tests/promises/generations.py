@@ -137,6 +137,11 @@ def change_role(connection, entry, name, text, state):
     return step[-1]
 
 
+def is_handing_over(connection, error):
+    """From `fence` on, such a port gives 42501 for its own sake, whatever the role."""
+    return connection.site == "B" and world.has_begun_handover and re.search("site B (may not write|has been retired)", str(error))
+
+
 def hire(connection, entry):
     name, entry["steps"] = f"clerk{next(ids)}", []
     roles[name] = {None}
@@ -152,8 +157,7 @@ def hire(connection, entry):
             except Error as error:
                 return error
         for clerk in (it for it in clerks if not is_named(it.site, named)):
-            # A port that is handing over gives the same code, for its own sake.
-            if (error := write(clerk)) and error.code == "42501" and "site B" not in str(error):
+            if (error := write(clerk)) and error.code == "42501" and not is_handing_over(clerk, error):
                 wrong.append(f"P77: {clerk.node} said {error} after {entry}")
         text, state = choice([(f"REVOKE INSERT ON desk FROM {name}", ("first", "f")), (f"REVOKE INSERT ON desk FROM {name}; DROP ROLE {name}", None),
                               (f"ALTER ROLE {name} PASSWORD 'second'; REVOKE ALL ON desk FROM {name}", ("second", "f"))])

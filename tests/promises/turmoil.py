@@ -29,6 +29,7 @@ class Turmoil:
         self.history, self.wrong, self.counts, self.threads, self.heirs, self.struck = [], [], collections.Counter(), [], {}, list("ABC")
         self.stopping, self.striking = threading.Event(), threading.Lock()
         self.group, self.lost_at, self.site_locks = self.options.group, None, {site: threading.Lock() for site in "ABC"}
+        self.has_begun_handover = False
         threading.excepthook = lambda failure: self.wrong.append(f"the check itself failed: {failure.exc_value!r}")
 
     def cluster_file(self):
@@ -174,6 +175,7 @@ class Turmoil:
                 fault(self.folder, "partition", "B", choice(["A", "C", "rest"])), time.sleep(random.random() / 2)
                 fault(self.folder, "partition", "B", "rest"), time.sleep(1), fault(self.folder, "kill", "B"), time.sleep(4), fault(self.folder, "heal")
         if not self.options.lose:
+            self.has_begun_handover = True
             self.spawn(self.strike_leaving_port)
         self.insist("retire", "B", "--heir", "A", "--yes", *["--accept"] * self.options.lose), self.heirs.update(B="A")
 
@@ -182,8 +184,10 @@ class Turmoil:
         for _ in range(5):
             if not (done := tidemark(self.folder, *words, "--timeout", "40")).returncode:
                 return self.counts.update(words[:1])
+            self.note("failed", (done.stdout + done.stderr)[-300:])
             # A port that is still down would be retired as lost by the next try.
-            self.note("failed", (done.stdout + done.stderr)[-300:]), wait_for_voters(self.folder, 5 if self.options.lose else 60)
+            if words[0] == "retire" and not self.options.lose:
+                wait_for_voters(self.folder)
         self.wrong.append(f"P118, P120: {words[0]} never ended: {(done.stdout + done.stderr)[-300:]}")
 
     def run(self, long_pauses=False):
