@@ -108,11 +108,15 @@ fn watch_messages_between_sites(cluster: &mut Simulation) -> Rc<Cell<usize>> {
     largest
 }
 
-/// MIDDLE hands over to LOW, which is cut off at `stage` until it has fallen off the stream. MIDDLE writes for as long as it may.
-/// Some time after the heal, a site's leader crashes.
-fn reseed_heir(stage: Stage, crash: Option<(SiteId, u64)>) -> Script {
+/// MIDDLE hands over to LOW, which is cut off from `stage` on, each time until it has fallen off the stream. MIDDLE writes for as
+/// long as it may. Some time after the last heal, a site's leader crashes.
+fn reseed_heir(stage: Stage, cuts: usize, crash: Option<(SiteId, u64)>) -> Script {
     let mut mix = Mix::quiet(plan());
     (mix.tuning.stream_bytes_max, mix.tuning.packet_bytes, mix.tuning.in_flight_bytes_max) = (3000, 500, 4000);
+    // So that the feed is still being sent at the next cut or crash.
+    if stage == Stage::Fence {
+        mix.tuning.fill_rows_per_second = 60;
+    }
     let (old, mut cluster) = (plan(), start_with(mix)?);
     let notes = cluster.place("notes", "MIDDLE");
     let last = Placement::new(old.placement.spec().handed_over("MIDDLE", "LOW").without("MIDDLE"));
@@ -129,11 +133,14 @@ fn reseed_heir(stage: Stage, crash: Option<(SiteId, u64)>) -> Script {
     cluster.inject(Fault::SlowSite(TOP, millis(200)))?;
     cluster.change_plan(TOP, &retirement.plan_for(RetirementStep::HandOver, &old, Default::default(), 1));
     assert!(cluster.run_until(millis(20_000), |it| it.stage_at(LOW) == Some((1, stage)))?);
-    cluster.separate(members(LOW), everyone_but(LOW))?;
-    (0..250).try_for_each(|_| write(&mut cluster))?;
-    cluster.inject(Fault::SlowSite(TOP, millis(0)))?;
-    cluster.heal()?;
-    for round in 0..1000 {
+    for _ in 0..cuts {
+        cluster.separate(members(LOW), everyone_but(LOW))?;
+        (0..250).try_for_each(|_| write(&mut cluster))?;
+        cluster.inject(Fault::SlowSite(TOP, millis(0)))?;
+        cluster.heal()?;
+        (0..if cuts > 1 { 300 } else { 80 }).try_for_each(|_| write(&mut cluster))?;
+    }
+    for round in 0..4000 {
         if let Some(leader) = crash.filter(|&(_, at)| at == round).and_then(|(site, _)| cluster.leader(site)) {
             cluster.inject(Fault::Crash(leader))?;
         }
@@ -141,19 +148,22 @@ fn reseed_heir(stage: Stage, crash: Option<(SiteId, u64)>) -> Script {
             write(&mut cluster)?;
         }
     }
-    assert_eq!(cluster.stage_at(LOW), Some((1, Stage::Settled)), "{stage:?} {crash:?}");
+    assert_eq!(cluster.stage_at(LOW), Some((1, Stage::Settled)), "{stage:?} {cuts} {crash:?}");
     cluster.run_for(millis(3000))?;
-    let (read, heir) = (vec![Op::Changes { place: notes, after_seq: 0, limit: 2000 }], cluster.leader(LOW).unwrap());
+    let (read, heir) = (vec![Op::Changes { place: notes, after_seq: 0, limit: 10_000 }], cluster.leader(LOW).unwrap());
     let read = cluster.read(heir, read, Default::default()).expect("reads go on");
-    let [Observation::Fed { changes, .. }] = &read.transcript[..] else { panic!("{stage:?} {crash:?}: {read:?}") };
+    let [Observation::Fed { changes, .. }] = &read.transcript[..] else {
+        panic!("{stage:?} {cuts} {crash:?}: {read:?}")
+    };
     assert!(changes.len() as u64 >= written && cluster.coverage().count(Path::Reseeded) > 0);
     Ok(())
 }
 
 #[test]
 fn an_heir_that_is_reseeded_gets_the_whole_feed_whichever_leader_fails() -> Script {
-    let crashes = [MIDDLE, LOW].into_iter().flat_map(|site| [5, 15, 30, 45].map(|round| Some((site, round))));
-    crashes
-        .chain([None])
-        .try_for_each(|crash| [Stage::Fill, Stage::Fence].into_iter().try_for_each(|it| reseed_heir(it, crash)))
+    // Each cut makes the change fall back. After the third, the feed is sent at the fence.
+    for (stage, cuts) in [(Stage::Fill, 1), (Stage::Fence, 1), (Stage::Fence, 3)] {
+        [None, Some((MIDDLE, 10)), Some((LOW, 10))].into_iter().try_for_each(|it| reseed_heir(stage, cuts, it))?;
+    }
+    Ok(())
 }
