@@ -13,7 +13,7 @@ A member reports the name, and a later process in the keeper's place does not jo
 A stop also records which process stopped. So the successor of a keeper that stopped gracefully does not wait, and a whole site can be stopped and started beside a full disk.
 
 **Test.** `a_keeper_that_has_been_replaced_makes_no_majority_with_a_disk_that_could_save_nothing` and `a_full_disk_holds_up_a_census_only_while_its_keeper_may_still_run`, in `consensus/tests/seats.rs`.
-`tests/defects/disks/replaced_keeper_vouches_for_full_disk.py` shows it on real processes, but could pass by luck without the fix, since the frozen machine's sockets may hold word of its successor.
+`tests/defects/disks/replaced_keeper_vouches_for_full_disk.py` shows it on real processes. Without the fix it failed 4 times of 4.
 
 **Cost.**
 

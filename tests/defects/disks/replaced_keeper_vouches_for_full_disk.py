@@ -54,6 +54,9 @@ with tempfile.TemporaryDirectory() as tmp:
         keeper, stopped, third = sorted(nodes, key=lambda name, leading=status(operator, "A")["leader"]: name != leading)
         stop(stopped, signal.SIGTERM)
         machines[keeper].send_signal(signal.SIGSTOP)
+        # Over its old connection, the third node would leave word of the successor in the frozen machine's socket.
+        stop(third, signal.SIGKILL)
+        start(third, third)
 
         deploy([host + 10 * (name == keeper) for host, name in enumerate(nodes, 1)])
         open(f"{tmp}/full", "w").close()
