@@ -11,6 +11,7 @@ That is below the 384 MiB that one writer's statement may take at any budget.
 
 The bounds must never meet an honest message, since that would be sent again for ever. So they do not depend on the budget. Rows travel in pieces of 256 KiB, and the largest messages
 are a change of the schema and its fence. A change has at most 16 MiB, as it had at `a4fe59d`. With the shortest keys that is 1,300,000 writes, which count for 200 MiB, and a fence of 40 MiB.
+The fence of a large update [could be longer](wide_fence_stops_stream.md), and now has a bound of its own.
 
 A node's own site keeps the old bound, since gateways forward large requests, and Raft trusts its members anyway.
 A node that lies can [still fill the memory slowly](lying_node_stops_other_sites.md).

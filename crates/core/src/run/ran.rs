@@ -14,6 +14,8 @@ use crate::site::Limit;
 
 /// Writes to the schema stay in the commit record, since every node keeps them in memory from the commit on.
 const SCHEMA_BYTES_MAX: usize = 16 << 20;
+/// A run's ranges go to its holders in one message. With long keys in many tables, they could be twice the size of its writes.
+const RANGES_BYTES_MAX: usize = 1 << 20;
 
 /// All that came of a run at the leader.
 pub(crate) struct Ran {
@@ -24,6 +26,7 @@ pub(crate) struct Ran {
     /// The writes that have been taken out of `writes`, and the start of the answer, if they are too large for one entry.
     pub packed: Option<Box<Packed>>,
     /// Rising, and at most one in each fragment: the least span that has all its packed writes, or all of one that it holds.
+    /// If the least spans would be too long to send, each is all of its fragment.
     pub ranges: Vec<Span>,
     pub schema_change: Option<ChangesSchema>,
     /// If it has found its request id used: where the transaction that used it committed.
@@ -104,6 +107,9 @@ impl Ran {
             }
         }
         spans.iter_mut().for_each(|span| span.end = Span::after(&span.end));
+        if spans.iter().map(|span| span.start.len() + span.end.len()).sum::<usize>() > RANGES_BYTES_MAX {
+            spans.iter_mut().for_each(|span| *span = span.fragment().span());
+        }
         if self.writes.bytes() > SCHEMA_BYTES_MAX {
             (self.result, self.writes, self.schema_change) = (Err(Stop::TooLarge), WriteSet::default(), None);
             return;
