@@ -316,9 +316,13 @@ impl WriteSet {
     }
 
     pub fn memory(&self) -> usize {
-        let revocable = self.revocable.as_ref().map_or(0, |it| it.undo_bytes + it.scratch.memory());
         let shelves = self.shelves.iter().map(Shelf::memory).sum::<usize>();
-        self.rows.len() * PENDING_ROW_BYTES + self.bytes - self.shelved_bytes + shelves + revocable
+        self.rows.len() * PENDING_ROW_BYTES + self.bytes - self.shelved_bytes + shelves + self.revocable_memory()
+    }
+
+    /// The part of [`Self::memory`] that its undo log and its scratch take. The limits on its rows do not bound that.
+    pub fn revocable_memory(&self) -> usize {
+        self.revocable.as_ref().map_or(0, |it| it.undo_bytes + it.scratch.memory())
     }
 
     /// Moves its index entries to a [`Shelf`], if there are many. It can then be read and written, but no longer committed.
