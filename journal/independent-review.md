@@ -780,6 +780,26 @@ with the false claim. [One large message](bugs/one_peer_message_fills_memory.md)
 **Moving positions ahead and lying to `retire` break no promise of `a4fe59d`.** Its `guarantees.md` listed both "positions that tell the date" and "safety from a node that lies" as not promised, and P111 covers only posing as another node
 and writing in the site's own name. A liar can likewise make a site switch early in a change that the operator has begun, since that step is taken from any site; this was only read.
 
+## The bounds on peers' messages, and the SQL port once more
+
+Someone who had written none of it tried to break `3cc2f5fe` and `43c06952`, and attacked what had changed at the SQL port since `e5d60b41`.
+**It found one honest message that was refused for good, and one hole: [any role that may read could fill a node's memory](bugs/few_rows_fill_memory.md).** Both are fixed. No node crashed, though the hole would have
+killed one on a smaller machine. No right was gained. The two fixes have had no second attacker.
+
+- **Each kind of message between sites** was read for its largest honest size. Rows, long values and feeds go in pieces, read sets stay at their site, and a comparison sends only keys and digests.
+  [The ranges of a large update](bugs/wide_fence_stops_stream.md) had no bound. The ends of a reseed and of a fill still grow with the number of tables, and would be refused at some hundreds of thousands.
+- **On three sites,** with eager, lazy and group holders, each owner wrote 300,000 tiny rows, two rows of 31 MB, and an array of 1,200,000 elements. That was repeated while a holder was down, which was then reseeded.
+  There were also a write that read 200,000 rows of another site, an answer of 30 MB under a request id, a change of the schema of 16 MB, and a live retirement. All sites had the same counts and lengths.
+  At a load average of 150, both runs of `check` said that they could not compare everything. With the long rows and few others it finished twice, while a build from before the bound
+  gave up once in two. So that is not the bound, but we did not trace it. Another cluster dropped 2,000 tables and 40,000 indexes at once.
+  No backup or restore was run. Those use the client port, which has neither bound.
+- **The admin port's answers** do not grow with rows, by reading. The status of three sites had 17 kB.
+- **`FOR UPDATE` cursors,** as a role with no rights, one with SELECT, one with UPDATE, a reader and a writer: long keys, joins, 3,000 cursors at once, savepoints, tables without a grant, and subqueries 2,000 deep.
+  Only the join did harm. It led to the same hole through deferred checks and the undo log, which is older.
+- **Packed arrays.** 6,486 rows of hostile elements, for 24 types, were each refused cleanly or could be read back. A writer's 324 were all refused.
+- **Dropped calls** under a request id count towards their block's limit, and got `54000`. 20,000 reads of a feed in one transaction did no harm.
+- **Request ids in locks, and kept answers,** were only read. Both go by the role as well as the id.
+
 ## The seats once more, and on real processes
 
 Someone who had written none of it tried to break `63c7dc59` and the fixes of the seats before it.
