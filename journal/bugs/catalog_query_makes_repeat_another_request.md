@@ -10,3 +10,5 @@ So did a request with a catalog query that was sent again as a block, as the hin
 **Test.** `tests/defects/sessions/catalog_query_makes_repeat_another_request.py`.
 
 **Cost.** A block with a catalog query hashes its calls once more. Its id and record have a new field, of 17 bytes a call. A record of an earlier build lacks that, so such a repeat of it can still get `55T06` in the day after an upgrade.
+
+**Found in review.** At first this [did not hold for a block with a ROLLBACK TO](rollback_is_misplaced_by_lookup.md).

@@ -17,3 +17,7 @@ A session's lock keeps its id after a rollback, so another attempt hears `40003`
 
 **What it does not cover.** A refusal speaks only for its own attempt, as the interface says. A repeat can still be refused for load, or time out on a third session's lock or before the leader has answered,
 while its first attempt is on its way and later commits. No node need know of that attempt yet. After an unknown outcome a client must keep its id through every error.
+
+A lock that is taken before its request's SET has no id, and is like a third session's. That was staged, with a transaction's lock and a session's: the repeat got `55P03`, and the first attempt then committed.
+The interface allows that answer, since the repeat had no effect and the id was not yet used. Sent again unchanged after the commit, it got `55T05`. A repeat that keeps the first's order has not even named its id when it times out,
+so no node could know better. With the SET before the lock, or in the same string, the repeat gets `40003`.

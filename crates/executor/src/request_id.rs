@@ -64,8 +64,10 @@ pub struct RequestId {
     /// Set for a block that leaves its answers if they are short, for a repeat without BEGIN.
     #[cbor(n(14), default)]
     leaves_short_answers: bool,
-    #[n(15)]
-    with_lookups: Option<Fingerprint>,
+    #[n(16)]
+    rollbacks_with_pings: Option<Digest>,
+    #[n(17)]
+    with_lookups: Option<WithDropped>,
 }
 
 /// The calls that a block has sent under savepoints, but that are not in its program: each timed out, was cancelled or refused, or came
@@ -93,6 +95,24 @@ struct WithDropped {
     /// Of the dropped calls alone. Those have no answers, so each names a call beyond the last.
     #[cbor(n(4), default)]
     signatures: Vec<Signature>,
+}
+
+impl WithDropped {
+    /// Of the `dropped` calls, and those of the program's `calls` that count. It has no signatures.
+    fn new(calls: &[Call], in_force: &[bool], dropped: &DroppedCalls, counts: impl Fn(usize) -> bool) -> Self {
+        let kept = (0..calls.len()).filter(|&at| counts(at)).map(|at| (at, &calls[at], in_force[at]));
+        let mut all = Vec::from_iter(dropped.0.iter().map(|(at, call)| (*at, &**call, false)).chain(kept));
+        // It is stable, so a call that was dropped stays before the one that took its place.
+        all.sort_by_key(|it| it.0);
+        let sent = Vec::from_iter(all.iter().map(|it| it.1));
+        Self {
+            fingerprint: Fingerprint::of(&sent),
+            rollbacks: rollbacks_of(all.iter().map(|it| it.2)),
+            as_sent: Fingerprint::as_sent(&sent),
+            across_types: Fingerprint::across_types(&sent),
+            signatures: Vec::new(),
+        }
+    }
 }
 
 /// A fingerprint, and its forms [`Header::as_sent`] and [`Header::across_types`].
@@ -240,9 +260,12 @@ struct Header {
     /// Set if it dropped any call.
     #[n(9)]
     with_dropped: Option<WithDropped>,
-    /// The fingerprint of all its calls, if it left out a catalog query. An attempt that runs that before any BEGIN counts it.
-    #[n(10)]
-    with_lookups: Option<Fingerprint>,
+    /// The `rollbacks` that go with `with_pings`, if they differ. Each call that is counted shifts those behind it.
+    #[n(11)]
+    rollbacks_with_pings: Option<Digest>,
+    /// Of all that its client sent, if it left out a catalog query or a constant. An attempt that runs that before any BEGIN counts it.
+    #[n(12)]
+    with_lookups: Option<WithDropped>,
 }
 
 impl RequestId {
@@ -257,23 +280,17 @@ impl RequestId {
         let locks = supplies.flat_map(|(at, supply)| supply.locks.iter().map(move |it| (at, it.0, it.1))).collect();
         let rollbacks = rollbacks_of(counted().map(|(_, is_in_force)| *is_in_force));
         let with_dropped = (!dropped.0.is_empty()).then(|| {
-            let kept = (0..calls.len()).filter(|&at| is_own(at)).map(|at| (at, &calls[at], in_force[at]));
-            let mut all = Vec::from_iter(dropped.0.iter().map(|(at, call)| (*at, &**call, false)).chain(kept));
-            // It is stable, so a call that was dropped stays before the one that took its place.
-            all.sort_by_key(|it| it.0);
-            let sent = Vec::from_iter(all.iter().map(|it| it.1));
             let signatures = Signature::all(&Vec::from_iter(dropped.0.iter().map(|it| &*it.1)));
-            WithDropped {
-                fingerprint: Fingerprint::of(&sent),
-                rollbacks: rollbacks_of(all.iter().map(|it| it.2)),
-                as_sent: Fingerprint::as_sent(&sent),
-                across_types: Fingerprint::across_types(&sent),
-                signatures: signatures.into_iter().map(|it| Signature { call: calls.len(), ..it }).collect(),
-            }
+            let signatures = signatures.into_iter().map(|it| Signature { call: calls.len(), ..it }).collect();
+            WithDropped { signatures, ..WithDropped::new(calls, in_force, dropped, is_own) }
         });
-        let with_pings = (0..calls.len()).filter(|&at| is_own(at) || calls[at].statement.is_ping());
-        let with_pings = Vec::from_iter(with_pings.map(|at| &calls[at]));
-        let with_lookups = (calls.len() > with_pings.len()).then(|| Fingerprint::of(&Vec::from_iter(calls)));
+        let with_pings = || (0..calls.len()).filter(|&at| is_own(at) || calls[at].statement.is_ping());
+        let rollbacks_with_pings = rollbacks_of(with_pings().map(|at| in_force[at]));
+        let with_pings = Vec::from_iter(with_pings().map(|at| &calls[at]));
+        // The session makes calls too. Whether it does at a ROLLBACK TO depends on when its client has waited.
+        let is_from_client = |at: usize| is_own(at) || matches!(calls[at].input, Input::Parameters(_));
+        let has_left_out = (0..calls.len()).any(|at| is_from_client(at) && !is_own(at));
+        let with_lookups = has_left_out.then(|| WithDropped::new(calls, in_force, dropped, is_from_client));
         let calls = Vec::from_iter(counted().map(|(call, _)| call));
         Self {
             name,
@@ -291,6 +308,7 @@ impl RequestId {
             early_answers: EarlyAnswers::default(),
             rollbacks,
             with_dropped,
+            rollbacks_with_pings: rollbacks_with_pings.filter(|&it| Some(it) != rollbacks),
             with_lookups,
         }
     }
@@ -382,17 +400,24 @@ impl RequestId {
             self.with_pings.as_ref().unwrap_or(&self.fingerprint),
             first.with_pings.as_ref().unwrap_or(&first.fingerprint),
         );
-        let with_lookups =
-            (self.with_lookups.as_ref().unwrap_or(with_pings.0), first.with_lookups.as_ref().unwrap_or(with_pings.1));
-        let kept = || own_kept.paired(first_kept, has_other_types).chain([with_pings, with_lookups]);
-        let (own_sent, own_undone) = own_kept.or_with(self.rollbacks, self.with_dropped.as_ref());
-        let (first_sent, first_undone) = first_kept.or_with(first.rollbacks, first.with_dropped.as_ref());
-        let sent = || own_sent.paired(first_sent, has_other_types);
+        let kept = || own_kept.paired(first_kept, has_other_types);
+        let (own_dropped, first_dropped) = (self.with_dropped.as_ref(), first.with_dropped.as_ref());
+        let with_lookups = (self.with_lookups.as_ref().or(own_dropped), first.with_lookups.as_ref().or(first_dropped));
+        // Each pair comes with whether the two attempts have rolled back the same calls of it.
+        let sent = || {
+            [(own_dropped, first_dropped), with_lookups].into_iter().flat_map(|(own, of_first)| {
+                let (own_sent, own_undone) = own_kept.or_with(self.rollbacks, own);
+                let (first_sent, first_undone) = first_kept.or_with(first.rollbacks, of_first);
+                own_sent.paired(first_sent, has_other_types).map(move |pair| (pair, own_undone == first_undone))
+            })
+        };
         let is_identical = kept().any(|(own, first)| own == first) && self.rollbacks == first.rollbacks
-            || sent().any(|(own, first)| own == first) && own_undone == first_undone;
+            || with_pings.0 == with_pings.1
+                && self.rollbacks_with_pings.or(self.rollbacks) == first.rollbacks_with_pings.or(first.rollbacks)
+            || sent().any(|((own, first), is_undone_alike)| own == first && is_undone_alike);
         // The answers are those of the calls that were not dropped.
-        let fits_answers = kept().any(|(own, first)| own.is_prefix_of(first));
-        let begins_alike = fits_answers || sent().any(|(own, first)| own.is_prefix_of(first));
+        let fits_answers = kept().chain([with_pings]).any(|(own, first)| own.is_prefix_of(first));
+        let begins_alike = fits_answers || sent().any(|((own, first), _)| own.is_prefix_of(first));
         let may_go_on = !commits && !self.is_whole;
         let is_repeat = is_identical || may_go_on && begins_alike;
         let answers =
@@ -438,6 +463,7 @@ impl RequestId {
             with_pings: self.with_pings.clone(),
             locks: self.locks.clone(),
             with_dropped: self.with_dropped.clone(),
+            rollbacks_with_pings: self.rollbacks_with_pings,
             with_lookups: self.with_lookups.clone(),
             lag_micros: read.and_then(|read| read.lag_micros),
         };
