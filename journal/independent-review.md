@@ -925,3 +925,21 @@ Someone who had written none of these changes read each. After the tightening, `
   **The excuse was too loose.** It now holds only at B, for those two messages, and once a live handover has been begun. That is still earlier than `fence`, which the check does not watch for.
 - **`turmoil.py`** (`22a49597`) waits for every node before it repeats a failed command. That is right for a handover, since `retire --yes` takes a port that is down for lost, and the judges allow no loss there.
   But it also gave `apply` and a lost port's retirement more time, for no such reason. Only a handover waits now.
+
+## Fingerprints that accept more
+
+Someone who had written neither attacked `48f7536f` and judged `bce3700d`. **No data was lost, no request took effect twice, and none was given another's answer. One wrong answer was found, and is fixed:**
+[another request got `55T05`, and the true repeat `55T06`](bugs/rollback_is_misplaced_by_lookup.md), if a block had a ROLLBACK TO and only one attempt counted a pool's `SELECT 1`. It was older than that commit.
+With a catalog query only the `55T06` showed. Nobody else has attacked this fix.
+
+- **Random blocks** had savepoints, rollbacks, constants and catalog queries, with BEGIN and Flushes at random places, on three nodes. A third were sent three times at once. Each was repeated in other shapes, and sent with its rollbacks moved.
+  Before the fix, 733 ids gave 71 false `55T06` and one false `55T05`. After it, 569 gave none. Every id had its rows once.
+- **Effects inside a catalog query.** One that writes, calls a function, draws, sets a sequence or takes a lock counts as any statement, and another value got `55T06`. A block that differs only in a plain catalog query gets `55T05`, as documented.
+- **Older ids,** of six shapes, from the builds before and with `48f7536f`, were recognised after an upgrade of the folder.
+- **Memory.** A block that kept dropping calls of 6 MB was refused with `54000` at 128 MiB, as before. The node now holds those calls, and they are counted.
+- **The quota.** A role that had used it up tried long answers in a block, a read and before a late BEGIN, and thousands of writes, reads, catalog queries and dropped calls.
+  Each got `54000`, left its id unused, or left a record under 12 KiB. A block gains 4 KiB, and a role could always leave any number of records under 8 KiB.
+- **A lock from before the SET** was staged. The repeat gets `55P03`, [which the interface allows](bugs/overlapping_repeat_hears_lock_timeout.md).
+- **The new case of `repeat_lacks_short_answer.py`** only adds a demand, and the row that it writes. It waits for no time. The script passed 5 runs of 5 on a busy machine.
+- **The replay run that begins with a cut** has the same checks and limits. The cut takes about 7 of its 20 s, so it deals about a third fewer random faults; the other two runs are unchanged.
+  Nothing waits on the cut's timing, and each site's commits are still made up afterwards. It passed 8 runs of 8, with 2 to 4 random faults each, at a load of 140 to 240 on 32 cores.
