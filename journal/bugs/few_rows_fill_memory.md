@@ -15,3 +15,7 @@ its undo log and its scratch, which can grow while the rows do not. They were re
 
 **Cost.** A block that rewrites the same 64 MiB of rows about six times, under a savepoint or in statements that are sent together, is now refused at the smallest budgets.
 So is a cursor that locks about two million rows.
+Narrow rows can reach it sooner, since there each write of a row or an index entry counts 160 bytes. With a budget of 512 MiB and under a savepoint, the third UPDATE of the same 100,000 rows and five indexes is refused.
+Before, four of them committed, and took the node to 1.5 GiB. Sent one by one with no savepoint, they still commit.
+
+**Found in review.** [A deferred check counted again for each child](repeated_deferred_check_counts_again.md).

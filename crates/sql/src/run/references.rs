@@ -267,7 +267,11 @@ impl<'run> Machine<'run> {
         let (child, name) = (reference.child.name.clone(), key.name.clone());
         let written = if is_for_parent { reference.parent.name.clone() } else { child.clone() };
         let check = encoding::encode(&DeferredCheck { child, name, owner, values, is_for_parent, written });
-        scratch.set([&[DEFERRED], &check[..]].concat().into(), Some(Bytes::new()));
+        let entry = [&[DEFERRED], &check[..]].concat();
+        // Many children may await one parent, and each change of the scratch counts towards the transaction's memory.
+        if scratch.get(&entry).is_none() {
+            scratch.set(entry.into(), Some(Bytes::new()));
+        }
         Ok(())
     }
 
