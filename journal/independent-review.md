@@ -906,7 +906,29 @@ Left as clean refusals, where PostgreSQL goes on:
 - A change to a row ahead, where PostgreSQL happens to have locked all the rows at once, as under a sorted subquery.
 - FETCH after a write, in a transaction that is sent in one piece. Its client cannot have used the rows. If the earlier build committed such a request, its repeat gets that `0A000` too, and has no second effect.
 
-After `r := NULL`, naming `r.a` gets `42703`, where PostgreSQL says `55000`. That is older than this change.
+After `r := NULL`, naming `r.a` gets `42703`, where PostgreSQL says `55000`. That is older than this change, and is fixed below.
+
+### A second look, at those fixes
+
+Someone who had written neither `cff969c7` nor `2ce0fac4` ran about 350 cases beside PostgreSQL 15 and an earlier build. **None lost data, and none found a wrong answer that those commits brought. Two older wrong answers turned up,** and are fixed:
+[a record below `r := NULL` was returned as NULLs](bugs/record_set_to_null_hides_its_row.md), and [a loop used its query's sequence too early](bugs/loop_draws_all_values_first.md).
+[Some errors still differ](bugs/cursor_and_record_errors_differ.md), and gave no wrong row.
+
+What agreed with PostgreSQL:
+
+- JDBC's loop with a fetch size and `FOR UPDATE`, over a table, a view and a join; named cursors of psycopg 2 and 3; asyncpg's cursor.
+- TRUNCATE after a cursor or portal that was read to its end, closed, left open, or rolled back to a savepoint.
+- How far a loop in a `DO` fetches: alone, prepared, in a pipeline, in a string, in a block and under a savepoint, counted by the rows that were committed. Repeats under a request id had no second effect.
+- 120 queries with `FOR UPDATE` over views and subqueries, with `*`, whole rows, aliases, natural, outer and lateral joins. No hidden key showed.
+
+The freight functions ran only in the engine's own tests, which pass.
+
+Newly refused, where PostgreSQL goes on, and left so:
+
+- A loop that reads a stored `WITH ... FOR UPDATE` twice, as in a join with itself, and changes its current row (`0A000`).
+- TRUNCATE of a table that an open cursor names only in an unused `WITH`, or of a new table that has taken the name of the cursor's (`55006`).
+
+`loop_in_do_block_fetches_one_row.py` keeps its first assertion and adds one on committed rows, so it is stricter. PostgreSQL passes it, and the earlier build fails it.
 
 **The two scripts that it changed are at least as strict as before.** `locking_cursor_shows_changed_row.py` still has the change behind and ahead of a cursor, and the portal in one piece.
 Its change ahead is now `SET n = n`, which is harder to notice. It no longer looks at the portal's first row and the UPDATE's tag, which the bug did not concern. PostgreSQL fails only its replay, as it says.

@@ -65,6 +65,8 @@ impl Compiler<'_> {
         }
         self.volatile_calls += usize::from(operation.is_volatile());
         self.unit.calls_advisory_locks |= matches!(operation, Operation::Lock(_));
+        self.uses.sequence_calls +=
+            usize::from(matches!(operation, Operation::NextValue | Operation::CurrentValue | Operation::LastValue));
         self.unit.draws |= operation == Operation::NextValue;
         self.unit.reads_sequences |= matches!(operation, Operation::CurrentValue | Operation::LastValue);
         self.unit.writes |= matches!(

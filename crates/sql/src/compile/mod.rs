@@ -160,6 +160,8 @@ struct Uses {
     calls: usize,
     /// Tables in `FROM`, and calls of `STABLE` functions, which read as their caller does.
     reads: usize,
+    /// Calls of `nextval`, `currval` and `lastval`.
+    sequence_calls: usize,
 }
 
 impl Uses {

@@ -136,6 +136,12 @@ impl Compiler<'_> {
         matches!(self.find_variable(name), Some((index, None)) if !matches!(self.variables[index].kind, Kind::Scalar(_)))
     }
 
+    /// If `name` is a whole variable of type `record`, the slot with the number of its shape. That is NULL while it has no row.
+    pub fn record_slot(&self, name: &Name) -> Option<Slot> {
+        let (index, _) = self.find_variable(name).filter(|(_, field)| field.is_none())?;
+        if let Kind::Record { slot, .. } = self.variables[index].kind { Some(slot) } else { None }
+    }
+
     pub fn field_names(&self, record: &str) -> Checked<Vec<String>> {
         let index = self.known_variable(&Name::bare(record))?.0;
         Ok(self.fields(index)?.iter().map(|place| place.column.name.clone()).collect())
@@ -144,6 +150,11 @@ impl Compiler<'_> {
     /// A record's fields, which are NULL while it has none.
     pub fn record_or_null(&self, record: &str) -> Checked<Vec<Typed>> {
         let index = self.known_variable(&Name::bare(record))?.0;
+        if let Kind::Record { slot, current: None, .. } = self.variables[index].kind {
+            let is_unset = Expr::Same(Box::new([Expr::Slot(slot), Expr::NULL]));
+            let parts = vec![is_unset, Expr::NULL, Expr::Fail(several_shapes(record))];
+            return Ok(vec![Typed::new(Expr::Case(parts), Type::Bool)]);
+        }
         let fields = self.fields(index)?.iter();
         Ok(match self.variables[index].kind {
             Kind::Record { slot, current: Some(shape), .. } => {
@@ -164,6 +175,10 @@ impl Compiler<'_> {
         };
         if shapes.len() == SHAPES_MAX {
             return Err(too_complex());
+        }
+        // A shape is checked when a field is read, so one without fields would pass for any other.
+        if shapes.iter().any(|shape| shape.is_empty() != columns.is_empty()) {
+            return Err(several_shapes(&targets[0].name));
         }
         let (slot, mut shapes) = (*slot, std::mem::take(shapes));
         let known = shapes.iter().position(|shape| shape.iter().map(|place| &place.column).eq(columns));
@@ -206,16 +221,18 @@ impl Compiler<'_> {
 /// The value in `place` if the record, given by its slot and name, has that shape, or `if_unset` while it has none.
 fn guarded(place: &Place, (record, name): (Slot, &str), shape: usize, if_unset: Expr) -> Typed {
     let holds = |value: Expr| Expr::Same(Box::new([Expr::Slot(record), value]));
-    let other_shape =
-        unsupported(format!("using record \"{name}\" for rows of several shapes"), "Declare a record for each.");
     let parts = vec![
         holds(Expr::Constant((shape as i64).into())),
         Expr::Slot(place.slot),
         holds(Expr::NULL),
         if_unset,
-        Expr::Fail(other_shape),
+        Expr::Fail(several_shapes(name)),
     ];
     Typed { expr: Expr::Case(parts), ..place.value() }
+}
+
+fn several_shapes(record: &str) -> SqlError {
+    unsupported(format!("using record \"{record}\" for rows of several shapes"), "Declare a record for each.")
 }
 
 fn unassigned(record: &str) -> SqlError {

@@ -1,4 +1,4 @@
-//! Runs `FOR row IN query LOOP` when the query calls a user's function or has `FOR UPDATE`, which shows how far the query has run.
+//! Runs `FOR row IN query LOOP` when the query calls a user's function, uses a sequence or has `FOR UPDATE`, which shows how far the query has run.
 //!
 //! PostgreSQL fetches a batch of rows, runs the body for each, and fetches no more once the loop is left. So
 //! `FOR r IN SELECT book(id) FROM requests LOOP EXIT; END LOOP` makes ten bookings in a function, and one in a `DO` that stands alone.

@@ -61,14 +61,15 @@ impl Body<'_, '_> {
             LoopHead::Rows { targets, statement } => {
                 // A FOR loop leaves ROW_COUNT as it was.
                 let row_count = self.compiler.allocate(1);
-                let Uses { calls, reads } = self.compiler.uses;
+                let Uses { calls, reads, sequence_calls } = self.compiler.uses;
                 let mut rows = Box::new(Rows { row_count, ..self.rows(statement, targets)?.0 });
+                let has_calls = self.compiler.uses.calls > calls || self.compiler.uses.sequence_calls > sequence_calls;
                 match &mut rows.statement {
-                    Data::Select(select) if self.compiler.uses.calls > calls || select.locks.is_some() => {
+                    Data::Select(select) if has_calls || select.locks.is_some() => {
                         // The body may write while it is still reading.
                         select.keeps_snapshot = self.compiler.uses.reads > reads;
                         if let Some(locks) = &mut select.locks {
-                            let is_plain = self.compiler.uses.calls == calls && select.late.is_none();
+                            let is_plain = !has_calls && select.late.is_none();
                             locks.reads_ahead = is_plain && select.keeps_snapshot && locks.nested.is_empty();
                         }
                         Head::Cursor(rows)

@@ -124,8 +124,11 @@ impl<'body, 'run> Body<'body, 'run> {
 
     fn assignment(&mut self, name: &Name, index: Option<&Written>, value: &Written) -> Result<Step> {
         if index.is_none() && self.compiler.is_record(name) {
-            return self
-                .assign_row(value, |compiler, columns| compiler.row_places(std::slice::from_ref(name), columns));
+            return self.or_null_if_unset(value, |body, value| match (body.compiler.record_slot(name), value) {
+                // Its fields keep their places, since this step may be in a branch that is not taken.
+                (Some(slot), Written::Null) => Ok(Step::Assign(plain_target(slot), Expr::NULL)),
+                _ => body.assign_row(value, |it, columns| it.row_places(std::slice::from_ref(name), columns)),
+            });
         }
         let place = self.compiler.assignable(name)?;
         let Some(index) = index else { return self.assign(&place, value) };
@@ -143,6 +146,19 @@ impl<'body, 'run> Body<'body, 'run> {
 
     fn assign(&mut self, place: &Place, value: &Written) -> Result<Step> {
         Ok(Step::Assign(target(place, place.column.of), self.value(value, place.column.of)?))
+    }
+
+    /// The step that `assign` makes of `value`. If that is a record, it stands for NULL while it has no row.
+    fn or_null_if_unset(
+        &mut self,
+        value: &Written,
+        assign: impl Fn(&mut Self, &Written) -> Result<Step>,
+    ) -> Result<Step> {
+        let slot = if let Written::Name(name) = value { self.compiler.record_slot(name) } else { None };
+        let Some(slot) = slot else { return assign(self, value) };
+        let is_unset = Expr::Same(Box::new([Expr::Slot(slot), Expr::NULL]));
+        let arms = vec![(is_unset, vec![assign(self, &Written::Null)?])];
+        Ok(Step::If { arms, otherwise: vec![self.lazy_step(|body| assign(body, value))?] })
     }
 
     /// Assigns a record, a `ROW(...)` or NULL to the places that `places` gives for its columns.

@@ -47,17 +47,19 @@ impl Body<'_, '_> {
                 return Err(fail(sqlstate::DATATYPE_MISMATCH, "RETURN cannot have a parameter in this function").into());
             }
             (Some(value), [only]) if only.column.name.is_empty() => self.assign(only, value)?,
-            (Some(value), _) => self.lazy_step(|body| {
-                body.assign_row(value, |_, columns| match columns.is_empty() || columns.len() == results.len() {
-                    true => Ok((results.to_vec(), None)),
-                    false => Err(fail(
-                        sqlstate::DATATYPE_MISMATCH,
-                        "returned record type does not match expected record type",
-                    )),
-                })
-            })?,
+            // As in PostgreSQL, RETURN NEXT fails on a record that has no row.
+            (Some(value), _) if self.returns_set => self.lazy_step(|body| body.assign_results(value))?,
+            (Some(value), _) => self.lazy_step(|body| body.or_null_if_unset(value, Self::assign_results))?,
         });
         Ok(())
+    }
+
+    fn assign_results(&mut self, value: &Written) -> Result<Step> {
+        let results = self.results;
+        self.assign_row(value, |_, columns| match columns.is_empty() || columns.len() == results.len() {
+            true => Ok((results.to_vec(), None)),
+            false => Err(fail(sqlstate::DATATYPE_MISMATCH, "returned record type does not match expected record type")),
+        })
     }
 
     fn require_set(&self, statement: &str) -> Result {
