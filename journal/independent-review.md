@@ -965,3 +965,20 @@ With a catalog query only the `55T06` showed. Nobody else has attacked this fix.
 - **The new case of `repeat_lacks_short_answer.py`** only adds a demand, and the row that it writes. It waits for no time. The script passed 5 runs of 5 on a busy machine.
 - **The replay run that begins with a cut** has the same checks and limits. The cut takes about 7 of its 20 s, so it deals about a third fewer random faults; the other two runs are unchanged.
   Nothing waits on the cut's timing, and each site's commits are still made up afterwards. It passed 8 runs of 8, with 2 to 4 random faults each, at a load of 140 to 240 on 32 cores.
+
+## The simulator's changed checks, last tries, and cleared prepared rows
+
+Someone who had written none of it read these against the promises' text.
+
+- **`c1fe45ff` stands.** P50 bounds waits for other nodes, and a long write waits for its own leader. The old check allowed a write that computes any time at all, and the new one gives it a bound.
+- **`db9d9e57` was too loose, and is tightened.** The queue for memory may indeed stand behind long runs. But a write that was both long and short of memory was allowed their time twice, and now has it once.
+- **`9b5022b6` and `dca01ee1` hide no broken promise.** P103 binds the sites that have a revocation, and the guarantees promised it for later writes, of which a removed site makes none.
+  The operator was always told to stop its nodes, so the new sentence takes nothing back. A removed node exits when it reaches an admin site, but that is in the server's handshake, which the simulator does not run.
+  A site that has handed over refuses every statement before it runs (`allow_mending`), so only a login, or an administrator who is saving rows, sees its catalog. A read of any row there is checked as before.
+  The excuse from the position begins with the site's own switch, a little before the others stop asking it for fences. The site cannot tell when that is.
+- **`f2d07683` stands.** It adds to the model only writes that did reach a survivor, and only where no copy is left. Reads must still match the model exactly.
+- **`13fa9f97`** can drop prepared rows that later commit, if their writer adopted Clear first. No way was found to read the copy without them. The writer adopts Fill only once they are decided,
+  and is ready only when the holder has confirmed its stream that far. The steps that may pass prepared rows lead back or remove a site, and a copy that was still new is not kept for a lost writer.
+  This is by reading. Its unit test fails without the fix.
+- **`4395fd9b` and `dca01ee1`'s wait** were read, and nothing was found. A COMMIT that waits gives up its own lease, so no two wait for each other, and a writer whose patience has run out meets three more last tries at most.
+- **Two failing seeds** were traced and fixed: [a last try with a new key](bugs/last_try_loses_by_new_private_row.md), and [a leader that had stepped down](bugs/follower_waits_for_leader_that_stepped_down.md). Neither fix has had a second reader.

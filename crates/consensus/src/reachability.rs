@@ -10,7 +10,10 @@ impl Consensus {
         let leader = self.leader()?;
         let is_reachable =
             if self.is_leader() { self.reaches_majority(now) } else { self.members.is_reachable(now, leader) };
-        is_reachable.then_some(leader)
+        // Its delayed appends can keep Raft here from noticing that it has stepped down.
+        let has_stepped_down =
+            !self.is_leader() && self.members.condition(leader).is_some_and(|it| it.report.term > self.term());
+        (is_reachable && !has_stepped_down).then_some(leader)
     }
 
     /// The first entry in this node's log that it does not know to be committed.

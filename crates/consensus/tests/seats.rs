@@ -14,6 +14,9 @@ use tidemark_consensus::{
     StoreCondition,
 };
 
+#[path = "seats/stepping_down.rs"]
+mod stepping_down;
+
 const HEARTBEAT: Duration = Duration::from_millis(50);
 const MESSAGE_BYTES: usize = 1 << 10;
 const WRITE: &[u8] = b"acknowledged";

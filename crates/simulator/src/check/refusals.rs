@@ -121,6 +121,7 @@ impl Simulation {
         }
         let took = self.now - *began;
         let computes = program.ops.iter().any(|op| matches!(op, Op::Compute(_)));
+        let standstill_max = limit;
         // A long write also queues behind its site's other long ones, which is no wait for another node.
         if took > limit && timeout.is_none() && (computes || self.history.long.contains(&program.id)) {
             limit += self.time_for_long_runs(submission);
@@ -132,7 +133,8 @@ impl Simulation {
             timeout.is_none()
                 && self.history.refused_memory.contains(&program.id)
                 && took <= limit + self.mix.tuning.background_time_max / 2
-                && self.longest_standstill_of_memory_queue(submission) <= limit + self.time_for_long_runs(submission)
+                && self.longest_standstill_of_memory_queue(submission)
+                    <= standstill_max + self.time_for_long_runs(submission)
         };
         ensure!(
             took <= limit || is_excused || is_in_moving_queue(),

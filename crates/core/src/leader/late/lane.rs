@@ -60,9 +60,13 @@ impl LateLane {
             written.dedup();
         }
         let queued = it.joining().filter(|_| written.is_empty()).map_or(&[][..], |(_, keys)| keys);
-        let indexes = it.leased_indexes(&ran.discarded);
+        let mut whole = it.leased_indexes(&ran.discarded);
+        // A last try may add a row under a new key. In this lane even a row that no other site holds needs a fence, and a
+        // wait for that would end the lease.
+        let is_private = |&it: &Fragment| self.context.holding(it).is_some_and(|holding| holding.audience.is_empty());
+        whole.extend(queued.iter().filter(|_| it.is_last_try()).map(|key| Fragment::of(key)).filter(is_private));
         if !queued.is_empty() {
-            written.extend(queued.iter().map(|key| Fragment::of(key)).chain(indexes.iter().copied()));
+            written.extend(queued.iter().map(|key| Fragment::of(key)).chain(whole.iter().copied()));
             written.sort_unstable();
             written.dedup();
         }
@@ -82,7 +86,7 @@ impl LateLane {
             &written,
             ran,
             if fences_queued { queued } else { &[] },
-            &indexes,
+            &whole,
         );
         if needs.writes_early
             && !needs.writes_late

@@ -26,14 +26,14 @@ pub(in crate::leader) struct LateNeeds {
 
 impl LateNeeds {
     /// `queued` has those rows of a request to queue that count as written although its run wrote nothing.
-    /// So does all of each of its `indexes`.
+    /// So does all of each fragment in `whole`.
     pub fn of(
         context: &Context,
         own: &Promises,
         written: &SmallVec<[Fragment; 4]>,
         ran: &Ran,
         queued: &[Bytes],
-        indexes: &[Fragment],
+        whole: &[Fragment],
     ) -> Self {
         let mut needs =
             Self { fenced: Needs { all_fragments: written.clone(), ..Needs::default() }, ..Self::default() };
@@ -54,7 +54,7 @@ impl LateNeeds {
                 }
             };
             let keys_before = needs.fenced.keys.len();
-            let whole = indexes.contains(&fragment).then(|| fragment.span());
+            let whole = whole.contains(&fragment).then(|| fragment.span());
             let range = ran.ranges().iter().find(|range| range.fragment() == fragment).or(whole.as_ref());
             match (some, range) {
                 (Some([]), _) => continue,

@@ -4,11 +4,11 @@ use std::collections::BTreeMap;
 
 use tidemark_base::NodeId;
 use tidemark_core::{Freshness, LockerId, Queueing};
-use tidemark_simulator::{Op, Place, Simulation, Terms, transcript_of};
+use tidemark_simulator::{Op, Place, Simulation, Terms, counter_up_to, transcript_of};
 
 use super::LOCAL;
 use super::ports::*;
-use crate::cluster::{LOW, Script, members, millis, start_with};
+use crate::cluster::{LOW, Script, TOP, members, millis, start_with};
 
 /// Each block reads the partner's hot row and its own, which others change every few milliseconds, and then writes its own.
 #[test]
@@ -129,5 +129,23 @@ fn the_last_try_of_a_block_wins_while_the_late_lane_is_being_ended() -> Script {
     }
     assert!(tries >= 2, "the lane ended too soon to show anything");
     assert!(cluster.run_until(millis(30_000), |it| !has_late_lane(it))?, "the lane does not end");
+    cluster.finish().map(drop)
+}
+
+/// Its rehearsal wrote the note of the try before, and its COMMIT writes a new one.
+#[test]
+fn a_last_try_that_adds_a_private_row_under_a_new_key_keeps_its_lease() -> Script {
+    let mut cluster = start()?;
+    cluster.choose_lanes(TOP, [(table(&cluster, "slots"), Some(counter_up_to(1)))].into_iter().collect());
+    keep_booking(&mut cluster, millis(3000))?;
+    let (node, notes) = (members(LOW)[0], place(&cluster, "notes", LOW));
+    let ops = |cluster: &Simulation, key| vec![add(cluster, LOW, ROOMY, 0), Op::put(notes, key)];
+    let queueing = Some(Queueing::Join(LockerId(1), Vec::new()));
+    let terms = Terms { queueing, is_retry: true, is_last_try: true, ..Terms::default() };
+    let rehearsal = cluster.submit_with(node, [ops(&cluster, 1), vec![Op::Fail]].concat(), terms)?;
+    let leased_at = finished(&mut cluster, rehearsal)?.position.tick;
+    let commit = cluster.submit_queueing(node, ops(&cluster, 2), Some(Queueing::Leave(LockerId(1))))?;
+    let waited = finished(&mut cluster, commit)?.position.tick.since(leased_at);
+    assert!(waited < LOCAL, "{waited:?}");
     cluster.finish().map(drop)
 }
