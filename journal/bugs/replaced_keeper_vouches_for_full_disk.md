@@ -11,6 +11,7 @@ It vouches for the follower's disk, and the two are a majority that lacks the wr
 **Fix.** A graceful stop now writes the name of its keeper's process to the disk, and only that process can vouch for it. The name goes once the keeper has vouched, or the log has grown.
 A member reports the name, and a later process in the keeper's place does not join by a census while that member's disk cannot save its claim.
 A stop also records which process stopped. So the successor of a keeper that stopped gracefully does not wait, and a whole site can be stopped and started beside a full disk.
+That part needed two more fixes: [one for safety](stopped_keeper_still_vouches.md), and [one for progress](later_stop_makes_site_wait_for_full_disk.md).
 
 **Test.** `a_keeper_that_has_been_replaced_makes_no_majority_with_a_disk_that_could_save_nothing` and `a_full_disk_holds_up_a_census_only_while_its_keeper_may_still_run`, in `consensus/tests/seats.rs`.
 `tests/defects/disks/replaced_keeper_vouches_for_full_disk.py` shows it on real processes. Without the fix it failed 4 times of 4.

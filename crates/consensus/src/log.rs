@@ -93,9 +93,10 @@ pub struct RecoveryState {
     /// The member, and its process, that may vouch for this disk after a graceful stop. No other is believed.
     #[n(7)]
     pub keeper: Option<(u8, Incarnation)>,
-    /// A process of this member that has stopped gracefully, and so makes no majority with anyone.
-    #[n(8)]
-    pub stopped: Option<Incarnation>,
+    /// By other member of three: the process of this member that its disk may name as its keeper, if that has stopped gracefully.
+    /// Number 8 had one process for all members.
+    #[cbor(n(9), default)]
+    pub stopped: [Option<Incarnation>; 3],
 }
 
 /// Where a group's history forks from what its lost disks hold.

@@ -193,10 +193,16 @@ impl Members {
     }
 
     /// Which processes say where this node's previous incarnation stopped. Only those count that knew its `seat`
-    /// as it is now, since another process may have taken that since they spoke.
+    /// as it is now, since another process may have taken that since they spoke. Nor does one that has stopped, since a
+    /// census goes on without it.
     pub fn vouchers(&self, seat: Seat) -> impl Iterator<Item = (Incarnation, FinalState)> {
         let knows_seat = move |it: &&Member| it.hello.condition.report.state.seats.of(self.own) == seat;
-        self.known.iter().flatten().filter(knows_seat).filter_map(|it| Some((it.incarnation, it.hello.voucher?)))
+        let running = self.known.iter().flatten().filter(|it| it.hello.has_joined);
+        running.filter(knows_seat).filter_map(|it| Some((it.incarnation, it.hello.voucher?)))
+    }
+
+    pub fn vouches_for(&self, member: u8) -> bool {
+        self.get(member).is_some_and(|known| known.voucher.is_some())
     }
 
     pub fn is_admitted(&self, member: u8) -> bool {

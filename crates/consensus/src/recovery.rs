@@ -195,9 +195,9 @@ impl Recovery {
         self.state.keeper.take_if(|_| !self.has_stopped);
     }
 
-    pub fn note_stop(&mut self, keeper: Option<(u8, Incarnation)>, stopped: Option<Incarnation>) {
+    pub fn note_stop(&mut self, keeper: Option<(u8, Incarnation)>, stopped: [Option<Incarnation>; 3]) {
         self.state.keeper = self.state.keeper.or(keeper);
-        self.state.stopped = stopped.or(self.state.stopped);
+        self.state.stopped = stopped;
     }
 
     /// The best log may have been partly in that member's memory, and then nobody would ever match it.

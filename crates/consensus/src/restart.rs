@@ -77,11 +77,12 @@ impl Consensus {
         // An earlier stop's keeper must stay in this node's reports for as long as it could vouch.
         let keeper = keeper.filter(|_| self.is_voter() && can_record && self.recovery.state().keeper.is_none());
         if can_record {
-            // Likewise, an earlier stop stays on record while a disk that cannot save names that process as its keeper.
-            let is_needed =
-                self.recovery.state().stopped.is_some_and(|it| self.unsaved_keepers().any(|kept| kept.1 == it));
+            let mut stopped = self.recovery.state().stopped;
+            for member in self.members.others().filter(|&member| !self.needs_earlier_stop(member)) {
+                stopped[usize::from(member)] = Some(self.incarnation());
+            }
             let process = keeper.and_then(|member| Some((member, self.incarnation_of(member)?)));
-            self.recovery.note_stop(process, (!is_needed).then_some(self.incarnation()));
+            self.recovery.note_stop(process, stopped);
         }
         self.stop = Some(Stop { at: now, keeper: keeper.map(|member| (member, self.final_state())) });
         self.recovery.stop();
@@ -250,19 +251,26 @@ impl Consensus {
         keeper.is_some_and(|(_, process)| self.members.vouchers(seat).any(|it| it == (process, self.final_state())))
     }
 
-    /// Each member whose disk cannot save and names a process of this member as its keeper, with that process.
-    fn unsaved_keepers(&self) -> impl Iterator<Item = (u8, Incarnation)> {
-        self.members.others().filter(|member| !self.config.lost_members.contains(member)).filter_map(|member| {
-            let (keeper, process) = self.members.condition(member).filter(|it| !it.can_save())?.report.state.keeper?;
-            (keeper == self.config.member).then_some((member, process))
+    /// Whether `member`'s disk may still name, as its keeper, the earlier process whose stop is on record for it.
+    fn needs_earlier_stop(&self, member: u8) -> bool {
+        let Some(earlier) = self.recovery.state().stopped[usize::from(member)] else { return false };
+        self.members.condition(member).is_none_or(|it| match it.report.state.keeper {
+            Some((_, process)) => process == earlier,
+            // It forgets its keeper once that has vouched for it, but a full disk does not.
+            None => !it.can_save() && !self.members.vouches_for(member),
         })
     }
 
     /// A member that must save this process's claim and cannot. Were it to forget, an earlier process that may still run
     /// could vouch for it, and the two would be a majority.
     fn awaited_disk(&self) -> Option<u8> {
-        let may_run = |process| process != self.incarnation() && Some(process) != self.recovery.state().stopped;
-        self.unsaved_keepers().find(|&(_, process)| may_run(process)).map(|(member, _)| member)
+        let may_run =
+            |process| process != self.incarnation() && !self.recovery.state().stopped.contains(&Some(process));
+        self.members.others().filter(|member| !self.config.lost_members.contains(member)).find(|&member| {
+            let keeper =
+                self.members.condition(member).filter(|it| !it.can_save()).and_then(|it| it.report.state.keeper);
+            keeper.is_some_and(|(keeper, process)| keeper == self.config.member && may_run(process))
+        })
     }
 
     /// The reports of this node, and of each other that it has heard from and that is not declared lost.

@@ -735,3 +735,52 @@ fn an_empty_node_that_alone_remembers_a_claim_is_still_admitted() {
     }
     assert!(group.processes[empty].consensus.is_voter());
 }
+
+/// The keeper freezes at the end of its own graceful stop, and the site goes on beside a full disk. Then one more process
+/// freezes and is replaced, which that disk cannot record either.
+#[test]
+fn a_keeper_that_has_stopped_vouches_for_nothing() {
+    for is_third_replaced in [false, true] {
+        let mut group = Group::new(3);
+        let keeper = group.leader_among(&[0, 1, 2]).unwrap();
+        let (stopped, third) = ((keeper + 1) % 3, (keeper + 2) % 3);
+        for process in [stopped, keeper] {
+            group.processes[process].consensus.stop(group.now);
+            group.run(&[0, 1, 2]);
+        }
+        let [next, witness] = [keeper, stopped].map(|it| group.restart(it));
+        group.processes[witness].consensus.is_disk_full = true;
+        group.run(&[next, third]);
+        let (old, other) = if is_third_replaced { (third, next) } else { (next, third) };
+        let twin = claim_at(&mut group, old, &[other, witness], &[other, witness]);
+        group.write(&[twin, other]);
+
+        let again = group.restart(witness);
+        group.run(&[keeper, again]);
+        group.run(&[old, again]);
+        assert_eq!(group.leader_among(&[old, again]), None, "a leader that lacks the write");
+    }
+}
+
+/// Every stop is graceful. The keeper's node is restarted alone or beside the third, and then the whole site beside a full disk.
+#[test]
+fn later_stops_of_the_keepers_node_do_not_make_a_site_wait_for_a_full_disk() {
+    for is_alone in [true, false] {
+        let mut group = Group::new(3);
+        let mut keeper = group.leader_among(&[0, 1, 2]).unwrap();
+        let (stopped, third) = ((keeper + 1) % 3, (keeper + 2) % 3);
+        group.processes[stopped].consensus.stop(group.now);
+        group.run(&[0, 1, 2]);
+        for _ in 0..3 {
+            let beside = |process| if is_alone { vec![process] } else { vec![process, third] };
+            group.run(&beside(keeper));
+            group.processes[keeper].consensus.stop(group.now);
+            group.run(&beside(keeper));
+            keeper = group.restart(keeper);
+        }
+        let [full, third] = [stopped, third].map(|it| group.restart(it));
+        group.processes[full].consensus.is_disk_full = true;
+        group.run(&[full, keeper, third]);
+        group.write(&[keeper, third]);
+    }
+}
