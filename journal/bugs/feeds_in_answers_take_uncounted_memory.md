@@ -6,6 +6,7 @@
 Those lists are no part of an answer's footprint, and were also stored with a request id's answers.
 
 **Fix.** A run lists each feed once (`Draws::note_feed`). The answers before a failure reach the session too, so it learns as much as before. The node now takes about 6 MiB more.
+That was not so for [a replayed statement](replay_hides_feed_from_session.md), which has since been mended.
 
 Counting the lists was tried first. It bounded the memory only by the limit on answers, and refused a query that used to be answered.
 

@@ -137,6 +137,7 @@ impl Run<'_> {
         context: &mut Context,
         access: &mut dyn Access,
     ) -> Result<Answer, Error> {
+        draws.is_replaying = call.seen.is_some();
         // PostgreSQL refuses these even if they would change no row.
         if call.read_only
             && let Some(verb) =

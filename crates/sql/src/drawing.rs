@@ -205,6 +205,8 @@ pub struct Draws {
     pub feeds_read: Option<Arc<FeedsRead>>,
     /// Those that a statement of this run has listed for the session. Nothing counts the lists, so no other repeats them.
     feeds_noted: BTreeMap<(String, OwnerId), u32>,
+    /// The current statement has been answered before, so its list will not reach the session.
+    pub is_replaying: bool,
 }
 
 impl Supply {
@@ -449,7 +451,7 @@ impl Draws {
     }
 
     pub(crate) fn note_feed(&mut self, feed: (String, OwnerId), serial: u32) {
-        if self.feeds_noted.insert(feed.clone(), serial) != Some(serial) {
+        if self.is_replaying || self.feeds_noted.insert(feed.clone(), serial) != Some(serial) {
             self.current.feeds_read.get_or_insert_default().insert(feed, serial);
         }
     }

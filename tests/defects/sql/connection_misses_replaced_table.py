@@ -11,6 +11,8 @@ ASK = "SELECT count(*) FROM tidemark.changes('t', 'A', {}, 5)"
 ON, FROM_START, FIVE = ASK.format(10), ASK.format(0), [(5,)]
 WRITE = f"INSERT INTO counts {ON}"
 SCHEMA, ON_IN_SCHEMA = "CREATE SCHEMA s; " + FILL.format("s.t"), ON.replace("'t'", "'s.t'")
+OF_NAMES = "SELECT count(*) FROM names, tidemark.changes(name, 'A', 15, 5)"
+PATIENT = "SET statement_timeout = '120s'; SET tidemark.max_lag = 0"
 # Each has steps, with what they must answer. A step without an answer runs on another connection.
 CASES = {
     "remade": [REMAKE, (ON, "55T04"), (FROM_START, FIVE), (ON, FIVE)],
@@ -21,6 +23,11 @@ CASES = {
     "started again at once": [REMAKE, (f"{FROM_START}; {WRITE}", 1), (ON, FIVE)],
     "a write": [REMAKE, (WRITE, "55T04"), (WRITE, 1)],
     "a replayed block": [REMAKE, ("BEGIN; SAVEPOINT s", -1), (ON, "55T04"), ("ROLLBACK TO s", -1), (FROM_START, FIVE), (WRITE, 1), ("COMMIT", -1), (ON, FIVE)],
+    "started again in a replayed block": [("BEGIN", -1), (FROM_START, FIVE), REMAKE, (f"{WRITE}; COMMIT", -1), (ON, FIVE)],
+    "first read by a replay": [
+        "CREATE TABLE names (name text)", ("DISCARD ALL", -1), (PATIENT, -1), ("BEGIN", -1), (OF_NAMES, [(0,)]), "INSERT INTO names VALUES ('t')",
+        (f"{WRITE}; COMMIT", -1), REMAKE, (ON, "55T04"),
+    ],
     "renamed and back": ["ALTER TABLE t RENAME TO away; ALTER TABLE away ADD n int; ALTER TABLE away RENAME TO t", (ON, FIVE)],
     "rolled back": [(f"BEGIN; {REMAKE}; {FROM_START}; ROLLBACK", -1), (ON, FIVE)],
     "handed on by a pool": [REMAKE, ("DISCARD ALL", -1), (ON, FIVE)],
@@ -35,12 +42,12 @@ def run(connection, text):
 
 
 with cluster("[sites]\nA = 1\n", "--memory", "256") as (folder, sites):
-    other, wrong, patient = connect(sites["A"]), [], "SET statement_timeout = '120s'; SET tidemark.max_lag = 0"
-    sql(other, patient)
+    other, wrong = connect(sites["A"]), []
+    sql(other, PATIENT)
     assert run(other, "CREATE TABLE counts (n bigint); " + FILL.format("t")) == 15
     for name, steps in CASES.items():
         consumer = connect(sites["A"])
-        sql(consumer, patient)
+        sql(consumer, PATIENT)
         for step in [(ON, FIVE), *steps]:
             if isinstance(step, str):
                 assert not isinstance(answer := run(other, step), str), (step, answer)
