@@ -982,3 +982,26 @@ Someone who had written none of it read these against the promises' text.
   This is by reading. Its unit test fails without the fix.
 - **`4395fd9b` and `dca01ee1`'s wait** were read, and nothing was found. A COMMIT that waits gives up its own lease, so no two wait for each other, and a writer whose patience has run out meets three more last tries at most.
 - **Two failing seeds** were traced and fixed: [a last try with a new key](bugs/last_try_loses_by_new_private_row.md), and [a leader that had stepped down](bugs/follower_waits_for_leader_that_stepped_down.md). Neither fix has had a second reader.
+
+## The keeper's fix, and listing each feed once
+
+Someone who had written neither tried to break them. **Each had a way to lost data or a wrong answer,** both remote, and both are fixed. These three fixes have had no attack but their author's.
+
+| what was found | since |
+| --- | --- |
+| [A keeper that had stopped still vouched](bugs/stopped_keeper_still_vouches.md), which lost a write | before the keeper's fix, which had left it |
+| [A site waited for one full disk after only graceful stops](bugs/later_stop_makes_site_wait_for_full_disk.md) | the keeper's fix |
+| [A replayed statement hid a feed from its session](bugs/replay_hides_feed_from_session.md), which could leave a silent gap | `049d4cb3` |
+
+- **Ordinary events, on real processes under load.** Sites of three were upgraded node by node from an earlier build. They then had rolling and hasty restarts, whole stops and starts in any order, kills, restarts beside a dead node, and one full disk.
+  In over 140 rounds before these fixes and 107 after, no acknowledged write was missing. Only the second find above kept a site down.
+- **Rough events.** Three minutes of old and empty disks, two machines for a node, loss of power, pauses and hung disks broke nothing in 9,908 writes and 8,464 reads.
+- **The consensus crate, at random,** in groups of three with many graceful stops and full disks: 9,000 runs before the fixes and 7,500 after all agreed and healed. They did not find the first bug, which came from reading.
+- **A full disk that stands for election** cannot get round the wait: without its own vote saved it needs both others, and the keeper's successor has not joined. That is by reading.
+- **Feeds.** A feed was remembered after a later error, an error in the same statement, a rollback to a savepoint, a cursor, and a run that lacked sequence values.
+  A block that read a feed from its start, and whose table was replaced before a lone COMMIT, gets one needless `55T04` afterwards, as it did before.
+
+| the script that changed | judgement |
+| --- | --- |
+| `connection_misses_replaced_table.py`, the case "new schema" | Stricter. It only adds demands: five changes before the schema is dropped, and `55T04` after. |
+| `replaced_keeper_vouches_for_full_disk.py` | As strict. Its last assertion is the same. It gives the disk room only once `status` asks for that, and a site that does not go on is now a failure, where it was NOT STAGED. |
