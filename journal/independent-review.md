@@ -1005,3 +1005,22 @@ Someone who had written neither tried to break them. **Each had a way to lost da
 | --- | --- |
 | `connection_misses_replaced_table.py`, the case "new schema" | Stricter. It only adds demands: five changes before the schema is dropped, and `55T04` after. |
 | `replaced_keeper_vouches_for_full_disk.py` | As strict. Its last assertion is the same. It gives the disk room only once `status` asks for that, and a site that does not go on is now a failure, where it was NOT STAGED. |
+
+## Rollbacks by their places, the limit on the undo log, and widened ranges
+
+Someone who had written none of them attacked `91b7d69d`, `e2569781` and `fc2b5842`. **No lost data and no wrong answer was found. One needless refusal was, and is fixed:**
+[a deferred check counted again for each child](bugs/repeated_deferred_check_counts_again.md). Nobody else has attacked that fix.
+
+- **Random requests** under 500 ids had writes, constants, catalog queries and a rollback, with or without BEGIN, and with Flushes at random places. Each was sent again six times in other shapes, some with a statement or the rollback changed.
+  No true repeat got `55T06`, and no other request got an answer. One got `55T05` only if it differed in nothing but constants and catalog queries, or had waited midway.
+- **Races.** Three attempts ran at once under each of 1,888 ids, one with a rollback of its own, while the leader was killed seven times. Each id had the rows of exactly the attempts that were told so, once.
+- **Dropped calls.** 150 blocks had a call that timed out, among constants and catalog queries. All 300 repeats got `55T05`, and all 300 other requests `55T06`.
+- **A restore** kept the verdicts and answers of 100 such ids. The position is then that of the restore, as documented.
+- **Ids of the build from before `b37f2fee`** were tried 600 times after an upgrade of the folder. 19 true repeats got `55T06`: the first had a catalog query in its block, or a constant there behind one, and the repeat had it before any BEGIN.
+  That is the [known cost](bugs/catalog_query_makes_repeat_another_request.md) for the day after an upgrade. None took effect twice.
+- **Size.** A block of 100,000 calls and 31 MiB, with a constant, a catalog query and a rollback, committed, and its repeat was recognised. The quota was only read: it charges the whole record, new fields included.
+- **The limit on the undo log,** at a budget of 512 MiB and beside the older build. A `FOR UPDATE` cursor over 100,000 rows, large DDL under a savepoint, 100,000 rows with 12 deferred keys, and 3,000,000 draws or calls of a function all still work.
+  There are no exception handlers to try. A third UPDATE of the same 100,000 rows and five indexes under a savepoint is now refused. That memory is real, so it is recorded as [a cost](bugs/few_rows_fill_memory.md).
+  Both builds refuse over 2,000,000 rows and index entries, and one INSERT of 100,000 rows with 18 deferred keys that lack their parent.
+- **Widened ranges** were only read. Fences, leases and the rows that a change of the schema holds all take a range as "may be written", and no code was found that takes a whole fragment for anything else. The rows themselves come from the pieces.
+  The ranges stay rising and one to a fragment, and the lanes already widen so after two wrong guesses. So it costs only waiting.
