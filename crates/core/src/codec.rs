@@ -104,7 +104,7 @@ mod tests {
         let mut state = SiteState::load(&MemoryStore::default(), &placement, SiteId(0)).unwrap();
         state.apply(&placement, EntryId { term: Term(2), index: LogIndex(4) }, entry(), &mut Batch::default());
         let pinned = "028a8202048b8319012c0001f6838319012b19012b19012ba0808383000000a08007a101920803838318c818\
-                      c818c8a080828300000083000000f683000000f6f683000000f480f6f6f6f688f6f6f6f6f6f6f6f600f4f6a00083a0a000\
+                      c818c8a080828300000083000000f683000000f6f683000000f480f6f6f6f688f6f6f6f6f6f6f6f600f4f6a00087a0a000f6f6f600\
                       86000080f6a0a0850100a10184010000f4818401182883000000f48085a0a0a080008584830019ffff1affffffff8083\
                       0000008300000082010081828201008319012c0001a0828201008319012c000184a0a000a082800080f683f600f4";
         assert_eq!(hex(&state), pinned, "{ADVICE}");
