@@ -880,7 +880,7 @@ Someone who had written none of it read both commands and the placements between
 - **`00995a2d` held.** With a site slowed by 1.7 s, blocks that had read its stale copy added a CHECK, NOT NULL and unique indexes. None got the false `55000`. A duplicate gave `23505`, a changed answer `40001`,
   and a write that would have broken a proved CHECK `55000`. Their COMMITs got `55T02` while the copy was that far behind, and left nothing.
 - **The proof on [a backup without two members](bugs/backup_has_part_of_lost_members_transaction.md) is sound** for the backup: A's bytes do not depend on B's row 1. It does not show that no protocol could prevent the case, and says so.
-  The operator was told too little. Any number of transactions can be torn, and one lost member is enough [if it was reseeding](bugs/backup_has_part_of_a_reseed.md). That was staged, and is open.
+  The operator was told too little. Any number of transactions can be torn, and one lost member is enough [if it was reseeding](bugs/backup_has_part_of_a_reseed.md). That was staged, and has since been fixed.
 - **A wrong answer, fixed:** [a lost port's rows disagreed with their indexes](bugs/lost_ports_rows_disagree_with_index.md). The first fix left an older block with the wrong row, which is fixed too. Nobody else has attacked it.
 - **Under load.** Each of seven seeds added a site, changed a group and its copies, and retired two ports in a row. In three the second was lost, in two nodes were killed and wiped, and the commands were killed at random.
   Meanwhile clients added CHECK and UNIQUE beside writes that break them, raced a foreign key, truncated and rewrote a home table, drew ids and repeated requests.
@@ -1024,3 +1024,19 @@ Someone who had written none of them attacked `91b7d69d`, `e2569781` and `fc2b58
   Both builds refuse over 2,000,000 rows and index entries, and one INSERT of 100,000 rows with 18 deferred keys that lack their parent.
 - **Widened ranges** were only read. Fences, leases and the rows that a change of the schema holds all take a range as "may be written", and no code was found that takes a whole fragment for anything else. The rows themselves come from the pieces.
   The ranges stay rising and one to a fragment, and the lanes already widen so after two wrong guesses. So it costs only waiting.
+
+## The mending of a lost port's indexes
+
+Someone who had not written `5533c041` read it and attacked it on real processes. **No lost data or wrong answer was found.**
+
+- **Rights.** `tidemark.mend_indexes` gave `42501` to a role in no group, and `55T02` to a writer, also with `use_unaccepted_rows` set. A reader gets `42501` where there is something to mend.
+  Where there is nothing it gets a row's key, and it may read those rows anyway. NULL, and keys that are cut short or out of range, did no harm.
+- **Cut short.** `retire` was killed as soon as torn rows could be read, and an index gave what a scan gave. Four more kills of `--accept`, over 60,000 rows that needed no mending, left a retirement that could be finished.
+- **A second loss** after that first kill, once of the heir and once of the other holder. Both times `--accept` named the value that was in two rows and accepted nothing. Once one row was deleted it ended, the index agreed with a scan, and a duplicate got `23505`.
+- **Other indexes.** Partial and expression indexes are refused with `0A000`. A dropped unique index with duplicates since, and a dropped index with an entry that is too long, held nothing up.
+- **Large tables.** 1,100 rows of 1 MB and 1,030 of 4 MB took about 70 s for each run of `retire`, on a busy machine. A step reads the rows of up to 1,024 entries whatever their size, so still wider rows might
+  pass its 30 s. That was not reproduced. Counting those bytes made a run take 107 s, and was not kept.
+
+Not tried: restoring a backup that was taken while a unique value was in two rows, and foreign keys that keep the operator from deleting one of them.
+
+[The backup with part of a reseed](bugs/backup_has_part_of_a_reseed.md) was fixed meanwhile. Nobody else has attacked that fix.

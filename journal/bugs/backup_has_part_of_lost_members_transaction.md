@@ -3,7 +3,7 @@
 **How it shows.** B moves 10 between two rows of a group, and only C hears of it. C then changes another column of one of them, which A does hear. B and C are lost.
 The backup has 90 and 100, where there were 100 and 100, or 90 and 110. That breaks P113's "no part of one that it lacks". The group is named as incomplete, as P114 asks, and no survivor's write is missing.
 
-**Cause.** Each member's writes come in a stream of their own, and carry whole rows. The backup takes all that has come. By the same token it can have [part of a reseed](backup_has_part_of_a_reseed.md) that an absent member had begun.
+**Cause.** Each member's writes come in a stream of their own, and carry whole rows. The backup takes all that has come. It used to have [part of a reseed](backup_has_part_of_a_reseed.md) too, which is fixed.
 
 **What was tried.**
 

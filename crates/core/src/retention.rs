@@ -18,6 +18,10 @@ pub struct Retention {
     /// Request ids before this have expired.
     #[n(3)]
     pub requests_from: Position,
+    /// The last updates from stalled members of this site's groups. No read may run there, but the versions there are kept,
+    /// for a backup that must look beneath an unfinished reseed.
+    #[n(4)]
+    pub stream_ends: Option<Vec<Position>>,
 }
 
 impl Retention {
@@ -32,7 +36,9 @@ impl Retention {
 
     /// Whether no read can see a version at `position`, given a newer one at `newer`.
     pub(crate) fn is_hidden(&self, position: Position, newer: Position) -> bool {
-        newer <= self.horizon && !self.has_pin_within(position, newer)
+        newer <= self.horizon
+            && !self.has_pin_within(position, newer)
+            && !self.stream_ends.iter().flatten().any(|end| (position..newer).contains(end))
     }
 
     /// Whether a deletion of `key` at `position` may go. Every older version must go with it, at once or before it.
@@ -61,5 +67,22 @@ impl Retention {
 
     fn has_pin_within(&self, from: Position, before: Position) -> bool {
         self.pins.get(self.pins.partition_point(|&pin| pin < from)).is_some_and(|&pin| pin < before)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidemark_base::Tick;
+
+    use super::*;
+
+    #[test]
+    fn a_version_at_the_end_of_a_stalled_stream_is_kept_and_no_read_runs_there() {
+        let at = |tick| Position::end_of(Tick(tick));
+        let retention =
+            Retention { horizon: at(90), pins: vec![at(10)], stream_ends: Some(vec![at(12)]), ..Retention::default() };
+        assert!(!retention.is_hidden(at(12), at(20)));
+        assert!(retention.is_hidden(at(11), at(12)) && retention.is_hidden(at(13), at(20)));
+        assert_eq!(retention.readable_at_or_before(at(12)), Some(at(10)));
     }
 }

@@ -1,8 +1,8 @@
 #!/usr/bin/python3
-"""One member of a group is lost while it reseeds the other. `backup --without` it has some of the rows of each of its transfers.
+"""One member of a group is lost while it reseeds the other. `backup --without` it had some of the rows of each of its transfers.
 
-Cause: a reseed brings rows in the order of their keys, and the backup takes all that has come. It names the group as incomplete.
-Correct: the rows add up to 200,000.
+Cause: a reseed brings rows in the order of their keys, and the backup took all that had come.
+Correct: the rows add up to 200,000, and the survivor's writes are there, also in rows that the reseed has replaced.
 """
 import os, signal, time
 from common import attempt, cluster, connect, not_staged, restart_with, status, tidemark, verdict
@@ -20,8 +20,8 @@ def await_true(holds, what):
         time.sleep(0.05)
 
 
-def insist(text):
-    await_true(lambda: not isinstance(attempt(connect(sites["B"]), text), str), f"{text} failed")
+def insist(text, site="B"):
+    await_true(lambda: not isinstance(attempt(connect(sites[site]), text), str), f"{text} failed")
 
 
 def has_dropped_stream():
@@ -40,6 +40,9 @@ with cluster(TOML, "--memory", "256") as (folder, sites):
     insist("CREATE TABLE IF NOT EXISTS slots (owner text, id integer, free integer, pad text, PRIMARY KEY (owner, id))")
     insist("INSERT INTO slots SELECT 'G', n, 100, '' FROM generate_series(1, 2000) n ON CONFLICT DO NOTHING")
     await_true(lambda: attempt(connect(sites["A"]), "SELECT count(*) FROM slots") == [(2000,)], "the rows did not arrive")
+    insist("UPDATE slots SET pad = 'by A' WHERE owner = 'G' AND id <= 1000", "A")
+    # This waits until A's fence is gone, which would hold B up during the cut.
+    insist("UPDATE slots SET pad = '' WHERE owner = 'G' AND id + 0 = 2000")
     tidemark(folder, "fault", "partition", "A", "B", check=True)
     for number in range(20):
         insist(TRANSFER.format(number))
@@ -50,5 +53,6 @@ with cluster(TOML, "--memory", "256") as (folder, sites):
     os.kill(sites["B"]["nodes"][0]["pid"], signal.SIGKILL)
     saved = f"{folder}/../saved"
     await_true(lambda: tidemark(folder, "backup", saved, "--without", "B").returncode == 0, "the backup failed")
-    free = sum(int(line.split("\t")[2]) for line in open(f"{saved}/table-1.txt"))
-    verdict(free != 200_000, f"the rows add up to {free}")
+    rows = [line.rstrip("\n").split("\t") for line in open(f"{saved}/table-1.txt")]
+    free, lost = sum(int(row[2]) for row in rows), sum(int(row[1]) <= 1000 and not row[3] for row in rows)
+    verdict(free != 200_000 or lost > 0, f"the rows add up to {free}, and {lost} are older than the survivor's write")

@@ -14,6 +14,7 @@ mod ran;
 mod rows;
 mod shelf;
 mod summary_changes;
+mod unfinished_reseed;
 
 use std::collections::BTreeSet;
 
@@ -428,7 +429,7 @@ impl<'a> Run<'a> {
             Some(memo) if !fragment.is_schema() => memo.get(key, read),
             _ => read(),
         };
-        let version = version.map_err(|error| self.fail(error))?;
+        let version = version.and_then(|it| self.beneath_reseed(key, it)).map_err(|error| self.fail(error))?;
         self.check_still_held(fragment)?;
         let row = version.and_then(|version| self.note_version(key, version));
         // The layout's other table has only counters.
@@ -492,7 +493,7 @@ impl<'a> Run<'a> {
             Some(memo) if !scan.span.fragment().is_schema() => memo.scan(scan, read),
             _ => read(),
         };
-        let page = page.map_err(|error| self.fail(error))?;
+        let page = page.and_then(|it| self.page_beneath_reseed(it, scan.direction)).map_err(|it| self.fail(it))?;
         self.check_still_held(scan.span.fragment()).map(|()| page)
     }
 

@@ -5,6 +5,7 @@
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::Range;
 use std::time::Duration;
 
 use minicbor::{Decode, Encode};
@@ -86,7 +87,8 @@ impl History {
             }
         }
         let settled = limits.into_iter().fold(unsettled_from.min(horizon), Position::min);
-        self.retention = Retention { horizon, pins: pins.into_iter().collect(), settled, requests_from };
+        let stream_ends = pins.first().map(|&pin| members_ends(placement, frontier, pin..horizon));
+        self.retention = Retention { horizon, pins: pins.into_iter().collect(), settled, requests_from, stream_ends };
     }
 
     /// Under `leave_behind = false` the clock stands still for a whole outage, while writes go on within its tick. The window is
@@ -100,6 +102,13 @@ impl History {
             }
         }
     }
+}
+
+/// The positions `within` at which the last update in either lane came from another member of one of the site's groups.
+fn members_ends(placement: &Placement, frontier: &Frontier, within: Range<Position>) -> Vec<Position> {
+    let groups = || placement.owners().map(|owner| placement.writers(owner)).filter(|it| it.contains(&frontier.site()));
+    let members = frontier.inboxes.by_writer().filter(|(writer, _)| groups().any(|it| it.contains(writer)));
+    members.flat_map(|(_, inbox)| inbox.last_update).filter(|end| within.contains(end)).collect()
 }
 
 /// Every position at which a mark or a fence now stops some read. All that can still arrive is after the lowest.
