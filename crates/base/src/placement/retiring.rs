@@ -354,10 +354,12 @@ impl Placement {
         [site].into_iter().chain(inherited.chain(passing.into_iter().flatten()).map(|owner| SiteId(owner.0)))
     }
 
-    /// The site that is handing its rows over to `site` in this change, if any is.
+    /// The site that is handing its rows over to `site` in this change, if any is. An idle site's rows may pass with that
+    /// one's, but the idle site has no part in it.
     pub fn predecessor_of(&self, site: SiteId) -> Option<SiteId> {
         let mut passing = self.site(site).change.changing_writer_of.iter().map(|owner| SiteId(owner.0));
-        passing.find(|&other| other != site && self.has_site(other))
+        let takes_part = |other| self.has_site(other) && !self.site(other).change.changing_writer_of.is_empty();
+        passing.find(|&other| other != site && takes_part(other))
     }
 
     /// Whether a lost site could write `fragment`, and its retirement has yet to end.

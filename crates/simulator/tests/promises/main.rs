@@ -10,6 +10,7 @@ mod disks;
 mod dropped_copies;
 mod hot_rows;
 mod hot_sessions;
+mod idle_sites;
 mod indexes;
 mod lanes;
 mod large_updates;
