@@ -1040,3 +1040,19 @@ Someone who had not written `5533c041` read it and attacked it on real processes
 Not tried: restoring a backup that was taken while a unique value was in two rows, and foreign keys that keep the operator from deleting one of them.
 
 [The backup with part of a reseed](bugs/backup_has_part_of_a_reseed.md) was fixed meanwhile. Nobody else has attacked that fix.
+
+## The refill of a reseeded heir, and the tightened checks
+
+Someone who had not written `8dd401b0` read it, and ran about 2,500 random handovers in the simulator, of which about 1,200 had a reseed. Their streams kept 300 to 3,000 bytes.
+The heir was cut off or slowed, either site's leader was killed at each stage, and some writes were large. In 128 the handover was undone and begun again, in 49 the port was retired as lost,
+and in some the feeds were trimmed or the heir had been reseeded before. Except after a loss, the heir's feeds were then read for their numbers and length, and the history was judged.
+
+- **None hung, and no feed had a duplicate, a wrong number or a gap.** Three outlasted the first limit of about 170 s at `fill`, and ended when given longer. The one that was traced was sending again a feed that had grown for a minute and more.
+- **One bug was found by reading, and is fixed:** [heir_mistakes_idle_site_for_port](bugs/heir_mistakes_idle_site_for_port.md). It is older than the refill, and could lose a lost port's rows. Nobody else has attacked that fix.
+- **Not reproduced:** a reseed that ends after the heir has said at `fence` that it has the feeds would drop them again, with `55T04`. The port takes no writes by then, so its stream would have to pass its limit
+  with next to nothing. A new leader does not cause one, since it first hears where the holder stands. Over a thousand of the runs killed the port's leader at that point.
+- **Not run:** the loss of the heir for good, groups, and two releases together.
+
+`reseeded_heir_lacks_feed.py` passed four times out of four, run as CI runs it.
+
+**`21723bc4` only makes the checks stricter,** by reading. Each excuse of `draws` and `generations` now implies the old one. `turmoil` waits as long as before to repeat a handover, and no longer waits to repeat anything else.
