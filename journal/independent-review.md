@@ -1056,3 +1056,11 @@ and in some the feeds were trimmed or the heir had been reseeded before. Except 
 `reseeded_heir_lacks_feed.py` passed four times out of four, run as CI runs it.
 
 **`21723bc4` only makes the checks stricter,** by reading. Each excuse of `draws` and `generations` now implies the old one. `turmoil` waits as long as before to repeat a handover, and no longer waits to repeat anything else.
+
+## A last try's private tables, and a leader that has stepped down
+
+Someone who had written none of `f11da02a` read it, and found nothing unsafe. This is by reading alone.
+
+- **The wider fence** only replaces some keys of a fragment by its whole span, and only for a last try's request to queue that wrote nothing. The COMMIT's own writes are judged as before. It can cost other writers time, but no answer.
+- **`reachable_leader`** is used for advice, for `reaches_quorum` and for the node's `Reach`. It has no part in a vote or a commit. The new case is treated like a leader that is cut off, and ends when the follower learns of the later term.
+- **The allowance for a long write that is short of memory** is stricter than it was: a standstill of the queue may last for the site's long runs once, and not twice.

@@ -41,6 +41,8 @@ pub(crate) struct Retiring {
     newest: BTreeMap<(SiteId, Bytes), Position>,
     /// By survivor and fragment: the same for each lane, of the lost site's own writes.
     last_in_lane: BTreeMap<(SiteId, Fragment), [Position; 2]>,
+    /// By site and key: the lost site's last write from while that site had no copy, and none was being added.
+    before_copy: BTreeMap<(SiteId, Bytes), Position>,
     /// Once the stream ends have been agreed.
     pub loss: Option<Loss>,
     /// When it is to be lost, once the change of placement has got far enough.
@@ -98,6 +100,7 @@ impl Simulation {
         if self.mix.has_sql && self.mix.departure.as_ref().is_some_and(|it| it.is_lost && it.site == node.site) {
             self.note_writes_of_lost_site(batch);
         }
+        self.note_writes_before_copies(node, batch);
         let Some(departure) = self.mix.departure.as_ref().filter(|it| it.is_lost && it.site != node.site) else {
             return;
         };
@@ -119,12 +122,41 @@ impl Simulation {
         }
     }
 
+    /// A site that later becomes a holder is filled after these writes, so it must reflect them even if it is sent no trace of them.
+    fn note_writes_before_copies(&mut self, node: NodeId, batch: &Batch) {
+        let is_doomed = self.mix.departure.as_ref().is_some_and(|it| it.is_lost && it.site == node.site);
+        if !is_doomed || batch.versions.is_empty() {
+            return;
+        }
+        // The survivors may never follow it to the switch, and would then keep the copies that it has ceased to feed.
+        if self.status(node).is_none_or(|it| it.placement.change.is_some_and(|change| change.stage == Stage::Switch)) {
+            return;
+        }
+        let plan = self.process(node).node.plan().clone();
+        let (placement, sites) = (&plan.placement, Vec::from_iter(self.placement().sites()));
+        if !placement.has_site(node.site) {
+            return;
+        }
+        for (key, version) in batch.versions.iter().filter(|(_, it)| placement.is_committer(node.site, it.position)) {
+            let holding = placement.holding(node.site, Fragment::of(key)).filter(|it| it.mode.is_writable());
+            for &site in sites.iter().filter(|site| holding.is_some_and(|it| !it.audience.contains(site))) {
+                let last = self.retiring.before_copy.entry((site, Bytes::copy_from_slice(key))).or_default();
+                *last = version.position.max(*last);
+            }
+        }
+    }
+
     pub(crate) fn remains(&self) -> Option<Remains> {
         let (loss, mut newest) = (self.retiring.loss.clone()?, BTreeMap::<_, Position>::new());
         let is_clean = |site| loss.ends.as_ref().is_some_and(|ends| ends.get(&site).is_none_or(|end| end.is_clean));
         let counts =
             |site, key| self.retiring.sudden.as_ref().map_or(is_clean(site), |it| it.counts(site, is_clean(site), key));
-        for ((_, key), &position) in self.retiring.newest.iter().filter(|((site, key), _)| counts(*site, key)) {
+        let holds = |site, key| {
+            self.retiring.sudden.iter().any(|it| it.holders(Fragment::of(key)).any(|holder| holder == site))
+        };
+        let stored = self.retiring.newest.iter().filter(|((site, key), _)| counts(*site, key));
+        let filled = self.retiring.before_copy.iter().filter(|((site, key), _)| is_clean(*site) && holds(*site, key));
+        for ((_, key), &position) in stored.chain(filled) {
             let newest = newest.entry(key.clone()).or_default();
             *newest = position.max(*newest);
         }
