@@ -18,7 +18,7 @@ pub struct SessionFacts {
     pub has_cursors: bool,
     /// For a `DO`: whether it came in a transaction block, or in a string of several statements.
     pub is_in_block: bool,
-    /// For a `TRUNCATE`: the tables that open cursors and portals read.
+    /// For `TRUNCATE`, `ALTER`, `DROP` and `CREATE`: the tables that open cursors and portals read.
     pub tables_in_use: Vec<String>,
 }
 

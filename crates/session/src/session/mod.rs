@@ -325,7 +325,8 @@ impl<H: Host> Session<H> {
         let call = Call { read_only: self.block.fix_read_only(self.settings.default_read_only), nesting, ..call };
         let call = Call { settings: self.settings.changed.clone(), has_cursors: !self.cursors.is_empty(), ..call };
         let is_in_block = call.statement.starts_with(&["DO"]).map(|_| self.block.status != BlockStatus::None);
-        let tables_in_use = call.statement.starts_with(&["TRUNCATE"]).and_then(|_| self.tables_in_use());
+        let tables_in_use =
+            call.statement.starts_with(&["TRUNCATE", "ALTER", "DROP", "CREATE"]).and_then(|_| self.tables_in_use());
         let call = Call { is_in_block, tables_in_use, ..call };
         let call = Call { is_lookup: call.is_lookup || self.may_be_pools_ping(&call.statement), ..call };
         let transaction = self.block.transaction.take().unwrap_or_else(|| self.begin_transaction());

@@ -31,7 +31,7 @@ use self::dependents::Removal;
 pub use self::function::is_builtin;
 pub use self::index::add as add_index;
 pub use self::ownership::require_forward;
-use crate::catalog::{Catalog, full_name, name_beside, own_name};
+use crate::catalog::{Catalog, Table, full_name, name_beside, own_name};
 use crate::error::{Checked, Result, SqlError, fail, sqlstate, unsupported};
 use crate::setting::{LOGIN_TIME_ZONE, RESTORING, TEXT_KEYS_NAME_OWNERS, changed};
 use crate::syntax::NAME_BYTES_MAX;
@@ -168,6 +168,19 @@ impl Statement<'_> {
         Ok(self.engine.execute(text, &[], &[], self.context, catalog.access)?.rows)
     }
 
+    fn require_no_cursor(&self, table: &str, verb: &str) -> Result {
+        if self.context.session.tables_in_use.iter().any(|name| name == table) {
+            let message = format!("cannot {verb} table \"{table}\" while a cursor of this session reads it");
+            return Err(fail(sqlstate::OBJECT_IN_USE, message).with_hint("Close the cursor first.").into());
+        }
+        Ok(())
+    }
+
+    /// Cursors are known by their tables' names, and a table that this transaction has made may have taken one over.
+    fn require_no_cursor_on_older(&self, table: &Table, verb: &str) -> Result {
+        if table.is_new() { Ok(()) } else { self.require_no_cursor(&table.name, verb) }
+    }
+
     /// A dump turns this off, since its functions come before their tables.
     fn checks_function_bodies(&self) -> bool {
         changed(self.context.session.settings.as_deref(), "check_function_bodies") != Some("off")
@@ -201,7 +214,10 @@ fn drop_relations(
             _ => error,
         });
         let Some(name) = found? else { continue };
-        removal.tables.extend(catalog.table(&name)?);
+        if let Some(table) = catalog.table(&name)? {
+            statement.require_no_cursor_on_older(&table, "drop")?;
+            removal.tables.push(table);
+        }
         removal.sequences.extend(catalog.sequence(&name)?);
         removal.views.extend(catalog.view(&name)?.map(|view| view.name));
         if let Some(table) = catalog.indexed_table(&name)? {

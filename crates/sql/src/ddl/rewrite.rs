@@ -79,10 +79,7 @@ pub fn truncate(
             statement.notices.push(Notice { severity: Severity::Notice, fields });
             tables.push(child);
         }
-        if statement.context.session.tables_in_use.contains(&name) {
-            let message = format!("cannot truncate table \"{name}\" while a cursor of this session reads it");
-            return Err(fail(sqlstate::OBJECT_IN_USE, message).with_hint("Close the cursor first.").into());
-        }
+        statement.require_no_cursor(&name, "truncate")?;
         require_no_deferred_checks(&name, catalog.access)?;
         let mut new = Table { rows_since: Some(statement.context.now.0), ..(*old).clone() };
         renew(&old, &mut new, old.id.layout, catalog)?;
