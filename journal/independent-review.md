@@ -1064,3 +1064,17 @@ Someone who had written none of `f11da02a` read it, and found nothing unsafe. Th
 - **The wider fence** only replaces some keys of a fragment by its whole span, and only for a last try's request to queue that wrote nothing. The COMMIT's own writes are judged as before. It can cost other writers time, but no answer.
 - **`reachable_leader`** is used for advice, for `reaches_quorum` and for the node's `Reach`. It has no part in a vote or a commit. The new case is treated like a leader that is cut off, and ends when the follower learns of the later term.
 - **The allowance for a long write that is short of memory** is stricter than it was: a standstill of the queue may last for the site's long runs once, and not twice.
+
+## Records, loops over sequences, replayed feeds and repeated checks
+
+Someone who had written none of them attacked `b9160926`, `fa30bdf5` and `4f4cb354`. **No lost data was found, and no wrong answer that they brought. One older wrong answer was, and is open:**
+[a `WITH` query uses its sequence too early](bugs/with_query_draws_all_values_first.md).
+
+- **Records.** 396 functions ran beside PostgreSQL 15. Where both gave rows, the rows agreed. [One more error differs](bugs/cursor_and_record_errors_differ.md).
+  A loop that tests `previous IS NULL` above `previous := r` gets `0A000`. That is ordinary code, but it failed or answered wrongly before. A use above a record's only assignment can still get `55000` or `0A000`.
+- **Loops.** Of 98 with a sequence in their query, 95 agreed. Two are the bug above, and one with `FOR UPDATE` changed a row ahead and got the documented `0A000`.
+- **Deferred checks.** 600 random blocks with children, parents, savepoints and SET CONSTRAINTS all agreed with PostgreSQL. 360 of them met `23503`.
+- **Feeds** were only read, and their script run. A replayed statement now always lists its feeds and marks none as listed, so it cannot hide one from a later statement.
+  The two new cases of `connection_misses_replaced_table.py` only add demands, and wait for no time. It passes.
+- **The refusal of 100,000 rows with 18 keys,** noted above, breaks P8, and needs neither deferral nor a missing parent. It is [an open bug](bugs/many_foreign_keys_refuse_promised_rows.md).
+- **[ALTER TABLE, DROP TABLE and CREATE INDEX under an open cursor](bugs/schema_changes_under_open_cursor.md)** are now refused. 100 cases with asyncpg's portals and cursors agreed with PostgreSQL. Nobody else has attacked that fix.
