@@ -1078,3 +1078,14 @@ Someone who had written none of them attacked `b9160926`, `fa30bdf5` and `4f4cb3
   The two new cases of `connection_misses_replaced_table.py` only add demands, and wait for no time. It passes.
 - **The refusal of 100,000 rows with 18 keys,** noted above, breaks P8, and needs neither deferral nor a missing parent. It is [an open bug](bugs/many_foreign_keys_refuse_promised_rows.md).
 - **[ALTER TABLE, DROP TABLE and CREATE INDEX under an open cursor](bugs/schema_changes_under_open_cursor.md)** are now refused. 100 cases with asyncpg's portals and cursors agreed with PostgreSQL. Nobody else has attacked that fix.
+
+## Stopped keepers, and the leader that has stepped down
+
+Someone who had written neither attacked `325bc27e` and the consensus part of `f11da02a`, and read the seats, keepers and census.
+**One more way to a lost write was found, and is fixed:** [a census counted a process that had stopped](bugs/census_counts_stopped_process.md). It needs two replaced machines and a full disk in one site of three.
+Nobody else has attacked that fix. If the old machines start new processes instead, the write is still lost, as X1 says. No loss was found with only one replaced machine.
+
+- **Only graceful stops, and one disk that fills at a random moment.** Groups of three were stopped and started in random orders, calmly and hastily. All took a write afterwards: 3,000 runs before the fix, and 1,500 after.
+- **The consensus crate, at random,** with crashes, hung and full disks, old disks and second machines: 2,100 runs before the fix and 6,600 after all agreed and healed, with one leader to a term. The bug came from reading.
+- **`reachable_leader`** was only read. It decides whether a request waits or is refused, and what an operator is told. No vote, commit or read rests on it.
+- **Not tried:** new faults on real processes. Stale reads were judged only by the logs of leaders, since these runs have no clients.

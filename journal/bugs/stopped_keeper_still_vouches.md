@@ -8,7 +8,7 @@ The follower restarts, and both frozen processes return. The keeper vouches for 
 
 **Cause.** A census does not wait for a full disk whose keeper has stopped, since that makes no majority. But it could still vouch, and so let another process make one.
 
-**Fix.** A voucher counts only from a process that still takes part (`Members::vouchers`).
+**Fix.** A voucher counts only from a process that still takes part (`Members::vouchers`). [A census needed the same](census_counts_stopped_process.md).
 
 **Test.** `a_keeper_that_has_stopped_vouches_for_nothing`, in `consensus/tests/seats.rs`. It was not staged on real processes.
 

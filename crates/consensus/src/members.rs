@@ -205,6 +205,11 @@ impl Members {
         self.get(member).is_some_and(|known| known.voucher.is_some())
     }
 
+    /// Any other process has joined, or wants to.
+    pub fn has_stopped(&self, member: u8) -> bool {
+        self.get(member).is_some_and(|known| !known.hello.has_joined && !known.hello.wants_admission)
+    }
+
     pub fn is_admitted(&self, member: u8) -> bool {
         self.get(member).is_some_and(|known| known.hello.has_joined && !known.hello.wants_admission)
     }

@@ -361,7 +361,9 @@ impl Consensus {
             let is_replaced = |process| seats.of(member).supersedes(report.state.seats.of(member), process);
             let other = self.members.condition(member).zip(self.members.incarnation_of(member));
             other.is_some_and(|(it, process)| {
-                it.is_saving_seats || it.may_forget(resumption.log_id) && is_replaced(process)
+                // The successor of one that has stopped may have gone on without waiting for this disk.
+                let has_stopped = self.members.has_stopped(member);
+                it.is_saving_seats || has_stopped || it.may_forget(resumption.log_id) && is_replaced(process)
             })
         };
         let has_heard =

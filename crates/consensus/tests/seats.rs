@@ -16,6 +16,8 @@ use tidemark_consensus::{
 
 #[path = "seats/stepping_down.rs"]
 mod stepping_down;
+#[path = "seats/stopping.rs"]
+mod stopping;
 
 const HEARTBEAT: Duration = Duration::from_millis(50);
 const MESSAGE_BYTES: usize = 1 << 10;

@@ -1,0 +1,26 @@
+//! What a census makes of a process that has stopped, and has yet to end.
+
+use super::{Group, claim_at};
+
+/// The story of `a_keeper_that_has_stopped_vouches_for_nothing`, but both old processes return at once.
+#[test]
+fn a_census_does_not_count_a_process_that_has_stopped() {
+    let mut group = Group::new(3);
+    let keeper = group.leader_among(&[0, 1, 2]).unwrap();
+    let (stopped, third) = ((keeper + 1) % 3, (keeper + 2) % 3);
+    for process in [stopped, keeper] {
+        group.processes[process].consensus.stop(group.now);
+        group.run(&[0, 1, 2]);
+    }
+    let [next, witness] = [keeper, stopped].map(|it| group.restart(it));
+    group.processes[witness].consensus.is_disk_full = true;
+    group.run(&[next, third]);
+    let twin = claim_at(&mut group, third, &[next, witness], &[next, witness]);
+    group.write(&[twin, next]);
+
+    let again = group.restart(witness);
+    group.run(&[keeper, third, again]);
+    assert_eq!(group.leader_among(&[third, again]), None, "a leader that lacks the write");
+    group.run(&[next, twin, again]);
+    assert!(group.processes[again].consensus.is_voter());
+}
