@@ -1067,8 +1067,8 @@ Someone who had written none of `f11da02a` read it, and found nothing unsafe. Th
 
 ## Records, loops over sequences, replayed feeds and repeated checks
 
-Someone who had written none of them attacked `b9160926`, `fa30bdf5` and `4f4cb354`. **No lost data was found, and no wrong answer that they brought. One older wrong answer was, and is open:**
-[a `WITH` query uses its sequence too early](bugs/with_query_draws_all_values_first.md).
+Someone who had written none of them attacked `b9160926`, `fa30bdf5` and `4f4cb354`. **No lost data was found, and no wrong answer that they brought. One older wrong answer was:**
+[a `WITH` query uses its sequence too early](bugs/with_query_draws_all_values_first.md). That is now refused, but [some cases are open](bugs/currval_runs_ahead_of_with_query.md).
 
 - **Records.** 396 functions ran beside PostgreSQL 15. Where both gave rows, the rows agreed. [One more error differs](bugs/cursor_and_record_errors_differ.md).
   A loop that tests `previous IS NULL` above `previous := r` gets `0A000`. That is ordinary code, but it failed or answered wrongly before. A use above a record's only assignment can still get `55000` or `0A000`.
@@ -1089,3 +1089,10 @@ Nobody else has attacked that fix. If the old machines start new processes inste
 - **The consensus crate, at random,** with crashes, hung and full disks, old disks and second machines: 2,100 runs before the fix and 6,600 after all agreed and healed, with one leader to a term. The bug came from reading.
 - **`reachable_leader`** was only read. It decides whether a request waits or is refused, and what an operator is told. No vote, commit or read rests on it.
 - **Not tried:** new faults on real processes. Stale reads were judged only by the logs of leaders, since these runs have no clients.
+
+### Schema changes under an open cursor
+
+Someone who had not written `be812e06` ran 23 cases beside PostgreSQL 15, and **found no ordinary use that is newly refused.** Both agree after asyncpg's `fetch`, `fetchrow` and `fetchval`, and under its cursors, whether read in part or to their end.
+They also agree on a cursor `WITH HOLD` of the same transaction, on renaming a column or a constraint, on a new view or foreign key that names the cursor's table, and on dropping another table with CASCADE. JDBC was not run.
+
+One needless `55006` turned up: the cursor's query has `WHERE false`, so PostgreSQL never opens the table. `CREATE INDEX IF NOT EXISTS` of an existing index, and `OWNER TO`, are still accepted where PostgreSQL refuses them.

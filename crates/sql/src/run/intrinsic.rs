@@ -59,6 +59,7 @@ impl<'run> Machine<'run> {
                         &sequence.grants,
                     )])?;
                 }
+                self.sequence_uses.note_draw(sequence.serial);
                 Ok(drawing::next_value(&sequence, self.draws.as_deref_mut(), self.access)?.into())
             }
             (Operation::SetValue, [Value::Int(value), rest @ ..]) => {
@@ -136,6 +137,7 @@ impl<'run> Machine<'run> {
     }
 
     fn last_value(&mut self, sequence: Option<&Sequence>) -> Result<Value> {
+        self.sequence_uses.note_read(sequence.map(|it| it.serial));
         let value = self.draws.as_mut().and_then(|draws| draws.last_value(sequence));
         value.map(Value::Int).ok_or_else(|| {
             let what = sequence.map_or("lastval".to_owned(), |it| format!("currval of sequence \"{}\"", it.name));

@@ -133,6 +133,7 @@ struct Machine<'run> {
     call_number: u64,
     /// How many INSERT, UPDATE and DELETE statements have begun.
     writes_begun: u64,
+    sequence_uses: with::SequenceUses,
     /// Set while the error with which [`Self::while_wanted`] ends a query is on its way up.
     is_ending_query: bool,
 }
@@ -301,6 +302,7 @@ impl<'run> Machine<'run> {
             rows_left: None,
             call_number: 0,
             writes_begun: 0,
+            sequence_uses: with::SequenceUses::default(),
             is_ending_query: false,
         }
     }

@@ -14,6 +14,34 @@ use crate::error::{Result, unsupported};
 use crate::plan::{Data, Recursion, Slot, Stored, WithWrites};
 use crate::stack;
 
+/// The sequences that some stretch of a run has used, by their serials.
+#[derive(Default)]
+pub struct SequenceUses {
+    drawn: BTreeSet<u32>,
+    /// Those whose `currval` came from a draw before the stretch. None stands for `lastval`.
+    read: BTreeSet<Option<u32>>,
+}
+
+impl SequenceUses {
+    pub fn note_draw(&mut self, serial: u32) {
+        self.drawn.insert(serial);
+    }
+
+    pub fn note_read(&mut self, serial: Option<u32>) {
+        if !self.has_drawn(serial) {
+            self.read.insert(serial);
+        }
+    }
+
+    fn has_drawn(&self, serial: Option<u32>) -> bool {
+        serial.map_or(!self.drawn.is_empty(), |serial| self.drawn.contains(&serial))
+    }
+
+    fn depends_on(&self, other: &Self) -> bool {
+        self.read.iter().any(|&serial| other.has_drawn(serial))
+    }
+}
+
 impl<'run> Machine<'run> {
     /// As in PostgreSQL, a write runs when its rows are first read. The others run at the end, from the last to the first.
     #[inline(never)]
@@ -29,26 +57,50 @@ impl<'run> Machine<'run> {
 
     pub fn stored_rows(&mut self, stored: &Stored, offer: Offer<'_, 'run>) -> Result {
         let writes_before = self.writes_begun;
-        self.store(stored)?;
+        let (outcome, ahead) = self.watching_sequences(|machine| machine.store(stored));
+        outcome?;
+        let uses_sequences =
+            matches!(stored.statement, Data::Select(_)) && !(ahead.drawn.is_empty() && ahead.read.is_empty());
         // PostgreSQL would compute only the rows that are read, so these must all be if computing them has written.
         let needs_all_rows = matches!(stored.statement, Data::Select(_)) && self.writes_begun > writes_before;
         let mut unread = self.slot(stored.memo).as_array().map_or(0, <[Value]>::len);
-        let outcome = self.rows_in_slot(stored.memo, &mut |machine, row| {
+        let outcome = self.rows_in_slot(stored.memo, &mut |machine, mut row| {
             unread -= 1;
             // PostgreSQL would lock the row only now.
             if let (Some(width), Data::Select(select)) = (stored.locking_width, &stored.statement)
                 && let Some(locks) = &select.locks
             {
                 machine.lock_row(select, locks, row, 1)?;
-                return offer(machine, &mut row[..width]);
+                row = &mut row[..width];
             }
-            offer(machine, row)
+            if !uses_sequences || unread == 0 {
+                return offer(machine, row);
+            }
+            // PostgreSQL would compute the later rows only after the reader has dealt with this one.
+            let (outcome, reader) = machine.watching_sequences(|machine| offer(machine, row));
+            if (reader.depends_on(&ahead) || ahead.depends_on(&reader)) && (outcome.is_ok() || machine.is_ending_query)
+            {
+                machine.is_ending_query = false;
+                let what = "currval or lastval of a sequence that both a WITH query and its reader use";
+                return Err(unsupported(what, "Pass the value on as a column, or keep it in a variable.").into());
+            }
+            outcome
         });
         if needs_all_rows && unread > 0 && (outcome.is_ok() || self.is_ending_query) {
             let hint = "Nothing was written. Put the LIMIT inside the WITH query.";
             return Err(unsupported("stopping early in a WITH query whose functions write", hint).into());
         }
         outcome
+    }
+
+    /// Also returns what `run` has done with sequences.
+    fn watching_sequences<T>(&mut self, run: impl FnOnce(&mut Self) -> T) -> (T, SequenceUses) {
+        let earlier = std::mem::take(&mut self.sequence_uses);
+        let outcome = run(self);
+        let uses = std::mem::replace(&mut self.sequence_uses, earlier);
+        uses.read.iter().for_each(|&serial| self.sequence_uses.note_read(serial));
+        self.sequence_uses.drawn.extend(&uses.drawn);
+        (outcome, uses)
     }
 
     pub fn rows_in_slot(&mut self, slot: Slot, offer: Offer<'_, 'run>) -> Result {
