@@ -12,10 +12,10 @@ So it has that member's transactions up to the end of its stream, as if no resee
 - It hid versions that a survivor had built on. The read rule keeps this site from those of an unfinished reseed. If another member has had more, the backup reads the group there.
 
 No survivor's version is ever passed over. The earlier versions must still be there, and the pin at the writer's mark does not see to that, since an update can come ahead of its mark.
-So while a copy is stalled, a site also keeps the versions at each fellow member's last update (`Retention::stream_ends`). No read runs at those positions.
+So while a copy is stalled, a site also keeps the versions at each fellow member's last update (`Retention::stream_ends`). No read runs at those positions. In a group of three that [was not enough](backup_lacks_survivors_row_beneath_reseed.md).
 
 **Test.** `tests/defects/placement/backup_has_part_of_a_reseed.py` fails without the fix. It now also wants a survivor's writes in the rows that the reseed has replaced. By hand it passed with the survivor
-restarted before the backup. The keeping of versions has only a unit test, in `retention.rs`: no run has staged a collection of those that it keeps.
+restarted before the backup. The keeping of versions has a unit test in `retention.rs`, and [a review](../independent-review.md) staged their collection by hand.
 
 **Cost.** The backup lacks the lost member's changes that had come only in that reseed, though it may have acknowledged them. While a copy is stalled, a member of a group keeps up to two more versions of a row for each other member.
 A site's state has one more optional field, which is set only while it has a pin.

@@ -1,7 +1,7 @@
 //! Which old versions are still needed.
 
 use minicbor::{Decode, Encode};
-use tidemark_base::{Fragment, LayoutId, Position};
+use tidemark_base::{Fragment, LayoutId, Position, Rank};
 
 /// Reads run only at or after the horizon, or exactly at a pin. A store may collect whatever no such read can see.
 /// The default keeps everything.
@@ -22,6 +22,10 @@ pub struct Retention {
     /// for a backup that must look beneath an unfinished reseed.
     #[n(4)]
     pub stream_ends: Option<Vec<Position>>,
+    /// The rank of each other member of this site's groups, and how far its stream has come in either lane. Only a reseed brings
+    /// its later versions. That backup passes over them, so the version beneath them is kept, whoever wrote it.
+    #[n(5)]
+    pub heard_through: Option<Vec<(Rank, [Position; 2])>>,
 }
 
 impl Retention {
@@ -39,6 +43,12 @@ impl Retention {
         newer <= self.horizon
             && !self.has_pin_within(position, newer)
             && !self.stream_ends.iter().flatten().any(|end| (position..newer).contains(end))
+            && (!self.is_beyond_stream(newer) || self.is_beyond_stream(position))
+    }
+
+    fn is_beyond_stream(&self, position: Position) -> bool {
+        let mut members = self.heard_through.iter().flatten();
+        members.any(|(rank, through)| position.rank == *rank && position > through[position.lane() as usize])
     }
 
     /// Whether a deletion of `key` at `position` may go. Every older version must go with it, at once or before it.
@@ -84,5 +94,17 @@ mod tests {
         assert!(!retention.is_hidden(at(12), at(20)));
         assert!(retention.is_hidden(at(11), at(12)) && retention.is_hidden(at(13), at(20)));
         assert_eq!(retention.readable_at_or_before(at(12)), Some(at(10)));
+    }
+
+    #[test]
+    fn only_the_last_version_beneath_an_unfinished_reseed_is_kept() {
+        let (lost, survivor) = (Rank(0), Rank(1));
+        let at = |tick, rank| Position::start_of(Tick(tick), rank).next();
+        let heard_through = Some(vec![(lost, [Position::end_of(Tick(10)); 2])]);
+        let retention = Retention { horizon: Position::end_of(Tick(90)), heard_through, ..Retention::default() };
+        assert!(!retention.is_hidden(at(20, survivor), at(30, lost)));
+        assert!(retention.is_hidden(at(15, survivor), at(20, survivor)));
+        assert!(retention.is_hidden(at(30, lost), at(40, lost)));
+        assert!(retention.is_hidden(at(5, survivor), at(10, lost)));
     }
 }

@@ -9,7 +9,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use minicbor::{Decode, Encode};
-use tidemark_base::{Fragment, Placement, Position};
+use tidemark_base::{Fragment, Placement, Position, SiteId};
 use tidemark_wire::event::{GarbageCollection, KeptCopy};
 use tidemark_wire::promises::PreparedRows;
 
@@ -88,7 +88,10 @@ impl History {
         }
         let settled = limits.into_iter().fold(unsettled_from.min(horizon), Position::min);
         let stream_ends = pins.first().map(|&pin| members_ends(placement, frontier, pin..horizon));
-        self.retention = Retention { horizon, pins: pins.into_iter().collect(), settled, requests_from, stream_ends };
+        let heard = |member| (placement.rank(member), frontier.inbox(member).heard_through());
+        let heard_through = pins.first().map(|_| fellow_members(placement, frontier.site()).map(heard).collect());
+        let pins = pins.into_iter().collect();
+        self.retention = Retention { horizon, pins, settled, requests_from, stream_ends, heard_through };
     }
 
     /// Under `leave_behind = false` the clock stands still for a whole outage, while writes go on within its tick. The window is
@@ -102,6 +105,12 @@ impl History {
             }
         }
     }
+}
+
+/// The other members of the groups of `site`.
+fn fellow_members(placement: &Placement, site: SiteId) -> impl Iterator<Item = SiteId> {
+    let groups = move || placement.owners().map(|owner| placement.writers(owner)).filter(move |it| it.contains(&site));
+    placement.sites().filter(move |other| *other != site && groups().any(|it| it.contains(other)))
 }
 
 /// The positions `within` at which the last update in either lane came from another member of one of the site's groups.

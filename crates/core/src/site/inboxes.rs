@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, LazyLock};
 
 use minicbor::{Decode, Encode};
-use tidemark_base::{EarlierTenures, Fragment, Moment, Placement, Position, SiteId, Stage, StreamEnd, adapter};
+use tidemark_base::{EarlierTenures, Fragment, Lane, Moment, Placement, Position, SiteId, Stage, StreamEnd, adapter};
 use tidemark_consensus::Term;
 use tidemark_wire::promises::{Fence, Promises};
 use tidemark_wire::schema::SchemaChange;
@@ -100,6 +100,12 @@ impl Inbox {
         let lane = position.lane();
         position <= self.last_update[lane as usize].max(Position::end_of(self.promises.marks.of_lane(lane)))
             && self.promises.prepared.as_ref().is_none_or(|rows| rows.position != position)
+    }
+
+    /// By lane: how far [`Self::has_had`] holds.
+    pub(super) fn heard_through(&self) -> [Position; 2] {
+        let mark = |lane| Position::end_of(self.promises.marks.of_lane(lane));
+        [Lane::Early, Lane::Late].map(|lane| self.last_update[lane as usize].max(mark(lane)))
     }
 
     pub fn newest_version(&self) -> Position {
