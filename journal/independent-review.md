@@ -1039,7 +1039,7 @@ Someone who had not written `5533c041` read it and attacked it on real processes
 
 Not tried: restoring a backup that was taken while a unique value was in two rows, and foreign keys that keep the operator from deleting one of them.
 
-[The backup with part of a reseed](bugs/backup_has_part_of_a_reseed.md) was fixed meanwhile. Nobody else has attacked that fix.
+[The backup with part of a reseed](bugs/backup_has_part_of_a_reseed.md) was fixed meanwhile. That fix is reviewed below.
 
 ## The refill of a reseeded heir, and the tightened checks
 
@@ -1096,3 +1096,17 @@ Someone who had not written `be812e06` ran 23 cases beside PostgreSQL 15, and **
 They also agree on a cursor `WITH HOLD` of the same transaction, on renaming a column or a constraint, on a new view or foreign key that names the cursor's table, and on dropping another table with CASCADE. JDBC was not run.
 
 One needless `55006` turned up: the cursor's query has `WHERE false`, so PostgreSQL never opens the table. `CREATE INDEX IF NOT EXISTS` of an existing index, and `OWNER TO`, are still accepted where PostgreSQL refuses them.
+
+## The backup beneath a reseed, and the heir beside an idle site
+
+Someone who had written neither read `43a38b24` and `30140104`, and attacked them on real processes. **The first had caused a backup to lack a survivor's acknowledged row.**
+That is [backup_lacks_survivors_row_beneath_reseed](bugs/backup_lacks_survivors_row_beneath_reseed.md), which needs a group of three and is fixed. Nobody else has attacked that fix.
+
+- **Collection, in a group of two.** The lost member's clock was stalled, so that inserts came ahead of its mark. Its reseed then updated or deleted them, and the survivor wrote its cache back and was restarted.
+  The backup had the same rows as one from before the reseed. With the keeping of versions switched off, 69 of 416 rows vanished, so the collection was staged.
+- **Restores** of such backups had the same count by the unique index as by a scan. The lost site's request ids are not in them, like its other rows, so a repeat ran anew.
+- **Only read:** no statement passes over a version unless an administrator names absent sites, and the versions kept are bounded for each row and member.
+- **The assertion added to `backup_has_part_of_a_reseed.py` is as strict.** The sum is still checked, and the script failed 3 times in 3 on a build from before the fix. It does not stage a collection.
+- **`30140104` held.** A port handed over beside an idle site: alive, lost at `fill` once its rows had come, and lost at `fence`. Each retirement ended, and the heir had every row of both ports once, and whole feeds.
+
+Not tried: a lost member with two lanes, and a change of the order during the reseed.

@@ -6,7 +6,7 @@ B then hands over to A, and X has the lower id. There were two effects.
 - If B was lost after it had sent all its rows, A dropped those that had no other copy. They were lost, although [operating.md](../../docs/operating.md) says that the heir keeps them.
 - If A was reseeded, it did not ask for B's feeds again, and a consumer got `55T04`.
 
-By its code, `tidemark retire` allows such a second handover. That was not run on real processes.
+By its code, `tidemark retire` allows such a second handover. A later review ran it on real processes, with the fix.
 
 **Cause.** X's rows pass to A along with B's. `Placement::predecessor_of` named the first owner of passing rows that is still a site, which was X.
 
