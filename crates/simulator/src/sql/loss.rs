@@ -103,7 +103,9 @@ impl LostSite {
             let layout = self.layouts.get(&(key.table, fragment.owner));
             fragment.table.layout = layout.copied().unwrap_or(placement.layout(key.table));
             let has_arrived = remains.has_version(bytes, position);
-            let is_old_deletion = n.is_none() && self.absent.contains(bytes) && !self.is_gathered_by(position);
+            // An orphan's copies have all been dropped, but one may have been filled after the deletion, and read.
+            let may_leave_no_trace = self.absent.contains(bytes) || self.is_orphan(&key);
+            let is_old_deletion = n.is_none() && may_leave_no_trace && !self.is_gathered_by(position);
             has_left_some |= has_arrived && !remains.may_have_vanished(fragment);
             if has_arrived || is_old_deletion {
                 match n {
