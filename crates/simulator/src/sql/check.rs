@@ -18,6 +18,8 @@ pub struct Check<'a> {
     pub requests: &'a [Request],
     /// By request: where it committed, if it wrote.
     pub receipts: &'a BTreeMap<usize, Position>,
+    /// The requests that have cause to say that their index was dropped again and again.
+    pub outlasted_drops: &'a BTreeSet<usize>,
     /// All that the cluster may have had. The first has every name.
     pub placements: &'a [&'a Placement],
     pub loss: Option<(&'a Remains, &'a LostSite)>,

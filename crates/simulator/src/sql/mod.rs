@@ -16,7 +16,7 @@ mod statement;
 mod unique;
 mod wire;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::task::Poll;
 use std::time::Duration;
@@ -65,6 +65,10 @@ pub struct SqlClients {
     scripted: BTreeMap<usize, Vec<wire::Reply>>,
     /// By request: where it committed, as the disks show it.
     receipts: BTreeMap<usize, Position>,
+    /// By provisional index: where it was dropped, and when a disk first showed that.
+    trial_drops: BTreeMap<Bytes, BTreeMap<Position, Duration>>,
+    /// The requests that made a unique index, and during an attempt of which one provisional index was dropped three times.
+    outlasted_drops: BTreeSet<usize>,
     /// The highest position of a write that each site has acknowledged.
     acknowledged: BTreeMap<SiteId, Position>,
     /// Where the schema was made. No client reads from before that.
@@ -186,7 +190,7 @@ impl Simulation {
 
     pub(crate) fn check_sql(&mut self) -> Result<(), Violation> {
         let remains = self.remains();
-        let SqlClients { requests, receipts, lost_site, habits, schema, .. } =
+        let SqlClients { requests, receipts, outlasted_drops, lost_site, habits, schema, .. } =
             self.sql.as_deref().expect("it has SQL clients");
         if habits.is_none() {
             return Ok(());
@@ -194,7 +198,8 @@ impl Simulation {
         let plans = self.mix.plans().chain(&self.retiring.plans);
         let placements = Vec::from_iter(plans.map(|plan| &plan.placement));
         let loss = remains.as_ref().map(|remains| (remains, lost_site));
-        Check { requests, receipts, placements: &placements, loss, schema: *schema }.all(&mut self.coverage)
+        Check { requests, receipts, outlasted_drops, placements: &placements, loss, schema: *schema }
+            .all(&mut self.coverage)
     }
 
     fn read_all_rows(&mut self, node: NodeId) -> Result<(), Violation> {
@@ -359,11 +364,17 @@ impl Simulation {
         let (is_healed, hangs_up) = (self.is_healed, hangs_up && !self.is_healed);
         let handed_over = self.mix.departure.as_ref().filter(|departure| !departure.is_lost);
         let heir = handed_over.and_then(|departure| self.placement().site_named(&departure.retirement.heir));
-        let SqlClients { clients, requests, acknowledged, habits, coming_habits, .. } = self.sql();
+        let SqlClients { clients, requests, acknowledged, habits, coming_habits, trial_drops, outlasted_drops, .. } =
+            self.sql();
         let client = &mut clients[index];
         let Some(Sending { request: number, .. }) = client.sending.take() else { return };
         let request = &requests[number];
         let attempt = request.attempts.last().expect("it has been attempted");
+        if request.statements.iter().any(|it| matches!(it, Statement::CreateUnique(_)))
+            && trial_drops.values().any(|drops| drops.values().filter(|&&at| at >= attempt.began).count() >= 3)
+        {
+            outlasted_drops.insert(number);
+        }
         tracing::debug!(
             "Q{number} {:?}, begun at {:?} on {:?}: {:?} {:?}",
             request.statements,
@@ -529,6 +540,10 @@ impl Simulation {
             let Fragment { table, owner } = Fragment::of(key);
             let rest = Bytes::copy_from_slice(&key[Fragment::BYTES..]);
             tracing::debug!(target: "rows", "{table:?} {owner:?} {rest:?} at {} is {:?}", version.position, version.value);
+            if rest.starts_with(b"itrial_") && version.value.is_none() {
+                let now = self.now;
+                self.sql().trial_drops.entry(rest).or_default().entry(version.position).or_insert(now);
+            }
             let value = String::from_utf8_lossy(version.value.as_deref().unwrap_or_default());
             let marked = value.split_once(RECEIPT_MARK).and_then(|(_, rest)| rest.split_once(';')?.0.parse().ok());
             let Some(number) = marked else { continue };

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use tidemark_base::Position;
 
 use super::check::Check;
-use super::request::Request;
+use super::request::{Request, Told};
 use super::statement::{Key, Model, Statement};
 use crate::check::{Violation, ensure};
 use crate::coverage::{Coverage, Path};
@@ -57,6 +57,11 @@ impl Check<'_> {
                     // A lost site may have found one in rows that were lost with it.
                     models.any(|model| first_duplicate(model, &request.statements, |_| false).is_some())
                         || makes_index && self.loss.is_some_and(|(_, it)| !it.is_gathered_by(since))
+                } else if matches!(&attempt.told, Told::Error { message, .. } if message.contains("again and again"))
+                    && self.outlasted_drops.contains(&number)
+                {
+                    // This `55000` speaks of no duplicate, and the disks bear it out.
+                    true
                 } else {
                     !attempt.told.is_error("55000") || models.any(|model| repeats_value(model, &request.statements))
                 };
