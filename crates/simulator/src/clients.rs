@@ -3,7 +3,7 @@
 use std::collections::btree_map::Entry;
 use std::time::Duration;
 
-use tidemark_base::{NodeId, Position, Stop};
+use tidemark_base::{NodeId, Position, SiteId, Stop};
 use tidemark_core::{Batch, Freshness, Input, Outcome, Queueing, Refusal, Request, Ticket};
 
 use crate::check::{Concern, Violation, ensure};
@@ -138,9 +138,8 @@ impl Simulation {
                     "T{id} finished at {position}, ahead of its node's view"
                 );
                 if self.history.submissions[&id].program.changes_schema() {
-                    let plan = self.process(node).node.plan().clone();
-                    let removed = self.mix.plan.placement.sites().filter(|&site| plan.placement.is_removed(site));
-                    self.history.made_without.extend(removed.map(|site| (id, site)));
+                    let removed = self.sites_removed_at(node);
+                    self.history.made_without.extend(removed.into_iter().map(|site| (id, site)));
                 }
                 self.use_place(node, id);
                 self.coverage.reach_if(!finished.waited_for.is_empty(), Path::CommittedAfterWaiting);
@@ -159,17 +158,23 @@ impl Simulation {
         Ok(())
     }
 
+    fn sites_removed_at(&mut self, node: NodeId) -> Vec<SiteId> {
+        let plan = self.process(node).node.plan().clone();
+        self.mix.plan.placement.sites().filter(|&site| plan.placement.is_removed(site)).collect()
+    }
+
     /// Takes the ground truth from a batch of committed effects. Every node of a site must tell the same.
-    pub(crate) fn collect_receipts(&mut self, batch: &Batch) -> Result<(), Violation> {
+    pub(crate) fn collect_receipts(&mut self, node: NodeId, batch: &Batch) -> Result<(), Violation> {
         if self.mix.has_sql {
             return self.collect_sql_receipts(batch);
         }
         for (key, version) in &batch.versions {
             let (Some(id), Some(value)) = (receipt_id(key), &version.value) else { continue };
             let position = version.position;
+            let removed = if position.is_prepared() { self.sites_removed_at(node) } else { Vec::new() };
             match self.history.receipts.entry(id) {
                 Entry::Vacant(place) => {
-                    let receipt = place.insert(Receipt { position, transcript: decode(value) });
+                    let receipt = place.insert(Receipt { position, removed, transcript: decode(value) });
                     tracing::debug!("T{id} is committed at {position}: {:?}", receipt.transcript);
                     if position.is_prepared() {
                         self.tempt_fate_of_decider(self.history.submissions[&id].node.site);

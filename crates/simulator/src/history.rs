@@ -78,6 +78,8 @@ pub struct BackgroundRun {
 
 pub struct Receipt {
     pub position: Position,
+    /// If it changed the schema, the sites that had been removed from the cluster when it committed.
+    pub removed: Vec<SiteId>,
     pub transcript: Transcript,
 }
 

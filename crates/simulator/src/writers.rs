@@ -253,7 +253,7 @@ impl Simulation {
         // Until it finds out, a node with another cluster's disk may apply that cluster's entries. It may not serve them.
         if !self.machine(node).disk.is_foreign || apply.view.is_some() {
             self.check_applied(node, before, applied, apply.view.is_some())?;
-            self.collect_receipts(&apply.batch)?;
+            self.collect_receipts(node, &apply.batch)?;
             self.note_stored_versions(node, &apply.batch);
         }
         let is_damaged = self.machine(node).disk.rot.is_in_store();

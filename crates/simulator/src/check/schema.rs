@@ -9,7 +9,8 @@
 //!   that was acknowledged within the lag that it is told. A site that had been removed by then hears of no change, and no answer
 //!   can name it. It may still show its catalog, so that an administrator can log in, but is excused for nothing else;
 //! - a change whose position its client named in `tidemark.after`;
-//! - what an earlier transaction saw that followed all older schemas, at its site or everywhere;
+//! - what an earlier transaction saw that followed all older schemas, at its site or everywhere. A login at a site that had been
+//!   removed when that transaction committed is not held to it, since "everywhere" no longer took in that site;
 //! - an earlier change that held a fragment that it writes.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -32,7 +33,8 @@ pub(super) struct Schemas<'a> {
     /// When each change was acknowledged, without which sites, and its id.
     acknowledged: Vec<(usize, Duration, Vec<SiteId>, u64)>,
     followed_at: BTreeMap<SiteId, usize>,
-    followed_everywhere: usize,
+    /// What each change saw that followed the older schemas at all sites, and its id.
+    followed_everywhere: Vec<(usize, u64)>,
     held: BTreeMap<Fragment, usize>,
 }
 
@@ -94,7 +96,7 @@ impl<'a> Schemas<'a> {
                 Observation::Followed { all_sites: false } => drop(self.followed_at.insert(it.site, oldest)),
                 Observation::Followed { all_sites: true } if is_change => {
                     coverage.reach(Path::FollowedAllSites);
-                    self.followed_everywhere = newest;
+                    self.followed_everywhere.extend(it.id.map(|id| (newest, id)));
                 }
                 Observation::Held(fragment) if is_change => drop(self.held.insert(fragment, known)),
                 _ => {}
@@ -117,7 +119,9 @@ impl<'a> Schemas<'a> {
         let by_name =
             it.after.filter(|after| after.is_prepared()).and_then(|after| self.ran_under.get(&after).copied());
         let by_barrier = self.followed_at.get(&it.site).copied().max(by_name);
-        by_rows.chain(by_holds).chain(by_answer).chain(by_barrier).fold(self.followed_everywhere, usize::max)
+        let binds = |(_, id): &&(_, u64)| !(it.is_idle_login && history.receipts[id].removed.contains(&it.site));
+        let everywhere = self.followed_everywhere.iter().rfind(binds).map_or(0, |(number, _)| *number);
+        by_rows.chain(by_holds).chain(by_answer).chain(by_barrier).fold(everywhere, usize::max)
     }
 }
 
@@ -126,5 +130,28 @@ fn rows_seen(observation: &Observation) -> Vec<&Seen> {
         Observation::Got { row, .. } => row.iter().collect(),
         Observation::Scanned { rows, .. } => rows.iter().map(|(_, row)| row).collect(),
         _ => Vec::new(),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Mix;
+    use crate::history::Receipt;
+
+    #[test]
+    fn a_barrier_binds_all_but_a_login_at_a_site_that_it_was_made_without() {
+        let (mix, mut history) = (Mix::draw(0), History::default());
+        let mut schemas = Schemas::new(&mix.plan.placement, BTreeSet::new());
+        let (gone, other, position) = (SiteId(0), SiteId(1), Position::MIN);
+        for (number, id, removed) in [(3, 10, vec![]), (5, 11, vec![gone])] {
+            schemas.followed_everywhere.push((number, id));
+            history.receipts.insert(id, Receipt { position, removed, transcript: Vec::new() });
+        }
+        for (site, is_idle_login, oldest) in [(gone, true, 3), (gone, false, 5), (other, true, 5), (other, false, 5)] {
+            let (id, current_at, after) = (None, Duration::ZERO, None);
+            let read = Use { site, position, id, current_at, commits: false, is_idle_login, after, transcript: &[] };
+            assert_eq!(schemas.oldest_allowed(&read, &history), oldest);
+        }
     }
 }

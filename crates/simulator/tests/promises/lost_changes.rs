@@ -316,3 +316,31 @@ fn a_removed_site_that_still_has_its_rows_shows_only_its_old_catalog() -> Script
     assert!(cluster.is_silent(node, notes));
     cluster.check_history()
 }
+
+#[test]
+fn a_change_that_follows_all_sites_leaves_a_removed_site_its_old_catalog() -> Script {
+    let (old, mut cluster) = (plan(), start()?);
+    let notes = cluster.place("notes", "TOP");
+    cluster.commit(members(TOP)[0], notes, 1)?;
+    let retirement = retirement_from(&old, "TOP", "MIDDLE");
+    let handed_over = retirement.plan_for(RetirementStep::HandOver, &old, BTreeMap::new(), 0);
+    let settled = Some((cluster.change_plan(MIDDLE, &handed_over), Stage::Settled));
+    assert!(cluster.run_until(millis(30_000), |it| it.stage_at(MIDDLE) == settled)?);
+    cluster.separate(members(TOP), everyone_but(TOP))?;
+    cluster.run_for(millis(1000))?;
+    let removal = retirement.plan_for(RetirementStep::Remove, &handed_over, BTreeMap::new(), 0);
+    let settled = Some((cluster.change_plan(MIDDLE, &removal), Stage::Settled));
+    assert!(cluster.run_until(millis(30_000), |it| it.stage_at(LOW) == settled)?);
+    let create = Op::CreateOrDrop { name: 1, layout: cluster.placement().layout("notes") };
+    for change in [vec![Op::CreateOrDropRole(1)], vec![Op::FollowOlderSchemas { all_sites: true }, create]] {
+        let outcome = cluster.write(members(MIDDLE)[0], change)?;
+        assert!(matches!(&outcome, Outcome::Finished(it) if it.absent.is_empty()), "{outcome:?}");
+    }
+    cluster.run_for(millis(3000))?;
+    let node = members(TOP)[0];
+    for list in [Op::ListRoles, Op::ListTables] {
+        assert_eq!(keys(&cluster.read(node, vec![list], Freshness::default()).unwrap()), [0; 0]);
+    }
+    assert!(cluster.is_silent(node, notes));
+    cluster.check_history()
+}
