@@ -29,3 +29,6 @@ at the slow site itself, after another site's, took 2.0 to 2.3 s. So at that dis
 The run with a timeout also showed an index that overran its `statement_timeout`, which [is fixed](unique_index_overruns_timeout.md).
 
 **Test.** `tests/defects/reads/waits_outlast_two_seconds.py`, which is expected to fail.
+
+The simulator has since shown three more ways: [a queue of changes that all fail](failing_changes_wait_for_each_other.md), which is of the third kind, and two
+behind writes that keep their memory while they wait for a slow site: [a wait that starts anew](wait_for_memory_starts_anew.md), and [a write that is overtaken](write_is_overtaken_for_memory.md).

@@ -16,6 +16,7 @@ mod lanes;
 mod large_updates;
 mod leaders_links;
 mod long_runs;
+mod long_waits;
 mod lost_changes;
 mod many_ports;
 mod reseeds;
