@@ -1110,3 +1110,20 @@ That is [backup_lacks_survivors_row_beneath_reseed](bugs/backup_lacks_survivors_
 - **`30140104` held.** A port handed over beside an idle site: alive, lost at `fill` once its rows had come, and lost at `fence`. Each retirement ended, and the heir had every row of both ports once, and whole feeds.
 
 Not tried: a lost member with two lanes, and a change of the order during the reseed.
+
+## The census and a process that has stopped
+
+Someone who had not written `6452eac9` attacked it, and read the seats, keepers and census again. **No lost write within the promises was found, and no wrong answer.** Its test fails without it.
+
+- **`Members::has_stopped`** holds only once a process has stopped or been replaced. One that is starting, or has withdrawn, wants admission. Earlier builds fill in both fields in the same way.
+- **Ordinary events,** with the consensus crate driven by hand, in groups of 2 to 5: 2,000 runs for each size and kind. The kinds were rolling restarts, and stops and starts in any order. From 3 up,
+  they were also a node that leaves for good after a rolling restart, and `--lost-member` for one that leaves in the midst of restarts. Every group went on, with all that it had committed.
+- **The cost is as the entry says.** In another kind, a node stopped within 0.6 s of the last start of a burst of restarts, and stayed away. Groups of 3 to 5 then waited for it in 66% of 6,000 runs, against 29% without the fix.
+  Each said why, and went on when it returned. If the node stopped just after the first commit, 40 of 3,000 waited, with the fix or without. If all were voting, none did.
+- **What no fix can reach is X1.** The entry's story was run with each of the two machines returning as old or new, restarted or not: 64 cases. The write was lost in 5.
+  In each, both disks that held it had been swapped for older ones, and the third had never had it. Two of the 5 need no full disk.
+- **Real processes.** Sites of 2 to 5 came through rolling restarts and four rounds of stopping every node, under load, and from 3 up through a node that never returned. Three storms of 70 s had power cuts, pauses,
+  and hung, old and empty disks, and one had second machines. They kept all 18,346 acknowledged writes, and no read was stale.
+- **Another fault was found, which that fix did not bring.** A node of three that goes back to a build from before `f2210c8c`, and then forward again, sets its sound log aside with "does not follow on".
+  That build has the same format number, but leaves `keeper` and `stopped` out of its frames. One node at a time, the site heals and loses nothing. If all three do it at once, it waits for an operator.
+  An upgrade alone is not affected, nor were sites of 1 and 5. `a4fe59d` has another format number.
