@@ -1126,4 +1126,4 @@ Someone who had not written `6452eac9` attacked it, and read the seats, keepers 
   and hung, old and empty disks, and one had second machines. They kept all 18,346 acknowledged writes, and no read was stale.
 - **Another fault was found, which that fix did not bring.** A node of three that goes back to a build from before `f2210c8c`, and then forward again, sets its sound log aside with "does not follow on".
   That build has the same format number, but leaves `keeper` and `stopped` out of its frames. One node at a time, the site heals and loses nothing. If all three do it at once, it waits for an operator.
-  An upgrade alone is not affected, nor were sites of 1 and 5. `a4fe59d` has another format number.
+  An upgrade alone is not affected, nor were sites of 1 and 5. `a4fe59d` has another format number. It is [fixed](bugs/earlier_build_spoils_log.md). Nobody else has attacked that fix.

@@ -172,3 +172,29 @@ impl Tail {
         Ok(frame)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use tidemark_core::{EntryId, RecoveryState};
+
+    use super::*;
+
+    #[test]
+    fn a_log_is_sound_after_a_program_that_records_no_stop() {
+        let folder = tempfile::tempdir().unwrap();
+        DiskLog::create(folder.path()).unwrap();
+        let Recovered { index, offset, checksum, .. } = recovery::recover(folder.path()).unwrap();
+        let mut tail = Tail::new(index.segments[0].clone(), offset, checksum).unwrap();
+        let process = minicbor::decode(&[7]).unwrap();
+        let recovery = RecoveryState { keeper: Some((1, process)), stopped: [Some(process); 3], ..Default::default() };
+        let last = EntryId { index: LogIndex(1), ..EntryId::default() };
+        let entries = vec![LogEntry { id: last, data: vec![1].into() }];
+        let stop = [LogWrite { recovery: Some(recovery), entries, ..LogWrite::default() }];
+        tail.append(Outline::new(tail.checksum, LogState::default(), &stop), &stop).unwrap();
+        let without_stop = LogState { last, ..LogState::default() };
+        tail.append(Outline::new(tail.checksum, without_stop, &[]), &[]).unwrap();
+
+        let Recovered { index, .. } = recovery::recover(folder.path()).unwrap();
+        assert_eq!(index.state, without_stop);
+    }
+}

@@ -95,6 +95,9 @@ impl Replay {
         let (mut offset, mut has_frames) = (BLOCK_BYTES as u64, false);
         loop {
             if let Some(frame) = Frame::decode(&contents, segment.salt, offset) {
+                // An earlier program of the same format leaves these two out of the frames that it adds.
+                let (known, recorded) = (&mut self.index.state.recovery, frame.outline.before.recovery);
+                (known.keeper, known.stopped) = (recorded.keeper, recorded.stopped);
                 let follows_on =
                     |last: &Frame| last.checksum == frame.outline.previous && self.index.state == frame.outline.before;
                 if !self.last.as_ref().is_none_or(follows_on) {
