@@ -1057,6 +1057,19 @@ and in some the feeds were trimmed or the heir had been reseeded before. Except 
 
 **`21723bc4` only makes the checks stricter,** by reading. Each excuse of `draws` and `generations` now implies the old one. `turmoil` waits as long as before to repeat a handover, and no longer waits to repeat anything else.
 
+## Late changes to checks, read by someone else
+
+Each of these was read, and not run again, by someone who had not written it.
+
+- **[Writes from before a fill](bugs/simulator_forgets_deletion_before_fill.md)** only adds to the writes that must survive a loss. The seed's trace shows that the store had kept the deletion.
+- **A lost site's deletions in rows of which no copy is left** changes which of two states the model expects. Reads must still match it exactly.
+- **[A login at a removed site](bugs/simulator_counts_removed_site_among_all.md)** is looser for that one kind of read, which `guarantees.md` allows. Every other read is bound as before.
+- **An index that was dropped three times** is looser: it allows one message of `55000`, and only if the disks show such drops during the attempt. It does not ask whether the index was that request's own.
+- **The pinned state record** differs only by the new fields of `NewCopies`, which are optional or have a default.
+- **`cursor_and_record_errors_differ.py`** gained two cases, and lost none.
+
+[The fix to the log's recovery](bugs/earlier_build_spoils_log.md) was read too. It sets two fields of a state that is replaced a few lines later, so only the comparison changes.
+
 ## A last try's private tables, and a leader that has stepped down
 
 Someone who had written none of `f11da02a` read it, and found nothing unsafe. This is by reading alone.
@@ -1126,4 +1139,4 @@ Someone who had not written `6452eac9` attacked it, and read the seats, keepers 
   and hung, old and empty disks, and one had second machines. They kept all 18,346 acknowledged writes, and no read was stale.
 - **Another fault was found, which that fix did not bring.** A node of three that goes back to a build from before `f2210c8c`, and then forward again, sets its sound log aside with "does not follow on".
   That build has the same format number, but leaves `keeper` and `stopped` out of its frames. One node at a time, the site heals and loses nothing. If all three do it at once, it waits for an operator.
-  An upgrade alone is not affected, nor were sites of 1 and 5. `a4fe59d` has another format number. It is [fixed](bugs/earlier_build_spoils_log.md). Nobody else has attacked that fix.
+  An upgrade alone is not affected, nor were sites of 1 and 5. `a4fe59d` has another format number. It is [fixed](bugs/earlier_build_spoils_log.md). Somebody else has read that fix.
