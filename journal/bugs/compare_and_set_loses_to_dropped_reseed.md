@@ -20,12 +20,9 @@ although P121 promises to keep whatever any survivor has read.
 The answer was true when it was given, and the fault cannot make a compare-and-set succeed. In this seed N is 26 and the kept
 version is 25, so "no match" happens to be right in both histories. With N = 25 the same code would have given the wrong answer.
 
-**How sure.** Fairly sure, from the trace and the code. The trace does not print the version that B found. That it came with the
-reseed is inferred from B's lag and its unclean end. It was not reproduced through SQL or with real processes.
+**Fix.** `is_past_version` takes no account of a version that only an unfinished reseed has brought (`Run::may_be_dropped`). The ordinary read then decides, and waits or is refused.
 
-**Fix.** Not fixed: it was found after the code was frozen. One to try: `is_past_version` says false for a version whose writer's
-reseed is unfinished at this site, so that the ordinary read decides.
+**Test.** `a_compare_and_set_does_not_lose_to_a_version_of_an_unfinished_reseed`, in `simulator/tests/promises/reseeds.rs`, fails without the fix. The seed passes too, but takes another
+course from 3.8 s on, where an earlier compare-and-set is now refused. It was not staged through SQL or on real processes.
 
-**Test.** The seed, which still fails. There is no script, and CI does not run it as an expected failure.
-
-    cargo run -p tidemark-simulator --example simulate -- --seed 802838027 --reshape --retire
+**Cost.** During a reseed, a compare-and-set that would have missed at once can wait, or get `55T02`. No format changes.

@@ -606,7 +606,8 @@ impl Access for Run<'_> {
         self.spend(GET_UNITS)?;
         let known = self.rows.get(key, self.at).map_err(|error| self.fail(error))?;
         self.spend(units_to_read(known.iter().flat_map(|known| &known.value).map(Bytes::len).sum()))?;
-        let Some(later) = known.filter(|known| known.number > version) else { return Ok(false) };
+        let is_later = |known: &Version| known.number > version && !self.may_be_dropped(known.position);
+        let Some(later) = known.filter(is_later) else { return Ok(false) };
         self.note_version(key, later);
         Ok(true)
     }

@@ -42,6 +42,15 @@ impl Run<'_> {
         Ok(kept)
     }
 
+    /// Whether only an unfinished reseed has brought the version at `position`. If its writer is lost, another holder's copy may be
+    /// kept, which lacks it. So no answer may rest on it.
+    pub(super) fn may_be_dropped(&self, position: Position) -> bool {
+        self.rows.placement.sites().any(|writer| {
+            let inbox = self.frontier.inbox(writer);
+            inbox.reseed.is_some() && self.rows.placement.is_committer(writer, position) && !inbox.has_had(position)
+        })
+    }
+
     /// The rows of a change of the schema stay, since a table that it has copied has no earlier ones.
     fn is_of_unfinished_reseed(&self, key: &[u8], position: Position) -> bool {
         self.away.iter().any(|&writer| {

@@ -8,7 +8,7 @@ use tidemark_core::Outcome;
 use tidemark_plan::{Retirement, RetirementStep};
 use tidemark_simulator::{Fault, Mix, Observation, Op, Path, Simulation, Terms};
 
-use crate::cluster::{LOW, MIDDLE, Script, TOP, Words, everyone_but, members, millis, mix, plan, start_with};
+use crate::cluster::{LOW, MIDDLE, Script, TOP, Words, everyone_but, keys, members, millis, mix, plan, start_with};
 
 #[test]
 fn a_reseed_ends_although_its_writer_fills_the_stream_many_times_meanwhile() -> Script {
@@ -165,5 +165,32 @@ fn an_heir_that_is_reseeded_gets_the_whole_feed_whichever_leader_fails() -> Scri
     for (stage, cuts) in [(Stage::Fill, 1), (Stage::Fence, 1), (Stage::Fence, 3)] {
         [None, Some((MIDDLE, 10)), Some((LOW, 10))].into_iter().try_for_each(|it| reseed_heir(stage, cuts, it))?;
     }
+    Ok(())
+}
+
+/// If TOP were lost now, another holder's copy might be kept, in which the row is still at its first version.
+#[test]
+fn a_compare_and_set_does_not_lose_to_a_version_of_an_unfinished_reseed() -> Script {
+    let mut mix = Mix::quiet(Plan { relays: Default::default(), ..plan() });
+    (mix.tuning.stream_bytes_max, mix.tuning.packet_bytes, mix.tuning.in_flight_bytes_max) = (3000, 500, 1000);
+    let mut cluster = start_with(mix)?;
+    let (berths, writer, holder) = (cluster.place("berths", "TOP"), members(TOP)[0], members(LOW)[0]);
+    cluster.write(writer, vec![Op::put(berths, 0)])?;
+    cluster.run_for(millis(500))?;
+    cluster.separate(members(LOW), everyone_but(LOW))?;
+    for key in 0..=250 {
+        cluster.write(writer, vec![Op::Put { place: berths, key, padding: 100 }])?;
+    }
+    cluster.run_for(millis(6000))?;
+    for (some, others) in [(members(LOW), everyone_but(LOW)), (everyone_but(LOW), members(LOW))] {
+        cluster.inject(Fault::Mend(some, others))?;
+    }
+    assert!(cluster.run_until(millis(20_000), |it| it.coverage().count(Path::Reseeded) > 90)?);
+    cluster.separate(members(TOP), everyone_but(TOP))?;
+    cluster.run_for(millis(2000))?;
+    assert_eq!(keys(&cluster.scan(holder, berths)).len(), 1, "the reseed has ended");
+    let id = cluster.submit(holder, vec![Op::CompareAndSet { place: berths, key: 0, version: 1 }])?;
+    let outcome = cluster.await_outcome(id)?;
+    assert!(matches!(outcome, Outcome::Refused(_)), "{outcome:?}");
     Ok(())
 }
