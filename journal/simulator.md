@@ -305,6 +305,22 @@ and 320102000, [a false alarm](bugs/removed_site_raises_false_alarm.md). Both ca
 | `--retire` 500888007, 501284004 | The check [expected a removed site to follow the catalog](bugs/simulator_expects_removed_site_to_follow_roles.md). |
 | `--mixed --unique` 501618002 | The model [forgot a write that had been read](bugs/simulator_forgets_write_that_was_read.md). |
 
+## The search at `a5c2d1e2`
+
+The search at `e5d60b41` ended with 10 failures in 42,670 seeds. Three searches of commits in between had 5 in 45,040, and each of those has an entry in [bugs](bugs).
+This one ran every kind of seed, from 800,000,000 on, in an optimised build with assertions. It was stopped after 81,580 seeds, of the 200,000 that were wanted, and 14 had failed.
+
+| seeds | cause |
+| --- | --- |
+| `--reshape --retire` 802838027 | A wrong answer: [a compare-and-set lost to a version that was then dropped](bugs/compare_and_set_loses_to_dropped_reseed.md). Fixed. |
+| `--reshape --retire` 804278008 | [A retirement is stuck](bugs/joining_site_left_at_switch_stops_retirement.md). **Open.** |
+| 804032022 | [A last try lost](bugs/last_try_loses_while_commit_waits_for_tide.md). **Open.** |
+| `--retire` 800336045, 800444046, 801356036; `--reshape --retire` 803738008 | [Waits that were too long](bugs/waits_outlast_two_seconds.md). **Open.** Three of the four are put there by the look of their traces alone. |
+| 801728061; `--retire` 801320028, 803552046 | The check [counted a removed site among all sites](bugs/simulator_counts_removed_site_among_all.md). Mended. |
+| `--mixed --unique` 800646015 | The check [took a dropped index for a duplicate](bugs/simulator_takes_dropped_index_for_duplicate.md). Mended. |
+| `--mixed --retire` 801832004; `--mixed` 804370038 | The model [missed a gathering](bugs/simulator_misses_gathering_without_view.md). **Not mended.** |
+| `--retire` 801416004 | The check [looked between two snapshots](bugs/retirement_check_misses_pause_between_snapshots.md). **Not mended.** |
+
 ## What it cannot see
 
 The server, RocksDB, SQL and request ids are outside it. Readers come between a batch and its view and use old views, but

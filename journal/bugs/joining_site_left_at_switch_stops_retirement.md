@@ -19,4 +19,4 @@ C accepts that at `switch`, since it follows on from the placement that C has sw
 
 **What would mend it.** `retire` could have a survivor repeat the plan in force when a member is still joining, as `repeat_removal` does for a missed removal. That was not tried.
 
-**Test.** `simulate --seed 804278008 --reshape --retire`, which fails. There is no script.
+**Test.** `simulate --seed 804278008 --reshape --retire`, which fails. CI runs it as an expected failure, in `simulator/tests/seeds.rs`.

@@ -12,4 +12,4 @@ Why the COMMIT had to wait is not in the trace. Most likely B's standing fence w
 
 **How sure.** The wait, the end of the lease and the writer that went first are in the trace. The postponement is inferred from the code, and no change was run to confirm it.
 
-**Test.** `simulate --seed 804032022`, which fails. There is no script.
+**Test.** `simulate --seed 804032022`, which fails. CI runs it as an expected failure, in `simulator/tests/seeds.rs`.
