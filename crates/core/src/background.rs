@@ -134,7 +134,7 @@ impl LongJob {
         let (context, reads) = (&self.view.context, ReadIndex::new(&ran.reads));
         ran.reads.condense(context);
         if ran.needs_packing(&context.tuning) {
-            ran.pack(context.tuning.piece_bytes);
+            ran.pack(context.tuning.sizes.piece_bytes);
         }
         let took = clock().since(began);
         Ok(LongResult { id: self.id, reads, ran, took, computed: took })
@@ -143,7 +143,8 @@ impl LongJob {
 
 impl PrefetchJob {
     fn run(self, now: Moment) -> Result<Vec<u64>, DiskError> {
-        let budget = Budget { units: self.view.context.tuning.serial_units_max, interrupted: &|| false, sender: None };
+        let budget =
+            Budget { units: self.view.context.tuning.limits.serial_units_max, interrupted: &|| false, sender: None };
         let warm = |(id, program): &(u64, Bytes)| {
             Run::new(&self.view, &self.view.frontier, None, (Discipline::Optimistic, Position::MAX), now, budget)
                 .execute(program)?;
@@ -156,7 +157,8 @@ impl PrefetchJob {
 impl ProbeJob {
     fn run(self, clock: &dyn Fn() -> Moment) -> ProbeResult {
         let began = clock();
-        let budget = Budget { units: self.view.context.tuning.serial_units_max, interrupted: &|| false, sender: None };
+        let budget =
+            Budget { units: self.view.context.tuning.limits.serial_units_max, interrupted: &|| false, sender: None };
         let ran =
             Run::new(&self.view, &self.view.frontier, None, (Discipline::Optimistic, Position::MAX), began, budget)
                 .execute(&self.program);

@@ -44,8 +44,9 @@ struct StagePlans {
 
 impl Context {
     pub fn new(plan: Arc<Plan>, site: SiteId, tuning: Tuning, executor: Arc<dyn Executor>) -> Self {
-        let memory = PerWorkload { read: Workload::Read, write: Workload::Write }
-            .map(|it| MemoryPool::with_overdraft(tuning.memory_pool_bytes[it], tuning.statement_memory_max[it]));
+        let memory = PerWorkload { read: Workload::Read, write: Workload::Write }.map(|it| {
+            MemoryPool::with_overdraft(tuning.limits.memory_pool_bytes[it], tuning.limits.statement_memory_max[it])
+        });
         Self {
             base_plan: plan.clone(),
             configured: plan.clone(),

@@ -116,7 +116,8 @@ impl Gateway {
 
     pub fn submit(&mut self, now: Moment, began: Tick, ticket: Ticket, request: Request) {
         let (tuning, is_joining) = (&self.context.tuning, matches!(request.queueing, Some(Queueing::Join(..))));
-        let usual = if is_joining { tuning.wait_max.min(tuning.queue_max) } else { tuning.wait_max };
+        let usual =
+            if is_joining { tuning.timeouts.wait_max.min(tuning.leases.queue_max) } else { tuning.timeouts.wait_max };
         let deadline = now + request.timeout.unwrap_or(usual);
         self.held.push_back(Open {
             ticket,
@@ -142,7 +143,7 @@ impl Gateway {
     pub fn take_back(&mut self, now: Moment, sequences: &[u64]) {
         self.held.extend(sequences.iter().filter_map(|sequence| Some(self.sent.remove(sequence)?.open)));
         if !sequences.is_empty() {
-            self.resume_at = now + self.context.tuning.heartbeat;
+            self.resume_at = now + self.context.tuning.timeouts.heartbeat;
         }
     }
 
@@ -154,7 +155,7 @@ impl Gateway {
             match self.sent.get_mut(&sequence).map(|sent| &mut sent.open) {
                 Some(open) if open.is_cancelled => cancellations.push(GatewayMessage::Cancel { sequence }),
                 Some(open) if open.request.timeout.is_none() => {
-                    open.deadline = open.deadline.max(now + self.context.tuning.wait_max);
+                    open.deadline = open.deadline.max(now + self.context.tuning.timeouts.wait_max);
                 }
                 _ => {}
             }
@@ -202,7 +203,7 @@ impl Gateway {
         }
         match outcome {
             Outcome::Finished(finished) if finished.position.is_prepared() => {
-                let deadline = open.deadline.max(now + self.context.tuning.wait_max);
+                let deadline = open.deadline.max(now + self.context.tuning.timeouts.wait_max);
                 let is_decided = finished.position == self.decided;
                 self.undecided = Some(Undecided { open, finished, deadline });
                 if is_decided {
@@ -241,7 +242,7 @@ impl Gateway {
             return;
         }
         if open.request.timeout.is_none() {
-            open.deadline = open.deadline.max(now + self.context.tuning.wait_max);
+            open.deadline = open.deadline.max(now + self.context.tuning.timeouts.wait_max);
         }
         (open.last_term, open.leaders) = (None, 0);
         self.held.push_back(open);
@@ -267,7 +268,7 @@ impl Gateway {
         let mut requests = Vec::new();
         let is_sweeping = now >= self.sweep_at;
         if is_sweeping {
-            self.sweep_at = now + self.context.tuning.heartbeat / 2;
+            self.sweep_at = now + self.context.tuning.timeouts.heartbeat / 2;
             self.sweep(now, reach, &mut requests, outputs);
         }
         let leader = reach.leader.filter(|_| now >= self.resume_at);
@@ -310,7 +311,7 @@ impl Gateway {
         match *probe {
             None => Clearance::Pending,
             Some(ProbeResult { took, is_long, .. })
-                if took >= self.context.tuning.election / 2 || is_long && open.leaders > 1 =>
+                if took >= self.context.tuning.timeouts.election / 2 || is_long && open.leaders > 1 =>
             {
                 tracing::warn!(?took, open.leaders, "refusing a request that may have silenced a leader");
                 Clearance::Denied
@@ -325,7 +326,7 @@ impl Gateway {
         open.leaders += u32::from(open.last_term.replace(term) != Some(term));
         let forwarded = open.forward(now, sequence);
         // A large program takes long to carry and to run, and a needless repeat of it holds up two nodes.
-        let wait = self.context.tuning.silence * (1 + (open.request.program.len() >> 20) as u32);
+        let wait = self.context.tuning.timeouts.silence * (1 + (open.request.program.len() >> 20) as u32);
         self.sent.insert(sequence, Box::new(Sent { open, term, repeat: (now + wait, wait), answer_start: Vec::new() }));
         forwarded
     }
@@ -337,7 +338,7 @@ impl Gateway {
         for request in requests {
             bytes += request.request.program.len();
             match messages.last_mut() {
-                Some(GatewayMessage::Run { requests, .. }) if bytes <= self.context.tuning.packet_bytes => {
+                Some(GatewayMessage::Run { requests, .. }) if bytes <= self.context.tuning.sizes.packet_bytes => {
                     requests.push(request)
                 }
                 _ => {
@@ -354,7 +355,7 @@ impl Gateway {
         let earlier = self.awaited_entry.filter(|&(entry, _)| Some(entry) == reach.first_uncommitted);
         self.awaited_entry = earlier.or(reach.first_uncommitted.map(|entry| (entry, now)));
         // A leader can answer, and yet commit nothing. A slow commit gets this long, so that it is not taken for that.
-        let patience = tuning.wait_max * 3 / 4;
+        let patience = tuning.timeouts.wait_max * 3 / 4;
         let is_log_stuck = self.awaited_entry.is_some_and(|(_, since)| now >= since + patience);
         self.sent.retain(|&sequence, sent| {
             // A leader that is there ends every request itself, though a long one may compute past its deadline.
@@ -362,7 +363,7 @@ impl Gateway {
             let expects_outcome = is_with_leader && !reach.is_disk_full;
             let grace = match expects_outcome {
                 true if is_log_stuck => patience,
-                true => tuning.wait_max + 2 * tuning.background_time_max,
+                true => tuning.timeouts.wait_max + 2 * tuning.limits.background_time_max,
                 false => Duration::ZERO,
             };
             if now >= sent.open.deadline + grace {
@@ -372,9 +373,9 @@ impl Gateway {
             if is_with_leader && now >= sent.repeat.0 {
                 let is_large = sent.open.request.program.len() > CHEAP_REPEAT_BYTES_MAX;
                 // Once it is overdue it goes often, or a link that flaps in step with the repeats would lose them all.
-                let pace = if now >= sent.open.deadline { tuning.heartbeat } else { sent.repeat.1 };
+                let pace = if now >= sent.open.deadline { tuning.timeouts.heartbeat } else { sent.repeat.1 };
                 // Only the reply to a repeat says that it is queued, so even a large one goes twice within its grace.
-                let wait = if is_large { (2 * sent.repeat.1).min(tuning.background_time_max) } else { pace };
+                let wait = if is_large { (2 * sent.repeat.1).min(tuning.limits.background_time_max) } else { pace };
                 sent.repeat = (now + wait, wait);
                 repeats.push(sent.open.forward(now, sequence));
             }

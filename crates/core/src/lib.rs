@@ -43,8 +43,8 @@ pub use read::{Answer, Attempt, ReadRequest, RowClaim, SchemaVersion, Snapshot, 
 pub use retention::Retention;
 pub use run::Budget;
 pub use status::{
-    ChangeStatus, ClockOffset, CopyStatus, FenceStatus, LaneStatus, LateTable, PlacementStatus, Pulse, Status,
-    StorageStatus, StreamStatus, TideStatus,
+    ChangeStatus, ClockOffset, CopyStatus, FenceStatus, LaneStatus, LateTable, LeaderStatus, PlacementStatus, Pulse,
+    Status, StorageStatus, StreamStatus, TideStatus,
 };
 pub use storage::{SnapshotEvent, SnapshotId, SnapshotPoint};
 pub use tidemark_consensus::{
@@ -56,4 +56,4 @@ pub use tidemark_wire::client::{
 };
 pub use tidemark_wire::stream::Version;
 pub use tidemark_wire::traffic::LateTables;
-pub use tuning::Tuning;
+pub use tuning::{ClockTuning, LeaseTuning, Limits, Sizes, Timeouts, Tuning, Upkeep};

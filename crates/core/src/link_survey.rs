@@ -109,7 +109,7 @@ impl LinkSurvey {
         let streaks = std::mem::take(&mut self.streaks);
         let mut sites = troubled();
         if sites.is_empty() || self.context.placement().nodes(self.node.site).len() == 1 {
-            self.next_round = now + self.context.tuning.heartbeat;
+            self.next_round = now + self.context.tuning.timeouts.heartbeat;
             return Vec::new();
         }
         self.next_round = now + ROUND;

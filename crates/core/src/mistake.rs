@@ -205,7 +205,7 @@ pub(crate) fn misread(
         Some(Mistake::ReadPastMarkOnBypass)
             if is_direct && !context.plan.relays(packet.writer, context.site).is_empty() =>
         {
-            packet.marks.early = packet.marks.early + context.tuning.heartbeat;
+            packet.marks.early = packet.marks.early + context.tuning.timeouts.heartbeat;
         }
         Some(Mistake::LiftBeforeUpdate) if items.iter().any(lifts) => {
             items.retain(lifts);

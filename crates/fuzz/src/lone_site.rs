@@ -4,7 +4,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidemark_base::{Executor, Moment, NodeId, Placement, PlacementSpec, Plan, Settings, SiteId, Tick};
-use tidemark_core::{Input, MemoryLog, MemoryStore, Node, Outcome, Output, Request, Setup, Ticket, Tuning, View};
+use tidemark_core::{
+    Input, Limits, MemoryLog, MemoryStore, Node, Outcome, Output, Request, Setup, Ticket, Tuning, View,
+};
 
 /// What the examples work on.
 pub const SCHEMA: &str = include_str!("../seeds/schema.sql");
@@ -37,7 +39,7 @@ impl LoneSite {
         let setup = Setup {
             plan: Arc::new(plan),
             node: NodeId { site: SiteId(0), member: 0 },
-            tuning: Tuning { background_time_max: STEP, ..Tuning::default() },
+            tuning: Tuning { limits: Limits { background_time_max: STEP, ..Limits::default() }, ..Tuning::default() },
             seed: 0,
             notary: None,
             lost_members: Vec::new(),

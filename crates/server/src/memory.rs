@@ -47,17 +47,17 @@ impl MemoryBudget {
 
     pub fn limit_core(self, tuning: &mut Tuning) {
         let pool_bytes = (2 * self.sixteenth).max(32 * MIB);
-        tuning.memory_pool_bytes = PerWorkload { read: pool_bytes, write: pool_bytes };
+        tuning.limits.memory_pool_bytes = PerWorkload { read: pool_bytes, write: pool_bytes };
         // All but the store's share, for as long as it takes to commit.
-        tuning.transaction_memory_max = (9 * self.sixteenth).max(384 * MIB);
-        let read = tuning.statement_memory_max.read.max(4 * self.sixteenth);
-        tuning.statement_memory_max = PerWorkload { read, write: tuning.transaction_memory_max };
-        tuning.measures_memory = true;
+        tuning.limits.transaction_memory_max = (9 * self.sixteenth).max(384 * MIB);
+        let read = tuning.limits.statement_memory_max.read.max(4 * self.sixteenth);
+        tuning.limits.statement_memory_max = PerWorkload { read, write: tuning.limits.transaction_memory_max };
+        tuning.limits.measures_memory = true;
         // For the rest, more than the defaults would only lengthen queues.
         // An entry takes several times its size once it is decoded.
-        tuning.backlog_bytes_max = tuning.backlog_bytes_max.min((self.sixteenth / 4).max(2 * MIB) as u64);
-        tuning.recent_bytes = tuning.recent_bytes.min((self.sixteenth / 16).max(MIB));
-        tuning.in_flight_bytes_max = tuning.in_flight_bytes_max.min(self.peer_queue_bytes() / 8);
-        tuning.requests_max = tuning.requests_max.min((self.sixteenth / 2 / REQUEST_BYTES).max(4096));
+        tuning.sizes.backlog_bytes_max = tuning.sizes.backlog_bytes_max.min((self.sixteenth / 4).max(2 * MIB) as u64);
+        tuning.sizes.recent_bytes = tuning.sizes.recent_bytes.min((self.sixteenth / 16).max(MIB));
+        tuning.sizes.in_flight_bytes_max = tuning.sizes.in_flight_bytes_max.min(self.peer_queue_bytes() / 8);
+        tuning.limits.requests_max = tuning.limits.requests_max.min((self.sixteenth / 2 / REQUEST_BYTES).max(4096));
     }
 }

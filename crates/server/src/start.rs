@@ -172,15 +172,17 @@ impl Parts {
 }
 
 fn tuning(arguments: &NodeArguments, config: &Config) -> Tuning {
-    let mut default = Tuning::default();
-    config.memory.limit_core(&mut default);
-    default.compare_rows_per_second = arguments.compare_rows_per_second;
-    default.compare_interval = check_interval(arguments);
-    let log_bytes_max = arguments.log_kept_mib << 20;
+    let mut tuning = Tuning::default();
+    config.memory.limit_core(&mut tuning);
+    tuning.upkeep.compare_rows_per_second = arguments.compare_rows_per_second;
+    tuning.upkeep.compare_interval = check_interval(arguments);
+    let sizes = &mut tuning.sizes;
+    sizes.log_bytes_max = arguments.log_kept_mib << 20;
     // The log is trimmed only after a flush.
-    let flush_bytes = default.flush_bytes.min(log_bytes_max / 8);
-    let (reserve_bytes, stream_bytes_max) = (arguments.disk_reserve_mib << 20, arguments.stream_kept_mib << 20);
-    Tuning { log_bytes_max, flush_bytes, reserve_bytes, stream_bytes_max, ..default }
+    sizes.flush_bytes = sizes.flush_bytes.min(sizes.log_bytes_max / 8);
+    sizes.reserve_bytes = arguments.disk_reserve_mib << 20;
+    sizes.stream_bytes_max = arguments.stream_kept_mib << 20;
+    tuning
 }
 
 fn check_interval(arguments: &NodeArguments) -> Duration {

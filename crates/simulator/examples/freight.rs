@@ -111,7 +111,7 @@ fn measure(cluster: &Cluster, arguments: &Arguments) -> Result<(), Violation> {
         {
             println!(
                 "{second} s: lead {} period {} holds {}",
-                status.lanes.lead_ms, status.tides.period_ms, status.tides.holds
+                status.leading.lanes.lead_ms, status.leading.tides.period_ms, status.leading.tides.holds
             );
         }
     }
@@ -128,7 +128,7 @@ fn measure(cluster: &Cluster, arguments: &Arguments) -> Result<(), Violation> {
     // The load goes on, so that the last of them wait as the others did.
     terminals.send_for(&mut simulation, 2)?;
     let waits = describe_waits(&mut simulation, &sent[first..], true)?;
-    let (lanes, period) = (status.lanes, status.tides.period_ms);
+    let (lanes, period) = (status.leading.lanes, status.leading.tides.period_ms);
     print!("lanes {} lead {} period {period};{waits}", 1 + u8::from(lanes.has_late_lane), lanes.lead_ms);
     println!(" stale {:.2}%", 100.0 * stale_share(&simulation, &sent, first));
     for (second, sent) in later.iter().enumerate() {

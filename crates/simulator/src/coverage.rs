@@ -73,21 +73,21 @@ impl Coverage {
         self.reach_if(status.updates_staged > 0, Path::UpdateStaged);
         self.reach_if(status.uninstalled_bytes > 0, Path::UpdateUninstalled);
         self.reach_if(status.pins > 0, Path::Pinned);
-        self.reach_if(!status.left_behind.is_empty(), Path::LeftBehind);
-        self.reach_if(status.streams.iter().any(|stream| stream.bypassing), Path::Bypassed);
-        self.reach_if(status.streams.iter().any(|stream| stream.reseeding), Path::Reseeded);
+        self.reach_if(!status.leading.left_behind.is_empty(), Path::LeftBehind);
+        self.reach_if(status.leading.streams.iter().any(|stream| stream.bypassing), Path::Bypassed);
+        self.reach_if(status.leading.streams.iter().any(|stream| stream.reseeding), Path::Reseeded);
         self.reach_if(status.fences.iter().any(|fence| fence.standing), Path::FenceStanding);
-        self.reach_if(status.tides.postponements > 0, Path::FencePostponed);
-        self.reach_if(status.tides.fences_open > 0, Path::FenceOpen);
-        self.reach_if(status.tides.fences_closed > 0, Path::FenceClosed);
-        self.reach_if(status.tides.holds > 0, Path::TideHeld);
-        self.reach_if(status.tides.holds_expired > 0, Path::HoldExpired);
-        self.reach_if(status.lanes.has_late_lane, Path::LateLane);
-        self.reach_if(status.lanes.late_tables.iter().any(|table| table.has_summary), Path::LateSummary);
-        self.reach_if(status.lanes.early_commits > 0, Path::EarlyCommit);
-        self.reach_if(status.lanes.fenced_commits > 0, Path::FencedLateCommit);
-        self.reach_if(status.lanes.turns_taken > 0, Path::TurnTaken);
-        self.reach_if(status.transactions_shed > 0, Path::Shed);
+        self.reach_if(status.leading.tides.postponements > 0, Path::FencePostponed);
+        self.reach_if(status.leading.tides.fences_open > 0, Path::FenceOpen);
+        self.reach_if(status.leading.tides.fences_closed > 0, Path::FenceClosed);
+        self.reach_if(status.leading.tides.holds > 0, Path::TideHeld);
+        self.reach_if(status.leading.tides.holds_expired > 0, Path::HoldExpired);
+        self.reach_if(status.leading.lanes.has_late_lane, Path::LateLane);
+        self.reach_if(status.leading.lanes.late_tables.iter().any(|table| table.has_summary), Path::LateSummary);
+        self.reach_if(status.leading.lanes.early_commits > 0, Path::EarlyCommit);
+        self.reach_if(status.leading.lanes.fenced_commits > 0, Path::FencedLateCommit);
+        self.reach_if(status.leading.lanes.turns_taken > 0, Path::TurnTaken);
+        self.reach_if(status.leading.transactions_shed > 0, Path::Shed);
     }
 
     pub(crate) fn add(&mut self, other: &Self) {

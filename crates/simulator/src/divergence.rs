@@ -83,7 +83,7 @@ impl Simulation {
         if let Some(rest) = self.network.stragglers_until.checked_sub(self.now) {
             self.run_for(rest)?;
             self.settle()?;
-            self.run_for(self.mix.tuning.wait_max)?;
+            self.run_for(self.mix.tuning.timeouts.wait_max)?;
             self.settle()?;
         }
         let node = self.dice.pick(&self.nodes());

@@ -192,7 +192,7 @@ impl Simulation {
         if self.machine(node).keeps_long_log
             || self.mix.faults.long_logs > 0.0 && self.dice.chance(self.mix.faults.long_logs)
         {
-            tuning.log_bytes_max = Tuning::default().log_bytes_max;
+            tuning.sizes.log_bytes_max = Tuning::default().sizes.log_bytes_max;
         }
         let setup = Setup {
             plan: self.file_for(node),

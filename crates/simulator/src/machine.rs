@@ -230,7 +230,7 @@ impl Simulation {
     }
 
     fn note_runs_on_own_thread(&mut self) {
-        let has_full_budget = self.mix.tuning.serial_units_max >= ORDINARY_UNITS_MAX;
+        let has_full_budget = self.mix.tuning.limits.serial_units_max >= ORDINARY_UNITS_MAX;
         // A value is in the answer, in the receipt and in its row.
         let is_long = |bytes: Option<usize>| bytes.map_or(has_full_budget, |bytes| 3 * bytes > ORDINARY_BYTES_MAX);
         self.history.long.extend(RUNS.take().into_iter().filter(|it| is_long(it.1)).map(|it| it.0));

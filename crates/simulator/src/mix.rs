@@ -117,10 +117,10 @@ impl Mix {
     }
 
     /// The same cluster and faults, with SQL clients instead of the usual ones.
-    pub fn with_sql(self) -> Self {
+    pub fn with_sql(mut self) -> Self {
         // The schema alone is more rows than some seeds allow.
-        let tuning = Tuning { transaction_rows_max: Tuning::default().transaction_rows_max, ..self.tuning };
-        Self { has_sql: true, habits: Habits::default(), tuning, ..self }
+        self.tuning.limits.transaction_rows_max = Tuning::default().limits.transaction_rows_max;
+        Self { has_sql: true, habits: Habits::default(), ..self }
     }
 
     /// For scripts that send SQL of their own. They judge the answers themselves, and do not [finish](crate::Simulation::finish).
@@ -155,11 +155,11 @@ impl Mix {
         let (first, second) = (draw(true), draw(false));
         let mut mix = self.founded_with(first);
         mix.earlier_plans.push(Arc::new(second));
-        mix.tuning.window =
-            mix.plans().map(|plan| topology::healthy_lag_max(plan)).fold(mix.tuning.window, Duration::max);
-        mix.tuning.fill_rows_per_second = dice.pick(&[mix.tuning.fill_rows_per_second, 300]);
+        mix.tuning.upkeep.window =
+            mix.plans().map(|plan| topology::healthy_lag_max(plan)).fold(mix.tuning.upkeep.window, Duration::max);
+        mix.tuning.upkeep.fill_rows_per_second = dice.pick(&[mix.tuning.upkeep.fill_rows_per_second, 300]);
         // A plan travels whole, and that of a large cluster is larger than the least entry that a seed draws.
-        mix.tuning.entry_bytes = mix.tuning.entry_bytes.max(20 * sites * sites);
+        mix.tuning.sizes.entry_bytes = mix.tuning.sizes.entry_bytes.max(20 * sites * sites);
         mix.change_gap_max = dice.millis(300..=3000);
         mix.length += Duration::from_secs(if sites > 5 { 2 } else { 8 });
         // The operator who mends a site's disks waits for it to serve, which a site that is to join does not.
@@ -185,8 +185,8 @@ impl Mix {
         sites.sort_by_key(|&site| amid.is_some() && !self.earlier_plans[0].placement.has_site(site));
         let [site, heir] = [0, 1].map(|index| placement.site_name(sites[index]).to_owned());
         let last = topology::draw_without(dice, self.theme, &self.plan, &site, &heir);
-        self.tuning.window = self.tuning.window.max(topology::healthy_lag_max(&last));
-        self.tuning.entry_bytes = self.tuning.entry_bytes.max(20 * sites.len() * sites.len()).max(600);
+        self.tuning.upkeep.window = self.tuning.upkeep.window.max(topology::healthy_lag_max(&last));
+        self.tuning.sizes.entry_bytes = self.tuning.sizes.entry_bytes.max(20 * sites.len() * sites.len()).max(600);
         let (is_lost, at) = (dice.chance(0.67) || amid.is_some(), dice.up_to(self.length));
         let (first, retirement) = (self.plan.clone(), Retirement { site, heir, last: last.clone() });
         self.departure = Some(Departure { retirement, site: sites[0], first, last: Arc::new(last), is_lost, at, amid });
@@ -247,7 +247,7 @@ impl Mix {
     pub fn favours_late_snapshots(&self) -> bool {
         self.faults.kinds.contains(&Kind::LateSnapshot)
             && self.faults.long_logs > 0.0
-            && self.tuning.log_bytes_max <= 1000
+            && self.tuning.sizes.log_bytes_max <= 1000
     }
 
     pub fn draw(seed: u64) -> Self {
@@ -290,9 +290,9 @@ impl Mix {
             Theme::Lanes => mix.habits.favour_lanes(dice),
             Theme::HotRows => mix.arrange_hot_rows(dice),
         }
-        mix.tuning.compare_rows_per_second = dice.pick(&[0, 5000, 20_000]);
-        mix.tuning.compare_interval = dice.millis(100..=3000);
-        mix.tuning.compare_step_rows = dice.pick(&[mix.tuning.compare_step_rows, 32, 3]);
+        mix.tuning.upkeep.compare_rows_per_second = dice.pick(&[0, 5000, 20_000]);
+        mix.tuning.upkeep.compare_interval = dice.millis(100..=3000);
+        mix.tuning.upkeep.compare_step_rows = dice.pick(&[mix.tuning.upkeep.compare_step_rows, 32, 3]);
         mix
     }
 
@@ -311,8 +311,8 @@ impl Mix {
 
     fn arrange_outages(&mut self, dice: &mut Dice) {
         self.length = Duration::from_secs(14);
-        self.tuning.stream_bytes_max = dice.pick(&[300, 1500]);
-        self.tuning.window = topology::healthy_lag_max(&self.plan).max(Duration::from_millis(400));
+        self.tuning.sizes.stream_bytes_max = dice.pick(&[300, 1500]);
+        self.tuning.upkeep.window = topology::healthy_lag_max(&self.plan).max(Duration::from_millis(400));
         self.collection = 0.2;
         self.habits.favour_wide_reads(dice);
         self.faults.kinds.truncate(1);
@@ -338,20 +338,21 @@ impl Mix {
         self.length = dice.millis(8000..=14_000);
         (self.faults.gap_max, self.faults.length_max) = (dice.millis(400..=3000), dice.millis(500..=4000));
         self.faults.spite = dice.pick(&[0.0, 0.0, 0.05, 0.2]);
-        self.tuning.log_bytes_max = dice.pick(&[1000, 1000, 20_000, self.tuning.log_bytes_max]);
-        self.tuning.flush_bytes = dice.pick(&[1000, 1000, 30_000]);
+        self.tuning.sizes.log_bytes_max = dice.pick(&[1000, 1000, 20_000, self.tuning.sizes.log_bytes_max]);
+        self.tuning.sizes.flush_bytes = dice.pick(&[1000, 1000, 30_000]);
         (self.faults.may_exceed_minority, self.faults.has_finale) = (dice.chance(0.6), true);
         self.faults.long_logs = dice.pick(&[0.0, 0.4]);
         if self.faults.kinds[0] == LateSnapshot {
-            (self.tuning.log_bytes_max, self.tuning.flush_bytes, self.faults.long_logs) = (1000, 1000, 0.5);
+            (self.tuning.sizes.log_bytes_max, self.tuning.sizes.flush_bytes, self.faults.long_logs) = (1000, 1000, 0.5);
         }
         if dice.chance(0.5) {
             self.weather = Weather::default();
         }
         if dice.chance(0.15) {
             // Room for what is kept for a member that is down, but not for one that is there and does not catch up.
-            (self.disk_bytes, self.tuning.reserve_bytes) = (Some(250_000), 25_000);
-            (self.tuning.log_bytes_max, self.tuning.flush_bytes, self.faults.long_logs) = (60_000, 60_000, 0.0);
+            (self.disk_bytes, self.tuning.sizes.reserve_bytes) = (Some(250_000), 25_000);
+            (self.tuning.sizes.log_bytes_max, self.tuning.sizes.flush_bytes, self.faults.long_logs) =
+                (60_000, 60_000, 0.0);
             self.faults.kinds = vec![LongHang, LongHang, dice.pick(&of_disks)];
             (self.faults.gap_max, self.faults.length_max) = (Duration::from_secs(9), Duration::from_secs(4));
         }
@@ -377,48 +378,50 @@ fn draw_tuning(dice: &mut Dice, plan: &Plan) -> Tuning {
     let sites = plan.placement.site_count();
     let usual = Tuning::default();
     let millis = Duration::from_millis;
-    Tuning {
-        election: dice.pick(&[usual.election, millis(200)]),
-        wait_max: dice.pick(&[usual.wait_max, usual.wait_max, millis(700)]),
-        // Idle marks are most of a run's cost.
-        mark_interval: millis(if sites > 5 { 50 } else { dice.pick(&[10, 25, 25, 50]) }),
-        entry_interval: dice.pick(&[usual.entry_interval, millis(5), millis(10)]),
-        choice_interval: dice.pick(&[usual.choice_interval, millis(200)]),
-        stall: dice.pick(&[usual.stall, millis(250)]),
-        trail_max: dice.pick(&[usual.trail_max, millis(800)]),
-        // A copy that trails by more than the window counts as stalled, however well it is.
-        window: dice.pick(&[usual.window, millis(1500), millis(600)]).max(topology::healthy_lag_max(plan)),
-        serial_units_max: dice.pick(&[usual.serial_units_max, usual.serial_units_max, 2000, 200]),
-        always_prefetches: dice.chance(0.15),
-        exclusive_time_max: dice.pick(&[usual.exclusive_time_max, millis(100)]),
-        queue_max: dice.pick(&[millis(3000), millis(500)]),
-        place_max: dice.pick(&[usual.place_max, millis(100)]),
-        lease_max: dice.pick(&[usual.lease_max, millis(60)]),
-        transaction_rows_max: dice.pick(&[usual.transaction_rows_max, 6]),
-        requests_max: dice.pick(&[usual.requests_max, usual.requests_max, 8]),
-        waiting_work_max: dice.pick(&[usual.waiting_work_max, Duration::from_micros(20)]),
-        shed_from: dice.pick(&[usual.shed_from, 4]),
-        interest_max: dice.pick(&[usual.interest_max, millis(1000), millis(100)]),
-        log_bytes_max: dice.pick(&[usual.log_bytes_max, 20_000, 1000]),
-        flush_bytes: dice.pick(&[usual.flush_bytes, 10_000, 1000]),
-        snapshot_timeout: dice.pick(&[usual.snapshot_timeout, millis(400)]),
-        stream_bytes_max: dice.pick(&[usual.stream_bytes_max, 5000, 500]),
-        packet_bytes: dice.pick(&[usual.packet_bytes, 2000, 200]),
-        in_flight_bytes_max: dice.pick(&[usual.in_flight_bytes_max, 20_000, 4000]),
-        piece_bytes: dice.pick(&[usual.piece_bytes, 1500, 1500, 500]),
-        uninstalled_bytes_max: dice.pick(&[usual.uninstalled_bytes_max, 1000]),
-        entry_bytes: dice.pick(&[usual.entry_bytes, 300]),
-        backlog_bytes_max: dice.pick(&[usual.backlog_bytes_max, usual.backlog_bytes_max, 8000]),
-        recent_bytes: dice.pick(&[usual.recent_bytes, 3000, 0]),
-        step_versions_max: dice.pick(&[usual.step_versions_max, 4, 1]),
-        page_bytes: dice.pick(&[usual.page_bytes, 60, 1]),
-        feed_age_max: dice.pick(&[usual.feed_age_max, usual.feed_age_max, millis(2000)]),
-        feed_bytes_max: dice.pick(&[usual.feed_bytes_max, usual.feed_bytes_max, 2000]),
-        memory_pool_bytes: dice.pick(&[usual.memory_pool_bytes, usual.memory_pool_bytes.map(|_| 2000)]),
-        // No draw is spent on this, so that every earlier seed keeps its faults.
-        head_start_from: 1 + sites % 2,
-        ..usual
-    }
+    let mut tuning = usual.clone();
+    tuning.timeouts.election = dice.pick(&[usual.timeouts.election, millis(200)]);
+    tuning.timeouts.wait_max = dice.pick(&[usual.timeouts.wait_max, usual.timeouts.wait_max, millis(700)]);
+    // Idle marks are most of a run's cost.
+    tuning.clocks.mark_interval = millis(if sites > 5 { 50 } else { dice.pick(&[10, 25, 25, 50]) });
+    tuning.clocks.entry_interval = dice.pick(&[usual.clocks.entry_interval, millis(5), millis(10)]);
+    tuning.clocks.choice_interval = dice.pick(&[usual.clocks.choice_interval, millis(200)]);
+    tuning.timeouts.stall = dice.pick(&[usual.timeouts.stall, millis(250)]);
+    tuning.timeouts.trail_max = dice.pick(&[usual.timeouts.trail_max, millis(800)]);
+    // A copy that trails by more than the window counts as stalled, however well it is.
+    tuning.upkeep.window =
+        dice.pick(&[usual.upkeep.window, millis(1500), millis(600)]).max(topology::healthy_lag_max(plan));
+    tuning.limits.serial_units_max =
+        dice.pick(&[usual.limits.serial_units_max, usual.limits.serial_units_max, 2000, 200]);
+    tuning.limits.always_prefetches = dice.chance(0.15);
+    tuning.limits.exclusive_time_max = dice.pick(&[usual.limits.exclusive_time_max, millis(100)]);
+    tuning.leases.queue_max = dice.pick(&[millis(3000), millis(500)]);
+    tuning.leases.place_max = dice.pick(&[usual.leases.place_max, millis(100)]);
+    tuning.leases.lease_max = dice.pick(&[usual.leases.lease_max, millis(60)]);
+    tuning.limits.transaction_rows_max = dice.pick(&[usual.limits.transaction_rows_max, 6]);
+    tuning.limits.requests_max = dice.pick(&[usual.limits.requests_max, usual.limits.requests_max, 8]);
+    tuning.limits.waiting_work_max = dice.pick(&[usual.limits.waiting_work_max, Duration::from_micros(20)]);
+    tuning.limits.shed_from = dice.pick(&[usual.limits.shed_from, 4]);
+    tuning.clocks.interest_max = dice.pick(&[usual.clocks.interest_max, millis(1000), millis(100)]);
+    tuning.sizes.log_bytes_max = dice.pick(&[usual.sizes.log_bytes_max, 20_000, 1000]);
+    tuning.sizes.flush_bytes = dice.pick(&[usual.sizes.flush_bytes, 10_000, 1000]);
+    tuning.timeouts.snapshot_timeout = dice.pick(&[usual.timeouts.snapshot_timeout, millis(400)]);
+    tuning.sizes.stream_bytes_max = dice.pick(&[usual.sizes.stream_bytes_max, 5000, 500]);
+    tuning.sizes.packet_bytes = dice.pick(&[usual.sizes.packet_bytes, 2000, 200]);
+    tuning.sizes.in_flight_bytes_max = dice.pick(&[usual.sizes.in_flight_bytes_max, 20_000, 4000]);
+    tuning.sizes.piece_bytes = dice.pick(&[usual.sizes.piece_bytes, 1500, 1500, 500]);
+    tuning.sizes.uninstalled_bytes_max = dice.pick(&[usual.sizes.uninstalled_bytes_max, 1000]);
+    tuning.sizes.entry_bytes = dice.pick(&[usual.sizes.entry_bytes, 300]);
+    tuning.sizes.backlog_bytes_max = dice.pick(&[usual.sizes.backlog_bytes_max, usual.sizes.backlog_bytes_max, 8000]);
+    tuning.sizes.recent_bytes = dice.pick(&[usual.sizes.recent_bytes, 3000, 0]);
+    tuning.sizes.step_versions_max = dice.pick(&[usual.sizes.step_versions_max, 4, 1]);
+    tuning.sizes.page_bytes = dice.pick(&[usual.sizes.page_bytes, 60, 1]);
+    tuning.upkeep.feed_age_max = dice.pick(&[usual.upkeep.feed_age_max, usual.upkeep.feed_age_max, millis(2000)]);
+    tuning.upkeep.feed_bytes_max = dice.pick(&[usual.upkeep.feed_bytes_max, usual.upkeep.feed_bytes_max, 2000]);
+    tuning.limits.memory_pool_bytes =
+        dice.pick(&[usual.limits.memory_pool_bytes, usual.limits.memory_pool_bytes.map(|_| 2000)]);
+    // No draw is spent on this, so that every earlier seed keeps its faults.
+    tuning.clocks.head_start_from = 1 + sites % 2;
+    tuning
 }
 
 fn draw_faults(dice: &mut Dice) -> Faults {

@@ -262,15 +262,15 @@ impl Simulation {
 
 /// What, if anything, is not yet as it should be on an idle and healthy node.
 fn unrest(status: &Status) -> Option<String> {
-    let stream = status.streams.iter().find(|stream| stream.bypassing || stream.reseeding);
+    let stream = status.leading.streams.iter().find(|stream| stream.bypassing || stream.reseeding);
     let complaints = [
         (!status.serving, "does not serve"),
         (!status.voter, "does not vote"),
         (status.leader.is_none(), "knows no leader"),
-        (status.requests_open + status.transactions_waiting > 0, "has open transactions"),
-        (!status.left_behind.is_empty(), "has not taken a site back"),
+        (status.requests_open + status.leading.transactions_waiting > 0, "has open transactions"),
+        (!status.leading.left_behind.is_empty(), "has not taken a site back"),
         (stream.is_some(), "has a stream that is off its planned route"),
-        (status.fences_asked > 0 || !status.fences.is_empty(), "has fences left"),
+        (status.leading.fences_asked > 0 || !status.fences.is_empty(), "has fences left"),
         (status.updates_staged + status.uninstalled_bytes > 0, "has large updates left"),
         (status.pins > 0, "has pins left"),
     ];

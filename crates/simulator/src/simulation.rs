@@ -427,12 +427,12 @@ impl Simulation {
             }
             self.members.check_status(node, &status)?;
             self.check_for_false_alarms(&status)?;
-            if status.streams.iter().any(|stream| stream.reseeding) && self.dice.chance(0.2) {
+            if status.leading.streams.iter().any(|stream| stream.reseeding) && self.dice.chance(0.2) {
                 self.tempt_fate(node);
             }
             self.watch_change(node, &status);
             self.coverage.note_status(&status);
-            let period = status.tides.period_ms;
+            let period = status.leading.tides.period_ms;
             let before = std::mem::replace(&mut self.machine_mut(node).period_ms, period);
             self.coverage.reach_if(0 < before && before < period, Path::PeriodLengthened);
         }

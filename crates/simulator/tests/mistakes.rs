@@ -268,7 +268,8 @@ mod disks {
 
     #[test]
     fn a_reseed_that_never_ends_is_caught() {
-        let is_slow = |mix: &Mix| mix.tuning.stream_bytes_max <= 5000 && mix.tuning.in_flight_bytes_max <= 4000;
+        let is_slow =
+            |mix: &Mix| mix.tuning.sizes.stream_bytes_max <= 5000 && mix.tuning.sizes.in_flight_bytes_max <= 4000;
         check_where(is_slow, Mistake::ReseedNeedsItsBase, &[Progress]);
     }
 

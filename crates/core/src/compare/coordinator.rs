@@ -54,10 +54,10 @@ impl Coordinator {
     pub fn new(node: NodeState, (heard_at, standing): (Moment, Standing)) -> Self {
         let tuning = &node.context().tuning;
         // Soon, in case leaders change more often than the interval; but not while the site recovers from the change.
-        let first_pass_at = node.now + tuning.compare_interval / 10;
+        let first_pass_at = node.now + tuning.upkeep.compare_interval / 10;
         Self {
             pass: None,
-            next_pass_at: if tuning.compare_rows_per_second > 0 { first_pass_at } else { Moment::MAX },
+            next_pass_at: if tuning.upkeep.compare_rows_per_second > 0 { first_pass_at } else { Moment::MAX },
             compared: (heard_at, standing.age),
             disputed: standing.disputed.into_iter().collect(),
             told_at: Some(node.now),
@@ -99,7 +99,7 @@ impl Coordinator {
     pub fn describe(&self, node: NodeState, status: &mut ComparisonStatus) {
         let Standing { age, disputed } = self.standing(node);
         status.mismatches.extend(disputed.into_iter().map(|fragment| Mismatch::of_dispute(node, fragment)));
-        let is_on = node.context().tuning.compare_rows_per_second > 0;
+        let is_on = node.context().tuning.upkeep.compare_rows_per_second > 0;
         status.compared_age_seconds = is_on.then_some(age.as_secs());
         status.running_check = self.pass.as_ref().filter(|pass| pass.request.is_some()).map(|pass| pass.report.clone());
         status.last_check.clone_from(&self.last_check);
@@ -116,7 +116,10 @@ impl Coordinator {
     fn tell_members(&mut self, node: NodeState, effects: &mut Vec<Effect>) {
         if self.told_at.is_none_or(|at| node.now.since(at) >= STANDING_INTERVAL) {
             let (has_changed, standing) = (self.told_at.replace(node.now).is_none(), self.standing(node));
-            if has_changed || !standing.disputed.is_empty() || standing.age > node.context().tuning.compare_interval {
+            if has_changed
+                || !standing.disputed.is_empty()
+                || standing.age > node.context().tuning.upkeep.compare_interval
+            {
                 let members = node.context().placement().nodes(node.id.site);
                 effects.extend(members.map(|member| Effect::Send(member, CompareMessage::Standing(standing.clone()))));
             }
@@ -131,8 +134,8 @@ impl Coordinator {
             self.compared = (node.now, Duration::ZERO);
         }
         let tuning = &node.context().tuning;
-        if tuning.compare_rows_per_second > 0 {
-            self.next_pass_at = node.now + tuning.compare_interval;
+        if tuning.upkeep.compare_rows_per_second > 0 {
+            self.next_pass_at = node.now + tuning.upkeep.compare_interval;
         }
         (self.disputed, self.told_at) = (pass.disputed, None);
         let CheckReport { rows, mismatches, not_compared, .. } = &pass.report;
@@ -186,7 +189,7 @@ impl Pass {
                 self.note(node, fragment, finding, effects);
             }
             if self.request.is_none() {
-                let pace = node.context().tuning.compare_rows_per_second;
+                let pace = node.context().tuning.upkeep.compare_rows_per_second;
                 let cost = outcome.cost.max(STEP_COST_MIN);
                 self.rest_until = node.now + Duration::from_micros(cost.saturating_mul(1_000_000) / pace);
             }

@@ -44,7 +44,7 @@ impl Responder {
             && question.span.end <= question.fragment().span().end;
         let task = Task { asker, question, majority };
         if is_valid && self.waiting.len() + self.jobs_running < TASKS_MAX {
-            let patience = node.context().tuning.wait_max + node.context().plan.lag(node.id.site);
+            let patience = node.context().tuning.timeouts.wait_max + node.context().plan.lag(node.id.site);
             self.try_to_start(node, task, node.now + patience, effects);
         } else {
             reply(task, Answer::Unavailable, effects);

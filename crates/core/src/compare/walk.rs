@@ -177,7 +177,7 @@ impl Walk {
         // While a member replays its log, its store may have later changes of the catalog than it knows of.
         let at = if fragment.is_catalog() { view.frontier.changes.last_position() } else { at };
         let schema = view.frontier.changes.adopted;
-        let rows_max = context.tuning.compare_step_rows;
+        let rows_max = context.tuning.upkeep.compare_step_rows;
         let feed = feed.map(|feed| FeedRange { through: feed.through.min(at), ..feed });
         let question = Question { id, span, at, written_from: written_from(node, fragment), rows_max, schema, feed };
 
@@ -187,7 +187,7 @@ impl Walk {
         let round_trip = self.writer.map_or(Duration::ZERO, |writer| context.plan.round_trip(node.id.site, writer));
         // A node may wait for its copy to become complete, and then as long again for its disk.
         let lag = context.plan.lag(self.writer.unwrap_or(node.id.site)).max(context.plan.lag(node.id.site));
-        Round { question, answers, timeout_at: node.now + 2 * context.tuning.wait_max + lag + round_trip }
+        Round { question, answers, timeout_at: node.now + 2 * context.tuning.timeouts.wait_max + lag + round_trip }
     }
 
     pub fn handle_answer(&mut self, now: Moment, from: NodeId, question: u64, answer: &Answer) {

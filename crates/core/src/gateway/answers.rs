@@ -40,7 +40,12 @@ struct Held {
 
 impl Answers {
     pub fn new(tuning: &Tuning) -> Self {
-        Self { wait_max: tuning.wait_max, margin: tuning.answer_margin, new: Vec::new(), waiting: Vec::new() }
+        Self {
+            wait_max: tuning.timeouts.wait_max,
+            margin: tuning.clocks.answer_margin,
+            new: Vec::new(),
+            waiting: Vec::new(),
+        }
     }
 
     pub fn len(&self) -> usize {

@@ -1,4 +1,4 @@
-//! Joins [`super::change`] to the rest of the leader.
+//! Joins [`super::control::change`] to the rest of the leader.
 //!
 //! A step changes what every part of the leader goes by, and does so in three moves:
 //!
@@ -18,9 +18,9 @@ use tidemark_wire::event::Event;
 use tidemark_wire::schema::SchemaEvent;
 use tidemark_wire::stream::ReseedProgress;
 
-use super::change::coordinator::{Coordinator, Verdict};
-use super::change::fill::Fills;
-use super::change::readiness::Readiness;
+use super::control::change::coordinator::{Coordinator, Verdict};
+use super::control::change::fill::Fills;
+use super::control::change::readiness::Readiness;
 use super::{Host, Leader};
 use crate::replica::Replica;
 use crate::{DiskError, PlacementStatus, Store};

@@ -2,6 +2,7 @@
 //! costs do not grow with the size of the network. This file says what is known of each; [`pings`] finds it out.
 
 mod clock_offset;
+mod interest;
 mod pings;
 
 use std::collections::BTreeMap;
@@ -12,7 +13,7 @@ use tidemark_base::{Fragment, Moment, NodeId, SiteId, Tick};
 use tidemark_wire::schema::ChangeNumber;
 
 use self::clock_offset::ClockOffset;
-use super::interest::Interest;
+use super::contacts::interest::Interest;
 use crate::Term;
 use crate::context::Context;
 use crate::link_survey::is_far_slower;
@@ -88,7 +89,7 @@ impl Contacts {
         self.interest.retain(|fragment| context.holding(fragment).is_some());
         self.context = context;
         for contact in self.sites.values_mut() {
-            contact.needed_until = contact.needed_until.min(now + 2 * self.context.tuning.wait_max);
+            contact.needed_until = contact.needed_until.min(now + 2 * self.context.tuning.timeouts.wait_max);
         }
         for site in neighbours {
             self.need(now, site);
@@ -98,7 +99,7 @@ impl Contacts {
 
     /// Makes sure that `site` is being pinged, for a while at least.
     pub fn need(&mut self, now: Moment, site: SiteId) {
-        self.need_until(now, site, now + 2 * self.context.tuning.wait_max);
+        self.need_until(now, site, now + 2 * self.context.tuning.timeouts.wait_max);
     }
 
     /// Makes sure that `site` is being pinged until then.
@@ -111,8 +112,8 @@ impl Contacts {
     fn watch_until(&mut self, now: Moment, site: SiteId, until: Moment) {
         let round_trip = self.context.plan.round_trip(self.context.site, site);
         // A change of schema calls every site at once, so the handshakes also wait for each other.
-        let time_to_connect = CONNECTING_ROUND_TRIPS * round_trip + self.context.tuning.silence;
-        let silence = self.context.tuning.silence;
+        let time_to_connect = CONNECTING_ROUND_TRIPS * round_trip + self.context.tuning.timeouts.silence;
+        let silence = self.context.tuning.timeouts.silence;
         let contact = self.contact(site);
         if now >= contact.needed_until {
             // It has had no chance to answer yet.
@@ -133,7 +134,7 @@ impl Contacts {
         // The packets that keep a stream alive carry marks, which is all that the report copies of a home's tables need.
         // But only a holder's replies tell which of its nodes leads, where it stands, and that it is there at all.
         if state.frontier.is_home(self.context.placement(), self.context.site) {
-            let (own, until) = (self.context.site, now + 2 * self.context.tuning.wait_max);
+            let (own, until) = (self.context.site, now + 2 * self.context.tuning.timeouts.wait_max);
             for site in self.context.placement().sites().filter(|&site| site != own) {
                 self.watch_until(now, site, until);
             }
@@ -172,7 +173,7 @@ impl Contacts {
 
     /// Pings `site` for a while, without waiting for any answer.
     pub fn keep_pinging(&mut self, now: Moment, site: SiteId) {
-        self.contact(site).wanted_until = now + 2 * self.context.tuning.silence;
+        self.contact(site).wanted_until = now + 2 * self.context.tuning.timeouts.silence;
     }
 
     /// The sites that are silent, or take far longer to answer than the plan says.
@@ -180,14 +181,14 @@ impl Contacts {
         let Context { plan, site: own, tuning, .. } = &*self.context;
         let is_troubled = move |(site, contact): &(&SiteId, &Contact)| {
             let is_slow = contact.round_trip.is_some_and(|it| is_far_slower(it, plan.round_trip(*own, **site)));
-            contact.is_silent(now, tuning.silence) || is_slow && now < contact.needed_until
+            contact.is_silent(now, tuning.timeouts.silence) || is_slow && now < contact.needed_until
         };
         self.sites.iter().filter(is_troubled).map(|(&site, _)| site)
     }
 
     /// The sites from which a ping has just come, whether or not this one's reach them.
     pub fn heard(&self, now: Moment) -> impl Iterator<Item = SiteId> {
-        let is_recent = move |heard: &Heard| now.since(heard.at) < self.context.tuning.silence;
+        let is_recent = move |heard: &Heard| now.since(heard.at) < self.context.tuning.timeouts.silence;
         self.sites
             .iter()
             .filter(move |(_, contact)| contact.heard.as_ref().is_some_and(is_recent))
@@ -214,31 +215,34 @@ impl Contacts {
 
     /// Whether `site` is known to be unreachable, in one direction or the other.
     pub fn is_silent(&self, now: Moment, site: SiteId) -> bool {
-        self.sites.get(&site).is_some_and(|contact| contact.is_silent(now, self.context.tuning.silence))
+        self.sites.get(&site).is_some_and(|contact| contact.is_silent(now, self.context.tuning.timeouts.silence))
     }
 
     /// Whether it is, or has been at any time after `moment`.
     pub fn has_been_silent(&self, now: Moment, moment: Moment, site: SiteId) -> bool {
-        let silence = self.context.tuning.silence;
+        let silence = self.context.tuning.timeouts.silence;
         self.sites.get(&site).is_some_and(|contact| contact.is_silent(now, silence) || contact.returned_at > moment)
     }
 
     /// Whether a ping sent to `site` shortly before `moment`, or since, has been answered for a majority.
     pub fn was_reachable_at(&self, moment: Moment, site: SiteId) -> bool {
-        self.sites.get(&site).is_some_and(|contact| moment.since(contact.reachable_at) < self.context.tuning.silence)
+        self.sites
+            .get(&site)
+            .is_some_and(|contact| moment.since(contact.reachable_at) < self.context.tuning.timeouts.silence)
     }
 
     /// Whether `site` is so far away that no hold at a tide would last until its answer. Waiting for it, or lengthening
     /// the period for it, would only spread its trouble to healthy sites.
     pub fn is_too_slow(&self, site: SiteId) -> bool {
-        let limit = self.context.tuning.hold_max.max(2 * self.context.plan.round_trip(self.context.site, site));
+        let limit = self.context.tuning.clocks.hold_max.max(2 * self.context.plan.round_trip(self.context.site, site));
         self.round_trip(site).is_some_and(|round_trip| round_trip > limit)
     }
 
     /// By how much round trips exceed the plan's, as far as that is this site's doing: most of them must show it.
     pub fn own_link_delay(&self, now: Moment) -> Duration {
         let Context { plan, site: own, tuning, .. } = &*self.context;
-        let answering = self.sites.iter().filter(|(_, it)| it.is_active(now) && !it.is_silent(now, tuning.silence));
+        let answering =
+            self.sites.iter().filter(|(_, it)| it.is_active(now) && !it.is_silent(now, tuning.timeouts.silence));
         let excess = |(&site, it): (_, &Contact)| Some(it.round_trip?.saturating_sub(plan.round_trip(*own, site)));
         let mut excesses: Vec<_> = answering.filter_map(excess).collect();
         excesses.sort_unstable();
@@ -276,7 +280,7 @@ impl Contacts {
     /// Where a message for the leader of `site` should go: to all its nodes, unless one has lately been heard to lead.
     pub fn addresses(&self, now: Moment, site: SiteId) -> impl Iterator<Item = NodeId> {
         let heard = self.sites.get(&site).and_then(|contact| contact.heard.as_ref());
-        let current = heard.filter(|heard| now.since(heard.at) < 4 * self.context.tuning.heartbeat);
+        let current = heard.filter(|heard| now.since(heard.at) < 4 * self.context.tuning.timeouts.heartbeat);
         self.context.placement().nodes(site).filter(move |&node| current.is_none_or(|heard| heard.leader == node))
     }
 

@@ -3,48 +3,19 @@
 //!
 //! Nothing here is durable, and nothing leaves the site until the log has committed it. A leader that is deposed is
 //! simply dropped; the next one lifts its fences and asks each holder how far the stream got.
+//!
+//! It has four jobs, each in a room that knows only of those before it: [`time`], [`streams`], [`control`] and [`commit`].
+//! All of them work on [`pending`] and ask [`contacts`]. This file, [`receive`] and [`changing`] join them.
 
-mod admission;
-mod change;
 mod changing;
-mod chooser;
-mod clock;
-mod clocks;
+mod commit;
 mod contacts;
-mod contention;
-mod deduplicator;
-mod early_lane;
-mod environment;
-mod execution;
-mod fences;
-mod following;
+mod control;
 mod host;
-mod interest;
-mod last_run;
-mod late;
-mod leases;
-mod long;
-mod needs;
-mod pacing;
 mod pending;
-mod prefetch;
 mod receive;
-mod recognition;
-mod refusals;
-mod reseed;
-mod route;
-mod row_queues;
-mod scheduler;
-mod schema;
-mod sender;
-mod spreading;
-mod tally;
-mod tide_demand;
-mod tides;
-mod timetable;
-mod transaction;
-mod transactions;
-mod waiting;
+mod streams;
+mod time;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -60,23 +31,23 @@ use tidemark_wire::schema::{ChangeNumber, SchemaMessage};
 use tidemark_wire::stream::{Notice, Record, StreamId};
 use tidemark_wire::traffic::{LaneChoice, LateTables, Traffic};
 
-use self::change::adopter::Adopter;
-use self::change::coordinator::Coordinator;
-use self::change::fill::Fills;
-use self::change::readiness::Readiness;
-use self::chooser::decider::Decider;
-use self::clock::Clock;
-use self::clocks::Clocks;
+use self::commit::deduplicator::{Deduplicator, Sorted};
+use self::commit::environment::Environment;
+use self::commit::pacing::Installer;
+use self::commit::scheduler::Scheduler;
 use self::contacts::Contacts;
-use self::deduplicator::{Deduplicator, Sorted};
-use self::environment::Environment;
+use self::control::change::adopter::Adopter;
+use self::control::change::coordinator::Coordinator;
+use self::control::change::fill::Fills;
+use self::control::change::readiness::Readiness;
+use self::control::schema::SchemaAgreement;
 pub(crate) use self::host::Host;
-use self::pacing::Installer;
 use self::pending::Pending;
-use self::recognition::Recognition;
-use self::scheduler::Scheduler;
-use self::schema::SchemaAgreement;
-use self::sender::Sender;
+use self::streams::recognition::Recognition;
+use self::streams::sender::Sender;
+use self::time::chooser::decider::Decider;
+use self::time::clock::Clock;
+use self::time::clocks::Clocks;
 use crate::background::Done;
 use crate::context::Context;
 use crate::replica::Replica;
@@ -131,7 +102,7 @@ impl Leader {
         let clocks = Clocks::new(context.clone(), now, time, &pending.frontier);
         // The client of a recent change may still be waiting to hear that it has spread, so the scheduler takes it as news.
         let adopted = state.frontier.changes.adopted;
-        let is_recent = time.since(state.frontier.changes.last_position().tick) < context.tuning.window;
+        let is_recent = time.since(state.frontier.changes.last_position().tick) < context.tuning.upkeep.window;
         let last = state.frontier.changes.in_force_at(Position::MAX);
         let noted = if is_recent { ChangeNumber(last.0.saturating_sub(1)) } else { adopted };
         Self {
@@ -266,7 +237,7 @@ impl Leader {
             self.contacts.ping_all_soon(host.now);
         }
         // A choice from far in the future could never be replaced.
-        if ping.lanes.made.tick <= host.time.at(host.now) + self.context.tuning.window {
+        if ping.lanes.made.tick <= host.time.at(host.now) + self.context.tuning.upkeep.window {
             self.adopt(host.now, &ping.lanes);
         }
         self.scheduler.note_ping();
@@ -330,13 +301,14 @@ impl Leader {
         if self.is_adopting {
             // The store's reports do not wake the node.
             let entry = self.pending.seal(now, host.entry_interval);
-            self.wake_at = self.pending.seal_at(host.entry_interval).min(now + self.context.tuning.entry_interval / 4);
+            self.wake_at =
+                self.pending.seal_at(host.entry_interval).min(now + self.context.tuning.clocks.entry_interval / 4);
             return Ok(entry);
         }
         self.agree_on_schema(host);
         self.with_scheduler(host, Scheduler::begin_poll);
         if self.recognition.is_waiting() {
-            let until = now + 2 * self.context.tuning.heartbeat;
+            let until = now + 2 * self.context.tuning.timeouts.heartbeat;
             self.recognition.awaited().for_each(|site| self.contacts.need_until(now, site, until));
             // Upstream sites are not late for a clock that has not started.
             self.clocks.early = Clock::new(self.context.clone(), now, &self.pending.frontier);
@@ -365,7 +337,7 @@ impl Leader {
         self.wake_at = work_at.min(self.pending.seal_at(host.entry_interval)).min(clock_at);
         if is_staging || is_installing {
             // The next step waits for the store, whose reports do not wake the node.
-            self.wake_at = self.wake_at.min(now + self.context.tuning.entry_interval);
+            self.wake_at = self.wake_at.min(now + self.context.tuning.clocks.entry_interval);
         }
         Ok(entry)
     }
@@ -401,7 +373,7 @@ impl Leader {
     pub fn publish(&mut self, host: &mut Host) -> Result<(), DiskError> {
         let is_beat = host.now >= self.beat_at;
         if is_beat {
-            self.beat_at = host.now + self.context.tuning.heartbeat;
+            self.beat_at = host.now + self.context.tuning.timeouts.heartbeat;
             self.contacts.need_those_with_business(host.now, &host.replica.state);
             self.coordinate(host);
         }
@@ -423,8 +395,11 @@ impl Leader {
         let has_more = self.sender.send(host, &self.contacts, &self.clocks, is_beat)?;
         self.wake_at =
             self.wake_at.min(self.fills.poll(host, &self.contacts, &self.sender, self.scheduler.has_work())?);
-        self.wake_at =
-            self.wake_at.min(if has_more { host.now + self.context.tuning.entry_interval } else { self.beat_at });
+        self.wake_at = self.wake_at.min(if has_more {
+            host.now + self.context.tuning.clocks.entry_interval
+        } else {
+            self.beat_at
+        });
         Ok(())
     }
 
@@ -444,18 +419,18 @@ impl Leader {
     }
 
     pub fn describe(&self, now: Moment, time: Tick, replica: &Replica, status: &mut Status) {
-        status.streams = self.sender.describe(now, &self.contacts, &replica.state);
-        status.clock_offsets = self.contacts.clock_offsets(now);
+        status.leading.streams = self.sender.describe(now, &self.contacts, &replica.state);
+        status.leading.clock_offsets = self.contacts.clock_offsets(now);
         let left_behind =
             [Lane::Early, Lane::Late].into_iter().flat_map(|lane| self.clocks.following(lane).left_behind());
-        status.left_behind =
+        status.leading.left_behind =
             left_behind.collect::<BTreeSet<_>>().into_iter().map(|site| self.context.name(site).to_owned()).collect();
         self.scheduler.describe(now, status);
         status.placement.sites_heard =
             self.contacts.heard(now).map(|site| self.context.name(site).to_owned()).collect();
         self.describe_change(now, replica, &mut status.placement);
-        self.clocks.tides.describe(time + self.clocks.lead.current(), &mut status.tides);
-        let (frontier, lanes) = (&self.pending.frontier, &mut status.lanes);
+        self.clocks.tides.describe(time + self.clocks.lead.current(), &mut status.leading.tides);
+        let (frontier, lanes) = (&self.pending.frontier, &mut status.leading.lanes);
         (lanes.has_late_lane, lanes.lead_ms) =
             (frontier.has_late_lane(), self.clocks.lead.current().as_millis() as u64);
         let mut late = BTreeMap::new();
@@ -473,7 +448,7 @@ impl Leader {
     fn review_lanes(&mut self, host: &mut Host) {
         // A choice that a wrong wall clock dated far ahead is taken by no other site, so it gets a new date.
         let (time, choice) = (host.time.at(host.now), &self.pending.frontier.choice);
-        if choice.made.tick > time + self.context.tuning.window {
+        if choice.made.tick > time + self.context.tuning.upkeep.window {
             let made = Position::start_of(time, self.context.rank());
             self.pending.record(Event::Choose(LaneChoice { made, ..choice.clone() }));
             self.contacts.ping_all_soon(host.now);
@@ -574,16 +549,16 @@ impl Leader {
 
     fn collect_garbage(&mut self, now: Moment) {
         let (tuning, elapsed) = (&self.context.tuning, now.since(self.collected_at));
-        if elapsed >= tuning.window / 5 {
+        if elapsed >= tuning.upkeep.window / 5 {
             self.collected_at = now;
             self.pending.record(Event::CollectGarbage(GarbageCollection {
                 elapsed,
                 confirmed: self.sender.confirmations(),
-                window: tuning.window,
-                stream_bytes_max: tuning.stream_bytes_max,
-                feed_age_max: tuning.feed_age_max,
-                feed_bytes_max: tuning.feed_bytes_max,
-                request_age_max: tuning.request_age_max,
+                window: tuning.upkeep.window,
+                stream_bytes_max: tuning.sizes.stream_bytes_max,
+                feed_age_max: tuning.upkeep.feed_age_max,
+                feed_bytes_max: tuning.upkeep.feed_bytes_max,
+                request_age_max: tuning.upkeep.request_age_max,
             }));
         }
     }

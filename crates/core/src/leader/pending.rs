@@ -93,11 +93,11 @@ impl Pending {
     }
 
     pub fn is_full(&self, tuning: &Tuning) -> bool {
-        self.bytes >= tuning.entry_bytes || !self.closed.is_empty()
+        self.bytes >= tuning.sizes.entry_bytes || !self.closed.is_empty()
     }
 
     pub fn record(&mut self, event: Event) {
-        if self.bytes >= self.context.tuning.entry_bytes && !self.awaits_outcome && may_come_in_bulk(&event) {
+        if self.bytes >= self.context.tuning.sizes.entry_bytes && !self.awaits_outcome && may_come_in_bulk(&event) {
             self.close();
         }
         self.awaits_outcome &= !matches!(event, Event::Conclude { .. });
@@ -233,7 +233,7 @@ impl Pending {
             () if self.is_full(tuning) => Moment(0),
             () if self.events.is_empty() => Moment::MAX,
             () if self.is_urgent => self.sealed_at + entry_interval,
-            () => self.sealed_at + 2 * tuning.idle_mark_interval,
+            () => self.sealed_at + 2 * tuning.clocks.idle_mark_interval,
         }
     }
 

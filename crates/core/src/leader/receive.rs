@@ -12,7 +12,7 @@ use tidemark_wire::promises::{FenceKind, Sites};
 use tidemark_wire::schema::ChangeNumber;
 use tidemark_wire::stream::{Destination, Item, Notice, Packet, ReseedChunk, ReseedProgress, Update};
 
-use super::change::readiness::has_snapshot_after_fill;
+use super::control::change::readiness::has_snapshot_after_fill;
 use super::{Host, Leader};
 use crate::Output;
 
@@ -135,7 +135,7 @@ impl Leader {
     pub(super) fn must_drop<'a>(&self, host: &Host, items: impl IntoIterator<Item = &'a Item>) -> bool {
         let takes_nothing = self.takes_nothing(host);
         let takes_no_pieces =
-            host.replica.state.installs.backlog_bytes() > 2 * self.context.tuning.uninstalled_bytes_max;
+            host.replica.state.installs.backlog_bytes() > 2 * self.context.tuning.sizes.uninstalled_bytes_max;
         items.into_iter().any(|item| takes_nothing || takes_no_pieces && matches!(item, Item::Piece { .. }))
     }
 
@@ -156,7 +156,8 @@ impl Leader {
                 *wanted = self.clocks.tides.next.max(*wanted)
             }
             Notice::Ask { kind: FenceKind::Early, .. } => {
-                let is_news = self.clocks.tides.timetable.use_fine_steps(time, time + self.context.tuning.window);
+                let is_news =
+                    self.clocks.tides.timetable.use_fine_steps(time, time + self.context.tuning.upkeep.window);
                 if is_news {
                     self.contacts.ping_all_soon(now);
                 }

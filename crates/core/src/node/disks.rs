@@ -183,7 +183,7 @@ impl Node {
 
     /// Whether no new view may be published for a long time, so that answers must not wait for one.
     pub(super) fn is_store_blocked(&self) -> bool {
-        self.storage.stall.length > self.context.tuning.wait_max
+        self.storage.stall.length > self.context.tuning.timeouts.wait_max
             || self.storage.space.is_refusing(WriteKind::Store)
             || !self.storage.is_whole(self.replica.state.applied.index)
     }
@@ -215,7 +215,7 @@ impl Node {
     pub(super) fn storage_status(&self) -> StorageStatus {
         let name = |member| self.context.placement().node_name(NodeId { member, ..self.id });
         StorageStatus {
-            hung: self.consensus.is_disk_stuck(self.context.tuning.wait_max),
+            hung: self.consensus.is_disk_stuck(self.context.tuning.timeouts.wait_max),
             rebuilding: !self.store_condition().is_usable,
             snapshot_from: self.storage.snapshots.fetch().map(|fetch| name(fetch.source)),
             set_aside: !self.storage.set_aside.is_empty(),
@@ -309,7 +309,9 @@ impl Node {
         }
         let tuning = &self.context.tuning;
         let is_done_elsewhere = |batch| self.consensus.stores_in_reach(now).any(|(_, store)| store.stored >= batch);
-        self.storage.stall.sample(now, tuning.heartbeat, || self.replica.storing().is_some_and(is_done_elsewhere));
+        self.storage
+            .stall
+            .sample(now, tuning.timeouts.heartbeat, || self.replica.storing().is_some_and(is_done_elsewhere));
         if self.is_store_blocked() {
             self.outbox.extend(std::mem::take(&mut self.storage.has_unreleased).then_some(Output::ReleaseOutcomes));
         }
@@ -322,7 +324,7 @@ impl Node {
         if damage.is_some_and(|entry| entry <= durable) {
             self.trim(now);
         }
-        let is_due = self.consensus.log_bytes_after(durable) >= self.context.tuning.flush_bytes
+        let is_due = self.consensus.log_bytes_after(durable) >= self.context.tuning.sizes.flush_bytes
             || self.storage.stall.wants_flush(durable, saved)
             || damage.is_some_and(|entry| durable < entry && entry <= saved);
         if is_due && self.storage.store == StoreState::InUse {

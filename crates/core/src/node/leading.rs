@@ -81,7 +81,7 @@ impl Node {
         // A wrong wall clock can take an early clock far ahead, and be gone before any other clock has followed. Positions
         // cannot go back, so the time must go forward, or early writes would wait for it.
         // A small excess is left alone: the early clock follows the time, so each could go on pushing the other.
-        let is_far = |time: &Tick| time.since(self.time.at(now)) > self.context.tuning.lead_max;
+        let is_far = |time: &Tick| time.since(self.time.at(now)) > self.context.tuning.clocks.lead_max;
         if let Some(time) = self.leader.as_ref().map(Leader::earliest_time).filter(is_far) {
             self.time.lead(now, time);
         }
@@ -102,7 +102,8 @@ impl Node {
             can_propose: self.consensus.can_propose()
                 && (now >= self.grace_until || self.consensus.reaches_majority(now)),
             majority_at: self.consensus.majority_at(now),
-            is_congested: self.consensus.log_bytes_after(self.replica.stored) > self.context.tuning.backlog_bytes_max,
+            is_congested: self.consensus.log_bytes_after(self.replica.stored)
+                > self.context.tuning.sizes.backlog_bytes_max,
             is_disk_full: !self.consensus.majority_has_space(),
             is_thread_busy: self.load.is_thread_busy,
             entry_interval,

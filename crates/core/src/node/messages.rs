@@ -77,7 +77,7 @@ impl Node {
         if let GatewayMessage::Run { rows: Some(rows), .. } = &message
             && member != self.id.member
         {
-            let (view, until) = (&self.replica.view, now + self.context.tuning.place_max);
+            let (view, until) = (&self.replica.view, now + self.context.tuning.leases.place_max);
             match rows.is_granted {
                 true => view.wanted_rows.note_granted_elsewhere(&rows.keys, until, view.position()),
                 false => view.wanted_rows.note_wanted_elsewhere(&rows.keys[..], until),
@@ -94,7 +94,7 @@ impl Node {
             if let Some(reply) = reply.flatten() {
                 self.send_gateway_message(now, member, reply);
             }
-        } else if self.consensus.is_leader() && self.early_messages.len() < self.context.tuning.requests_max {
+        } else if self.consensus.is_leader() && self.early_messages.len() < self.context.tuning.limits.requests_max {
             self.early_messages.push((member, incarnation, message));
         }
     }

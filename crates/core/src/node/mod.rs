@@ -33,7 +33,7 @@ use crate::site::PieceRecords;
 use crate::storage::Storage;
 use crate::{
     Apply, BackgroundResult, Batch, DiskError, EntryId, Input, Load, LogEntry, LogId, LogIndex, Output, Part, Patience,
-    Refusal, RowRequest, Setup, Status, Store, Term, TideStatus, WriteKind,
+    Refusal, RowRequest, Setup, Status, Store, Term, WriteKind,
 };
 
 /// One node. After an error from any method it must be dropped.
@@ -124,7 +124,7 @@ impl Node {
             Input::Submit { ticket, .. } if self.consensus.is_disk_full => {
                 self.outbox.push(refuse(ticket, Refusal::DiskFull))
             }
-            Input::Submit { ticket, .. } if self.gateway.open_count() >= self.context.tuning.requests_max => {
+            Input::Submit { ticket, .. } if self.gateway.open_count() >= self.context.tuning.limits.requests_max => {
                 self.outbox.push(refuse(ticket, Refusal::Overloaded));
             }
             Input::Submit { ticket, request } => self.submit(now, ticket, request),
@@ -240,7 +240,7 @@ impl Node {
     pub fn patience(&self) -> Patience {
         // The leader closes its next entry an interval after the last. With less than the usual interval to spare, some
         // requests would miss it. So they gather only on a crowded machine.
-        let submit_by = self.last_entry.1 + (self.entry_interval() - self.context.tuning.entry_interval);
+        let submit_by = self.last_entry.1 + (self.entry_interval() - self.context.tuning.clocks.entry_interval);
         Patience { submit_by, sync_can_wait: !self.consensus.is_sync_awaited() }
     }
 
@@ -267,7 +267,6 @@ impl Node {
             position: self.replica.view.position().to_string(),
             clock_lag_ms: self.time.at(now).since(self.replica.view.position().tick).as_millis() as u64,
             wall_clock_behind_ms: self.time.at(now).since(self.time.wall(now)).as_secs_f64() * 1e3,
-            clock_offsets: Vec::new(),
             copies: self.replica.view.copies(now),
             fences: self.replica.view.fences(now),
             pins: self.replica.view.retention.pins.len(),
@@ -278,13 +277,7 @@ impl Node {
             storage: self.storage_status(),
             comparison: self.comparison_status(now),
             placement: self.replica.view.placement_status(),
-            streams: Vec::new(),
-            left_behind: Vec::new(),
-            transactions_waiting: 0,
-            fences_asked: 0,
-            transactions_shed: 0,
-            tides: TideStatus::default(),
-            lanes: Default::default(),
+            leading: Default::default(),
         };
         if let Some(leader) = &self.leader {
             leader.describe(now, self.time.at(now), &self.replica, &mut status);
@@ -300,7 +293,7 @@ impl Node {
     /// A node that was not running has heard from nobody, which says nothing about them. So for a moment it neither runs
     /// writes on the strength of its peers nor refuses them for their silence.
     fn note_running(&mut self, now: Moment) {
-        let usual = 3 * self.context.tuning.heartbeat;
+        let usual = 3 * self.context.tuning.timeouts.heartbeat;
         let away = now.since(std::mem::replace(&mut self.ran_at, now));
         if away > usual {
             self.grace_until = now + usual;
@@ -314,12 +307,12 @@ impl Node {
         // One that is far behind the leader's log would see it long after the client's deadline.
         let can_follow = self.is_serving()
             && self.consensus.store.is_usable
-            && self.consensus.trails_by(now) < self.context.tuning.wait_max * 3 / 4;
+            && self.consensus.trails_by(now) < self.context.tuning.timeouts.wait_max * 3 / 4;
         let has_leader = self.consensus.reachable_leader(now).is_some_and(can_run)
             && can_follow
             && !self.consensus.awaits_snapshot(now);
         // The leader soon stops sending to a member that acknowledges nothing, so it is as good as cut off.
-        let is_stuck = self.consensus.is_disk_stuck(self.context.tuning.wait_max);
+        let is_stuck = self.consensus.is_disk_stuck(self.context.tuning.timeouts.wait_max);
         Reach {
             leader: (has_leader && !is_stuck).then(|| self.consensus.term()),
             has_majority: (self.consensus.reaches_quorum(now) || now < self.grace_until) && !is_stuck,
@@ -339,13 +332,13 @@ impl Node {
     }
 
     fn entry_interval(&self) -> Duration {
-        self.context.tuning.entry_interval * if self.load.is_crowded { 3 } else { 1 }
+        self.context.tuning.clocks.entry_interval * if self.load.is_crowded { 3 } else { 1 }
     }
 
     fn is_congested(&self) -> bool {
         let unapplied = self.consensus.log_bytes_after(self.replica.state.applied.index);
         self.consensus.log_bytes_after(self.replica.stored).saturating_sub(unapplied)
-            > self.context.tuning.backlog_bytes_max
+            > self.context.tuning.sizes.backlog_bytes_max
     }
 
     fn apply(&mut self, now: Moment, outputs: &mut Vec<Output>) -> Result<(), DiskError> {
@@ -429,11 +422,11 @@ fn consensus_config(setup: &Setup) -> tidemark_consensus::Config {
         names: placement.nodes(setup.node.site).map(|node| placement.node_name(node)).collect(),
         lost_members: setup.lost_members.clone(),
         accepted_loss: setup.accepted_loss,
-        heartbeat: tuning.heartbeat,
-        election: tuning.election,
-        silence: tuning.silence,
-        message_bytes: tuning.packet_bytes,
-        recent_bytes: tuning.recent_bytes,
-        log_bytes_max: tuning.log_bytes_max,
+        heartbeat: tuning.timeouts.heartbeat,
+        election: tuning.timeouts.election,
+        silence: tuning.timeouts.silence,
+        message_bytes: tuning.sizes.packet_bytes,
+        recent_bytes: tuning.sizes.recent_bytes,
+        log_bytes_max: tuning.sizes.log_bytes_max,
     }
 }

@@ -16,7 +16,7 @@ impl Node {
         // An answer may wait for a heartbeat at each end, and between sites for two.
         let overdue = |answered_at: Moment, heartbeats: u32| {
             let silence = now.since(answered_at);
-            silence.checked_sub(heartbeats * tuning.heartbeat).filter(|_| silence < tuning.window)
+            silence.checked_sub(heartbeats * tuning.timeouts.heartbeat).filter(|_| silence < tuning.upkeep.window)
         };
         let members = placement.nodes(self.id.site).filter(|&node| node != self.id);
         let members = members.filter_map(|node| Some((overdue(self.consensus.answered_at(node.member)?, 2)?, node)));

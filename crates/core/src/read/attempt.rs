@@ -87,7 +87,7 @@ impl View {
 
     /// Whether a copy that sends a read back to `at` is further behind than a healthy one gets.
     pub(crate) fn has_stalled(&self, now: Moment, at: Position) -> bool {
-        self.time.at(now).since(at.tick) > 2 * self.context.tuning.stall
+        self.time.at(now).since(at.tick) > 2 * self.context.tuning.timeouts.stall
     }
 
     pub(super) fn answer<T>(&self, request: ReadRequest, at: Position, limit: Option<Limit>, value: T) -> Answer<T> {

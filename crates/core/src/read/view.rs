@@ -97,7 +97,7 @@ impl View {
     /// at the leader. It has read them at the position `at`.
     pub fn claim_rows(&self, now: Moment, claim: &mut Option<RowClaim>, keys: &[Bytes], at: Position) -> bool {
         let claim = claim.get_or_insert_with(|| RowClaim::new(self.wanted_rows.clone()));
-        let long_ago = self.position().tick - self.context.tuning.contended_for;
+        let long_ago = self.position().tick - self.context.tuning.leases.contended_for;
         let mut are_free = true;
         for key in keys {
             if claim.contains(key) {
@@ -107,7 +107,7 @@ impl View {
             let newest = newest.unwrap_or(Position::MAX);
             if newest.tick > long_ago && newest.rank != self.context.rank() {
                 self.wanted_rows
-                    .note_wanted_elsewhere(std::slice::from_ref(key), now + self.context.tuning.contended_for);
+                    .note_wanted_elsewhere(std::slice::from_ref(key), now + self.context.tuning.leases.contended_for);
             }
             are_free &= claim.add(now, key, newest, newest.tick > long_ago);
             are_free &= newest <= at && !self.hears_late_of(Fragment::of(key));
@@ -141,7 +141,7 @@ impl View {
 
     /// Takes in a copy or a node that stands at `tick`.
     pub(crate) fn narrow(&self, now: Moment, sight: Sight, tick: Tick) -> Sight {
-        if self.time.at(now).since(tick) <= self.context.tuning.wait_max {
+        if self.time.at(now).since(tick) <= self.context.tuning.timeouts.wait_max {
             Sight { through: sight.through.min(tick), ..sight }
         } else {
             Sight { straggler: Some(sight.straggler.map_or(tick, |it| it.min(tick))), ..sight }

@@ -13,10 +13,12 @@ impl Run<'_> {
     pub(super) fn reserve_memory(&mut self) -> Result<(), Stop> {
         let Context { tuning, memory, .. } = &*self.view.context;
         let (for_reads, for_writes) = (self.reads.memory_to_validate(), self.writes.memory());
-        let is_promised = self.writes.table_rows() <= tuning.promised_rows;
+        let is_promised = self.writes.table_rows() <= tuning.limits.promised_rows;
         let counted = if is_promised { for_reads.max(self.writes.revocable_memory()) } else { for_reads + for_writes };
         let held_bytes = self.held_bytes.max(self.unexplained_bytes(for_reads + for_writes));
-        if counted > tuning.transaction_memory_max || held_bytes > tuning.statement_memory_max[self.workload] {
+        if counted > tuning.limits.transaction_memory_max
+            || held_bytes > tuning.limits.statement_memory_max[self.workload]
+        {
             return Err(Stop::TooLarge);
         }
         let bytes = for_reads + for_writes + held_bytes;

@@ -63,7 +63,7 @@ pub(crate) struct Packed {
 impl Ran {
     /// Whether it is too large to commit in one log entry.
     pub fn needs_packing(&self, tuning: &Tuning) -> bool {
-        self.entry_bytes() > tuning.piece_bytes
+        self.entry_bytes() > tuning.sizes.piece_bytes
     }
 
     /// About how much of a log entry it would take, unless it has been packed.

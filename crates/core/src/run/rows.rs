@@ -112,7 +112,7 @@ struct PageBuilder {
 
 impl PageBuilder {
     fn new(limit: usize, tuning: &Tuning) -> Self {
-        let (versions_max, bytes_max) = (tuning.step_versions_max, tuning.page_bytes);
+        let (versions_max, bytes_max) = (tuning.sizes.step_versions_max, tuning.sizes.page_bytes);
         Self { versions: Vec::new(), rows_left: limit, versions_max, bytes: 0, bytes_max }
     }
 

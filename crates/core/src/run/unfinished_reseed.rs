@@ -27,7 +27,7 @@ impl Run<'_> {
         }
         let mut kept = Page { versions: Vec::new(), covered: page.covered, bytes: 0 };
         for (key, version) in page.versions {
-            if kept.bytes >= self.rows.tuning.page_bytes {
+            if kept.bytes >= self.rows.tuning.sizes.page_bytes {
                 match direction {
                     Direction::Forward => kept.covered.end = key,
                     Direction::Backward => kept.covered.start = Span::after(&key),

@@ -95,7 +95,7 @@ impl Snapshots {
             failed: None,
             retry_at: Moment(0),
             pause: PAUSES.0,
-            timeout: tuning.snapshot_timeout,
+            timeout: tuning.timeouts.snapshot_timeout,
             timeout_factor: 1,
             without_source: None,
         }

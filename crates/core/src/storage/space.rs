@@ -18,8 +18,8 @@ pub(crate) struct Space {
 impl Space {
     pub fn new(tuning: &Tuning) -> Self {
         Self {
-            reserve_bytes: tuning.reserve_bytes,
-            log_bytes_min: tuning.flush_bytes,
+            reserve_bytes: tuning.sizes.reserve_bytes,
+            log_bytes_min: tuning.sizes.flush_bytes,
             is_within_reserve: false,
             refused: BTreeSet::new(),
             log_space_bytes: u64::MAX,

@@ -60,7 +60,11 @@ impl Reading {
         let NodeStatus { core, client_connections, .. } = &self.status;
         out.gauge("tidemark_client_connections", "Clients that are logged in.", *client_connections as f64)?;
         out.gauge("tidemark_requests_open", "Writes from this node that await an outcome.", core.requests_open as f64)?;
-        out.gauge("tidemark_transactions_waiting", "Writes set aside at the leader.", core.transactions_waiting as f64)
+        out.gauge(
+            "tidemark_transactions_waiting",
+            "Writes set aside at the leader.",
+            core.leading.transactions_waiting as f64,
+        )
     }
 
     fn consensus(&self, out: &mut Metrics) -> Result {
@@ -82,7 +86,7 @@ impl Reading {
         let behind = core.wall_clock_behind_ms / 1e3;
         out.gauge("tidemark_wall_clock_behind_seconds", "How far this machine trails the cluster's time.", behind)?;
         let offsets =
-            core.clock_offsets.iter().map(|offset| ([("peer_site", &offset.site[..])], offset.ahead_ms / 1e3));
+            core.leading.clock_offsets.iter().map(|offset| ([("peer_site", &offset.site[..])], offset.ahead_ms / 1e3));
         out.gauges(
             "tidemark_clock_offset_seconds",
             "How far this leader's wall clock is ahead of another's.",
@@ -93,18 +97,22 @@ impl Reading {
             ([("table", table), ("owner", &copy.owner[..]), ("mode", copy.mode.as_str())], seconds(copy.lag_ms))
         });
         out.gauges("tidemark_copy_lag_seconds", "How old a read of this copy would be.", lags)?;
-        let left_behind = core.left_behind.iter().map(|site| ([("upstream", &site[..])], 1.0));
+        let left_behind = core.leading.left_behind.iter().map(|site| ([("upstream", &site[..])], 1.0));
         out.gauges("tidemark_left_behind", "A stalled site that this one goes on without.", left_behind)?;
         out.gauge("tidemark_pins", "Snapshots kept for stalled copies.", core.pins as f64)?;
         out.gauge("tidemark_fences_granted", "Fences granted here and not lifted.", core.fences.len() as f64)?;
         let oldest = core.fences.iter().map(|fence| fence.age_ms).max().unwrap_or(0);
         out.gauge("tidemark_fence_oldest_seconds", "The age of the oldest of those.", seconds(oldest))?;
-        out.gauge("tidemark_tide_period_seconds", "How often hot rows take turns.", seconds(core.tides.period_ms))?;
-        out.gauge("tidemark_fences_asked", "Fences that this leader wants or holds.", core.fences_asked as f64)
+        out.gauge(
+            "tidemark_tide_period_seconds",
+            "How often hot rows take turns.",
+            seconds(core.leading.tides.period_ms),
+        )?;
+        out.gauge("tidemark_fences_asked", "Fences that this leader wants or holds.", core.leading.fences_asked as f64)
     }
 
     fn lanes(&self, out: &mut Metrics) -> Result {
-        let lanes = &self.status.core.lanes;
+        let lanes = &self.status.core.leading.lanes;
         out.gauge("tidemark_late_lane", "Whether the site that this node leads has two lanes.", lanes.has_late_lane)?;
         out.gauge("tidemark_lane_lead_seconds", "How far ahead the early lane runs.", seconds(lanes.lead_ms))?;
         let late = lanes.late_tables.iter().map(|table| {
@@ -136,7 +144,10 @@ impl Reading {
         out.gauge("tidemark_uninstalled_bytes", help, core.uninstalled_bytes as f64)?;
         out.gauge("tidemark_stream_kept_bytes", "Updates kept for holders.", core.stream_bytes as f64)?;
         let each = |value: fn(&StreamStatus) -> Option<f64>| {
-            core.streams.iter().filter_map(move |stream| Some(([("holder", &stream.holder[..])], value(stream)?)))
+            core.leading
+                .streams
+                .iter()
+                .filter_map(move |stream| Some(([("holder", &stream.holder[..])], value(stream)?)))
         };
         out.gauges(
             "tidemark_stream_reachable",

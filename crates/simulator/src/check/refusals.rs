@@ -105,9 +105,10 @@ impl Simulation {
     /// Nothing is promised while a site depends on a node that is paused or has a slow disk.
     fn check_punctuality(&self, submission: &Submission, outcome: &Outcome) -> Result<(), Violation> {
         let Submission { node, began, timeout, program, .. } = submission;
-        let wait_max = self.mix.tuning.wait_max;
+        let wait_max = self.mix.tuning.timeouts.wait_max;
         let joins = matches!(submission.queueing, Some(Queueing::Join(..)));
-        let mut limit = timeout.unwrap_or(if joins { self.mix.tuning.queue_max } else { wait_max }) + OUTCOME_SLACK;
+        let mut limit =
+            timeout.unwrap_or(if joins { self.mix.tuning.leases.queue_max } else { wait_max }) + OUTCOME_SLACK;
         if program.changes_schema() {
             // Its answer waits for it to spread. Without a timeout, it may also queue behind others, for a bounded time.
             let is_rival = |it: &&Submission| {
@@ -117,7 +118,7 @@ impl Simulation {
                 timeout.is_none() && it.program.changes_schema() && it.program.id != program.id && !is_over
             };
             let queueing = wait_max * self.history.submissions.values().filter(is_rival).count() as u32;
-            limit += wait_max + queueing.min(self.mix.tuning.background_time_max / 2);
+            limit += wait_max + queueing.min(self.mix.tuning.limits.background_time_max / 2);
         }
         let took = self.now - *began;
         let computes = program.ops.iter().any(|op| matches!(op, Op::Compute(_)));
@@ -132,7 +133,7 @@ impl Simulation {
         let is_in_moving_queue = || {
             timeout.is_none()
                 && self.history.refused_memory.contains(&program.id)
-                && took <= limit + self.mix.tuning.background_time_max / 2
+                && took <= limit + self.mix.tuning.limits.background_time_max / 2
                 && self.longest_standstill_of_memory_queue(submission)
                     <= standstill_max + self.time_for_long_runs(submission)
         };

@@ -2,7 +2,7 @@
 //! its holder, so this bounds those too.
 
 use tidemark_base::NodeId;
-use tidemark_core::{LogWrite, Tuning};
+use tidemark_core::{LogWrite, Sizes};
 
 use super::{Violation, ensure};
 use crate::simulation::Simulation;
@@ -12,7 +12,7 @@ const SLACK_BYTES: usize = 3000;
 
 impl Simulation {
     pub(crate) fn check_entry_sizes(&self, node: NodeId, write: &LogWrite) -> Result<(), Violation> {
-        let Tuning { entry_bytes, packet_bytes, piece_bytes, .. } = self.mix.tuning;
+        let Sizes { entry_bytes, packet_bytes, piece_bytes, .. } = self.mix.tuning.sizes;
         // Each bound is passed by the last thing that is added: an entry by a packet, a packet by a record, and a
         // record by a transaction or a piece.
         let bytes_max = 2 * entry_bytes + packet_bytes + piece_bytes + SLACK_BYTES;

@@ -165,7 +165,7 @@ fn a_fence_holds_while_its_writer_is_lost_and_goes_when_it_recovers() -> Script 
 #[test]
 fn a_holder_that_falls_off_the_stream_is_reseeded_and_never_shows_a_gap() -> Script {
     let mut mix = mix();
-    (mix.tuning.stream_bytes_max, mix.tuning.packet_bytes) = (1000, 500);
+    (mix.tuning.sizes.stream_bytes_max, mix.tuning.sizes.packet_bytes) = (1000, 500);
     let mut cluster = start_with(mix)?;
     let (berths, writer, holder) = (cluster.place("berths", "TOP"), members(TOP)[0], members(LOW)[0]);
     (0..20).try_for_each(|key| cluster.commit(writer, berths, key).map(drop))?;

@@ -13,7 +13,7 @@ use crate::cluster::*;
 fn a_first_leader_that_was_replaced_unawares_does_not_think_its_site_has_lost_its_disks() -> Script {
     let mut cluster = Simulation::new(mix(), 0)?;
     let is_leading = |cluster: &Simulation| {
-        cluster.leader(TOP).is_some_and(|leader| !cluster.status(leader).unwrap().streams.is_empty())
+        cluster.leader(TOP).is_some_and(|leader| !cluster.status(leader).unwrap().leading.streams.is_empty())
     };
     assert!(cluster.run_until(millis(3000), is_leading)?);
     let [first, second, third] = cluster.roles(TOP);
@@ -58,7 +58,7 @@ fn a_site_that_a_holder_is_ahead_of_stops_rather_than_reuse_the_numbers_of_its_s
 #[test]
 fn large_requests_that_waited_for_an_election_do_not_travel_as_one_message() -> Script {
     let mut mix = mix();
-    mix.tuning.packet_bytes = 10_000;
+    mix.tuning.sizes.packet_bytes = 10_000;
     let mut cluster = start_with(mix)?;
     let (roles, largest) = (cluster.roles(TOP), watch_sizes(&mut cluster));
     cluster.inject(Fault::Kill(roles[0]))?;
@@ -74,7 +74,7 @@ fn large_requests_that_waited_for_an_election_do_not_travel_as_one_message() -> 
 #[test]
 fn large_answers_fill_a_log_entry_as_writes_do() -> Script {
     let mut mix = mix();
-    (mix.tuning.entry_bytes, mix.tuning.packet_bytes) = (10_000, 10_000);
+    (mix.tuning.sizes.entry_bytes, mix.tuning.sizes.packet_bytes) = (10_000, 10_000);
     let mut cluster = start_with(mix)?;
     let (notes, leader) = (cluster.place("notes", "TOP"), cluster.roles(TOP)[0]);
     cluster.write(leader, vec![Op::Put { place: notes, key: 0, padding: 10_000 }])?;
@@ -126,7 +126,7 @@ fn no_long_run_commits_while_another_has_the_site_to_itself() -> Script {
 #[test]
 fn a_node_can_stand_for_election_straight_after_copying_a_store() -> Script {
     let mut mix = mix();
-    (mix.tuning.flush_bytes, mix.tuning.log_bytes_max) = (2000, 2000);
+    (mix.tuning.sizes.flush_bytes, mix.tuning.sizes.log_bytes_max) = (2000, 2000);
     let mut cluster = start_with(mix)?;
     let [leader, behind, other] = cluster.roles(TOP);
     cluster.separate(vec![behind], vec![leader])?;
@@ -256,7 +256,7 @@ fn a_late_version_of_a_group_row_does_not_outlive_the_deletion_that_hides_it() -
         lags: [0, 15, 30].map(millis).into(),
         settings: Settings::default(),
     });
-    (mix.tuning.window, mix.collection) = (millis(100), 0.2);
+    (mix.tuning.upkeep.window, mix.collection) = (millis(100), 0.2);
     let mut cluster = start_with(mix)?;
     let [late, prompt, holder] = ["LATE", "PROMPT", "HOLDER"].map(|name| only_node(&cluster, name));
     let berths = cluster.place("berths", "GROUP");
@@ -315,7 +315,7 @@ fn star(order: &[&str]) -> Result<Simulation, Violation> {
         lags: sites().map(|rank| millis(15 * rank as u64)).collect(),
         settings: Settings::default(),
     });
-    (mix.tuning.stream_bytes_max, mix.tuning.window) = (500, millis(600));
+    (mix.tuning.sizes.stream_bytes_max, mix.tuning.upkeep.window) = (500, millis(600));
     start_with(mix)
 }
 
@@ -343,7 +343,7 @@ fn await_reseed(cluster: &mut Simulation, writer: &str) -> Script {
     cut_from_holder(cluster, writer, false)?;
     let writer = only_node(cluster, writer);
     let is_reseeding =
-        |cluster: &Simulation| cluster.status(writer).unwrap().streams.iter().any(|stream| stream.reseeding);
+        |cluster: &Simulation| cluster.status(writer).unwrap().leading.streams.iter().any(|stream| stream.reseeding);
     assert!(cluster.run_until(millis(1000), is_reseeding)?);
     cluster.run_for(millis(1000))
 }

@@ -90,7 +90,7 @@ fn lags_are_true_again_two_seconds_after_a_fast_clock_is_set_right() -> Script {
     };
     let offsets = |cluster: &Simulation, site| -> Vec<i64> {
         let status = cluster.status(cluster.roles(site)[0]).unwrap();
-        status.clock_offsets.iter().map(|offset| offset.ahead_ms.round() as i64).collect()
+        status.leading.clock_offsets.iter().map(|offset| offset.ahead_ms.round() as i64).collect()
     };
     set_top(&mut cluster, millis(99))?;
     cluster.run_for(millis(4000))?;

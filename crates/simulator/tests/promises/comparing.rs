@@ -36,7 +36,7 @@ fn a_copy_is_compared_with_a_writer_whose_clock_trails_by_more_than_a_write_may_
     let mut mix = mix();
     mix.plan =
         Arc::new(Plan { round_trips: vec![vec![millis(380); 3]; 3], lags: [0, 195, 390].map(millis).into(), ..plan() });
-    mix.tuning.wait_max = millis(100);
+    mix.tuning.timeouts.wait_max = millis(100);
     let mut simulation = start_with(mix)?;
     let write = vec![Op::put(simulation.place("slots", "LOW"), 0)];
     simulation.submit_with(members(LOW)[0], write, Terms::within(millis(5000)))?;
@@ -49,7 +49,7 @@ fn a_copy_is_compared_with_a_writer_whose_clock_trails_by_more_than_a_write_may_
 fn a_member_that_its_site_outvotes_stops_serving_and_is_rebuilt_with_no_operator() -> Script {
     for role in [0, 1] {
         let mut mix = mix();
-        (mix.tuning.compare_interval, mix.tuning.compare_step_rows) = (millis(1000), 2);
+        (mix.tuning.upkeep.compare_interval, mix.tuning.upkeep.compare_step_rows) = (millis(1000), 2);
         let (mut simulation, berths, fragment) = start_with_berths(mix)?;
         let wrong = simulation.roles(TOP)[role];
         simulation.inject(Fault::ChangeRow(wrong, fragment, RowChange::Lost))?;
@@ -73,7 +73,7 @@ fn a_member_that_its_site_outvotes_stops_serving_and_is_rebuilt_with_no_operator
 #[test]
 fn a_member_that_is_outvoted_takes_a_snapshot_although_its_own_log_is_whole() -> Script {
     let mut mix = mix();
-    mix.tuning.flush_bytes = 1 << 30;
+    mix.tuning.sizes.flush_bytes = 1 << 30;
     let (mut simulation, berths, fragment) = start_with_berths(mix)?;
     let wrong = simulation.roles(TOP)[1];
     assert_eq!(simulation.status(wrong).unwrap().log_first, 1);
@@ -116,7 +116,7 @@ fn without_a_majority_against_it_no_member_is_taken_to_be_wrong() -> Script {
 #[test]
 fn a_new_leader_knows_of_a_dispute_and_of_how_long_ago_all_was_compared() -> Script {
     let mut mix = mix();
-    mix.tuning.compare_interval = millis(1_000_000);
+    mix.tuning.upkeep.compare_interval = millis(1_000_000);
     let (mut simulation, _, fragment) = start_with_berths(mix)?;
     let [leader, wrong, absent] = simulation.roles(TOP);
     simulation.inject(Fault::Kill(absent))?;
@@ -169,7 +169,7 @@ fn a_table_that_only_another_member_has_is_compared_too() -> Script {
 #[test]
 fn a_holder_keeps_the_last_good_rows_through_new_writes_a_reseed_and_a_failover_until_they_are_released() -> Script {
     let mut mix = mix();
-    (mix.tuning.stream_bytes_max, mix.collection) = (200, 0.2);
+    (mix.tuning.sizes.stream_bytes_max, mix.collection) = (200, 0.2);
     let (mut simulation, berths, fragment) = start_with_berths(mix)?;
     let good_rows = simulation.stored_rows(members(LOW)[0], fragment, Position::MAX);
     members(TOP)
@@ -208,7 +208,7 @@ fn a_holder_keeps_the_last_good_rows_through_new_writes_a_reseed_and_a_failover_
 #[test]
 fn a_check_waits_only_once_for_a_dead_node_of_the_owner() -> Script {
     let mut mix = mix();
-    mix.tuning.compare_step_rows = 1;
+    mix.tuning.upkeep.compare_step_rows = 1;
     let (mut simulation, berths, _) = start_with_berths(mix)?;
     for key in 5..40 {
         simulation.commit(simulation.roles(TOP)[0], berths, key)?;
@@ -228,7 +228,7 @@ fn a_check_waits_only_once_for_a_dead_node_of_the_owner() -> Script {
 fn a_site_that_is_removed_while_its_question_waits_gets_no_digest() -> Script {
     let removal = retirement_from(&plan(), "TOP", "MIDDLE").plan_for(RetirementStep::Seal, &plan(), [].into(), 0);
     let mut mix = mix();
-    mix.tuning.compare_interval = millis(100);
+    mix.tuning.upkeep.compare_interval = millis(100);
     let mut simulation = start_with(mix)?;
     let slots @ Place::Fixed(fragment) = simulation.place("slots", "LOW") else { unreachable!() };
     simulation.commit(members(LOW)[0], slots, 0)?;

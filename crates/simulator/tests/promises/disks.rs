@@ -89,7 +89,7 @@ fn a_node_with_a_damaged_store_keeps_its_vote_and_so_its_site_survives_a_dead_on
 fn a_damaged_store_is_kept_until_the_node_has_the_rows_that_a_snapshot_had_brought_ahead_of_its_log() -> Script {
     let mut mix = short_logs();
     // The site's state is then saved only every 12 s, so a snapshot has rows from well after the entry that it goes on from.
-    (mix.tuning.window, mix.tuning.packet_bytes) = (millis(60_000), 1);
+    (mix.tuning.upkeep.window, mix.tuning.sizes.packet_bytes) = (millis(60_000), 1);
     let mut cluster = start_with(mix)?;
     let (notes, [leader, node, slow]) = (cluster.place("notes", "TOP"), cluster.roles(TOP));
     cluster.run_for(millis(12_000))?;
@@ -173,7 +173,7 @@ fn a_source_that_hangs_is_given_up_for_another() -> Script {
 #[test]
 fn a_damaged_entry_is_trimmed_away_and_nothing_is_set_aside() -> Script {
     let mut mix = mix();
-    mix.tuning.recent_bytes = 0;
+    mix.tuning.sizes.recent_bytes = 0;
     let mut cluster = start_with(mix)?;
     let (notes, [leader, away, emptied]) = (cluster.place("notes", "TOP"), cluster.roles(TOP));
     cluster.inject(Fault::Kill(away))?;
@@ -249,8 +249,8 @@ fn a_leader_whose_store_is_slow_keeps_its_office_only_until_a_long_value_has_bee
 fn the_log_that_is_kept_for_a_hung_member_gives_way_before_writes_do() -> Script {
     must_fail_with!(KeepLogRegardlessOfSpace, || {
         let mut mix = mix();
-        (mix.disk_bytes, mix.tuning.reserve_bytes) = (Some(1_000_000), 100_000);
-        (mix.tuning.log_bytes_max, mix.tuning.flush_bytes) = (400_000, 100_000);
+        (mix.disk_bytes, mix.tuning.sizes.reserve_bytes) = (Some(1_000_000), 100_000);
+        (mix.tuning.sizes.log_bytes_max, mix.tuning.sizes.flush_bytes) = (400_000, 100_000);
         let mut cluster = start_with(mix)?;
         let (notes, [leader, hung, _]) = (cluster.place("notes", "TOP"), cluster.roles(TOP));
         cluster.inject(Fault::Hang(hung, WriteKind::Log, true))?;
@@ -312,7 +312,7 @@ fn a_snapshot_is_not_installed_if_its_source_has_meanwhile_been_given_another_cl
     must_fail_with!(TrustSnapshotSource, || {
         let mut mix = short_logs();
         // The emptied node goes on trusting what the source said before its restart.
-        mix.tuning.silence = millis(20_000);
+        mix.tuning.timeouts.silence = millis(20_000);
         let mut cluster = start_with(mix)?;
         let [leader, emptied, swapped] = cluster.roles(TOP);
         cluster.allow_majority_of_faults();
@@ -350,7 +350,7 @@ use must_fail_with;
 /// Logs are trimmed within a second or two, whoever needs them.
 fn short_logs() -> Mix {
     let mut mix = mix();
-    (mix.tuning.flush_bytes, mix.tuning.log_bytes_max) = (1000, 1000);
+    (mix.tuning.sizes.flush_bytes, mix.tuning.sizes.log_bytes_max) = (1000, 1000);
     mix
 }
 

@@ -88,7 +88,7 @@ fn a_dropped_copy_is_not_kept_for_rows_that_were_only_passing_through_its_site()
     let berths = cluster.place("berths", "TOP");
     let is_relayed = |it: &Simulation| {
         let status = it.status(it.leader(TOP).unwrap()).unwrap();
-        status.streams.iter().any(|stream| !stream.relays.is_empty())
+        status.leading.streams.iter().any(|stream| !stream.relays.is_empty())
     };
     assert!(cluster.run_until(millis(5000), |it| it.stage_at(TOP) == Some((1, Stage::Settled)) && is_relayed(it))?);
     cluster.separate(members(MIDDLE), members(LOW))?;
@@ -152,7 +152,7 @@ fn a_packet_that_is_overtaken_leaves_no_hole_though_it_comes_to_a_new_leader() -
 fn overtake_packet(changes_leader: bool) -> Script {
     let [old, new] = moving_copy(BTreeMap::new());
     let mut mix = Mix::quiet(old);
-    mix.tuning.packet_bytes = 1;
+    mix.tuning.sizes.packet_bytes = 1;
     let mut cluster = start_with(mix)?;
     let berths = cluster.place("berths", "TOP");
     // The phases: 1 and 2, each row is written; 3, TOP settles; 4, its packets get through to MIDDLE again, but for
@@ -557,7 +557,7 @@ fn the_copy_that_is_kept_has_no_hole_however_packets_are_reordered_at_the_switch
         let mut random = ChaCha8Rng::seed_from_u64(seed);
         let [old, new] = moving_copy(BTreeMap::new());
         let mut mix = Mix::quiet(old);
-        mix.tuning.packet_bytes = 1;
+        mix.tuning.sizes.packet_bytes = 1;
         let mut cluster = start_with(mix)?;
         let berths = cluster.place("berths", "TOP");
         let [settles_at, cut_at, crash_at] = [(); 3].map(|()| random.random_range(1..24));
@@ -612,7 +612,7 @@ fn changes_that_only_an_undone_copy_had_are_not_counted_when_they_grow_old() -> 
     spec.copies.get_mut("berths").expect("it is copied").insert("TOP".into(), ["MIDDLE".into()].into());
     let old = Plan { placement: Placement::new(spec), relays: BTreeMap::new(), ..plan() };
     let mut mix = Mix::quiet(old.clone());
-    mix.tuning.feed_age_max = millis(24_000);
+    mix.tuning.upkeep.feed_age_max = millis(24_000);
     let mut cluster = start_with(mix)?;
     let berths = cluster.place("berths", "TOP");
     cluster.commit(members(TOP)[0], berths, 1)?;

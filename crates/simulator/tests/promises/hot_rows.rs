@@ -163,7 +163,8 @@ fn a_writer_goes_between_two_leases_however_long_the_queue_is() -> Script {
 fn the_bound_on_tries_catches_a_cluster_that_gives_no_leases() {
     let run = |seed| {
         let mut mix = Mix::draw(seed).with_sql();
-        (mix.tuning.retry_lease_max, mix.tuning.slow_lease_max, mix.length) = (millis(0), millis(0), millis(1));
+        (mix.tuning.leases.retry_lease_max, mix.tuning.leases.slow_lease_max, mix.length) =
+            (millis(0), millis(0), millis(1));
         Simulation::new(mix, seed)?.finish()
     };
     assert!((0..50).filter_map(|seed| run(seed).err()).any(|it| it.to_string().contains("a block keeps losing")));
@@ -176,7 +177,7 @@ fn the_bound_on_tries_holds_for_blocks_that_are_too_long_for_the_leaders_own_thr
     let seeds = [(100, 538), (100, 1230), (100, 1623), (100, 2245), (100, 2998), (200, 566), (200, 832), (200, 1556)];
     for (units, seed) in seeds {
         let mut mix = Mix::draw(seed).with_sql();
-        (mix.tuning.serial_units_max, mix.length) = (units, millis(1));
+        (mix.tuning.limits.serial_units_max, mix.length) = (units, millis(1));
         let mut simulation = Simulation::new(mix, !seed)?;
         simulation.run_for(millis(1))?;
         simulation.finish()?;

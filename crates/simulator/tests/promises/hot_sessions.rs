@@ -237,7 +237,7 @@ fn the_third_try_of_a_block_wins_though_it_changes_an_indexed_column() {
 #[test]
 fn a_last_try_is_not_overtaken_by_a_retry_that_cannot_wait_for_all_its_lease() {
     let mut mix = Mix::quiet(plan_of(ONE_SITE));
-    mix.tuning.queue_max = millis(150);
+    mix.tuning.leases.queue_max = millis(150);
     let mut it = Sessions::start_on(mix, "A", &["A"]);
     let [first, second, spoiler] = [(); 3].map(|()| it.open("A", 0));
     let (read, write) = (format!("BEGIN; SELECT free FROM pools {}", row("A")), add_one("A"));
@@ -265,7 +265,7 @@ fn a_last_try_is_not_overtaken_by_a_retry_that_cannot_wait_for_all_its_lease() {
 #[test]
 fn a_last_try_waits_for_all_the_lease_of_a_retry_that_would_spoil_it() {
     let mut mix = Mix::quiet(plan_of(ONE_SITE));
-    mix.tuning.queue_max = millis(40);
+    mix.tuning.leases.queue_max = millis(40);
     let mut it = Sessions::start_on(mix, "A", &["A"]);
     let [first, second, spoiler] = [(); 3].map(|()| it.open("A", 0));
     let (read, write) = (format!("BEGIN; SELECT free FROM pools {}", row("A")), add_one("A"));
@@ -295,7 +295,7 @@ fn a_last_try_waits_for_all_the_lease_of_a_retry_that_would_spoil_it() {
 fn a_last_try_is_not_overtaken_by_a_retry_that_writes_another_row_than_before() {
     for (losses, rows) in [(1, 0), (2, 0), (1, 30)] {
         let mut mix = Mix::quiet(plan_of(ONE_SITE));
-        mix.tuning.piece_bytes = 1000;
+        mix.tuning.sizes.piece_bytes = 1000;
         let mut it = Sessions::start_on(mix, "A", &["A"]);
         let [first, second, spoiler] = [(); 3].map(|()| it.open("A", 0));
         it.ask(spoiler, "INSERT INTO pools VALUES ('A', 2, 0), ('A', 3, 0)");
@@ -343,7 +343,7 @@ fn a_last_try_is_not_overtaken_by_a_writer_whose_timeout_is_shorter_than_a_lease
 #[test]
 fn a_last_try_is_not_overtaken_by_a_writer_that_has_used_up_most_of_its_time() {
     let mut mix = Mix::quiet(plan_of(ONE_SITE));
-    mix.tuning.wait_max = millis(90);
+    mix.tuning.timeouts.wait_max = millis(90);
     let mut it = Sessions::start_on(mix, "A", &["A"]);
     let [block, writer] = [(); 2].map(|()| it.open("A", 0));
     let (read, write) = (format!("BEGIN; SELECT free FROM pools {}", row("A")), add_one("A"));
@@ -362,7 +362,7 @@ fn a_last_try_is_not_overtaken_by_a_writer_that_has_used_up_most_of_its_time() {
 #[test]
 fn a_writer_that_is_too_large_for_one_log_entry_gives_way_to_a_lease() {
     let mut mix = Mix::quiet(plan_of(ONE_SITE));
-    mix.tuning.piece_bytes = 500;
+    mix.tuning.sizes.piece_bytes = 500;
     let mut it = Sessions::start_on(mix, "A", &["A"]);
     let rows = "INSERT INTO pools SELECT 'A', i, 0 FROM generate_series(2, 12) i ON CONFLICT (owner, id) DO UPDATE SET free = 1";
     it.add_client("A", move |_| Some(format!("{}; {rows}", add_one("A"))));
@@ -446,9 +446,9 @@ settings = { order = ["A", "B"] }
 "#;
     let loses_three_times = |stream_bytes_max: Option<_>| {
         let mut mix = Mix::quiet(plan_of(file));
-        mix.tuning.stream_bytes_max = stream_bytes_max.unwrap_or(mix.tuning.stream_bytes_max);
+        mix.tuning.sizes.stream_bytes_max = stream_bytes_max.unwrap_or(mix.tuning.sizes.stream_bytes_max);
         // B is always behind, and the stream is trimmed often.
-        (mix.tuning.in_flight_bytes_max, mix.tuning.window) = (300, millis(400));
+        (mix.tuning.sizes.in_flight_bytes_max, mix.tuning.upkeep.window) = (300, millis(400));
         let mut it = Sessions::start_on(mix, "A", &["A"]);
         it.keep_changing("A", "A");
         let session = it.open("A", 0);

@@ -12,7 +12,7 @@ use crate::retirements::{lose, retire};
 /// TOP has handed over to MIDDLE, and has not been removed. MIDDLE hands over to LOW, and has sent it all its rows.
 fn fill_heir_beside_idle_site() -> Result<(Simulation, Retirement, Plan), Violation> {
     let mut mix = Mix::quiet(plan());
-    mix.tuning.stream_bytes_max = 3000;
+    mix.tuning.sizes.stream_bytes_max = 3000;
     let (first, mut cluster) = (plan(), start_with(mix)?);
     let notes = cluster.place("notes", "MIDDLE");
     cluster.commit(members(MIDDLE)[0], notes, 1)?;

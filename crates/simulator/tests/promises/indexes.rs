@@ -7,7 +7,7 @@ use crate::cluster::*;
 #[test]
 fn a_duplicate_is_found_although_a_page_has_room_for_only_one_entry() -> Script {
     let mut mix = mix().with_scripted_sql();
-    mix.tuning.page_bytes = 1;
+    mix.tuning.sizes.page_bytes = 1;
     let mut cluster = start_with(mix)?;
     let session = cluster.open_session(members(TOP)[0]);
     let mut ask = |query| -> Result<String, Violation> {

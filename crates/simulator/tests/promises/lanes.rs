@@ -97,7 +97,7 @@ fn a_new_site_whose_late_clock_has_yet_to_move_does_not_ask_to_be_recognized_aga
     let Place::Fixed(Fragment { table, .. }) = cluster.place("berths", "TOP") else { unreachable!() };
     cluster.choose_lanes(MIDDLE, [(table, None)].into());
     let leader = cluster.roles(MIDDLE)[0];
-    assert!(cluster.run_until(millis(2000), |it| it.status(leader).is_some_and(|it| it.lanes.has_late_lane))?);
+    assert!(cluster.run_until(millis(2000), |it| it.status(leader).is_some_and(|it| it.leading.lanes.has_late_lane))?);
     cluster.run_for(millis(10))?;
     assert!(cluster.status(leader).is_some_and(|status| !status.serving), "the late clock is still at zero");
     cluster.inject(Fault::Kill(leader))?;
@@ -136,7 +136,7 @@ fn an_early_clock_that_a_wrong_wall_clock_left_an_hour_ahead_stops_no_write() ->
 #[test]
 fn a_site_that_ends_its_late_lane_does_not_follow_early_marks_ahead_of_the_time() -> Script {
     let mut mix = mix();
-    mix.tuning.election = millis(1500);
+    mix.tuning.timeouts.election = millis(1500);
     let mut cluster = start_on(mix)?;
     // TOP does not hear of this choice, so its early marks stay ahead of the time.
     cluster.inject(Fault::Cut(everyone_but(TOP), members(TOP)))?;
@@ -159,7 +159,7 @@ fn a_site_that_ends_its_late_lane_does_not_follow_early_marks_ahead_of_the_time(
 #[test]
 fn an_early_write_that_the_present_has_passed_waits_for_its_margin_only_until_its_deadline() -> Script {
     let mut mix = mix();
-    mix.tuning.answer_margin = millis(10_000);
+    mix.tuning.clocks.answer_margin = millis(10_000);
     let mut cluster = start_on(mix)?;
     let began = cluster.now();
     cluster.commit(members(TOP)[0], place(&cluster, "berths", TOP), ROOMY)?;
@@ -190,7 +190,8 @@ fn a_choice_that_a_wrong_wall_clock_dated_an_hour_ahead_still_reaches_every_site
         members(LOW).into_iter().try_for_each(|node| cluster.inject(Fault::Start(node, Return::Intact)))
     };
     restart_low(&mut cluster, Duration::from_secs(3600))?;
-    let is_leading = |it: &Simulation| it.leader(LOW).is_some_and(|node| it.status(node).unwrap().tides.period_ms > 0);
+    let is_leading =
+        |it: &Simulation| it.leader(LOW).is_some_and(|node| it.status(node).unwrap().leading.tides.period_ms > 0);
     assert!(cluster.run_until(millis(3000), is_leading)?);
     cluster.choose_lanes(LOW, [(table(&cluster, "slots"), None)].into());
     cluster.run_for(millis(130))?;
@@ -204,7 +205,8 @@ fn a_choice_that_a_wrong_wall_clock_dated_an_hour_ahead_still_reaches_every_site
 #[test]
 fn an_answer_is_not_given_on_the_strength_of_a_snapshot_that_has_yet_to_be_published() -> Script {
     let mut mix = mix();
-    (mix.tuning.flush_bytes, mix.tuning.log_bytes_max, mix.tuning.wait_max) = (1000, 1000, millis(10_000));
+    (mix.tuning.sizes.flush_bytes, mix.tuning.sizes.log_bytes_max, mix.tuning.timeouts.wait_max) =
+        (1000, 1000, millis(10_000));
     let mut cluster = start_on(mix)?;
     let [leader, follower, other] = cluster.roles(TOP);
     let id = cluster.submit(follower, vec![Op::put(place(&cluster, "berths", TOP), ROOMY)])?;
@@ -233,7 +235,7 @@ fn a_summary_of_a_groups_row_is_right_after_a_reseed_has_left_out_a_version_that
             ..PlacementSpec::default()
         };
         mix.plan = Arc::new(Plan { placement: Placement::new(spec), relays: BTreeMap::new(), ..plan() });
-        (mix.tuning.stream_bytes_max, mix.tuning.window) = (300, millis(600));
+        (mix.tuning.sizes.stream_bytes_max, mix.tuning.upkeep.window) = (300, millis(600));
         let mut cluster = start_with(mix)?;
         let (slots, [top, middle, low]) = (cluster.place("slots", "BOTH"), [TOP, MIDDLE, LOW].map(|it| members(it)[0]));
         cluster.choose_lanes(TOP, [(table(&cluster, "slots"), Some(counter_up_to(1)))].into());
@@ -328,7 +330,7 @@ fn a_reseed_in_the_middle_of_a_sell_out_brings_the_fence() -> Script {
 /// Each of several rows is always about to sell out or to get room again, so the reseed ends with fences open.
 fn reseed_while_selling_out() -> Script {
     let mut mix = mix();
-    mix.tuning.stream_bytes_max = 3000;
+    mix.tuning.sizes.stream_bytes_max = 3000;
     let mut cluster = start_on(mix)?;
     cluster.separate(members(LOW), everyone_but(LOW))?;
     cluster.run_for(millis(1000))?;
@@ -666,7 +668,7 @@ fn failovers_do_not_push_the_time_forward_by_the_lead() -> Script {
 fn an_early_clock_at_the_longest_lead_does_not_push_the_time_forward() -> Script {
     let mut mix = mix();
     // The least lead that the plan needs is then also the longest.
-    mix.tuning.lead_max = Duration::ZERO;
+    mix.tuning.clocks.lead_max = Duration::ZERO;
     let mut cluster = start_on(mix)?;
     for _ in 0..20 {
         keep_booking(&mut cluster, millis(50))?;

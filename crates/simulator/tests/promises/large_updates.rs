@@ -61,7 +61,7 @@ fn a_crash_or_a_cut_at_any_moment_leaves_all_of_a_large_update_or_none() -> Scri
 #[test]
 fn a_holder_that_is_reseeded_in_the_middle_of_a_load_gets_every_update_whole() -> Script {
     let mut mix = mix_with_small_pieces();
-    mix.tuning.stream_bytes_max = 20_000;
+    mix.tuning.sizes.stream_bytes_max = 20_000;
     let mut cluster = start_with(mix)?;
     let (berths, writer, holder) = (cluster.place("berths", "TOP"), members(TOP)[0], members(LOW)[0]);
     cluster.separate(members(LOW), everyone_but(LOW))?;
@@ -122,7 +122,7 @@ fn a_silent_leader_is_replaced_as_fast_during_a_load_as_at_any_other_time() -> S
         }
         cluster.run_until(millis(2000), |cluster| cluster.status(leader).unwrap().uninstalled_bytes > 0)?;
         cluster.inject(Fault::Pause(leader))?;
-        let (began, election) = (cluster.now(), mix().tuning.election);
+        let (began, election) = (cluster.now(), mix().tuning.timeouts.election);
         cluster.commit(follower, cluster.place("notes", if site == TOP { "TOP" } else { "MIDDLE" }), 0)?;
         assert!(cluster.now() - began < 2 * election, "{:?}", cluster.now() - began);
         cluster.finish()?;
@@ -183,7 +183,7 @@ fn load_beside(fault: impl Fn([NodeId; 3]) -> Fault) -> Result<(Simulation, [Nod
 /// A [`load`] is then about 300 pieces.
 fn mix_with_small_pieces() -> Mix {
     let mut mix = mix();
-    (mix.tuning.piece_bytes, mix.tuning.entry_bytes, mix.tuning.packet_bytes) = (300, 1000, 2000);
+    (mix.tuning.sizes.piece_bytes, mix.tuning.sizes.entry_bytes, mix.tuning.sizes.packet_bytes) = (300, 1000, 2000);
     mix
 }
 
@@ -198,7 +198,7 @@ fn is_anywhere(cluster: &Simulation, is_so: impl Fn(&tidemark_core::Status) -> b
 #[test]
 fn a_large_update_does_not_wait_without_bound_for_its_turn_to_be_staged() -> Script {
     let mut mix = mix();
-    (mix.tuning.piece_bytes, mix.tuning.uninstalled_bytes_max, mix.sync_time) = (500, 1000, millis(15));
+    (mix.tuning.sizes.piece_bytes, mix.tuning.sizes.uninstalled_bytes_max, mix.sync_time) = (500, 1000, millis(15));
     let mut cluster = start_with(mix)?;
     let (notes, [leader, ..]) = (cluster.place("notes", "TOP"), cluster.roles(TOP));
     // Together these would take many seconds, and every outcome is checked for punctuality.

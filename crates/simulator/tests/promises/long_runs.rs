@@ -57,7 +57,7 @@ fn a_patient_transaction_that_runs_out_of_time_with_the_site_tries_again_without
 #[test]
 fn a_patient_transaction_does_not_wait_long_for_the_site_after_slow_disks_have_prolonged_anothers_turn() -> Script {
     let mut mix = mix();
-    mix.tuning.piece_bytes = 300;
+    mix.tuning.sizes.piece_bytes = 300;
     let mut cluster = start_with(mix)?;
     let (notes, [leader, ..]) = (cluster.place("notes", "TOP"), cluster.roles(TOP));
     for (key, delay) in [(1, 300), (2, 0)] {
@@ -74,7 +74,7 @@ fn a_patient_transaction_does_not_wait_long_for_the_site_after_slow_disks_have_p
 
 fn start_with_little_memory() -> Result<Simulation, Violation> {
     let mut mix = mix();
-    mix.tuning.memory_pool_bytes.write = 128_000;
+    mix.tuning.limits.memory_pool_bytes.write = 128_000;
     start_with(mix)
 }
 
@@ -90,12 +90,12 @@ fn a_transaction_that_waits_for_memory_holds_no_fence() -> Script {
     let (slots, notes, leader) = (cluster.place("slots", "LOW"), cluster.place("notes", "LOW"), cluster.roles(LOW)[0]);
     // The first asks for its fence, and its run is then spoilt. A slow one takes the memory that it needs for the next.
     let fenced = cluster.submit(leader, large(slots, &[Op::Get(notes, 1)]))?;
-    assert!(cluster.run_until(millis(1000), |it| it.status(leader).is_some_and(|it| it.fences_asked > 0))?);
+    assert!(cluster.run_until(millis(1000), |it| it.status(leader).is_some_and(|it| it.leading.fences_asked > 0))?);
     let slow = cluster.submit(leader, large(notes, &[Op::Stall(millis(5000))]))?;
     cluster.commit(leader, notes, 1)?;
     cluster.run_for(millis(1000))?;
     assert!(cluster.outcome(fenced).is_none());
-    assert_eq!(cluster.status(leader).unwrap().fences_asked, 0);
+    assert_eq!(cluster.status(leader).unwrap().leading.fences_asked, 0);
     for id in [slow, fenced] {
         assert!(matches!(cluster.await_outcome(id)?, Outcome::Finished(_)));
     }

@@ -17,7 +17,7 @@ fn all_end_within(cluster: &mut Simulation, ids: &[u64], limit: Duration) -> Scr
 /// while it waits in vain for TOP. Each may wait 15 s for the memory, and 2 s for other sites.
 fn queue_for_memory(tables: &[&str]) -> Script {
     let mut mix = mix();
-    mix.tuning.memory_pool_bytes.write = 2000;
+    mix.tuning.limits.memory_pool_bytes.write = 2000;
     let mut cluster = start_with(mix)?;
     cluster.inject(Fault::SlowSite(TOP, millis(6000)))?;
     cluster.run_for(millis(8000))?;
@@ -44,7 +44,7 @@ fn so_it_does_although_some_of_those_ahead_commit() {
 /// A large write that needs no other site comes amid smaller ones, which each keep their memory for 2 s while they wait for TOP.
 fn write_amid_smaller_ones(count: u8) -> Script {
     let mut mix = mix();
-    mix.tuning.memory_pool_bytes.write = 128_000;
+    mix.tuning.limits.memory_pool_bytes.write = 128_000;
     let mut cluster = start_with(mix)?;
     let (slots, notes, leader) = (cluster.place("slots", "LOW"), cluster.place("notes", "LOW"), cluster.roles(LOW)[0]);
     cluster.inject(Fault::SlowSite(TOP, millis(6000)))?;

@@ -16,7 +16,7 @@ fn a_change_that_outlives_its_site_keeps_its_rows_whether_they_are_few_or_in_pie
         let mut outcomes = BTreeSet::new();
         for delay in (0..900).step_by(30) {
             let mut mix = mix();
-            mix.tuning.piece_bytes = 4096;
+            mix.tuning.sizes.piece_bytes = 4096;
             let mut cluster = start_with(mix)?;
             let (berths, layout) = (cluster.place("berths", "TOP"), cluster.placement().layout("notes"));
             let rows = (0..row_count).map(|key| Op::Put { place: berths, key, padding: 200 });

@@ -45,7 +45,7 @@ fn the_last_port_of_a_long_chain_of_relays_can_replan_with_the_first_ones_rows()
     let Place::Fixed(slots) = ports.place("slots", first) else { unreachable!("it always exists") };
     ports.cluster.choose_lanes(first, [(slots.table, Some(counter_up_to(1)))].into());
     ports.send(5000, |ports, site, _| vec![ports.change("slots", site)])?;
-    assert!(ports.cluster.status(node_of(last)).unwrap().lanes.has_late_lane);
+    assert!(ports.cluster.status(node_of(last)).unwrap().leading.lanes.has_late_lane);
     for _ in 0..5 {
         let replan = vec![Op::Get(ports.place("berths", first), 0), ports.change("berths", last)];
         let outcome = ports.cluster.write(node_of(last), replan)?;
@@ -118,7 +118,7 @@ fn a_new_index_of_a_late_table_is_late_from_its_first_write() -> Script {
 
 #[test]
 fn with_one_lane_a_large_batch_runs_before_the_tide_comes_but_for_those_that_read_the_port_just_above() -> Script {
-    let mut ports = Ports::new(4, |mix| mix.tuning.head_start_from = 8)?;
+    let mut ports = Ports::new(4, |mix| mix.tuning.clocks.head_start_from = 8)?;
     ports.send(4000, Ports::replan)?;
     let (last, sent) = (SiteId(3), ports.send(1000, Ports::replan)?);
     // For each tide at the last port: when those that read the port above were answered, and when the others were.
@@ -165,7 +165,7 @@ impl Ports {
             lags: (0..count).map(|rank| millis(52) * rank.into()).collect(),
             settings: Settings::default(),
         });
-        mix.tuning.choice_interval = Duration::from_secs(3600);
+        mix.tuning.clocks.choice_interval = Duration::from_secs(3600);
         adjust(&mut mix);
         let mut ports = Self { cluster: start_with(mix)?, count };
         ports

@@ -14,7 +14,8 @@ use crate::cluster::{LOW, MIDDLE, Script, TOP, Words, everyone_but, keys, member
 fn a_reseed_ends_although_its_writer_fills_the_stream_many_times_meanwhile() -> Script {
     let mut mix = mix();
     // The reseed takes several seconds, and the stream keeps about a second of the writes.
-    (mix.tuning.stream_bytes_max, mix.tuning.packet_bytes, mix.tuning.in_flight_bytes_max) = (3000, 500, 4000);
+    (mix.tuning.sizes.stream_bytes_max, mix.tuning.sizes.packet_bytes, mix.tuning.sizes.in_flight_bytes_max) =
+        (3000, 500, 4000);
     reseed_while_writing(mix)
 }
 
@@ -22,8 +23,9 @@ fn a_reseed_ends_although_its_writer_fills_the_stream_many_times_meanwhile() -> 
 fn a_reseed_ends_although_the_stream_is_trimmed_while_its_window_is_full() -> Script {
     let mut mix = mix();
     // One step of the scan fills the window, and the stream keeps less than a round trip of the writes.
-    (mix.tuning.stream_bytes_max, mix.tuning.packet_bytes, mix.tuning.in_flight_bytes_max) = (300, 2000, 4000);
-    mix.tuning.window = millis(600);
+    (mix.tuning.sizes.stream_bytes_max, mix.tuning.sizes.packet_bytes, mix.tuning.sizes.in_flight_bytes_max) =
+        (300, 2000, 4000);
+    mix.tuning.upkeep.window = millis(600);
     reseed_while_writing(mix)
 }
 
@@ -36,7 +38,8 @@ fn a_write_that_reads_a_feed_as_its_reseed_ends_runs_again() -> Script {
         ..PlacementSpec::default()
     };
     let mut mix = Mix::quiet(Plan { placement: Placement::new(spec), relays: Default::default(), ..plan() });
-    (mix.tuning.stream_bytes_max, mix.tuning.packet_bytes, mix.tuning.in_flight_bytes_max) = (3000, 500, 4000);
+    (mix.tuning.sizes.stream_bytes_max, mix.tuning.sizes.packet_bytes, mix.tuning.sizes.in_flight_bytes_max) =
+        (3000, 500, 4000);
     let mut cluster = start_with(mix)?;
     let (berths, notes) = (cluster.place("berths", "TOP"), cluster.place("notes", "LOW"));
     cluster.separate(members(LOW), everyone_but(LOW))?;
@@ -79,7 +82,7 @@ fn reseed_while_writing(mix: Mix) -> Script {
 #[test]
 fn the_versions_of_one_hot_row_do_not_all_go_into_one_chunk() -> Script {
     let mut mix = mix();
-    (mix.tuning.stream_bytes_max, mix.tuning.packet_bytes, mix.collection) = (5000, 2000, 0.0);
+    (mix.tuning.sizes.stream_bytes_max, mix.tuning.sizes.packet_bytes, mix.collection) = (5000, 2000, 0.0);
     let mut cluster = start_with(mix)?;
     let (berths, writer) = (cluster.place("berths", "TOP"), members(TOP)[0]);
     cluster.separate(members(LOW), everyone_but(LOW))?;
@@ -112,10 +115,11 @@ fn watch_messages_between_sites(cluster: &mut Simulation) -> Rc<Cell<usize>> {
 /// long as it may. Some time after the last heal, a site's leader crashes.
 fn reseed_heir(stage: Stage, cuts: usize, crash: Option<(SiteId, u64)>) -> Script {
     let mut mix = Mix::quiet(plan());
-    (mix.tuning.stream_bytes_max, mix.tuning.packet_bytes, mix.tuning.in_flight_bytes_max) = (3000, 500, 4000);
+    (mix.tuning.sizes.stream_bytes_max, mix.tuning.sizes.packet_bytes, mix.tuning.sizes.in_flight_bytes_max) =
+        (3000, 500, 4000);
     // So that the feed is still being sent at the next cut or crash.
     if stage == Stage::Fence {
-        mix.tuning.fill_rows_per_second = 60;
+        mix.tuning.upkeep.fill_rows_per_second = 60;
     }
     let (old, mut cluster) = (plan(), start_with(mix)?);
     let notes = cluster.place("notes", "MIDDLE");
@@ -172,7 +176,8 @@ fn an_heir_that_is_reseeded_gets_the_whole_feed_whichever_leader_fails() -> Scri
 #[test]
 fn a_compare_and_set_does_not_lose_to_a_version_of_an_unfinished_reseed() -> Script {
     let mut mix = Mix::quiet(Plan { relays: Default::default(), ..plan() });
-    (mix.tuning.stream_bytes_max, mix.tuning.packet_bytes, mix.tuning.in_flight_bytes_max) = (3000, 500, 1000);
+    (mix.tuning.sizes.stream_bytes_max, mix.tuning.sizes.packet_bytes, mix.tuning.sizes.in_flight_bytes_max) =
+        (3000, 500, 1000);
     let mut cluster = start_with(mix)?;
     let (berths, writer, holder) = (cluster.place("berths", "TOP"), members(TOP)[0], members(LOW)[0]);
     cluster.write(writer, vec![Op::put(berths, 0)])?;

@@ -25,7 +25,7 @@ fn start_resized(mut mix: Mix, size: u8) -> Result<(Simulation, Vec<NodeId>), Vi
         lags: lags.clone(),
         settings: settings.clone(),
     });
-    (mix.tuning.packet_bytes, mix.tuning.recent_bytes) = (200, 1 << 30);
+    (mix.tuning.sizes.packet_bytes, mix.tuning.sizes.recent_bytes) = (200, 1 << 30);
     let mut cluster = start_with(mix)?;
     cluster.allow_majority_of_faults();
     let leader = cluster.leader(TOP).unwrap().member;
@@ -282,7 +282,7 @@ fn a_node_that_hangs_while_it_copies_the_best_log_leads_when_nobody_else_has_tha
 #[test]
 fn a_node_whose_log_hangs_as_it_takes_a_snapshot_leads_when_nobody_else_has_that() -> Script {
     let mut mix = mix();
-    (mix.tuning.flush_bytes, mix.tuning.log_bytes_max) = (1, 2000);
+    (mix.tuning.sizes.flush_bytes, mix.tuning.sizes.log_bytes_max) = (1, 2000);
     let (mut cluster, nodes) = start_resized(mix, 3)?;
     let (notes, hung, others) = (cluster.place("notes", "TOP"), nodes[2], &nodes[..2]);
     let last = |cluster: &Simulation, node| cluster.status(node).unwrap().log_last;

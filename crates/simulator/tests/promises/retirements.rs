@@ -314,7 +314,7 @@ fn a_groups_feed_passes_whole_to_its_next_member_although_the_change_falls_back(
 #[test]
 fn a_full_feed_that_is_filled_in_loses_its_oldest_changes_and_pushes_out_no_later_ones() -> Script {
     let mut mix = Mix::quiet(with_pool_at("MIDDLE"));
-    mix.tuning.feed_bytes_max = 16_000;
+    mix.tuning.upkeep.feed_bytes_max = 16_000;
     let mut cluster = start_with(mix)?;
     let (pool, own) = (cluster.place("notes", "POOL"), cluster.place("notes", "LOW"));
     for (site, place, count) in [(MIDDLE, pool, 400), (LOW, own, 40)] {
@@ -719,7 +719,7 @@ fn a_port_that_has_handed_over_still_compares_its_request_ids_among_its_members(
 #[test]
 fn comparisons_all_through_a_busy_handover_raise_no_alarm_and_find_a_wrong_copy_after_it() -> Script {
     let mut mix = Mix::quiet(plan());
-    (mix.tuning.compare_interval, mix.tuning.compare_rows_per_second) = (millis(20), 1_000_000);
+    (mix.tuning.upkeep.compare_interval, mix.tuning.upkeep.compare_rows_per_second) = (millis(20), 1_000_000);
     for slow in [TOP, MIDDLE, LOW] {
         let Handover { mut cluster, .. } = Handover::begin_on(mix.clone())?;
         let berths @ Place::Fixed(fragment) = cluster.place("berths", "MIDDLE") else { unreachable!() };

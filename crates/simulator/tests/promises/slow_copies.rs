@@ -90,7 +90,7 @@ fn a_new_copy_comes_into_force_only_when_it_can_be_read_beside_a_slow_one() -> S
 #[test]
 fn a_reseed_just_before_the_switch_leaves_a_new_copy_readable_beside_a_slow_one() -> Script {
     let mut mix = Mix::quiet(reports_at_middle(&["LOW", "TOP"])).founded_with(reports_at_middle(&["TOP"]));
-    mix.tuning.stream_bytes_max = 3000;
+    mix.tuning.sizes.stream_bytes_max = 3000;
     let next = mix.plan.clone();
     let mut cluster = start_with(mix)?;
     let (reader, old, new) = (members(MIDDLE)[0], cluster.place("berths", "TOP"), cluster.place("berths", "LOW"));
@@ -111,7 +111,15 @@ fn a_reseed_just_before_the_switch_leaves_a_new_copy_readable_beside_a_slow_one(
     cluster.inject(Fault::Mend(members(LOW), members(MIDDLE)))?;
     cluster.inject(Fault::Mend(members(MIDDLE), members(LOW)))?;
     let writer = cluster.roles(LOW)[0];
-    assert!(cluster.run_until(millis(2000), |it| it.status(writer).unwrap().streams.iter().any(|it| it.reseeding))?);
+    assert!(
+        cluster.run_until(millis(2000), |it| it
+            .status(writer)
+            .unwrap()
+            .leading
+            .streams
+            .iter()
+            .any(|it| it.reseeding))?
+    );
     cluster.run_for(millis(3000))?;
     assert_eq!(cluster.stage_at(MIDDLE), Some((number, Stage::Fence)));
     // MIDDLE hears of it through LOW, while its copy of TOP's rows is still stalled.

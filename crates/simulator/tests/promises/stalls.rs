@@ -41,7 +41,7 @@ fn a_fill_whose_chunks_are_confirmed_promptly_is_not_held_to_an_eighth_of_the_wi
     spec.copies.entry("slots".into()).or_default().entry("LOW".into()).or_default().insert("MIDDLE".into());
     last.placement = Placement::new(spec);
     let mut mix = Mix::quiet(old);
-    (mix.tuning.in_flight_bytes_max, mix.tuning.packet_bytes) = (4000, 200);
+    (mix.tuning.sizes.in_flight_bytes_max, mix.tuning.sizes.packet_bytes) = (4000, 200);
     let mut cluster = start_with(mix)?;
     let place = cluster.place("slots", "LOW");
     for key in 0..250 {
@@ -59,7 +59,8 @@ fn a_fill_whose_chunks_are_confirmed_promptly_is_not_held_to_an_eighth_of_the_wi
 #[test]
 fn a_reseed_does_not_overflow_its_holders_backlog() -> Script {
     let mut mix = Mix::quiet(plan());
-    (mix.tuning.stream_bytes_max, mix.tuning.packet_bytes, mix.tuning.backlog_bytes_max) = (500, 2000, 8000);
+    (mix.tuning.sizes.stream_bytes_max, mix.tuning.sizes.packet_bytes, mix.tuning.sizes.backlog_bytes_max) =
+        (500, 2000, 8000);
     let mut cluster = start_with(mix)?;
     let (berths, holder) = (cluster.place("berths", "TOP"), members(MIDDLE)[0]);
     cluster.separate(members(MIDDLE), everyone_but(MIDDLE))?;
@@ -87,7 +88,7 @@ fn a_reseed_does_not_overflow_its_holders_backlog() -> Script {
 fn a_check_does_not_take_a_round_trip_for_each_range_of_a_feed() -> Script {
     let compare = |step_rows: Option<u32>| {
         let mut mix = Mix::quiet(plan());
-        mix.tuning.compare_step_rows = step_rows.unwrap_or(mix.tuning.compare_step_rows);
+        mix.tuning.upkeep.compare_step_rows = step_rows.unwrap_or(mix.tuning.upkeep.compare_step_rows);
         let mut cluster = start_with(mix)?;
         let berths = cluster.place("berths", "TOP");
         for _ in 0..30 {

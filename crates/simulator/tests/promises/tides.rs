@@ -202,7 +202,7 @@ fn a_long_transaction_on_a_hot_row_gets_its_turn_at_a_tide() -> Script {
 #[test]
 fn a_report_that_is_too_long_to_have_the_site_to_itself_holds_up_no_other_write() -> Script {
     let mut mix = mix();
-    mix.tuning.exclusive_time_max = millis(100);
+    mix.tuning.limits.exclusive_time_max = millis(100);
     let mut cluster = start_with(mix)?;
     let notes = cluster.place("notes", "TOP");
     let (mut refused, mut held_up) = (0, 0);
@@ -235,7 +235,7 @@ fn a_write_that_runs_out_of_time_does_not_call_a_peer_unreachable_that_answers()
 #[test]
 fn transactions_that_have_ended_are_not_prefetched() -> Script {
     let mut mix = mix();
-    (mix.tuning.always_prefetches, mix.tuning.wait_max) = (true, millis(100));
+    (mix.tuning.limits.always_prefetches, mix.tuning.timeouts.wait_max) = (true, millis(100));
     let mut cluster = start_with(mix)?;
     let (notes, node) = (cluster.place("notes", "TOP"), leader(&cluster, TOP));
     for _ in 0..10_000 {
@@ -270,7 +270,8 @@ fn without_leaving_behind_a_site_below_a_lost_one_gives_up_its_fences() -> Scrip
 fn writes_that_queue_for_one_row_do_not_have_others_shed() -> Script {
     let mut mix = mix();
     // Any backlog that counts is too long, once the leader has had to measure its pace.
-    (mix.tuning.shed_from, mix.tuning.waiting_work_max, mix.tuning.serial_units_max) = (50, Duration::ZERO, 200);
+    (mix.tuning.limits.shed_from, mix.tuning.limits.waiting_work_max, mix.tuning.limits.serial_units_max) =
+        (50, Duration::ZERO, 200);
     mix.batching = 1.0;
     let mut cluster = start_with(mix)?;
     let (notes, node) = (cluster.place("notes", "TOP"), leader(&cluster, TOP));
@@ -322,7 +323,7 @@ fn leader(cluster: &Simulation, site: SiteId) -> NodeId {
 }
 
 fn tides(cluster: &Simulation, site: SiteId) -> TideStatus {
-    cluster.status(leader(cluster, site)).expect("a leader runs").tides
+    cluster.status(leader(cluster, site)).expect("a leader runs").leading.tides
 }
 
 /// Sites in this order, 100 ms apart. Each copy is a table, its owner and its holder.

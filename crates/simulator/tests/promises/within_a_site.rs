@@ -83,8 +83,8 @@ fn old_heartbeats_of_a_leader_that_has_stepped_down_do_not_put_off_the_election(
 #[test]
 fn no_entry_overflows_with_refusals_or_with_marks() -> Script {
     let mut mix = mix();
-    (mix.tuning.entry_bytes, mix.tuning.packet_bytes, mix.tuning.piece_bytes) = (300, 200, 500);
-    mix.tuning.election = millis(30_000);
+    (mix.tuning.sizes.entry_bytes, mix.tuning.sizes.packet_bytes, mix.tuning.sizes.piece_bytes) = (300, 200, 500);
+    mix.tuning.timeouts.election = millis(30_000);
     let mut cluster = start_with(mix)?;
     let (slots, [leader, ..]) = (cluster.place("slots", "LOW"), cluster.roles(LOW));
     cluster.separate(members(TOP), members(LOW))?;
@@ -103,7 +103,7 @@ fn no_entry_overflows_with_the_lifts_of_transactions_that_end_together() -> Scri
     let mut plan = plan();
     plan.settings.fences = FencePolicy::Own;
     let mut mix = Mix::quiet(plan);
-    (mix.tuning.entry_bytes, mix.tuning.packet_bytes, mix.tuning.piece_bytes) = (100, 100, 300);
+    (mix.tuning.sizes.entry_bytes, mix.tuning.sizes.packet_bytes, mix.tuning.sizes.piece_bytes) = (100, 100, 300);
     let mut cluster = start_with(mix)?;
     let (slots, [leader, ..]) = (cluster.place("slots", "LOW"), cluster.roles(LOW));
     cluster.separate(members(TOP), members(LOW))?;
@@ -115,7 +115,7 @@ fn no_entry_overflows_with_the_lifts_of_transactions_that_end_together() -> Scri
 #[test]
 fn a_follower_catches_up_quickly_on_a_link_that_reorders() -> Script {
     let mut mix = mix();
-    (mix.tuning.packet_bytes, mix.sync_time) = (20, millis(15));
+    (mix.tuning.sizes.packet_bytes, mix.sync_time) = (20, millis(15));
     (mix.weather.reorders, mix.weather.jitter) = (true, millis(8));
     let mut cluster = start_with(mix)?;
     let (notes, [leader, ahead, behind]) = (cluster.place("notes", "TOP"), cluster.roles(TOP));
@@ -219,7 +219,7 @@ fn a_deposed_leader_cannot_vouch_for_a_bad_disk() -> Script {
 #[test]
 fn an_empty_node_copies_a_store_while_its_site_goes_on() -> Script {
     let mut mix = mix();
-    (mix.tuning.flush_bytes, mix.tuning.log_bytes_max) = (2000, 2000);
+    (mix.tuning.sizes.flush_bytes, mix.tuning.sizes.log_bytes_max) = (2000, 2000);
     let mut cluster = start_with(mix)?;
     let (notes, [leader, emptied, _]) = (cluster.place("notes", "TOP"), cluster.roles(TOP));
     for key in 0..250 {

@@ -88,7 +88,8 @@ async fn are_linked(roster: &Roster, retired: &[String]) -> bool {
     roster.cluster.sites.iter().filter(|site| !retired.contains(&site.name)).all(|site| {
         let of_site = roster.members.iter().zip(&statuses).filter(|(member, _)| member.site == site.name);
         leader(of_site.filter_map(|(_, status)| status.as_ref())).is_some_and(|leader| {
-            leader.core.left_behind.is_empty() && leader.core.streams.iter().all(|stream| stream.reachable)
+            leader.core.leading.left_behind.is_empty()
+                && leader.core.leading.streams.iter().all(|stream| stream.reachable)
         })
     })
 }

@@ -97,7 +97,7 @@ impl Watch {
             figures: self.figures(self.roster.members.iter()),
             troubles: troubles(&self.planned, &sites),
             local_write_share: LaneStatus::recent_local_share_of(
-                sites.iter().filter_map(|site| Some(&site.status.as_ref()?.lanes)),
+                sites.iter().filter_map(|site| Some(&site.status.as_ref()?.leading.lanes)),
             ),
             sites,
             hot_rows: hottest(answers.into_values().flatten().flat_map(|(_, activity)| activity.hot_rows)),

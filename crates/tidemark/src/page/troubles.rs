@@ -127,11 +127,12 @@ impl Site {
     fn has_stalled_copy_of(&self, owner: &Site) -> bool {
         let Some(status) = &self.status else { return false };
         let mut eager = status.copies.iter().filter(|copy| copy.owner == owner.name && copy.mode == Mode::Eager);
-        status.left_behind.contains(&owner.name) || eager.any(|copy| copy.lag_ms > status.clock_lag_ms + STALLED_MS)
+        status.leading.left_behind.contains(&owner.name)
+            || eager.any(|copy| copy.lag_ms > status.clock_lag_ms + STALLED_MS)
     }
 
     fn streams(&self) -> &[StreamStatus] {
-        self.status.as_ref().map_or(&[], |status: &Status| &status.streams)
+        self.status.as_ref().map_or(&[], |status: &Status| &status.leading.streams)
     }
 
     fn stream_to(&self, holder: &Site) -> Option<&StreamStatus> {

@@ -27,7 +27,7 @@ impl Contacts {
 
     /// Takes in a ping, and returns its news of this site's stream unless that is stale.
     pub fn hear<'a>(&mut self, now: Moment, wall: Tick, from: NodeId, ping: &'a Ping) -> Option<&'a Progress> {
-        let (term, silence) = (self.term, self.context.tuning.silence);
+        let (term, silence) = (self.term, self.context.tuning.timeouts.silence);
         let contact = self.contact(from.site);
         let previous = contact.heard.as_ref().map(|heard| (heard.term, heard.sent));
         if previous.is_some_and(|previous| (ping.term, ping.sent) < previous) {
@@ -67,7 +67,7 @@ impl Contacts {
         placement: impl Fn(&Self, SiteId) -> PlacementReport,
         is_beat: bool,
     ) {
-        let (now, heartbeat) = (host.now, self.context.tuning.heartbeat);
+        let (now, heartbeat) = (host.now, self.context.tuning.timeouts.heartbeat);
         // A stream id that is not committed yet could still be replaced by another.
         let Some(stream_id) = host.replica.view.frontier.stream_id else { return };
         let mut due = Sites::new();
@@ -129,9 +129,11 @@ impl Contact {
     /// A write needs proof from within [`Tuning::silence`], and that is already a round trip old when it comes. With so slow a
     /// link, the waits for a beat at each end would use up the rest. Both ends see the same round trip.
     fn is_due_between_beats(&self, now: Moment, tuning: &Tuning) -> bool {
-        let is_far = self.round_trip.is_some_and(|round_trip| round_trip + 3 * tuning.heartbeat > tuning.silence);
-        let is_answering = self.is_active(now) && !self.is_silent(now, tuning.silence);
-        is_far && is_answering && now.since(self.pinged_at) >= tuning.heartbeat / 4
+        let is_far = self
+            .round_trip
+            .is_some_and(|round_trip| round_trip + 3 * tuning.timeouts.heartbeat > tuning.timeouts.silence);
+        let is_answering = self.is_active(now) && !self.is_silent(now, tuning.timeouts.silence);
+        is_far && is_answering && now.since(self.pinged_at) >= tuning.timeouts.heartbeat / 4
     }
 
     /// The answer to its latest ping.

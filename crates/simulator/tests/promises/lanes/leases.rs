@@ -105,8 +105,9 @@ fn the_last_try_of_a_block_wins_while_the_late_lane_is_being_ended() -> Script {
     let mut cluster = start()?;
     let (node, berths) = (members(LOW)[0], place(&cluster, "berths", LOW));
     let Place::Fixed(fragment) = berths else { unreachable!("it always exists") };
-    let has_late_lane =
-        |it: &Simulation| it.leader(LOW).and_then(|leader| it.status(leader)).is_some_and(|it| it.lanes.has_late_lane);
+    let has_late_lane = |it: &Simulation| {
+        it.leader(LOW).and_then(|leader| it.status(leader)).is_some_and(|it| it.leading.lanes.has_late_lane)
+    };
     let amid_writers = |cluster: &mut Simulation, id| {
         while cluster.outcome(id).is_none() {
             cluster.submit(members(LOW)[1], vec![Op::put(berths, ROOMY)])?;

@@ -179,7 +179,7 @@ fn writes_wait_for_a_thread_behind_runs_that_may_be_slow_only_side_by_side() -> 
 /// In pages of one change, a short feed is as much work to read as a long one is on a server.
 fn start_with_long_feed() -> Result<(Simulation, Op), tidemark_simulator::Violation> {
     let mut mix = mix();
-    mix.tuning.page_bytes = 1;
+    mix.tuning.sizes.page_bytes = 1;
     let mut cluster = start_on(mix)?;
     let place = place(&cluster, "notes", LOW);
     for _ in 0..4 {

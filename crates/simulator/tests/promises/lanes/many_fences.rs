@@ -8,8 +8,8 @@ use crate::cluster::{MIDDLE, Script, TOP, Words, everyone_but, members, millis};
 #[test]
 fn a_reseed_that_ends_with_hundreds_of_fences_open_spreads_them_over_its_chunks() -> Script {
     let mut mix = mix();
-    (mix.tuning.entry_bytes, mix.tuning.packet_bytes, mix.tuning.piece_bytes) = (300, 200, 500);
-    mix.tuning.stream_bytes_max = 50_000;
+    (mix.tuning.sizes.entry_bytes, mix.tuning.sizes.packet_bytes, mix.tuning.sizes.piece_bytes) = (300, 200, 500);
+    mix.tuning.sizes.stream_bytes_max = 50_000;
     let mut cluster = start_on(mix)?;
     cluster.separate(members(MIDDLE), everyone_but(MIDDLE))?;
     // A row that appears or goes changes its summary, so each of these needs a fence of its own.

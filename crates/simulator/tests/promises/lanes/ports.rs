@@ -21,7 +21,7 @@ pub struct Sent {
 /// The scripts choose the lanes, so the chooser never takes a second look.
 pub fn mix() -> Mix {
     let mut mix = mix_with(Settings::default());
-    mix.tuning.choice_interval = Duration::from_secs(3600);
+    mix.tuning.clocks.choice_interval = Duration::from_secs(3600);
     mix
 }
 
@@ -152,7 +152,7 @@ pub fn took(cluster: &Simulation, id: u64, from: Duration) -> Duration {
 }
 
 pub fn lanes(cluster: &Simulation, site: SiteId) -> LaneStatus {
-    cluster.leader(site).and_then(|leader| cluster.status(leader)).expect("the site has a leader").lanes
+    cluster.leader(site).and_then(|leader| cluster.status(leader)).expect("the site has a leader").leading.lanes
 }
 
 /// The `seq` and position of each change that `site` shows.

@@ -18,20 +18,20 @@ pub fn show(site: &Site) {
     let mismatches: BTreeSet<_> = comparisons.flat_map(|it| it.mismatches.iter().chain(&it.last_outvoted)).collect();
     show_list("MISMATCH", mismatches.into_iter().map(ToString::to_string));
     if let Some(core) = site.best_status() {
-        let left_behind = core.left_behind.iter().map(|site| format!("has left {site} behind"));
+        let left_behind = core.leading.left_behind.iter().map(|site| format!("has left {site} behind"));
         show_list("clock", [format!("{} ms behind", core.clock_lag_ms)].into_iter().chain(left_behind));
         show_list("copies", describe_copies(core));
-        show_list("streams", core.streams.iter().map(describe_stream));
+        show_list("streams", core.leading.streams.iter().map(describe_stream));
         show_list("fences", core.fences.iter().map(describe_fence));
-        show_list("tides", describe_tides(&core.tides).into_iter());
+        show_list("tides", describe_tides(&core.leading.tides).into_iter());
         if core.role == Role::Leader {
-            show_list("lanes", describe_lanes(&core.lanes));
-            show_list("writes", describe_writes(&core.lanes));
+            show_list("lanes", describe_lanes(&core.leading.lanes));
+            show_list("writes", describe_writes(&core.leading.lanes));
         }
         let queues = [
             format!("{} requests", site.statuses().map(|status| status.core.requests_open).sum::<usize>()),
-            format!("{} waiting", core.transactions_waiting),
-            format!("{} fences asked", core.fences_asked),
+            format!("{} waiting", core.leading.transactions_waiting),
+            format!("{} fences asked", core.leading.fences_asked),
             format!("{} KiB of stream", core.stream_bytes >> 10),
         ];
         show_list("queues", queues.into_iter());

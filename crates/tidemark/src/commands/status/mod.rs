@@ -117,10 +117,10 @@ fn row_of(site: &Site) -> [String; 8] {
         site.name.clone(),
         site.leader.clone().unwrap_or("NONE".into()),
         format!("{}/{}", site.serving_count(), site.nodes.len()),
-        or_dash(leader.map(|it| if it.lanes.has_late_lane { "2" } else { "1" }.into())),
-        or_dash(leader.map(|it| format!("{:.0}", it.lanes.recent_commits as f64 / 10.0))),
-        or_dash(leader.and_then(|it| Some(format!("{:.0}%", it.lanes.recent_local_share? * 100.0)))),
-        or_dash(leader.map(|it| it.transactions_waiting.to_string())),
+        or_dash(leader.map(|it| if it.leading.lanes.has_late_lane { "2" } else { "1" }.into())),
+        or_dash(leader.map(|it| format!("{:.0}", it.leading.lanes.recent_commits as f64 / 10.0))),
+        or_dash(leader.and_then(|it| Some(format!("{:.0}%", it.leading.lanes.recent_local_share? * 100.0)))),
+        or_dash(leader.map(|it| it.leading.transactions_waiting.to_string())),
         or_dash(oldest.map(|copy| format!("{} ms, of {}", copy.lag_ms, copy.owner))),
     ]
 }
@@ -130,7 +130,7 @@ fn show_totals(sites: &[Site]) {
     let (serving, nodes) =
         sites.iter().fold((0, 0), |sum, site| (sum.0 + site.serving_count(), sum.1 + site.nodes.len()));
     say!("{led} of {} sites have a leader, and {serving} of {nodes} nodes serve.", sites.len());
-    let leaders = sites.iter().filter_map(|site| Some(&site.leader_status()?.lanes));
+    let leaders = sites.iter().filter_map(|site| Some(&site.leader_status()?.leading.lanes));
     if let Some(share) = LaneStatus::recent_local_share_of(leaders) {
         say!("{:.1}% of the writes of the last 10 s were local.", share * 100.0);
     }

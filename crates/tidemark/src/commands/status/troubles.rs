@@ -71,13 +71,13 @@ fn between_sites(sites: &[Site]) -> Vec<String> {
         )
     };
     let unreachable = gather("cannot be reached from", &|status| {
-        status.streams.iter().filter(|stream| !stream.reachable).map(|stream| &stream.holder).collect()
+        status.leading.streams.iter().filter(|stream| !stream.reachable).map(|stream| &stream.holder).collect()
     });
     let stalled = gather("has copies that are over 2 s old at", &|status| {
         status.copies.iter().filter(|copy| copy.lag_ms > STALLED_MS).map(|copy| &copy.owner).collect()
     });
     let reseeding = gather("is being reseeded by", &|status| {
-        status.streams.iter().filter(|stream| stream.reseeding).map(|stream| &stream.holder).collect()
+        status.leading.streams.iter().filter(|stream| stream.reseeding).map(|stream| &stream.holder).collect()
     });
     [unreachable, stalled, reseeding].concat()
 }

@@ -1,0 +1,67 @@
+//! What the scheduler and its parts work with, and what they tell each other.
+
+use std::sync::Arc;
+
+use tidemark_base::{Moment, Tick};
+use tidemark_wire::promises::Sites;
+
+use super::refusals::Outlook;
+use super::transaction::Transaction;
+use super::waiting::Blocker;
+use crate::leader::contacts::Contacts;
+use crate::leader::control::schema::proposer::Proposer;
+use crate::leader::pending::Pending;
+use crate::leader::streams::sender::Sender;
+use crate::leader::time::clocks::Clocks;
+use crate::site::Limit;
+use crate::{Finished, Outcome, Output, View};
+
+/// The rest of the leader, lent to the scheduler for one call.
+pub(in crate::leader) struct Environment<'a> {
+    pub now: Moment,
+    pub time: Tick,
+    pub view: &'a Arc<View>,
+    pub is_congested: bool,
+    pub is_thread_busy: bool,
+    pub is_disk_full: bool,
+    pub pending: &'a mut Pending,
+    pub contacts: &'a mut Contacts,
+    pub clocks: &'a mut Clocks,
+    pub sender: &'a Sender,
+    pub proposer: &'a Proposer,
+    pub outputs: &'a mut Vec<Output>,
+}
+
+/// What comes of a look at a transaction.
+pub(in crate::leader) enum Decision {
+    Wait(Blocker),
+    RunInBackground,
+    /// It runs again at once, perhaps in the other lane.
+    Again,
+    End(Outcome),
+    /// It has committed or is prepared, and its answer waits for other sites. See [`super::spreading`].
+    Spread(Finished),
+}
+
+impl Environment<'_> {
+    pub fn outlook(&self) -> Outlook<'_> {
+        let Self { now, time, sender, .. } = *self;
+        let (site, tick) = (self.view.site(), self.pending.frontier.present().tick);
+        Outlook { site, now, time, tick, clocks: self.clocks, contacts: self.contacts, sender }
+    }
+
+    /// Notes the eager peers that a run needs and the copy that it lacks, and refuses it if either is known to be lost.
+    pub fn check_peers(&mut self, it: &mut Transaction, peers: &Sites, limit: Option<Limit>) -> Result<(), Decision> {
+        peers.iter().for_each(|&peer| self.contacts.need(self.now, peer));
+        it.peers.clone_from(peers);
+        it.limit = limit;
+        self.outlook().hopeless(it).map_or(Ok(()), |refusal| Err(Decision::End(Outcome::Refused(refusal))))
+    }
+}
+
+impl Decision {
+    /// Whether the transaction must wait for something that a clock which stands still could keep from happening.
+    pub fn may_need_clock(&self) -> bool {
+        matches!(self, Self::Wait(blocker) if !matches!(blocker, Blocker::Capacity | Blocker::Staging(_) | Blocker::Ping))
+    }
+}

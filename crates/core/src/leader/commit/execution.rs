@@ -1,0 +1,103 @@
+//! Gets a transaction run at the site's next position: from what is kept of its last run if that still holds, else on
+//! the node's own thread, and on another thread if it proves too long for that, or too large for one entry.
+//!
+//! The node's thread must also serve the log and the network, so it does only a bounded amount of this work in a poll.
+
+use std::sync::Arc;
+
+use tidemark_base::{Keys, Moment, Stop};
+
+use super::last_run::Resumed;
+use super::long::{LongRuns, Next};
+use super::transaction::Transaction;
+use super::waiting::TransactionId;
+use crate::context::Context;
+use crate::leader::pending::Pending;
+use crate::rules::Read;
+use crate::run::{Discipline, Ran, Run};
+use crate::site::Limit;
+use crate::{Budget, DiskError, Term, View};
+
+/// With a late lane, a poll does only this part of the usual work, which takes about half a millisecond. Local writes
+/// are waiting for the log meanwhile, and would otherwise wait for the whole of a tide's batch.
+const SHORT_POLL_PARTS: u64 = 8;
+
+pub(in crate::leader) struct Execution {
+    context: Arc<Context>,
+    pub long: LongRuns,
+    /// The work done in this poll, in the units of [`tidemark_base::Access::spend`], and the number of runs.
+    spent: u64,
+    runs: u32,
+    /// How much work this poll may do.
+    allowance: u64,
+}
+
+impl Execution {
+    pub fn new(context: Arc<Context>, term: Term) -> Self {
+        Self { long: LongRuns::new(context.clone(), term), context, spent: 0, runs: 0, allowance: 0 }
+    }
+
+    pub fn begin_poll(&mut self, pending: &mut Pending) {
+        let parts = if pending.frontier.has_late_lane() { SHORT_POLL_PARTS } else { 1 };
+        (self.spent, self.runs, self.allowance) = (0, 0, self.context.tuning.limits.serial_units_max.div_ceil(parts));
+        self.long.follow_writes(pending);
+    }
+
+    /// Looking at a transaction costs a little, even if it is not run.
+    pub fn note_look(&mut self) {
+        self.spent += 1;
+    }
+
+    /// If this poll has done all the work that it may, the number of runs that it made.
+    pub fn exhausted_after(&self) -> Option<u32> {
+        (self.spent >= self.allowance).then_some(self.runs)
+    }
+
+    /// `limit` is what the read rule now says of the transaction's last run.
+    pub fn run(
+        &mut self,
+        now: Moment,
+        view: &Arc<View>,
+        pending: &mut Pending,
+        (id, transaction): (TransactionId, &mut Transaction),
+        limit: Option<Limit>,
+    ) -> Result<Next, DiskError> {
+        if self.long.contains(id) {
+            return Ok(self.long.next(now, view, pending, (id, transaction), limit));
+        }
+        let ran = self.run_here(now, view, pending, transaction, limit)?;
+        self.spent += ran.spent;
+        self.runs += 1;
+        if matches!(ran.result, Err(Stop::OutOfTime | Stop::OutOfMemory)) || ran.needs_packing(&self.context.tuning) {
+            self.long.adopt(id, &ran);
+            return Ok(Next::Again);
+        }
+        Ok(Next::Judge(Box::new(ran)))
+    }
+
+    fn run_here(
+        &self,
+        now: Moment,
+        view: &View,
+        pending: &Pending,
+        transaction: &mut Transaction,
+        limit: Option<Limit>,
+    ) -> Result<Ran, DiskError> {
+        let Pending { frontier, overlay, changed, .. } = pending;
+        let at = frontier.next_position(transaction.lane);
+        let memo = match std::mem::take(&mut transaction.last_run).resume(at, changed) {
+            Resumed::Same(ran) => return Ok(Ran { limit, ..*ran }),
+            Resumed::Again(memo) => memo,
+        };
+        let budget = Budget {
+            units: self.context.tuning.limits.serial_units_max,
+            interrupted: &|| false,
+            sender: transaction.sender,
+        };
+        let mut run = Run::new(view, frontier, Some(overlay), (Discipline::Serial, at), now, budget).with_memo(memo);
+        if let Some((_, keys)) = transaction.joining() {
+            keys.iter().for_each(|key| run.reads.push(Read::whole(Keys::One(key))));
+        }
+        run.execute(&transaction.program)
+    }
+}

@@ -1,0 +1,107 @@
+//! Keeps the site's late fragments in line with the choice of lanes, and tells their holders.
+//!
+//! A fragment moves to the late lane only when a transaction first writes it. One that nobody writes is better left
+//! early, since its mark is then far ahead and no reader ever waits for it.
+//!
+//! An index belongs in its table's lane, or every write of the table would span both. The choice lists a new one only after
+//! some seconds, so until the next choice it goes by the tables that it is written with.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use tidemark_base::{Fragment, Lane, LanePolicy, LayoutId, Moment, Position, Summary, TableId};
+use tidemark_wire::promises::LateFragment;
+use tidemark_wire::stream::{Notice, may_be_late};
+
+use crate::context::Context;
+use crate::leader::pending::Pending;
+use crate::rules::binds_through;
+use crate::site::Frontier;
+
+pub(in crate::leader) struct Terms {
+    context: Arc<Context>,
+    /// When to ask again for grants that have not come. One may have been lost to a reseed.
+    repeat_at: Moment,
+    /// The indexes that are late although the choice does not list them, each with the date of that choice.
+    new_indexes: BTreeMap<TableId, Position>,
+}
+
+impl Terms {
+    pub fn new(context: Arc<Context>) -> Self {
+        Self { context, repeat_at: Moment(0), new_indexes: BTreeMap::new() }
+    }
+
+    pub fn wants_late_lane(&self, frontier: &Frontier) -> bool {
+        !frontier.choice.late.is_empty() && self.context.plan.settings.lane_policy() != LanePolicy::Off
+    }
+
+    /// A transaction is about to write these fragments. Moves those to the late lane that belong there.
+    pub fn note_writes(&mut self, written: &[Fragment], pending: &mut Pending) {
+        let choice = &pending.frontier.choice;
+        let tables = || written.iter().map(|it| it.table).filter(|table| table.layout >= LayoutId::PRIVATE);
+        let unlisted = || tables().filter(|table| !choice.late.contains_key(table));
+        if unlisted().all(TableId::is_index) && tables().any(|table| choice.late.contains_key(&table)) {
+            self.new_indexes.extend(unlisted().map(|index| (index, choice.made)));
+        }
+        written.iter().for_each(|&fragment| self.note_write(fragment, pending));
+    }
+
+    fn note_write(&self, fragment: Fragment, pending: &mut Pending) {
+        let frontier = &pending.frontier;
+        if frontier.own.late.contains_key(&fragment)
+            || !may_be_late(fragment, self.context.site, self.context.placement())
+        {
+            return;
+        }
+        let Some(summary) = self.chosen(frontier, fragment) else { return };
+        let missing = self.context.holding(fragment).expect("it may be late").eager_peers[..].into();
+        let (from, id) = (frontier.clock(Lane::Early), pending.new_fence_id());
+        self.tell(
+            fragment,
+            Notice::MoveToLate { fragment, late: LateFragment { id, from, missing, summary } },
+            pending,
+        );
+    }
+
+    /// Changes the terms that no longer match the choice. Returns whether there were any.
+    pub fn review(&mut self, now: Moment, pending: &mut Pending) -> bool {
+        let is_repeating = now >= self.repeat_at;
+        if is_repeating {
+            self.repeat_at = now + self.context.tuning.timeouts.wait_max / 2;
+        }
+        let frontier = &pending.frontier;
+        self.new_indexes.retain(|&index, made| *made == frontier.choice.made && !frontier.is_dropped(index));
+        let mut has_changed = false;
+        for (&fragment, late) in pending.frontier.own.late.clone().iter() {
+            let notice = match self.chosen(&pending.frontier, fragment) {
+                // Holders have been told that nothing is written before `from`, which a grant may have put ahead.
+                None if late.from.previous() > pending.frontier.own.marks.early => continue,
+                None => Notice::MoveToEarly(fragment),
+                Some(summary) if summary != late.summary || is_repeating && !late.missing.is_empty() => {
+                    let mut new = LateFragment { summary, ..late.clone() };
+                    new.from = binds_through(late, &new, pending.frontier.own.marks).next();
+                    Notice::MoveToLate { fragment, late: new }
+                }
+                Some(_) => continue,
+            };
+            self.tell(fragment, notice, pending);
+            has_changed = true;
+        }
+        has_changed
+    }
+
+    /// If `fragment` should be late, the summary that it should have. Rows that no other site holds need none.
+    fn chosen(&self, frontier: &Frontier, fragment: Fragment) -> Option<Option<Summary>> {
+        let unlisted = self.new_indexes.contains_key(&fragment.table).then_some(&None);
+        let summary =
+            frontier.choice.late.get(&fragment.table).or(unlisted).filter(|_| self.wants_late_lane(frontier))?;
+        // A site that is leaving a group no longer writes its rows in any lane.
+        let has_readers = !self.context.holding(fragment).filter(|holding| holding.is_writable())?.audience.is_empty();
+        Some(summary.as_ref().filter(|_| has_readers).cloned())
+    }
+
+    fn tell(&self, fragment: Fragment, notice: Notice, pending: &mut Pending) {
+        let holding = self.context.holding(fragment).expect("a site holds what it writes");
+        pending.give_notice(holding.audience[..].into(), notice);
+    }
+}

@@ -1,0 +1,335 @@
+//! Keeps what an open block has read from changing, for the few milliseconds that its client needs to reach COMMIT.
+//!
+//! A block gets a *lease* with its place in the [queues for rows](super::row_queues), at a moment when it could commit:
+//! its fences are there, and every copy that it reads is complete. Until its COMMIT has run or the lease has expired:
+//!
+//! - It keeps those fences, which hold off other sites' writes to its rows.
+//! - The clock of its lane stands still, if a step would bring other sites' writes into view or make a copy incomplete.
+//!   The site's other transactions go on meanwhile, at that same tick.
+//! - This site's transactions wait if they would change a row that it has queued for or, if it is a retry, any that it has read.
+//!
+//! Leases only save retries, and every wait for one ends by time alone. A clock that leases have held for
+//! [`crate::Tuning::lease_hold_max`] must move before another is granted.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use tidemark_base::{Fragment, Keys, Lane, Mode, Moment, Position, Span, Tick};
+
+use super::early::fences::Claim;
+use super::late::fences::LateClaim;
+use super::transaction::Transaction;
+use super::waiting::{Blocker, Waiting};
+use crate::context::Context;
+use crate::rules::Read;
+use crate::run::{Ran, Reads};
+use crate::site::Frontier;
+use crate::{LockerId, Tuning};
+
+pub(in crate::leader) struct Leases {
+    context: Arc<Context>,
+    leases: BTreeMap<LockerId, Lease>,
+    /// For each lane: the last tick at which its clock was held for a lease, and since when.
+    early_held: Option<(Tick, Moment)>,
+    late_held: Option<(Tick, Moment)>,
+    /// Until when the early clock stays at a tide for a client that has just committed, and is expected straight back.
+    lingers_until: Option<Moment>,
+}
+
+/// The fences of a lease, in either lane.
+pub(in crate::leader) type Claims = (Claim, LateClaim);
+
+struct Lease {
+    lane: Lane,
+    /// Empty once its COMMIT has taken them over.
+    claims: Claims,
+    has_standing_fence: bool,
+    /// The rows that it has queued for, which it is expected to write.
+    rows: Vec<Bytes>,
+    reads: Reads,
+    is_retry: bool,
+    /// Whether its block has lost twice, and so has asked for a lease of any length.
+    is_last_try: bool,
+    has_commit_arrived: bool,
+    /// Whether it keeps the clock from every step, and not only from those that would make one of its copies incomplete.
+    stops_clock: bool,
+    /// Whether a transaction is waiting for it that would miss its own turn or tide if the clock moved on.
+    is_awaited: bool,
+    until: Moment,
+}
+
+impl Leases {
+    pub fn new(context: Arc<Context>) -> Self {
+        Self { context, leases: BTreeMap::new(), early_held: None, late_held: None, lingers_until: None }
+    }
+
+    /// Gives a lease to the block that `join` speaks for, which has just run and read `reads`. The lease takes over the
+    /// request's fences, and leaves it those of any earlier lease to lift.
+    pub fn grant(&mut self, now: Moment, frontier: &Frontier, join: &mut Transaction, mut reads: Reads) {
+        let (locker, rows) =
+            join.joining().map(|(locker, rows)| (locker, rows.to_vec())).expect("it asked for a place");
+        // Only a short run lists these among its reads.
+        rows.iter().for_each(|key| reads.push(Read::whole(Keys::One(key))));
+        let tuning = &self.context.tuning;
+        let depends_on_clock = reads.iter().any(|read| self.changes_with_clock(frontier, join.lane, read));
+        // A COMMIT that has missed its turn keeps its rows until the next, which costs the queue far more than a long lease.
+        let is_long = join.is_retry || join.lane == Lane::Late && depends_on_clock;
+        let asked = join.lease.min(tuning.leases.slow_lease_max).min(tuning.timeouts.stall * 3 / 5);
+        let lease = Lease {
+            lane: join.lane,
+            has_standing_fence: join.claim.is_sharing(),
+            claims: (std::mem::take(&mut join.claim), std::mem::take(&mut join.late_claim)),
+            is_retry: join.is_retry,
+            is_last_try: join.is_last_try(),
+            has_commit_arrived: false,
+            stops_clock: join.is_retry && depends_on_clock,
+            is_awaited: false,
+            until: now + if is_long { tuning.leases.retry_lease_max.max(asked) } else { tuning.leases.lease_max },
+            rows,
+            reads,
+        };
+        tracing::debug!(?locker, ?lease.lane, lease.is_retry, lease.stops_clock, "a lease begins");
+        (join.claim, join.late_claim) = self.leases.insert(locker, lease).map(|it| it.claims).unwrap_or_default();
+    }
+
+    /// Keeps this site's writers off `rows`, which a node has given to `locker` without asking. Such a lease has no fences.
+    pub fn protect(&mut self, now: Moment, frontier: &Frontier, locker: LockerId, rows: Vec<Bytes>) {
+        let is_late = |key: &Bytes| frontier.own.late.contains_key(&Fragment::of(key));
+        let is_in_way = |(&other, lease): (&LockerId, &Lease)| other != locker && lease.protects(rows.iter());
+        // With two lanes, an early row's writers are far ahead of the present, and cannot wait for it.
+        if frontier.has_late_lane() && !rows.iter().any(is_late) || self.leases.iter().any(is_in_way) {
+            return;
+        }
+        let lease = self.leases.entry(locker).or_insert_with(|| Lease {
+            lane: if frontier.has_late_lane() { Lane::Late } else { Lane::Early },
+            claims: Claims::default(),
+            has_standing_fence: false,
+            rows: Vec::new(),
+            reads: Reads::default(),
+            is_retry: false,
+            is_last_try: false,
+            has_commit_arrived: false,
+            stops_clock: false,
+            is_awaited: false,
+            until: now + self.context.tuning.leases.lease_max,
+        });
+        for key in rows {
+            if !lease.rows.contains(&key) {
+                lease.reads.push(Read::whole(Keys::One(&key)));
+                lease.rows.push(key);
+            }
+        }
+    }
+
+    /// A COMMIT takes over its block's fences. The rest of the lease lasts until the COMMIT has had its first chance,
+    /// for which a retry gets some more time: its client has done its part, and a busy leader may be slow to run it.
+    pub fn hand_over(&mut self, now: Moment, locker: LockerId, commit: &mut Transaction) {
+        if let Some(lease) = self.leases.get_mut(&locker) {
+            (commit.claim, commit.late_claim) = std::mem::take(&mut lease.claims);
+            lease.has_commit_arrived = true;
+            lease.allow_for_commit(now + self.context.tuning.leases.lease_hold_max);
+            commit.has_left_early = commit.late_claim.has_fence();
+        }
+    }
+
+    /// While a long run has the site to itself, no COMMIT has a chance. The clocks stand then in any case.
+    pub fn allow_for_long_run(&mut self, now: Moment) {
+        let until = now + self.context.tuning.leases.lease_hold_max;
+        self.leases.values_mut().for_each(|lease| lease.allow_for_commit(until));
+    }
+
+    /// Whether the transaction is the COMMIT of a retry whose lease still lasts.
+    pub fn covers_retry(&self, it: &Transaction) -> bool {
+        it.locker()
+            .and_then(|own| self.leases.get(&own))
+            .is_some_and(|lease| lease.is_retry && lease.has_commit_arrived)
+    }
+
+    /// Ends the lease of `locker`, and returns its fences to be lifted.
+    pub fn end(&mut self, locker: LockerId, waiting: &mut Waiting) -> Option<Claims> {
+        let lease = self.leases.remove(&locker)?;
+        tracing::debug!(?locker, "a lease ends");
+        waiting.wake_ahead(Blocker::LeasedRow(locker));
+        waiting.wake(Blocker::Lease(locker));
+        Some(lease.claims)
+    }
+
+    /// Keeps the early clock at its tide for a moment. A lone client could otherwise commit only once in each period.
+    pub fn linger(&mut self, now: Moment, asked: Duration) {
+        self.lingers_until = self.lingers_until.max(Some(now + asked.min(self.context.tuning.leases.lease_max)));
+    }
+
+    /// Those whose leases have such fences.
+    pub fn with_fences(&self, are_such: impl Fn(&Claims) -> bool) -> Vec<LockerId> {
+        self.leases.iter().filter(|(_, lease)| are_such(&lease.claims)).map(|(&locker, _)| locker).collect()
+    }
+
+    /// Those whose leases last no longer than `now`.
+    pub fn expired(&mut self, now: Moment) -> Vec<LockerId> {
+        self.lingers_until.take_if(|until| now >= *until);
+        self.leases.iter().filter(|(_, lease)| now >= lease.until).map(|(&locker, _)| locker).collect()
+    }
+
+    /// The lease that a transaction must wait for, although its run could commit now.
+    ///
+    /// That is one that protects a row which it would write or, if it asks for a retry's lease, one that would change its own
+    /// reads. The COMMIT of a retry therefore waits only if it [spoils](Lease::spoils) a last try, and that of any other block with a
+    /// lease waits only for retries. A writer runs as soon as the lease has ended, ahead of the next block in line. It may then meet a lease on
+    /// another of its rows, so it gives way to only about two, and then only to a few of blocks that have lost twice.
+    pub fn blocker(&mut self, now: Moment, it: &mut Transaction, ran: &Ran) -> Option<Blocker> {
+        let own = it.locker().and_then(|locker| self.leases.get(&locker));
+        let conflicts = |lease: &Lease| match it.joining() {
+            _ if let Some(own) = own.filter(|own| own.is_retry) => {
+                it.joining().is_none() && lease.is_respected_by(now, it) && own.spoils(lease, ran)
+            }
+            _ if own.is_some() && !lease.is_retry => false,
+            Some((_, rows)) => lease.protects(rows.iter()) || it.is_retry && has_any(&ran.reads, lease.rows.iter()),
+            None => {
+                lease.is_respected_by(now, it)
+                    && (lease.protects(ran.writes.keys())
+                        || ran.ranges().iter().any(|span| lease.protects_part_of(span)))
+            }
+        };
+        let is_in_way = |lease: &Lease| lease.lane == it.lane && lease.is_worth_awaiting(it) && conflicts(lease);
+        let (&locker, _) = self.leases.iter().find(|(_, lease)| is_in_way(lease))?;
+        let lease = self.leases.get_mut(&locker).expect("it was just found");
+        lease.is_awaited = true;
+        if it.joining().is_some() {
+            return Some(Blocker::Lease(locker));
+        }
+        lease.note_giving_way(now, it, &self.context.tuning);
+        Some(Blocker::LeasedRow(locker))
+    }
+
+    /// The same for a transaction that is about to have the site to itself. It could not wait once its writes were known.
+    pub fn blocker_of_any_write(&mut self, now: Moment, it: &mut Transaction) -> Option<Blocker> {
+        let is_in_way = |lease: &Lease| lease.is_retry && lease.is_respected_by(now, it) && lease.is_worth_awaiting(it);
+        let (&locker, lease) = self.leases.iter().find(|(_, lease)| !it.has_retry_lease && is_in_way(lease))?;
+        lease.note_giving_way(now, it, &self.context.tuning);
+        Some(Blocker::LeasedRow(locker))
+    }
+
+    /// A block whose turn has come is waiting for rows that others have.
+    pub fn note_awaited(&mut self) {
+        self.leases.values_mut().for_each(|lease| lease.is_awaited = true);
+    }
+
+    /// Whether the clock of `lane`, which is at `clock`, has been held for so long that it must move before the next lease.
+    pub fn has_held_for_long(&self, now: Moment, lane: Lane, clock: Tick) -> bool {
+        let held = if lane == Lane::Late { self.late_held } else { self.early_held };
+        held.is_some_and(|(tick, since)| tick == clock && now.since(since) > self.context.tuning.leases.lease_hold_max)
+    }
+
+    /// Whether moving the early clock to `step` would cost a block its chance. Standing fences are postponed when the
+    /// clock leaves a tide.
+    pub fn holds_early_clock(&mut self, now: Moment, frontier: &Frontier, step: Tick, is_at_tide: bool) -> bool {
+        let at = Position::start_of(step, self.context.rank());
+        let meets_fence = |lease: &Lease| {
+            let limit = lease.reads.limit(&self.context, frontier, at);
+            limit.is_some_and(|limit| limit.fence.is_some() && limit.lane == Lane::Early)
+        };
+        let holds = self.leases.values().filter(|lease| lease.lane == Lane::Early).any(|lease| {
+            lease.stops_clock || is_at_tide && (lease.has_standing_fence || lease.is_awaited) || meets_fence(lease)
+        });
+        let clock = frontier.clock(Lane::Early);
+        let lingers = is_at_tide && self.lingers_until.is_some() && !self.has_held_for_long(now, Lane::Early, clock);
+        (holds || lingers) && note_hold(&mut self.early_held, now, clock)
+    }
+
+    /// Whether a block would lose its last try if a standing fence were postponed now, as one is when a holder begins to read
+    /// behind it. The clock stands meanwhile.
+    pub fn holds_standing_fences(&self) -> bool {
+        self.leases.values().any(|lease| lease.is_last_try && lease.has_standing_fence && lease.stops_clock)
+    }
+
+    /// Whether moving the late clock to `step` would cost a block its chance.
+    pub fn holds_late_clock(&mut self, now: Moment, frontier: &Frontier, step: Tick) -> bool {
+        let at = Position::start_of(step, self.context.rank());
+        let holds = self.leases.values().filter(|lease| lease.lane == Lane::Late).any(|lease| {
+            lease.stops_clock || lease.is_awaited || lease.reads.limit(&self.context, frontier, at).is_some()
+        });
+        holds && note_hold(&mut self.late_held, now, frontier.clock(Lane::Late))
+    }
+
+    /// When the next lease expires.
+    pub fn wake_at(&self) -> Moment {
+        self.leases.values().map(|lease| lease.until).chain(self.lingers_until).min().unwrap_or(Moment::MAX)
+    }
+
+    /// Whether a step of the clock alone can change what `read` finds: other sites write those rows, or the other lane.
+    fn changes_with_clock(&self, frontier: &Frontier, lane: Lane, read: Read) -> bool {
+        let fragment = read.keys.fragment();
+        let is_own = self.context.holding(fragment).is_some_and(|holding| holding.mode == Mode::Own);
+        !fragment.is_schema() && (!is_own || lane == Lane::Late && !frontier.own.late.contains_key(&fragment))
+    }
+}
+
+impl Lease {
+    fn allow_for_commit(&mut self, until: Moment) {
+        if self.is_retry && self.has_commit_arrived {
+            self.until = self.until.max(until);
+        }
+    }
+
+    /// Nobody waits for a lease that may outlast their deadline, unless that could cost a block its last try. Most leases end
+    /// long before they must.
+    fn is_worth_awaiting(&self, it: &Transaction) -> bool {
+        self.until < it.deadline || self.is_last_try || it.joining().is_some() && it.is_last_try()
+    }
+
+    /// A writer's patience may have run out while it waited for something else, such as a fence or the site. That must not cost
+    /// a block its last try.
+    fn is_respected_by(&self, now: Moment, writer: &Transaction) -> bool {
+        now < writer.gives_way_until || self.is_last_try && writer.last_tries_to_await > 0
+    }
+
+    fn note_giving_way(&self, now: Moment, writer: &mut Transaction, tuning: &Tuning) {
+        // This is no wait for another site, and must not get the writer refused.
+        if self.until >= writer.deadline {
+            writer.extend_deadline(self.until.since(now));
+        }
+        if now >= writer.gives_way_until {
+            writer.last_tries_to_await -= 1;
+        }
+        writer.gives_way_until = writer.gives_way_until.min(now + 2 * tuning.leases.retry_lease_max);
+    }
+
+    /// Whether `ran`, the COMMIT of this retry, would cost another block its last try. Their leases were granted side by side, but
+    /// this block may have written other rows than its rehearsal, which may even have been another block's. Waiting ends its lease,
+    /// so a last try that has kept to its own rows does not wait.
+    fn spoils(&self, other: &Self, ran: &Ran) -> bool {
+        let is_foreseen = |span: &Span| {
+            self.is_last_try && (span.fragment().table.is_index() || self.rows.iter().any(|row| span.contains(row)))
+        };
+        let mut written = ran.writes.keys().map(|key| Span::prefix(key)).chain(ran.ranges().iter().cloned());
+        other.is_last_try
+            && !std::ptr::eq(self, other)
+            && written.any(|span| other.protects_part_of(&span) && !is_foreseen(&span))
+    }
+
+    /// A block that has not lost yet may well have read other columns than writers change, so only its own rows count.
+    fn protects<'a>(&self, mut keys: impl Iterator<Item = &'a Bytes>) -> bool {
+        if self.is_retry { has_any(&self.reads, keys) } else { keys.any(|key| self.rows.contains(key)) }
+    }
+
+    /// The same for a large update, of whose keys only the ranges are at hand.
+    fn protects_part_of(&self, span: &Span) -> bool {
+        match self.is_retry {
+            true => self.reads.iter().any(|read| read.keys.overlaps(span)),
+            false => self.rows.iter().any(|row| span.contains(row)),
+        }
+    }
+}
+
+/// Notes that the clock is being held at `clock`, and returns true.
+fn note_hold(held: &mut Option<(Tick, Moment)>, now: Moment, clock: Tick) -> bool {
+    held.take_if(|(tick, _)| *tick != clock);
+    held.get_or_insert((clock, now));
+    true
+}
+
+fn has_any<'a>(reads: &Reads, mut keys: impl Iterator<Item = &'a Bytes>) -> bool {
+    keys.any(|key| reads.iter().any(|read| read.keys.contains(key)))
+}

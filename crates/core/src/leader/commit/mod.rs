@@ -1,0 +1,25 @@
+//! Takes a transaction from its arrival to its outcome. Start at [`scheduler`], which joins the other parts.
+//!
+//! No other room knows of this one.
+
+mod admission;
+pub(super) mod deduplicator;
+mod early;
+pub(super) mod environment;
+mod execution;
+mod last_run;
+mod late;
+mod leases;
+mod long;
+mod needs;
+pub(super) mod pacing;
+mod prefetch;
+mod refusals;
+mod row_queues;
+pub(super) mod scheduler;
+mod schema_queue;
+mod spreading;
+mod tally;
+mod transaction;
+mod transactions;
+mod waiting;

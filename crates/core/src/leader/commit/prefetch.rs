@@ -1,0 +1,58 @@
+//! Keeps disk reads off the serial path.
+//!
+//! While the store is having to wait for its disk, or the leader's thread is busy, each new transaction first runs on
+//! another thread, for nothing but to bring its rows into the cache. Many such runs wait for the disk side by side. At
+//! other times this would only be more work, so it is not done.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+
+use super::waiting::TransactionId;
+use crate::background::{Job, PrefetchJob};
+use crate::{BackgroundJob, Term, View};
+
+const JOBS_MAX: usize = 32;
+/// Those in one job wait for each other's reads.
+const PROGRAMS_PER_JOB: usize = 4;
+
+pub(in crate::leader) struct Prefetch {
+    term: Term,
+    queue: BTreeMap<u64, Bytes>,
+    jobs: usize,
+}
+
+impl Prefetch {
+    pub fn new(term: Term) -> Self {
+        Self { term, queue: BTreeMap::new(), jobs: 0 }
+    }
+
+    /// How many are waiting for a thread.
+    pub fn len(&self) -> usize {
+        self.queue.len()
+    }
+
+    pub fn push(&mut self, id: TransactionId, program: Bytes) {
+        self.queue.insert(id.0, program);
+    }
+
+    /// Otherwise a disk that fell behind would go on prefetching for those that have ended, and never catch up.
+    pub fn forget(&mut self, id: TransactionId) {
+        self.queue.remove(&id.0);
+    }
+
+    pub fn note_finished(&mut self) {
+        self.jobs -= 1;
+    }
+
+    pub fn start_jobs(&mut self, view: &Arc<View>) -> impl Iterator<Item = BackgroundJob> {
+        std::iter::from_fn(|| {
+            (self.jobs < JOBS_MAX && !self.queue.is_empty()).then(|| {
+                self.jobs += 1;
+                let programs = std::iter::from_fn(|| self.queue.pop_first()).take(PROGRAMS_PER_JOB).collect();
+                BackgroundJob { term: self.term, job: Job::Prefetch(PrefetchJob { programs, view: view.clone() }) }
+            })
+        })
+    }
+}

@@ -1,0 +1,199 @@
+//! Runs a site's transactions one at a time, each to its end, and commits a run if both rules allow it.
+//!
+//! A run that met an incomplete copy, or lacks a fence, has no effect. Its transaction waits, and runs again when what it
+//! was waiting for has happened, or is refused when that cannot happen in time.
+//!
+//! The scheduler only joins its parts, each of which owns its state and knows nothing of the scheduler.
+
+mod attempt;
+mod clocks;
+mod judging;
+mod news;
+mod outcomes;
+mod refusing;
+mod replan;
+mod staging;
+
+use std::sync::Arc;
+
+use tidemark_base::{Moment, Position, Tick};
+use tidemark_wire::event::Event;
+use tidemark_wire::message::{Forwarded, Origin};
+use tidemark_wire::schema::ChangeNumber;
+
+use super::admission::Admission;
+use super::early::lane::EarlyLane;
+use super::environment::Environment;
+use super::execution::Execution;
+use super::late::lane::LateLane;
+use super::leases::Leases;
+use super::pacing::Stager;
+use super::prefetch::Prefetch;
+use super::row_queues::RowQueues;
+use super::schema_queue::SchemaQueue;
+use super::spreading::Spreading;
+use super::tally::Tally;
+use super::transaction::Transaction;
+use super::transactions::{Order, Transactions};
+use super::waiting::TransactionId;
+use crate::context::Context;
+use crate::leader::control::schema::demand::Demand;
+use crate::leader::time::chooser::sampler::Sampler;
+use crate::{DiskError, Outcome, Output, Queueing, Refusal, RowRequest, Status, Term};
+
+pub(in crate::leader) struct Scheduler {
+    context: Arc<Context>,
+    admission: Admission,
+    transactions: Transactions,
+    prefetch: Prefetch,
+    execution: Execution,
+    stager: Stager,
+    early: EarlyLane,
+    late: LateLane,
+    row_queues: RowQueues,
+    leases: Leases,
+    pub sampler: Sampler,
+    tally: Tally,
+    spreading: Spreading,
+    schema_queue: SchemaQueue,
+    sweep_at: Moment,
+}
+
+impl Scheduler {
+    pub fn new(context: Arc<Context>, term: Term, tide: Tick, schema: ChangeNumber) -> Self {
+        Self {
+            admission: Admission::new(&context.tuning),
+            transactions: Transactions::default(),
+            prefetch: Prefetch::new(term),
+            execution: Execution::new(context.clone(), term),
+            stager: Stager::new(context.clone(), term),
+            early: EarlyLane::new(context.clone(), tide),
+            late: LateLane::new(context.clone()),
+            sampler: Sampler::new(context.clone()),
+            tally: Tally::default(),
+            spreading: Spreading::new(context.clone()),
+            schema_queue: SchemaQueue::new(context.clone(), schema),
+            row_queues: RowQueues::new(context.clone()),
+            leases: Leases::new(context.clone()),
+            sweep_at: Moment(0),
+            context,
+        }
+    }
+
+    pub fn describe(&self, now: Moment, status: &mut Status) {
+        (status.leading.transactions_waiting, status.leading.transactions_shed) =
+            (self.transactions.len(), self.admission.shed);
+        self.early.fences.describe(status);
+        status.leading.fences_asked += self.late.fences.len();
+        status.leading.lanes = self.tally.describe(now);
+    }
+
+    pub fn open_count(&self) -> usize {
+        self.transactions.len()
+    }
+
+    pub fn has_work(&self) -> bool {
+        !self.execution.long.has_site() && self.transactions.has_runnable(TransactionId::MAX)
+    }
+
+    pub fn wake_at(&self) -> Moment {
+        self.leases.wake_at().min(if self.transactions.is_empty() { Moment::MAX } else { self.sweep_at })
+    }
+
+    pub fn oldest_overlaid(&self) -> Position {
+        self.execution.long.oldest_overlaid()
+    }
+
+    pub fn schema_demand(&self) -> Demand {
+        self.schema_queue.demand()
+    }
+
+    /// The requests that wait in the queue of long transactions.
+    pub fn queued(&self) -> impl Iterator<Item = Origin> {
+        self.execution.long.queued().filter_map(|id| Some(self.transactions.get(id)?.origin))
+    }
+
+    pub fn submit(&mut self, env: &mut Environment, origin: Origin, forwarded: Forwarded) {
+        let (open, request) = (self.transactions.len(), &forwarded.request);
+        let refusal = if env.is_disk_full {
+            Some(Refusal::DiskFull)
+        } else {
+            let is_shed = !self.admission.admits(env.now, open, self.transactions.queued_count() + self.prefetch.len());
+            env.outlook().lost_among(&request.peers, env.now).or(is_shed.then_some(Refusal::Overloaded))
+        };
+        if let Some(outcome) = refusal.map(Outcome::Refused) {
+            return env.pending.record(Event::Conclude { origin, outcome, is_spreading: false });
+        }
+        env.clocks.late.iter_mut().for_each(|late| late.note_activity(env.now));
+        let is_prefetched = env.view.store.is_waiting_for_disk()
+            || env.is_thread_busy
+            || self.admission.is_busy(open)
+            || self.context.tuning.limits.always_prefetches;
+        let mut transaction = Transaction::new(env.now, origin, forwarded, is_prefetched);
+        self.row_queues.receive(env.now, &mut transaction);
+        match transaction.queueing {
+            // A locker that goes back to a queue must hold no fence while it waits there.
+            Some(Queueing::Join(locker, _)) => self.end_lease(locker, env.pending),
+            Some(Queueing::Leave(locker)) => self.leases.hand_over(env.now, locker, &mut transaction),
+            None => {}
+        }
+        let program = is_prefetched.then(|| transaction.program.clone());
+        let id = self.transactions.add(transaction);
+        program.into_iter().for_each(|program| self.prefetch.push(id, program));
+    }
+
+    /// If a node has given rows to a block without asking, others must queue behind it, and writers give way for a moment.
+    pub fn note_row_request(&mut self, env: &mut Environment, RowRequest { locker, keys, is_granted }: RowRequest) {
+        if is_granted && let Some(rows) = self.row_queues.adopt(env.now, locker, keys, &mut self.transactions.waiting) {
+            self.leases.protect(env.now, &env.pending.frontier, locker, rows);
+        }
+    }
+
+    pub fn begin_poll(&mut self, env: &mut Environment) {
+        self.admission.note_poll(env.now);
+        env.outputs.extend(self.prefetch.start_jobs(env.view).map(Output::RunInBackground));
+        self.execution.begin_poll(env.pending);
+        if self.execution.long.has_site() {
+            self.leases.allow_for_long_run(env.now);
+        }
+        self.end_leases(env.now, env.pending);
+        self.follow_choice(env);
+        self.follow_schema(env);
+        self.spreading.poll(env.now, env.contacts, env.pending);
+        if env.now >= self.sweep_at {
+            self.sweep(env);
+        }
+    }
+
+    /// Runs what can run at the present tick, as far as this poll has time for.
+    pub fn run(&mut self, env: &mut Environment) -> Result<(), DiskError> {
+        // A run that has the site to itself was judged by the fences as they stood. So was a lease.
+        if !self.execution.long.has_site() && !self.leases.holds_standing_fences() {
+            self.early.fences.postpone_standing(env.contacts, env.pending);
+        }
+        let is_in_batch = self.transactions.waiting.has_woken();
+        let order = match env.pending.frontier.has_late_lane() {
+            true => Order::Alternate,
+            false if is_in_batch => Order::WokenFirst { newcomers: self.early.tide_demand.latecomers() },
+            false => Order::WokenFirst { newcomers: TransactionId::MAX },
+        };
+        while self.may_run_more(env)
+            && let Some(mut taken) = self.transactions.take_runnable(order)
+        {
+            let decision = self.attempt(env, taken.id, &mut taken.transaction)?;
+            self.carry_out(env, taken, decision);
+        }
+        if !self.transactions.waiting.has_woken() {
+            self.late.fences.release_unclaimed(env.pending, &mut self.transactions.waiting);
+        }
+        if let Some(runs) = self.execution.exhausted_after().filter(|_| self.has_work()) {
+            self.admission.note_cut_short(env.now, runs);
+        }
+        Ok(())
+    }
+
+    fn may_run_more(&self, env: &Environment) -> bool {
+        let is_log_behind = env.is_congested || env.pending.is_full(&self.context.tuning);
+        self.execution.exhausted_after().is_none() && !is_log_behind && !self.execution.long.has_site()
+    }
+}

@@ -1,0 +1,172 @@
+//! Judges a run by the two rules, and commits it if they allow it.
+
+use tidemark_base::{Lane, Span, Stop};
+use tidemark_wire::piece::Manifest;
+use tidemark_wire::stream::Update;
+
+use super::Scheduler;
+use crate::leader::commit::environment::{Decision, Environment};
+use crate::leader::commit::last_run::LastRun;
+use crate::leader::commit::needs::Needs;
+use crate::leader::commit::schema_queue::SchemaQueue;
+use crate::leader::commit::transaction::Transaction;
+use crate::leader::commit::waiting::{Blocker, TransactionId};
+use crate::rules::Covered;
+use crate::run::Ran;
+use crate::{Finished, Outcome, Refusal};
+
+impl Scheduler {
+    /// Commits a run made at the next position of its lane, if both rules allow it.
+    pub(super) fn judge(
+        &mut self,
+        env: &mut Environment,
+        id: TransactionId,
+        it: &mut Transaction,
+        mut ran: Ran,
+    ) -> Decision {
+        if ran.result == Err(Stop::OutOfTime) {
+            return Decision::End(Outcome::Refused(Refusal::TimedOut));
+        }
+        if SchemaQueue::is_outdated(env, it, &ran) {
+            self.execution.long.forget(id);
+            self.stager.discard(id, env.pending);
+            it.last_run = LastRun::default();
+            return Decision::Again;
+        }
+        // Staging comes before the fences, so that no other site's readers wait for it. But a run that has the site to
+        // itself is lost if it must wait for them, so that one is staged last.
+        if ran.packed.is_some() && ran.limit.is_none() && self.execution.long.is_prepared(id) {
+            let peers = Needs::of(&self.context, ran.writes.keys(), ran.ranges()).peers;
+            if let Err(refused) = env.check_peers(it, &peers, None) {
+                return refused;
+            }
+            if !self.is_staged(env.now, id, it, &mut ran) {
+                return self.wait_for_staging(id, ran);
+            }
+        }
+        let for_schema = match ran.limit.filter(|limit| limit.is_prepared()) {
+            Some(limit) => Some(self.wait_for_prepared_rows(env, it, limit)),
+            None => self.schema_queue.judge(env, (id, it), &ran).map(|wait| self.stand_aside(env, it, wait)),
+        };
+        let waiting = &mut self.transactions.waiting;
+        let verdict = match it.lane {
+            _ if let Some(decision) = for_schema => Err(decision),
+            _ if std::mem::take(&mut it.must_find_rows) => {
+                self.row_queues.add_rows(it, &ran.discarded);
+                Err(Decision::Again)
+            }
+            Lane::Early => self.early.judge(env, it, &ran, waiting),
+            Lane::Late => match self.late.needs(env, it, &ran, waiting) {
+                Ok(needs) => {
+                    self.early.fences.release(&mut it.claim, env.pending, waiting);
+                    self.late.judge(env, it, (&ran, needs), waiting)
+                }
+                // It has moved to the early lane. This run cannot commit there, but it shows which fences to ask for.
+                Err(again) if it.lane == Lane::Early => self.early.judge(env, it, &ran, waiting).and(Err(again)),
+                Err(again) => Err(again),
+            },
+        };
+        let present = env.pending.frontier.present().tick;
+        let decision = match verdict {
+            // It has seen a version that was committed in the early lane, above where it stands.
+            Ok(covered) if ran.newest_seen >= covered.position() => {
+                Decision::Wait(Blocker::clock(it.lane, ran.newest_seen.tick.next()))
+            }
+            // Nothing can refuse it once it has committed, so its answer must not have to wait far past its deadline.
+            Ok(covered)
+                if env.now + covered.position().tick.since(present)
+                    > it.deadline + self.context.tuning.timeouts.wait_max / 2
+                    && covered.position().tick > present =>
+            {
+                Decision::End(Outcome::Refused(env.outlook().too_late(it)))
+            }
+            Ok(_) if !env.outlook().has_heard_from_peers(it) => Decision::Wait(Blocker::Ping),
+            // A run that has had the site to itself would be lost if it waited, so it has waited before, unless it has a lease.
+            Ok(_)
+                if (ran.memo.is_some() || self.execution.long.is_prepared(id) || self.leases.covers_retry(it))
+                    && let Some(lease) = self.leases.blocker(env.now, it, &ran) =>
+            {
+                Decision::Wait(lease)
+            }
+            Ok(_) if !self.is_staged(env.now, id, it, &mut ran) => return self.wait_for_staging(id, ran),
+            Ok(covered) => return self.commit(env, (id, it), ran, covered),
+            Err(decision) => decision,
+        };
+        // What a run read says nothing about an earlier position, so it is of no use after a move to the late lane.
+        // Nor is it when a late run must be made afresh.
+        let is_of_use = !matches!(decision, Decision::Again) || it.lane == Lane::Early;
+        env.pending.changed.note_wanted(&env.pending.frontier);
+        let ran = self.execution.long.keep(id, ran).filter(|_| is_of_use);
+        it.last_run = ran.map(|ran| self.execution.long.last_run(id, ran)).unwrap_or_default();
+        decision
+    }
+
+    pub(super) fn commit(
+        &mut self,
+        env: &mut Environment,
+        (id, it): (TransactionId, &mut Transaction),
+        mut ran: Ran,
+        covered: Covered,
+    ) -> Decision {
+        let mut position = covered.position();
+        assert!(ran.limit.is_none(), "a run commits only if the read rule allows all that it read");
+        // A block that has lost says nothing of what it writes. Its retry will.
+        if ran.result.as_ref().is_ok_and(|verdict| verdict.commit) {
+            let holds_rows = it.locker().is_some_and(|locker| self.row_queues.has_had_turn(locker));
+            self.sampler.note(&ran, holds_rows, &env.pending.frontier.choice);
+        }
+        let answer = match &mut ran.result {
+            Ok(verdict) => std::mem::take(&mut verdict.answer),
+            Err(stop) => return Decision::End(Outcome::Refused(Refusal::Stopped(stop.clone()))),
+        };
+        assert!(ran.newest_seen < position, "a run commits only above every version that it read");
+        let written = || ran.writes.fragments().chain(ran.ranges().iter().map(Span::fragment));
+        let changes = &env.pending.frontier.changes;
+        let absent = ran.repeats.and_then(|first| self.spreading.note_repeat(env.now, position, first, changes));
+        let absent = match absent {
+            None if ran.schema_change.is_none() => self.spreading.note_commit(env.now, position, written()),
+            absent => absent,
+        };
+        let is_spreading = absent.is_some() || ran.schema_change.is_some();
+        let held = ran.schema_change.map(|_| ran.spans_held());
+        env.pending.keep_until_stored(ran.writes.reservation.take());
+        let manifest = ran.packed.map(|packed| Manifest { stage: self.stager.finish(id), fragments: packed.fragments });
+        let manifest = manifest.filter(|manifest| !manifest.fragments.is_empty()).map(Box::new);
+        let writes = ran.writes.into_writes();
+        match held {
+            None => env.pending.commit(covered, writes, manifest),
+            Some(held) => {
+                position = self.schema_queue.prepare(env, covered, Update { position, writes, manifest }, held)
+            }
+        }
+        if let Some((locker, _)) = it.joining() {
+            // An early answer waits for the present, and a lease would be over before its client had heard of it.
+            let is_at_present = it.lane == Lane::Late || env.clocks.late.is_none();
+            if self.row_queues.grant(env.now, locker, it.is_retry) && is_at_present {
+                self.leases.grant(env.now, &env.pending.frontier, it, ran.reads);
+            }
+            it.queueing = None;
+            // The whole queue waits for this entry.
+            env.pending.hurry();
+        }
+        if let Some(next) = it.locker().and_then(|locker| self.row_queues.next_after(locker)) {
+            self.late.fences.hand_on(env.now, &mut it.late_claim, next);
+        }
+        if it.queueing.is_some() && !it.lease.is_zero() && env.clocks.late.is_none() {
+            self.leases.linger(env.now, it.lease);
+            env.pending.hurry();
+        }
+        if let Some(late) = env.clocks.late.as_mut().filter(|_| it.lane == Lane::Early) {
+            late.note_early_commit(position.tick);
+        }
+        let waited_for = self.tally.count(env.now, self.context.site, env.clocks.late.is_some(), it);
+        let finished = Finished {
+            answer,
+            position,
+            lag: it.began.since(position.tick),
+            waited_for,
+            absent: absent.unwrap_or_default(),
+        };
+        if is_spreading { Decision::Spread(finished) } else { Decision::End(Outcome::Finished(finished)) }
+    }
+}

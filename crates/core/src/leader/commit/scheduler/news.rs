@@ -1,0 +1,83 @@
+//! Wakes the transactions that were waiting for what the leader has just learned.
+
+use tidemark_base::{SiteId, Tick};
+use tidemark_wire::stream::Notice;
+
+use super::Scheduler;
+use crate::Tuning;
+use crate::leader::commit::environment::Environment;
+use crate::leader::commit::waiting::{Blocker, TransactionId};
+use crate::leader::pending::Pending;
+
+impl Scheduler {
+    pub fn note_prefetched(&mut self, ids: Vec<u64>) {
+        self.prefetch.note_finished();
+        ids.into_iter().for_each(|id| self.transactions.note_prefetched(TransactionId(id)));
+    }
+
+    pub fn note_clock(&mut self, tick: Tick) {
+        self.transactions.waiting.wake_clock(tick);
+    }
+
+    pub fn note_mark(&mut self, writer: SiteId) {
+        self.transactions.waiting.wake(Blocker::Mark(writer));
+    }
+
+    pub fn note_ping(&mut self) {
+        self.transactions.waiting.wake(Blocker::Ping);
+    }
+
+    pub fn note_lift_all(&mut self, writer: SiteId) {
+        self.transactions.waiting.wake_lifts(writer);
+    }
+
+    pub fn note_notice(&mut self, pending: &mut Pending, from: SiteId, notice: &Notice) {
+        let waiting = &mut self.transactions.waiting;
+        match *notice {
+            Notice::Ask { .. } | Notice::Announce { .. } | Notice::MoveToEarly(_) | Notice::FeedEnds(_) => {}
+            // Those that wait for prepared rows are woken by anything from their writer.
+            Notice::Prepare(_) | Notice::Resolve => {}
+            // Early transactions that read the fragment must now leave their lane.
+            Notice::MoveToLate { .. } => waiting.wake_lifts(from),
+            Notice::Grant { fence, start } => {
+                self.early.fences.note_grant(from, fence, start, pending, waiting);
+                self.late.fences.note_grant(from, fence, start, pending, waiting);
+                if pending.frontier.has_late_lane() {
+                    waiting.wake(Blocker::Grants(fence));
+                }
+            }
+            Notice::Lift(fence) | Notice::Postpone { fence, .. } => {
+                waiting.wake(Blocker::Lift(from, fence));
+                waiting.wake(Blocker::LateLift(from));
+            }
+            Notice::LiftAll => waiting.wake_lifts(from),
+        }
+    }
+
+    /// Acts on the changes of the schema that have been adopted since the last poll, and on the site's ballot.
+    pub(super) fn follow_schema(&mut self, env: &mut Environment) {
+        let news = self.schema_queue.review(env);
+        if news.may_go_on {
+            self.transactions.waiting.wake(Blocker::Ballot);
+        }
+        if news.has_lifts {
+            self.transactions.waiting.wake_catalog_readers();
+        }
+        for change in &news.adopted {
+            self.transactions.waiting.wake(Blocker::Adoption);
+            self.transactions.waiting.wake(Blocker::Mark(self.context.site));
+            if change.origin == self.context.site && !change.is_void() {
+                self.spreading.note_change(env.now, change);
+            }
+            // Changes take their turns, and time spent in a queue that moves is no wait for a lost site. Other sites can
+            // win the ballot again and again, so the extension is bounded, as that of a large transaction is.
+            for id in self.schema_queue.ids() {
+                let it = self.transactions.get_mut(id).expect("it leaves the queue when it ends");
+                // The bound counts from its first try: one that was prepared, and lost its number, arrives anew.
+                let Tuning { timeouts, limits, .. } = &self.context.tuning;
+                let excess = env.time.since(it.began).saturating_sub(limits.background_time_max / 2);
+                it.extend_deadline((env.now + timeouts.wait_max.saturating_sub(excess)).since(it.deadline));
+            }
+        }
+    }
+}

@@ -1,0 +1,201 @@
+//! A transaction at the leader, from its arrival until its outcome is recorded.
+//!
+//! ```text
+//!  arrives ──► Prefetching ──► Queued ──► Running ──► its outcome is recorded
+//!     └──────────────────────────▲         │   ▲
+//!                                          ▼   │
+//!                                  Waiting or InBackground
+//! ```
+//!
+//! It can be refused in any state. It has no effect until the run that commits.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use bytes::Bytes;
+use smallvec::SmallVec;
+use tidemark_base::{Fragment, Lane, Moment, Position, SiteId, Tick};
+use tidemark_wire::message::{Forwarded, Origin};
+use tidemark_wire::promises::Sites;
+
+use super::early::fences::Claim;
+use super::last_run::LastRun;
+use super::late::fences::LateClaim;
+use super::waiting::Blocker;
+use crate::site::Limit;
+use crate::{LockerId, Queueing, Sender};
+
+const LAST_TRIES_AWAITED_MAX: u8 = 3;
+
+pub(in crate::leader) struct Transaction {
+    pub origin: Origin,
+    pub program: Bytes,
+    pub sender: Option<Sender>,
+    /// It must run after this position.
+    pub floor: Position,
+    /// The position that its client named. If that is a change of the schema, the site must have adopted it too.
+    pub after: Position,
+    /// When the client sent it, in the time that the sites share.
+    pub began: Tick,
+    pub arrived: Moment,
+    pub deadline: Moment,
+    /// Whether the deadline is the client's own, which bounds computing as well as waiting.
+    pub has_timeout: bool,
+    /// What it has been allowed for fences on the catalog. It needs a new one after each step of a change of placement.
+    pub time_for_fencing: Duration,
+    /// Until when a wait for memory, or in the queue of long transactions, does not count against a deadline that is not the client's own.
+    pub may_wait_for_room_until: Moment,
+    pub queueing: Option<Queueing>,
+    /// See [`crate::Request::is_retry`].
+    pub is_retry: bool,
+    /// See [`crate::Request::lease`].
+    pub lease: Duration,
+    /// Whether it must run once before it queues, to learn which rows it would write.
+    pub must_find_rows: bool,
+    /// It waits for no further lease from this moment on.
+    pub gives_way_until: Moment,
+    /// Except for this many more of blocks that have lost twice.
+    pub last_tries_to_await: u8,
+    /// Whether it is the COMMIT of a retry whose lease still lasted when the scheduler last looked at it.
+    pub has_retry_lease: bool,
+    /// The lane that it runs in, while the site has two.
+    pub lane: Lane,
+    /// Whether it has had to leave the early lane, so that it must not go back.
+    pub has_left_early: bool,
+    /// Whether its reads have been counted as interest in other sites' early rows.
+    pub has_shown_interest: bool,
+    pub claim: Claim,
+    pub late_claim: LateClaim,
+    /// The stop at which the late clock will wait for it.
+    pub turn: Option<Tick>,
+    /// The same for the early clock, while the site has two lanes.
+    pub early_turn: Option<Tick>,
+    pub last_run: LastRun,
+    /// The eager peers that its last run needed: a guess at what the next will.
+    pub peers: Sites,
+    /// The fragments that its last run in the early lane wrote: likewise a guess.
+    pub early_writes: SmallVec<[Fragment; 4]>,
+    /// The incomplete copy that it is waiting for, if that is what it is waiting for.
+    pub limit: Option<Limit>,
+    pub waited_for: Vec<SiteId>,
+    state: State,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(in crate::leader) enum State {
+    /// Another thread is bringing its rows into the cache.
+    Prefetching,
+    /// It has not run yet, and is in line to.
+    Queued,
+    /// The scheduler is looking at it now.
+    Running,
+    /// It runs again when the blocker is gone.
+    Waiting(Blocker),
+    /// It is running on another thread.
+    InBackground,
+}
+
+impl Transaction {
+    pub fn new(now: Moment, origin: Origin, forwarded: Forwarded, is_prefetched: bool) -> Self {
+        let Forwarded { request, began, time_left, .. } = forwarded;
+        Self {
+            origin,
+            program: request.program,
+            sender: request.sender,
+            floor: request.freshness.floor(began),
+            after: request.freshness.after.unwrap_or_default(),
+            began,
+            arrived: now,
+            deadline: now + time_left,
+            time_for_fencing: Duration::ZERO,
+            has_timeout: request.timeout.is_some(),
+            may_wait_for_room_until: now,
+            is_retry: request.is_retry,
+            lease: request.lease.unwrap_or_default(),
+            must_find_rows: request.is_retry,
+            gives_way_until: Moment::MAX,
+            last_tries_to_await: LAST_TRIES_AWAITED_MAX,
+            has_retry_lease: false,
+            queueing: request.queueing,
+            lane: Lane::Late,
+            has_left_early: false,
+            has_shown_interest: false,
+            claim: Claim::default(),
+            late_claim: LateClaim::default(),
+            turn: None,
+            early_turn: None,
+            last_run: LastRun::default(),
+            peers: Sites::new(),
+            early_writes: SmallVec::new(),
+            limit: None,
+            waited_for: Vec::new(),
+            state: if is_prefetched { State::Prefetching } else { State::Queued },
+        }
+    }
+
+    pub fn state(&self) -> &State {
+        &self.state
+    }
+
+    /// Moves to `next`, and returns the state that it leaves.
+    pub fn enter(&mut self, next: State) -> State {
+        use State::*;
+        let is_allowed = matches!(
+            (&self.state, &next),
+            (Prefetching, Queued)
+                | (Queued | Waiting(_) | InBackground, Running)
+                | (Running, Waiting(_) | InBackground)
+        );
+        assert!(is_allowed, "a transaction cannot go from {:?} to {next:?}", self.state);
+        std::mem::replace(&mut self.state, next)
+    }
+
+    /// Forgets its runs, and puts it back in line.
+    pub fn start_again(&mut self) {
+        (self.lane, self.has_left_early, self.has_shown_interest) = (Lane::Late, false, false);
+        (self.claim, self.late_claim, self.last_run, self.peers, self.early_writes) = Default::default();
+        (self.limit, self.state) = (None, State::Queued);
+    }
+
+    /// Allows for time that is spent working rather than waiting. A client's own timeout covers both.
+    pub fn extend_deadline(&mut self, span: Duration) {
+        if !self.has_timeout {
+            self.deadline = self.deadline + span;
+        }
+    }
+
+    /// It must wait for this incomplete copy.
+    pub fn note_limit(&mut self, limit: Limit) {
+        self.limit = Some(limit);
+        self.note_waited_for(limit.writer);
+    }
+
+    pub fn note_waited_for(&mut self, site: SiteId) {
+        if !self.waited_for.contains(&site) {
+            self.waited_for.push(site);
+        }
+    }
+
+    /// The block that it speaks for, if that is in the queues for rows.
+    pub fn locker(&self) -> Option<LockerId> {
+        self.queueing.as_ref().map(|&(Queueing::Join(locker, _) | Queueing::Leave(locker))| locker)
+    }
+
+    /// The block and its rows, if this is a request to queue for rows that were selected `FOR UPDATE`.
+    pub fn joining(&self) -> Option<(LockerId, &[Bytes])> {
+        if let Some(Queueing::Join(locker, keys)) = &self.queueing { Some((*locker, keys)) } else { None }
+    }
+
+    /// If it asks for the lease of a last try: the indexes that it must fence whole. The keys of their entries depend on
+    /// values that the block has yet to read or send. `discarded` is what its rehearsal wrote.
+    pub fn leased_indexes(&self, discarded: &[Bytes]) -> Vec<Fragment> {
+        let Some((_, rows)) = self.joining().filter(|_| self.is_last_try()) else { return Vec::new() };
+        let fragments = rows.iter().chain(discarded).map(|key| Fragment::of(key));
+        BTreeSet::from_iter(fragments.filter(|fragment| fragment.table.is_index())).into_iter().collect()
+    }
+
+    /// Whether its block has lost twice, and so asks for a lease of any length.
+    pub fn is_last_try(&self) -> bool {
+        self.is_retry && self.lease == Duration::MAX
+    }
+}

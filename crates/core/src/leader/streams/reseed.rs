@@ -1,0 +1,260 @@
+//! Brings back a holder that has fallen off the end of this site's stream.
+//!
+//! A reseed sends the holder two things, mixed in one sequence of chunks:
+//!
+//! - **The past**, from a [`Scan`] of this site's rows: what this site wrote between the point at which the holder fell
+//!   off and the *base*, which is where the stream stood when the reseed began.
+//! - **The present**, from the stream: every update after the base, as it is committed.
+//!
+//! The holder merges versions by position, so their order does not matter, it loses nothing newer from another writer,
+//! and the scan needs no snapshot. The last chunk says how far the stream has been covered, and the stream goes on from
+//! there. Because the reseed reads the stream as it grows, the stream need not be kept for as long as the scan takes.
+//! So a reseed ends however long that is, provided that the link is faster than the site writes. The scan fills the window
+//! again and again, so the stream is read even then, within an allowance of its own.
+//!
+//! A large update may be on its way at the base. If it has committed, the scan waits until it is installed. If not, its
+//! pieces so far are sent first, and the stream brings the rest.
+
+mod scan;
+mod window;
+
+use tidemark_base::{Fragment, Lane, Position, SiteId};
+use tidemark_wire::message::Body;
+use tidemark_wire::piece::{Manifest, Packer, RowRef, StageId};
+use tidemark_wire::promises::Fence;
+use tidemark_wire::stream::{Item, ReseedChunk, ReseedEnd, ReseedProgress, StreamNumber, Update, Write};
+
+pub(in crate::leader) use self::scan::{Scan, StepSize};
+pub(in crate::leader) use self::window::Window;
+use super::sender::Recent;
+use crate::context::Context;
+use crate::leader::Host;
+use crate::leader::contacts::Contacts;
+use crate::replica::Replica;
+use crate::site::SiteState;
+use crate::{DiskError, LogIndex, Output, Term};
+
+pub(in crate::leader) struct Reseed {
+    term: Term,
+    holder: SiteId,
+    /// The holder has all that this site committed before this position.
+    since: Position,
+    /// The entry that gives up this site's fences at the holder. The base must come after it.
+    barrier: LogIndex,
+    /// Absent until the barrier is stored and the holder answers.
+    pass: Option<Pass>,
+}
+
+/// One try at the reseed, from one base.
+struct Pass {
+    /// That of the next chunk.
+    progress: ReseedProgress,
+    /// The scan may begin once the store holds this entry, and the large updates that were being installed at it.
+    base_entry: LogIndex,
+    uninstalled: Vec<Position>,
+    scan: Scan,
+    /// The stream has been read up to here.
+    followed: StreamNumber,
+    /// How much of it has been read since the window last had room.
+    overflow_bytes: usize,
+    /// For the next chunk.
+    gathered: Gathered,
+    window: Window<ReseedChunk>,
+    /// What the last chunk says, once it has been made: how far the stream is covered, and the site's position there.
+    end: Option<(StreamNumber, Position)>,
+}
+
+#[derive(Default)]
+struct Gathered {
+    items: Vec<Item>,
+    fences: Option<Vec<Fence>>,
+    bytes: usize,
+}
+
+impl Reseed {
+    pub fn new(term: Term, holder: SiteId, since: Position, barrier: LogIndex) -> Self {
+        Self { term, holder, since, barrier, pass: None }
+    }
+
+    pub fn is_done(&self, confirmed: StreamNumber) -> bool {
+        self.pass.as_ref().is_some_and(|pass| confirmed >= pass.progress.base)
+    }
+
+    /// A position before which a holder that has `confirmed` this much is known to have everything.
+    pub fn complete_before(&self, confirmed: StreamNumber) -> Position {
+        let end = self.pass.as_ref().and_then(|pass| pass.end).filter(|&(through, _)| confirmed >= through);
+        end.map_or(self.since, |(_, position)| position)
+    }
+
+    pub fn note_progress(&mut self, progress: Option<ReseedProgress>) {
+        if let Some((pass, progress)) = self.pass.as_mut().zip(progress) {
+            pass.window.confirm(progress);
+        }
+    }
+
+    /// Does a little of the work, and says whether more could be done at once.
+    pub fn poll(
+        &mut self,
+        context: &Context,
+        host: &mut Host,
+        contacts: &Contacts,
+        recent: &Recent,
+    ) -> Result<bool, DiskError> {
+        let state = &host.replica.state;
+        let cut = state.outbox.holders.get(&self.holder).and_then(|holder| holder.cut_short);
+        // The holder was away, or too slow, for so long that the stream has been trimmed past the reseed as well.
+        self.pass.take_if(|pass| pass.end.is_none() && cut.is_some_and(|cut| pass.followed < cut.through));
+        #[cfg(debug_assertions)]
+        if crate::Mistake::ReseedNeedsItsBase.is_planted() {
+            self.pass.take_if(|pass| pass.end.is_none() && cut.is_some_and(|cut| pass.progress.base < cut.through));
+        }
+        let leader = contacts.leader(self.holder).filter(|_| !contacts.is_silent(host.now, self.holder));
+        let Some(leader) = leader.filter(|_| host.replica.stored >= self.barrier) else { return Ok(false) };
+        let pass = self.pass.get_or_insert_with(|| Pass::new(context, self.term, self.holder, self.since, state));
+        if pass.is_window_open(context.tuning.sizes.in_flight_bytes_max) {
+            pass.overflow_bytes = 0;
+        }
+        if pass.end.is_none() && pass.overflow_bytes < context.tuning.sizes.in_flight_bytes_max {
+            pass.gather(context, host, self.holder, recent)?;
+        }
+        let chunks = pass.window.take_due(host.now, &context.tuning);
+        host.outputs.extend(chunks.into_iter().map(|chunk| Output::send(leader, Body::Reseed(chunk))));
+        Ok(pass.is_window_open(context.tuning.sizes.in_flight_bytes_max / 2) || pass.window.can_send(&context.tuning))
+    }
+}
+
+impl Pass {
+    fn new(context: &Context, term: Term, holder: SiteId, since: Position, state: &SiteState) -> Self {
+        let uninstalled = state.installs.updates().map(|update| update.position);
+        let mut pass = Self {
+            progress: ReseedProgress { term, base: state.outbox.last, chunk: 0 },
+            base_entry: state.applied.index,
+            uninstalled: uninstalled
+                .filter(|position| context.placement().is_committer(context.site, *position))
+                .collect(),
+            scan: Scan::new(Some(context.site), since),
+            followed: state.outbox.last,
+            overflow_bytes: 0,
+            gathered: Gathered::default(),
+            window: Window::default(),
+            end: None,
+        };
+        #[cfg(debug_assertions)]
+        if crate::Mistake::ReseedOverlooksLargeUpdates.is_planted() {
+            pass.uninstalled.clear();
+            return pass;
+        }
+        for (stage, open) in state.stages.of(context.site) {
+            for item in open.pieces.iter().map(|piece| Item::Piece { stage, piece: piece.clone() }) {
+                pass.add_part(context, &item, holder, state);
+            }
+        }
+        pass
+    }
+
+    fn may_scan(&self, context: &Context, replica: &Replica) -> bool {
+        replica.stored >= self.base_entry
+            && !replica.view.large_updates.iter().any(|update| self.uninstalled.contains(&update.position))
+            && self.followed == replica.state.outbox.last
+            && self.is_window_open(context.tuning.sizes.in_flight_bytes_max / 2)
+    }
+
+    /// Whether there is more to gather, and less than `bytes_max` is unconfirmed.
+    fn is_window_open(&self, bytes_max: usize) -> bool {
+        self.end.is_none() && self.window.bytes() < bytes_max
+    }
+
+    /// Reads the stream first, since it does not wait, and lets the scan fill only half of the window.
+    fn gather(&mut self, context: &Context, host: &Host, holder: SiteId, recent: &Recent) -> Result<(), DiskError> {
+        let (state, store) = (&host.replica.state, &*host.replica.view.store);
+        let chunk_bytes = context.tuning.sizes.packet_bytes;
+        // Records that are gone were not for this holder, or the pass would have been given up.
+        self.followed = self.followed.max(state.outbox.trimmed);
+        for record in recent.read(store, self.followed, state.outbox.last, 2 * chunk_bytes)?.iter() {
+            self.followed = record.number;
+            if !self.is_window_open(context.tuning.sizes.in_flight_bytes_max) {
+                self.overflow_bytes += record.bytes();
+            }
+            #[cfg(debug_assertions)]
+            if crate::Mistake::ReseedSkipsStream.is_planted() {
+                continue;
+            }
+            // Notices are left out: the end of a reseed says what they came to, and the holder asks again for its fences.
+            for item in record.items.iter().filter(|item| !matches!(item, Item::Notice { .. })) {
+                self.add_part(context, item, holder, state);
+            }
+        }
+        if !self.may_scan(context, host.replica) {
+            return Ok(());
+        }
+        let is_held = |fragment| context.holding(fragment).is_some_and(|held| held.audience.contains(&holder));
+        let size =
+            StepSize { versions: context.tuning.sizes.step_versions_max, bytes: 4 * context.tuning.sizes.packet_bytes };
+        for (position, write) in
+            self.scan.step(context.placement(), store, state.history.retention.horizon, size, &is_held)?
+        {
+            for item in carry_version(position, write, context.tuning.sizes.piece_bytes) {
+                self.add(item, state, chunk_bytes);
+            }
+        }
+        if self.scan.is_finished() {
+            let mut promises = state.frontier.own.concerning(is_held);
+            for fence in std::mem::take(&mut promises.fences).iter() {
+                self.gathered.bytes += fence.bytes();
+                self.gathered.fences.get_or_insert_default().push(fence.clone());
+                if self.gathered.bytes >= chunk_bytes {
+                    self.close_chunk(state, None);
+                }
+            }
+            let end = ReseedEnd {
+                through: self.followed,
+                position: state.frontier.present(),
+                early_position: state.frontier.position(Lane::Early),
+                promises,
+                exact_from: state.history.retention.horizon,
+                feeds: state.feed.ends_of(context.site).filter(|&(fragment, ..)| is_held(fragment)).collect(),
+            };
+            self.end = Some((end.through, state.frontier.unpublished_from()));
+            self.close_chunk(state, Some(end));
+        }
+        Ok(())
+    }
+
+    fn add_part(&mut self, context: &Context, item: &Item, holder: SiteId, state: &SiteState) {
+        if let Some(part) = item.part_for(&[holder], context.placement()) {
+            self.add(part, state, context.tuning.sizes.packet_bytes);
+        }
+    }
+
+    fn add(&mut self, item: Item, state: &SiteState, chunk_bytes: usize) {
+        self.gathered.bytes += item.bytes();
+        self.gathered.items.push(item);
+        if self.gathered.bytes >= chunk_bytes {
+            self.close_chunk(state, None);
+        }
+    }
+
+    fn close_chunk(&mut self, state: &SiteState, end: Option<ReseedEnd>) {
+        let stream_id = state.frontier.stream_id.expect("a site that has a stream has a stream id");
+        let schema = state.frontier.changes.adopted;
+        let Gathered { items, fences, bytes } = std::mem::take(&mut self.gathered);
+        self.window.push(
+            self.progress,
+            ReseedChunk { stream_id, progress: self.progress, items, end, fences, schema },
+            bytes,
+        );
+        self.progress.chunk += 1;
+    }
+}
+
+/// The items that carry one version that the scan has found: an update, after pieces if the value is long.
+pub(in crate::leader) fn carry_version(position: Position, write: Write, piece_bytes: usize) -> Vec<Item> {
+    if write.value.len() <= piece_bytes || Fragment::of(&write.key).is_schema() {
+        return vec![Item::Update(Update::whole(position, vec![write]))];
+    }
+    let mut packer = Packer::new(piece_bytes);
+    packer.push(RowRef { key: &write.key, operation: write.operation, number: write.number, value: &write.value });
+    let (stage, (pieces, fragments)) = (StageId::RESEEDED_VERSION, packer.finish());
+    let commit = Update { position, writes: Vec::new(), manifest: Some(Box::new(Manifest { stage, fragments })) };
+    pieces.into_iter().map(|piece| Item::Piece { stage, piece }).chain([Item::Update(commit)]).collect()
+}

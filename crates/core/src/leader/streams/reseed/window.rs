@@ -1,0 +1,75 @@
+//! The chunks of a reseed or of a fill that the holder has yet to confirm.
+//!
+//! The holder takes chunks only in order. If it confirms nothing for a while, all of them are sent again (go-back-N).
+
+use std::collections::VecDeque;
+
+use tidemark_base::Moment;
+use tidemark_wire::stream::ReseedProgress;
+
+use crate::Tuning;
+
+/// Keeps a repeat of the whole window from holding up the node's thread.
+const CHUNKS_AT_ONCE_MAX: usize = 4;
+
+pub(in crate::leader) struct Window<Chunk> {
+    /// Consecutive, each with its size.
+    chunks: VecDeque<(ReseedProgress, Chunk, usize)>,
+    bytes: usize,
+    /// How many from the front are on their way.
+    sent_count: usize,
+    /// When to take those for lost. Unset until the wait for the present front has begun.
+    resend_at: Option<Moment>,
+}
+
+impl<Chunk> Default for Window<Chunk> {
+    fn default() -> Self {
+        Self { chunks: VecDeque::new(), bytes: 0, sent_count: 0, resend_at: None }
+    }
+}
+
+impl<Chunk: Clone> Window<Chunk> {
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
+    pub fn chunk_count(&self) -> usize {
+        self.chunks.len()
+    }
+
+    /// The pieces of one large update may be far more than can be on their way at once. And a holder drops what would overflow
+    /// its backlog, after which nothing gets through until the repeat.
+    pub fn can_send(&self, tuning: &Tuning) -> bool {
+        let sent_bytes: usize = self.chunks.range(..self.sent_count).map(|(.., bytes)| bytes).sum();
+        let bytes_max = tuning.sizes.in_flight_bytes_max.min(tuning.sizes.backlog_bytes_max as usize / 2);
+        self.sent_count < self.chunks.len() && sent_bytes < bytes_max
+    }
+
+    pub fn push(&mut self, progress: ReseedProgress, chunk: Chunk, bytes: usize) {
+        self.bytes += bytes;
+        self.chunks.push_back((progress, chunk, bytes));
+    }
+
+    /// The holder has stored every chunk up to `progress`, which may belong to another reseed.
+    pub fn confirm(&mut self, progress: ReseedProgress) {
+        let Some(last) = self.chunks.iter().position(|(sent, ..)| *sent == progress) else { return };
+        self.bytes -= self.chunks.drain(..=last).map(|(.., bytes)| bytes).sum::<usize>();
+        (self.sent_count, self.resend_at) = (self.sent_count.saturating_sub(last + 1), None);
+    }
+
+    /// The chunks to send now.
+    pub fn take_due(&mut self, now: Moment, tuning: &Tuning) -> Vec<Chunk> {
+        if self.resend_at.take_if(|at| now >= *at).is_some() {
+            self.sent_count = 0;
+        }
+        if !self.chunks.is_empty() {
+            self.resend_at.get_or_insert(now + 2 * tuning.timeouts.silence);
+        }
+        let mut due = Vec::new();
+        while due.len() < CHUNKS_AT_ONCE_MAX && self.can_send(tuning) {
+            due.push(self.chunks[self.sent_count].1.clone());
+            self.sent_count += 1;
+        }
+        due
+    }
+}

@@ -1,0 +1,108 @@
+//! Chooses between a holder's planned relays and the direct link.
+//!
+//! The holder reports the latest packet that reached it through the relays. If that grows old, a relay is slow or lost,
+//! and the stream goes around them. Empty packets still test the relays, and the stream returns once they keep time.
+//!
+//! The planner uses relays wherever they delay no early clock. But readers wait for late marks, which no clock follows. So
+//! a stream with late fragments keeps its relays only if they take no longer than the network's longest link.
+//! With two lanes no clock follows the early marks either, and a holder stops its clock only for one that is not far behind.
+
+use std::time::Duration;
+
+use tidemark_base::{Moment, SiteId, Stage};
+
+use crate::context::Context;
+
+pub(in crate::leader) struct Route {
+    /// The first relay, if the plan has any and they are fit for the stream.
+    pub relay: Option<SiteId>,
+    /// The same for each [`Haste`].
+    relay_by_haste: [Option<SiteId>; 3],
+    haste: Haste,
+    /// The oldest that the holder's report should be.
+    allowance: Duration,
+    /// How long the relays must keep time before they are trusted again.
+    probation: Duration,
+    relayed: Moment,
+    /// While they are being bypassed: when they were last late.
+    late_at: Option<Moment>,
+}
+
+/// What at the holder waits for the stream's marks, other than a clock that follows them.
+#[derive(Clone, Copy)]
+pub(in crate::leader) enum Haste {
+    None,
+    /// The turns of its early lane.
+    Turns,
+    /// The readers of late fragments.
+    LateMarks,
+}
+
+impl Route {
+    pub fn new(context: &Context, now: Moment, holder: SiteId) -> Self {
+        // Across the switch to another placement, the relays of one plan may be going by the other.
+        let is_switching = matches!(context.stage(), Stage::Fence | Stage::Switch);
+        // A relay that has settled such a change would leave out the rows for a leftover.
+        let loss = context.placement().spec().loss.as_ref();
+        let has_leftovers = loss.is_some_and(|loss| loss.ends.is_none() && !loss.leftovers.is_empty());
+        let relays = if is_switching || has_leftovers { &[] } else { context.plan.relays(context.site, holder) };
+        let circuit: Vec<_> =
+            [context.site].into_iter().chain(relays.iter().copied()).chain([holder, context.site]).collect();
+        let travel: Duration = circuit.windows(2).map(|hop| context.plan.round_trip(hop[0], hop[1]) / 2).sum();
+        let one_way = travel - context.plan.round_trip(holder, context.site) / 2;
+        let is_quick = one_way <= context.plan.longest_link();
+        let allows_turns = is_quick || one_way <= context.tuning.clocks.hold_max / 2;
+        let relay = relays.first().copied();
+        Self {
+            relay,
+            relay_by_haste: [relay, relay.filter(|_| allows_turns), relay.filter(|_| is_quick)],
+            haste: Haste::None,
+            allowance: travel + 6 * context.tuning.timeouts.heartbeat,
+            probation: 2 * context.tuning.timeouts.stall,
+            relayed: now,
+            late_at: None,
+        }
+    }
+
+    /// Goes by another plan. Returns whether that changes the way, so that what is under way must go again.
+    pub fn replan(&mut self, context: &Context, now: Moment, holder: SiteId) -> bool {
+        let mut new = Self::new(context, now, holder);
+        new.suit(now, self.haste);
+        if new.relay == self.relay {
+            (new.relayed, new.late_at) = (self.relayed, self.late_at);
+        }
+        std::mem::replace(self, new).relay != self.relay
+    }
+
+    /// Returns whether that changes the way, so that what is under way must go again.
+    pub fn suit(&mut self, now: Moment, haste: Haste) -> bool {
+        self.haste = haste;
+        let relay = self.relay_by_haste[haste as usize];
+        let is_new = std::mem::replace(&mut self.relay, relay) != relay;
+        if is_new {
+            (self.relayed, self.late_at) = (now, None);
+        }
+        is_new
+    }
+
+    pub fn is_bypassing(&self) -> bool {
+        self.late_at.is_some()
+    }
+
+    pub fn first_hop(&self, holder: SiteId) -> SiteId {
+        self.relay.filter(|_| !self.is_bypassing()).unwrap_or(holder)
+    }
+
+    pub fn note_relayed(&mut self, sent: Moment) {
+        self.relayed = self.relayed.max(sent);
+    }
+
+    /// Returns whether the stream has just left the relays, so that what they were carrying must go again.
+    pub fn review(&mut self, now: Moment) -> bool {
+        if self.relay.is_some() && now.since(self.relayed) > self.allowance {
+            return self.late_at.replace(now).is_none();
+        }
+        self.late_at.take_if(|late_at| now.since(*late_at) >= self.probation);
+        false
+    }
+}

@@ -1,0 +1,259 @@
+//! Sends this site's committed stream to its holders.
+//!
+//! Holders that are equally far along and behind the same relay share a packet. There are no timers for lost packets:
+//! empty ones keep coming, a holder reports any that does not follow on, and the stream goes back to where it stands.
+
+mod cursor;
+mod recent;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use tidemark_base::{Fragment, Moment, SiteId, Tick};
+use tidemark_wire::message::{Body, Progress};
+use tidemark_wire::promises::Marks;
+use tidemark_wire::stream::{Destination, Item, Packet, Record, StreamNumber};
+
+use self::cursor::Cursor;
+pub(in crate::leader) use self::recent::Recent;
+use super::reseed::Reseed;
+use crate::context::Context;
+use crate::leader::Host;
+use crate::leader::contacts::Contacts;
+use crate::leader::time::clocks::Clocks;
+use crate::site::{Outbox, SiteState, starts_joining};
+use crate::{DiskError, LogIndex, Output, StreamStatus, Term};
+
+pub(in crate::leader) struct Sender {
+    context: Arc<Context>,
+    term: Term,
+    /// For each holder that has told this leader where it stands.
+    cursors: BTreeMap<SiteId, Cursor>,
+    recent: Recent,
+    /// A holder that has records that this site lacks, and the first entry proposed since it said so.
+    doubt: Option<(SiteId, Option<LogIndex>)>,
+    /// The next tide, to announce.
+    tide: Tick,
+}
+
+impl Sender {
+    pub fn new(context: Arc<Context>, term: Term) -> Self {
+        Self { context, term, cursors: BTreeMap::new(), recent: Recent::default(), doubt: None, tide: Tick(0) }
+    }
+
+    pub fn replan(&mut self, context: Arc<Context>, now: Moment, outbox: &Outbox) {
+        let is_fresh = starts_joining(context.placement(), context.stage(), context.site);
+        self.cursors.retain(|&holder, _| context.placement().has_site(holder) && !is_fresh);
+        self.cursors.iter_mut().for_each(|(&holder, cursor)| cursor.replan(&context, now, holder, outbox));
+        self.doubt.take_if(|(holder, _)| !context.placement().has_site(*holder));
+        self.context = context;
+    }
+
+    /// How much of the stream `holder` has committed, if it has told this leader.
+    pub fn confirmed_by(&self, holder: SiteId) -> Option<StreamNumber> {
+        self.cursors.get(&holder).map(|cursor| cursor.confirmed)
+    }
+
+    pub fn is_reseeding(&self, holder: SiteId) -> bool {
+        self.cursors.get(&holder).is_some_and(|cursor| cursor.reseed.is_some())
+    }
+
+    pub fn confirmations(&self) -> Vec<(SiteId, StreamNumber)> {
+        self.cursors.iter().map(|(&holder, cursor)| (holder, cursor.confirmed)).collect()
+    }
+
+    pub fn note_record(&mut self, index: LogIndex, record: Record) {
+        for item in &record.items {
+            let Item::Notice { to, .. } = item else { continue };
+            for site in to {
+                self.cursors.entry(*site).and_modify(|cursor| cursor.urgent = record.number);
+            }
+        }
+        self.recent.push(index, record);
+    }
+
+    pub fn note_progress(&mut self, now: Moment, holder: SiteId, progress: &Progress, outbox: &Outbox) {
+        // The site may have made as many records again before it hears from the holder.
+        let is_forked = progress.accepted <= outbox.last
+            && progress.tenure.zip(outbox.tenure_of(progress.accepted)).is_some_and(|(theirs, ours)| theirs != ours);
+        if progress.confirmed > outbox.last || is_forked {
+            self.doubt.get_or_insert((holder, None));
+        }
+        if is_forked || progress.accepted > outbox.last || progress.confirmed > progress.accepted {
+            return;
+        }
+        let is_new = !self.cursors.contains_key(&holder);
+        let cursor = self.cursors.entry(holder).or_insert_with(|| Cursor::new(&self.context, now, holder));
+        if cursor.note_progress(progress) || is_new {
+            cursor.rewind(now, outbox);
+        }
+    }
+
+    /// A leader that is told of records that it lacks has usually been replaced. If it can still commit, it has not:
+    /// the whole site is back on old disks, and holders would take its new records for ones that they already have.
+    pub fn settle_doubt(&mut self, applied: LogIndex, next: LogIndex) -> Result<(), DiskError> {
+        let Some((holder, since)) = &mut self.doubt else { return Ok(()) };
+        if applied < *since.get_or_insert(next) {
+            return Ok(());
+        }
+        let holder = self.context.name(*holder);
+        Err(DiskError::Failed(format!(
+            "{holder} has later data from this site than its nodes have; restore their disks"
+        )))
+    }
+
+    /// Returns the holders that have just been found to need records that are gone. Their reseeds will stand in for
+    /// the stream up to `barrier` or later, so no fence at them may be used after that entry.
+    pub fn begin_reseeds(&mut self, host: &Host, barrier: LogIndex) -> Vec<SiteId> {
+        let outbox = &host.replica.state.outbox;
+        let mut begun = Vec::new();
+        for (&holder, cursor) in self.cursors.iter_mut().filter(|(_, cursor)| cursor.reseed.is_none()) {
+            let cut = outbox.holders.get(&holder).and_then(|holder| holder.cut_short);
+            if let Some(cut) = cut.filter(|cut| cursor.sent.max(cursor.confirmed) < cut.through) {
+                tracing::warn!(holder = self.context.name(holder), "a holder has fallen off the stream; reseeding it");
+                cursor.reseed = Some(Reseed::new(self.term, holder, cut.since.max(cursor.complete_before), barrier));
+                begun.push(holder);
+            } else if cursor.sent < cursor.confirmed {
+                cursor.accepted = cursor.accepted.max(cursor.confirmed);
+                cursor.rewind(host.now, outbox);
+            }
+        }
+        begun
+    }
+
+    /// Sends what is due, and says whether there is more that could go at once.
+    pub fn send(
+        &mut self,
+        host: &mut Host,
+        contacts: &Contacts,
+        clocks: &Clocks,
+        is_beat: bool,
+    ) -> Result<bool, DiskError> {
+        self.tide = clocks.tides.next;
+        let (now, state, tuning) = (host.now, &host.replica.state, &self.context.tuning);
+        let own = &state.frontier.own;
+        let last_step = clocks.late.as_ref().map_or(Tick(0), |late| late.phases.step_around(own.marks.late, false).0);
+        let mut has_more = false;
+        // By where they stand, the next hop, and whether there is room for records.
+        let mut groups: BTreeMap<(StreamNumber, SiteId, bool), Vec<SiteId>> = BTreeMap::new();
+        let mut tests: BTreeMap<SiteId, Vec<Destination>> = BTreeMap::new();
+        for (&holder, cursor) in self.cursors.iter_mut().filter(|(holder, _)| contacts.is_active(now, **holder)) {
+            if is_beat {
+                let is_held = |fragment: &Fragment| self.context.placement().receives(holder, *fragment);
+                cursor.holds_late = own.late.keys().any(is_held);
+                if cursor.suit_route(now, state.frontier.has_late_lane()) && cursor.reseed.is_none() {
+                    cursor.rewind(now, &state.outbox);
+                    continue;
+                }
+            }
+            if is_beat && cursor.route.review(now) && cursor.reseed.is_none() {
+                tracing::info!(holder = self.context.name(holder), "the relays are late; sending direct");
+                cursor.rewind(now, &state.outbox);
+                continue;
+            }
+            if let Some(relay) = cursor.route.relay.filter(|_| is_beat && cursor.route.is_bypassing()) {
+                tests.entry(relay).or_default().push(Destination { site: holder, after: None });
+            }
+            if let Some(reseed) = &mut cursor.reseed {
+                has_more |= reseed.poll(&self.context, host, contacts, &self.recent)?;
+                continue;
+            }
+            let (addressed, needless) =
+                state.outbox.holders.get(&holder).map(|it| (it.addressed, it.needless)).unwrap_or_default();
+            let has_records = addressed > cursor.sent;
+            cursor.sent =
+                if has_records { cursor.sent.max(state.outbox.trimmed).max(needless) } else { state.outbox.last };
+            let has_room = cursor.is_window_open(tuning);
+            let is_due = has_room && cursor.has_news(has_records, own.marks, (clocks.tides.last, last_step), tuning);
+            if is_due || is_beat && cursor.is_quiet(now, tuning) {
+                groups.entry((cursor.sent, cursor.route.first_hop(holder), has_room)).or_default().push(holder);
+            }
+        }
+        for ((sent, hop, has_room), holders) in groups {
+            let Some(leader) = contacts.leader(hop) else { continue };
+            let Some(packet) = self.fill(host, sent, &holders, has_room)? else { continue };
+            has_more |= has_room && packet.through < state.outbox.last;
+            host.outputs.push(Output::send(leader, Body::Packet(packet)));
+        }
+        for (relay, destinations) in tests {
+            let test = self.empty_packet(host, StreamNumber(0)).map(|packet| Packet { destinations, ..packet });
+            host.outputs.extend(
+                test.zip(contacts.leader(relay)).map(|(packet, leader)| Output::send(leader, Body::Packet(packet))),
+            );
+        }
+        self.recent.trim(host.replica.stored, self.context.tuning.sizes.recent_bytes);
+        Ok(has_more)
+    }
+
+    pub fn describe(&self, now: Moment, contacts: &Contacts, state: &SiteState) -> Vec<StreamStatus> {
+        let describe = |holder| {
+            let cursor = self.cursors.get(&holder);
+            let bypassing = cursor.is_some_and(|cursor| cursor.route.is_bypassing());
+            let relays = self.context.plan.relays(self.context.site, holder).iter();
+            let relays = relays.filter(|_| cursor.is_none_or(|cursor| cursor.route.first_hop(holder) != holder));
+            let kept = state.outbox.holders.get(&holder).cloned().unwrap_or_default();
+            StreamStatus {
+                holder: self.context.name(holder).to_owned(),
+                relays: relays.map(|&relay| self.context.name(relay).to_owned()).collect(),
+                bypassing,
+                reachable: cursor.is_some() && !contacts.is_silent(now, holder),
+                round_trip_ms: contacts.round_trip(holder).map(|round_trip| round_trip.as_secs_f64() * 1000.0),
+                unconfirmed: kept
+                    .addressed
+                    .0
+                    .saturating_sub(cursor.map_or(kept.confirmed, |cursor| cursor.confirmed).0),
+                reseeding: self.is_reseeding(holder),
+            }
+        };
+        let (placement, own) = (self.context.placement(), self.context.site);
+        let mut holders = placement.audience(own);
+        if state.frontier.is_home(placement, own) {
+            holders.extend(placement.sites().filter(|&site| site != own));
+        }
+        holders.into_iter().map(describe).collect()
+    }
+
+    /// Makes the next packet for `holders`, which have all been sent the stream up to `sent`.
+    fn fill(
+        &mut self,
+        host: &Host,
+        sent: StreamNumber,
+        holders: &[SiteId],
+        has_room: bool,
+    ) -> Result<Option<Packet>, DiskError> {
+        let (state, bytes_max) = (&host.replica.state, self.context.tuning.sizes.packet_bytes);
+        let Some(mut packet) = self.empty_packet(host, sent) else { return Ok(None) };
+        if has_room {
+            for record in self.recent.read(&*host.replica.view.store, sent, state.outbox.last, bytes_max)? {
+                packet.records.extend(record.part_for(holders, self.context.placement()));
+                (packet.through, packet.marks) = (record.number, record.marks);
+            }
+        }
+        if packet.through == state.outbox.last {
+            packet.marks = state.frontier.own.marks;
+        }
+        packet.tenure = state.outbox.tenure_of(packet.through);
+        let bytes = packet.records.iter().map(Record::bytes).sum();
+        for site in holders {
+            let cursor = self.cursors.get_mut(site).expect("it was grouped by its cursor");
+            let after = cursor.note_sent(host.now, &packet, bytes, &state.outbox);
+            packet.destinations.push(Destination { site: *site, after: Some(after) });
+        }
+        Ok(Some(packet))
+    }
+
+    fn empty_packet(&self, host: &Host, through: StreamNumber) -> Option<Packet> {
+        Some(Packet {
+            writer: self.context.site,
+            stream_id: host.replica.state.frontier.stream_id?,
+            sent: (self.term, host.now),
+            destinations: Vec::new(),
+            records: Vec::new(),
+            through,
+            marks: Marks::default(),
+            tide: self.tide,
+            schema: host.replica.state.frontier.changes.adopted,
+            tenure: None,
+        })
+    }
+}

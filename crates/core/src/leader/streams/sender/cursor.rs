@@ -1,0 +1,144 @@
+//! Where one holder stands in this site's stream, and when it is due another packet.
+
+use std::collections::VecDeque;
+
+use tidemark_base::{Moment, Position, SiteId, Tick};
+use tidemark_wire::message::Progress;
+use tidemark_wire::promises::Marks;
+use tidemark_wire::stream::{Packet, StreamNumber};
+
+use crate::Tuning;
+use crate::context::Context;
+use crate::leader::streams::reseed::Reseed;
+use crate::leader::streams::route::{Haste, Route};
+use crate::site::Outbox;
+
+pub(super) struct Cursor {
+    pub confirmed: StreamNumber,
+    pub accepted: StreamNumber,
+    /// All that is for the holder up to here has been sent.
+    pub sent: StreamNumber,
+    /// What the holder has if no packet was lost. Before `sent` when the records between were not for it.
+    after: StreamNumber,
+    marks: Marks,
+    /// Whether the holder's clock or reads wait on this site's early mark.
+    needs_marks: bool,
+    /// Whether it holds any of this site's late fragments.
+    pub holds_late: bool,
+    /// The last record that should not wait for the next mark.
+    pub urgent: StreamNumber,
+    sent_at: Moment,
+    rewound_at: Moment,
+    in_flight: VecDeque<(StreamNumber, usize)>,
+    in_flight_bytes: usize,
+    pub route: Route,
+    pub reseed: Option<Reseed>,
+    /// An earlier reseed has brought the holder all that this site committed before this position.
+    pub complete_before: Position,
+}
+
+impl Cursor {
+    pub fn new(context: &Context, now: Moment, holder: SiteId) -> Self {
+        Self {
+            confirmed: StreamNumber(0),
+            accepted: StreamNumber(0),
+            sent: StreamNumber(0),
+            after: StreamNumber(0),
+            marks: Marks::default(),
+            needs_marks: context.placement().marked_writers(holder).contains(&context.site),
+            holds_late: false,
+            urgent: StreamNumber(0),
+            sent_at: Moment(0),
+            rewound_at: now,
+            in_flight: VecDeque::new(),
+            in_flight_bytes: 0,
+            route: Route::new(context, now, holder),
+            reseed: None,
+            complete_before: Position::MIN,
+        }
+    }
+
+    pub fn replan(&mut self, context: &Context, now: Moment, holder: SiteId, outbox: &Outbox) {
+        self.needs_marks = context.placement().marked_writers(holder).contains(&context.site);
+        if self.route.replan(context, now, holder) && self.reseed.is_none() {
+            self.rewind(now, outbox);
+        }
+    }
+
+    /// Returns whether the stream's way has changed, so that what is under way must go again.
+    pub fn suit_route(&mut self, now: Moment, has_late_lane: bool) -> bool {
+        let haste = match () {
+            () if self.holds_late => Haste::LateMarks,
+            () if has_late_lane && self.needs_marks => Haste::Turns,
+            () => Haste::None,
+        };
+        self.route.suit(now, haste)
+    }
+
+    /// Returns whether the stream must go back, because a packet was lost or a reseed has ended.
+    pub fn note_progress(&mut self, progress: &Progress) -> bool {
+        self.confirmed = self.confirmed.max(progress.confirmed);
+        self.accepted = progress.accepted;
+        self.route.note_relayed(progress.relayed);
+        while let Some((_, bytes)) = self.in_flight.pop_front_if(|(through, _)| *through <= self.confirmed) {
+            self.in_flight_bytes -= bytes;
+        }
+        if let Some(reseed) = &mut self.reseed {
+            reseed.note_progress(progress.reseed);
+        }
+        if let Some(reseed) = self.reseed.take_if(|reseed| reseed.is_done(progress.confirmed)) {
+            self.complete_before = reseed.complete_before(progress.confirmed);
+            return true;
+        }
+        progress.gap > self.rewound_at
+    }
+
+    pub fn is_window_open(&self, tuning: &Tuning) -> bool {
+        self.in_flight_bytes < tuning.sizes.in_flight_bytes_max
+    }
+
+    /// Whether the holder is waiting for something, now that the site's marks are `marks`. Ordinary records go with a mark.
+    /// The holder should hear at once if the early mark has passed `last_tide`, or the late one `last_step`.
+    pub fn has_news(
+        &self,
+        has_records: bool,
+        marks: Marks,
+        (last_tide, last_step): (Tick, Tick),
+        tuning: &Tuning,
+    ) -> bool {
+        let passes_tide = self.marks.early < last_tide && last_tide <= marks.early;
+        let has_early_mark = passes_tide || marks.early.since(self.marks.early) >= tuning.clocks.mark_interval / 2;
+        let has_late_mark = self.marks.late < last_step || marks.summary > self.marks.summary.max(marks.late);
+        self.urgent > self.sent
+            || has_early_mark && (self.needs_marks || has_records)
+            || has_late_mark && self.holds_late
+    }
+
+    /// Whether it is time for a packet, even an empty one, so that the holder can tell if any was lost.
+    pub fn is_quiet(&self, now: Moment, tuning: &Tuning) -> bool {
+        now.since(self.sent_at) >= tuning.timeouts.heartbeat * 3 / 2
+    }
+
+    /// Returns what `packet`, with its `bytes` of records, follows on from.
+    pub fn note_sent(&mut self, now: Moment, packet: &Packet, bytes: usize, outbox: &Outbox) -> StreamNumber {
+        let after = self.after;
+        (self.sent, self.marks, self.sent_at) = (packet.through, packet.marks, now);
+        if packet.through != outbox.last {
+            self.urgent = outbox.last;
+        }
+        if bytes > 0 {
+            self.after = packet.through;
+            self.in_flight.push_back((packet.through, bytes));
+            self.in_flight_bytes += bytes;
+        }
+        after
+    }
+
+    /// Goes back to where the holder last said that it stood. [`super::Sender::begin_reseeds`] must look before any more is
+    /// sent, since the records from there on may be gone.
+    pub fn rewind(&mut self, now: Moment, outbox: &Outbox) {
+        (self.sent, self.after, self.urgent) = (self.accepted, self.accepted, outbox.last);
+        (self.marks, self.rewound_at, self.in_flight_bytes) = (Marks::default(), now, 0);
+        self.in_flight.clear();
+    }
+}

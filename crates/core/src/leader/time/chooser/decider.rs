@@ -1,0 +1,174 @@
+//! Adds up the sites' reports, and decides when the choice of lanes should change.
+//!
+//! It must not flap. So a change needs a clear gain, twice in a row, and each time that lanes go on or off, the next such
+//! switch must wait twice as long.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tidemark_base::{LanePolicy, Moment, Summary, TableId};
+use tidemark_wire::traffic::{LaneChoice, LateTables, Traffic};
+
+use super::costs::{Delays, Workload};
+use super::sampler::LISTED_MAX;
+use crate::context::Context;
+use crate::site::Frontier;
+
+/// What is left of the counts after each look at them.
+const FADING: f64 = 0.7;
+/// With fewer writers than this in the faded counts, nothing changes.
+const WRITERS_MIN: f64 = 100.0;
+/// Lanes go on if they would cut the waits to this share, and off if they do not cut them below that.
+const ON_BELOW: f64 = 0.65;
+const OFF_ABOVE: f64 = 0.9;
+/// One set of late tables replaces another if it cuts the waits by this share of a period.
+const WORTH_MOVING: f64 = 0.005;
+/// With two lanes there are no tides to measure. Their last period is forgotten by one part in this many at each look.
+const PERIOD_MEMORY: u32 = 500;
+/// The least and the most looks between two switches.
+const DWELL: (u32, u32) = (4, 120);
+
+pub(in crate::leader) struct Decider {
+    context: Arc<Context>,
+    workload: Workload,
+    look_at: Moment,
+    /// What the period of the tides is, or would be with one lane.
+    period: Duration,
+    /// What the last look would have chosen, if that was not what is in force.
+    proposed: Option<LateTables>,
+    /// How many looks it has been since lanes went on or off, and how many it must be before they do again.
+    since_switch: u32,
+    dwell: u32,
+}
+
+impl Decider {
+    pub fn new(context: Arc<Context>) -> Self {
+        let (workload, dwell) = (Workload::default(), DWELL.0);
+        Self {
+            context,
+            workload,
+            look_at: Moment(0),
+            period: Duration::ZERO,
+            proposed: None,
+            since_switch: DWELL.1,
+            dwell,
+        }
+    }
+
+    pub fn replan(&mut self, context: Arc<Context>) {
+        self.context = context;
+    }
+
+    pub fn hear(&mut self, Traffic { shapes, needs, changes, .. }: Traffic) {
+        let Workload { shapes: all_shapes, candidates, changes: all_changes } = &mut self.workload;
+        for (shape, count) in shapes.into_iter().take(LISTED_MAX) {
+            if all_shapes.len() < 2 * LISTED_MAX || all_shapes.contains_key(&shape) {
+                *all_shapes.entry(shape).or_default() += f64::from(count);
+            }
+        }
+        for (pattern, needed) in needs.into_iter().take(LISTED_MAX) {
+            if candidates.len() < LISTED_MAX || candidates.contains_key(&pattern) {
+                let candidate = candidates.entry(pattern).or_insert_with(|| needed.clone());
+                // Rounding leaves room for the next parameter, so that a candidate soon stops changing.
+                if !candidate.covers(&needed) {
+                    candidate.widen(&needed);
+                    *candidate = candidate.rounded();
+                }
+            }
+        }
+        for (candidate, (changed, written)) in changes.into_iter().filter(|(_, (_, written))| *written > 0) {
+            if all_changes.len() < 2 * LISTED_MAX || all_changes.contains_key(&candidate) {
+                let (all_changed, all_written) = all_changes.entry(candidate).or_default();
+                (*all_changed, *all_written) = (*all_changed + f64::from(changed), *all_written + f64::from(written));
+            }
+        }
+    }
+
+    /// The late tables and candidates of a new choice, if there should be one. `period` is that of the tides.
+    pub fn poll(
+        &mut self,
+        now: Moment,
+        frontier: &Frontier,
+        period: Duration,
+    ) -> Option<(LateTables, Vec<(TableId, Summary)>)> {
+        if now < self.look_at {
+            return None;
+        }
+        self.look_at = now + self.context.tuning.clocks.choice_interval;
+        self.since_switch = self.since_switch.saturating_add(1);
+        self.period =
+            if frontier.has_late_lane() { period.max(self.period - self.period / PERIOD_MEMORY) } else { period };
+        let period = self.period;
+        // A dropped table leaves at once, however little traffic there is. Reports may name it for a while yet.
+        let mut current = frontier.choice.clone();
+        Arc::make_mut(&mut current.late).retain(|&table, _| !frontier.is_dropped(table));
+        Arc::make_mut(&mut current.candidates).retain(|&(table, _)| !frontier.is_dropped(table));
+        self.workload.forget_tables(|table| frontier.is_dropped(table));
+        let change = (self.workload.writers() >= WRITERS_MIN).then(|| self.look(&current, period)).flatten();
+        self.fade();
+        let has_lost_table = current != frontier.choice;
+        change.or_else(|| has_lost_table.then(|| (LateTables::clone(&current.late), current.candidates.to_vec())))
+    }
+
+    fn look(&mut self, current: &LaneChoice, period: Duration) -> Option<(LateTables, Vec<(TableId, Summary)>)> {
+        let plan = &self.context.plan;
+        // Without a backedge no write waits, so there is nothing to gain.
+        if plan.longest_trip().is_zero() && plan.settings.lane_policy() == LanePolicy::Auto && current.late.is_empty() {
+            return None;
+        }
+        let turn = (plan.longest_link() + self.context.tuning.clocks.late_slack).as_secs_f64() * 1.3;
+        let wanted = self.wanted(&current.late, Delays { period: period.as_secs_f64(), turn });
+        let is_confirmed = std::mem::replace(&mut self.proposed, wanted.clone()) == wanted;
+        let late = wanted.filter(|late| is_confirmed && self.may_switch(&current.late, late));
+        let late = late.unwrap_or_else(|| LateTables::clone(&current.late));
+        let needed = self.workload.candidates.iter().map(|(&(table, _), summary)| (table, summary.clone()));
+        let in_force = late.iter().filter_map(|(&table, summary)| Some((table, summary.clone()?)));
+        let mut candidates: Vec<_> = needed.chain(in_force).collect();
+        candidates.sort();
+        candidates.dedup();
+        let has_new_candidate = candidates.iter().any(|candidate| !current.candidates.contains(candidate));
+        (late != *current.late || has_new_candidate).then_some((late, candidates))
+    }
+
+    /// The late tables that should replace `current`, if any should.
+    fn wanted(&self, current: &LateTables, delays: Delays) -> Option<LateTables> {
+        let workload = Some(&self.workload).filter(|workload| workload.is_measured())?;
+        let mut best = workload.best_lanes(current, delays);
+        while best.len() > LISTED_MAX {
+            best.pop_first();
+        }
+        let [cost_best, cost_now, cost_one] = [&best, current, &LateTables::new()].map(|it| workload.cost(it, delays));
+        let most = cost_one * if current.is_empty() { ON_BELOW } else { OFF_ABOVE };
+        let pays = cost_best < most && !workload.slows_a_major_kind(&best, delays);
+        if !pays && self.context.plan.settings.lane_policy() != LanePolicy::On {
+            return (!current.is_empty()).then(LateTables::new);
+        }
+        (current.is_empty() || cost_best < cost_now - WORTH_MOVING * delays.period).then_some(best)
+    }
+
+    /// Says whether `new` may replace `old` now, and notes that it does.
+    fn may_switch(&mut self, old: &LateTables, new: &LateTables) -> bool {
+        if old.is_empty() == new.is_empty() {
+            return true;
+        }
+        if self.since_switch < self.dwell {
+            return false;
+        }
+        self.dwell = if self.since_switch > DWELL.1 { DWELL.0 } else { (2 * self.dwell).min(DWELL.1) };
+        self.since_switch = 0;
+        true
+    }
+
+    fn fade(&mut self) {
+        let Workload { shapes, candidates, changes } = &mut self.workload;
+        shapes.values_mut().for_each(|count| *count *= FADING);
+        shapes.retain(|_, count| *count > 0.01);
+        changes
+            .values_mut()
+            .for_each(|(changed, written)| (*changed, *written) = (*changed * FADING, *written * FADING));
+        changes.retain(|_, (_, written)| *written > 0.01);
+        let reads = || shapes.keys().flat_map(|shape| &shape.remote_reads);
+        candidates
+            .retain(|(table, pattern), _| reads().any(|it| it.table == *table && it.pattern.as_ref() == Some(pattern)));
+    }
+}

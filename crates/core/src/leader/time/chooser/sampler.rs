@@ -1,0 +1,115 @@
+//! Describes a sample of this site's commits.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use tidemark_base::{Fragment, LanePolicy, LayoutId, Mode, Moment, SiteId, Summary, TableId};
+use tidemark_wire::traffic::{LaneChoice, RemoteRead, Shape, Traffic};
+
+use crate::context::Context;
+use crate::run::Ran;
+
+/// About this many commits are looked at for each report.
+const SAMPLES: u32 = 200;
+/// A transaction with more reads or writes than this is left out. It is too long for a lane to make it quick.
+const ROWS_MAX: usize = 256;
+/// Bounds each of a report's lists.
+pub(super) const LISTED_MAX: usize = 64;
+
+pub(in crate::leader) struct Sampler {
+    context: Arc<Context>,
+    traffic: Traffic,
+    /// One commit in this many is looked at, and stands for them all.
+    stride: u32,
+    commits: u32,
+    report_at: Moment,
+}
+
+impl Sampler {
+    pub fn new(context: Arc<Context>) -> Self {
+        Self { context, traffic: Traffic::default(), stride: 1, commits: 0, report_at: Moment(0) }
+    }
+
+    /// `ran` is about to commit.
+    pub fn note(&mut self, ran: &Ran, holds_rows: bool, choice: &LaneChoice) {
+        self.commits += 1;
+        if !self.commits.is_multiple_of(self.stride) || self.context.plan.settings.lane_policy() == LanePolicy::Off {
+            return;
+        }
+        if ran.packed.is_some() || ran.writes.len() > ROWS_MAX || ran.reads.iter().nth(ROWS_MAX).is_some() {
+            return;
+        }
+        let mut shape = Shape { holds_rows, ..Shape::default() };
+        for fragment in ran.writes.fragments().filter(|&fragment| is_users(fragment)) {
+            shape.writes.push(fragment.table);
+            shape.has_eager_peers |= self.context.holding(fragment).is_some_and(|it| !it.eager_peers.is_empty());
+            self.note_changes(ran, fragment, choice);
+        }
+        self.note_reads(ran, &mut shape);
+        for tables in [&mut shape.writes, &mut shape.own_reads] {
+            tables.sort_unstable();
+            tables.dedup();
+        }
+        if self.traffic.shapes.len() < LISTED_MAX || self.traffic.shapes.contains_key(&shape) {
+            *self.traffic.shapes.entry(shape).or_default() += self.stride;
+        }
+    }
+
+    /// What has been sampled since the last report, if the next is due and there is anything to say.
+    pub fn take_report(&mut self, now: Moment, choice: &LaneChoice) -> Option<Traffic> {
+        if now < self.report_at {
+            return None;
+        }
+        self.report_at = now + self.context.tuning.clocks.choice_interval;
+        self.stride = (std::mem::take(&mut self.commits) / SAMPLES).max(1);
+        let traffic = Traffic { choice: choice.made, ..std::mem::take(&mut self.traffic) };
+        (!traffic.shapes.is_empty()).then_some(traffic)
+    }
+
+    fn note_reads(&mut self, ran: &Ran, shape: &mut Shape) {
+        let (placement, site) = (self.context.placement(), self.context.site);
+        // By table and pattern: the first other writer, and the rest of what is known.
+        let mut remote: BTreeMap<(TableId, Option<Summary>), (SiteId, bool, bool)> = BTreeMap::new();
+        for read in ran.reads.iter().filter(|read| is_users(read.keys.fragment())) {
+            let fragment = read.keys.fragment();
+            if self.context.holding(fragment).is_none_or(|holding| holding.mode == Mode::Own) {
+                shape.own_reads.push(fragment.table);
+                continue;
+            }
+            let pattern = read.summary.map(Summary::pattern);
+            if let Some((pattern, summary)) = pattern.clone().zip(read.summary)
+                && self.traffic.needs.len() < LISTED_MAX
+            {
+                self.traffic.needs.entry((fragment.table, pattern)).or_default().widen(summary);
+            }
+            for &writer in placement.writers(fragment.owner).iter().filter(|&&writer| writer != site) {
+                let known = remote.entry((fragment.table, pattern.clone())).or_insert((writer, false, false));
+                (known.1, known.2) = (known.1 || known.0 != writer, known.2 || placement.is_above(site, writer));
+            }
+        }
+        let describe = |((table, pattern), (_, has_several_writers, is_on_backedge))| RemoteRead {
+            table,
+            pattern,
+            has_several_writers,
+            is_on_backedge,
+        };
+        shape.remote_reads = remote.into_iter().map(describe).collect();
+    }
+
+    /// A row that the run's memo no longer has counts as changed.
+    fn note_changes(&mut self, ran: &Ran, fragment: Fragment, choice: &LaneChoice) {
+        for candidate @ (_, summary) in choice.candidates.iter().filter(|(table, _)| *table == fragment.table) {
+            let summarize = |value| self.context.executor.summarize(value, summary);
+            let is_changed = ran.writes.within(fragment).any(|(key, _, new)| {
+                let old = ran.memo.as_ref().and_then(|memo| memo.value_of(key));
+                old.zip(new).is_none_or(|(old, new)| summarize(old) != summarize(new))
+            });
+            let (changed, written) = self.traffic.changes.entry(candidate.clone()).or_default();
+            (*changed, *written) = (*changed + self.stride * u32::from(is_changed), *written + self.stride);
+        }
+    }
+}
+
+fn is_users(fragment: Fragment) -> bool {
+    fragment.table.layout >= LayoutId::PRIVATE
+}

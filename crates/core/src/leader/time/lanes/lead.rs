@@ -1,0 +1,65 @@
+//! How far ahead of the time a site's early clock runs.
+//!
+//! The clock stands at each stop for one phase, and what it wrote there then needs up to another phase to reach every
+//! holder before the present gets to it. That much follows from the plan, and is the same at every site. A site whose log
+//! or links are slow adds its own [`MarkDelay`](super::mark_delay::MarkDelay), so that its marks still come in time. No site
+//! needs to know another's lead.
+//!
+//! A lead that is too long makes early transactions wait longer for their answers. One that is too short costs no booking
+//! any time: late clocks then trail the time a little, and use early rows that are that much older.
+
+use std::time::Duration;
+
+use tidemark_base::Moment;
+
+use super::phases::Phases;
+use crate::context::Context;
+
+pub(in crate::leader) struct Lead {
+    current: Duration,
+    planned: Duration,
+    most: Duration,
+    checked_at: Moment,
+}
+
+impl Lead {
+    /// `found` is how far ahead an earlier leader had been running, if the site has two lanes.
+    pub fn new(context: &Context, now: Moment, found: Option<Duration>) -> Self {
+        // The slack is for the writers of a group's rows, which run one after another within a phase.
+        let planned = 2 * Phases::new(context).length() + 2 * context.tuning.clocks.late_slack;
+        let most = context.tuning.clocks.lead_max.max(planned);
+        Self {
+            current: found.map_or(Duration::ZERO, |found| found.clamp(planned, most)),
+            planned,
+            most,
+            checked_at: now,
+        }
+    }
+
+    pub fn replan(&mut self, context: &Context, now: Moment) {
+        let Self { planned, most, .. } = Self::new(context, now, None);
+        (self.planned, self.most) = (planned, most.max(self.current));
+    }
+
+    pub fn current(&self) -> Duration {
+        self.current
+    }
+
+    pub fn most(&self) -> Duration {
+        self.most
+    }
+
+    /// Allows for the site's marks being `delay` late. With `None`, the sites want only one lane, and the lead falls to zero.
+    /// It falls gradually then, since other clocks follow this one again, and one that stood would look stalled.
+    ///
+    /// It also grows gradually when the lanes have just split. A fragment that moves to the late lane cannot be written
+    /// until the present has reached where the early clock then was, and the busy ones all move in the first moments.
+    pub fn follow(&mut self, now: Moment, delay: Option<Duration>) {
+        let elapsed = now.since(std::mem::replace(&mut self.checked_at, now));
+        self.current = match delay {
+            None => self.current.saturating_sub(elapsed / 2),
+            Some(_) if self.current < self.planned => (self.current + elapsed / 2).min(self.planned),
+            Some(delay) => (self.planned + delay).min(self.most),
+        };
+    }
+}

@@ -1,0 +1,249 @@
+//! A run as SQL sees it.
+
+use bytes::Bytes;
+use tidemark_base::{
+    Access, Changes, CopyState, Direction, Fragment, Keys, LaneTerms, Mode, OwnerId, Page, Placement, Position, Row,
+    SchemaBarrier, Scratch, SiteId, Span, Stop, Summary, TableId,
+};
+
+use super::memo::Memo;
+use super::memo::Scan;
+use super::{Discipline, GET_UNITS, OpenFeed, Run, UNITS_BETWEEN_CHECKS, units_to_read};
+use crate::Version;
+use crate::rules::Read;
+use crate::site::{FeedRequest, read_feed};
+
+impl Access for Run<'_> {
+    fn placement(&self) -> &Placement {
+        self.rows.placement
+    }
+
+    fn site(&self) -> SiteId {
+        self.view.site()
+    }
+
+    fn owners(&self, table: TableId) -> Vec<OwnerId> {
+        self.placement()
+            .owners()
+            .map(|owner| Fragment { table, owner })
+            .filter(|&fragment| self.view.context.holding(fragment).is_some() || self.may_salvage(fragment))
+            .map(|fragment| fragment.owner)
+            .collect()
+    }
+
+    fn get(&mut self, key: &[u8]) -> Result<Option<Row>, Stop> {
+        self.get_part(key, None)
+    }
+
+    fn get_summary(&mut self, key: &[u8], summary: &Summary) -> Result<Option<Row>, Stop> {
+        self.get_part(key, Some(summary))
+    }
+
+    fn scan(&mut self, span: &Span, direction: Direction, limit: usize) -> Result<Page<(Bytes, Row)>, Stop> {
+        self.scan_part(Scan { span: span.clone(), direction, limit }, None)
+    }
+
+    fn scan_summaries(
+        &mut self,
+        span: &Span,
+        direction: Direction,
+        limit: usize,
+        summary: &Summary,
+    ) -> Result<Page<(Bytes, Row)>, Stop> {
+        self.scan_part(Scan { span: span.clone(), direction, limit }, Some(summary))
+    }
+
+    /// The read rule is not needed for this. A version that is here, at or before this run's position, is in the serial
+    /// order before this run, whatever else is still to arrive. Each later version of the key has a higher number:
+    /// every write reads the one before, a deletion takes a number too, and a new row starts above it. So the newest
+    /// version, which may be unknown here, is past `version` as well. Noting the version's position keeps the run
+    /// from being placed before it.
+    fn is_past_version(&mut self, key: &[u8], version: u64) -> Result<bool, Stop> {
+        // The site's own rows are always complete, so the read that follows costs no wait.
+        if self.readable(Fragment::of(key))?.mode == Mode::Own || self.writes.get(key).is_some() {
+            return Ok(false);
+        }
+        self.spend(GET_UNITS)?;
+        let known = self.rows.get(key, self.at).map_err(|error| self.fail(error))?;
+        self.spend(units_to_read(known.iter().flat_map(|known| &known.value).map(Bytes::len).sum()))?;
+        let is_later = |known: &Version| known.number > version && !self.may_be_dropped(known.position);
+        let Some(later) = known.filter(is_later) else { return Ok(false) };
+        self.note_version(key, later);
+        Ok(true)
+    }
+
+    fn peek(&mut self, key: &[u8]) -> Result<Option<Bytes>, Stop> {
+        if let Some(own) = self.writes.get(key) {
+            return Ok(own.map(|row| row.value));
+        }
+        self.spend(GET_UNITS)?;
+        let value = self.rows.get(key, self.at).map_err(|error| self.fail(error))?.and_then(|version| version.value);
+        self.spend(units_to_read(value.as_ref().map_or(0, Bytes::len))).map(|()| value)
+    }
+
+    fn put(&mut self, key: Bytes, value: Bytes) -> Result<u64, Stop> {
+        self.write(key, Some(value))
+    }
+
+    fn delete(&mut self, key: Bytes) -> Result<(), Stop> {
+        self.write(key, None).map(drop)
+    }
+
+    fn scratch(&mut self) -> &mut Scratch {
+        self.writes.scratch()
+    }
+
+    fn has_scratch(&self) -> bool {
+        self.writes.has_scratch()
+    }
+
+    fn begin_step(&mut self, step: Option<usize>) {
+        self.writes.begin_step(step);
+    }
+
+    fn undo_from(&mut self, first: usize) {
+        self.writes.undo_from(first);
+    }
+
+    fn keys_written(&self, fragment: Fragment) -> Vec<Bytes> {
+        self.writes.within(fragment).map(|(key, ..)| key.clone()).collect()
+    }
+
+    fn has_written(&self, key: &[u8]) -> bool {
+        self.writes.get(key).is_some()
+    }
+
+    fn use_unaccepted_rows(&mut self, is_allowed: bool) {
+        self.may_use_unaccepted = is_allowed;
+    }
+
+    fn read_without(&mut self, sites: Vec<SiteId>) {
+        self.away = sites;
+    }
+
+    fn may_be_torn(&self, fragment: Fragment) -> bool {
+        self.placement().may_be_torn(fragment) || self.frontier.new_copies.was_torn(self.at, fragment.owner)
+    }
+
+    fn remains_of(&self, fragment: Fragment) -> Option<u64> {
+        let placement = self.placement();
+        let is_readable = match placement.is_sealed(fragment) {
+            true => self.may_salvage(fragment),
+            false => !self.frontier.new_copies.is_newer_than(self.at, fragment),
+        };
+        let is_held = self.view.context.holding(fragment).is_some();
+        let is_member = placement.writers(fragment.owner).contains(&self.site());
+        let is_away = |&&site: &&SiteId| self.away.contains(&site) || placement.sealed_site() == Some(site);
+        let away = placement.authors(fragment.owner).iter().filter(is_away).filter(|&&site| site != self.site());
+        (is_readable && is_held && is_member).then(|| away.map(|&site| self.frontier.stream_end(site).record).sum())
+    }
+
+    /// A run commits only above all that it has seen. Another writer of a group's rows needs this site's mark to get that far,
+    /// and that mark comes with the schema.
+    fn follow_older_schemas(&mut self, barrier: SchemaBarrier) {
+        self.needs_all_sites |= barrier == SchemaBarrier::AllSites;
+        #[cfg(debug_assertions)]
+        if crate::Mistake::SkipSchemaBarrier.is_planted() {
+            return;
+        }
+        if self.discipline != Discipline::Snapshot {
+            self.newest_seen = self.newest_seen.max(Position::end_of(self.frontier.changes.adopted_by));
+        }
+    }
+
+    fn fence_catalog_writes(&mut self, are_fenced: bool) {
+        self.fences_catalog_writes = are_fenced;
+    }
+
+    fn allow_restored_row(&mut self) {
+        self.writes.is_restoring = true;
+    }
+
+    fn hold_fragment(&mut self, fragment: Fragment) -> Result<(), Stop> {
+        self.writable(fragment)?;
+        self.held_fragments.insert(fragment);
+        Ok(())
+    }
+
+    fn is_schema_change_immediate(&self) -> bool {
+        self.frontier.changes.voters(self.placement()) == [self.site()]
+            && self.placement().site_count() == 1
+            && !self.frontier.has_late_lane()
+    }
+
+    /// Any write to the fragment adds to its feed, so this counts as a read of all its keys. The read rule then makes the
+    /// feed complete through this run's position, and an optimistic run conflicts with every write that it missed.
+    fn changes(&mut self, fragment: Fragment, after_seq: u64, limit: usize) -> Result<Changes, Stop> {
+        let (holding, span) = (self.readable(fragment)?, fragment.span());
+        self.note_read(holding, Read::whole(Keys::Span(&span.start, &span.end)))?;
+        let (store, writers) = (self.rows.store, self.rows.placement.authors(fragment.owner));
+        if self.discipline != Discipline::Snapshot {
+            writers.iter().for_each(|&writer| self.reads.push_feed(fragment, writer, &self.view.frontier));
+            self.memo.iter_mut().for_each(Memo::note_gap);
+        }
+        let mut feed = match self.feed.take() {
+            Some(open) if open.unstored.fragment() == fragment => open,
+            _ => Box::new(OpenFeed { unstored: self.find_unstored_changes(fragment)?, last: None }),
+        };
+        let after_position = feed.last.filter(|&(seq, _)| seq == after_seq).map(|(_, position)| position);
+        let (through, bytes_max) = (self.at.min(self.frontier.newest_version()), self.rows.tuning.sizes.page_bytes);
+        let (unstored, large_updates) = (&feed.unstored, self.rows.large_updates);
+        let request = FeedRequest {
+            placement: self.rows.placement,
+            writers,
+            unstored,
+            large_updates,
+            through,
+            after_seq,
+            after_position,
+            limit,
+            bytes_max,
+        };
+        // A page of the feed is found by a seek, and is decoded as well as copied.
+        let changes = read_feed(store, &request, &mut |bytes| self.spend(2 * GET_UNITS + 4 * units_to_read(bytes)));
+        let changes = changes.map_err(|error| self.fail(error))??;
+        self.check_still_held(fragment)?;
+        if let Changes::Found(page) = &changes
+            && let Some(last) = page.rows.last()
+        {
+            self.newest_seen = self.newest_seen.max(last.position);
+            feed.last = Some((last.seq, last.position));
+        }
+        self.feed = Some(feed);
+        Ok(changes)
+    }
+
+    fn lane_terms(&self, writer: SiteId, fragment: Fragment) -> Option<LaneTerms> {
+        let late = self.frontier.promises(writer).late.get(&fragment);
+        self.frontier
+            .has_late_lane()
+            .then(|| late.map_or(LaneTerms::Early, |late| LaneTerms::Late(late.summary.clone())))
+    }
+
+    fn copy_state(&self, fragment: Fragment) -> Option<CopyState> {
+        self.view.copy_state(self.now, fragment)
+    }
+
+    fn spend(&mut self, units: u32) -> Result<(), Stop> {
+        let before = self.spent;
+        self.spent += u64::from(units);
+        if self.spent > self.budget.units {
+            return Err(Stop::OutOfTime);
+        }
+        if before / UNITS_BETWEEN_CHECKS < self.spent / UNITS_BETWEEN_CHECKS {
+            if (self.budget.interrupted)() {
+                return Err(Stop::OutOfTime);
+            }
+            if self.discipline == Discipline::Snapshot {
+                self.keep_snapshots()?;
+            }
+            self.reserve_memory()?;
+        }
+        Ok(())
+    }
+
+    fn hold(&mut self, bytes: usize) -> Result<(), Stop> {
+        (self.held_bytes, self.held_bytes_peak) = (bytes, self.held_bytes_peak.max(bytes));
+        self.reserve_memory()
+    }
+}

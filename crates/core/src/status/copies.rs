@@ -1,0 +1,69 @@
+//! How far behind a node's copies are, and the fences on them.
+
+use std::collections::BTreeSet;
+
+use serde::{Deserialize, Serialize};
+use tidemark_base::{Fragment, Holding, LayoutId, Mode, Moment, SiteId, Span, TableId};
+use tidemark_wire::promises::FenceKind;
+
+use crate::View;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CopyStatus {
+    /// `None` for the tables that the cluster file does not name.
+    pub table: Option<String>,
+    pub owner: String,
+    pub mode: Mode,
+    pub lag_ms: u64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FenceStatus {
+    pub writer: String,
+    pub spans: usize,
+    pub age_ms: u64,
+    /// Whether it covers a crowded fragment for all its writers, and is postponed instead of lifted.
+    pub standing: bool,
+}
+
+impl View {
+    pub(crate) fn copies(&self, now: Moment) -> Vec<CopyStatus> {
+        let placement = self.context.placement();
+        let describe = |(layout, owner, holding): (_, _, &Holding)| {
+            // One layout's tables differ only in their fences, so the oldest of its writers' stands for all.
+            let is_here = |span: &Span| span.fragment().table.layout == layout && span.fragment().owner == owner;
+            let fences =
+                placement.writers(owner).iter().flat_map(|&writer| self.frontier.inbox(writer).promises.fences.iter());
+            let fenced = fences.flat_map(|fence| fence.spans.iter().filter(|span| is_here(span)).map(Span::fragment));
+            let fragments =
+                fenced.chain([Fragment { table: TableId { layout, serial: 0 }, owner }]).collect::<BTreeSet<_>>();
+            let lags = fragments.into_iter().filter_map(|fragment| Some(self.copy_state(now, fragment)?.lag_ms));
+            CopyStatus {
+                table: placement.layout_name(layout).map(str::to_owned),
+                owner: placement.owner_name(owner).to_owned(),
+                mode: placement.shown_mode(owner, holding),
+                lag_ms: lags.max().unwrap_or_default(),
+            }
+        };
+        let homes =
+            placement.owners().filter(|it| self.frontier.schema.contains_key(&Fragment::home_marker(SiteId(it.0))));
+        let of_homes = homes.filter_map(|owner| {
+            let table = TableId { layout: LayoutId::HOME, serial: 0 };
+            let holding = self.context.holding(Fragment { table, owner }).filter(|it| !it.is_writable())?;
+            Some((LayoutId::HOME, owner, holding))
+        });
+        placement.holdings(self.site()).chain(of_homes).map(describe).collect()
+    }
+
+    pub(crate) fn fences(&self, now: Moment) -> Vec<FenceStatus> {
+        let of_writer = |writer| {
+            self.frontier.inbox(writer).promises.fences.iter().map(move |fence| FenceStatus {
+                writer: self.context.name(writer).to_owned(),
+                spans: fence.spans.len(),
+                age_ms: self.time.at(now).since(fence.start.tick).as_millis() as u64,
+                standing: fence.kind == FenceKind::Standing,
+            })
+        };
+        self.frontier.inboxes.fencing().flat_map(of_writer).collect()
+    }
+}

@@ -1,0 +1,49 @@
+//! The pace of a site's clocks, marks and log entries.
+
+use std::time::Duration;
+
+#[derive(Clone, Debug)]
+pub struct ClockTuning {
+    /// Clocks move in steps of about this while any write is waiting for one between tides...
+    pub mark_interval: Duration,
+    /// ...and otherwise of about this. Every step is a log entry at every site.
+    pub idle_mark_interval: Duration,
+    /// A busy site sends its late and summary marks about this often.
+    pub late_mark_interval: Duration,
+    /// What is allowed, beyond the link's delay, for a mark to be committed, sent and taken in.
+    pub late_slack: Duration,
+    /// The furthest that early clocks run ahead of the time, unless the plan itself needs more.
+    pub lead_max: Duration,
+    /// An early write is answered once the present is this far past it, so that other sites' late clocks are past it too.
+    pub answer_margin: Duration,
+    /// How often sites report their traffic, and the choice of lanes is looked at.
+    pub choice_interval: Duration,
+    /// The least time between two log entries. It is three times this on a crowded machine.
+    pub entry_interval: Duration,
+    /// How long a site may hold its clock at a tide for its transactions to have their turn.
+    pub hold_max: Duration,
+    /// How long before the last upstream mark is due a site goes to the tide, if this many transactions wait for it.
+    pub head_start: Duration,
+    pub head_start_from: usize,
+    /// How long a standing fence stays closed after a writer upstream has read behind it. Long, so that few find it open.
+    pub interest_max: Duration,
+}
+
+impl Default for ClockTuning {
+    fn default() -> Self {
+        Self {
+            mark_interval: Duration::from_millis(10),
+            idle_mark_interval: Duration::from_millis(60),
+            late_mark_interval: Duration::from_millis(20),
+            late_slack: Duration::from_millis(20),
+            lead_max: Duration::from_millis(1200),
+            answer_margin: Duration::from_millis(2),
+            choice_interval: Duration::from_millis(700),
+            entry_interval: Duration::from_millis(4),
+            hold_max: Duration::from_millis(600),
+            head_start: Duration::from_millis(40),
+            head_start_from: 48,
+            interest_max: Duration::from_secs(30),
+        }
+    }
+}

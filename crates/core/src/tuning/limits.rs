@@ -1,0 +1,60 @@
+//! How much work and memory transactions may take, and when more are shed.
+
+use std::time::Duration;
+
+use tidemark_base::PerWorkload;
+
+#[derive(Clone, Debug)]
+pub struct Limits {
+    /// The work, in units of [`tidemark_base::Access::spend`], that a transaction may do on the node's own thread.
+    pub serial_units_max: u64,
+    /// Whether to prefetch the rows of every transaction, even though the store is not waiting for its disk.
+    pub always_prefetches: bool,
+    /// How long a long transaction without a timeout of its own may compute.
+    pub background_time_max: Duration,
+    /// How long a long transaction that keeps meeting conflicts may have the site to itself.
+    pub exclusive_time_max: Duration,
+    /// Index entries count too.
+    pub transaction_rows_max: usize,
+    pub transaction_bytes_max: usize,
+    /// The memory that one transaction may take at the leader, for its reads and writes...
+    pub transaction_memory_max: usize,
+    /// ...unless it writes no more rows than this, index entries aside.
+    pub promised_rows: usize,
+    /// The memory that large statements share. The oldest in each pool may overdraw it...
+    pub memory_pool_bytes: PerWorkload<usize>,
+    /// ...but no statement may hold more than this in rows, values and plans. The limit for writes lets one
+    /// `INSERT ... VALUES` have the promised number of rows, with ten literals in each.
+    pub statement_memory_max: PerWorkload<usize>,
+    /// Whether a run also answers for what its thread has [really allocated](tidemark_base::allocated). That can only stop a run, never
+    /// change its result. It depends on the build, so the simulator leaves it off.
+    pub measures_memory: bool,
+    /// Beyond this many open requests, a node sheds new ones.
+    pub requests_max: usize,
+    /// A leader also sheds them while its waiting transactions would take this long to run. Those that wait for a tide
+    /// all run at it, so this is the most that one site adds to a period.
+    pub waiting_work_max: Duration,
+    /// Fewer waiting transactions than this are never too many, however slow they were.
+    pub shed_from: usize,
+}
+
+impl Default for Limits {
+    fn default() -> Self {
+        Self {
+            serial_units_max: 30_000,
+            always_prefetches: false,
+            background_time_max: Duration::from_secs(30),
+            exclusive_time_max: Duration::from_secs(1),
+            transaction_rows_max: 2_000_000,
+            transaction_bytes_max: 64 << 20,
+            transaction_memory_max: 576 << 20,
+            promised_rows: 101_000,
+            memory_pool_bytes: PerWorkload { read: 128 << 20, write: 128 << 20 },
+            statement_memory_max: PerWorkload { read: 256 << 20, write: 384 << 20 },
+            measures_memory: false,
+            requests_max: 20_000,
+            waiting_work_max: Duration::from_millis(200),
+            shed_from: 500,
+        }
+    }
+}

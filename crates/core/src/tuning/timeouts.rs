@@ -1,0 +1,35 @@
+//! How long nodes and transactions wait for others.
+
+use std::time::Duration;
+
+#[derive(Clone, Debug)]
+pub struct Timeouts {
+    /// How often members of a site, and leaders of neighbouring sites, show that they are there.
+    pub heartbeat: Duration,
+    /// A follower stands for election after one to two times this without a leader.
+    pub election: Duration,
+    /// A peer that has answered nothing for this long is unreachable. Must be under the 500 ms that users are promised.
+    pub silence: Duration,
+    /// How long a transaction without a timeout of its own may wait for other nodes.
+    pub wait_max: Duration,
+    /// An upstream site is left behind if its mark stops for this long...
+    pub stall: Duration,
+    /// ...or trails the plan by this much.
+    pub trail_max: Duration,
+    /// How long the fetch of a snapshot may make no progress before another member is asked. It doubles at each timeout.
+    pub snapshot_timeout: Duration,
+}
+
+impl Default for Timeouts {
+    fn default() -> Self {
+        Self {
+            heartbeat: Duration::from_millis(50),
+            election: Duration::from_millis(400),
+            silence: Duration::from_millis(450),
+            wait_max: Duration::from_secs(2),
+            stall: Duration::from_millis(500),
+            trail_max: Duration::from_secs(2),
+            snapshot_timeout: Duration::from_secs(5),
+        }
+    }
+}
