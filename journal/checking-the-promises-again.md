@@ -1,6 +1,6 @@
 # Checking the promises at `2ac84a1`
 
-[docs/promises.md](../docs/promises.md) has the results of a later check. This is what changed in the checks, and what was seen and left.
+[tests/promises/promises.md](../tests/promises/promises.md) has the results of a later check. This is what changed in the checks, and what was seen and left.
 
 **`woven_lost_port` failed now and then, through its model.** The model learned of a lost port's [jump in numbers](bugs/lost_port_raises_numbers.md) only from a raised number.
 A compare-and-set that the jump had failed could come first. Such a failure now counts as the jump's first sign too, but a raised number must bear it out later.

@@ -14,4 +14,4 @@ The stopped keeper no longer vouched. But it reported to the restarted follower'
 **Cost.** A census that is under way when another node stops gracefully waits for that node's return, as it would had it begun a moment later. No format or message changes.
 
 **What no fix can reach.** If the old keeper's machine starts a new process on its old disk, the write is still lost. Two disks are then rolled back and the third has saved nothing, so no disk in reach has a trace of it.
-To all three, that looks like a restart beside one full disk, which must go on. It is X1 in [the promises](../../docs/promises.md).
+To all three, that looks like a restart beside one full disk, which must go on. It is X1 in [the promises](../../tests/promises/promises.md).

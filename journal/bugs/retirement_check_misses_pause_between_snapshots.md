@@ -11,7 +11,7 @@ It asked A-2 at 15.95 s, and A-2 was cut off at that moment. At 20.95 s the fetc
 That is empty during the pause between two fetches, and the look came in the pause, at 20.99 s.
 
 **What clients got.** After the cut, A-3 confirmed no write: 27 were refused, and 8 had an unknown outcome. It answered 45 reads, each with its lag, and all at positions before the site's last commit.
-That is what any trailing node does (X5 in [the promises](../../docs/promises.md)). The check of the whole history still runs after such a failure, and found nothing.
+That is what any trailing node does (X5 in [the promises](../../tests/promises/promises.md)). The check of the whole history still runs after such a failure, and found nothing.
 Until it has caught up, such a node does say that it is serving, and answers reads from its old rows instead of refusing them.
 
 **How sure.** The trace and the code agree on the cause. But the failure ends the run early, so the checks that follow it did not run: that every node of the site stops serving in the end, and those of the final state.
