@@ -8,7 +8,7 @@ A port that cannot hear of a change must either stop using the object or use it 
 
 ## The design
 
-Paxos still decides, and every site is now an eager peer of the catalog keys that a change writes. `core/src/leader/schema/mod.rs` has the steps. The reasons:
+Paxos still decides, and every site is now an eager peer of the catalog keys that a change writes. `core/src/leader/control/schema/mod.rs` has the steps. The reasons:
 
 - **Keys, not the catalog.** The first design held the whole catalog by two-phase commit, so one cut stopped every booking at every port. Now a fence has only
   the keys written, and any decision for its number lifts it, so the majority needs nothing from a lost site.

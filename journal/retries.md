@@ -22,7 +22,7 @@ Beside those two at 5,000 a second, cancellations had a p99 of 13 ms. Replans an
 The wait for other sites moves from after the reads to before them. The session keeps the failed block's calls, and the retry's first
 statement sends them to the leader, which runs them without effect. That shows what the block reads and writes, summaries and ranges
 included, and the ordinary code then finds it the fences, tide or turn that a transaction in one piece would need. At the moment when
-that would commit, the block gets a lease instead (`leader/leases.rs`). `FOR UPDATE` sends its calls so far in the same way.
+that would commit, the block gets a lease instead (`leader/commit/leases.rs`). `FOR UPDATE` sends its calls so far in the same way.
 
 - **The site's own writers wait for a lease**, which they did not for `FOR UPDATE` before. Otherwise a cancellation could beat any retry.
 - **A block that waits for a turn lets others pass it.** Bookings of one voyage read different partners, and so need different phases.

@@ -15,7 +15,7 @@ present is then past it too, if clocks and links are healthy. With one lane, a l
 | **Hold the answer until each holder says that it is past the write** | Only the replan waits. It needs no clock. |
 
 The third is `await_holders = ["berth_plans"]` (491a2a5). Changes to the schema already waited in this way, so both now use one small type
-(`leader/spreading.rs`). Each ping already says how far the writer's rows are visible at the holder, so there is no new message. A holder that is out of reach is
+(`leader/commit/spreading.rs`). Each ping already says how far the writer's rows are visible at the holder, so there is no new message. A holder that is out of reach is
 not waited for, and a slow one for 2 s at most, because the write has committed and can no longer be refused.
 
 ## Figures

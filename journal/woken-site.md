@@ -15,7 +15,7 @@ might be an hour old, and at that tick every copy counted as complete.
 | Refuse a write whose position is too old | That also refuses every write below a site that is slow but still followed, which the design allows. |
 | **Let writes wait until the marks are known** | Costs nothing when the marks are current, and at most the usual half second when they are not. |
 
-I chose the third (3192c8a). After a pause or an election the clock is *in doubt* (`leader/following.rs`). The doubt ends when each followed
+I chose the third (3192c8a). After a pause or an election the clock is *in doubt* (`leader/time/following.rs`). The doubt ends when each followed
 site has proved to be current, stalled, or only slow. The clock's target at that moment becomes a floor, and no write runs below it.
 The floor is needed because the clock reaches its target in steps, and would otherwise run the waiting writes at the first, old tide.
 The late clock uses the same type, so it has the same protection.

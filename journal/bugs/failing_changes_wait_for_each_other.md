@@ -4,7 +4,7 @@
 
 **How it showed.** Seed 540168015 with `--retire --schema`, at `826a1c25`. Two changes of the schema, each of which also wrote a row, were sent to one site together. They were refused after 4.8 and 6.1 s.
 
-**Cause.** The holder of those rows was being reseeded. It granted the fences, but confirmed no more of the stream. A prepared change waits 1 s for that, and is then given up (`core/src/leader/schema/delivery.rs`).
+**Cause.** The holder of those rows was being reseeded. It granted the fences, but confirmed no more of the stream. A prepared change waits 1 s for that, and is then given up (`core/src/leader/control/schema/delivery.rs`).
 Its node sends it once more, with a new 2 s (`Gateway::note_decided`). A site prepares one change at a time, so the two took turns: four tries of 1.3 s or more.
 
 **The check is right.** It allows time for each rival that is not refused, as [the SQL reference](../../docs/sql.md) does: a change may queue behind others "as long as they keep committing". Here none did.

@@ -5,7 +5,7 @@ No site had those changes any more, though P30 promises them for an hour. The sa
 
 **Cause.** A fill brought rows and where their feed ends, but none of the feed's pages. The port drops its own at `settled`.
 
-**Fix.** A fill now sends the feed after the rows (`core/src/leader/change/fill.rs`), to every new copy, and to a new writer even if it had a copy.
+**Fix.** A fill now sends the feed after the rows (`core/src/leader/control/change/fill.rs`), to every new copy, and to a new writer even if it had a copy.
 The holder first learns from the stream where each strand stands, as before. The pages then come latest first, and it takes one only if that ends just where its own
 feed begins (`Feed::prepend`). So a reseed, a trim or a new leader in between can shorten a feed, but cannot leave a hole in it. A long value travels in pieces.
 A change that falls back from the fence no longer tells the holder again where the feeds stand, since that made it drop them.

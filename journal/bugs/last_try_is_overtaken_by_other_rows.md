@@ -5,7 +5,7 @@
 **Cause.** The COMMIT of a retry waited for no other lease, since leases are granted only if their rehearsals do not conflict. But a retry can write other rows than its rehearsal did.
 Here a first try was [spared](../retries.md) with the rehearsal of an earlier block of its kind, which had other parameters. It wrote the row that the last try had read.
 
-**Fix.** Such a COMMIT waits for a last try whose reads it would change (`Lease::spoils` in `core/src/leader/leases.rs`), even after a run that had the site to itself.
+**Fix.** Such a COMMIT waits for a last try whose reads it would change (`Lease::spoils` in `core/src/leader/commit/leases.rs`), even after a run that had the site to itself.
 If it is a last try too, it waits only if the row is not among its own, since the promise is for blocks that use the same rows.
 
 **What is left.** Of a large COMMIT the leader knows only the range of its keys. If it is itself a last try, and that range has one of its own rows, it does not wait. Nor does a last try wait for an index's entry.

@@ -6,7 +6,7 @@ block's retry their leases at the same instant, although the retry would change 
 **Cause.** Nobody waits for a lease that may outlast their own deadline. That held for a request for a lease too, which then got one beside the other, and the COMMIT of a retry waits for nobody.
 A last try's lease may last 300 ms. The seed allowed 500 ms in the queue. With the real bounds the request must have used nearly all its time, or have a short `statement_timeout`.
 
-**Fix.** A request for a lease always waits for a last try's (`Leases::blocker` in `core/src/leader/leases.rs`).
+**Fix.** A request for a lease always waits for a last try's (`Leases::blocker` in `core/src/leader/commit/leases.rs`).
 
 **Test.** `a_last_try_is_not_overtaken_by_a_retry_that_cannot_wait_for_all_its_lease`, in `simulator/tests/promises/hot_sessions.rs`.
 

@@ -13,7 +13,7 @@ copy counts as possibly incomplete, since earlier transactions may be missing. B
 sites decide one more change and waits until all have adopted it, so the lost site's last proposal is then in force or dead. That
 first fix let a change overtake the transactions before it, when the stream went by a slow relay. So a prepared change is also not
 proposed until the holders of its rows, and of the tables that it has proved a constraint on, have the stream up to it
-(`leader/schema/delivery.rs`). If one falls silent, or has not confirmed after a second, the site makes the number void and runs the
+(`leader/control/schema/delivery.rs`). If one falls silent, or has not confirmed after a second, the site makes the number void and runs the
 transaction again. It used to go ahead, and a holder could then be left with a constraint over older rows that broke it. Undoing the change in `retire` was rejected: the survivors may have written to what it made.
 
 **Test.** `a_change_that_outlives_its_site_keeps_its_rows_whether_they_are_few_or_in_pieces` in the simulator's `lost_changes.rs`

@@ -6,7 +6,7 @@
 the new copy's own sources had passed that point.
 
 **Fix.** A site is ready only when every mark and fence that it knows of would send a read to a kept snapshot, which is past the fill and in no reseed's gap
-(`are_all_readable` in `leader/change/readiness.rs`). This relies on [pins that move on](copies_understate_lag_of_reads.md), or it would wait for as long as the link is slow.
+(`are_all_readable` in `leader/control/change/readiness.rs`). This relies on [pins that move on](copies_understate_lag_of_reads.md), or it would wait for as long as the link is slow.
 
 **Test.** `a_new_copy_comes_into_force_only_when_it_can_be_read_beside_a_slow_one` in `simulator/tests/promises/slow_copies.rs`.
 

@@ -10,7 +10,7 @@ With two lanes three writes were enough, and some were refused after only 6 to 9
 - The early refusals. A write that reads another site's late row and writes an early one needs both a turn and a fence. The holder could grant the fence from after the turn.
   A short transaction then runs again, and so gets a new turn. A long one could not run again until it had a turn. It waited out its 2 s, holding the fence.
 
-**Fix.** In `core/src/leader/long.rs`. Transactions that compute queue for the site and for threads, oldest first, and the 15 s begin again whenever an older one ends.
+**Fix.** In `core/src/leader/commit/long.rs`. Transactions that compute queue for the site and for threads, oldest first, and the 15 s begin again whenever an older one ends.
 The leader tells the client's node which requests are in that queue, or the node would give up on them after a minute. A run that has lost its turn is judged again
 without running, which gets it a new turn. That cannot commit it: it lacks a copy, and `commit` asserts that it does not.
 

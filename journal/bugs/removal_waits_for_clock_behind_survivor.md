@@ -6,7 +6,7 @@ for good for its coordinator's clock "to pass the other sites' clocks".
 **Cause.** While a removal waited for a tick, the clock left only the lost site behind. But the coordinator's clock followed another survivor's, which
 stood with the lost site. That survivor hears of the removal only once the coordinator has adopted it.
 
-**Fix.** While a removal waits, the clock leaves every stalled site behind (`is_removing` in `core/src/leader/following.rs`).
+**Fix.** While a removal waits, the clock leaves every stalled site behind (`is_removing` in `core/src/leader/time/following.rs`).
 
 **Test.** `a_removal_at_the_switch_does_not_wait_for_a_clock_that_only_it_can_release`.
 

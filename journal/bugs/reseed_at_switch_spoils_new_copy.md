@@ -7,7 +7,7 @@ reseeds the holder at about the time of the switch.
 and cannot take that back. A slower copy then sent reads back to before that position.
 
 **Fix.** In the Fence stage, if a snapshot from after the fill is kept where the source's stream stood, the reseed leaves an ordinary gap from there, and the
-new copy keeps its start (`has_snapshot_after_fill` in `leader/change/readiness.rs`). A site is also not ready while an older gap could be widened over its new copies.
+new copy keeps its start (`has_snapshot_after_fill` in `leader/control/change/readiness.rs`). A site is also not ready while an older gap could be widened over its new copies.
 
 **Test.** `a_reseed_just_before_the_switch_leaves_a_new_copy_readable_beside_a_slow_one` in `simulator/tests/promises/slow_copies.rs`.
 

@@ -5,7 +5,7 @@ node's own background threads, it was the same.
 
 **Cause.** [Places are shared among roles](till_stops_long_writes.md), but any fixed share yields to enough roles, and a run keeps its place for 30 s or its own `statement_timeout`.
 
-**Fix.** Each role has one spare place. At the leader it gets that if it has no run, and the runs on the usual places have lasted 250 ms (`core/src/leader/long.rs`). In a session it gets it after waiting that long
+**Fix.** Each role has one spare place. At the leader it gets that if it has no run, and the runs on the usual places have lasted 250 ms (`core/src/leader/commit/long.rs`). In a session it gets it after waiting that long
 (`front/src/connection.rs`). Such a run has a thread of its own, and all of them together slow themselves down to about one core (`front/src/spare_core.rs`). Cancelling the oldest run was not chosen:
 honest long writes would lose their work to each other.
 

@@ -8,7 +8,7 @@ Seed 800444046 with `--retire` looks the same: a write at a lost site waited 22 
 
 **Cause.** A write keeps its memory while it waits for another site. So those that had the memory waited 2 s in vain, and then the next few did.
 
-That alone ends after 17 s. But `Long::time_waited`, in `core/src/leader/long.rs`, counts both the wait for memory and the wait in the queue of long writes, and `LongRuns::forget` clears it
+That alone ends after 17 s. But `Long::time_waited`, in `core/src/leader/commit/long.rs`, counts both the wait for memory and the wait in the queue of long writes, and `LongRuns::forget` clears it
 whenever that queue moves. Each time the memory is free, four writes get threads, and the rest are in that queue for some milliseconds. If an older write ends just then, their 15 s start anew.
 Only so many are older, so the wait does end.
 
