@@ -15,6 +15,7 @@ mod placement;
 mod plan;
 mod plan_spec;
 mod position;
+mod scope;
 mod scratch;
 mod summary;
 mod time;
@@ -33,6 +34,7 @@ pub use placement::{
 pub use plan::{FencePolicy, LanePolicy, Plan, Settings};
 pub use plan_spec::PlanSpec;
 pub use position::{Lane, Position, Sequence};
+pub use scope::Scope;
 pub use scratch::Scratch;
 pub use summary::{Detail, Summary};
 pub use time::{Moment, Tick};

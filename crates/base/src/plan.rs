@@ -6,7 +6,7 @@ use std::time::Duration;
 use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 
-use crate::{NodeAddresses, NodeId, Placement, SiteId, Stage};
+use crate::{NodeAddresses, NodeId, Placement, Scope, SiteId, Stage};
 
 /// Only the placement bears on safety. The rest is about speed.
 #[derive(Clone, Debug)]
@@ -145,6 +145,10 @@ pub struct Settings {
     /// The sites from which schema, roles and placement may be changed. None means all.
     #[n(4)]
     pub admin_sites: BTreeSet<String>,
+    /// The scope of a session that has none of its own or from its role.
+    #[cbor(n(5), default)]
+    #[serde(default)]
+    pub scope: Scope,
 }
 
 impl Default for Settings {
@@ -155,6 +159,7 @@ impl Default for Settings {
             lanes: LanePolicy::default(),
             await_holders: BTreeSet::new(),
             admin_sites: BTreeSet::new(),
+            scope: Scope::default(),
         }
     }
 }

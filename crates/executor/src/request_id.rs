@@ -595,10 +595,12 @@ fn short_hash(text: &str) -> u32 {
 }
 
 /// `search_path`, and the settings with a dot in their names. Timeouts and the like may differ between attempts. RESET leaves a
-/// custom setting empty, where a new connection has none.
+/// custom setting empty, where a new connection has none. What a session inherits can change between attempts without its client's doing.
 fn meaningful_settings(call: &Call) -> Vec<&(String, String)> {
-    let is_meaningful =
-        |(name, value): &&(String, String)| name == "search_path" || name.contains('.') && !value.is_empty();
+    let is_meaningful = |(name, value): &&(String, String)| {
+        name == "search_path"
+            || name.contains('.') && !value.is_empty() && tidemark_sql::setting::inherited(name).is_none()
+    };
     let mut settings = Vec::from_iter(call.settings.iter().flat_map(|settings| settings.iter()).filter(is_meaningful));
     settings.sort_unstable();
     settings

@@ -4,7 +4,7 @@
 //! gets a salt that, like a real one, is the same at every node and every time. The founder needs nothing from the
 //! catalog, and is spared the wait at this machine and wherever its password has been proved before.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -45,6 +45,8 @@ pub struct Account {
     pub may_work_here: bool,
     pub connections_max: Option<u32>,
     pub statement_time_max: Option<Duration>,
+    /// See [`Role::settings`].
+    pub settings: BTreeMap<String, String>,
 }
 
 /// What a node keeps of the founder's password. Its salt is the one that an unknown user of that name would be given.
@@ -73,11 +75,12 @@ impl Accounts {
                 may_work_here: true,
                 connections_max: None,
                 statement_time_max: None,
+                settings: BTreeMap::new(),
             });
         }
         let (Found { role, rights, may_work_here }, position) = in_catalog.await?;
         let workload = if rights.may_write() { Workload::Write } else { Workload::Read };
-        let Role { name, serial, verifier, connections_max, statement_time_max, .. } = role;
+        let Role { name, serial, verifier, connections_max, statement_time_max, settings, .. } = role;
         let verifier = verifier.unwrap_or_else(|| Verifier::decoy(salt(&self.salts, user)));
         let identity = Some(Identity { name, serial });
         let is_confined = rights.is_limited || !rights.may_write();
@@ -90,6 +93,7 @@ impl Accounts {
             may_work_here,
             connections_max,
             statement_time_max,
+            settings,
         })
     }
 

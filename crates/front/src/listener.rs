@@ -181,6 +181,7 @@ async fn log_in(front: &Front, socket: &mut Socket, origin: Origin) -> Result<(L
         may_work_here,
         connections_max,
         statement_time_max,
+        settings: of_role,
     } = front.accounts.find(&user, origin, &*front.backend).await?;
     // Boxed, so that a connection that says nothing holds little.
     let proof = Box::pin(front.gate.authenticate(socket, origin, &user, verifier)).await;
@@ -207,7 +208,7 @@ async fn log_in(front: &Front, socket: &mut Socket, origin: Origin) -> Result<(L
         let error = SqlError::new(sqlstate::INVALID_CATALOG_NAME, format!("database \"{name}\" does not exist"));
         return Err(error.with_hint(format!("There is one database, {DATABASE_NAME}.")).into());
     }
-    let mut settings = Settings::at_startup(&parameters, statement_time_max)?;
+    let mut settings = Settings::inherited(&of_role, &plan.settings)?.at_startup(&parameters, statement_time_max)?;
     if Box::pin(is_cut_off(&*front.backend)).await {
         settings.report_as_standby();
     }

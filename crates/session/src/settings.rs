@@ -7,11 +7,11 @@ use std::time::Duration;
 
 use tidemark_base::Position;
 use tidemark_core::Freshness;
-pub use tidemark_sql::setting::{KNOWN, parse_bool, unrecognized};
 use tidemark_sql::setting::{
-    Kind, Known, LOGIN_TIME_ZONE, RESTORING, TEXT_KEYS_NAME_OWNERS, TRUST_EXISTING_ROWS, USE_UNACCEPTED_ROWS,
-    WITHOUT_SITES, changed, check_free, known, parse_duration, show_duration,
+    INHERITED, Kind, Known, LOGIN_TIME_ZONE, RESTORING, TEXT_KEYS_NAME_OWNERS, TRUST_EXISTING_ROWS,
+    USE_UNACCEPTED_ROWS, WITHOUT_SITES, changed, check_free, inherited, known, parse_duration, show_duration,
 };
+pub use tidemark_sql::setting::{KNOWN, parse_bool, unrecognized};
 use tidemark_sql::{Column, SettingCall};
 use tidemark_value::{ChangedSettings, Result, SqlError, Type, sqlstate};
 
@@ -71,9 +71,23 @@ impl Default for NoticeLevel {
 }
 
 impl Settings {
-    /// The settings that a client asks for in its startup message, directly or in `options`.
-    pub fn at_startup(parameters: &BTreeMap<String, String>, statement_time_max: Option<Duration>) -> Result<Self> {
-        let mut settings = Self { statement_timeout: statement_time_max, statement_time_max, ..Self::default() };
+    /// What a session has from its role and its cluster.
+    pub fn inherited(of_role: &BTreeMap<String, String>, cluster: &tidemark_base::Settings) -> Result<Self> {
+        let mut settings = Self::default();
+        for setting in INHERITED {
+            let value = of_role.get(setting.name).map_or((setting.of_cluster)(cluster), String::as_str);
+            settings.set(setting.name, value)?;
+        }
+        Ok(settings)
+    }
+
+    /// Adds the settings that a client asks for in its startup message, directly or in `options`.
+    pub fn at_startup(
+        self,
+        parameters: &BTreeMap<String, String>,
+        statement_time_max: Option<Duration>,
+    ) -> Result<Self> {
+        let mut settings = Self { statement_timeout: statement_time_max, statement_time_max, ..self };
         if statement_time_max.is_some() {
             settings.note_change("statement_timeout");
         }
@@ -151,9 +165,11 @@ impl Settings {
                 let value = given.map(|value| parse_bool(name, value)).transpose()?;
                 self.set_other(name, &value.map(show_bool).unwrap_or_default())?
             }
+            _ if let Some(setting) = inherited(name) => self.set_other(name, (setting.parse)(value)?)?,
             _ => self.set_other(name, value)?,
         }
         if !name.starts_with("tidemark.")
+            || inherited(name).is_some()
             || [RESTORING, TEXT_KEYS_NAME_OWNERS, TRUST_EXISTING_ROWS, USE_UNACCEPTED_ROWS, WITHOUT_SITES]
                 .contains(&name)
         {

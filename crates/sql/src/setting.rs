@@ -5,6 +5,7 @@
 
 use std::time::Duration;
 
+use tidemark_base::{Scope, Settings};
 use tidemark_value::ChangedSettings;
 
 use crate::error::{SqlError, fail, sqlstate};
@@ -30,6 +31,25 @@ pub enum Kind {
     /// Any value that passes [`check_free`], and this by default. Most of these tune parts of PostgreSQL that Tidemark does not have.
     Free(&'static str),
 }
+
+/// A setting that a session takes at login from its role, or else from `[settings]` in the cluster file. The connection string and
+/// SET come before both.
+pub struct Inherited {
+    pub name: &'static str,
+    /// Checks a value, and spells it as SHOW does.
+    pub parse: fn(&str) -> Result<&'static str, SqlError>,
+    pub of_cluster: fn(&Settings) -> &'static str,
+}
+
+/// Each is also among the [`KNOWN`], as [`Kind::Free`].
+pub const INHERITED: &[Inherited] = &[Inherited {
+    name: SCOPE,
+    parse: |value| parse_scope(value).map(Scope::as_str),
+    of_cluster: |cluster| cluster.scope.as_str(),
+}];
+
+/// See [`Scope`].
+pub const SCOPE: &str = "tidemark.scope";
 
 /// Whether a new table whose primary key starts with a `text` column has that as its owner column. If the session has no value,
 /// its role's counts, then the database's, and then `on`.
@@ -146,6 +166,7 @@ pub const KNOWN: &[Known] = &[
     quiet("tidemark.position", Kind::Session),
     quiet("tidemark.request_id", Kind::Field("")),
     quiet(RESTORING, Kind::Free("")),
+    quiet(SCOPE, Kind::Free("all")),
     quiet("tidemark.site", Kind::Session),
     quiet(TEXT_KEYS_NAME_OWNERS, Kind::Free("")),
     quiet(TRUST_EXISTING_ROWS, Kind::Free("")),
@@ -180,6 +201,10 @@ pub fn known(name: &str) -> Option<&'static Known> {
     KNOWN.iter().find(|known| known.name.eq_ignore_ascii_case(name))
 }
 
+pub fn inherited(name: &str) -> Option<&'static Inherited> {
+    INHERITED.iter().find(|inherited| inherited.name == name)
+}
+
 /// A setting's value among those that a session has changed.
 #[inline]
 pub fn changed<'a>(settings: Option<&'a ChangedSettings>, name: &str) -> Option<&'a str> {
@@ -192,6 +217,13 @@ pub fn parse_bool(name: &str, value: &str) -> Result<bool, SqlError> {
         "off" | "false" | "f" | "no" | "n" | "0" => Ok(false),
         _ => Err(SqlError::invalid_parameter(format!("parameter \"{name}\" requires a Boolean value"))),
     }
+}
+
+fn parse_scope(value: &str) -> Result<Scope, SqlError> {
+    Scope::named(value).ok_or_else(|| {
+        SqlError::invalid_parameter(format!("invalid value for parameter \"{SCOPE}\": \"{value}\""))
+            .with_hint("Available values: all, own, held.")
+    })
 }
 
 /// Refuses what is outside the type or the range that the setting has in PostgreSQL.

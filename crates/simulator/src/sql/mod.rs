@@ -462,7 +462,8 @@ impl Simulation {
         let plan = if self.mix.has_everything { view.plan().clone() } else { self.mix.plan.clone() };
         let (number, seed) = (self.workload.next_id(), self.dice.seed());
         let sql = self.sql();
-        let mut settings = Settings::default();
+        let mut settings =
+            Settings::inherited(&Default::default(), &plan.settings).expect("a plan's settings are valid");
         settings.freshness.after = Some(sql.schema);
         let identity = is_reader.then(|| Arc::new(reader()));
         let login = Login {

@@ -372,7 +372,8 @@ fn create_role(role: &Role) -> String {
     words.extend(role.connections_max.map(|most| format!("CONNECTION LIMIT {most}")));
     let sites = role.sites.as_ref().map(|sites| ("tidemark.sites", sites.join(",")));
     let time = role.statement_time_max.map(|time| ("statement_timeout", time.as_millis().to_string()));
-    for (name, value) in sites.into_iter().chain(time) {
+    let settings = role.settings.iter().map(|(name, value)| (name.as_str(), value.clone()));
+    for (name, value) in sites.into_iter().chain(time).chain(settings) {
         words.push(format!("; ALTER ROLE {} SET {name} = {}", quoted(&role.name), literal(&value)));
     }
     words.join(" ")

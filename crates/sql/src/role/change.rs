@@ -84,7 +84,10 @@ fn apply(mut role: Role, attributes: &[Attribute], context: &mut Context, access
                 }
                 role.sites.clone_from(sites);
             }
+            Attribute::Setting(name, Some(value)) => drop(role.settings.insert((*name).into(), (*value).into())),
+            Attribute::Setting(name, None) => drop(role.settings.remove(*name)),
             Attribute::NoSettings => {
+                role.settings.clear();
                 (role.sites, role.statement_time_max) = (None, None);
                 Catalog::new(access).set_text_key_rule(&role.name, None)?;
             }

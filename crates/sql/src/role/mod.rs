@@ -11,7 +11,7 @@ mod grantee;
 mod syntax;
 mod verifier;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -59,6 +59,9 @@ pub struct Role {
     /// The names of the sites where it may work, unless that is all of them.
     #[n(10)]
     pub(crate) sites: Option<Vec<String>>,
+    /// Its values of [inherited](crate::setting::Inherited) settings, by name.
+    #[cbor(n(11), default)]
+    pub settings: BTreeMap<String, String>,
 }
 
 /// The built-in groups. Each has the rights of the ones before it, on every object.

@@ -20,6 +20,8 @@ pub enum Attribute {
     ConnectionsMax(Option<u32>),
     StatementTimeMax(Option<std::time::Duration>),
     Sites(Option<Vec<String>>),
+    /// An [inherited](crate::setting::Inherited) setting, and its value unless it is reset.
+    Setting(&'static str, Option<&'static str>),
     /// `RESET ALL`
     NoSettings,
 }

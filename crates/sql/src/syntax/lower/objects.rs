@@ -6,7 +6,7 @@ use pg_query::protobuf::{self as pg, DropBehavior, ObjectType, ViewCheckOption};
 use super::names::{given, identifiers, name, qualified, table_name};
 use super::{Lowering, each, function, inner, items, refuse, refused, required};
 use crate::error::{Checked, unsupported};
-use crate::setting::{TEXT_KEYS_NAME_OWNERS, parse_bool};
+use crate::setting::{TEXT_KEYS_NAME_OWNERS, inherited, parse_bool};
 use crate::syntax::schema_tree::{CommentSubject, CreateView, RelationKind, Renaming, Schema};
 use crate::syntax::tree::Statement;
 use crate::{Command, Tag};
@@ -89,6 +89,10 @@ impl Lowering<'_> {
         let value = match self.set(required(set)?)? {
             Command::Set { name, value, .. } if name == TEXT_KEYS_NAME_OWNERS => value,
             Command::Reset(name) if name.as_ref().is_none_or(|name| name == TEXT_KEYS_NAME_OWNERS) => None,
+            Command::Set { name, .. } | Command::Reset(Some(name)) if inherited(&name).is_some() => {
+                let hint = "Set it for one role, or for all under [settings] in the cluster file.";
+                return Err(unsupported(format!("storing {name} for the database"), hint));
+            }
             _ => {
                 return Err(unsupported(
                     "storing this setting",

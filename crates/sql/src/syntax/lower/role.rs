@@ -9,7 +9,7 @@ use super::{each, inner, refuse, required};
 use crate::Command;
 use crate::error::{Checked, SqlError, syntax_error, unsupported};
 use crate::role::{Attribute, Password, RoleStatement};
-use crate::setting::parse_duration;
+use crate::setting::{inherited, parse_duration};
 
 const PASSWORD_BYTES_MAX: usize = 1024;
 pub const OPTIONS_HINT: &str = "A role may have LOGIN, PASSWORD, SUPERUSER, CONNECTION LIMIT and IN ROLE.";
@@ -42,7 +42,7 @@ pub fn grant(written: &pg::GrantRoleStmt) -> Checked<RoleStatement> {
     Ok(if *is_grant { RoleStatement::Grant { groups, names } } else { RoleStatement::Revoke { groups, names } })
 }
 
-/// `ALTER ROLE ... SET` or `RESET`, if it is of a limit on the role.
+/// `ALTER ROLE ... SET` or `RESET`, if it is of a limit or a setting that the role itself keeps.
 pub fn limit(role: &str, set: Command) -> Checked<Option<RoleStatement>> {
     let (name, value) = match set {
         Command::Set { name, value, .. } => (Some(name), value.filter(|value| !value.is_empty())),
@@ -57,6 +57,9 @@ pub fn limit(role: &str, set: Command) -> Checked<Option<RoleStatement>> {
         Some(name @ "statement_timeout") => {
             let time = value.map(|value| parse_duration(name, &value)).transpose()?;
             Attribute::StatementTimeMax(time.filter(|time| !time.is_zero()))
+        }
+        Some(name) if let Some(setting) = inherited(name) => {
+            Attribute::Setting(setting.name, value.as_deref().map(setting.parse).transpose()?)
         }
         Some(_) => return Ok(None),
     };
