@@ -305,10 +305,8 @@ impl LongRuns {
         }
         let lacks_memory =
             long.is_crowded_out && !self.context.memory_of(transaction.sender, Workload::Write).is_mostly_free();
-        let first_run = match long.rerun {
-            Rerun::Due(took) if is_alone && limit.is_none() => Some(took),
-            _ => None,
-        };
+        let first_run = if let Rerun::Due(took) = long.rerun { Some(took) } else { None };
+        let first_run = first_run.filter(|_| is_alone && limit.is_none());
         let asks_for_lease = transaction.is_retry && transaction.joining().is_some();
         let is_resting = now < self.alone_from && first_run.is_none();
         let needs_new_turn = is_alone && !goes_first && is_resting;
