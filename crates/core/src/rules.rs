@@ -14,7 +14,7 @@
 //!
 //! A transaction that changes the schema passes both rules at its position, but its rows are published only once the sites
 //! have decided the change. Meanwhile they are *prepared*, which stops every reader, at their own site too, as a fence would.
-//! The schema itself is outside these rules: see `leader/schema/mod.rs`.
+//! The schema itself is outside these rules: see `leader/control/schema/mod.rs`.
 //!
 //! # Example: a backedge
 //!

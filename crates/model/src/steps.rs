@@ -1,4 +1,4 @@
-//! All that a site may do next, and **the write rule**. It follows the core's `leader/fences.rs`.
+//! All that a site may do next, and **the write rule**. It follows the core's `leader/commit/early/fences.rs`.
 
 use stateright::{Model, Property};
 

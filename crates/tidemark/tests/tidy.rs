@@ -80,6 +80,31 @@ fn no_files_of_the_core_import_each_other_in_a_circle() {
 }
 
 #[test]
+fn each_room_of_the_leader_knows_only_those_before_it() {
+    let floors: [&[&str]; _] = [
+        &["host", "pending", "contacts"],
+        &["time"],
+        &["streams"],
+        &["control"],
+        &["commit"],
+        &["receive", "changing"],
+    ];
+    let floor = |module: &[String]| match module {
+        [leader, room, ..] if leader == "leader" => {
+            let floor = floors.iter().position(|rooms| rooms.contains(&room.as_str()));
+            Some(floor.unwrap_or_else(|| panic!("leader/{room} is in no room")))
+        }
+        _ => None,
+    };
+    for (module, imports) in imports::graph(&Path::new(CRATES).join("core/src")) {
+        let Some(own) = floor(&module) else { continue };
+        for used in imports {
+            assert!(floor(&used).is_none_or(|other| other <= own), "{module:?} uses {used:?}");
+        }
+    }
+}
+
+#[test]
 fn a_circle_is_found_through_a_parent_that_passes_names_on() {
     let folder = tempfile::tempdir().unwrap();
     let write = |path: &str, text: &str| fs::write(folder.path().join(path), text).unwrap();

@@ -1,6 +1,6 @@
 //! How sites agree on changes to the schema: one instance of Paxos for each change, in which every site is an acceptor.
 //!
-//! `core/src/leader/schema/mod.rs` tells the whole story. Any message may be lost, repeated or late.
+//! `core/src/leader/control/schema/mod.rs` tells the whole story. Any message may be lost, repeated or late.
 
 use std::sync::Arc;
 

@@ -1,5 +1,5 @@
 //! What a site's log has settled about the schema: the changes that it has adopted, its vote on the next, the fences that it
-//! has granted for the next, and its own transaction that is waiting to become the next. `leader/schema/mod.rs` explains the protocol.
+//! has granted for the next, and its own transaction that is waiting to become the next. `leader/control/schema/mod.rs` explains the protocol.
 //!
 //! The catalog's rows are stored like any others. Each change is also kept whole, as a record, for sites that lack it. Memory
 //! has only the last few whole, and of the others what tells them apart.
