@@ -1,5 +1,5 @@
 # Prometheus alert rules for Tidemark. They expect every node to be scraped by a job named `tidemark`.
-# Each `runbook` is a heading in docs/operating.md.
+# Each `runbook` is a section of the manual, which the package installs in /usr/share/doc/tidemark.
 groups:
   - name: tidemark
     rules:
@@ -9,7 +9,7 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} does not answer"
-          runbook: A node is dead
+          runbook: docs/runbook.md#a-node-is-dead
 
       - alert: TidemarkNodeNotVoting
         expr: tidemark_voter == 0
@@ -17,7 +17,7 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.node }} has not caught up, so its site has one failure less to spare"
-          runbook: A disk is lost
+          runbook: docs/runbook-disks.md#a-disk-is-lost
 
       # The second part keeps firing when all of a site's nodes are gone, and none is left to report.
       - alert: TidemarkQuorumLost
@@ -28,7 +28,7 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "{{ $labels.site }} has no leader, and refuses every write"
-          runbook: A site has lost its majority
+          runbook: docs/runbook.md#a-site-has-lost-its-majority
 
       # One alert for each owner, however many sites hold its rows. Each site's freshest node speaks for it, so that
       # a node that is catching up does not count.
@@ -39,7 +39,7 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "A copy of {{ $labels.owner }} is {{ $value | humanizeDuration }} behind"
-          runbook: A port is cut off
+          runbook: docs/runbook.md#a-port-is-cut-off
 
       - alert: TidemarkRefusingWrites
         expr: >
@@ -49,7 +49,7 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "A site refuses {{ $value | humanizePercentage }} of transactions for lack of {{ $labels.blamed }}"
-          runbook: A port is cut off
+          runbook: docs/runbook.md#a-port-is-cut-off
 
       - alert: TidemarkOverloaded
         expr: >
@@ -59,7 +59,7 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.site }} sheds or times out {{ $value | humanizePercentage }} of transactions"
-          runbook: A site is overloaded
+          runbook: docs/runbook-slow.md#a-site-is-overloaded
 
       # The median over a site's neighbours blames the site whose clock is wrong, and not each of its neighbours.
       - alert: TidemarkClockOffset
@@ -70,7 +70,7 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "A clock at {{ $labels.site }} is {{ $value | humanizeDuration }} off, so lags may be understated"
-          runbook: A clock is wrong
+          runbook: docs/runbook-slow.md#a-clock-is-wrong
 
       - alert: TidemarkDiskFilling
         expr: tidemark_disk_free_bytes < 2 * 2^30 or predict_linear(tidemark_disk_free_bytes[1h], 4 * 3600) < 0
@@ -78,14 +78,14 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.node }} has under 2 GiB free, or will fill its disk within four hours"
-          runbook: A disk is full
+          runbook: docs/runbook-disks.md#a-disk-is-full
 
       - alert: TidemarkDiskFull
         expr: tidemark_disk_full == 1
         labels: { severity: critical }
         annotations:
           summary: "{{ $labels.node }} is out of disk space"
-          runbook: A disk is full
+          runbook: docs/runbook-disks.md#a-disk-is-full
 
       - alert: TidemarkDiskHung
         expr: tidemark_disk_hung == 1
@@ -93,7 +93,7 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "The disk of {{ $labels.node }} has stopped taking writes"
-          runbook: A disk hangs
+          runbook: docs/runbook-disks.md#a-disk-hangs
 
       - alert: TidemarkDataSetAside
         expr: tidemark_data_set_aside == 1
@@ -101,7 +101,7 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.node }} still keeps data that was damaged, or is another cluster's"
-          runbook: A node has found damage
+          runbook: docs/runbook-disks.md#a-node-has-found-damage
 
       # The node mends itself, but its machine needs looking at. This and the next stay on until the node is restarted.
       - alert: TidemarkDamageFound
@@ -109,39 +109,39 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.node }} has found its own data damaged; check its disk"
-          runbook: A node has found damage
+          runbook: docs/runbook-disks.md#a-node-has-found-damage
 
       - alert: TidemarkNodeOutvoted
         expr: tidemark_outvoted > 0
         labels: { severity: critical }
         annotations:
           summary: "{{ $labels.node }} had wrong rows of {{ $labels.table }}, owner {{ $labels.owner }}"
-          runbook: Copies differ
+          runbook: docs/runbook-data.md#copies-differ
 
       - alert: TidemarkCopiesDiffer
         expr: max by (site, table, owner) (tidemark_copy_differs) > 0
         labels: { severity: critical }
         annotations:
           summary: "Copies of {{ $labels.table }}, owner {{ $labels.owner }}, differ at {{ $labels.site }}"
-          runbook: Copies differ
+          runbook: docs/runbook-data.md#copies-differ
 
       - alert: TidemarkScrubOverdue
         expr: tidemark_scrub_age_seconds > 3 * 86400
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.node }} has not read all of its files back for three days"
-          runbook: Finding damage early
+          runbook: docs/monitoring.md#finding-damage-early
 
       - alert: TidemarkCompareOverdue
         expr: max by (site) (tidemark_compare_age_seconds) > 3 * 86400
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.site }} has not compared all of its copies for three days"
-          runbook: Finding damage early
+          runbook: docs/monitoring.md#finding-damage-early
 
       - alert: TidemarkCertificateExpiring
         expr: tidemark_certificate_expiry_timestamp_seconds - time() < 30 * 86400
         labels: { severity: warning }
         annotations:
           summary: "The {{ $labels.certificate }} certificate at {{ $labels.node }} expires within 30 days"
-          runbook: A certificate is about to expire
+          runbook: docs/runbook.md#a-certificate-is-about-to-expire

@@ -94,6 +94,7 @@ One file for each key decision: the problem, the options with their numbers, wha
 
 - [A cluster on one machine](local-clusters.md)
 - [The load generator](load-generator.md)
+- [Past runs of the freight workload](past-runs.md), and [those on 42 machines](past-runs-at-scale.md)
 - [Counting stale plans and local writes](counting-stale-plans.md)
 - [600 million records on separate machines](full-scale.md)
 - [More ports, real delays and drifting clocks](growth.md)

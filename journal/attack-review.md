@@ -60,5 +60,5 @@ Three of these defences had [holes of their own](unauthenticated-callers.md).
 - A place is cheaper than the worst that fits in it. With 15,400 logins padded to just under 4 KiB and never finished, an idle node
   held 639 MiB: within its budget, but not within the connections' quarter of it. Charging more would evict honest crowds sooner.
 - Handshakes on the peer and admin ports are not paced. They run on one thread, so a flood takes at most a core.
-- A peer that says one thing and then falls silent keeps its connection. It has a node's key, and [can do worse](../docs/deploying.md#who-can-do-what).
+- A peer that says one thing and then falls silent keeps its connection. It has a node's key, and [can do worse](../docs/security.md).
 - `status` and `page` with `--cluster` use plain HTTP. That flag exists for nodes that were told to do without TLS.

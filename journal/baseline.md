@@ -61,4 +61,4 @@ share one trip, and the order should be chosen for short waits ([site-order.md](
   21% of bookings were refused. Both measure the machine, as do the rows for 25,000 above in part, so their closeness to
   the model's 27% proves little.
 
-[docs/performance.md](../docs/performance.md) has the commands, and PostgreSQL on the same work.
+[past-runs.md](past-runs.md) has the commands, and PostgreSQL on the same work.

@@ -9,7 +9,7 @@ refused every booking at all 14 until the heal.
 **Something had to give.** A cut-off port cannot know whether a change has committed. It can stop using the table, or go on
 under the older schema. We chose the second, and made it safe: rows are never ahead of their schema, old rows stay readable
 under every later one, and whatever must hold for all rows is proved by their owners first. The rows keep their one serial
-order. [The promises](../docs/guarantees.md#changes-to-the-schema) say what is left, and `core/src/leader/control/schema/mod.rs` how.
+order. [The promises](../docs/migrations.md) say what is left, and `core/src/leader/control/schema/mod.rs` how.
 
 ## Not chosen
 

@@ -11,7 +11,7 @@
 | **A stopwatch for each thread, read by another thread** | Built (8dccf25). |
 
 The core, log and store threads each note when a piece of work begins and ends. The recorder's thread reads those every 50 ms, so it also sees work that has not ended. It adds the kernel's count of the core thread's time
-on a core and waiting for one, and the core's view of its peers. If the recorder itself wakes late without having waited for a core, the process was paused. [docs/operating.md](../docs/operating.md#stalls) lists the causes.
+on a core and waiting for one, and the core's view of its peers. If the recorder itself wakes late without having waited for a core, the process was paused. [docs/monitoring.md](../docs/monitoring.md#stalls) lists the causes.
 Its own cost in CPU was not measured.
 
 ## What it showed

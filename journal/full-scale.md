@@ -2,7 +2,7 @@
 
 **The problem.** Everything had been measured at 6 million records, where a store fits in its cache. The first run on 42
 machines (`ca61dd8`, 18 minutes) found no wrong answer, but CPU went from 357 to 769 µs a transaction, a typical second's p99
-crept from 158 to 220 ms, and no history was recorded. [docs/scale.md](../docs/scale.md) has the last run. In between, the data
+crept from 158 to 220 ms, and no history was recorded. [past-runs-at-scale.md](past-runs-at-scale.md) has the last run. In between, the data
 stayed loaded and builds were swapped by rolling restarts. Every node noted its threads' CPU, its host's steal and the period.
 
 ## Much of the added CPU was not due to size
@@ -87,7 +87,7 @@ it showed waits of 27 s while the leaders were nearly idle. A quote's median was
 ## Again with two lanes, on the dense graph
 
 The question was whether local bookings stay local when the data does not fit in memory, and for longer than any benchmark on one machine. They do:
-100.0% were local for 75 minutes, with a p99 of 21 to 29 ms. [docs/scale.md](../docs/scale.md) has the figures.
+100.0% were local for 75 minutes, with a p99 of 21 to 29 ms. [past-runs-at-scale.md](past-runs-at-scale.md) has the figures.
 
 - We expected the write-back cache, which came between the two runs and cut the tail on one machine, to lower the p99 here. It did not: 30 ms against 29. The median is about 10 ms
   in both, so the cost is in every commit and not in stalls. We have not split it between the sync, the tunnel and the reads from disk.

@@ -1,6 +1,6 @@
 # Stopping a node without breaking a request
 
-**The problem.** A rolling restart at peak [broke 83 requests](../docs/scale.md#faults-at-the-same-load-and-size). A stopping node let a statement finish, but it said farewell to a connection
+**The problem.** A rolling restart at peak [broke 83 requests](past-runs-at-scale.md#faults-at-the-same-load-and-size). A stopping node let a statement finish, but it said farewell to a connection
 even if the next request was already in the socket, or a block was open. And a farewell to an idle terminal can always cross its next request on the wire.
 
 ## Options

@@ -1,7 +1,7 @@
 # Growth: more ports, real delays and drifting clocks
 
 **The problem.** A transaction's cost should not grow with the number of ports, but nothing had run with more than 20 sites.
-[docs/performance.md](../docs/performance.md#growth) has the curves. The cost hardly grew. What broke was elsewhere.
+[past-runs.md](past-runs.md#growth) has the curves. The cost hardly grew. What broke was elsewhere.
 
 **The networks.** Tiling the 14 ports would have kept every cycle inside one tile, and proved little. So each port draws three
 partners in its region and one anywhere. At 100 ports the plan's longest trip is 70 ms with no overseas partner, 105 with

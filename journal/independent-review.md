@@ -158,7 +158,7 @@ under load. All 35 passed, and so did the 97 probes of [the attack](attack-revie
 
 **Both audits still fail their timing checks, and were left failing.** So did one more run, shortly before. Every failure was traced to one cause: a table whose DDL was undecided when
 a site was cut off stays frozen there until the heal, for up to 2.9 s in those runs. A holder cannot know whether the owner committed, and giving up the fence could
-give a wrong answer. Only a decision by a majority of sites would cure it, and that was not built. It is listed under [what is not promised](../docs/guarantees.md#what-is-not-promised).
+give a wrong answer. Only a decision by a majority of sites would cure it, and that was not built. It is listed under [what is not promised](../docs/failures.md).
 
 One finding is open. Once, on a very busy machine, a COPY at a site that was cut off one way waited out its 30 s and got `57014` where `55T01` was due. It had no effect, and could not be repeated.
 
@@ -684,7 +684,7 @@ Someone who had written neither put large leaps back, and judged as follows befo
 past the highest value that any site has shown, to 8e15, and by 1e6 to 1e15. The small leaps, the faults, the timing and every assertion stay.
 
 - **`2200H` is always wrong.** A sequence takes at most 20 far leaps, and its reserve has room for about 40.
-- **Two refusals are allowed, by their text.** Both are in [tables.md](../docs/tables.md#sequences), and P93 allows `0A000`: a `setval` for which the reserve has no room, and a draw in an open block from values that only its own `setval` has brought.
+- **Two refusals are allowed, by their text.** Both are in [docs/sequences.md](../docs/sequences.md), and P93 allows `0A000`: a `setval` for which the reserve has no room, and a draw in an open block from values that only its own `setval` has brought.
   Neither shows a value. After the first, the client goes on from its lower value, so a refusal that had an effect would show as values given twice. Any other `0A000` now fails the check, where before it was only counted.
 - **It also asks more:** after a committed `setval`, its client's next draw may not be lower. A run in which no far leap commits says NOT STAGED.
 
@@ -938,7 +938,7 @@ Its change ahead is now `SET n = n`, which is harder to notice. It no longer loo
 
 Someone who had written none of these changes read each. After the tightening, `draws`, `generations` and `large_writes` ran once and passed. Their other variants were not run again.
 
-- **`draws.py`** (`f6174557`) is stricter than before, and both refusals that it allows are in [tables.md](../docs/tables.md#sequences). But it took them from any statement of a client that sets the sequence.
+- **`draws.py`** (`f6174557`) is stricter than before, and both refusals that it allows are in [docs/sequences.md](../docs/sequences.md). But it took them from any statement of a client that sets the sequence.
   Now "no room" must answer a `setval`, and the other must follow one in the same transaction. How often they come is still not bounded.
 - **`pq.py`** (`0ecbeb5d`) only gains prepared statements, and the answers that came before an error. Every error is raised as before. `073d37d2` and `8861d890` change no existing check.
 - **`generations.py`** excused any `42501` that named site B, at any node and time, and in runs without a handover. The inferred cause is right by the code: from `fence` on, the port's own rows

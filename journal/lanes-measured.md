@@ -2,7 +2,7 @@
 
 **The problem.** The lanes were tuned in the simulator, where CPU is free and a booking's p99 is 6 ms on every graph. These are the
 first runs with real processes: 42 nodes and the driver on one 32-core virtual machine, at 25,000 transactions a second.
-[docs/performance.md](../docs/performance.md#with-two-lanes) has the final figures. Times here are in ms. Nearly every comparison is of single 10 s runs
+[past-runs.md](past-runs.md#with-two-lanes) has the final figures. Times here are in ms. Nearly every comparison is of single 10 s runs
 on a host with other tenants, so small differences mean nothing.
 
 [A later page](cost-of-a-transaction.md) follows up the leads on this one.

@@ -138,7 +138,7 @@ now takes more for these styles.
 While turns are in demand, late clocks move only from stop to stop. Early commits were made at those same stops, and their answers wait until the
 present is just past them, which then took a whole phase: replans had a p99 of 423 ms beside `orm`, against 330 beside functions. Letting late
 clocks keep time between turns gave 418, and took the bookings' from 188 to 333. Early stops now come 3 ms before the late ones, which gave 331.
-[docs/performance.md](../docs/performance.md#bookings-sent-a-statement-at-a-time) has all three styles with three nodes a site.
+[past-runs.md](past-runs.md#bookings-sent-a-statement-at-a-time) has all three styles with three nodes a site.
 
 ## Left
 

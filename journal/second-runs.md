@@ -63,4 +63,4 @@ Either alone leaves more than 1% of bookings waiting a round trip, and so leaves
 
 ## At the end
 
-With all later changes, `a6d8296` gave 130, 127 and 128 ms at peak, alternating with the baseline. [docs/performance.md](../docs/performance.md) has every case.
+With all later changes, `a6d8296` gave 130, 127 and 128 ms at peak, alternating with the baseline. [past-runs.md](past-runs.md) has every case.

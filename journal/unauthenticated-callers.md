@@ -31,7 +31,7 @@ These were reasoned about, and not built.
 - **Drop the limit on handshakes, and run all logins on one thread.** That bounds the CPU with no arithmetic. But one address could
   keep 16,000 handshakes in that thread's queue, which at 0.12 ms each is 2 s for every step of an honest login.
 
-So the division by address stays, and [the claim](../docs/deploying.md#who-can-do-what) is smaller: it holds against a few addresses, and
+So the division by address stays, and [the claim](../docs/security.md) is smaller: it holds against a few addresses, and
 says what many can do.
 
 ## What is left

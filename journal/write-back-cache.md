@@ -7,7 +7,7 @@ skip list. That is 4.7 µs for each version: a dozen trips to memory, on cores w
 The cache of recent versions took another 44 µs. Yet nearly all of these versions are of a few thousand rows, and nobody can read them five seconds later.
 
 These profiles come from a busy 32-core Intel machine and from four 8-core AMD ones, one run each. They show where the time goes.
-[docs/performance.md](../docs/performance.md) has the figures from a quiet machine.
+[past-runs.md](past-runs.md) has the figures from a quiet machine.
 
 **The design.** The Raft log is what makes a write durable, so RocksDB need not have a batch at once.
 

@@ -15,7 +15,7 @@ import javax.sql.DataSource;
 
 /** Books slots with JDBC and HikariCP, each exactly once. Usage: java Book.java DSN FIRST_SLOT COUNT */
 public class Book {
-    /** The outcome is unknown, or the refusal is one that passes. See docs/sql.md. */
+    /** The outcome is unknown, or the refusal is one that passes. See docs/errors.md. */
     static final Set<String> WORTH_ANOTHER_NODE = Set.of("40003", "55T01", "57P01", "57P03");
     static final Set<String> WORTH_REPEATING_HERE = Set.of("53T01", "55T02", "57014");
     static final Duration PATIENCE = Duration.ofSeconds(60);

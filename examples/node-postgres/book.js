@@ -4,7 +4,7 @@ import { randomUUID } from 'node:crypto'
 import { setTimeout as sleep } from 'node:timers/promises'
 import pg from 'pg'
 
-// The outcome is unknown, or the refusal is one that passes. See docs/sql.md.
+// The outcome is unknown, or the refusal is one that passes. See docs/errors.md.
 const WORTH_ANOTHER_NODE = new Set(['40003', '55T01', '57P01', '57P03'])
 const WORTH_REPEATING = new Set([...WORTH_ANOTHER_NODE, '53T01', '55T02', '57014'])
 const PATIENCE_MS = 60_000

@@ -14,7 +14,7 @@ import psycopg
 from psycopg import sql
 from psycopg_pool import ConnectionPool
 
-# The outcome is unknown, or the refusal is one that passes. See docs/sql.md.
+# The outcome is unknown, or the refusal is one that passes. See docs/errors.md.
 WORTH_ANOTHER_NODE = {"40003", "55T01", "57P01", "57P03"}
 WORTH_REPEATING = WORTH_ANOTHER_NODE | {"53T01", "55T02", "57014"}
 PATIENCE_SECONDS = 60

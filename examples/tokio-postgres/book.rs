@@ -10,7 +10,7 @@ use deadpool_postgres::{Manager, Pool, PoolError};
 use tokio::sync::Semaphore;
 use tokio_postgres::NoTls;
 
-/// The outcome is unknown, or the refusal is one that passes. See docs/sql.md.
+/// The outcome is unknown, or the refusal is one that passes. See docs/errors.md.
 const WORTH_ANOTHER_NODE: [&str; 4] = ["40003", "55T01", "57P01", "57P03"];
 const WORTH_REPEATING_HERE: [&str; 3] = ["53T01", "55T02", "57014"];
 const PATIENCE: Duration = Duration::from_secs(60);

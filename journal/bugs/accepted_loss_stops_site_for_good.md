@@ -16,7 +16,7 @@ A reseed is no cure either. It merges versions by position, so it cannot take aw
 enough, since the holder may have committed transactions that read the lost row. The sound cure is to take the updates back from the furthest holder, as a retirement
 does, and that is a new protocol for a site that stays.
 
-[The runbook](../../docs/operating.md#a-site-waits-for-an-operator) retires the site, which keeps the holder's rows.
+[The runbook](../../docs/runbook.md#a-site-waits-for-an-operator) retires the site, which keeps the holder's rows.
 Its tables that have no copy must then be exported or restored. That was run on the script's cluster: the heir had the lost row, and took writes.
 
 **Test.** `tests/defects/disks/accepted_loss_stops_site_for_good.py`, expected to fail.

@@ -28,5 +28,5 @@ transactions open, each as large as its own budget allows, which the holder is n
 
 **Test.** `tests/defects/security/lying_node_stops_other_sites.py`, which is expected to fail. It shows the exit, and `uncommitted_pieces_fill_memory.py` the pieces.
 
-**Until then.** It needs a node's key and the node secret. [Shut the key out](../../docs/deploying.md#who-can-do-what), or close the peer ports to that machine, and restart the nodes.
+**Until then.** It needs a node's key and the node secret. [Shut the key out](../../docs/security.md), or close the peer ports to that machine, and restart the nodes.
 A node that has stored such pieces needs the memory for them when it starts.

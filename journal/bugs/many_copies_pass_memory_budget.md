@@ -12,7 +12,7 @@
 With rows of two such arrays, which are accepted, the peak fell from 546 to 392 MiB.
 
 **What is left.** A row whose size cannot be told from its commas, such as one in the binary format, can still pass the limit by one value before it is refused. Parameters are still held twice while the leader has them.
-The floors of a small node still add up to more than its budget, as [documented](../../docs/deploying.md#memory).
+The floors of a small node still add up to more than its budget, as [documented](../../docs/sizing.md#memory).
 
 **Test.** `tests/defects/memory/many_copies_pass_memory_budget.py`, and unit tests in `executor/src/copy_reader.rs` and `executor/src/program.rs`.
 

@@ -26,6 +26,6 @@ A second reader checked this, and looked for a way round. The two consumers diff
   Every name that was ever used would need a catalog entry for good. The site that runs the DROP does not know how long the other sites' feeds are, so the numbers would have to jump.
   Every table that is dropped and made again would then start far above 1, and a rename would change the numbers under that table's own consumers. It is the cure to build if P29 may give way.
 
-**How a consumer can notice it.** The table's OID changes, and can be read in the same statement as the changes: [the change feed](../../docs/sql.md#the-change-feed) has the query. That is no fix, since a consumer must know to do it.
+**How a consumer can notice it.** The table's OID changes, and can be read in the same statement as the changes: [the change feed](../../docs/change-feed.md) has the query. That is no fix, since a consumer must know to do it.
 
 **Test.** `tests/defects/sql/replaced_table_leaves_gap_in_feed.py`, which is expected to fail. Its consumer connects again after each replacement. It also runs that query in each case.

@@ -1,5 +1,7 @@
 //! The house rules of CONTRIBUTING.md that neither rustfmt nor clippy can check.
 
+#[path = "tidy/documents.rs"]
+mod documents;
 #[path = "tidy/imports.rs"]
 mod imports;
 #[path = "tidy/licences.rs"]

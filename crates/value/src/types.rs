@@ -436,7 +436,7 @@ fn missing_type(name: &str) -> SqlError {
         | "numrange" | "tsrange" | "tstzrange" | "daterange" | "int4multirange" | "int8multirange"
         | "nummultirange" | "tsmultirange" | "tstzmultirange" | "datemultirange" => "Use one column for each part.",
         "xid" | "xid8" | "cid" | "tid" | "regoper" | "regoperator" | "regconfig" | "regdictionary" | "regcollation"
-        | "refcursor" | "anyelement" | "anyarray" | "trigger" => "docs/sql.md lists the types.",
+        | "refcursor" | "anyelement" | "anyarray" | "trigger" => "docs/catalogs.md lists the types.",
         _ => return SqlError::new(sqlstate::UNDEFINED_OBJECT, format!("type \"{name}\" does not exist")),
     };
     SqlError::unsupported(format_args!("type {name}"), hint)

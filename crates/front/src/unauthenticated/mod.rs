@@ -3,7 +3,7 @@
 //!
 //! At that point only its address tells an attacker from an honest caller. So whatever is scarce is divided among
 //! addresses ([`Origin`]), and an address that asks for too much mostly delays itself. That is no defence against an
-//! attacker who shares an honest caller's address, or has very many. docs/deploying.md says exactly what is promised.
+//! attacker who shares an honest caller's address, or has very many. docs/security.md says exactly what is promised.
 
 mod keyed_mutex;
 mod limiter;

@@ -1,5 +1,5 @@
 //! Judges a run. `outcomes` decides what committed and where, `order` checks those positions against the promises of
-//! docs/sql.md, and `replay` runs the commits on PostgreSQL in that order, with the refusals that `errors`
+//! the manual, and `replay` runs the commits on PostgreSQL in that order, with the refusals that `errors`
 //! picks between them.
 
 mod errors;

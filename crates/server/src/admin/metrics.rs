@@ -1,4 +1,4 @@
-//! One reading of a node, in Prometheus's format. docs/operating.md lists the metrics.
+//! One reading of a node, in Prometheus's format. docs/metrics.md lists the metrics.
 //!
 //! These need no credential, so they name sites and tables, and never a row.
 

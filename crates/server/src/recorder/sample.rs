@@ -1,4 +1,4 @@
-//! One line of the record, and how the record is written out. docs/operating.md explains the columns.
+//! One line of the record, and how the record is written out. docs/monitoring.md explains the columns.
 
 use std::fmt::Write;
 use std::time::Duration;

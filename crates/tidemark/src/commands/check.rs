@@ -75,7 +75,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
         findings.iter().for_each(|(site, findings)| findings.show(site));
     }
 
-    const RUNBOOK: &str = "see \"Copies differ\" in docs/operating.md";
+    const RUNBOOK: &str = "see \"Copies differ\" in docs/runbook-data.md";
     ensure!(findings.values().all(|site| site.mismatches.is_empty()), "copies differ; {RUNBOOK}");
     if findings.values().any(|site| !site.not_compared.is_empty()) {
         bail!("not everything could be compared; see what is down or behind with `tidemark status`, and check again");

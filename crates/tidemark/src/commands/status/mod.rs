@@ -76,12 +76,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
         show_totals(&sites);
     }
     let down: Vec<_> = sites.iter().filter(|site| site.is_down()).map(|site| site.name.as_str()).collect();
-    ensure!(
-        down.is_empty(),
-        "down: {}. See `status {}`, and the runbook in docs/operating.md",
-        down.join(", "),
-        down[0]
-    );
+    ensure!(down.is_empty(), "down: {}. See `status {}`, and the runbook in docs/runbook.md", down.join(", "), down[0]);
     Ok(())
 }
 

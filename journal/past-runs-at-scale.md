@@ -1,4 +1,4 @@
-# Full scale, on 42 machines
+# Past runs at full scale, on 42 machines
 
 600 million records, 30,000 terminals and 25,000 transactions a second, with TLS and SCRAM everywhere.
 
@@ -27,7 +27,7 @@ the loss. At the end the invariants held and the bookings matched the answers gi
 
 The rest of this page is about `cluster.toml` with one lane. The load and the 30
 minutes are of commit `e411e84`, the reference just before them of `71117e4`, and the faults, on the same data, of `669340f`.
-Each is one run, so the spread is unknown. [journal/full-scale.md](../journal/full-scale.md) has the earlier runs and what they led to.
+Each is one run, so the spread is unknown. [journal/full-scale.md](full-scale.md) has the earlier runs and what they led to.
 
 | target | measured | met |
 | --- | --- | --- |
@@ -126,7 +126,7 @@ failure. Give 4 to a port above about 2,000 a second. One core is too few even f
 
 ## Faults, at the same load and size
 
-They came one after another, while [`tidemark verify`](verify.md#beside-other-work-with-faults-from-outside) recorded clients of its own at every node.
+They came one after another, while [`tidemark verify`](../docs/verify.md#beside-other-work-with-faults-from-outside) recorded clients of its own at every node.
 Their schema changes and fights over rows took a calm second's p99 to 164 ms. The p99 here is of answered bookings, in the typical and the worst second.
 "Lost" counts requests whose connection broke or that had no answer in 5 s; the driver does not repeat them.
 
@@ -142,7 +142,7 @@ Their schema changes and fights over rows took a calm second's p99 to 164 ms. Th
 | A rolling restart of all 42 nodes in 47 s | 368; 847 | 0 | 83 | The p99 was back 1 s after the last. |
 
 **The history kept all 16 promises.** None of its 191,024 acknowledged writes was missing at any node of any holder. The run before it
-had [understated lags](../journal/full-scale.md#a-ratchet-in-the-clock-found-by-the-history), whose cause was then fixed.
+had [understated lags](full-scale.md#a-ratchet-in-the-clock-found-by-the-history), whose cause was then fixed.
 
 Power loss dropped unsynced writes, and closed no connection. Cuts were made in the network, and terminals still reached their ports.
 The shares that were refused count quotes too, which are reads and go on. Eleven ports copy NLRTM's rows, and losing it refuses **81% of bookings**.
