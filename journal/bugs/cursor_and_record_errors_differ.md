@@ -1,4 +1,6 @@
-# Some errors around cursors and records differ from PostgreSQL's (open)
+# Some errors around cursors and records differ from PostgreSQL's
+
+**Not fixed: [a stated limit](../limits-of-the-design.md).**
 
 **How it shows.** A table that a cursor of the same transaction reads can still be changed if that transaction has made, rewritten or renamed it, or through another object, as by DROP INDEX or DROP SCHEMA. PostgreSQL 15 says `55006` (P96).
 And a `FOR` loop that is left early fails if its query fails on a later row, as by dividing by zero. PostgreSQL never computes that row (P92).
@@ -15,4 +17,4 @@ One with `FOR UPDATE` got `0A000` if its rows had been removed or rewritten.
 The other cases have no fix in the code. Refusing the uses of records would only stop code that gives the right rows.
 Fetching every loop in batches would make each keep the old contents of the rows that it changes, which [has already broken sound work](locking_loop_keeps_old_rows.md).
 
-**Test.** `tests/defects/sql/cursor_and_record_errors_differ.py`, which PostgreSQL 15 passes. It is expected to fail.
+**Test.** `tests/defects/sql/cursor_and_record_errors_differ.py`, which tests the limit as it is stated, and gives PostgreSQL 15's outcome for each case.

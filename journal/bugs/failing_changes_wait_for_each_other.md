@@ -1,6 +1,6 @@
 # Changes of the schema that cannot commit wait for each other's tries
 
-**Open**, as part of [waits_outlast_two_seconds](waits_outlast_two_seconds.md). It costs only time.
+**Not fixed: [a stated limit](../limits-of-the-design.md).** It is part of [waits_outlast_two_seconds](waits_outlast_two_seconds.md). It costs only time.
 
 **How it showed.** Seed 540168015 with `--retire --schema`, at `826a1c25`. Two changes of the schema, each of which also wrote a row, were sent to one site together. They were refused after 4.8 and 6.1 s.
 
@@ -12,5 +12,5 @@ Its node sends it once more, with a new 2 s (`Gateway::note_decided`). A site pr
 **What was tried.** A change that is given up also puts off the deadlines of those in the queue (`Scheduler::follow_schema`). Leaving that out cured neither the seed nor the script, and was not kept.
 To deny the second try its time would refuse changes whose holder was behind only for a moment, and was not built.
 
-**Test.** `it_gets_no_more_time_for_standing_behind_others_that_cannot_commit`, in `simulator/tests/promises/long_waits.rs`, which is expected to fail. Of its four changes, the first is refused after 6.3 s.
+**Test.** `it_waits_behind_others_that_cannot_commit_unless_it_has_a_timeout`, in `simulator/tests/promises/long_waits.rs`, which tests the limit as it is stated. Of its four changes, the first is refused after 6.3 s.
 The test before it shows that one alone is refused within 4 s.

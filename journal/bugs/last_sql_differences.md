@@ -5,7 +5,7 @@ A test that is no `.slt` file of `tests/sql` is in `crates/tidemark/tests/sessio
 
 | case and cause | fix | test |
 | --- | --- | --- |
-| A constant that fails, such as `1 / 0`, was harmless if no row reached it. | The statement gets `0A000`, unless PostgreSQL surely drops that part (`compile/constants.rs`). [A remainder is open](planned_constants_do_not_fail.md). | `evaluation.slt`, `tidemark/refused.slt` |
+| A constant that fails, such as `1 / 0`, was harmless if no row reached it. | The statement gets `0A000`, unless PostgreSQL surely drops that part (`compile/constants.rs`). [A remainder is a stated limit](planned_constants_do_not_fail.md). | `evaluation.slt`, `tidemark/refused.slt` |
 | The last digit of `cbrt`. Ours was rounded correctly, and PostgreSQL gives what its C library does. | `0A000`. | `tidemark/refused.slt` |
 | Time zones before 1970, on which builds of the zone database differ. | `0A000`, except for UTC and `Etc/`. | `tidemark/refused.slt` |
 | A `setval` backwards was rolled back, because [others may have drawn](rollback_takes_sequence_back.md). | The transaction notes the counter that it replaced. If that has not moved, and no node has taken a stock, the `setval` is made again. Otherwise a WARNING says so, since going back could give a value twice. | `sessions/sequences.slt`, `a_setval_backwards_outlasts_a_rollback_unless_others_may_have_drawn` |

@@ -1,6 +1,6 @@
 # A node that has been taken over can stop other sites' nodes
 
-**Open.** No document has promised otherwise: `guarantees.md` said at `a4fe59d` that a node that lies is believed.
+**Not fixed: [a stated limit](../limits-of-the-design.md).** No document has promised otherwise: `guarantees.md` said at `a4fe59d` that a node that lies is believed.
 
 **How it shows.** With TLS and `admin_sites = ["A"]`, a script with only B's folder told A's leader that B had a billion records of A's stream. A's node logged that B "has later data from this site than
 its nodes have", and exited. It started again with all its rows. The lie can be repeated to each new leader.
@@ -26,7 +26,7 @@ a site that goes back to a disk from before the upgrade. And the liar could stil
 **Why the pieces have no bound.** The commit comes after the pieces, in the same stream. So a holder that refused an honest writer's pieces would never get further. Such a writer may have several large
 transactions open, each as large as its own budget allows, which the holder is not told. A bound that is safe for that protects nothing.
 
-**Test.** `tests/defects/security/lying_node_stops_other_sites.py`, which is expected to fail. It shows the exit, and `uncommitted_pieces_fill_memory.py` the pieces.
+**Test.** `tests/defects/security/lying_node_stops_other_sites.py`, which tests the limit as it is stated. It shows the exit, and `uncommitted_pieces_fill_memory.py` the pieces.
 
 **Until then.** It needs a node's key and the node secret. [Shut the key out](../../docs/security.md), or close the peer ports to that machine, and restart the nodes.
 A node that has stored such pieces needs the memory for them when it starts.

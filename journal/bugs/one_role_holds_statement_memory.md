@@ -15,4 +15,4 @@ statement, and then a promised one might never finish. `ALTER ROLE ... SET state
 
 **Cost.** With several roles, a node comes near that total more often. A statement that is refused for the total may run again and again until its time to wait is up. No format changes.
 
-**Review.** Both tests in `memory.rs` fail when the rule that they test is taken out. What two roles can do is [an open bug](several_roles_keep_large_statements_waiting.md).
+**Review.** Both tests in `memory.rs` fail when the rule that they test is taken out. What two roles can do is [a stated limit](several_roles_keep_large_statements_waiting.md).

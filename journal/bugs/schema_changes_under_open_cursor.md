@@ -5,7 +5,7 @@
 **Cause.** Only TRUNCATE was told which tables the open cursors and portals read.
 
 **Fix.** These three are told too, and make the same check (`require_no_cursor` in `crates/sql/src/ddl/mod.rs`). It goes by names, so they skip it for a table that their transaction has made.
-Otherwise a migration could not rename a table, make another in its place, and index that while it reads the first. [What is left](cursor_and_record_errors_differ.md) is an open bug.
+Otherwise a migration could not rename a table, make another in its place, and index that while it reads the first. [What is left](cursor_and_record_errors_differ.md) is a stated limit.
 
 **Test.** `tests/defects/sql/schema_changes_under_open_cursor.py`, which PostgreSQL 15 passes.
 

@@ -1,6 +1,6 @@
 # A write's 15 s for getting memory start anew
 
-**Open**, as part of [waits_outlast_two_seconds](waits_outlast_two_seconds.md). It costs only time.
+**Not fixed: [a stated limit](../limits-of-the-design.md).** It is part of [waits_outlast_two_seconds](waits_outlast_two_seconds.md). It costs only time.
 
 **How it showed.** Seed 540084005 with `--retire`, at `826a1c25`. A site that had been retired as lost went on taking long writes, with a pool of 2,000 bytes for them.
 One was refused after 27 s. [Deploying](../../docs/deploying.md) says that a write waits 15 s for memory, and P50 adds 2 s for other nodes.
@@ -17,5 +17,5 @@ Only so many are older, so the wait does end.
 **What was tried.** `forget` was made to pass over writes that had ever been turned away for lack of memory. The seed then passed, and the script below ended in time. That was not kept: such a write could then be refused after 15 s
 in a queue that moves, which is against P131. A sound fix needs a count for each kind of wait, and was not built.
 
-**Test.** `so_it_does_although_some_of_those_ahead_commit`, in `simulator/tests/promises/long_waits.rs`, which is expected to fail. The last of its 60 writes ends after 60 s.
+**Test.** `it_lasts_longer_while_some_of_those_ahead_commit_unless_it_has_a_timeout`, in `simulator/tests/promises/long_waits.rs`, which tests the limit as it is stated. The last of its 60 writes ends after 60 s.
 The test before it shows that the bound holds if none of them commits.

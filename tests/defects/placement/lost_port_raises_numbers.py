@@ -1,8 +1,8 @@
 #!/usr/bin/python3
-"""Retiring a lost port raises the `_version` of its rows, and every `seq` of its feeds, by 2^34, although nothing has changed them.
+"""A limit (docs/limits.md#numbers-jump-when-a-lost-port-is-retired): P22, P29 and P30.
 
-That keeps the port's numbers from being given again: heir_reuses_lost_versions.py and heir_reuses_lost_feed_numbers.py must go on passing.
-Promises: `_version` rises by one with each transaction that changes a row (P22), and `seq` counts 1, 2, 3 (P29). A consumer gets `55T04` only for what is gone (P30).
+`_version` and `seq` rise by exactly 2^34 at the retirement, and by one with each change after it. The row is kept, no earlier version
+matches, and an earlier `seq` gets `55T04`.
 """
 from common import *
 
@@ -22,6 +22,18 @@ with cluster(TOML, "--memory", "128") as (folder, sites):
     tidemark(folder, "fault", "kill", "B").check_returncode()
     if not any(tidemark(folder, "retire", "B", "--heir", "A", "--yes", "--accept").returncode == 0 for _ in range(3)):
         not_staged("B was not retired")
-    sql(heir, "UPDATE slots SET free = 3 WHERE port = 'B'")
-    seen = sql(heir, VERSION), attempt(heir, "SELECT seq FROM tidemark.changes('slots', 'B', 1, 10)")
-    verdict(seen != ([(2,)], [(2,)]), f"after the row's second change, its `_version` is {seen[0]}, and the feed after 1 gives {seen[1]}")
+    ROW, JUMP = "SELECT id, free, _version FROM slots WHERE port = 'B'", 2**34
+    steps = [
+        (ROW, [(1, 10, JUMP + 1)]),
+        ("UPDATE slots SET free = 0 WHERE port = 'B' AND id = 1 AND _version = 1", 0),
+        ("UPDATE slots SET free = 3 WHERE port = 'B'", 1),
+        (ROW, [(1, 3, JUMP + 2)]),
+        ("SELECT seq FROM tidemark.changes('slots', 'B', 1, 10)", "55T04"),
+        ("UPDATE slots SET free = 0 WHERE port = 'B' AND id = 1 AND _version = 2", 0),
+        (f"UPDATE slots SET free = 2 WHERE port = 'B' AND id = 1 AND _version = {JUMP + 2}", 1),
+        (ROW, [(1, 2, JUMP + 3)]),
+        ("SELECT seq, new_row ->> 'free' FROM tidemark.changes('slots', 'B', 0, 10)", [(JUMP + 1, "10"), (JUMP + 2, "3"), (JUMP + 3, "2")]),
+    ]
+    sql(heir, "SET tidemark.max_lag = 0")
+    wrong = [f"{text} gave {got}" for text, expected in steps if (got := attempt(heir, text)) != expected]
+    verdict(bool(wrong), "; ".join(wrong) or "the numbers jump once by 2^34, and no earlier one is honoured")

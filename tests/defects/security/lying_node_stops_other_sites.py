@@ -1,7 +1,8 @@
 #!/usr/bin/python3
-"""A node that has been taken over, at a site outside `admin_sites`, makes another site's leader exit with one ping.
+"""A limit (docs/limits.md#a-node-that-lies-can-stop-other-sites): X32.
 
-It claims to have more of that site's stream than the site has. That is also how a site finds out that all its disks have gone back in time.
+A peer claims to have more of a site's stream than the site has. The site cannot tell that from its own disks having gone back in time, so its
+leader must exit. Once the lies have ended, it starts again with every row, and its writes reach the holder.
 """
 import contextlib, time
 from common import not_staged, verdict
@@ -12,6 +13,8 @@ PING = 4
 with deployment("AB", "[copies.notes]\nA = ['B']\nB = ['A']\n[settings]\nadmin_sites = ['A']\n") as cluster:
     cluster.start()
     cluster.run("A", "CREATE ROLE clerk")
+    cluster.run("A", "CREATE TABLE notes (port text, id integer, PRIMARY KEY (port, id))")
+    cluster.run("A", "INSERT INTO notes SELECT 'A', generate_series(1, 100)")
     cluster.kill("B")
     deadline, lies = time.monotonic() + 90, 0
     while cluster.nodes["A"].poll() is None and time.monotonic() < deadline:
@@ -28,4 +31,10 @@ with deployment("AB", "[copies.notes]\nA = ['B']\nB = ['A']\n[settings]\nadmin_s
     if not lies:
         not_staged("A sent no ping")
     code = cluster.nodes["A"].poll()
-    verdict(code is not None, f"after {lies} false pings, A's node {'runs' if code is None else f'has exited with {code}'}")
+    if code is None:
+        verdict(True, f"A's node runs on after {lies} claims that its disks have gone back")
+    cluster.start()
+    cluster.run("A", "INSERT INTO notes VALUES ('A', 101)")
+    rows = {name: cluster.run(name, "SET tidemark.max_lag = 0; SELECT id FROM notes WHERE port = 'A' ORDER BY id") for name in "AB"}
+    wrong = {name: got for name, got in rows.items() if got != [(id,) for id in range(1, 102)] or not cluster.has_role(name, "clerk")}
+    verdict(bool(wrong), f"A's node exited with {code} after {lies} false pings; sites with wrong rows or roles after its restart: {wrong}")

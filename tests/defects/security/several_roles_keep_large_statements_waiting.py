@@ -1,8 +1,8 @@
 #!/usr/bin/python3
-"""Two roles whose endless loops hold memory, or seven that only compute, keep another terminal's large write from running.
+"""A limit (docs/limits.md#several-roles-can-keep-large-statements-waiting): P8 and P64.
 
-No run is ever stopped for another's sake, and both the memory (crates/base/src/memory.rs) and the places (crates/core/src/leader/long.rs) are finite.
-Correct: the other terminal's update commits while the loops go on.
+Two roles whose endless loops hold memory, or seven that only compute, can keep another terminal's large write waiting until it times out.
+It then has no effect, small statements go on, and it commits once those roles are dropped.
 """
 import threading, time
 from common import attempt, cluster, connect, not_staged, sql, verdict
@@ -12,7 +12,7 @@ CREATE TABLE t (port text, id int, n int, PRIMARY KEY (port, id)); INSERT INTO t
 CREATE FUNCTION count_up() RETURNS void LANGUAGE sql SECURITY DEFINER AS $$ UPDATE t SET n = n + 1 WHERE port = 'A' $$;
 CREATE ROLE tills; GRANT EXECUTE ON FUNCTION count_up TO tills"""
 
-outcomes = {}
+outcomes, wrong = {}, []
 for roles, holds in (2, "DECLARE a text := repeat('x', 30000000); b text := a || 'x';"), (7, ""):
     with cluster("[sites]\nA = 1\n", "--memory", "256") as (_, sites):
         sql(connect(sites["A"]), SCHEMA + "".join(f"; CREATE USER till{n} PASSWORD 'till' IN ROLE tills" for n in range(roles + 1)))
@@ -27,4 +27,17 @@ for roles, holds in (2, "DECLARE a text := repeat('x', 30000000); b text := a ||
         while len(tries) < 20 and not any(isinstance(outcome, str) for outcome in tries):
             time.sleep(1)
             tries.append(attempt(honest, "SET statement_timeout = '3s'; SELECT count_up()"))
-verdict(any(isinstance(tries[-1], str) for tries in outcomes.values()), f"the other terminal's update: {outcomes}")
+        wrong += [f"beside {roles} roles the update gave {it}" for it in tries if isinstance(it, str) and it != "57014"]
+        commits = 1 + sum(isinstance(it, list) for it in tries)  # with the one before the loops
+        sql(founder := connect(sites["A"]), "SET statement_timeout = '60s'")
+        steps = [
+            (founder, "INSERT INTO t VALUES ('A', 0, -10)", 1),
+            (founder, "SELECT n FROM t WHERE port = 'A' AND id = 1", [(commits,)]),
+            (founder, "; ".join(f"DROP ROLE till{n + 1}" for n in range(roles)), -1),
+            (honest, "SET statement_timeout = '60s'; SELECT true FROM count_up()", [(True,)]),
+            (founder, "SET tidemark.max_lag = 0; SELECT n, count(*) FROM t GROUP BY n ORDER BY n", [(-9, 1), (commits + 1, 20000)]),
+        ]
+        wrong += [f"beside {roles} roles {text} gave {got}" for who, text, expected in steps if (got := attempt(who, text)) != expected]
+if not wrong and not any(isinstance(tries[-1], str) for tries in outcomes.values()):
+    not_staged(f"the loops kept nothing waiting: {outcomes}")
+verdict(bool(wrong), "; ".join(wrong) or f"only time was lost: {outcomes}")

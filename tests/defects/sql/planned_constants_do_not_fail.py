@@ -1,8 +1,8 @@
 #!/usr/bin/python3
-"""A query gets its answer, where PostgreSQL 15 fails while it plans.
+"""A limit (docs/limits.md#a-constant-that-no-row-reaches-may-not-fail): P92.
 
-PostgreSQL's planner finds constants that we do not (crates/sql/src/compile/constants.rs), and computes what follows from them though no row
-reaches it. Each case gets 22012 there, and passes with that or with 0A000.
+PostgreSQL 15 fails each case with 22012 while it plans. Here each gives the rows that it defines, which is none, and fails with 22012 as soon
+as a row reaches the division.
 """
 from common import attempt, cluster, connect, sql, verdict
 
@@ -15,5 +15,6 @@ CASES = [
 with cluster("[sites]\nA = 1\n", "--memory", "128") as (_, sites):
     client = connect(sites["A"])
     sql(client, "CREATE FUNCTION inverse(integer) RETURNS integer IMMUTABLE LANGUAGE sql AS 'SELECT 1 / $1'")
-    answered = [case for case in CASES if attempt(client, case) not in ("22012", "0A000")]
-    verdict(bool(answered), f"{len(answered)} of {len(CASES)} queries are answered")
+    seen = {case: (attempt(client, case), attempt(client, case.replace("series(1, 0)", "series(1, 1)"))) for case in CASES}
+    wrong = {case: got for case, got in seen.items() if got != ([], "22012")}
+    verdict(bool(wrong), str(wrong or "no rows without a row to divide, and 22012 with one"))

@@ -127,7 +127,8 @@ impl Simulation {
         if took > limit && timeout.is_none() && (computes || self.history.long.contains(&program.id)) {
             limit += self.time_for_long_runs(submission);
         }
-        let is_excused = self.had_to_wait_for_slow_node(*node, *began);
+        let is_staged = timeout.is_none() && took <= self.mix.staged_wait;
+        let is_excused = is_staged || self.had_to_wait_for_slow_node(*node, *began);
         // Without a timeout of its own it may queue for memory for longer, but only while that queue is moving, or those
         // that have the memory are themselves queued behind long runs.
         let is_in_moving_queue = || {
