@@ -113,7 +113,7 @@ async fn a_site_whose_nodes_all_cry_damage_keeps_its_data_and_does_not_start_afr
     assert_eq!(site.count(0).await, 20);
 }
 
-/// The steps of docs/deploying.md, "When a disk fails", for a site in which no store is left.
+/// The steps of docs/runbook-disks.md#putting-damaged-data-back, for a site in which no store is left.
 #[tokio::test]
 async fn a_site_whose_stores_are_all_damaged_waits_until_one_is_mended() {
     let flags = ["--log-kept-mib", "1"];
