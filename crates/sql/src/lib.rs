@@ -46,10 +46,8 @@ pub use command::{
 };
 pub use compile::spend_on_statement;
 pub use drawing::{CountersSeen, Demand, Draws, LastValues, Reserved, SetCounters, Shortfall, Supply};
-pub use dump::doubts::views_in_doubt;
-pub use dump::older::{mend_argument_defaults, mend_name, mend_sequences, mend_statement};
 pub use dump::requests::request_key;
-pub use dump::{ConstraintParts, TableParts, qualified_name};
+pub use dump::{ConstraintParts, TableParts, a4fe59d, qualified_name};
 pub use engine::{Caller, Engine};
 pub use error::Error;
 pub use feeds_read::FeedsRead;

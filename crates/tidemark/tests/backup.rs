@@ -1,5 +1,7 @@
 //! A backup under load is one position of all sites, can be restored under another cluster file, and is refused if damaged.
 
+#[path = "backup/a4fe59d.rs"]
+mod a4fe59d;
 #[path = "backup/exactness.rs"]
 mod exactness;
 #[path = "backup/migrations.rs"]

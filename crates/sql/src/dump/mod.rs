@@ -8,8 +8,7 @@
 //! - `home`: a table's home site.
 //! - `divided`: the last value of a sequence that has been divided among the sites.
 
-pub mod doubts;
-pub mod older;
+pub mod a4fe59d;
 pub mod requests;
 pub mod state;
 

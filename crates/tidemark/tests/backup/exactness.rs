@@ -15,7 +15,7 @@ fn ask(cluster: &Cluster, site: &str, sql: &str) -> String {
 }
 
 /// Changes one file of a backup, and makes the checksums fit.
-fn edit(backup: &Path, file: &str, from: &str, to: &str) {
+pub fn edit(backup: &Path, file: &str, from: &str, to: &str) {
     let text = fs::read_to_string(backup.join(file)).unwrap();
     assert!(text.contains(from), "{text}");
     fs::write(backup.join(file), text.replace(from, to)).unwrap();

@@ -6,18 +6,15 @@ use std::hash::{BuildHasher, RandomState};
 use std::io::{BufRead, BufReader};
 use std::path::Path;
 
+use anyhow::Context;
 use tidemark_value::Type;
 
-use super::crossings::each_key;
+use super::a4fe59d;
 use super::manifest::{Manifest, Table};
-use super::rehearsal;
 
 /// A line for each object, with the reason.
 pub fn find(manifest: &Manifest, backup: &Path) -> anyhow::Result<Vec<String>> {
-    let mut doubts = manifest.guesses.clone();
-    if manifest.is_older() {
-        doubts.extend(rehearsal::views_in_doubt(manifest)?);
-    }
+    let mut doubts = a4fe59d::doubts(manifest)?;
     // A cluster that was restored from such a backup passes these on to its own.
     for table in &manifest.tables {
         let Ok(parts) = manifest.parts_of(table) else { continue };
@@ -70,4 +67,27 @@ fn chars_beyond_ascii(table: &Table, types: &[Type], backup: &Path) -> anyhow::R
         }
     }
     Ok(found)
+}
+
+/// Visits the owner and these columns of each row that has no NULL in them.
+pub(super) fn each_key(
+    folder: &Path,
+    table: &Table,
+    columns: &[&String],
+    mut visit: impl FnMut(&str, &[&str]),
+) -> anyhow::Result<()> {
+    let place = |name: &&String| table.columns.iter().position(|it| it == *name).context("a column is missing");
+    let places = columns.iter().map(place).collect::<anyhow::Result<Vec<_>>>()?;
+    for line in BufReader::new(File::open(folder.join(&table.file))?).lines() {
+        let line = line?;
+        let fields = Vec::from_iter(line.split('\t'));
+        let key = places
+            .iter()
+            .map(|&at| fields.get(at).copied().filter(|field| *field != "\\N"))
+            .collect::<Option<Vec<_>>>();
+        if let Some((owner, key)) = fields.get(table.key[0]).zip(key) {
+            visit(owner, &key);
+        }
+    }
+    Ok(())
 }

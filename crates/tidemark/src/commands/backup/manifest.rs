@@ -11,15 +11,13 @@ use anyhow::{Context, bail, ensure};
 use ring::digest;
 use serde::{Deserialize, Serialize};
 use tidemark_harness::Row;
-use tidemark_sql::{
-    TableParts, literal, mend_argument_defaults, mend_name, mend_sequences, mend_statement, qualified_name,
-};
+use tidemark_sql::{TableParts, literal, qualified_name};
 
+use super::a4fe59d;
 use super::requests::RequestIds;
 
 /// A program that knows only format 1 would silently leave out what it has never heard of, and so must refuse this one.
 const FORMAT: u32 = 2;
-const FIRST_FORMAT: u32 = 1;
 /// How far above the old cluster's versions a restore starts: more transactions than can have changed any one row there, also
 /// after the backup.
 const VERSION_STEP: u64 = 1 << 40;
@@ -285,7 +283,7 @@ impl Manifest {
         check(MANIFEST)?;
         let mut manifest: Self = serde_json::from_slice(&fs::read(folder.join(MANIFEST))?)?;
         ensure!(
-            (FIRST_FORMAT..=FORMAT).contains(&manifest.format),
+            (a4fe59d::FORMAT..=FORMAT).contains(&manifest.format),
             "it has format {}, and this program reads up to {FORMAT}",
             manifest.format
         );
@@ -295,39 +293,14 @@ impl Manifest {
             ensure!(*sum == sum_line(folder, file)?, "{file} does not match its sum in {MANIFEST}");
         }
         if manifest.is_older() {
-            manifest.mend();
+            a4fe59d::mend(&mut manifest);
         }
         Ok(manifest)
     }
 
-    /// Whether an earlier release made it.
+    /// Whether a4fe59d made it.
     pub fn is_older(&self) -> bool {
-        self.format < FORMAT
-    }
-
-    fn mend(&mut self) {
-        for table in &mut self.tables {
-            table.columns.iter_mut().chain([&mut table.name]).for_each(|name| *name = mend_name(name));
-        }
-        let (mut sequences, mut tables, mut functions, mut relations) = (vec![], vec![], vec![], vec![]);
-        for Definition { kind, name, statement, .. } in &mut self.schema {
-            *statement = mend_statement(kind, statement);
-            match kind.as_str() {
-                "function" => functions.push(statement),
-                "sequence" => {
-                    sequences.push(statement);
-                    relations.push(name.as_str());
-                }
-                "table" => {
-                    *name = mend_name(name);
-                    tables.push(statement.as_str());
-                    relations.push(name.as_str());
-                }
-                _ => {}
-            }
-        }
-        self.guesses = mend_sequences(&mut sequences, &tables);
-        self.guesses.extend(mend_argument_defaults(&mut functions, &relations));
+        self.format == a4fe59d::FORMAT
     }
 
     pub fn definitions(&self, kind: &str) -> impl Iterator<Item = &Definition> {

@@ -2,7 +2,7 @@
 //!
 //! It holds statements and rows, and nothing of the plan, so it can be restored under another cluster file.
 
-mod crossings;
+mod a4fe59d;
 mod doubts;
 pub(super) mod manifest;
 mod owners;

@@ -21,7 +21,7 @@ use super::schema::{Destination, Rebuild};
 /// No owner can have this name.
 const SITE: &str = "the rehearsal";
 
-struct Rehearsal {
+pub struct Rehearsal {
     engine: Engine,
     memory: Memory,
 }
@@ -54,23 +54,7 @@ pub fn flaws(manifest: &Manifest, names: &BTreeSet<String>, founder: &str) -> an
     Ok(changed.map(|it| format!("{} {}: it would come back with another definition", it.kind, it.name)).collect())
 }
 
-/// The views of an earlier release's backup that may not come back as they were.
-pub fn views_in_doubt(manifest: &Manifest) -> anyhow::Result<Vec<String>> {
-    if manifest.definitions("view").next().is_none() {
-        return Ok(Vec::new());
-    }
-    // There must be one owner at least. Roles have no bearing on what a view means.
-    let homes = manifest.tables.iter().flat_map(|table| table.home.clone());
-    let names = homes.chain(manifest.owners.clone()).chain(["an owner".to_owned()]).collect();
-    let Rebuild { mut destination, mut missing, .. } = rehearse(manifest, &names, "tidemark")?;
-    // One that could not be examined is in doubt too.
-    missing.retain(|object| object.starts_with("view "));
-    let doubts = tidemark_sql::views_in_doubt(&mut destination.memory);
-    Ok([missing, doubts.unwrap_or_else(|error| vec![format!("all views: they cannot be examined: {error:?}")])]
-        .concat())
-}
-
-fn rehearse<'backup>(
+pub fn rehearse<'backup>(
     manifest: &'backup Manifest,
     names: &BTreeSet<String>,
     founder: &str,
@@ -86,6 +70,10 @@ fn rehearse<'backup>(
 }
 
 impl Rehearsal {
+    pub fn access(&mut self) -> &mut dyn Access {
+        &mut self.memory
+    }
+
     /// Returns the last statement's rows.
     fn run(&mut self, statements: &str) -> Result<Vec<Vec<Value>>, Failure> {
         let (mut context, mut settings) = (Context::new(Timestamp(0), 0), Vec::new());

@@ -87,11 +87,6 @@ pub fn postpone_logins(manifest: &mut Manifest) -> Vec<String> {
 impl Rebuild<'_, Cluster> {
     /// Comes after the roles. `postponed` is from [`postpone_logins`].
     pub(super) fn request_ids(&mut self, backup: &Path, postponed: &[String]) -> anyhow::Result<()> {
-        if self.manifest.is_older() {
-            note!(
-                "warning: a backup of that release has no request ids, so a repeat of a request in it will run again"
-            );
-        }
         // Any other role is listed as missing already.
         let roles = restore(self.manifest, backup, None, &mut self.destination)?;
         for role in postponed.iter().filter(|role| roles.contains(role.as_str())) {

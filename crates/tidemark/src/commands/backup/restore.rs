@@ -19,7 +19,7 @@ use tokio::runtime::Runtime;
 
 use super::manifest::{Definition, Manifest, State, Table};
 use super::schema::{Destination, Rebuild};
-use super::{SCHEMA_QUERY, STATE_QUERY, crossings, doubts, requests};
+use super::{SCHEMA_QUERY, STATE_QUERY, a4fe59d, doubts, requests};
 use crate::commands::load::{CannotResume, Format, Job, Loaded, Progress, send_file};
 use crate::commands::retire::moved_rows;
 use crate::local::FolderArgument;
@@ -95,7 +95,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
         ensure!(exists, "the backup has rows of {owner}, which is no site or group here; add it to the cluster file");
     }
     if manifest.is_older() {
-        crossings::add_to(&mut manifest, &arguments.backup)?;
+        a4fe59d::prepare(&mut manifest, &arguments.backup)?;
     }
     let progress_file = folder.endpoints_file().with_file_name("restore.progress");
     let mut first = Writer::new(endpoints.direct(&topology.admin_sites[0])?, 0);

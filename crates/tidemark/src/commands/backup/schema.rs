@@ -8,11 +8,11 @@ use tidemark_harness::Failure;
 use tidemark_sql::setting::TRUST_EXISTING_ROWS;
 use tidemark_sql::{ConstraintParts, TableParts, literal};
 
+use super::a4fe59d;
 use super::manifest::{Definition, Manifest, Table, array};
 use crate::output::note;
 
 const UNDEFINED_FUNCTION: &str = "42883";
-const UNDEFINED_OBJECT: &str = "42704";
 
 /// Where the schema is made.
 pub trait Destination {
@@ -75,9 +75,7 @@ impl<'backup, D: Destination> Rebuild<'backup, D> {
         }
         self.in_any_order("view", manifest.definitions("view"), "")?;
         for Definition { name, statement, .. } in manifest.definitions("comment") {
-            // An earlier release kept the comment on a constraint that had been dropped.
-            let is_stale = |failure: &Failure| manifest.is_older() && failure.code() == UNDEFINED_OBJECT;
-            let failure = self.define(statement)?.err().filter(|failure| !is_stale(failure));
+            let failure = self.define(statement)?.err().filter(|failure| !a4fe59d::is_stale_comment(manifest, failure));
             self.missing.extend(failure.map(|failure| format!("comment {name}: {failure}")));
         }
         // Rights are taken away before there is any role, so none ever has more than it had.

@@ -1,17 +1,16 @@
-//! Finds, from the rows of an earlier release's backup, between which owners each foreign key has references.
+//! Finds, from the rows of a4fe59d's backup, between which owners each foreign key has references.
 //!
 //! Such a backup does not say, and the target's copies need not show them all. A parent could then be deleted unseen.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::fs::File;
 use std::hash::{BuildHasher, RandomState};
-use std::io::{BufRead, BufReader};
 use std::path::Path;
 
 use anyhow::Context;
 use tidemark_sql::ConstraintParts;
 
-use super::manifest::{Manifest, Table};
+use crate::commands::backup::doubts::each_key;
+use crate::commands::backup::manifest::{Manifest, Table};
 
 pub fn add_to(manifest: &mut Manifest, folder: &Path) -> anyhow::Result<()> {
     for key in manifest.schema.iter_mut().filter(|it| it.kind == "foreign key") {
@@ -52,27 +51,4 @@ fn find(
         pairs.extend(all.filter(|owner| *owner != own).map(|owner| (owner.to_owned(), own.to_owned())));
     })?;
     Ok(pairs.into_iter().collect())
-}
-
-/// Visits the owner and these columns of each row that has no NULL in them.
-pub(super) fn each_key(
-    folder: &Path,
-    table: &Table,
-    columns: &[&String],
-    mut visit: impl FnMut(&str, &[&str]),
-) -> anyhow::Result<()> {
-    let place = |name: &&String| table.columns.iter().position(|it| it == *name).context("a column is missing");
-    let places = columns.iter().map(place).collect::<anyhow::Result<Vec<_>>>()?;
-    for line in BufReader::new(File::open(folder.join(&table.file))?).lines() {
-        let line = line?;
-        let fields = Vec::from_iter(line.split('\t'));
-        let key = places
-            .iter()
-            .map(|&at| fields.get(at).copied().filter(|field| *field != "\\N"))
-            .collect::<Option<Vec<_>>>();
-        if let Some((owner, key)) = fields.get(table.key[0]).zip(key) {
-            visit(owner, &key);
-        }
-    }
-    Ok(())
 }

@@ -1,12 +1,12 @@
-//! Mends the statements that earlier releases wrote into their backups, and that cannot be run as they are.
+//! Mends the statements that a4fe59d wrote into its backups, and that cannot be run as they are.
 
 use std::collections::BTreeSet;
 use std::ops::Range;
 
-use super::{column_default, identity_statement, search_path_list};
 use crate::Command;
 use crate::catalog::{NEWER_KEYWORDS, PUBLIC, own_name, parse_name, quoted, resolve_type};
 use crate::ddl::is_builtin;
+use crate::dump::{column_default, identity_statement, search_path_list};
 use crate::syntax::scan::{Piece, pieces};
 use crate::syntax::schema_tree::Schema;
 use crate::syntax::tree::Statement;
