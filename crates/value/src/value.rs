@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use minicbor::{Decode, Encode};
 
-use crate::{Inet, Interval, Numeric, Result, SqlError, Timestamp, Type, cbor, json, sqlstate, work};
+use crate::{Inet, Interval, Numeric, Result, SqlError, Timestamp, cbor, json, sqlstate, work};
 
 /// A string that is held inline up to 23 bytes, and shared beyond that.
 pub type Text = smol_str::SmolStr;
@@ -137,22 +137,6 @@ impl Value {
 
     pub fn reference(oid: u32, name: impl Into<String>) -> Self {
         Self::Reference(Arc::new(Reference { oid, name: name.into() }))
-    }
-
-    /// A value of type `of` that was read from a row. Rows that older releases wrote hold JSON as plain text.
-    #[inline]
-    pub fn upgraded(self, of: Type) -> Self {
-        use crate::Element::{Json, Jsonb};
-        if matches!(of, Type::Json | Type::Jsonb | Type::Array(Json | Jsonb)) { self.as_json(of) } else { self }
-    }
-
-    fn as_json(&self, of: Type) -> Self {
-        match (self, of) {
-            (Self::Text(text), Type::Json) => Self::Json(text.as_str().into()),
-            (Self::Text(text), Type::Jsonb) => Self::Jsonb(text.as_str().into()),
-            (Self::Array(all), Type::Array(of)) => Self::Array(all.iter().map(|one| one.as_json(of.into())).collect()),
-            _ => self.clone(),
-        }
     }
 
     /// Roughly the memory that this value takes if it shares none, for enforcing limits.

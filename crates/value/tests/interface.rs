@@ -71,12 +71,6 @@ fn a_row_becomes_an_object() {
 }
 
 #[test]
-fn json_that_an_older_release_stored_as_text_compares_as_jsonb() {
-    let stored = |text: &str| Value::text(text).upgraded(Type::Jsonb);
-    assert_eq!(stored("[1.0]"), stored("[1.00]"));
-}
-
-#[test]
 fn binary_parameters_are_read_by_their_oids() {
     let read = |oid, bytes: &[u8]| wire::read_parameter(oid, true, bytes).unwrap().to_string();
     assert_eq!(read(700, &1.5_f32.to_be_bytes()), "1.5");

@@ -110,7 +110,7 @@ pub struct PlacementReport {
     /// Whether it is waiting to remove a lost site. With a step that proposes the switch, that asks for [`SwitchVote::Deferred`].
     #[cbor(n(11), default)]
     pub wants_deferral: bool,
-    /// From an heir to the site that hands over to it. An earlier release sends none.
+    /// From an heir to the site that hands over to it.
     #[n(12)]
     pub feeds: Option<InheritedFeeds>,
 }
@@ -169,7 +169,7 @@ pub struct FillChunk {
     /// Only after the chunk that has the `end` of the rows.
     #[cbor(n(5), default)]
     pub feed: Vec<EarlierChanges>,
-    /// Whether the feeds have yet to end. An earlier release sends none.
+    /// Whether the feeds have yet to end.
     #[cbor(n(6), default)]
     pub is_feed_due: bool,
     /// If the chunk is of a [`Refill`]. Each step starts that again.

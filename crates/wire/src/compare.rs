@@ -93,7 +93,7 @@ pub enum Answer {
     /// The node does not serve, is too busy, or cannot read at that position.
     #[n(3)]
     Unavailable,
-    /// Of the first changes of a [`FeedRange`]. An older release takes the question for one about rows, and never answers this.
+    /// Of the first changes of a [`FeedRange`].
     #[n(4)]
     Feed(#[n(0)] Digest),
     /// The node no longer has the changes up to this number, or has never had them.

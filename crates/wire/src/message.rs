@@ -112,7 +112,7 @@ pub struct TimetableNews {
     /// By epoch: the longest round that any site expects.
     #[n(0)]
     pub rounds: BTreeMap<u64, Duration>,
-    /// Always empty. Earlier releases agreed on one lead for all sites here, and cannot do without the field.
+    /// Always empty. A node of d723344f cannot decode a ping without it.
     #[n(1)]
     pub leads: BTreeMap<u64, Duration>,
     /// Until when some write may be waiting for a clock between tides, so that clocks should take small steps.

@@ -50,7 +50,6 @@ pub struct Status {
     pub uninstalled_bytes: usize,
     pub storage: StorageStatus,
     pub comparison: ComparisonStatus,
-    #[serde(default)]
     pub placement: PlacementStatus,
     #[serde(flatten)]
     pub leading: LeaderStatus,

@@ -17,15 +17,11 @@ pub struct PlacementStatus {
     /// Known only to the leader: the number of the last change that it was asked to begin and could not, and why.
     pub refused: Option<(u32, String)>,
     /// By site: how far its stream has got here. For a site that has been removed, that is final.
-    #[serde(default)]
     pub stream_ends: BTreeMap<String, StreamEnd>,
     /// Known only to the leader: the sites that it has just had a ping from.
-    #[serde(default)]
     pub sites_heard: Vec<String>,
     /// The number of the last change of the schema that it has adopted, and the sites that this names to decide the next.
-    #[serde(default)]
     pub schema_change: u64,
-    #[serde(default)]
     pub voters: Vec<String>,
 }
 

@@ -11,7 +11,6 @@ pub struct NodeStatus {
     pub core: Status,
     pub pid: u32,
     /// Of the program.
-    #[serde(default)]
     pub version: String,
     /// `None` without TLS.
     pub certificates: Option<Expiries>,
@@ -22,7 +21,6 @@ pub struct NodeStatus {
     pub disk: DiskStatus,
     pub scrub: ScrubStatus,
     /// How many the flight recorder has seen since the node started, by cause.
-    #[serde(default)]
     pub stalls: BTreeMap<String, u64>,
 }
 

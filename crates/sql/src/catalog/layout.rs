@@ -65,7 +65,7 @@ impl Table {
             } else if wanted && reader.is_empty() {
                 row[column] = self.absent.get(column).cloned().unwrap_or_default();
             } else if wanted {
-                row[column] = reader.read()?.upgraded(self.columns[column].of);
+                row[column] = reader.read()?;
             } else {
                 reader.skip()?;
             }

@@ -362,13 +362,10 @@ impl<'run> Catalog<'run> {
 
 impl Entry {
     fn into_table(self, is_uncommitted: bool) -> Checked<Arc<Table>> {
-        let Self::Table { mut table, absent: encoded } = self else { return Err(unreadable()) };
+        let Self::Table { table, absent: encoded } = self else { return Err(unreadable()) };
         let (mut reader, mut absent) = (row::Reader::new(&encoded), Vec::new());
-        for column in &mut table.columns {
-            column.upgrade();
-            if !reader.is_empty() {
-                absent.push(reader.read()?.upgraded(column.of));
-            }
+        while absent.len() < table.columns.len() && !reader.is_empty() {
+            absent.push(reader.read()?);
         }
         let older_columns = if is_uncommitted { table.older_columns } else { table.columns.len() };
         Ok(Arc::new(Table { absent, older_columns, ..*table }))

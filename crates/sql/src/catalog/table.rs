@@ -2,7 +2,7 @@
 
 use minicbor::{Decode, Encode};
 use tidemark_base::{Fragment, OwnerId, Placement, TableId};
-use tidemark_value::{Element, Modifier, Type, Value};
+use tidemark_value::{Modifier, Type, Value};
 
 use super::{ForeignKey, Grants, Index, own_name};
 
@@ -166,15 +166,6 @@ impl TableColumn {
 
     pub fn is_internal_name(name: &str) -> bool {
         name.starts_with("tidemark.")
-    }
-
-    /// Older releases had no type `varchar`, and stored such a column as text with a length.
-    pub(super) fn upgrade(&mut self) {
-        self.of = match (self.of, self.modifier) {
-            (Type::Text, Modifier::Length(_)) => Type::Varchar,
-            (Type::Array(Element::Text), Modifier::Length(_)) => Type::Array(Element::Varchar),
-            (of, _) => of,
-        };
     }
 }
 
