@@ -37,6 +37,7 @@ pub mod private_files;
 mod process;
 mod queue;
 mod recorder;
+mod release;
 mod scrub;
 mod secrets;
 mod start;
@@ -46,6 +47,7 @@ pub use admin::{Activity, AdminClient, AdminRefusal, DiskStatus, HotRow, NodeSta
 pub use arguments::{LogFormat, NodeArguments};
 pub use faults::{Cut, Faults};
 pub use listeners::is_loopback;
+pub use release::Release;
 pub use secrets::{NodeSecrets, Secrets};
 pub use start::run;
 pub use tidemark_store::{DataFolder, Identity};

@@ -23,6 +23,7 @@ use crate::mailbox::Mailbox;
 use crate::peer::{Injector, Network, Switchboard};
 use crate::poller::Poller;
 use crate::recorder::Recorder;
+use crate::release::Release;
 use crate::scrub::Scrubber;
 use crate::secrets::random_bytes;
 use crate::{DiskStatus, NodeArguments, NodeSecrets, clock, process};
@@ -33,8 +34,9 @@ const SPARE_FILES: usize = 384;
 /// Runs one node, and ends the process when the node stops. It returns only to say why the node cannot start.
 ///
 /// It makes its own threads and sets up logging: call it outside any runtime.
-pub fn run(arguments: NodeArguments) -> anyhow::Result<()> {
+pub fn run(arguments: NodeArguments, release: Release<'static>) -> anyhow::Result<()> {
     process::prepare(arguments.log_format);
+    info!(version = release.version, commit = release.commit, "starting");
     let config = Arc::new(Config::read(&arguments)?);
     let (poller, waker) = Poller::new().context("cannot use epoll_pwait2; a node needs Linux 5.11 or later")?;
     let mailbox = Arc::new(Mailbox::new(waker));
@@ -54,7 +56,7 @@ pub fn run(arguments: NodeArguments) -> anyhow::Result<()> {
     let control = Builder::new_current_thread().thread_name("snapshot").enable_all().build()?;
 
     let disk = Disk::open(&arguments.data_dir, &config, mailbox.clone())?;
-    let parts = Parts { arguments, config, mailbox, injector, disk };
+    let parts = Parts { arguments, release, config, mailbox, injector, disk };
     match control.block_on(async { parts.start(poller, listeners, clients.handle())?.run().await }) {
         Ok(()) => {
             info!("stopped");
@@ -69,6 +71,7 @@ pub fn run(arguments: NodeArguments) -> anyhow::Result<()> {
 
 struct Parts {
     arguments: NodeArguments,
+    release: Release<'static>,
     config: Arc<Config>,
     mailbox: Arc<Mailbox>,
     injector: Arc<Injector>,
@@ -87,7 +90,7 @@ impl Parts {
         if !self.disk.expect(self.disk.folder().set_aside_folders(Part::Store)).is_empty() {
             self.disk.expect(node.handle(clock::now(), Input::StoreSetAside));
         }
-        let Self { arguments, config, mailbox, injector, disk } = self;
+        let Self { arguments, release, config, mailbox, injector, disk } = self;
         let (publisher, views) = watch::channel(None);
         let (stopping, mut told_to_stop) = watch::channel(false);
         let switchboard =
@@ -129,6 +132,7 @@ impl Parts {
             scrubber: Scrubber::start(disk.clone(), arguments.scrub_kib_per_second << 10, check_interval(&arguments))?,
             clients: front_config.connections.clone(),
             stopping: stopping.subscribe(),
+            release,
             started: Instant::now(),
             recorder,
             monitor: Monitor::new(config.directory.clone(), config.node, front_config.tally.clone(), hot_rows),

@@ -9,6 +9,7 @@ mod local;
 mod out_folder;
 mod output;
 mod page;
+mod release;
 mod source;
 mod sql;
 mod survey;
@@ -21,13 +22,14 @@ use tidemark_base::allocated::MeasuringAllocator;
 use tikv_jemallocator::Jemalloc;
 
 use crate::commands::{apply, backup, check, demo, deploy, down, fault, guard, load, plan, retire, status, up};
+use crate::release::RELEASE;
 
 #[global_allocator]
 static ALLOCATOR: MeasuringAllocator<Jemalloc> = MeasuringAllocator::new(Jemalloc);
 
 /// A replicated SQL store for sites that are far apart. Start with `tidemark demo`.
 #[derive(Parser)]
-#[command(name = "tidemark", version)]
+#[command(name = "tidemark", version = &*RELEASE.to_string().leak())]
 enum Command {
     /// Take a tour: start 14 ports, book a slot, cut a port off and heal it
     Demo(demo::Arguments),
@@ -88,7 +90,7 @@ fn main() -> ExitCode {
         Command::Bench(options) => tidemark_bench::run(options),
         Command::Verify(options) => tidemark_verify::run(options),
         Command::Deploy(arguments) => deploy::run(arguments),
-        Command::Node(arguments) => tidemark_server::run(arguments),
+        Command::Node(arguments) => tidemark_server::run(arguments, RELEASE),
         Command::Completions { shell } => {
             let mut script = Vec::new();
             clap_complete::generate(shell, &mut Command::command(), "tidemark", &mut script);

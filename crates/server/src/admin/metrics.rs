@@ -221,8 +221,10 @@ impl Reading {
     }
 
     fn machine(&self, out: &mut Metrics) -> Result {
-        let NodeStatus { disk, uptime_seconds, version, certificates, .. } = &self.status;
-        out.gauges("tidemark_build_info", "The version of the program.", [([("version", &version[..])], 1.0)])?;
+        let NodeStatus { disk, uptime_seconds, certificates, .. } = &self.status;
+        let release = self.status.release();
+        let labels = [("version", release.version), ("commit", release.commit)];
+        out.gauges("tidemark_build_info", "The release and the commit of the program.", [(labels, 1.0)])?;
         let expiries = certificates.iter().flat_map(|it| [("node", it.node), ("authority", it.authority)]);
         let expiries = expiries.map(|(certificate, at)| ([("certificate", certificate)], at as f64));
         out.gauges("tidemark_certificate_expiry_timestamp_seconds", "When it expires, since 1970.", expiries)?;

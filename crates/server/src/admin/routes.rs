@@ -25,7 +25,7 @@ use crate::recorder::Recorder;
 use crate::scrub::Scrubber;
 use crate::secrets::TokenDigest;
 use crate::tls::Stream;
-use crate::{DiskStatus, Faults, NodeStatus, limited_port};
+use crate::{DiskStatus, Faults, NodeStatus, Release, limited_port};
 
 const CONNECTIONS_MAX: usize = 64;
 const REQUEST_TIME_MAX: Duration = Duration::from_secs(10);
@@ -44,6 +44,7 @@ pub struct Admin {
     pub scrubber: Arc<Scrubber>,
     pub clients: Connections,
     pub stopping: watch::Receiver<bool>,
+    pub release: Release<'static>,
     pub started: Instant,
     pub monitor: Monitor,
     pub recorder: Arc<Recorder>,
@@ -81,7 +82,8 @@ impl Admin {
         NodeStatus {
             core,
             pid: std::process::id(),
-            version: env!("CARGO_PKG_VERSION").into(),
+            version: self.release.version.into(),
+            commit: Some(self.release.commit.into()),
             certificates: self.certificates,
             uptime_seconds: self.started.elapsed().as_secs(),
             client_connections: self.clients.count(),

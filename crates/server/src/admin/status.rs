@@ -5,6 +5,8 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use tidemark_core::Status;
 
+use crate::release::Release;
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct NodeStatus {
     #[serde(flatten)]
@@ -12,6 +14,8 @@ pub struct NodeStatus {
     pub pid: u32,
     /// Of the program.
     pub version: String,
+    /// A node of d723344f does not say.
+    pub commit: Option<String>,
     /// `None` without TLS.
     pub certificates: Option<Expiries>,
     pub uptime_seconds: u64,
@@ -22,6 +26,12 @@ pub struct NodeStatus {
     pub scrub: ScrubStatus,
     /// How many the flight recorder has seen since the node started, by cause.
     pub stalls: BTreeMap<String, u64>,
+}
+
+impl NodeStatus {
+    pub fn release(&self) -> Release<'_> {
+        Release { version: &self.version, commit: self.commit.as_deref().unwrap_or("unknown") }
+    }
 }
 
 /// When the certificates that the node uses expire, in seconds since 1970.

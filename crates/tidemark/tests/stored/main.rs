@@ -1,6 +1,7 @@
 //! What earlier releases stored opens whole, and takes more writes. `tests/stored/README.md` says what the data hold.
 
 mod archive;
+mod release;
 #[path = "../support/mod.rs"]
 mod support;
 

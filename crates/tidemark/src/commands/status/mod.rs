@@ -21,6 +21,7 @@ use crate::watched::{Watched, WatchedArguments};
 
 /// Unless details are asked for.
 const TROUBLES_SHOWN: usize = 5;
+const NAMES_SHOWN: usize = 5;
 
 #[derive(clap::Args)]
 #[command(after_help = "Exits non-zero if a site is down, which is when it has no leader that serves.")]
@@ -74,6 +75,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
             false => show_table(&sites),
         }
         show_totals(&sites);
+        show_releases(&sites, is_detailed);
     }
     let down: Vec<_> = sites.iter().filter(|site| site.is_down()).map(|site| site.name.as_str()).collect();
     ensure!(down.is_empty(), "down: {}. See `status {}`, and the runbook in docs/runbook.md", down.join(", "), down[0]);
@@ -128,6 +130,25 @@ fn show_totals(sites: &[Site]) {
     let leaders = sites.iter().filter_map(|site| Some(&site.leader_status()?.leading.lanes));
     if let Some(share) = LaneStatus::recent_local_share_of(leaders) {
         say!("{:.1}% of the writes of the last 10 s were local.", share * 100.0);
+    }
+}
+
+/// Where they differ, says which nodes run each.
+fn show_releases(sites: &[Site], is_detailed: bool) {
+    let mut nodes = BTreeMap::<_, Vec<&str>>::new();
+    for node in sites.iter().flat_map(|site| &site.nodes) {
+        if let Some(status) = &node.status {
+            nodes.entry(status.release()).or_default().push(&node.name);
+        }
+    }
+    for (release, names) in &nodes {
+        if nodes.len() == 1 {
+            say!("The nodes run {release}.");
+        } else if is_detailed || names.len() <= NAMES_SHOWN {
+            say!("{release} runs at {}.", names.join(", "));
+        } else {
+            say!("{release} runs at {} nodes, which --details names.", names.len());
+        }
     }
 }
 
