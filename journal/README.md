@@ -35,6 +35,7 @@ One file for each key decision: the problem, the options with their numbers, wha
 - [Rows in RocksDB](state-store.md), and [a write-back cache in front of it](write-back-cache.md)
 - [What a transaction costs, and where the tail came from](cost-of-a-transaction.md)
 - [Numbered fields on disk and on the wire](tagged-formats.md)
+- [Keeping what d723344f stored](stored-data.md)
 - [Stable ids, and ranks only in positions](stable-ids.md)
 - [Changing the placement while bookings run](changing-placement.md)
 - [Retiring a port, alive or lost](retiring.md)

@@ -5,7 +5,7 @@
 
 **Cause.** Backups hold SQL text, and the new parser needs brackets around such a default and reserves more words.
 
-**Fix.** A statement of a backup in format 1 that does not parse is mended first (`sql/src/dump/older.rs`). A table that is
+**Fix.** A statement of a backup in format 1 that does not parse is mended first (`sql/src/dump/a4fe59d/statements.rs`). A table that is
 rejected even so is listed, and the others are restored.
 
 **Test.** `tests/defects/backups/earlier_backup_cannot_be_restored.py`; the unit test in `older.rs`.

@@ -8,7 +8,7 @@ the same backup comes of making the view before the column and after it. Such a 
 row ([char_beyond_ascii_sorts_wrongly](char_beyond_ascii_sorts_wrongly.md)).
 
 **Fix.** `restore` and `restore --check` make the schema in memory, and compile each view with ever fewer of the last columns of each of its
-relations (`sql/src/dump/doubts.rs`). If its meaning changes before a column that it names goes missing, they name the view and the column.
+relations (`sql/src/dump/a4fe59d/views.rs`). If its meaning changes before a column that it names goes missing, they name the view and the column.
 They also look through the `"char"` columns. Everything is restored, and the command then fails with that list.
 
 **Test.** `tests/defects/backups/older_backup_changes_answers.py`, and `older_backup_hides_its_guesses.py` beside it for which views are named.
