@@ -52,6 +52,7 @@ One file for each key decision: the problem, the options with their numbers, wha
 - [PostgreSQL's own parser](postgres-parser.md), and [outer joins, windows and WITH](query-features.md)
 - [Sessions run statements late](sessions.md)
 - [A transaction as a state machine, and what its client is told](transaction-states.md)
+- [Whose rows a statement means](scope.md)
 - [Real SQL in the simulator](simulated-sql.md)
 - [Indexes, joins and added columns](indexes.md)
 - [The SQL of somebody else's application](application-sql.md)

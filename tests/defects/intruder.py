@@ -1,6 +1,6 @@
 """A deployed cluster with TLS, and what someone can do who has one node's folder."""
 import contextlib, hmac, io, json, os, random, socket, ssl, struct, subprocess, tempfile, threading, time, tomllib, zlib
-from common import BIN, attempt, connect, not_staged, seconds_until_write
+from common import BIN, attempt, connect, not_staged, seconds_until_write, with_scope_held
 
 CLIENT_PORT, PEER_PORT, HIDDEN_PORT = 21001, 22001, 21002
 PASSING = (None, "40001", "40003", "53T01", "55T01", "55T02", "57014")
@@ -17,7 +17,7 @@ class Deployment:
         links = "".join(f"{name} = {{ {', '.join(f'{other} = 4' for other in names[at + 1:])} }}\n" for at, name in enumerate(names[:-1]))
         self.file = f"[sites]\n{sites}[links]\n{links}{rest}"
         with open(f"{tmp}/cluster.toml", "w") as file:
-            file.write(self.file)
+            file.write(with_scope_held(self.file))
         deploy = [BIN, "deploy", f"{tmp}/cluster.toml", "--out", f"{tmp}/out", "--data-dir", f"{tmp}/disk", "--memory", "128"]
         subprocess.run(deploy, check=True, capture_output=True)
 

@@ -1,6 +1,7 @@
 """A thin client on libpq, so that answers stay text and parameters can be sent with no type. Also a scratch PostgreSQL."""
 import contextlib, ctypes, os, subprocess, tempfile
 from ctypes import c_char_p, c_int, c_void_p
+from common import as_migration
 
 POSTGRES = os.environ.get("POSTGRES_BIN", "/usr/lib/postgresql/15/bin")
 lib, Notice = ctypes.CDLL("libpq.so.5"), ctypes.CFUNCTYPE(None, c_void_p, c_char_p)
@@ -23,6 +24,8 @@ class Error(Exception):
 
 
 class Connection:
+    is_migrating = False
+
     def __init__(self, dsn):
         self.handle, self.notices, self.prepared = lib.PQconnectdb(dsn.encode()), [], {}
         if lib.PQstatus(self.handle):
@@ -40,8 +43,17 @@ class Connection:
     def in_block(self):
         return lib.PQtransactionStatus(self.handle) in (2, 3)
 
+    def choose_scope(self, text):
+        """From a statement that drops a table or a column to the end of its transaction, the scope is 'all'."""
+        if (migrates := as_migration(text) != text) or self.is_migrating and not self.in_block():
+            # If this fails, so does the statement.
+            with contextlib.suppress(Error):
+                self.receive(lib.PQsendQuery(self.handle, b"SET tidemark.scope = 'all'" if migrates else b"RESET tidemark.scope"))
+                self.is_migrating = migrates
+
     def run(self, text, parameters=None):
         """For each statement, its tag, the names of its columns and its rows."""
+        self.choose_scope(text)
         if parameters is None:
             sent = lib.PQsendQuery(self.handle, text.encode())
         else:
@@ -51,6 +63,7 @@ class Connection:
 
     def run_prepared(self, text):
         """Prepares it once, and then only executes it."""
+        self.choose_scope(text)
         if text not in self.prepared:
             self.receive(lib.PQsendPrepare(self.handle, name := os.urandom(8).hex().encode(), text.encode(), 0, None))
             self.prepared[text] = name

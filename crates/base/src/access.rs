@@ -16,9 +16,19 @@ pub trait Access {
     /// The site that this runs at.
     fn site(&self) -> SiteId;
 
-    /// The owners whose rows of `table` this site holds, in the order of their names. That includes report copies, even for a
-    /// transaction that may not read them: it must be refused, and not see fewer rows.
-    fn owners(&self, table: TableId) -> Vec<OwnerId>;
+    /// Whether this site holds these rows. That includes report copies, even for a transaction that may not read them: it must be
+    /// refused, and not see fewer rows.
+    fn holds(&self, fragment: Fragment) -> bool;
+
+    /// The owners whose rows of `table` it [holds](Self::holds), in the order of their names.
+    fn owners(&self, table: TableId) -> Vec<OwnerId> {
+        self.placement().owners().filter(|&owner| self.holds(Fragment { table, owner })).collect()
+    }
+
+    /// The one site whose advisory locks count for the whole cluster.
+    fn keeper_of_locks(&self) -> SiteId {
+        self.site()
+    }
 
     fn get(&mut self, key: &[u8]) -> Result<Option<Row>, Stop>;
 

@@ -8,8 +8,8 @@ use std::time::Instant;
 use bytes::Bytes;
 use minicbor::{Decode, Encode};
 use tidemark_base::{
-    Access, Changes, CopyState, Direction, Fragment, LaneTerms, OwnerId, Page, Placement, Position, Row, SchemaBarrier,
-    Scratch, SiteId, Span, Stop, Summary, TableId, adapter,
+    Access, Changes, CopyState, Direction, Fragment, LaneTerms, Page, Placement, Position, Row, SchemaBarrier, Scratch,
+    SiteId, Span, Stop, Summary, TableId, adapter,
 };
 use tidemark_sql::{Group, Rights};
 use tidemark_value::SqlError;
@@ -126,8 +126,12 @@ impl Access for Guard<'_> {
         self.inner.site()
     }
 
-    fn owners(&self, table: TableId) -> Vec<OwnerId> {
-        in_storage(|| self.inner.owners(table))
+    fn keeper_of_locks(&self) -> SiteId {
+        self.inner.keeper_of_locks()
+    }
+
+    fn holds(&self, fragment: Fragment) -> bool {
+        in_storage(|| self.inner.holds(fragment))
     }
 
     fn get(&mut self, key: &[u8]) -> Result<Option<Row>, Stop> {

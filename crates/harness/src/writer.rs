@@ -32,6 +32,11 @@ impl Writer {
         Ok(answer.outcomes.pop().unwrap_or_default())
     }
 
+    /// As [`Self::write`], with what the last statement returned.
+    pub async fn answer_to(&mut self, request_id: &str, sql: &str) -> Result<Outcome, Failure> {
+        Ok(self.insist(Some(request_id), sql, &[]).await?.outcomes.pop().unwrap_or_default())
+    }
+
     /// Whether some attempt at the last request had an unknown outcome, whatever the later ones were told.
     pub fn is_in_doubt(&self) -> bool {
         self.is_in_doubt

@@ -162,6 +162,9 @@ impl<'a> Client<'a> {
         if request.has_id && !request.statements().any(|statement| statement.kind == "id-in-request") {
             settings += &format!("SET tidemark.request_id = 'r{id}';");
         }
+        if takes_lock(request) {
+            settings += "SET tidemark.scope = 'own';";
+        }
         if !settings.is_empty() {
             session.connection.rows(&settings).ok()?;
         }
@@ -212,7 +215,11 @@ impl<'a> Client<'a> {
                 Outcome::Committed { position, was_local, replies: std::mem::take(&mut response.replies) }
             }
         };
-        if has_settings || request.has_id || request.statements().any(|statement| statement.text.starts_with("SET")) {
+        if has_settings
+            || request.has_id
+            || takes_lock(request)
+            || request.statements().any(|statement| statement.text.starts_with("SET"))
+        {
             is_usable = is_usable && session.connection.rows("RESET ALL").is_ok();
         }
         self.session = is_usable.then_some(session);
@@ -254,4 +261,9 @@ fn send_until_error(connection: &mut Connection, exchanges: &[Vec<Action>], resp
         }
     }
     Ok(())
+}
+
+/// Every site's clients take advisory locks, so those must be the site's own.
+fn takes_lock(request: &Request) -> bool {
+    request.statements().any(|statement| statement.text.contains("advisory"))
 }

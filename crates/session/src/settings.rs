@@ -9,7 +9,8 @@ use tidemark_base::Position;
 use tidemark_core::Freshness;
 use tidemark_sql::setting::{
     INHERITED, Kind, Known, LOGIN_TIME_ZONE, RESTORING, TEXT_KEYS_NAME_OWNERS, TRUST_EXISTING_ROWS,
-    USE_UNACCEPTED_ROWS, WITHOUT_SITES, changed, check_free, inherited, known, parse_duration, show_duration,
+    USE_UNACCEPTED_ROWS, WITHOUT_SITES, WRITE_OWNERS, changed, check_free, inherited, known, parse_duration,
+    show_duration,
 };
 pub use tidemark_sql::setting::{KNOWN, parse_bool, unrecognized};
 use tidemark_sql::{Column, SettingCall};
@@ -170,7 +171,7 @@ impl Settings {
         }
         if !name.starts_with("tidemark.")
             || inherited(name).is_some()
-            || [RESTORING, TEXT_KEYS_NAME_OWNERS, TRUST_EXISTING_ROWS, USE_UNACCEPTED_ROWS, WITHOUT_SITES]
+            || [RESTORING, TEXT_KEYS_NAME_OWNERS, TRUST_EXISTING_ROWS, USE_UNACCEPTED_ROWS, WITHOUT_SITES, WRITE_OWNERS]
                 .contains(&name)
         {
             self.note_change(name);
@@ -230,6 +231,10 @@ impl Settings {
         })
     }
 
+    fn custom_count(&self) -> usize {
+        self.others.keys().filter(|name| name.contains('.') && !name.starts_with("tidemark.")).count()
+    }
+
     fn set_other(&mut self, name: &str, value: &str) -> Result<()> {
         let name: Cow<str> = match known(name) {
             Some(Known { name, kind: Kind::Free(default), .. }) => {
@@ -252,7 +257,7 @@ impl Settings {
             }
             // A misspelt `tidemark.max_lag` must not pass for an application's own setting.
             None if !name.contains('.') || name.starts_with("tidemark.") => return Err(unrecognized(name)),
-            None if self.others.len() >= CUSTOM_SETTINGS_MAX && !self.others.contains_key(name) => {
+            None if !self.others.contains_key(name) && self.custom_count() >= CUSTOM_SETTINGS_MAX => {
                 return Err(SqlError::new(sqlstate::PROGRAM_LIMIT_EXCEEDED, "too many custom settings"));
             }
             None => name.to_owned().into(),

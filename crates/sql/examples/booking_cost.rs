@@ -7,10 +7,8 @@ use std::time::Instant;
 
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
-use tidemark_base::{
-    Access, Changes, CopyState, Direction, Fragment, OwnerId, Page, Placement, PlacementSpec, Position,
-};
-use tidemark_base::{Row, SiteId, Span, Stop, TableId};
+use tidemark_base::{Access, Changes, CopyState, Direction, Fragment, Page, Placement, PlacementSpec, Position};
+use tidemark_base::{Row, SiteId, Span, Stop};
 use tidemark_sql::{Engine, split};
 use tidemark_value::{Context, Timestamp, Value};
 
@@ -80,8 +78,8 @@ impl Access for Rows {
         SiteId(0)
     }
 
-    fn owners(&self, _: TableId) -> Vec<OwnerId> {
-        self.placement.owners().collect()
+    fn holds(&self, _: Fragment) -> bool {
+        true
     }
 
     fn get(&mut self, key: &[u8]) -> Result<Option<Row>, Stop> {

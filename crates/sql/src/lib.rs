@@ -32,6 +32,7 @@ mod naming;
 mod plan;
 mod role;
 mod run;
+mod scope;
 pub mod setting;
 mod stack;
 mod syntax;

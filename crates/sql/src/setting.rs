@@ -51,6 +51,10 @@ pub const INHERITED: &[Inherited] = &[Inherited {
 /// See [`Scope`].
 pub const SCOPE: &str = "tidemark.scope";
 
+/// A list of owners, with commas. A write then changes or adds only their rows, and skips the others. `tidemark each` gives every
+/// site its share in this way.
+pub const WRITE_OWNERS: &str = "tidemark.write_owners";
+
 /// Whether a new table whose primary key starts with a `text` column has that as its owner column. If the session has no value,
 /// its role's counts, then the database's, and then `on`.
 pub const TEXT_KEYS_NAME_OWNERS: &str = "tidemark.text_keys_name_owners";
@@ -173,6 +177,7 @@ pub const KNOWN: &[Known] = &[
     quiet(USE_UNACCEPTED_ROWS, Kind::Free("")),
     quiet("tidemark.waited_for", Kind::Session),
     quiet(WITHOUT_SITES, Kind::Free("")),
+    quiet(WRITE_OWNERS, Kind::Free("")),
     reported("TimeZone", UTC),
     quiet("transaction_deferrable", Kind::Free("off")),
     quiet("transaction_isolation", ISOLATION),

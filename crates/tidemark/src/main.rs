@@ -21,7 +21,7 @@ use clap::{CommandFactory, Parser};
 use tidemark_base::allocated::MeasuringAllocator;
 use tikv_jemallocator::Jemalloc;
 
-use crate::commands::{apply, backup, check, demo, deploy, down, fault, guard, load, plan, retire, status, up};
+use crate::commands::{apply, backup, check, demo, deploy, down, each, fault, guard, load, plan, retire, status, up};
 use crate::release::RELEASE;
 
 #[global_allocator]
@@ -53,6 +53,8 @@ enum Command {
     Fault(fault::Arguments),
     /// Load a CSV or text file into a table, each row at the site that owns it. Run it again to resume
     Load(load::Arguments),
+    /// Run one write at every site on its own rows, and on each group's once: for backfills
+    Each(each::Arguments),
     /// Copy the schema, the roles and every site's rows, as of one position, into a folder while the cluster runs
     Backup(backup::take::Arguments),
     /// Check a backup, and load it into an empty cluster, whose file may differ. Run it again to resume
@@ -85,6 +87,7 @@ fn main() -> ExitCode {
         Command::Page(arguments) => block_on(commands::page::run(arguments)),
         Command::Fault(arguments) => block_on(fault::run(arguments)),
         Command::Load(arguments) => load::run(arguments),
+        Command::Each(arguments) => block_on(each::run(arguments)),
         Command::Backup(arguments) => block_on(backup::take::run(arguments)),
         Command::Restore(arguments) => backup::restore::run(arguments),
         Command::Bench(options) => tidemark_bench::run(options),

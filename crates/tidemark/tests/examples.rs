@@ -84,7 +84,7 @@ fn install() {
 
 fn open_voyage() -> Cluster {
     let schema = include_str!("../../../workloads/freight/schema.sql");
-    let cluster = Cluster::start(include_str!("../../../examples/cluster.toml"), schema);
+    let cluster = Cluster::start_as_written(include_str!("../../../examples/cluster.toml"), schema);
     for port in PORTS {
         let mut psql = Command::new("psql");
         psql.args([&cluster.dsn(port), "-Xv", "ON_ERROR_STOP=1", "-v", &format!("port={port}"), "-f", "voyage.sql"]);

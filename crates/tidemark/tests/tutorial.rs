@@ -59,7 +59,7 @@ fn the_readmes_first_example_runs() {
     let readme = include_str!("../../../README.md");
     let sql = blocks(readme, "sql").remove(0);
     let (table, sale) = sql.split_once('\n').unwrap();
-    let cluster = support::Cluster::start(&blocks(readme, "toml")[0], table);
+    let cluster = support::Cluster::start_as_written(&blocks(readme, "toml")[0], table);
     for port in ["SGSIN", "NLRTM"] {
         cluster.await_rows(port, &format!("INSERT INTO sailings VALUES ('{port}', 7, 1) ON CONFLICT DO NOTHING"), "");
     }
@@ -77,7 +77,7 @@ fn the_modelling_guides_shops_sell_without_head_office_only_if_they_do_not_leave
         "INSERT INTO sales SELECT 'LYON', gen_random_uuid(), sku, cents FROM prices WHERE owner = 'HQ' RETURNING cents";
     let [leaving, staying] = [true, false].map(|leave_behind| {
         let file = format!("{sites}{}[settings]\nleave_behind = {leave_behind}\n", blocks(guide, "toml")[0]);
-        let cluster = support::Cluster::start(&file, &blocks(guide, "sql")[0]);
+        let cluster = support::Cluster::start_as_written(&file, &blocks(guide, "sql")[0]);
         cluster.await_rows("HQ", "INSERT INTO prices VALUES ('HQ', 1, 250) ON CONFLICT DO NOTHING", "");
         cluster.await_rows("LYON", sale, "250");
         cluster.run("fault partition HQ rest");

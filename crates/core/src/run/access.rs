@@ -2,8 +2,8 @@
 
 use bytes::Bytes;
 use tidemark_base::{
-    Access, Changes, CopyState, Direction, Fragment, Keys, LaneTerms, Mode, OwnerId, Page, Placement, Position, Row,
-    SchemaBarrier, Scratch, SiteId, Span, Stop, Summary, TableId,
+    Access, Changes, CopyState, Direction, Fragment, Keys, LaneTerms, Mode, Page, Placement, Position, Row,
+    SchemaBarrier, Scratch, SiteId, Span, Stop, Summary,
 };
 
 use super::memo::Memo;
@@ -22,13 +22,16 @@ impl Access for Run<'_> {
         self.view.site()
     }
 
-    fn owners(&self, table: TableId) -> Vec<OwnerId> {
-        self.placement()
-            .owners()
-            .map(|owner| Fragment { table, owner })
-            .filter(|&fragment| self.view.context.holding(fragment).is_some() || self.may_salvage(fragment))
-            .map(|fragment| fragment.owner)
-            .collect()
+    /// Migration tools take a lock and then change the schema, so it is a site that may. Ids stay as they are when sites are added
+    /// or put in another order.
+    fn keeper_of_locks(&self) -> SiteId {
+        let (placement, plan) = (self.placement(), &self.view.context.plan);
+        let keeper = placement.sites().min_by_key(|&it| (placement.is_retired(it), !plan.may_administer(it), it.0));
+        keeper.expect("a cluster has a site")
+    }
+
+    fn holds(&self, fragment: Fragment) -> bool {
+        self.view.context.holding(fragment).is_some() || self.may_salvage(fragment)
     }
 
     fn get(&mut self, key: &[u8]) -> Result<Option<Row>, Stop> {

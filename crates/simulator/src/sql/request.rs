@@ -245,6 +245,8 @@ impl Request {
         let request_id = self.request_id.map_or_else(String::new, |number| format!("request-{number}"));
         let timeout_ms = self.timeout.unwrap_or_default().as_millis();
         let settings = format!("SET tidemark.request_id = '{request_id}'; SET statement_timeout = {timeout_ms}");
+        let is_migration = self.statements.iter().any(|statement| matches!(statement, Statement::DropTable(_)));
+        let settings = format!("SET tidemark.scope = '{}'; {settings}", if is_migration { "all" } else { "held" });
         let exchange = |frames, ends_transaction| Exchange { frames, ends_transaction };
         let mut exchanges = VecDeque::from([exchange(vec![wire::query(&settings)], false)]);
         for (index, step) in steps.iter().enumerate() {

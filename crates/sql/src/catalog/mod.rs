@@ -72,6 +72,8 @@ pub struct Catalog<'run> {
     pub login_time_zone: Option<String>,
     /// In DDL, the statement's [`tidemark_value::Context::seed`].
     pub statement_seed: u64,
+    /// In DDL, the session's.
+    pub scope: tidemark_base::Scope,
 }
 
 /// What a row of the catalog holds.
@@ -114,6 +116,7 @@ impl<'run> Catalog<'run> {
             is_restoring: false,
             login_time_zone: None,
             statement_seed: 0,
+            scope: Default::default(),
         }
     }
 

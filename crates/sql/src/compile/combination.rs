@@ -40,11 +40,13 @@ impl Compiler<'_> {
             if given.of == Type::Unknown {
                 let open = Typed::new(std::mem::replace(&mut select.outputs[index], Expr::NULL), Type::Unknown);
                 select.outputs[index] = self.convert(open, wanted.of, CastContext::Implicit)?;
+                self.outlines.replace_output(&select, index, |_| select.outputs[index].clone());
             } else if given.of != wanted.of {
                 self.note_conversion(given.of, wanted.of);
                 casts.push((index, Cast::explicit(given.of, wanted.of)?));
             }
         }
+        self.outlines.cast(&select, &casts);
         Ok(Branch { select, casts })
     }
 }

@@ -112,7 +112,9 @@ impl Compiler<'_> {
         let memo = (outer.is_empty() && self.memos.is_some()).then(|| self.allocate(2));
         self.memos.iter_mut().for_each(|memos| memos.extend(memo));
         let volatile = self.volatile_calls > volatile_calls;
-        Ok((Subquery { kind, select, casts: vec![], outer, volatile, memo }, columns))
+        let subquery = Subquery { kind, select, casts: vec![], outer, volatile, memo };
+        self.outlines.subquery(&subquery);
+        Ok((subquery, columns))
     }
 
     fn any_expr(&mut self, written: &Written) -> Result<Typed> {

@@ -11,7 +11,7 @@ use super::{Binding, Compiler, Typed, types_of};
 use crate::catalog::{Dependency, Index, Privilege, Table, signature};
 use crate::error::{Checked, Result, SqlError, fail, sqlstate};
 use crate::indexing::unbuilt_part;
-use crate::plan::{Expr, Generator, Scan, Source};
+use crate::plan::{Expr, Generator, Scan, Slot, Source};
 use crate::syntax::tree::{self, Name};
 use crate::{Column, syntax, system};
 
@@ -85,7 +85,7 @@ impl Compiler<'_> {
                 let relation = self.table_relation(&table, None)?;
                 self.tables_read.push((relation.first, table.id));
                 self.table_names.insert(table.name.clone());
-                (Source::Table(Scan::whole(table, relation.first)), relation)
+                (Source::Table(self.scan(table, relation.first)), relation)
             }
             tree::Source::Function { name, arguments, ordinality } => {
                 let arguments = self.exprs(arguments)?;
@@ -127,6 +127,12 @@ impl Compiler<'_> {
         }
         visible.into_iter().zip(column_aliases).for_each(|(at, alias)| relation.columns[at].name.clone_from(alias));
         Ok((source, relation))
+    }
+
+    /// A scan that has yet to be planned, into the slots from `row` on.
+    pub fn scan(&mut self, table: Arc<Table>, row: Slot) -> Scan {
+        self.rows_by_owner.insert(row + table.key[0], row);
+        Scan { admitted: table.home.is_none().then(|| self.allocate(1)), ..Scan::whole(table, row) }
     }
 
     /// Whether its rows are those of a table or a view.

@@ -14,7 +14,7 @@ use super::scope::{Relation, Scope, locate};
 use super::{Binding, Compiler, Typed};
 use crate::Column;
 use crate::error::{Checked, Result, fail, sqlstate, too_complex, unsupported};
-use crate::plan::{Comparison, Expr, Input, Slot, Source};
+use crate::plan::{Comparison, Expr, Generator, Input, Slot, Source};
 use crate::syntax::tree::{self, Join, JoinKind, Locking, Matching};
 
 /// The most sources in one `FROM`. The planner keeps sets of them in a word.
@@ -104,7 +104,13 @@ impl Compiler<'_> {
         *self.scope() = Names::scope(if written.lateral { place.earlier } else { &[] }, "FROM");
         let (first_slot, first_reference) = (self.allocate(0), self.references.len());
         let (calls, first_table) = ((self.volatile_calls, self.uses.calls), self.tables_read.len());
+        let first_node = self.nodes;
         let (source, relation) = self.from(written, Where { filter: place.filter, is_alone: place.is_alone })?;
+        let writes =
+            matches!(source, Source::Function { generator: Generator::BuildIndex | Generator::MendIndexes, .. });
+        let nodes = (calls.0 == self.volatile_calls && !writes).then_some(self.nodes - first_node);
+        let leaf =
+            self.outlines.leaf(&source, relation.slots(), first_slot, &self.references[first_reference..], nodes);
         let presence = (place.is_nullable && relation.table.is_none()).then(|| self.allocate(1));
         self.nullable_rows.extend(place.is_nullable.then_some((relation.first, presence)));
         let is_always_the_same = calls == (self.volatile_calls, self.uses.calls)
@@ -127,6 +133,7 @@ impl Compiler<'_> {
         let joined = Joined {
             memo,
             presence,
+            leaf: Some(leaf),
             for_update: locking.is_some(),
             ..Joined::new(Part::Source(source), relation.slots(), reads)
         };
@@ -247,7 +254,9 @@ impl Compiler<'_> {
         exprs.iter().for_each(|expr| expr.add_slots_read(&mut reads));
         self.references.extend(&reads);
         let relation = self.relation("", columns);
-        let joined = Joined::new(Part::Source(Source::Values(vec![exprs])), relation.slots(), Vec::from_iter(reads));
+        let leaf = Some(self.outlines.merged(&exprs, relation.slots()));
+        let (source, reads) = (Source::Values(vec![exprs]), Vec::from_iter(reads));
+        let joined = Joined { leaf, ..Joined::new(Part::Source(source), relation.slots(), reads) };
         names.listed.splice(0..0, relation.slots());
         names.relations.push(relation);
         joined

@@ -6,18 +6,22 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::rc::Rc;
 
 use super::copies::Copies;
+use super::reach::Leaf;
 use super::seek::{Precision, plan_input, precision, skip_unread_feed_rows};
-use super::terms::{conjunction, drop_unused_outputs, lookup_key, push_down, split_terms, take_guard, with_lookup};
+use super::terms::{
+    conjunction, drop_unused_outputs, lookup_key, push_down, rejects_nulls, split_terms, take_guard, with_lookup,
+};
 use crate::plan::{Comparison, Expr, FullJoin, Hashing, Input, Slot, Source};
 
 /// Sources that are joined by inner and left joins, before their order is chosen.
 #[derive(Default)]
 pub struct Sources {
-    list: Vec<Joined>,
+    pub list: Vec<Joined>,
     /// The conditions of the inner joins.
-    conditions: Vec<Expr>,
+    pub conditions: Vec<Expr>,
 }
 
 pub struct Joined {
@@ -34,6 +38,8 @@ pub struct Joined {
     pub memo: Option<Slot>,
     /// See [`Input::presence`].
     pub presence: Option<Slot>,
+    /// The source as it was written. The planner has no use for it.
+    pub leaf: Option<Rc<Leaf>>,
 }
 
 pub enum Part {
@@ -121,7 +127,7 @@ impl Joined {
             Part::Full(sides, _) => sides.iter().map(|(sources, _)| sources).collect(),
         };
         reads.extend(groups.into_iter().flat_map(|sources| &sources.list).flat_map(|joined| &joined.reads));
-        Self { part, row, for_update: false, optional: false, on: None, reads, memo: None, presence: None }
+        Self { part, row, for_update: false, optional: false, on: None, reads, memo: None, presence: None, leaf: None }
     }
 }
 
@@ -139,7 +145,8 @@ pub fn plan_join(
     // From the last, because the condition of a join that turns out to be inner may do the same to earlier ones.
     for (index, mut joined) in sources.into_iter().enumerate().rev() {
         let mut on = rows.terms(joined.on.take());
-        joined.optional &= !pool.iter().any(|term| rejects_nulls(&term.expr, &joined.row));
+        let is_column = |expr: &Expr| expr.as_slot().is_some_and(|slot| joined.row.contains(&slot));
+        joined.optional &= !pool.iter().any(|term| rejects_nulls(&term.expr, &is_column));
         if !joined.optional {
             pool.append(&mut on);
         }
@@ -331,18 +338,6 @@ fn spread_constants(pool: &mut Vec<Term>, rows: &Rows, copies: &mut Copies) {
             pool.push(Term { needs: rows.needs(&expr), expr });
             reached.push(to);
         }
-    }
-}
-
-/// Whether `term` cannot hold if `row` is all NULLs, which makes a left join of that row an inner one.
-fn rejects_nulls(term: &Expr, row: &Range<Slot>) -> bool {
-    let is_column = |expr: &Expr| expr.as_slot().is_some_and(|slot| row.contains(&slot));
-    match term {
-        Expr::Compare(_, operands) => operands.iter().any(is_column),
-        Expr::Member { operands, .. } => is_column(&operands[0]),
-        Expr::And(terms) => terms.iter().any(|term| rejects_nulls(term, row)),
-        Expr::Or(arms) => arms.iter().all(|arm| rejects_nulls(arm, row)),
-        _ => false,
     }
 }
 

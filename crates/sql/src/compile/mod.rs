@@ -9,6 +9,7 @@
 //! - Expressions: `expr`, `operator`, `row`, `call`, `aggregate`, `window`, `sets` and `constants`.
 //! - Statements: `select` with `output`, `from`, `join`, `narrowing` and `combination`; `write` with `arbiter` and `joined_write`.
 //! - Functions: `routine`, and `step` for PL/pgSQL.
+//! - Whose rows a statement means: `reach`.
 //!
 //! The planner works on what those have compiled, and has no state: `seek` chooses each scan's keys from the `terms` of
 //! its condition, `seek_order` its direction, `join_order` the order of a join, and `summary` how much of each row is needed.
@@ -30,6 +31,7 @@ mod locking;
 mod narrowing;
 mod operator;
 mod output;
+mod reach;
 mod routine;
 mod row;
 mod row_json;
@@ -48,7 +50,7 @@ mod window;
 mod with;
 mod write;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use tidemark_base::{Access, TableId};
 use tidemark_value::{Cast, CastContext, Context, Modifier, Timestamp, Type, Value, work};
@@ -118,6 +120,9 @@ struct Compiler<'run> {
     /// Every table in a `FROM` so far, with the first slot of its row.
     tables_read: Vec<(Slot, TableId)>,
     table_names: BTreeSet<String>,
+    /// The first slot of each row that a scan fills, by the slot of its owner column.
+    rows_by_owner: BTreeMap<Slot, Slot>,
+    outlines: reach::Outlines,
     /// Those that `FOR UPDATE` applies to, in the statement being compiled. None unless that is a query.
     tables_locked: Option<Vec<TableId>>,
     keys: locking::Keys,
@@ -246,6 +251,8 @@ impl<'run> Compiler<'run> {
             computed_columns: vec![],
             tables_read: vec![],
             table_names: BTreeSet::new(),
+            rows_by_owner: BTreeMap::new(),
+            outlines: reach::Outlines::default(),
             tables_locked: None,
             keys: locking::Keys::default(),
             comparisons: vec![],
@@ -295,8 +302,7 @@ impl<'run> Compiler<'run> {
             return Ok((Data::Select(select), Some(columns)));
         }
         self.unit.writes = true;
-        let outermost = self.memos.is_none();
-        self.memos.get_or_insert_default();
+        let first_slot = self.begin_statement();
         let (mut plan, columns) = match data {
             tree::Data::With(queries, main) if queries.iter().any(|query| query.writes()) => {
                 self.with_writes(queries, |compiler| compiler.data(main, hints))?
@@ -304,25 +310,36 @@ impl<'run> Compiler<'run> {
             tree::Data::With(queries, write) => self.with(queries, |compiler| compiler.data(write, hints))?.0,
             write => self.write(write)?,
         };
-        if outermost {
-            *match &mut plan {
-                Data::Select(select) => &mut select.memos,
-                Data::Write(write) => &mut write.memos,
-                Data::With(statement) => &mut statement.memos,
+        if let Some(first_slot) = first_slot {
+            let found = (self.memos.take().unwrap_or_default(), self.reaches(&plan.outlines(), first_slot)?);
+            let (memos, reaches) = match &mut plan {
+                Data::Select(select) => (&mut select.memos, &mut select.reaches),
+                Data::Write(write) => (&mut write.memos, &mut write.reaches),
+                Data::With(statement) => (&mut statement.memos, &mut statement.reaches),
                 Data::Refused(..) => unreachable!("only a finished statement is refused"),
-            } = self.memos.take().unwrap_or_default();
+            };
+            (*memos, *reaches) = found;
         }
         Ok((plan, columns))
     }
 
+    /// Returns its first slot, unless what follows is only a part of a statement.
+    fn begin_statement(&mut self) -> Option<Slot> {
+        self.memos.is_none().then(|| {
+            (self.memos, self.outlines) = (Some(vec![]), reach::Outlines::default());
+            self.allocate(0)
+        })
+    }
+
     fn write(&mut self, data: &tree::Data) -> Result<(Data, Option<Vec<Column>>)> {
-        let earlier = self.uses;
+        let (earlier, mark) = (self.uses, self.outlines.mark());
         let (mut write, columns) = match data {
             tree::Data::Insert(insert) => self.insert(insert)?,
             tree::Data::Update(update) => self.update(update)?,
             tree::Data::Delete(delete) => self.delete(delete)?,
             tree::Data::Select(_) | tree::Data::With(..) => unreachable!("compiled above"),
         };
+        self.outlines.finish_write(&write, mark);
         write.skips_written = self.shares_statement && self.uses.calls == earlier.calls;
         write.row_by_row = self.shares_statement || self.uses.calls > earlier.calls;
         // One that changes existing rows also learns from its snapshot whether a function has got to them first.

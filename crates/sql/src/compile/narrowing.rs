@@ -46,6 +46,11 @@ pub struct Narrowing {
     values: Vec<(Expr, Type)>,
 }
 
+/// Whether dropping one of its rows earlier could let another into its result.
+pub fn picks_rows(query: &tree::Select) -> bool {
+    query.limit.is_some() || query.offset.is_some() || !query.distinct_on.is_empty()
+}
+
 impl Compiler<'_> {
     /// The terms that concern only the source called `name`, which may be written with its `schema`.
     pub fn narrowings(
@@ -88,8 +93,7 @@ impl Compiler<'_> {
         outside: &Outside,
         filter: Option<Expr>,
     ) -> Result<Option<Expr>> {
-        let picks_rows = written.limit.is_some() || written.offset.is_some() || !written.distinct_on.is_empty();
-        if outside.terms.is_empty() || picks_rows || self.scope().windows.is_used() {
+        if outside.terms.is_empty() || picks_rows(written) || self.scope().windows.is_used() {
             return Ok(filter);
         }
         let mut terms = Vec::from_iter(filter);

@@ -107,6 +107,11 @@ impl Compiler<'_> {
             Arc::make_mut(elements).sort_unstable();
             sorted = true;
         }
+        if let Expr::Subquery(subquery) = &array
+            && matches!(subquery.kind, SubqueryKind::Array | SubqueryKind::SortedArray)
+        {
+            self.note_sought(std::slice::from_ref(&left), subquery);
+        }
         let member = Expr::Member { operands: Box::new([left, array]), sorted };
         Ok(Typed::boolean(if all { Expr::Not(Box::new(member)) } else { member }))
     }

@@ -25,6 +25,7 @@ impl Compiler<'_> {
             self.note_conversion(column.of, types[1]);
             subquery.casts.extend(Cast::resolve(column.of, types[1], CastContext::Implicit).map(|cast| (index, cast)));
         }
+        self.note_sought(&operands, &subquery);
         let runs_once = subquery.memo.is_some();
         let rows = Expr::Subquery(Arc::new(subquery));
 

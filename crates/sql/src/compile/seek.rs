@@ -78,8 +78,7 @@ pub fn plan_select(select: &mut Select, references: &[Slot], copies: &mut Copies
 }
 
 /// A scan of whole rows for a statement that writes them, and what is left of its condition.
-pub fn plan_write(table: Arc<Table>, row: Slot, mut filter: Option<Expr>, copies: &mut Copies) -> (Scan, Option<Expr>) {
-    let mut scan = Scan::whole(table, row);
+pub fn plan_write(mut scan: Scan, mut filter: Option<Expr>, copies: &mut Copies) -> (Scan, Option<Expr>) {
     choose_index(&mut scan, filter.as_ref(), |_| false);
     plan_keys(&mut scan, &mut filter);
     copies.note_probes(&scan);
@@ -124,11 +123,12 @@ impl Precision {
 }
 
 impl Scan {
-    /// Every column of every row held here.
+    /// Every column of every row.
     pub fn whole(table: Arc<Table>, row: Slot) -> Self {
         let owner = table.home.as_ref().map(|home| Choice::One(Expr::Constant(tidemark_value::Value::text(home))));
         Self {
             index: None,
+            admitted: None,
             guard: None,
             probes: vec![Probe { guard: None, owner, columns: vec![], bounds: vec![] }],
             owner_filter: None,

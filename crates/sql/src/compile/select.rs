@@ -3,13 +3,13 @@
 use std::collections::BTreeSet;
 use std::ops::Range;
 
-use tidemark_base::Direction;
 use tidemark_value::Type;
 
 use super::aggregate::require_order;
 use super::join_order::Sources;
 use super::narrowing::Outside;
 use super::output::{Item, Output};
+use super::reach::QueryParts;
 use super::scope::Scope;
 use super::summary::plan_summaries;
 use super::terms::{conjunction, drop_unused_outputs, having_to_where, push_down, take_guard, terms_of};
@@ -58,13 +58,16 @@ impl Compiler<'_> {
         outside: &Outside,
     ) -> Result<(Select, Vec<Column>)> {
         self.count_nodes(super::QUERY_NODES)?;
-        let outermost = self.memos.is_none();
-        self.memos.get_or_insert_default();
+        let first_slot = self.begin_statement();
         self.unit.locks_rows |= written.locking.is_some();
         let earlier_requirements = self.unit.requirements.len();
         let ((mut select, columns), memos) = self
             .with(&written.with, |compiler| compiler.deeper(4, |compiler| compiler.clauses(written, hints, outside)))?;
-        select.memos = if outermost { self.memos.take().unwrap_or_default() } else { memos };
+        select.memos = memos;
+        if let Some(first_slot) = first_slot {
+            select.memos = self.memos.take().unwrap_or_default();
+            select.reaches = self.reaches(&[select.outline], first_slot)?;
+        }
         if written.locking.is_some() {
             let read =
                 self.unit.requirements[earlier_requirements..].iter().filter(|it| it.privilege == Privilege::Select);
@@ -78,6 +81,7 @@ impl Compiler<'_> {
 
     fn clauses(&mut self, written: &tree::Select, hints: &[Type], outside: &Outside) -> Result<(Select, Vec<Column>)> {
         self.scopes.push(Scope::new(vec![], "LIMIT or FROM"));
+        let (first_mark, volatile_calls) = (self.outlines.mark(), self.volatile_calls);
         let mut count = |clause: &Option<Written>, name| {
             clause.as_ref().map(|count| self.expr_as(count, Type::Int8, name)).transpose()
         };
@@ -86,7 +90,9 @@ impl Compiler<'_> {
         let (first_comparison, first_slot) = (self.comparisons.len(), self.allocate(0));
         let sources = self.sources(written.from.as_ref(), written.locking.as_ref(), written.filter.as_ref())?;
 
+        let slots = first_slot..self.allocate(0);
         let filter = self.condition(written.filter.as_ref(), "WHERE")?;
+        let marks = [first_mark, self.outlines.mark()];
         self.scope().windows.define(&written.windows)?;
         let spread = if outside.spreads_rows { self.spread_rows(&written.items)? } else { None };
         let listed = self.expand(spread.as_ref().unwrap_or(&written.items))?;
@@ -103,6 +109,10 @@ impl Compiler<'_> {
         let sort = self.order_by(written, &listed, &columns, &mut outputs)?;
         let distinct_on = self.distinct_on(written, &listed, &columns, &mut outputs)?;
         check_distinct_on(&distinct_on, &sort)?;
+        let (is_volatile, scope) = (self.volatile_calls > volatile_calls, self.scopes.last().expect("pushed above"));
+        let (conditions, results) = ([&filter, &having, &limit], &outputs.exprs[..columns.len()]);
+        let parts = QueryParts { written, scope, conditions, keys: &keys, results, is_volatile, slots, marks };
+        let outline = self.outlines.query(&sources, parts);
         let filter = self.narrow(written, &listed, outside, filter)?;
 
         let Scope { relations, locked, aggregates, ungrouped, windows, mut sets, .. } =
@@ -118,11 +128,7 @@ impl Compiler<'_> {
         refuse_locking(written, has_expansion, "window functions or sets", "Lock the rows in a subquery.")?;
         let expansion = has_expansion.then(|| Box::new(Expansion { windows, sets }));
         let groups = !keys.is_empty() || !aggregates.is_empty() || having.is_some();
-        if let (true, Some(column)) = (groups, ungrouped) {
-            let message =
-                format!("column \"{column}\" must appear in the GROUP BY clause or be used in an aggregate function");
-            return Err(fail(sqlstate::GROUPING_ERROR, message).into());
-        }
+        refuse_ungrouped(ungrouped.filter(|_| groups))?;
         refuse_locking(written, groups || written.distinct, "aggregates or DISTINCT", "Select the rows themselves.")?;
         let locks = self.locks(&locked, &relations, &mut outputs.exprs);
         if outside.takes_keys && !groups && !written.distinct && distinct_on.is_empty() && expansion.is_none() {
@@ -132,26 +138,22 @@ impl Compiler<'_> {
         let (source, row, [guard, filter]) =
             self.one_source(sources, filter, first_reference, self.nodes - first_node)?;
         let mut select = Select {
-            keeps_snapshot: false,
             grouping: groups.then_some(Grouping { keys, sets: key_sets, aggregates, having, ends: vec![] }),
             expansion,
             for_update: written.locking.is_some(),
             locks,
             width: columns.len(),
-            late: None,
             distinct: written.distinct,
             distinct_on,
-            direction: Direction::Forward,
             stops_early: sort.is_empty() && !written.distinct,
-            memos: vec![],
-            source,
-            row,
+            outline,
             guard: guard.map(Box::new),
             filter,
             outputs: outputs.exprs,
             sort,
             limit,
             offset,
+            ..Select::all_of(source, row)
         };
         let references = &self.references[first_reference..];
         super::seek::plan_select(&mut select, references, &mut self.copies);
@@ -252,6 +254,12 @@ impl Compiler<'_> {
         self.scope().windows.refused_in = None;
         Ok(having)
     }
+}
+
+fn refuse_ungrouped(column: Option<String>) -> Checked<()> {
+    let Some(column) = column else { return Ok(()) };
+    let message = format!("column \"{column}\" must appear in the GROUP BY clause or be used in an aggregate function");
+    Err(fail(sqlstate::GROUPING_ERROR, message))
 }
 
 fn refuse_locking(written: &tree::Select, has_it: bool, what: &str, hint: &str) -> Checked<()> {

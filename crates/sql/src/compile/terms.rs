@@ -22,6 +22,17 @@ pub fn terms_of(condition: &Expr) -> Vec<&Expr> {
     }
 }
 
+/// Whether `term` cannot hold if some row is all NULLs, which makes a left join of that row an inner one.
+pub fn rejects_nulls(term: &Expr, is_column: &dyn Fn(&Expr) -> bool) -> bool {
+    match term {
+        Expr::Compare(_, operands) => operands.iter().any(is_column),
+        Expr::Member { operands, .. } => is_column(&operands[0]),
+        Expr::And(terms) => terms.iter().any(|term| rejects_nulls(term, is_column)),
+        Expr::Or(arms) => arms.iter().all(|arm| rejects_nulls(arm, is_column)),
+        _ => false,
+    }
+}
+
 /// Tests the cheap terms first, as PostgreSQL does: `WHERE book(id) AND teu > 99` books only the large ones.
 pub fn conjunction(mut terms: Vec<Expr>) -> Option<Expr> {
     terms.sort_by_cached_key(Expr::cost);

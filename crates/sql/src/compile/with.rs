@@ -99,7 +99,7 @@ impl Compiler<'_> {
         });
         self.shares_statement = false;
         let ((writes, (main, rest)), _) = compiled?;
-        Ok((Data::With(Box::new(WithWrites { main, writes, memos: vec![] })), rest))
+        Ok((Data::With(Box::new(WithWrites { main, writes, memos: vec![], reaches: vec![] })), rest))
     }
 
     /// The innermost query of this name, which hides a table's.
@@ -251,9 +251,14 @@ impl Compiler<'_> {
             }
             *first = Column::new(&first.name, overall);
         }
+        self.outlines.cast(&step, &casts);
         let recursion = Recursion { seed, step: Branch { select: step, casts }, all: union.all, working };
         let first = self.allocate(columns.len());
-        Ok(Some((Select::all_of(Source::Recursive(Box::new(recursion)), first..first + columns.len()), columns)))
+        let (source, row) = (Source::Recursive(Box::new(recursion)), first..first + columns.len());
+        Ok(Some((
+            Select { outline: self.outlines.all_of(&source, row.clone()), ..Select::all_of(source, row) },
+            columns,
+        )))
     }
 }
 

@@ -118,6 +118,7 @@ impl Compiler<'_> {
 
     pub fn insert(&mut self, written: &tree::Insert) -> Result<(Write, Vec<Column>)> {
         let table = Self::with_retired_indexes(self.catalog.existing_table(&written.target.table)?);
+        let mark = self.outlines.mark();
         let mut columns =
             written.columns.iter().map(|name| writable_column(&table, name)).collect::<Checked<Vec<_>>>()?;
         if let Some(index) = (0..columns.len()).find(|&index| columns[..index].contains(&columns[index])) {
@@ -159,6 +160,7 @@ impl Compiler<'_> {
         }
         insert.columns = columns;
         in_column_order(&mut insert);
+        let outline = self.outlines.insert(&table, &insert, mark);
         let relation = self.table_relation(&table, written.target.alias.as_deref())?;
         let reads = self.uses.reads;
         if let Some(on_conflict) = &written.on_conflict {
@@ -168,7 +170,7 @@ impl Compiler<'_> {
         // ON CONFLICT runs between the writes.
         let reads_on_conflict = self.uses.reads > reads;
         let (mut write, columns) =
-            self.finish_write(table, returning(relation), WriteKind::Insert(insert), &written.target)?;
+            self.finish_write(table, returning(relation), WriteKind::Insert(insert), outline, &written.target)?;
         write.keeps_snapshot |= reads_on_conflict;
         Ok((write, columns))
     }
@@ -180,17 +182,20 @@ impl Compiler<'_> {
         }
         let table = Self::with_retired_indexes(self.table_to_scan(&written.target.table)?);
         let relation = self.table_relation(&table, written.target.alias.as_deref())?;
-        let earlier_references = self.references.len();
+        let (earlier_references, mark) = (self.references.len(), self.outlines.mark());
+        let scan = self.scan(table.clone(), relation.first);
         let change = self.change(&table, vec![relation.clone()], &written.change)?;
         if written.change.filter.is_some() || self.references.len() > earlier_references {
             self.require(Privilege::Select, &table);
         }
-        let (scan, filter) = plan_write(table.clone(), relation.first, change.filter, &mut self.copies);
+        let outline = self.outlines.plain_change(&scan, change.filter.clone(), mark);
+        let (scan, filter) = plan_write(scan, change.filter, &mut self.copies);
         self.count_copies()?;
         self.finish_write(
             table,
             returning(relation),
             WriteKind::Update(scan, Change { filter, ..change }),
+            outline,
             &written.target,
         )
     }
@@ -201,15 +206,17 @@ impl Compiler<'_> {
         }
         let table = Self::with_retired_indexes(self.table_to_scan(&written.target.table)?);
         let relation = self.table_relation(&table, written.target.alias.as_deref())?;
+        let (scan, mark) = (self.scan(table.clone(), relation.first), self.outlines.mark());
         self.scopes.push(Scope::new(vec![relation.clone()], "WHERE"));
         let filter = self.condition(written.filter.as_ref(), "WHERE")?;
         self.scopes.pop();
         if written.filter.is_some() {
             self.require(Privilege::Select, &table);
         }
-        let (scan, filter) = plan_write(table.clone(), relation.first, filter, &mut self.copies);
+        let outline = self.outlines.plain_change(&scan, filter.clone(), mark);
+        let (scan, filter) = plan_write(scan, filter, &mut self.copies);
         self.count_copies()?;
-        self.finish_write(table, returning(relation), WriteKind::Delete(scan, filter), &written.target)
+        self.finish_write(table, returning(relation), WriteKind::Delete(scan, filter), outline, &written.target)
     }
 
     /// Fills in the rows and the query of `insert`, and returns how many columns they give.
@@ -307,6 +314,7 @@ impl Compiler<'_> {
         table: Arc<Table>,
         scope: Scope,
         kind: WriteKind,
+        outline: usize,
         target: &tree::Target,
     ) -> Result<(Write, Vec<Column>)> {
         let privilege = match kind {
@@ -343,6 +351,8 @@ impl Compiler<'_> {
                 references,
                 returning,
                 memos: vec![],
+                outline,
+                reaches: vec![],
                 row_by_row: false,
                 skips_written: false,
                 keeps_snapshot,

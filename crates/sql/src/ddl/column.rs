@@ -78,6 +78,10 @@ fn no_room_for_default(table: &Table) -> SqlError {
 /// Its indexes, constraints and sequence go with it.
 pub fn drop(mut table: Table, at: usize, cascade: bool, statement: &mut Statement, catalog: &mut Catalog) -> Result {
     let (name, views) = (table.name.clone(), Watch::of_views(&table.name, catalog)?);
+    if at < table.older_columns {
+        let what = format!("column {} of {name}", table.columns[at].name);
+        crate::scope::require_whole(catalog.scope, &table, &what, catalog.access)?;
+    }
     // A migration may have copied the values to another column. A row that was added under the older schema would lose its own.
     proof::hold_if_here(&table, catalog)?;
     if table.key.contains(&at) {

@@ -50,6 +50,7 @@ impl Removal {
             catalog.put_functions(&dropped.name, functions)?;
         }
         for table in &self.tables {
+            crate::scope::require_whole(catalog.scope, table, &format!("table {}", table.name), catalog.access)?;
             require_no_deferred_checks(&table.name, catalog.access)?;
             table.foreign_keys.iter().try_for_each(|key| match catalog.table(&table.name)? {
                 Some(_) => foreign_key::remove(&table.name, &key.name, catalog),

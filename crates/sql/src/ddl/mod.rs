@@ -33,7 +33,7 @@ pub use self::index::add as add_index;
 pub use self::ownership::require_forward;
 use crate::catalog::{Catalog, Table, full_name, name_beside, own_name};
 use crate::error::{Checked, Result, SqlError, fail, sqlstate, unsupported};
-use crate::setting::{LOGIN_TIME_ZONE, RESTORING, TEXT_KEYS_NAME_OWNERS, changed};
+use crate::setting::{LOGIN_TIME_ZONE, RESTORING, SCOPE, TEXT_KEYS_NAME_OWNERS, changed};
 use crate::syntax::NAME_BYTES_MAX;
 use crate::syntax::schema_tree::{RelationKind, Renaming, Schema};
 use crate::syntax::tree::Name;
@@ -53,6 +53,7 @@ pub fn run(written: &Schema, statement: &mut Statement, access: &mut dyn Access)
         catalog.is_restoring = changed(statement.context.session.settings.as_deref(), RESTORING) == Some("on");
         catalog.login_time_zone =
             changed(statement.context.session.settings.as_deref(), LOGIN_TIME_ZONE).map(Into::into);
+        catalog.scope = crate::scope::of_session(statement.context.session.settings.as_deref());
         catalog.statement_seed = statement.context.seed();
         if written.may_skip_what_is_missing() {
             catalog.require_newest()?;
@@ -163,9 +164,15 @@ fn set_text_key_rule(
 }
 
 impl Statement<'_> {
-    /// Runs a statement on rows, under the session's search path.
+    /// Runs a statement on rows, under the session's search path. No scope narrows it.
     fn query(&mut self, text: &str, catalog: &mut Catalog) -> Result<Vec<Vec<Value>>> {
-        Ok(self.engine.execute(text, &[], &[], self.context, catalog.access)?.rows)
+        let settings = self.context.session.settings.clone();
+        if let Some(unscoped) = &mut self.context.session.settings {
+            std::sync::Arc::make_mut(unscoped).retain(|(name, _)| name != SCOPE);
+        }
+        let answer = self.engine.execute(text, &[], &[], self.context, catalog.access);
+        self.context.session.settings = settings;
+        Ok(answer?.rows)
     }
 
     fn require_no_cursor(&self, table: &str, verb: &str) -> Result {

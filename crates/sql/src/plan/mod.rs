@@ -6,6 +6,7 @@
 
 mod expr;
 mod query;
+mod reach;
 mod reference;
 mod routine;
 mod window;
@@ -20,6 +21,7 @@ pub use query::{
     AggregateCall, Bound, Branch, Choice, Combination, Expansion, FullJoin, Generator, Grouping, Hashing, Input,
     LateOutputs, Locks, Lookup, Needs, Probe, Recursion, Scan, Select, SetCall, SortKey, Source, Stored,
 };
+pub use reach::{KeyTest, Match, Reach, RowTest, Test};
 pub use reference::{Reference, References};
 pub use routine::{Head, Raise, Routine, Rows, RowsAllowed, Step, Target};
 pub use window::{WindowCall, WindowFunction, WindowPass, Windows};
@@ -74,6 +76,7 @@ pub enum Action {
 }
 
 #[expect(clippy::large_enum_variant, reason = "there is one for each statement, and a box would cost each run a step")]
+#[derive(Clone)]
 pub enum Data {
     Select(Select),
     Write(Write),
@@ -83,11 +86,13 @@ pub enum Data {
 }
 
 /// A statement with named queries that write.
+#[derive(Clone)]
 pub struct WithWrites {
     pub main: Data,
     pub writes: Vec<Arc<Stored>>,
     /// Those of all its parts.
     pub memos: Vec<Slot>,
+    pub reaches: Vec<Reach>,
 }
 
 impl Data {
@@ -99,6 +104,18 @@ impl Data {
             Self::Write(write) => write.keeps_snapshot,
             Self::With(_) => true,
             Self::Refused(..) => false,
+        }
+    }
+
+    /// The [`Select::outline`] of each part that runs whether or not another reads it.
+    pub fn outlines(&self) -> Vec<usize> {
+        match self {
+            Self::Select(select) => vec![select.outline],
+            Self::Write(write) => vec![write.outline],
+            Self::With(all) => {
+                all.writes.iter().map(|it| &it.statement).chain([&all.main]).flat_map(Self::outlines).collect()
+            }
+            Self::Refused(data, _) => data.outlines(),
         }
     }
 

@@ -9,11 +9,12 @@ use std::sync::Arc;
 use tidemark_base::{Direction, Summary, TableId};
 use tidemark_value::{Aggregate, Cast, Function};
 
-use super::{Comparison, Data, Expr, Slot, Windows};
+use super::{Comparison, Data, Expr, Reach, Slot, Windows};
 use crate::catalog::{Index, Sequence, Table};
 use crate::syntax::tree::SetOperator;
 use crate::system::SystemTable;
 
+#[derive(Clone)]
 pub struct Select {
     pub source: Source,
     /// Where the source puts its row, unless it is a join.
@@ -46,6 +47,9 @@ pub struct Select {
     pub offset: Option<Expr>,
     /// The memos to clear when it starts: those of its correlated named queries, and all if it is a whole statement.
     pub memos: Vec<Slot>,
+    /// Its number among the outlines from which the compiler derives `reaches`, which only a whole statement has.
+    pub outline: usize,
+    pub reaches: Vec<Reach>,
 }
 
 impl Select {
@@ -72,12 +76,14 @@ impl Select {
             limit: None,
             offset: None,
             memos: vec![],
+            outline: 0,
+            reaches: vec![],
         }
     }
 }
 
 /// Which stored rows a query locks for each row of its result.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Locks {
     /// The tables in its `FROM`, and in the views and subqueries there. The columns of their keys are among its outputs, in this order, from `first_output` on.
     pub keyed: Vec<Arc<Table>>,
@@ -91,6 +97,7 @@ pub struct Locks {
 }
 
 /// What is computed from the rows or groups of a query before its outputs, in this order.
+#[derive(Clone)]
 pub struct Expansion {
     pub windows: Option<Windows>,
     /// The calls of each list advance together, and may read the rows of earlier lists.
@@ -98,6 +105,7 @@ pub struct Expansion {
 }
 
 /// A function that returns a set, in a select list.
+#[derive(Clone)]
 pub struct SetCall {
     pub generator: Generator,
     pub arguments: Vec<Expr>,
@@ -105,6 +113,7 @@ pub struct SetCall {
 }
 
 /// Volatile outputs. As in PostgreSQL, `SELECT book(id) ... ORDER BY priority LIMIT 1` books once, for the first row.
+#[derive(Clone)]
 pub struct LateOutputs {
     /// The slots that they read. The values of these are the last of the query's `outputs`.
     pub carried: Vec<Slot>,
@@ -112,6 +121,7 @@ pub struct LateOutputs {
     pub outputs: Vec<(usize, Expr)>,
 }
 
+#[derive(Clone)]
 pub enum Source {
     /// One row of no columns.
     Nothing,
@@ -135,6 +145,7 @@ pub enum Source {
 }
 
 /// The right side is read once into a hash table, and its rows that nothing has matched come last.
+#[derive(Clone)]
 pub struct FullJoin {
     pub sides: [Vec<Input>; 2],
     /// The slots that each side fills.
@@ -144,6 +155,7 @@ pub struct FullJoin {
 
 /// A source that cannot be sought in, and that a correlated subquery reads again for each outer row. Once it has been read
 /// twice, its rows are kept in the order of the keys for the rest of the statement.
+#[derive(Clone)]
 pub struct Lookup {
     pub source: Source,
     /// NULL at first, true after one reading, and then the rows. False if those could not be kept.
@@ -153,6 +165,7 @@ pub struct Lookup {
 }
 
 /// A named query or write that runs once, however often it is read.
+#[derive(Clone)]
 pub struct Stored {
     pub name: String,
     /// It is NULL until the statement has run, and then has its rows.
@@ -163,6 +176,7 @@ pub struct Stored {
 }
 
 /// `seed UNION [ALL] step`, in which the step runs again until it gives no new row.
+#[derive(Clone)]
 pub struct Recursion {
     pub seed: Select,
     pub step: Branch,
@@ -170,12 +184,14 @@ pub struct Recursion {
     pub working: Slot,
 }
 
+#[derive(Clone)]
 pub struct Combination {
     pub operator: SetOperator,
     pub all: bool,
     pub branches: [Branch; 2],
 }
 
+#[derive(Clone)]
 pub struct Branch {
     pub select: Select,
     /// For the columns that do not have the common type.
@@ -183,6 +199,7 @@ pub struct Branch {
 }
 
 /// One source of a join. It is matched with each combination of rows from the inputs before it.
+#[derive(Clone)]
 pub struct Input {
     pub source: Source,
     /// Where the source puts its row, unless it is a join.
@@ -205,6 +222,7 @@ pub struct Input {
 }
 
 /// Reads a source once, and finds its rows in memory.
+#[derive(Clone)]
 pub struct Hashing {
     /// The owner to read, if that comes from an earlier input. Each owner is read when it first comes up.
     pub owner: Option<Expr>,
@@ -214,6 +232,7 @@ pub struct Hashing {
     pub rest: Option<Expr>,
 }
 
+#[derive(Clone)]
 pub enum Generator {
     /// `generate_series`, with the addition that it steps by.
     Series(Function),
@@ -253,6 +272,9 @@ pub struct Scan {
     pub index: Option<usize>,
     /// The slot of the first column. `_version` follows the last.
     pub row: Slot,
+    /// Unless the table has a home: where its [`Reach`] lists the owners to read, beyond those that any statement may. That slot
+    /// is NULL if none is to be skipped.
+    pub admitted: Option<Slot>,
     /// The part of the condition that depends on no row. Unless it holds, nothing is read.
     pub guard: Option<Expr>,
     /// It reads every key that any of these covers, once.
@@ -313,7 +335,7 @@ impl Scan {
 pub struct Probe {
     /// The terms of its arm of an `OR` that depend on no row. Unless they hold, it has no keys.
     pub guard: Option<Expr>,
-    /// None means every owner held here.
+    /// None means every owner that the statement reaches.
     pub owner: Option<Choice>,
     /// For the key columns after the owner, as far as they are known.
     pub columns: Vec<Choice>,
@@ -335,6 +357,7 @@ pub enum Bound {
     Like(Expr),
 }
 
+#[derive(Clone)]
 pub struct Grouping {
     /// Each with the slot that holds it once the groups are made.
     pub keys: Vec<(Expr, Slot)>,
@@ -346,6 +369,7 @@ pub struct Grouping {
     pub ends: Vec<Direction>,
 }
 
+#[derive(Clone)]
 pub struct AggregateCall {
     pub name: String,
     pub aggregate: Aggregate,

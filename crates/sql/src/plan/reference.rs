@@ -13,7 +13,7 @@ use crate::catalog::{ForeignKey, ReferentialAction, Table, quoted, written_name}
 use crate::error::{Checked, fail, sqlstate, unsupported};
 
 /// The foreign keys that one write may bear on.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct References {
     /// Those of which its table is the child, and those of which it is the parent.
     pub outbound: Vec<Arc<Reference>>,

@@ -10,7 +10,7 @@ use tidemark_value::Aggregate;
 use super::{Expr, Slot, SortKey};
 use crate::syntax::tree::Frame;
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Windows {
     pub inputs: Vec<Expr>,
     /// The slots that the query reads afterwards. Their values are the last of the `inputs`.
@@ -19,6 +19,7 @@ pub struct Windows {
 }
 
 /// The calls that share a `PARTITION BY` and an `ORDER BY`.
+#[derive(Clone)]
 pub struct WindowPass {
     /// The first `partition_keys` make the partitions. Rows that are equal in all are **peers**.
     pub sort: Vec<SortKey>,
@@ -26,6 +27,7 @@ pub struct WindowPass {
     pub calls: Vec<WindowCall>,
 }
 
+#[derive(Clone)]
 pub struct WindowCall {
     pub function: WindowFunction,
     pub arguments: Range<usize>,
@@ -36,6 +38,7 @@ pub struct WindowCall {
     pub result: Slot,
 }
 
+#[derive(Clone)]
 pub enum WindowFunction {
     RowNumber,
     Rank,

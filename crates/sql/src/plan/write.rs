@@ -2,9 +2,10 @@
 
 use std::sync::Arc;
 
-use super::{Expr, Input, References, Scan, Select, Slot};
+use super::{Expr, Input, Reach, References, Scan, Select, Slot};
 use crate::catalog::Table;
 
+#[derive(Clone)]
 pub struct Write {
     pub table: Arc<Table>,
     /// Where the row is: first the old one, then the new. `_version` follows its last column.
@@ -15,6 +16,9 @@ pub struct Write {
     pub references: Option<Box<References>>,
     pub returning: Vec<Expr>,
     pub memos: Vec<Slot>,
+    /// As [`Select::outline`].
+    pub outline: usize,
+    pub reaches: Vec<Reach>,
     /// Whether it calls a user's function, which must see each row written before the next is worked out.
     pub row_by_row: bool,
     /// Whether it leaves alone a row that another part of its statement has written, as writes in `WITH` do.
@@ -23,6 +27,7 @@ pub struct Write {
     pub keeps_snapshot: bool,
 }
 
+#[derive(Clone)]
 pub enum WriteKind {
     Insert(Insert),
     Update(Scan, Change),
@@ -31,6 +36,7 @@ pub enum WriteKind {
 }
 
 /// `UPDATE ... FROM` or `DELETE ... USING`.
+#[derive(Clone)]
 pub struct JoinedWrite {
     /// The table that is written is one of them.
     pub inputs: Vec<Input>,
@@ -40,6 +46,7 @@ pub struct JoinedWrite {
     pub change: Option<Change>,
 }
 
+#[derive(Clone)]
 pub struct Insert {
     /// If there is one, `rows` is one row, made anew from each row that the query puts at this slot.
     pub query: Option<(Box<Select>, Slot)>,
@@ -55,12 +62,13 @@ pub struct Insert {
 }
 
 /// The constraints that `ON CONFLICT` applies to. Breaking any other is an error.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Arbiters {
     pub primary_key: bool,
     pub indexes: Vec<usize>,
 }
 
+#[derive(Clone)]
 pub enum Conflict {
     Fail,
     Skip,
@@ -68,6 +76,7 @@ pub enum Conflict {
     Update(Slot, Change),
 }
 
+#[derive(Clone)]
 pub struct Change {
     pub filter: Option<Expr>,
     pub assignments: Vec<(usize, Expr)>,

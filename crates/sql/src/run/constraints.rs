@@ -42,7 +42,7 @@ impl Machine<'_> {
             return Err(self.violation(write, fail(sqlstate::NOT_NULL_VIOLATION, message).with_column(name)));
         }
         for (check, Check { name, .. }) in write.checks.iter().zip(&table.checks) {
-            if self.truth(check)? == Some(false) {
+            if self.unscoped(|machine| machine.truth(check))? == Some(false) {
                 let message = format!("new row for relation \"{}\" violates check constraint \"{name}\"", table.name);
                 return Err(self.violation(write, fail(sqlstate::CHECK_VIOLATION, message).with_constraint(name)));
             }

@@ -110,6 +110,9 @@ impl<'run> Machine<'run> {
         if matches!(call, LockCall::Take { .. }) && self.level == Group::Reader {
             return Err(Group::Writer.denied().into());
         }
+        if matches!(call, LockCall::Take { .. }) {
+            crate::scope::require_keeper_of_locks(self.scope, self.access)?;
+        }
         if self.rows_left == Some(0) {
             let hint = "Fetch all the rows at once, or put a LIMIT in the query.";
             return Err(unsupported("an advisory lock in a row that may never be fetched", hint).into());

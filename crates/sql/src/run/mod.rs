@@ -6,6 +6,7 @@
 //!
 //! One [`Machine`] has a part in each module. Rows are pushed from a source into slots, and on to a callback:
 //!
+//! - `reach` first settles whose rows each table stands for, or refuses the statement.
 //! - Sources: `scan` reads the keys that `seek` works out, or goes through an `index`; `join`, `combination`, `with`, `lookup`,
 //!   `generator`, `views` and `system` make the other rows.
 //! - Queries: `select` filters, sorts and limits them, `group` aggregates them, and `expansion` adds sets and `window` functions.
@@ -30,6 +31,7 @@ mod joined_write;
 mod locked_rows;
 mod lookup;
 mod memory;
+mod reach;
 mod references;
 mod routine;
 mod row;
@@ -47,7 +49,7 @@ mod write;
 use std::cell::Cell;
 use std::sync::Arc;
 
-use tidemark_base::{Access, Stop};
+use tidemark_base::{Access, Scope, Stop};
 use tidemark_value::{Cast, CastContext, Context, Modifier, Type, Value, work};
 
 pub use expr::evaluate_constant;
@@ -103,6 +105,8 @@ struct Machine<'run> {
     level: Group,
     /// Whether a `SECURITY DEFINER` function is under way.
     is_in_definer: bool,
+    scope: Scope,
+    share: Option<Box<reach::Share>>,
     key_changes: KeyChanges<'run>,
     access: &'run mut dyn Access,
     context: &'run mut Context,
@@ -160,6 +164,9 @@ pub fn run(
     if let Some(grantee) = grantee {
         grantee.check(plan.all_requirements())?;
         machine.grantee = Some(grantee);
+    }
+    if machine.context.session.settings.is_some() {
+        machine.enter_scope()?;
     }
     let mut result = Buffer::new(&memory);
     let (mut count, mut tag) = (0, Tag::Copy(0));
@@ -281,6 +288,8 @@ impl<'run> Machine<'run> {
             told: None,
             level: Group::Administrator,
             is_in_definer: false,
+            scope: Scope::All,
+            share: None,
             key_changes: KeyChanges { notes: Vec::new(), held: Held::new(memory) },
             access,
             context,

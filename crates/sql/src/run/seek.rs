@@ -35,7 +35,7 @@ impl Machine<'_> {
             Some(name) => self.owner_named(name),
             None => self.value(owner).map(|name| self.owner_named(&name))?,
         };
-        let Some(owner) = owner else { return Ok(None) };
+        let Some(owner) = owner.filter(|&owner| self.may_read(scan, owner)) else { return Ok(None) };
         let mut key = fragment_key(scan, owner);
         for column in columns {
             let (Choice::One(expr) | Choice::AnyOf(expr)) = column;
@@ -91,10 +91,10 @@ impl Machine<'_> {
         if let Some(choice) = &probe.owner {
             let names = self.choice(choice)?;
             let owners = choices(choice, &names).iter().filter_map(|name| self.owner_named(name));
-            prefixes.extend(owners.map(|owner| fragment_key(scan, owner)));
+            prefixes.extend(owners.filter(|&owner| self.may_read(scan, owner)).map(|owner| fragment_key(scan, owner)));
         } else {
-            for owner in self.access.owners(scan.table.id) {
-                if self.may_own(scan, owner)? {
+            for owner in self.access.placement().owners() {
+                if self.may_read(scan, owner) && self.may_own(scan, owner)? {
                     prefixes.push(fragment_key(scan, owner));
                 }
             }
@@ -190,7 +190,7 @@ impl Machine<'_> {
     }
 }
 
-fn choices<'value>(choice: &Choice, value: &'value Value) -> &'value [Value] {
+pub fn choices<'value>(choice: &Choice, value: &'value Value) -> &'value [Value] {
     match choice {
         Choice::One(_) => std::slice::from_ref(value),
         Choice::AnyOf(_) => value.as_array().unwrap_or_default(),

@@ -21,6 +21,7 @@ impl<'run> Machine<'run> {
     /// Gives `sink` the first `wanted` rows, and returns how many there were.
     pub fn select(&mut self, select: &Select, wanted: u64, sink: Sink<'_, 'run>) -> Result<u64> {
         select.memos.iter().for_each(|&memo| self.set(memo, Value::Null));
+        self.settle_owners(&select.reaches)?;
         let offset = self.row_count(&select.offset, "OFFSET", sqlstate::INVALID_ROW_COUNT_IN_RESULT_OFFSET_CLAUSE)?;
         let limit = self.row_count(&select.limit, "LIMIT", sqlstate::INVALID_ROW_COUNT_IN_LIMIT_CLAUSE)?;
         let (offset, wanted) = (offset.unwrap_or(0), wanted.min(limit.unwrap_or(ALL)));

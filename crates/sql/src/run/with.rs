@@ -48,6 +48,7 @@ impl<'run> Machine<'run> {
     pub fn with_writes(&mut self, statement: &WithWrites, wanted: u64, sink: Sink<'_, 'run>) -> Result<u64> {
         self.access.check_may_write()?;
         statement.memos.iter().for_each(|&memo| self.set(memo, Value::Null));
+        self.settle_owners(&statement.reaches)?;
         let count = self.data_unchecked(&statement.main, wanted, sink)?;
         statement.writes.iter().rev().try_for_each(|write| self.store(write))?;
         // The command tag does not say whether a compare-and-set in another part has won.

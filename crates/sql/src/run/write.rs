@@ -59,10 +59,14 @@ impl<'run> Machine<'run> {
     pub fn write(&mut self, write: &Write, sink: Sink<'_, 'run>) -> Result<u64> {
         self.access.check_may_write()?;
         if let Some(home) = &write.table.home {
+            if !self.is_name_in_share(write.row, Some(home)) {
+                return Ok(0);
+            }
             self.require_home(write, home)?;
         }
 
         write.memos.iter().for_each(|&memo| self.set(memo, Value::Null));
+        self.settle_owners(&write.reaches)?;
         match &write.kind {
             WriteKind::Insert(insert) => self.insert(write, insert, sink),
             WriteKind::Update(scan, change) if write.row_by_row => {
@@ -228,6 +232,9 @@ impl<'run> Machine<'run> {
         // A backup's row is older than the columns that it lacks, whatever has become of their defaults since.
         if !insert.absent.is_empty() && self.is_restoring() {
             insert.absent.iter().for_each(|&column| self.set(write.row + column, write.table.absent[column].clone()));
+        }
+        if !self.is_name_in_share(write.row, self.slot(write.row + write.table.key[0]).as_str()) {
+            return Ok(0);
         }
         self.check(write)?;
         let key = self.encode_key(write)?;

@@ -1,6 +1,7 @@
 //! An engine on rows in memory, used as a client would use it.
 
-use tidemark_base::{Access, Stop};
+use tidemark_base::{Access, Scope, Stop};
+use tidemark_sql::setting::SCOPE;
 use tidemark_sql::{Answer, Engine, Error, Validation, ValidationStep, split, unbuilt_indexes};
 use tidemark_value::{Context, SqlError, Timestamp, Type, Value, sqlstate, wire};
 
@@ -9,12 +10,16 @@ use crate::memory::{HOME, Memory};
 pub struct Database {
     pub engine: Engine,
     pub memory: Memory,
+    /// Unless it is set, migrations run under 'all' and the rest under 'held'.
+    pub scope: Option<Scope>,
+    pub settings: Vec<(String, String)>,
     statements: i64,
 }
 
 impl Database {
     pub fn new(setup: &str) -> Self {
-        let mut database = Self { engine: Engine::new(), memory: Memory::new(), statements: 0 };
+        let mut database =
+            Self { engine: Engine::new(), memory: Memory::new(), scope: None, settings: vec![], statements: 0 };
         database.run(setup).unwrap();
         database
     }
@@ -104,6 +109,10 @@ impl Database {
         let mut context = context();
         context.statement_began.0 += self.statements;
         self.statements += 1;
+        let is_migration = ["DROP", "ALTER"].iter().any(|verb| text.trim_start().starts_with(verb));
+        let scope = self.scope.unwrap_or(if is_migration { Scope::All } else { Scope::Held });
+        let scope = (scope != Scope::All).then(|| (SCOPE.to_owned(), scope.as_str().to_owned()));
+        context.session.settings = Some(Vec::from_iter(self.settings.iter().cloned().chain(scope)).into());
         self.engine.execute(text, &types, &values, &mut context, &mut self.memory)
     }
 
@@ -125,7 +134,9 @@ impl Database {
 }
 
 pub fn context() -> Context {
-    Context::new(Timestamp::from_unix_micros(1_800_000_000_000_000), 7)
+    let mut context = Context::new(Timestamp::from_unix_micros(1_800_000_000_000_000), 7);
+    context.session.settings = Some(vec![(SCOPE.to_owned(), "held".to_owned())].into());
+    context
 }
 
 fn brief(rows: &[Vec<Value>]) -> String {

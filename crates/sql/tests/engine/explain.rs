@@ -87,7 +87,7 @@ Result
               ->  Subquery, once
                     ->  Limit
                           ->  Scan on copied
-                                Reads: AE1 (group), BEANR (lazy), SGSIN (own)
+                                Reads: AE1 (group), BEANR (lazy), SGSIN (own), USLAX (not held here)
                                 Filter: tests each row
 Lane: the only one
   Waits for a fence at NLRTM, or for a tide if the rows are hot, to write private of AE1

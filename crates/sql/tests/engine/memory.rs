@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use tidemark_base::{
     Access, Change, Changes, CopyState, Direction, Fragment, Ids, LaneTerms, Operation, OwnerId, Page, Placement,
-    PlacementSpec, Position, Row, SchemaBarrier, Scratch, SiteId, Span, Stop, Summary, TableId, Tick,
+    PlacementSpec, Position, Row, SchemaBarrier, Scratch, SiteId, Span, Stop, Summary, Tick,
 };
 
 /// The site that the tests run at. It is in group AE1, and copies some tables of BEANR and NLRTM, but none of USLAX.
@@ -35,23 +35,28 @@ pub struct Memory {
     pub lanes: BTreeMap<u32, LaneTerms>,
 }
 
+/// [`HOME`] copies each of the [`COPIED_TABLES`] from these `owners`.
+fn placement(owners: [&[&str]; 3]) -> Placement {
+    let names = |names: &[&str]| names.iter().map(|&name| name.to_owned()).collect();
+    let copies = owners.map(|owners| owners.iter().map(|&owner| (owner.to_owned(), names(&[HOME]))).collect());
+    Placement::new(PlacementSpec {
+        sites: ["BEANR", "NLRTM", HOME, "USLAX"].map(|site| (site.to_owned(), 1)).into(),
+        groups: [("AE1".to_owned(), names(&[HOME, "NLRTM"]))].into(),
+        copies: COPIED_TABLES.map(str::to_owned).into_iter().zip(copies).collect(),
+        // Ids follow neither the names nor the order of sites, as after some years of changes.
+        ids: Ids {
+            owners: [("USLAX", 0), ("NLRTM", 2), ("AE1", 3), (HOME, 5), ("BEANR", 300)]
+                .map(|(name, id)| (name.to_owned(), id))
+                .into(),
+            ..Ids::default()
+        },
+        ..PlacementSpec::default()
+    })
+}
+
 impl Memory {
     pub fn new() -> Self {
-        let names = |names: &[&str]| names.iter().map(|&name| name.to_owned()).collect();
-        let copies: BTreeMap<_, _> = ["BEANR", "NLRTM"].map(|owner| (owner.to_owned(), names(&[HOME]))).into();
-        let placement = Placement::new(PlacementSpec {
-            sites: ["BEANR", "NLRTM", HOME, "USLAX"].map(|site| (site.to_owned(), 1)).into(),
-            groups: [("AE1".to_owned(), names(&[HOME, "NLRTM"]))].into(),
-            copies: COPIED_TABLES.map(|table| (table.to_owned(), copies.clone())).into(),
-            // Ids follow neither the names nor the order of sites, as after some years of changes.
-            ids: Ids {
-                owners: [("USLAX", 0), ("NLRTM", 2), ("AE1", 3), (HOME, 5), ("BEANR", 300)]
-                    .map(|(name, id)| (name.to_owned(), id))
-                    .into(),
-                ..Ids::default()
-            },
-            ..PlacementSpec::default()
-        });
+        let placement = placement([&["BEANR", "NLRTM"]; 3]);
         Self {
             site: placement.site_named(HOME).unwrap(),
             placement,
@@ -68,6 +73,11 @@ impl Memory {
             last_summary: None,
             lanes: BTreeMap::new(),
         }
+    }
+
+    /// See [`placement`]. The rows stay.
+    pub fn copy_from(&mut self, owners: [&[&str]; 3]) {
+        self.placement = placement(owners);
     }
 
     pub fn commit(&mut self) {
@@ -137,8 +147,8 @@ impl Access for Memory {
         self.site
     }
 
-    fn owners(&self, table: TableId) -> Vec<OwnerId> {
-        self.placement.owners().filter(|&owner| self.copy_state(Fragment { table, owner }).is_some()).collect()
+    fn holds(&self, fragment: Fragment) -> bool {
+        self.copy_state(fragment).is_some()
     }
 
     fn get(&mut self, key: &[u8]) -> Result<Option<Row>, Stop> {

@@ -72,7 +72,7 @@ fn only_the_owners_that_are_named_are_read() {
         ("port = 'SGSIN' AND a = 1 OR port = 'BEANR' AND n = 2", "BEANR SGSIN"),
         ("n > 0 AND (port = 'SGSIN' OR port = 'AE1')", "AE1 SGSIN"),
         ("port = (SELECT 'NLRTM')", "NLRTM"),
-        ("port <> 'NLRTM' AND port > 'B'", "BEANR SGSIN"),
+        ("port <> 'NLRTM' AND port BETWEEN 'B' AND 'T'", "BEANR SGSIN"),
     ] {
         database.run(&format!("SELECT * FROM copied WHERE {condition}")).unwrap();
         let names: Vec<_> =
@@ -172,6 +172,7 @@ fn seeks_give_the_answers_of_full_scans() {
         ][..],
     );
     let database = std::cell::RefCell::new(three_owners());
+    database.borrow_mut().memory.copy_from([&["BEANR", "NLRTM", "USLAX"]; 3]);
     proptest!(ProptestConfig::with_cases(3000), |(condition in condition(), (outputs, order) in shapes)| {
         let answer = |source| {
             let answer = database.borrow_mut().run(&format!("SELECT {outputs} FROM {source} WHERE {condition} {order}"));

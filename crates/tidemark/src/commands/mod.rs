@@ -6,6 +6,7 @@ pub mod check;
 pub mod demo;
 pub mod deploy;
 pub mod down;
+pub mod each;
 pub mod fault;
 pub mod guard;
 pub mod load;

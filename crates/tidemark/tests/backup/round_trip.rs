@@ -8,7 +8,7 @@ use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use crate::support::{Cluster, eventually};
+use crate::support::{Cluster, as_migration, eventually};
 use crate::write_once;
 
 pub const ONE_SITE: &str = "[sites]\nA = 1\n";
@@ -265,8 +265,9 @@ pub fn settled(client: &mut Client, sql: &str) -> Result<String, String> {
         _ => None,
     };
     let ask = || {
-        let messages =
-            client.simple_query(sql).map_err(|error| error.code().expect("the connection holds").code().to_owned())?;
+        let messages = client
+            .simple_query(&as_migration(sql))
+            .map_err(|error| error.code().expect("the connection holds").code().to_owned())?;
         Ok(messages.iter().filter_map(line).collect::<Vec<_>>().join("\n"))
     };
     eventually(ask, |answer| !answer.as_ref().is_err_and(may_pass))

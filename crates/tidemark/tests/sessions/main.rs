@@ -18,6 +18,7 @@ mod request_ids;
 mod retirement;
 mod savepoints;
 mod schema_changes;
+mod scope;
 mod sequences;
 mod settings;
 #[path = "../support/mod.rs"]

@@ -152,7 +152,7 @@ fn converse(dsn: &str, steps: &[Step]) -> Vec<String> {
     let rows_and_errors = |replies: String| -> Vec<String> {
         replies.split("; ").filter(|reply| reply.starts_with(['[', '!'])).map(String::from).collect()
     };
-    let (mut wire, greeting) = Wire::log_in(dsn, &[]);
+    let (mut wire, greeting) = Wire::log_in(dsn, &[("tidemark.scope", "held")]);
     if !greeting.ends_with("idle") {
         return rows_and_errors(greeting);
     }

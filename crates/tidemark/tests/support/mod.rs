@@ -61,12 +61,18 @@ impl Cluster {
         cluster
     }
 
+    /// As a user would: the file gets no scope that it does not have.
+    pub fn start_as_written(cluster_file: &str, schema: &str) -> Self {
+        Self::start(&format!("{cluster_file}\n# The scope is the default.\n"), schema)
+    }
+
     /// The cluster's own folder is `data`.
     pub fn path(&self, name: &str) -> PathBuf {
         self.folder.path().canonicalize().unwrap().join(name)
     }
 
     pub fn write(&self, name: &str, text: &str) {
+        let text = if name.ends_with(".toml") { with_scope_held(text) } else { text.to_owned() };
         std::fs::write(self.path(name), text).unwrap();
     }
 
@@ -128,6 +134,7 @@ impl Cluster {
 
     /// Sends one query string on a new connection. Gives the rows as `a|b` lines, or the SQLSTATE and message.
     pub fn try_sql(&self, target: &str, sql: &str) -> Result<String, String> {
+        let sql = &as_migration(sql);
         let ask = async {
             let (client, connection) = tokio_postgres::connect(&self.dsn(target), NoTls).await?;
             tokio::spawn(connection);
@@ -192,6 +199,22 @@ impl Drop for Cluster {
             }
         }
     }
+}
+
+/// Most tests look at whatever rows a site holds. So a file with several sites gets that scope, unless it speaks of one.
+pub fn with_scope_held(file: &str) -> String {
+    match file.split_once("[settings]") {
+        _ if file.contains("scope") || !file.contains("links") => file.to_owned(),
+        Some((before, after)) => format!("{before}[settings]\nscope = 'held'{after}"),
+        None if file.contains("settings = {") => file.replace("settings = {", "settings = { scope = 'held',"),
+        None => format!("settings.scope = 'held'\n{file}"),
+    }
+}
+
+/// Under that scope, a transaction that drops a table or a column must first widen it.
+pub fn as_migration(sql: &str) -> String {
+    let drops = sql.contains("DROP ") && (sql.contains(" TABLE ") || sql.contains("DROP SCHEMA"));
+    if drops { format!("SET LOCAL tidemark.scope = 'all'; {sql}") } else { sql.to_owned() }
 }
 
 /// The words that start or resume a [`Cluster`].

@@ -61,7 +61,11 @@ fn the_booking_desk_goes_from_one_postgres_to_three_ports() {
     singapore.await_free("puffin", "3 of 4");
     singapore.book("albatross", "BOX5", "BOX5 is booked.");
     rotterdam.await_free("albatross", "11 of 12");
-    cluster.await_rows("SGSIN", "SELECT container FROM desk_booking ORDER BY 1", "BOX1\nBOX5\nBOX6");
+    cluster.await_rows(
+        "SGSIN",
+        "SELECT container FROM desk_booking WHERE port = 'SGSIN' ORDER BY 1",
+        "BOX1\nBOX5\nBOX6",
+    );
     cluster.await_rows("SGSIN", "SELECT count(*) FROM desk_berth WHERE is_open", "3");
     assert!(browser.fits_width(400));
 

@@ -51,7 +51,7 @@ fn pgcli() {
 
 #[test]
 fn pgbench() {
-    let cluster = Cluster::start(TWO_SITES, "");
+    let cluster = Cluster::start_as_written(TWO_SITES, "");
     let pgbench = |options: &str| output_of(program("pgbench").args(options.split(' ')).arg(cluster.dsn("SGSIN")));
     pgbench("--initialize --quiet");
     // All four change the one branch, and serializable transactions must be ready to try again.
@@ -64,7 +64,7 @@ fn pgbench() {
 
 #[test]
 fn a_plain_dump_of_postgres_loads_and_means_the_same() {
-    let (cluster, postgres) = (Cluster::start(TWO_SITES, ""), Postgres::start());
+    let (cluster, postgres) = (Cluster::start_as_written(TWO_SITES, ""), Postgres::start());
     let (ours, theirs) = (cluster.dsn("SGSIN"), postgres.dsn());
     let load = |dsn: &str, file| output_of(program("psql").args(["-Xqv", "ON_ERROR_STOP=1", dsn, "-f"]).arg(file));
     load(&theirs, format!("{TOOLS}/dumped.sql").into());
@@ -94,7 +94,7 @@ pub fn install_tools() {
 
 fn run_script(interpreter: &[&str], script: &str, more_arguments: &[&str]) -> Cluster {
     install_tools();
-    let (cluster, folder) = (Cluster::start(TWO_SITES, ""), tempfile::tempdir().unwrap());
+    let (cluster, folder) = (Cluster::start_as_written(TWO_SITES, ""), tempfile::tempdir().unwrap());
     let mut command = Command::new(interpreter[0]);
     command.args(&interpreter[1..]).args([format!("{TOOLS}/{script}"), cluster.dsn("SGSIN")]).args(more_arguments);
     output_of(command.current_dir(folder.path()).env("PYTHONPATH", format!("{TOOLS}/packages")));

@@ -131,7 +131,10 @@ impl Client {
     async fn change_schema(&mut self) -> Result<()> {
         let dropped = self.tables.pop_if(|_| self.requests.random.random_bool(0.4));
         let (create, table) = (dropped.is_none(), dropped.unwrap_or_else(|| self.run.new_table()));
-        let statement = if create { sql::create_table(&table) } else { format!("DROP TABLE {table}") };
+        let statement = match create {
+            true => sql::create_table(&table),
+            false => format!("SET LOCAL tidemark.scope = 'all'; DROP TABLE {table}"),
+        };
         let start = self.run.now();
         let answered = self.session.query(&statement).await;
         let end = self.run.now();

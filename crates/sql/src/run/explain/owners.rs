@@ -4,13 +4,14 @@
 
 use std::collections::BTreeSet;
 
-use tidemark_base::{Fragment, Holding, OwnerId};
+use tidemark_base::{Fragment, Holding, OwnerId, Scope};
 use tidemark_value::Volatility;
 
 use super::Explainer;
 use crate::catalog::Table;
 use crate::error::Result;
 use crate::plan::{Change, Choice, Expr, Scan, Source, Write, WriteKind};
+use crate::scope::covers;
 
 /// `exact` is false if only some of them may turn out to be meant.
 struct Owners {
@@ -92,8 +93,15 @@ impl Explainer<'_, '_, '_> {
             }
             let can_tell = scan.owner_filter.iter().all(|filter| self.is_known(filter, Some(owner_slot)));
             owners.exact &= can_tell;
-            for owner in self.machine.access.owners(scan.table.id) {
-                if !can_tell || self.machine.may_own(scan, owner)? {
+            for owner in self.machine.access.placement().owners() {
+                let scope = match scan.owner_filter {
+                    None => self.machine.scope,
+                    Some(_) if can_tell => Scope::All,
+                    Some(_) => Scope::Held,
+                };
+                if covers(scope, &scan.table, owner, self.machine.access)
+                    && (!can_tell || self.machine.may_own(scan, owner)?)
+                {
                     owners.all.insert(owner);
                 }
             }

@@ -7,8 +7,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use tidemark_base::{
-    Access, Changes, CopyState, Direction, Fragment, OwnerId, Page, Placement, PlacementSpec, Position, Row,
-    SchemaBarrier, Scratch, SiteId, Span, Stop, TableId,
+    Access, Changes, CopyState, Direction, Fragment, Page, Placement, PlacementSpec, Position, Row, SchemaBarrier,
+    Scratch, SiteId, Span, Stop,
 };
 use tidemark_harness::Failure;
 use tidemark_sql::{Command, Engine, Error};
@@ -142,8 +142,8 @@ impl Access for Memory {
         self.placement.site_at(0)
     }
 
-    fn owners(&self, _: TableId) -> Vec<OwnerId> {
-        self.placement.owners().collect()
+    fn holds(&self, _: Fragment) -> bool {
+        true
     }
 
     fn get(&mut self, key: &[u8]) -> Result<Option<Row>, Stop> {

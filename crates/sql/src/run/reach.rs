@@ -1,0 +1,275 @@
+//! Enforces the scope. Before a statement reads anything, this settles whose rows each of its tables stands for, and refuses the
+//! statement unless they are all held here. Its scans then [read](Machine::may_read) those owners and skip the others.
+
+use smallvec::SmallVec;
+use tidemark_base::{Direction, Fragment, Mode, OwnerId, Scope, Stop};
+use tidemark_value::Value;
+
+use super::scan::{Reading, refusal};
+use super::seek::choices;
+use super::{ALL, Machine};
+use crate::catalog::Table;
+use crate::error::{Checked, Error, Result, SqlError, unsupported};
+use crate::plan::{Action, Choice, Data, KeyTest, Match, Reach, RowTest, Scan, Slot, Test};
+use crate::setting::{WRITE_OWNERS, changed};
+use crate::{scope, stack};
+
+/// The owners whose rows could still match.
+type Candidates = SmallVec<[(OwnerId, Match); 32]>;
+
+/// See [`WRITE_OWNERS`].
+pub struct Share {
+    /// Where the statement has the row that it writes.
+    row: Slot,
+    owners: Vec<OwnerId>,
+}
+
+impl Machine<'_> {
+    #[inline]
+    pub fn settle_owners(&mut self, reaches: &[Reach]) -> Result {
+        reaches.iter().for_each(|reach| self.set(reach.admitted, Value::Null));
+        reaches.iter().try_for_each(|reach| self.admit(reach))
+    }
+
+    /// Whether `scan` is to read the rows of `owner`. With nothing settled it tries, and the store refuses what it lacks.
+    #[inline]
+    pub fn may_read(&self, scan: &Scan, owner: OwnerId) -> bool {
+        let admitted = scan.admitted.and_then(|slot| self.slot(slot).as_array());
+        self.is_in_share(scan.row, owner)
+            && admitted.is_none_or(|admitted| admitted.contains(&as_value(owner)) || self.is_plain(&scan.table, owner))
+    }
+
+    /// False if the row at this slot is the one that the statement writes, and `owner`'s are left to another site.
+    #[inline]
+    pub fn is_in_share(&self, row: Slot, owner: OwnerId) -> bool {
+        self.share.as_ref().is_none_or(|share| self.call_depth > 0 || share.row != row || share.owners.contains(&owner))
+    }
+
+    /// The same by name. A name that is no owner's is in every share, so that writing it fails.
+    #[inline]
+    pub fn is_name_in_share(&self, row: Slot, name: Option<&str>) -> bool {
+        let owner = self.share.as_ref().and_then(|_| self.access.placement().owner_named(name?));
+        owner.is_none_or(|owner| self.is_in_share(row, owner))
+    }
+
+    /// Takes the scope and the share from the session's settings.
+    pub fn enter_scope(&mut self) -> Checked<()> {
+        let settings = self.context.session.settings.as_deref();
+        self.scope = scope::of_session(settings);
+        let Some(names) = changed(settings, WRITE_OWNERS) else { return Ok(()) };
+        // That is how the write's deferred checks are made.
+        if matches!(self.plan.action, Action::SetConstraints(..)) {
+            return Ok(());
+        }
+        let Action::Data(Data::Write(write)) = &self.plan.action else {
+            let hint = "Give one INSERT, UPDATE or DELETE, with no other write in its WITH.";
+            return Err(unsupported(format!("this statement under `tidemark each` or {WRITE_OWNERS}"), hint));
+        };
+        let owner = |name: &str| {
+            let unknown = || SqlError::invalid_parameter(format!("\"{name}\" in {WRITE_OWNERS} is no site or group"));
+            self.access.placement().owner_named(name.trim()).ok_or_else(unknown)
+        };
+        let owners = names.split(',').map(owner).collect::<Checked<_>>()?;
+        self.share = Some(Box::new(Share { row: write.row, owners }));
+        Ok(())
+    }
+
+    /// Runs the check of a constraint, which no scope narrows.
+    #[inline]
+    pub fn unscoped<T>(&mut self, run: impl FnOnce(&mut Self) -> T) -> T {
+        let scope = std::mem::take(&mut self.scope);
+        let outcome = run(self);
+        self.scope = scope;
+        outcome
+    }
+
+    /// Whether these rows may be read whatever the statement says: they are in the scope, and any transaction can use them.
+    fn is_plain(&self, table: &Table, owner: OwnerId) -> bool {
+        let holding = self.access.placement().holding(self.access.site(), Fragment { table: table.id, owner });
+        holding.is_some_and(|holding| holding.mode != Mode::Report) && (self.scope != Scope::Own || self.writes(owner))
+    }
+
+    fn writes(&self, owner: OwnerId) -> bool {
+        self.access.placement().writers(owner).contains(&self.access.site())
+    }
+
+    #[inline(never)]
+    fn admit(&mut self, reach: &Reach) -> Result {
+        let table = &reach.table;
+        let mut candidates: Candidates = self.access.placement().owners().map(|it| (it, Match::Unnamed)).collect();
+        if candidates.iter().all(|&(owner, _)| self.is_plain(table, owner)) {
+            return Ok(());
+        }
+        candidates.retain(|&mut (owner, _)| self.is_in_share(reach.owner - table.key[0], owner));
+        let mut failure = None;
+        self.sift(&reach.by_values, reach, &mut candidates, &mut failure)?;
+        candidates.retain(|&mut (owner, _)| !self.is_plain(table, owner));
+        let is_meant = |machine: &Self, (owner, outcome): (OwnerId, Match)| {
+            outcome > Match::Unnamed || scope::covers(machine.scope, table, owner, machine.access)
+        };
+        if let Some(test) = &reach.by_rows {
+            let may_name = test.may_name();
+            candidates.retain(|candidate| may_name || is_meant(self, *candidate));
+            self.sift(test, reach, &mut candidates, &mut failure)?;
+        }
+        candidates.retain(|candidate| is_meant(self, *candidate));
+
+        let fragment = |owner| Fragment { table: table.id, owner };
+        let missing = Candidates::from_iter(candidates.iter().copied().filter(|it| !self.access.holds(fragment(it.0))));
+        if let Some(&(owner, _)) = missing.iter().find(|(_, outcome)| *outcome == Match::Named) {
+            return Err(refusal(Stop::NotHeld(fragment(owner)), reach.is_written).into());
+        }
+        if !missing.is_empty() {
+            let owners = Vec::from_iter(missing.iter().map(|&(owner, _)| owner));
+            return Err(failure.unwrap_or_else(|| scope::not_held(self.scope, table, &owners, self.access)).into());
+        }
+        let earlier = self.slot(reach.admitted).as_array().unwrap_or_default().iter().cloned();
+        let admitted = Vec::from_iter(earlier.chain(candidates.iter().map(|&(owner, _)| as_value(owner))));
+        self.set(reach.admitted, admitted);
+        Ok(())
+    }
+
+    /// Drops the `candidates` that fail `test`. A part that cannot be computed drops none, and leaves its error as the `failure`.
+    fn sift(
+        &mut self,
+        test: &Test,
+        reach: &Reach,
+        candidates: &mut Candidates,
+        failure: &mut Option<SqlError>,
+    ) -> Result {
+        if candidates.is_empty() {
+            return Ok(());
+        }
+        self.spend(4 + candidates.len())?;
+        let sifted = stack::with_stack(|| self.judge(test, reach, candidates, failure));
+        if let Err(error) = Error::apart(sifted)? {
+            // What reads tables may have called a function that writes, and must not be run again.
+            if matches!(test, Test::ForSomeRow(_) | Test::Key(_)) {
+                return Err(error.into());
+            }
+            if test.may_name() {
+                failure.get_or_insert(error);
+                keep(candidates, |_| Match::Possible);
+            }
+        }
+        Ok(())
+    }
+
+    fn judge(
+        &mut self,
+        test: &Test,
+        reach: &Reach,
+        candidates: &mut Candidates,
+        failure: &mut Option<SqlError>,
+    ) -> Result {
+        let given = |holds: bool, outcome: Match| if holds { outcome } else { Match::No };
+        match test {
+            Test::Always(outcome) => keep(candidates, |_| *outcome),
+            Test::Guard(condition) => {
+                let holds = self.passes(Some(condition))?;
+                keep(candidates, |_| given(holds, Match::Unnamed));
+            }
+            Test::Holds(condition) => {
+                let mut passed = Candidates::new();
+                for &(owner, _) in candidates.iter() {
+                    self.set(reach.owner, Value::text(self.access.placement().owner_name(owner)));
+                    // An owner that has no rows would never meet the error.
+                    if Error::apart(self.is_true(condition))?.unwrap_or(true) {
+                        passed.push((owner, Match::Possible));
+                    }
+                }
+                keep(candidates, |owner| outcome_in(&passed, owner));
+            }
+            Test::Among(choice @ (Choice::One(names) | Choice::AnyOf(names))) => {
+                let names = self.value(names)?;
+                let names = choices(choice, &names);
+                self.spend(2 * names.len())?;
+                let mut named = Candidates::new();
+                merge(&mut named, names.iter().filter_map(|name| Some((self.owner_named(name)?, Match::Named))));
+                keep(candidates, |owner| outcome_in(&named, owner));
+            }
+            Test::Written { is_done: true } => keep(candidates, |owner| given(self.writes(owner), Match::Unnamed)),
+            Test::Written { is_done: false } => {
+                let row = self.share.as_ref().map_or(0, |share| share.row);
+                keep(candidates, |owner| given(self.is_in_share(row, owner), Match::Unnamed));
+            }
+            Test::Key(key) => {
+                if let Some(found) = self.owners_of_ids(key)? {
+                    keep(candidates, |owner| outcome_in(&found, owner));
+                }
+            }
+            Test::All(tests) => tests.iter().try_for_each(|test| self.sift(test, reach, candidates, failure))?,
+            Test::Any(tests) => {
+                let mut passed = Candidates::new();
+                for test in tests {
+                    let mut left = candidates.clone();
+                    self.sift(test, reach, &mut left, failure)?;
+                    merge(&mut passed, left);
+                }
+                keep(candidates, |owner| outcome_in(&passed, owner));
+            }
+            Test::ForSomeRow(test) => {
+                let (RowTest { rows, slots, test }, mut passed) = (&**test, Candidates::new());
+                self.select(rows, ALL, &mut |machine, row| {
+                    slots.iter().zip(row).for_each(|(&slot, value)| machine.set(slot, std::mem::take(value)));
+                    let mut left = candidates.clone();
+                    machine.sift(test, reach, &mut left, failure).map(|()| merge(&mut passed, left))
+                })?;
+                keep(candidates, |owner| outcome_in(&passed, owner));
+            }
+        }
+        Ok(())
+    }
+
+    /// None unless every id is found here. The site's own rows are tried first, so that a hit there waits for no copy.
+    fn owners_of_ids(&mut self, KeyTest { ids: choice, scan, filter, sought }: &KeyTest) -> Result<Option<Candidates>> {
+        let (Choice::One(ids) | Choice::AnyOf(ids)) = choice;
+        let (ids, mut held, mut found) = (self.value(ids)?, self.access.owners(scan.table.id), Candidates::new());
+        held.sort_by_key(|&owner| (!self.writes(owner), !self.is_plain(&scan.table, owner)));
+        let reading = Reading { scan, filter: filter.as_ref(), direction: Direction::Forward, writing: false };
+        'ids: for id in choices(choice, &ids).iter().filter(|id| !id.is_null()) {
+            self.set(sought + 1, id.clone());
+            for &owner in &held {
+                self.set(*sought, Value::text(self.access.placement().owner_name(owner)));
+                let mut rows = 0;
+                self.scan(&reading, 1, &mut |_, _| {
+                    rows += 1;
+                    Ok(1)
+                })?;
+                if rows > 0 {
+                    merge(&mut found, [(owner, Match::Unnamed)]);
+                    continue 'ids;
+                }
+            }
+            return Ok(None);
+        }
+        Ok(Some(found))
+    }
+}
+
+/// `AND`: one condition that names an owner is enough, and so is one that rules it out.
+fn keep(candidates: &mut Candidates, mut judge: impl FnMut(OwnerId) -> Match) {
+    candidates.retain(|(owner, outcome)| {
+        let new = judge(*owner);
+        *outcome = new.max(*outcome);
+        new != Match::No
+    });
+}
+
+/// `OR`
+fn merge(all: &mut Candidates, more: impl IntoIterator<Item = (OwnerId, Match)>) {
+    for (owner, outcome) in more {
+        match all.iter_mut().find(|(other, _)| *other == owner) {
+            Some((_, earlier)) => *earlier = outcome.max(*earlier),
+            None => all.push((owner, outcome)),
+        }
+    }
+}
+
+fn outcome_in(candidates: &Candidates, owner: OwnerId) -> Match {
+    candidates.iter().find(|(other, _)| *other == owner).map_or(Match::No, |&(_, outcome)| outcome)
+}
+
+fn as_value(owner: OwnerId) -> Value {
+    Value::Int(owner.0.into())
+}
