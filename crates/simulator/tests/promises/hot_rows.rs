@@ -184,3 +184,43 @@ fn the_bound_on_tries_holds_for_blocks_that_are_too_long_for_the_leaders_own_thr
     }
     Ok(())
 }
+
+/// LOW's standing fence is open while no writer at TOP reads behind it. The first that does closes it until the next tide.
+#[test]
+fn a_last_try_on_its_sites_own_row_wins_although_a_holder_begins_to_read_it() -> Script {
+    // The COMMIT comes just after word of the reader, which takes 75 ms. These put that at all distances from the next tide.
+    for joins_after_ms in (2000..2200).step_by(40) {
+        let mut cluster = start_with(mix())?;
+        let (node, slots, notes) = (members(LOW)[0], cluster.place("slots", "LOW"), cluster.place("notes", "TOP"));
+        let Place::Fixed(fragment) = slots else { unreachable!("it always exists") };
+        let write_for = |cluster: &mut Simulation, ms: u64| {
+            (0..ms / 10).try_for_each(|_| {
+                cluster.submit(members(LOW)[1], vec![Op::put(slots, 0)])?;
+                cluster.run_for(millis(10))
+            })
+        };
+        let amid_writers = |cluster: &mut Simulation, id| loop {
+            match cluster.outcome(id).cloned() {
+                Some(Outcome::Finished(finished)) => return Ok::<_, Violation>(finished),
+                Some(other) => panic!("{other:?}"),
+                None => write_for(cluster, 10)?,
+            }
+        };
+        write_for(&mut cluster, joins_after_ms)?;
+
+        let (locker, get) = (LockerId(1), Op::Get(slots, 0));
+        let queueing = Some(Queueing::Join(locker, vec![fragment.key(&[0])]));
+        let terms = Terms { queueing, is_retry: true, is_last_try: true, ..Terms::default() };
+        let join = cluster.submit_with(node, vec![get.clone(), Op::put(slots, 0)], terms)?;
+        let freshness = Freshness { after: Some(amid_writers(&mut cluster, join)?.position), max_lag: None };
+        let seen = cluster.read(node, vec![get.clone()], freshness).expect("the row is its own").transcript;
+        let reader = cluster.submit(members(TOP)[0], vec![get.clone(), Op::put(notes, 0)])?;
+        write_for(&mut cluster, 100)?;
+        let commit = cluster.submit_queueing(node, vec![get, Op::put(slots, 0)], Some(Queueing::Leave(locker)))?;
+        let transcript: Vec<Observation> = encoding::decode(&amid_writers(&mut cluster, commit)?.answer).unwrap();
+        assert_eq!(transcript[..1], seen[..], "it joined after {joins_after_ms} ms, and lost");
+        amid_writers(&mut cluster, reader)?;
+        cluster.finish()?;
+    }
+    Ok(())
+}

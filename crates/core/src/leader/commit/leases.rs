@@ -77,6 +77,8 @@ impl Leases {
         // A COMMIT that has missed its turn keeps its rows until the next, which costs the queue far more than a long lease.
         let is_long = join.is_retry || join.lane == Lane::Late && depends_on_clock;
         let asked = join.lease.min(tuning.leases.slow_lease_max).min(tuning.timeouts.stall * 3 / 5);
+        // An open standing fence would otherwise close until the next tide, as soon as a holder began to read behind it.
+        let needs_open_fence = join.is_last_try() && join.claim.is_sharing();
         let lease = Lease {
             lane: join.lane,
             has_standing_fence: join.claim.is_sharing(),
@@ -84,7 +86,7 @@ impl Leases {
             is_retry: join.is_retry,
             is_last_try: join.is_last_try(),
             has_commit_arrived: false,
-            stops_clock: join.is_retry && depends_on_clock,
+            stops_clock: join.is_retry && depends_on_clock || needs_open_fence,
             is_awaited: false,
             until: now + if is_long { tuning.leases.retry_lease_max.max(asked) } else { tuning.leases.lease_max },
             rows,
