@@ -313,8 +313,8 @@ This one ran every kind of seed, from 800,000,000 on, in an optimised build with
 | seeds | cause |
 | --- | --- |
 | `--reshape --retire` 802838027 | A wrong answer: [a compare-and-set lost to a version that was then dropped](bugs/compare_and_set_loses_to_dropped_reseed.md). Fixed. |
-| `--reshape --retire` 804278008 | [A retirement is stuck](bugs/joining_site_left_at_switch_stops_retirement.md). **Open.** |
-| 804032022 | [A last try lost](bugs/last_try_loses_while_commit_waits_for_tide.md). **Open.** |
+| `--reshape --retire` 804278008 | [A retirement is stuck](bugs/joining_site_left_at_switch_stops_retirement.md). Fixed. |
+| 804032022 | [A last try lost](bugs/last_try_loses_while_commit_waits_for_tide.md). Fixed. |
 | `--retire` 800336045, 800444046, 801356036; `--reshape --retire` 803738008 | [Waits that were too long](bugs/waits_outlast_two_seconds.md). **Open.** Three of the four are put there by the look of their traces alone. |
 | 801728061; `--retire` 801320028, 803552046 | The check [counted a removed site among all sites](bugs/simulator_counts_removed_site_among_all.md). Mended. |
 | `--mixed --unique` 800646015 | The check [took a dropped index for a duplicate](bugs/simulator_takes_dropped_index_for_duplicate.md). Mended. |

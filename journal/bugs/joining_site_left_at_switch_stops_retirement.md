@@ -1,7 +1,5 @@
 # A joining site that is left at `switch` keeps a lost site from being retired
 
-**Not fixed.** The fault is in the store and in `tidemark retire`. The run shows no wrong answer and no lost write, but the outage does not end by itself.
-
 **How it showed.** Seed 804278008 with `--reshape --retire`, at `a5c2d1e2`: "after 60s with no fault, the retirement has not ended".
 
 **Cause.** Change 13, which B coordinated, added the site C. B settled it at 14.53 s, and 18 ms later began change 17, which kept the placement and so had the one step `settled`.
@@ -12,11 +10,13 @@ The simulator's operator waits for every survivor to serve or to have the plan i
 `Job::remains`, in `tidemark/src/commands/retire/mod.rs`, has the same condition. So `tidemark retire` would fail with "C has no leader" and change nothing, however often it is run.
 Until then C serves no client, and B's rows have no writer.
 
-**A likely way out, which was not tried.** Run `tidemark apply` with the file that is in force and with `--timeout`. B does not answer, so the command puts that file in force again, as a change of one step that A coordinates.
-C accepts that at `switch`, since it follows on from the placement that C has switched to, and then serves. The command times out waiting for B. Then run `tidemark retire` again.
+**Fix.** A survivor at `switch` counts for the removal, which moves it on. The command and the simulator share that rule (`core/src/remains.rs`), where each had a copy.
+Losing the coordinator at each step, with each survivor deaf in turn, then showed three more of the kind:
 
-**How sure.** The trace and the code agree on why the run is stuck. What the two commands do was read from their code, and not run. The failure ends the run early, so its final state was not checked.
+- The *admin* site is the one left at `switch`, and another has the lost coordinator's next change. It waited for that one to report the older change. A later change now counts as having switched (`Coordinator::switched_without`).
+- Only a site that is no admin has heard of the last change. The removal got the same number, and that site ignored it. Numbers now start above all that any site has heard of.
+- Only such a site has heard of an idle site's removal. `retire` now repeats that removal first.
 
-**What would mend it.** `retire` could have a survivor repeat the plan in force when a member is still joining, as `repeat_removal` does for a missed removal. That was not tried.
+**What was not taken.** Any admin site could pass on a settled change whose coordinator is silent. That is 22 lines and mends the seed, but only for changes of one step, and it adds a second source of changes to the protocol.
 
-**Test.** `simulate --seed 804278008 --reshape --retire`, which fails. CI runs it as an expected failure, in `simulator/tests/seeds.rs`.
+**Test.** `simulator/tests/promises/lost_coordinators.rs`, `tidemark/tests/lost_port.rs`, and the seed.

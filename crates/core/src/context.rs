@@ -87,11 +87,9 @@ impl Context {
                 self.prefer_configured(cached.take().map_or_else(|| Arc::new(change.new.to_plan()), |it| it.new));
             (plan.clone(), plan)
         } else {
-            let StagePlans { old, new, mixed, .. } = cached.get_or_insert_with(|| StagePlans {
-                change: change.clone(),
-                old: Arc::new(change.old.to_plan()),
-                new: Arc::new(change.new.to_plan()),
-                mixed: BTreeMap::new(),
+            let StagePlans { old, new, mixed, .. } = cached.get_or_insert_with(|| {
+                let [old, new] = self.with_edited_admin_sites([change.old.to_plan(), change.new.to_plan()]);
+                StagePlans { change: change.clone(), old, new, mixed: BTreeMap::new() }
             });
             // The stages up to the fill have one placement.
             let stage = step.stage.max(Stage::Fill);
@@ -123,6 +121,18 @@ impl Context {
             return settled;
         }
         Arc::new(Plan { placement: Arc::unwrap_or_clone(settled).placement, ..Plan::clone(&self.configured) })
+    }
+
+    /// During a change, only an edit of the `admin_sites` is taken from a file that has one of its two placements. If all of those
+    /// sites are lost, nothing else can name one that may end the change.
+    fn with_edited_admin_sites(&self, mut plans: [Plan; 2]) -> [Arc<Plan>; 2] {
+        let Plan { placement, settings, .. } = &*self.configured;
+        let is_edited =
+            |it: &Plan| it.placement.spec() == placement.spec() && it.settings.admin_sites != settings.admin_sites;
+        if plans.iter().any(is_edited) {
+            plans.iter_mut().for_each(|plan| plan.settings.admin_sites.clone_from(&settings.admin_sites));
+        }
+        plans.map(Arc::new)
     }
 
     pub fn placement(&self) -> &Placement {

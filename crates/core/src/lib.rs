@@ -21,6 +21,7 @@ mod network_time;
 mod node;
 mod notary;
 mod read;
+mod remains;
 mod replica;
 mod retention;
 mod rules;
@@ -40,6 +41,7 @@ pub use mistake::Mistake;
 pub use node::Node;
 pub use notary::Notary;
 pub use read::{Answer, Attempt, ReadRequest, RowClaim, SchemaVersion, Snapshot, Step, View};
+pub use remains::{Remains, advice_on_lost_disks};
 pub use retention::Retention;
 pub use run::Budget;
 pub use status::{

@@ -3,14 +3,11 @@
 //! Nobody knows beforehand which plan will be in force, or whether a site that was joining will be among the survivors. So the
 //! operator goes by the leader that has got furthest, and changes to the run's last plan only when the retirement is over.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidemark_base::{
-    Copies, Fragment, LayoutId, NodeId, OwnerId, Placement, PlacementSpec, Plan, SiteId, Stage, StreamEnd,
-};
-use tidemark_core::{Input, PlacementStatus, Status};
+use tidemark_base::{Fragment, LayoutId, NodeId, OwnerId, Placement, PlacementSpec, Plan, SiteId, Stage};
+use tidemark_core::{Input, PlacementStatus, Remains, Status};
 use tidemark_plan::{Retirement, RetirementStep};
 
 use crate::coverage::Path;
@@ -60,6 +57,8 @@ impl SuddenLoss {
     }
 }
 
+type Leaders = Vec<(NodeId, Status)>;
+
 impl Simulation {
     /// The stage at which a site has yet to be lost. If the heal comes first, it is lost once the changes have ended.
     pub(crate) fn awaited_stage(&self) -> Option<Stage> {
@@ -99,7 +98,7 @@ impl Simulation {
     /// Asks for the next change, if it is due. Returns whether no change is left, other than one that may not be asked for.
     pub(crate) fn pursue_sudden_loss(&mut self, may_accept: bool) -> bool {
         let Departure { retirement, site: lost, .. } = self.mix.departure.clone().expect("the mix has one");
-        let Some((in_force, survivors)) = self.standing_without(lost) else { return false };
+        let Some((in_force, survivors, remains)) = self.standing_without(lost) else { return false };
         let furthest = &survivors.iter().max_by_key(|(_, it)| progress(&it.placement)).expect("some serve").1.placement;
         let is_at_rest = progress(furthest).is_none_or(|(_, stage)| stage == Stage::Settled)
             && survivors.iter().all(|(_, it)| it.serving && progress(&it.placement) == progress(furthest));
@@ -128,8 +127,7 @@ impl Simulation {
                 RetirementStep::Seal => retirement.last.clone(),
                 _ => in_force.clone(),
             };
-            let (ends, dropped) = remains_at(&survivors, &retirement.site);
-            Retirement { last, ..retirement }.plan_amid_change(step, &in_force, ends, dropped, number)
+            Retirement { last, ..retirement }.plan_amid_change(step, &in_force, remains.ends, remains.dropped, number)
         };
         let is_coordinator = |leader: NodeId| {
             furthest.change.as_ref().is_some_and(|it| it.coordinator == self.placement().site_name(leader.site))
@@ -153,17 +151,17 @@ impl Simulation {
     }
 
     /// The plan in force by the word of the leader that has got furthest, and the leaders of all its other sites, if each has one.
-    fn standing_without(&self, lost: SiteId) -> Option<(Plan, Vec<(NodeId, Status)>)> {
+    fn standing_without(&self, lost: SiteId) -> Option<(Plan, Leaders, Remains)> {
         let leaders = self.placement().sites().filter(|&site| site != lost).filter_map(|site| self.leader(site));
         let mut leaders = Vec::from_iter(leaders.filter_map(|leader| Some((leader, self.status(leader)?))));
         let (leader, status) =
             leaders.iter().filter(|(_, it)| it.serving).max_by_key(|(_, it)| progress(&it.placement))?;
         let in_force = Plan::clone(self.machine(*leader).process.as_ref()?.node.plan_in_force());
         let (placement, number) = (&in_force.placement, status.placement.number);
-        // A site that is joining does not serve.
-        leaders.retain(|(leader, it)| placement.has_site(leader.site) && (it.serving || it.placement.number >= number));
-        let are_all_there = leaders.len() == placement.sites().filter(|&site| site != lost).count();
-        (are_all_there && placement.spec().number == number).then_some((in_force, leaders))
+        leaders.retain(|(leader, _)| placement.has_site(leader.site));
+        let leader_of = |site| leaders.iter().find(|(leader, _)| leader.site == site).map(|(_, status)| status);
+        let remains = Remains::of(self.placement().site_name(lost), placement, leader_of).ok()?;
+        (placement.spec().number == number).then_some((in_force, leaders, remains))
     }
 
     fn sudden_loss(&mut self) -> &mut SuddenLoss {
@@ -173,16 +171,4 @@ impl Simulation {
 
 fn progress(status: &PlacementStatus) -> Option<(u32, Stage)> {
     status.change.as_ref().map(|change| (change.number, change.stage))
-}
-
-/// How far the stream of `lost` has got at each survivor, and which copies those are about to drop.
-fn remains_at(survivors: &[(NodeId, Status)], lost: &str) -> (BTreeMap<SiteId, StreamEnd>, Copies) {
-    let (mut ends, mut dropped) = (BTreeMap::new(), Copies::new());
-    for (leader, Status { placement, .. }) in survivors {
-        ends.insert(leader.site, placement.stream_ends.get(lost).copied().unwrap_or(StreamEnd::NOTHING));
-        for &(layout, owner) in placement.change.iter().flat_map(|change| &change.dropping) {
-            dropped.entry((LayoutId(layout), OwnerId(owner))).or_default().push(leader.site);
-        }
-    }
-    (ends, dropped)
 }

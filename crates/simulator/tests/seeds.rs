@@ -78,19 +78,9 @@ fn the_rarest_paths_of_losses_and_of_unique_indexes_are_reached() {
     assert!(reaches(run_mixed_unique_seed, Path::TrialExpired));
 }
 
-/// Open bugs, each named after its entry in `journal/bugs`. If a change gives one of these seeds another course, that is no cure.
-mod expected_to_fail {
-    use super::*;
-
-    #[test]
-    #[should_panic(expected = "the retirement has not ended")]
-    fn joining_site_left_at_switch_stops_retirement() {
-        run_sudden_loss_seed(804_278_008).unwrap_or_else(|failure| panic!("{failure}"));
-    }
-
-    #[test]
-    #[should_panic(expected = "a block keeps losing")]
-    fn last_try_loses_while_commit_waits_for_tide() {
-        run_seed(804_032_022).unwrap_or_else(|failure| panic!("{failure}"));
-    }
+/// Each has a script in `promises` too, since any change to the core gives a seed another course.
+#[test]
+fn seeds_that_have_failed_keep_every_promise() {
+    run_sudden_loss_seed(804_278_008).unwrap_or_else(|failure| panic!("{failure}"));
+    run_seed(804_032_022).unwrap_or_else(|failure| panic!("{failure}"));
 }

@@ -222,7 +222,8 @@ impl Trial {
 
     /// Retires a site that has been killed. If `retire` asks for that, it first undoes the change that is under way.
     fn give_up(&self, site: &str, heir: &str) {
-        let retire = || match self.attempt(&format!("retire {site} --heir {heir} --yes --accept --timeout 120")) {
+        let retire = || match self.attempt(&format!("retire {site} --heir {heir} --yes --lost --accept --timeout 120"))
+        {
             // An undo goes on waiting for the lost site, but the others have it at once.
             Err(said) if said.contains("undo it by applying") => {
                 self.attempt("apply cluster.toml --timeout 2").and(Err(said))
@@ -394,7 +395,7 @@ fn a_lost_sites_retirement_has_a_way_out_at_each_step_of_the_acceptance_if_anoth
         for_each(&STAGES, |stage| {
             Trial::run(|trial| {
                 trial.cluster.run("fault kill B");
-                trial.insist("retire B --heir A --yes --timeout 120");
+                trial.insist("retire B --heir A --yes --lost --timeout 120");
                 trial.interrupt("retire B --heir A --yes --accept --timeout 120", site, (3, stage));
                 trial.give_up(site, heir);
                 ["B", site]
@@ -425,7 +426,7 @@ fn a_retirement_ends_although_a_site_is_restarted_at_each_step() {
     });
     for_each(&["A", "C"], |site| {
         Trial::run(|trial| {
-            let words = "retire B --heir A --yes --accept --timeout 120";
+            let words = "retire B --heir A --yes --lost --accept --timeout 120";
             trial.cluster.run("fault kill B");
             // What a command that is killed has printed is not kept.
             trial.insist("retire B --heir A");

@@ -37,7 +37,7 @@ with cluster(TOML, "--memory", "128") as (folder, sites):
     book(1)
     await_booking("A", 1)
     tidemark(folder, "fault", "partition", "B", "A,C", check=True)
-    words = [BIN, "retire", "B", "--heir", "A", "--yes", "--accept", "--dir", folder]
+    words = [BIN, "retire", "B", "--heir", "A", "--yes", "--lost", "--accept", "--dir", folder]
     retire = subprocess.Popen(words, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL, text=True)
     try:
         if not any("slots, rows of B: from the copy at A" in line for line in retire.stdout):

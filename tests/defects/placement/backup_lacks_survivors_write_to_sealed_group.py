@@ -40,7 +40,7 @@ with cluster(TOML, "--memory", "128") as (folder, sites):
     insist("A", "INSERT INTO notes VALUES ('G', 2) ON CONFLICT DO NOTHING")
     # The removal waits for E, which leaves time to stop the command while the rows are sealed.
     tidemark(folder, "fault", "slow", "E", "1000", check=True)
-    retire = subprocess.Popen([BIN, "retire", "B", "--heir", "A", "--yes", "--dir", folder], stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
+    retire = subprocess.Popen([BIN, "retire", "B", "--heir", "A", "--yes", "--lost", "--dir", folder], stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
     try:
         await_true(lambda: all(status(folder, site)["nodes"][0].get("placement", {}).get("number") for site in "AD"), "B was not removed")
     finally:

@@ -50,7 +50,7 @@ def fault_of(case):
             note(first)
         if case.endswith("sealed"):
             tidemark(folder, "fault", "partition", "A,D", "C", check=True)
-            retire = subprocess.Popen([BIN, "retire", "B", "--heir", "A", "--yes", "--dir", folder], stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
+            retire = subprocess.Popen([BIN, "retire", "B", "--heir", "A", "--yes", "--lost", "--dir", folder], stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
             try:
                 await_true(lambda: any(status(folder, site)["nodes"][0].get("placement", {}).get("number") for site in "AD"), "B was not removed")
             finally:

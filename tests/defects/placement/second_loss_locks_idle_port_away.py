@@ -77,7 +77,7 @@ def faults_after_two_losses(case):
         change = lambda: placement_at(folder, sites["B"]).get("change") or {}
         run_until(folder, ["retire", "B", "--heir", "A", "--yes"], lambda: change().get("stage") == "switch", sites["A"])
         if case == "removed":
-            run_until(folder, ["retire", "A", "--heir", "C", "--yes"], lambda: change().get("number", 0) > 1, sites["C"])
+            run_until(folder, ["retire", "A", "--heir", "C", "--yes", "--lost"], lambda: change().get("number", 0) > 1, sites["C"])
         else:
             os.kill(sites["C"]["nodes"][0]["pid"], signal.SIGKILL)
         time.sleep(2)

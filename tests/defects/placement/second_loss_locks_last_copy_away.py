@@ -59,7 +59,7 @@ def read_after_two_losses(case):
         first = before["number"]
         heir = "B" if case == "filled" else "C"
         is_removed = lambda: change().get("number", 0) > first
-        run_until(folder, ["retire", "A", "--heir", heir, "--yes"], is_removed, sites["C"])
+        run_until(folder, ["retire", "A", "--heir", heir, "--yes", "--lost"], is_removed, sites["C"])
         after = placement()
         last = after.get("change") or not_staged(f"{case}: B shows no change")
         if last["number"] > first + 1 and last["stage"] != "announce":

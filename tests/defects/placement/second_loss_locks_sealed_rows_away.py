@@ -35,7 +35,7 @@ with cluster(TOML, "--memory", "128") as (folder, sites):
     tidemark(folder, "fault", "kill", "B", check=True)
     # So the retirement gets no further than the removal, at the one site that coordinates it.
     tidemark(folder, "fault", "partition", "A", "C", check=True)
-    words = [BIN, "retire", "B", "--heir", "A", "--yes", "--dir", folder]
+    words = [BIN, "retire", "B", "--heir", "A", "--yes", "--lost", "--dir", folder]
     retire = subprocess.Popen(words, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
     try:
         await_true(lambda: status(folder, "A")["nodes"][0].get("placement", {}).get("number", 0) >= 1, "A did not remove B")

@@ -18,7 +18,8 @@ use crate::{
 
 const NO_SOURCE: &str = "this node needs a copy of the site's store, and no member within reach has a sound one that is \
                          recent enough. Start or reconnect every member. If all are up, the site waits for an operator: \
-                         delete nothing, and mend a damaged-store-* folder as docs/runbook-disks.md describes";
+                         delete nothing, and mend a damaged-store-* folder as docs/runbook-disks.md describes. If none can be \
+                         mended, retire the site with `tidemark retire --lost --backup DIR`, as in docs/lost-port.md";
 
 impl Node {
     /// Whether it refuses clients' writes for lack of room.

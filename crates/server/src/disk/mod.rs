@@ -27,7 +27,8 @@ const FULL_RETRY: Duration = Duration::from_millis(200);
 const SPACE_INTERVAL: Duration = Duration::from_millis(500);
 
 const ONLY_COPY: &str = "This is its site's only node, so no other has its data, and nothing was discarded. Repair \
-                         the disk, or restore the folder from a backup";
+                         the disk. If that fails and there are other sites, retire this one with `tidemark retire --lost \
+                         --backup DIR`, as in docs/lost-port.md";
 
 pub struct Disk {
     folder: DataFolder,

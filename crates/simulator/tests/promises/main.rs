@@ -18,6 +18,7 @@ mod leaders_links;
 mod long_runs;
 mod long_waits;
 mod lost_changes;
+mod lost_coordinators;
 mod many_ports;
 mod reseeds;
 mod resending;

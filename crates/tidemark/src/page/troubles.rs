@@ -3,7 +3,7 @@
 
 use serde::Serialize;
 use tidemark_base::Mode;
-use tidemark_core::{Status, StreamStatus};
+use tidemark_core::{Status, StreamStatus, advice_on_lost_disks};
 use tidemark_plan::Planned;
 
 use super::overview::{NodeState, Site};
@@ -17,6 +17,8 @@ pub struct Trouble {
     site: String,
     title: String,
     effects: Vec<Effect>,
+    /// What an operator can do, if the site may not get well by itself.
+    advice: Option<String>,
 }
 
 #[derive(Serialize)]
@@ -44,6 +46,9 @@ impl Evidence<'_> {
         let (mut effects, is_cut_off) = (self.refused_elsewhere(site), self.is_cut_off(site));
         let is_missed = !effects.is_empty();
         let full = site.nodes.iter().filter(|node| node.is_disk_full).map(|node| &node.name[..]);
+        let may_have_heir = !site.has_leader() && self.sites.iter().any(Site::has_leader);
+        let own_advice = site.status.as_ref().and_then(|status| status.advice.clone());
+        let advice = own_advice.or_else(|| may_have_heir.then(|| advice_on_lost_disks(name)));
         let title = if !site.has_leader() {
             effects.push(refused(
                 "55T01",
@@ -51,6 +56,8 @@ impl Evidence<'_> {
                 "A write must reach a majority of its nodes.",
             ));
             format!("{name} has no leader")
+        } else if advice.is_some() {
+            format!("{name} is waiting")
         } else if is_cut_off {
             effects.extend(self.refused_inside(site));
             format!("{name} is cut off")
@@ -70,7 +77,7 @@ impl Evidence<'_> {
                 why,
             });
         }
-        Some(Trouble { site: name.clone(), title, effects })
+        Some(Trouble { site: name.clone(), title, effects, advice })
     }
 
     /// A site that is cut off misses everyone. That is its own trouble, and not theirs.

@@ -224,7 +224,7 @@ fn a_lost_site_gets_back_rows_whose_parents_come_later_and_a_backup_says_what_is
     cluster.run("backup saved");
     write_once(&cluster, "A", "CREATE TABLE later (port text PRIMARY KEY)");
     cluster.run("fault kill B");
-    cluster.run("retire B --heir A --yes --backup saved");
+    cluster.run("retire B --heir A --yes --lost --backup saved");
     assert_eq!(ask(&cluster, "A", "SELECT count(*) FROM staff, tags"), "2");
     assert_eq!(ask(&cluster, "A", "INSERT INTO tags VALUES (7, 'A')"), "0A000");
     let said = cluster.run("backup second");

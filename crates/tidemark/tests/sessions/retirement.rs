@@ -124,7 +124,7 @@ fn of_a_lost_site_all_that_any_other_has_read_stays_and_the_rest_waits_to_be_acc
         "{shown}"
     );
 
-    assert!(cluster.run("retire B --heir A --yes --timeout 120").contains("--accept"));
+    assert!(cluster.run("retire B --heir A --yes --lost --timeout 120").contains("--accept"));
     cluster.await_rows("A", "INSERT INTO notes VALUES ('B', 1) ON CONFLICT DO NOTHING", "");
     let kept = eventually(|| notes_at(&cluster, "A", "B"), |ids| ids.contains(&1));
     assert!(kept.is_superset(&read_at_c));
@@ -163,7 +163,7 @@ fn the_last_survivor_can_be_backed_up_if_a_second_site_is_lost_while_rows_are_se
     // So the retirement gets no further than the removal.
     cluster.run("fault partition A C");
     let mut retire =
-        cluster.command("retire B --heir A --yes").stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap();
+        cluster.command("retire B --heir A --yes --lost").stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap();
     eventually(|| cluster.node_status("A-1")["placement"]["number"].as_u64(), |&number| number >= Some(1));
     retire.kill().and_then(|()| retire.wait()).unwrap();
     cluster.run("fault kill C");
@@ -192,7 +192,7 @@ fn a_site_that_has_stopped_since_a_holder_has_more_can_be_retired_with_all_that_
     let log = || std::fs::read_to_string(cluster.path("data/logs/B-1.log")).unwrap();
     eventually(log, |log| log.contains("has later data from this site"));
     eventually(|| cluster.report("retire B --heir A"), |shown| shown.contains("LOST"));
-    cluster.run("retire B --heir A --yes --timeout 120");
+    cluster.run("retire B --heir A --yes --lost --timeout 120");
     cluster.await_notes("A", "B", &[1]);
 }
 
@@ -250,7 +250,7 @@ fn a_frozen_site_that_was_retired_as_lost_stops_when_it_wakes() {
     cluster.await_notes("C", "B", &[1]);
     far.signal(Signal::STOP);
     eventually(|| cluster.report("retire C --heir A"), |shown| shown.contains("LOST"));
-    cluster.run("retire C --heir A --yes --accept --timeout 120");
+    cluster.run("retire C --heir A --yes --lost --accept --timeout 120");
     far.signal(Signal::CONT);
     let status = eventually(|| far.0.try_wait().unwrap(), Option::is_some);
     assert_eq!(status.unwrap().code(), Some(tidemark_server::EXIT_RETIRED), "{status:?}");

@@ -15,6 +15,7 @@ use tidemark_wire::message::Ping;
 
 use crate::DiskError;
 use crate::context::Context;
+use crate::remains::advice_on_lost_disks;
 use crate::site::Frontier;
 
 pub(in crate::leader) struct Recognition {
@@ -78,8 +79,9 @@ impl Recognition {
             && now.since(self.began_leading) > self.context.tuning.timeouts.wait_max
         {
             return Err(DiskError::Failed(format!(
-                "{} has data from this site that none of this site's nodes has; restore their disks",
-                self.context.name(site)
+                "{} has data from this site that none of this site's nodes has; restore their disks. {}",
+                self.context.name(site),
+                advice_on_lost_disks(self.context.name(self.context.site))
             )));
         }
         Ok(())
@@ -110,8 +112,9 @@ impl Recognition {
     fn objection(&self, site: SiteId) -> String {
         format!(
             "the site waits for an operator: its disks are empty, but {} remembers that it had data. Stop all its nodes \
-             and put their disks back. If those are gone, restore a backup into a new cluster",
-            self.context.name(site)
+             and put their disks back. {}",
+            self.context.name(site),
+            advice_on_lost_disks(self.context.name(self.context.site))
         )
     }
 }

@@ -18,6 +18,7 @@ use self::cursor::Cursor;
 pub(in crate::leader) use self::recent::Recent;
 use super::reseed::Reseed;
 use crate::context::Context;
+use crate::remains::advice_on_lost_disks;
 use crate::leader::Host;
 use crate::leader::contacts::Contacts;
 use crate::leader::time::clocks::Clocks;
@@ -98,7 +99,8 @@ impl Sender {
         }
         let holder = self.context.name(*holder);
         Err(DiskError::Failed(format!(
-            "{holder} has later data from this site than its nodes have; restore their disks"
+            "{holder} has later data from this site than its nodes have; restore their disks. {}",
+            advice_on_lost_disks(self.context.name(self.context.site))
         )))
     }
 

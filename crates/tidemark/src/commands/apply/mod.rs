@@ -16,12 +16,14 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use tidemark_base::{Placement, PlanSpec, Stage};
+use tidemark_plan::Cluster;
 
 use self::standing::Standing;
 use self::target::Target;
 use crate::local::{Folder, FolderArgument};
 use crate::output::{note, say};
 use crate::source::Source;
+use crate::survey::Roster;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -52,13 +54,13 @@ The steps, which need every site, and during which transactions go on:
 pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let (source, folder) = (Source::read(&arguments.cluster)?, arguments.folder.open()?);
     let (cluster, roster) = (source.cluster()?, folder.roster()?);
-    let standing = Standing::ask(&folder, &roster).await?;
+    let standing = Standing::ask(&folder, &with_admin_sites_of(&cluster, folder.roster()?)).await?;
     let target = Target::new(cluster, &folder, &roster, &standing, arguments.dry_run);
     let mut target = target.with_context(|| format!("cannot apply {}; nothing has been changed", source.name))?;
     if !target.is_new && standing.unfinished.is_none() && !standing::is_in_force_everywhere(&roster, &target.plan).await
     {
         say!("Not every node is known to go by this file, so it has to be put in force.");
-        target.renew();
+        target.renew(&standing);
     }
     describe(&standing, &target);
     if arguments.dry_run {
@@ -74,6 +76,17 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
             "the change has not ended within {patience:?}. Run this again to follow it, or with the old file to undo it"
         )
     })?
+}
+
+/// The folder has the list that the last change leads to, and the file that undoes it has the one in force. Both are the operator's word.
+fn with_admin_sites_of(file: &Cluster, mut roster: Roster) -> Roster {
+    let (listed, more) = (&mut roster.cluster.settings.admin_sites, &file.settings.admin_sites);
+    // An empty list means every site.
+    match listed.is_empty() || more.is_empty() {
+        true => listed.clear(),
+        false => listed.extend(more.iter().cloned()),
+    }
+    roster
 }
 
 fn describe(standing: &Standing, target: &Target) {

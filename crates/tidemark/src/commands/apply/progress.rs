@@ -7,7 +7,7 @@ use tidemark_base::{Plan, PlanSpec, Stage};
 use tidemark_core::ChangeStatus;
 use tidemark_server::AdminRefusal;
 
-use super::standing::{Standing, leaders};
+use super::standing::{IF_ADMIN_SITES_ARE_LOST, Standing, leaders};
 use crate::local::Child;
 use crate::output::note;
 use crate::survey::{Roster, ask_each};
@@ -59,7 +59,12 @@ fn choose_coordinator(standing: &Standing, new: &Plan) -> anyhow::Result<String>
     // One that stands at the fence of an older change would refuse, and a lost coordinator will never tell it of the last.
     let serving = allowed.iter().copied().filter(|&site| standing.serving.contains(site));
     let site = earlier.or_else(|| serving.min_by_key(|&site| standing.outdated.contains(site)));
-    let trouble = || format!("none of the sites that may change the placement serves: {}", allowed.join(", "));
+    let trouble = || {
+        format!(
+            "none of the sites that may change the placement serves: {}. {IF_ADMIN_SITES_ARE_LOST}",
+            allowed.join(", ")
+        )
+    };
     Ok(site.with_context(trouble)?.to_owned())
 }
 
@@ -143,10 +148,20 @@ mod tests {
         let plan = tidemark_plan::plan(&Cluster::parse(file).unwrap()).plan;
         let choose = |serving: &[&str], outdated: &[&str]| {
             let [serving, outdated] = [serving, outdated].map(|sites| sites.iter().map(ToString::to_string).collect());
-            let (unfinished, last_coordinator, layouts, homes, reached) = Default::default();
+            let (unfinished, last_coordinator, layouts, homes, reached, highest_number) = Default::default();
             let (in_force, aim) = (plan.clone(), plan.clone());
-            let it =
-                Standing { in_force, aim, unfinished, last_coordinator, layouts, homes, reached, serving, outdated };
+            let it = Standing {
+                in_force,
+                aim,
+                unfinished,
+                last_coordinator,
+                layouts,
+                homes,
+                reached,
+                serving,
+                outdated,
+                highest_number,
+            };
             choose_coordinator(&it, &plan).unwrap()
         };
         assert_eq!([choose(&["A", "B"], &[]), choose(&["A", "B"], &["A"]), choose(&["A"], &["A"])], ["A", "B", "A"]);

@@ -16,6 +16,10 @@ use crate::survey::{Member, Roster, ask_each, leader};
 
 /// Long enough for an election.
 const PATIENCE: Duration = Duration::from_secs(5);
+/// A site that is not believed could use up all the numbers of changes, by claiming to have heard of the last.
+const UNCONFIRMED_CHANGES_MAX: u32 = 1000;
+pub const IF_ADMIN_SITES_ARE_LOST: &str = "If no admin site will come back, add a survivor to the admin_sites in the folder's \
+    resolved-cluster.toml, and restart every surviving node with that file";
 
 pub struct Standing {
     pub in_force: Plan,
@@ -34,6 +38,9 @@ pub struct Standing {
     pub serving: BTreeSet<String>,
     /// Those of these that have not heard of the last change.
     pub outdated: BTreeSet<String>,
+    /// The highest number of a change that any site has heard of. A lost coordinator may have told no admin site of its last, and
+    /// those that it has told ignore any other with that number.
+    pub highest_number: u32,
 }
 
 impl Standing {
@@ -55,12 +62,14 @@ impl Standing {
     async fn ask_once(roster: &Roster) -> anyhow::Result<Self> {
         let mut leaders = leaders(roster.members.iter()).await;
         let reached = leaders.iter().map(|(member, _)| member.site.clone()).collect();
-        leaders.retain(|(_, status)| status.core.serving);
         let progress = |status: &NodeStatus| status.core.placement.change.as_ref().map(|it| (it.number, it.stage));
+        let heard_of = Vec::from_iter(leaders.iter().filter_map(|(_, status)| Some(progress(status)?.0)));
+        leaders.retain(|(_, status)| status.core.serving);
         anyhow::ensure!(!leaders.is_empty(), "no site of the cluster serves");
         let believed = ask_admin_sites(roster, &leaders).await?.into_iter().max_by_key(|(it, _)| progress(it));
         let (status, Plans { in_force, aim, layouts, homes }) = believed.context(
-            "the sites disagree on the admin_sites, so none can be believed; correct those in the folder's resolved-cluster.toml",
+            "none of the folder's admin_sites that serve is one by the others' word. If a change of that list was cut short, \
+             `tidemark apply` the file that is in force: the old one before the step `switch`, and the new one from there on",
         )?;
         let change = status.core.placement.change.as_ref();
         anyhow::ensure!(
@@ -70,7 +79,10 @@ impl Standing {
         let is_behind = |(_, other): &(Member, NodeStatus)| progress(other) < progress(status);
         let unfinished = change.filter(|it| it.stage != Stage::Settled || leaders.iter().any(is_behind)).cloned();
         let is_outdated = |it: &NodeStatus| progress(it).map(|it| it.0) < change.map(|it| it.number);
+        let number = change.map_or(in_force.placement.number, |it| it.number);
+        let plausible = heard_of.into_iter().filter(|it| it.saturating_sub(number) <= UNCONFIRMED_CHANGES_MAX);
         Ok(Self {
+            highest_number: plausible.fold(number, u32::max),
             aim: aim.as_ref().filter(|_| unfinished.is_some()).unwrap_or(&in_force).to_plan(),
             in_force: in_force.to_plan(),
             last_coordinator: change.map(|change| change.coordinator.clone()),
@@ -93,7 +105,10 @@ async fn ask_admin_sites<'a>(
     let admits = |list: &BTreeSet<String>, member: &Member| list.is_empty() || list.contains(&member.site);
     let listed = &roster.cluster.settings.admin_sites;
     let asked = Vec::from_iter(leaders.iter().filter(|(member, _)| admits(listed, member)));
-    anyhow::ensure!(!asked.is_empty(), "none of the sites that may change the placement serves: {listed:?}");
+    anyhow::ensure!(
+        !asked.is_empty(),
+        "none of the sites that may change the placement serves: {listed:?}. {IF_ADMIN_SITES_ARE_LOST}"
+    );
     let answers = ask_each(asked.iter().map(|(member, _)| member), async |member| member.admin.plans().await).await;
     let answers = answers.into_iter().collect::<Result<Vec<_>, _>>()?;
     let lists = BTreeSet::from_iter(answers.iter().map(|plans| plans.in_force.settings().admin_sites.clone()));

@@ -57,13 +57,13 @@ impl Target {
         let last = standing.number().max(roster.cluster.placement_number);
         let is_aimed_at = PlanSpec::of(&tidemark_plan::plan(&cluster).plan).is_same_as(&PlanSpec::of(&standing.aim));
         let is_new = !is_aimed_at || last > standing.number();
-        cluster.placement_number = last + u32::from(is_new);
+        cluster.placement_number = if is_new { last.max(standing.highest_number) + 1 } else { last };
         Ok(Self { plan: tidemark_plan::plan(&cluster).plan, cluster, is_new, _ports })
     }
 
     /// Makes a change of a target that seemed to be in force.
-    pub fn renew(&mut self) {
-        self.cluster.placement_number += 1;
+    pub fn renew(&mut self, standing: &Standing) {
+        self.cluster.placement_number = self.number().max(standing.highest_number) + 1;
         (self.plan, self.is_new) = (tidemark_plan::plan(&self.cluster).plan, true);
     }
 

@@ -11,19 +11,19 @@ mod indexes;
 mod losses;
 pub mod moved_rows;
 
-use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, bail, ensure};
-use tidemark_base::{Copies, LayoutId, Lineage, OwnerId, Placement, PlacementSpec, SiteId, Stage, StreamEnd};
+use anyhow::{Context, anyhow, bail, ensure};
+use tidemark_base::{Lineage, Placement, PlacementSpec, Stage};
+use tidemark_core::Remains;
 use tidemark_harness::Topology;
 use tidemark_plan::{Cluster, Retirement, RetirementStep};
 
 use self::from_backup::Backup;
 use self::losses::Losses;
-use super::apply::standing::{Standing, leaders};
+use super::apply::standing::{IF_ADMIN_SITES_ARE_LOST, Standing, leaders};
 use super::apply::{nodes, progress, voters};
 use crate::local::{Folder, FolderArgument};
 use crate::output::{note, say};
@@ -51,9 +51,13 @@ pub struct Arguments {
     #[command(flatten)]
     folder: FolderArgument,
 
-    /// Do it. For a site that no other can reach, this also attests that it has been stopped for good
+    /// Do it. Without this, it only says what would be kept and lost
     #[arg(long)]
     yes: bool,
+
+    /// If no other site hears from it, give up all that it has committed and not yet sent. This attests that it has been stopped for good
+    #[arg(long)]
+    lost: bool,
 
     /// A folder from `tidemark backup`, for the rows of a lost site that no other site has a copy of
     #[arg(long, value_name = "DIR")]
@@ -80,6 +84,8 @@ struct Job {
     /// The same with the idle one, which still votes and adopts steps.
     present: Roster,
     is_lost: bool,
+    /// Whether it is lost and has not handed over, so that its removal gives up its last writes.
+    gives_up_writes: bool,
     backup: Option<Arc<Backup>>,
     /// What the operator has been told will be kept and lost. `--accept` covers no more than this.
     shown: Losses,
@@ -89,10 +95,16 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let site = &arguments.site;
     let prepared = Job::prepare(arguments.folder.open()?, &arguments).await;
     let job = prepared.with_context(|| format!("cannot retire {site}; nothing has been changed"))?;
+    let lacks_consent = job.gives_up_writes && !arguments.lost;
     if !arguments.yes {
-        say!("\nNothing has been changed. Add --yes to go on.");
+        say!("\nNothing has been changed. Add --yes{} to go on.", if lacks_consent { " --lost" } else { "" });
         return Ok(());
     }
+    ensure!(
+        !lacks_consent,
+        "{site} cannot hand over, and nothing has been changed. Bring it back, and run this again. If it is gone for good, \
+         make sure that it is stopped, and add --lost to give up its last writes"
+    );
     let patience = Duration::from_secs(arguments.timeout.unwrap_or(u32::MAX.into()));
     let outcome = tokio::time::timeout(patience, job.carry_out(arguments.accept)).await;
     let outcome = outcome.with_context(|| format!("it has not ended within {patience:?}")).flatten();
@@ -122,7 +134,16 @@ impl Job {
         let survivors = roster_of(without_retired(&listed.cluster, &handed_over, |_| true))?;
         let last = tidemark_plan::plan(&survivors.cluster).plan;
         let retirement = Retirement { site: site.into(), heir: heir.into(), last };
-        let mut job = Self { folder, retirement, survivors, present, is_lost: false, backup, shown: Losses::default() };
+        let mut job = Self {
+            folder,
+            retirement,
+            survivors,
+            present,
+            is_lost: false,
+            gives_up_writes: false,
+            backup,
+            shown: Losses::default(),
+        };
         let standing = job.standing().await?;
         job.check_is_next(&standing)?;
         job.check_folder_is_current(&standing)?;
@@ -135,8 +156,20 @@ impl Job {
             job.is_lost = !job.is_heard_within(WATCHED_FOR).await;
         }
         job.check_earlier_loss(&standing, arguments).await?;
-        match job.retirement.next_step(in_force, job.is_lost) {
+        job.preview(&standing, &roster).await?;
+        Ok(job)
+    }
+
+    /// Says what would be kept and lost. `roster` still has the site.
+    async fn preview(&mut self, standing: &Standing, roster: &Roster) -> anyhow::Result<()> {
+        let (Retirement { site, heir, .. }, in_force) = (&self.retirement, &standing.in_force);
+        let step = self.retirement.next_step(in_force, false);
+        match self.retirement.next_step(in_force, self.is_lost) {
             Some(RetirementStep::HandOver) => {
+                // One that has lost its disks is still heard by those that never had its stream.
+                if let Some(advice) = leaders(roster.members_of(site)).await.pop().and_then(|(_, it)| it.core.advice) {
+                    bail!("{site} is running, but cannot hand over: {advice}");
+                }
                 say!("{site} is alive, and hands over all its rows to {heir}. No row will be lost.");
                 say!(
                     "It then serves no client, and can never rejoin. Its request ids and change feeds are handed over too."
@@ -152,22 +185,23 @@ impl Job {
                 if !leaders(roster.members_of(site)).await.is_empty() {
                     note!("warning: {site} is running, and only cut off. Mend the link, and it can hand over alive.");
                 }
-                let (ends, dropped) = job.remains(&standing).await?;
+                self.gives_up_writes = true;
+                let Remains { ends, dropped } = self.remains(standing).await?;
                 let sealed = in_force.placement.after_losing(site, heir, dropped);
-                job.shown = Losses::of(&sealed.with_stream_ends(ends), &standing, job.backup.as_deref());
+                self.shown = Losses::of(&sealed.with_stream_ends(ends), standing, self.backup.as_deref());
             }
             Some(RetirementStep::Gather) => {
                 say!("{site} has been removed, and its rows have yet to be gathered.");
-                let gathered = in_force.placement.spec().with_stream_ends(job.remains(&standing).await?.0);
-                job.shown = Losses::of(&gathered, &standing, job.backup.as_deref());
+                let gathered = in_force.placement.spec().with_stream_ends(self.remains(standing).await?.ends);
+                self.shown = Losses::of(&gathered, standing, self.backup.as_deref());
             }
             Some(RetirementStep::Accept) => {
-                job.shown = Losses::of(in_force.placement.spec(), &standing, job.backup.as_deref())
+                self.shown = Losses::of(in_force.placement.spec(), standing, self.backup.as_deref())
             }
             None => say!("{site} has already been retired."),
         }
-        job.shown.show();
-        Ok(job)
+        self.shown.show();
+        Ok(())
     }
 
     async fn carry_out(&self, may_accept: bool) -> anyhow::Result<()> {
@@ -180,8 +214,10 @@ impl Job {
             if standing.in_force.placement.site_named(site).is_none() && self.idle_site().is_none() {
                 self.record(&standing)?;
             }
-            if step == Some(RetirementStep::Seal) && self.has_unfinished_removal(&standing).await? {
-                self.repeat_removal(&standing).await?;
+            if step == Some(RetirementStep::Seal)
+                && let Some(spec) = self.unfinished_removal(&standing).await?
+            {
+                self.repeat_removal(&standing, spec).await?;
                 continue;
             }
             // A removal replaces whatever was waiting for the lost site.
@@ -282,35 +318,42 @@ impl Job {
             self.load_request_ids(standing).await?;
         }
         // Every survivor has removed the site before the ends are gathered, so they are final. Each checks its own again.
-        let (ends, dropped) = self.remains(standing).await?;
-        let number = standing.number().max(self.survivors.cluster.placement_number) + 1;
+        let Remains { ends, dropped } = self.remains(standing).await?;
+        let number = self.next_number(standing);
         let plan = self.retirement.plan_amid_change(step, &standing.in_force, ends, dropped, number);
         let coordinator = progress::begin_plan(&self.survivors, standing, &plan).await?;
         self.follow(&coordinator, number, Some(step)).await
     }
 
-    /// Whether some site has missed the removal of an idle one. Only the coordinator tells of that, and it may be the lost site.
-    async fn has_unfinished_removal(&self, standing: &Standing) -> anyhow::Result<bool> {
+    /// The placement without an idle site, if only some of the survivors have heard of its removal. Only the coordinator tells of
+    /// that, and it may be the lost site.
+    async fn unfinished_removal(&self, standing: &Standing) -> anyhow::Result<Option<PlacementSpec>> {
         let spec = standing.in_force.placement.spec();
-        for (leader, status) in leaders(self.present.members.iter()).await {
-            if status.core.serving
-                && status.core.placement.number < spec.number
-                && leader.admin.plans().await?.in_force.placement.site_removed_by(spec).is_some()
-            {
-                return Ok(true);
+        // If no admin site has heard of it, another's word will do, since a site that has handed over may be removed in any case.
+        let idle = self.idle_site().filter(|_| standing.unfinished.is_none() && spec.loss.is_none());
+        for (leader, status) in leaders(self.survivors.members.iter()).await {
+            if !status.core.serving || status.core.placement.number == spec.number {
+                continue;
+            }
+            let its_own = leader.admin.plans().await?.in_force.placement;
+            if its_own.site_removed_by(spec).is_some() {
+                return Ok(Some(spec.clone()));
+            }
+            if let Some(removed) = spec.site_removed_by(&its_own).filter(|it| Some(it.as_str()) == idle) {
+                return Ok(Some(spec.without(removed)));
             }
         }
-        Ok(false)
+        Ok(None)
     }
 
-    /// Has a survivor put the plan in force again, and waits for all but the lost site.
-    async fn repeat_removal(&self, standing: &Standing) -> anyhow::Result<()> {
+    /// Has a survivor put `spec` in force, and waits for all but the lost site.
+    async fn repeat_removal(&self, standing: &Standing, spec: PlacementSpec) -> anyhow::Result<()> {
         note!("Telling the other sites of the last removal.");
-        let (in_force, number) = (&standing.in_force, standing.number() + 1);
-        let placement = Placement::new(PlacementSpec { number, ..in_force.placement.spec().clone() });
+        let (in_force, number) = (&standing.in_force, self.next_number(standing));
+        let placement = Placement::new(PlacementSpec { number, ..spec });
         progress::begin_plan(&self.survivors, standing, &in_force.with_placement(placement, in_force)).await?;
         let start = Instant::now();
-        while self.has_unfinished_removal(standing).await? {
+        while leaders(self.survivors.members.iter()).await.iter().any(|(_, it)| it.core.placement.number < number) {
             ensure!(start.elapsed() < PATIENCE, "some site has yet to hear of the last removal");
             tokio::time::sleep(POLL_INTERVAL).await;
         }
@@ -473,23 +516,15 @@ impl Job {
         false
     }
 
-    /// How far the site's stream has got at each of the others, and which copies those are about to drop.
-    async fn remains(&self, standing: &Standing) -> anyhow::Result<(BTreeMap<SiteId, StreamEnd>, Copies)> {
-        let mut leaders = leaders(self.present.members.iter()).await;
-        // A site that is joining or idle does not serve.
-        let number = standing.in_force.placement.spec().number;
-        leaders.retain(|(_, status)| status.core.serving || status.core.placement.number >= number);
-        let (mut ends, mut dropped) = (BTreeMap::new(), Copies::new());
-        for site in &self.present.cluster.sites {
-            let status = leaders.iter().find(|(member, _)| member.site == site.name);
-            let status = &status.with_context(|| format!("{} has no leader", site.name))?.1.core.placement;
-            let id = standing.in_force.placement.site_named(&site.name).context("the placement has changed")?;
-            ends.insert(id, status.stream_ends.get(&self.retirement.site).copied().unwrap_or(StreamEnd::NOTHING));
-            for &(layout, owner) in status.change.iter().flat_map(|change| &change.dropping) {
-                dropped.entry((LayoutId(layout), OwnerId(owner))).or_default().push(id);
-            }
-        }
-        Ok((ends, dropped))
+    async fn remains(&self, standing: &Standing) -> anyhow::Result<Remains> {
+        let (leaders, placement) = (leaders(self.present.members.iter()).await, &standing.in_force.placement);
+        let leader_of = |site| Some(&leaders.iter().find(|(it, _)| it.site == placement.site_name(site))?.1.core);
+        Remains::of(&self.retirement.site, placement, leader_of)
+            .map_err(|site| anyhow!("{} has no leader that has caught up", placement.site_name(site)))
+    }
+
+    fn next_number(&self, standing: &Standing) -> u32 {
+        standing.highest_number.max(self.survivors.cluster.placement_number) + 1
     }
 
     /// Takes the site out of the folder, and stops its nodes if they are on this machine.
@@ -512,7 +547,8 @@ fn cluster_without(cluster: &Cluster, site: &str, heir: &str) -> anyhow::Result<
     let mut rest = cluster.retiring(site, heir);
     ensure!(
         rest.settings.admin_sites.is_empty() == cluster.settings.admin_sites.is_empty(),
-        "it is the only one of the admin_sites; add another with `tidemark apply` first"
+        "it is the only one of the admin_sites; add another with `tidemark apply` first, or undo the change that has made it so. \
+         {IF_ADMIN_SITES_ARE_LOST}"
     );
     let placement = tidemark_plan::plan(&rest).plan.placement;
     rest.order = Some(placement.sites().map(|site| placement.site_name(site).to_owned()).collect());

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use tidemark_base::Stage;
-use tidemark_core::Status;
+use tidemark_core::{Status, advice_on_lost_disks};
 use tidemark_server::{Faults, NodeStatus};
 
 use super::details::describe_node;
@@ -29,6 +29,11 @@ pub fn list(sites: &[Site], faults: &Faults) -> Vec<String> {
     for site in sites {
         let advice = site.statuses().filter_map(|status| status.core.advice.as_ref());
         lines.extend(BTreeSet::from_iter(advice.map(|advice| format!("{}: WAITING {advice}", site.name))));
+    }
+    // With no site left to be an heir, only a restore would help. A site that waits has given its own advice.
+    let unadvised = sites.iter().filter(|site| site.is_down() && site.statuses().all(|it| it.core.advice.is_none()));
+    if let ([lost], true) = (&Vec::from_iter(unadvised)[..], sites.iter().any(|site| !site.is_down())) {
+        lines.push(format!("{}.", advice_on_lost_disks(&lost.name)));
     }
     lines.extend(between_sites(sites));
     // A site that is wholly silent has had its line.

@@ -57,13 +57,14 @@ export function showTroubles(plan, { troubles, figures, sites }) {
     const streams = sites.find((site) => site.name === writer).status?.streams ?? [];
     return streams.some((stream) => stream.holder === holder && stream.bypassing && stream.reachable);
   };
-  const blocks = troubles.map(({ site, title, effects }) => {
+  const blocks = troubles.map(({ site, title, effects, advice }) => {
     const detours = plan.relays.filter((route) => route.through.includes(site) && isBypassing(route));
     const detour = detours.length > 0 && {
       what: `${detours.length} lazy ${detours.length > 1 ? "streams go" : "stream goes"} around ${site}`,
       why: "So the ports below it in the tree stay fresh.",
     };
-    return element("div.trouble", element("h3", title), [...effects, detour].filter(Boolean).map(effect));
+    const lines = [...effects, detour].filter(Boolean).map(effect);
+    return element("div.trouble", element("h3", title), advice ? [...lines, element("p.hint", `${advice}.`)] : lines);
   });
   for (const [sqlstate, rate] of Object.entries(figures.refused_per_second)) {
     if (!LOCAL_REFUSALS[sqlstate] && troubles.length) continue;

@@ -136,7 +136,9 @@ impl Coordinator {
         survivors().filter(|&site| site != context.site).for_each(|site| contacts.need(host.now, site));
         let clock = |site| {
             let report = self.reports.get(&site)?;
-            let clock = match report.step.filter(|its| its.change == step.change)? {
+            let clock = match report.step.filter(|its| its.change >= step.change)? {
+                // This site has switched, so a later change has followed this one and not replaced it. Its steps keep the tick.
+                its if its.change > step.change => its.after,
                 Step { stage: Stage::Settled, after, .. } => after,
                 _ => report.switched.filter(|it| it.awaited.is_none_or(|awaited| awaited == lost))?.clock,
             };

@@ -1,0 +1,190 @@
+//! A port's last writes are given up only on the operator's word, and the commands' own advice leads to the end of its retirement.
+
+mod support;
+
+use std::process::{Child, Stdio};
+
+use serde_json::Value;
+use support::{Cluster, NOTES, eventually};
+
+const RETIRE: &str = "retire B --heir A --yes --lost --accept --timeout 120";
+const STEPS: [&str; 6] = ["announce", "clear", "fill", "fence", "switch", "settled"];
+
+/// B comes first, and so coordinates. The links are long, so that each step takes a while.
+fn file(admin_sites: &str, holders: &str) -> String {
+    let [admin_sites, holders] = [admin_sites, holders].map(|it| Vec::from_iter(it.chars().map(String::from)));
+    format!(
+        "sites = {{ A = 1, B = 1, C = 1 }}\nlinks = {{ A = {{ B = 150, C = 20 }}, B = {{ C = 150 }} }}\ncopies.notes.B = {holders:?}\n\
+         settings = {{ order = [\"B\", \"A\", \"C\"], admin_sites = {admin_sites:?} }}"
+    )
+}
+
+fn start(file: &str) -> Cluster {
+    let cluster = Cluster::start(file, NOTES);
+    cluster.save_note("B", 1);
+    cluster.await_notes("A", "B", &[1]);
+    cluster
+}
+
+fn placement(cluster: &Cluster, site: &str) -> Value {
+    cluster.node_status(&format!("{site}-1"))["placement"].clone()
+}
+
+fn spawn(cluster: &Cluster, words: &str) -> Child {
+    cluster.command(words).stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap()
+}
+
+/// A busy machine may be a step further by then.
+fn lose_coordinator_at(cluster: &Cluster, new_file: &str, step: &str) {
+    cluster.write("new.toml", new_file);
+    let folders_file = || std::fs::read_to_string(cluster.path("data/resolved-cluster.toml")).unwrap();
+    let (before, mut apply) = (folders_file(), spawn(cluster, "apply new.toml"));
+    eventually(folders_file, |now| *now != before);
+    let index = |step: Option<&str>| STEPS.iter().position(|&it| Some(it) == step);
+    eventually(|| index(placement(cluster, "B")["change"]["stage"].as_str()), |&at| at >= index(Some(step)));
+    cluster.run("fault kill B");
+    apply.kill().and_then(|()| apply.wait()).unwrap();
+}
+
+/// Undoes the change whenever `retire` fails. That goes on waiting for the lost site, or is refused if it comes too late.
+fn retire_or_undo(cluster: &Cluster) {
+    let attempt = || {
+        let retired = cluster.command(RETIRE).output().unwrap();
+        (!retired.status.success()).then(|| (retired, cluster.command("apply cluster.toml --timeout 2").output()))
+    };
+    eventually(attempt, Option::is_none);
+    check_heir_writes(cluster, &[1]);
+}
+
+fn check_heir_writes(cluster: &Cluster, kept: &[u32]) {
+    cluster.await_rows("A", "INSERT INTO notes VALUES ('B', 100) ON CONFLICT DO NOTHING", "");
+    cluster.await_notes("A", "B", &[kept, &[100]].concat());
+    cluster.save_note("C", 1);
+}
+
+fn at_each_step(trial: impl Fn(&str) + Sync) {
+    for steps in STEPS.chunks(3) {
+        std::thread::scope(|scope| steps.iter().for_each(|step| drop(scope.spawn(|| trial(step)))));
+    }
+}
+
+#[test]
+fn a_port_that_is_cut_off_loses_nothing_without_the_operators_word() {
+    let cluster = start(&file("ABC", "A"));
+    cluster.run("fault partition B rest");
+    cluster.save_note("B", 2);
+    eventually(|| cluster.report("retire B --heir A"), |shown| shown.contains("Add --yes --lost"));
+    cluster.check_fails("retire B --heir A --yes --accept", "add --lost to give up its last writes");
+    assert!(cluster.run("retire B --heir A --lost").contains("Nothing has been changed"));
+    assert!(placement(&cluster, "A")["change"].is_null());
+
+    // The flag allows a loss, and does not ask for one.
+    cluster.run("fault heal");
+    cluster.await_notes("A", "B", &[1, 2]);
+    assert!(cluster.run(RETIRE).contains("No row will be lost"));
+    check_heir_writes(&cluster, &[1, 2]);
+}
+
+#[test]
+fn status_leads_from_a_ports_lost_disks_to_a_retirement_that_keeps_the_other_ports_writes() {
+    let advice = "`tidemark retire B --heir SITE --lost --backup DIR`";
+    let cluster = Cluster::start(&file("AB", "A").replace("notes.B = [\"A\"]", "others.B = [\"A\"]"), NOTES);
+    cluster.save_note("B", 1);
+    cluster.save_note("A", 1);
+    cluster.run("backup saved");
+    cluster.save_note("A", 2);
+    cluster.run("fault kill B");
+    eventually(|| cluster.report("status"), |screen| screen.contains(advice));
+
+    std::fs::remove_dir_all(cluster.path("data/nodes/B-1")).unwrap();
+    cluster.report("fault start B");
+    let is_advice = |line: &str| line.contains("its disks are empty") && line.contains(advice);
+    eventually(|| cluster.report("status"), |screen| screen.lines().any(is_advice));
+    cluster.check_fails("retire B --heir A --yes --timeout 20", "cannot hand over");
+    cluster.run("fault kill B");
+    cluster.run(&format!("{RETIRE} --backup saved"));
+    check_heir_writes(&cluster, &[1]);
+    cluster.await_notes("A", "A", &[1, 2]);
+}
+
+#[test]
+fn a_change_of_the_admin_sites_has_a_way_out_at_each_step_if_its_coordinator_is_lost() {
+    at_each_step(|step| {
+        let cluster = start(&file("AB", "A"));
+        lose_coordinator_at(&cluster, &file("BC", "AC"), step);
+        retire_or_undo(&cluster);
+    });
+}
+
+#[test]
+fn the_only_admin_site_can_be_retired_at_rest_or_at_any_step_once_the_survivors_files_name_another() {
+    let name_another_and_retire = |cluster: &Cluster| {
+        cluster.check_fails(RETIRE, "add a survivor to the admin_sites");
+        for name in ["data/resolved-cluster.toml", "cluster.toml"] {
+            let text = std::fs::read_to_string(cluster.path(name)).unwrap();
+            cluster.write(name, &text.replace("admin_sites = [\"B\"]", "admin_sites = [\"A\", \"B\"]"));
+        }
+        cluster.run("fault kill A,C");
+        cluster.run("fault start A,C");
+        retire_or_undo(cluster);
+        cluster.await_rows("A", "ALTER TABLE notes ADD COLUMN IF NOT EXISTS more text", "");
+    };
+    let cluster = start(&file("B", "A"));
+    cluster.run("fault kill B");
+    name_another_and_retire(&cluster);
+    at_each_step(|step| {
+        let cluster = start(&file("B", "A"));
+        lose_coordinator_at(&cluster, &file("B", "AC"), step);
+        name_another_and_retire(&cluster);
+    });
+}
+
+/// Of two changes with one number, the sites prefer B's to A's. The operator's folder knows nothing of B's.
+#[test]
+fn a_retirement_replaces_a_change_that_no_admin_site_has_heard_of() {
+    let ordered = |holders| file("AB", holders).replace("\"B\", \"A\",", "\"A\", \"B\",") + "\ncopies.notes.A = ['B']";
+    let cluster = start(&ordered("A"));
+    let before = std::fs::read_to_string(cluster.path("data/resolved-cluster.toml")).unwrap();
+    cluster.write("new.toml", &ordered("AC"));
+    cluster.run("fault kill A");
+    let mut apply = spawn(&cluster, "apply new.toml");
+    eventually(|| placement(&cluster, "C"), |it| it["change"]["coordinator"] == "B");
+    apply.kill().and_then(|()| apply.wait()).unwrap();
+    cluster.run("fault kill B");
+    cluster.write("data/resolved-cluster.toml", &before);
+    cluster.run("fault start A");
+    cluster.await_notes("A", "A", &[]);
+    cluster.run(RETIRE);
+    check_heir_writes(&cluster, &[1]);
+}
+
+#[test]
+fn a_retirement_completes_a_removal_that_no_admin_site_has_heard_of() {
+    let cluster = start(
+        "sites = { A = 1, B = 1, C = 1, D = 1 }\ncopies.notes.B = [\"A\"]\n\
+         links = { A = { B = 150, C = 150, D = 150 }, B = { C = 150, D = 150 }, C = { D = 150 } }\n\
+         settings = { order = [\"B\", \"A\", \"C\", \"D\"], admin_sites = [\"A\", \"B\"] }",
+    );
+    cluster.save_note("D", 1);
+    let hand_over = "retire D --heir C --yes --timeout 120";
+    let hand_over_until = |site, number: u32| {
+        let mut command = spawn(&cluster, hand_over);
+        eventually(|| placement(&cluster, site), |it| it["change"]["number"] == number);
+        command.kill().and_then(|()| command.wait()).unwrap();
+    };
+    hand_over_until("B", 1);
+    for site in ["A", "B", "C"] {
+        let is_over = |it: &Value| it["change"]["stage"] == "settled" && it["voters"].as_array().unwrap().len() == 3;
+        eventually(|| placement(&cluster, site), is_over);
+    }
+    cluster.run("fault partition B A,D");
+    hand_over_until("C", 2);
+    cluster.run("fault kill B");
+    assert_eq!(placement(&cluster, "A")["number"], 1);
+    // B may have told it of its removal, which ends its process.
+    cluster.report("fault start D");
+    cluster.run(RETIRE);
+    cluster.run(hand_over);
+    check_heir_writes(&cluster, &[1]);
+    cluster.await_notes("C", "D", &[1]);
+}
