@@ -1,7 +1,7 @@
-# `backup --without` two members of a group can have part of a transaction (open)
+# `backup --without` two members of a group can have part of a transaction
 
 **How it shows.** B moves 10 between two rows of a group, and only C hears of it. C then changes another column of one of them, which A does hear. B and C are lost.
-The backup has 90 and 100, where there were 100 and 100, or 90 and 110. That breaks P113's "no part of one that it lacks". The group is named as incomplete, as P114 asks, and no survivor's write is missing.
+The backup has 90 and 100, where there were 100 and 100, or 90 and 110. Its restore succeeded, and writers used those rows. That broke P113's "no part of one that it lacks". The group is named as incomplete, as P114 asks, and no survivor's write is missing.
 
 **Cause.** Each member's writes come in a stream of their own, and carry whole rows. The backup takes all that has come. It used to have [part of a reseed](backup_has_part_of_a_reseed.md) too, which is fixed.
 
@@ -33,4 +33,7 @@ could still discard most of what a member wrote after the first loss. The backup
 
 **What would prevent it** is outside the backup. Each member would pass on the others' updates ahead of its own, so that A never has C's without B's. That is a new protocol, which sends each update once for every member. It was not tried.
 
-**Test.** `tests/defects/placement/backup_has_part_of_lost_members_transaction.py`, expected to fail.
+**Fix.** The backup stays as it is. Its restore names the group, fails, and [keeps writers from the rows until they are accepted](../accepting-restored-rows.md). P113 now says so.
+
+**Test.** `tidemark/tests/backup/torn_groups.rs`, and `tests/defects/placement/backup_has_part_of_lost_members_transaction.py`. The script asked for rows that add up, which can only be had by
+dropping C's acknowledged write. It now stages the same fault, and asks for that write, the failure and the refusals.

@@ -45,6 +45,10 @@ pub struct PlacementSpec {
     #[n(8)]
     #[serde(skip)]
     pub loss: Option<Loss>,
+    /// The owners whose restored rows may have part of a transaction, until the operator has accepted them.
+    #[n(9)]
+    #[serde(skip)]
+    pub restored_unaccepted: Option<BTreeSet<OwnerId>>,
 }
 
 /// How a site holds a fragment.

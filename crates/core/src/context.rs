@@ -116,7 +116,7 @@ impl Context {
     /// Only the placement bears on safety. So a node whose file has the placement in force takes all else from the file,
     /// and an operator can still change a setting by restarting with it.
     fn prefer_configured(&self, settled: Arc<Plan>) -> Arc<Plan> {
-        let is_same = settled.placement.spec() == self.configured.placement.spec();
+        let is_same = settled.placement.spec().as_in_file() == *self.configured.placement.spec();
         if !is_same {
             return settled;
         }
@@ -127,8 +127,9 @@ impl Context {
     /// sites are lost, nothing else can name one that may end the change.
     fn with_edited_admin_sites(&self, mut plans: [Plan; 2]) -> [Arc<Plan>; 2] {
         let Plan { placement, settings, .. } = &*self.configured;
-        let is_edited =
-            |it: &Plan| it.placement.spec() == placement.spec() && it.settings.admin_sites != settings.admin_sites;
+        let is_edited = |it: &Plan| {
+            it.placement.spec().as_in_file() == *placement.spec() && it.settings.admin_sites != settings.admin_sites
+        };
         if plans.iter().any(is_edited) {
             plans.iter_mut().for_each(|plan| plan.settings.admin_sites.clone_from(&settings.admin_sites));
         }

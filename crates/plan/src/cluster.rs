@@ -134,6 +134,7 @@ impl Cluster {
             homes: Some(self.homes.clone()).filter(|homes| !homes.is_empty()),
             heirs: self.heirs.clone(),
             loss: None,
+            restored_unaccepted: None,
         }
     }
 }

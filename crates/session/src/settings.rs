@@ -8,9 +8,9 @@ use std::time::Duration;
 use tidemark_base::Position;
 use tidemark_core::Freshness;
 use tidemark_sql::setting::{
-    INHERITED, Kind, Known, LOGIN_TIME_ZONE, RESTORING, TEXT_KEYS_NAME_OWNERS, TRUST_EXISTING_ROWS,
-    USE_UNACCEPTED_ROWS, WITHOUT_SITES, WRITE_OWNERS, changed, check_free, inherited, known, parse_duration,
-    show_duration,
+    AT, INHERITED, KNOWN_DUMP_EDITION, Kind, Known, LOGIN_TIME_ZONE, RESTORING, TEXT_KEYS_NAME_OWNERS,
+    TRUST_EXISTING_ROWS, USE_UNACCEPTED_ROWS, WITHOUT_SITES, WRITE_OWNERS, changed, check_free, inherited, known,
+    parse_duration, show_duration,
 };
 pub use tidemark_sql::setting::{KNOWN, parse_bool, unrecognized};
 use tidemark_sql::{Column, SettingCall};
@@ -170,6 +170,7 @@ impl Settings {
             _ => self.set_other(name, value)?,
         }
         if !name.starts_with("tidemark.")
+            || [AT, KNOWN_DUMP_EDITION].contains(&name)
             || inherited(name).is_some()
             || [RESTORING, TEXT_KEYS_NAME_OWNERS, TRUST_EXISTING_ROWS, USE_UNACCEPTED_ROWS, WITHOUT_SITES, WRITE_OWNERS]
                 .contains(&name)

@@ -73,6 +73,12 @@ pub const USE_UNACCEPTED_ROWS: &str = "tidemark.use_unaccepted_rows";
 /// to send. `backup --without` uses it.
 pub const WITHOUT_SITES: &str = "tidemark.without_sites";
 
+/// The position that reads are made at, if it is not the present.
+pub const AT: &str = "tidemark.at";
+
+/// The latest [edition](crate::DUMP_EDITION) of the dump that the client can save in full.
+pub const KNOWN_DUMP_EDITION: &str = "tidemark.known_dump_edition";
+
 /// Among a session's changed settings: a zone other than UTC that its driver has sent at login. SET cannot name it.
 pub const LOGIN_TIME_ZONE: &str = "TimeZone at login";
 
@@ -164,7 +170,8 @@ pub const KNOWN: &[Known] = &[
     quiet("tcp_keepalives_idle", Kind::Free("0")),
     quiet("tcp_keepalives_interval", Kind::Free("0")),
     quiet("tidemark.after", Kind::Field("")),
-    quiet("tidemark.at", Kind::Field("")),
+    quiet(AT, Kind::Field("")),
+    quiet(KNOWN_DUMP_EDITION, Kind::Free("")),
     quiet("tidemark.lag_ms", Kind::Session),
     quiet("tidemark.max_lag", Kind::Field("")),
     quiet("tidemark.position", Kind::Session),

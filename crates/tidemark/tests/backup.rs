@@ -9,6 +9,8 @@ mod migrations;
 #[path = "backup/round_trip.rs"]
 mod round_trip;
 mod support;
+#[path = "backup/torn_groups.rs"]
+mod torn_groups;
 
 use std::fs;
 use std::os::unix::fs::PermissionsExt;

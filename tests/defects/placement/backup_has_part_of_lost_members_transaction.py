@@ -3,7 +3,7 @@
 
 `backup --without B --without C` has that row with B's change in it, and the other without. It names the group as incomplete.
 Cause: each member's writes come in a stream of their own, and the backup takes all that has come.
-Correct: the rows add up to 200.
+Correct: C's write is kept. Unless the rows add up to 200, `restore` names the group and fails, and no writer can use them until they are accepted.
 """
 import time
 from common import attempt, cluster, connect, not_staged, tidemark, verdict
@@ -39,4 +39,18 @@ with cluster(TOML, "--memory", "128") as (folder, sites):
     if not any(tidemark(folder, "backup", saved, "--without", "B", "--without", "C").returncode == 0 for _ in range(3)):
         not_staged("the backup failed")
     free = [int(line.split("\t")[2]) for line in open(f"{saved}/table-1.txt")]
-    verdict(sum(free) != 200, f"the backup has {free}")
+    if "seen" not in open(f"{saved}/table-1.txt").read():
+        verdict(True, "the backup lacks C's write")
+    if sum(free) == 200:
+        not_staged("B's transaction came whole")
+    tidemark(folder, "down")
+    with cluster(TOML, "--memory", "128") as (other, sites):
+        restored = tidemark(other, "restore", saved)
+        uses = "UPDATE slots SET note = '' WHERE owner = 'G'", "INSERT INTO slots SELECT 'A', id, free FROM slots WHERE owner = 'G' ON CONFLICT DO NOTHING"
+        answers = [attempt(connect(sites["A"]), text) for text in uses]
+        if not restored.returncode or "The rows of G" not in restored.stderr or answers != ["55T02"] * 2:
+            verdict(True, f"the backup has {free}, its restore ended with {restored.returncode}, and writers got {answers}")
+        tidemark(other, "restore", "--accept", check=True)
+        for text in uses:
+            insist("A", text)
+        verdict(False, f"the backup has {free}, which waited to be accepted")

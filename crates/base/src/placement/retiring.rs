@@ -243,6 +243,11 @@ impl PlacementSpec {
         Self { loss: None, ..self.clone() }
     }
 
+    /// Without all that a cluster file cannot say.
+    pub fn as_in_file(&self) -> Self {
+        Self { loss: None, restored_unaccepted: None, ..self.clone() }
+    }
+
     /// The site that this placement has and `new` has not, if `new` retires one.
     pub fn site_removed_by<'a>(&'a self, new: &Self) -> Option<&'a String> {
         self.sites.iter().map(|(name, _)| name).find(|&name| !new.has_site(name) && new.heirs.contains_key(name))
@@ -266,9 +271,12 @@ impl PlacementSpec {
             loss.holders.values().chain(loss.leftovers.values()).flatten().all(|holder| sites.contains(holder))
                 && loss.ends.as_ref().is_none_or(|ends| ends.keys().eq(sites))
         };
+        let names = || self.sites.iter().map(|(name, _)| name).chain(self.groups.keys()).chain(self.heirs.keys());
+        let is_owner = |owner: &OwnerId| names().any(|name| self.ids.owners.get(name) == Some(&owner.0));
         self.heirs.iter().all(is_sound)
             && lists.chain(self.groups.values()).flatten().all(|site| !self.heirs.contains_key(site))
             && self.loss.iter().all(is_sound_loss)
+            && self.restored_unaccepted.iter().flatten().all(is_owner)
     }
 
     /// The part of [`Self::check_change_to`] that is about retiring. Both placements must be well formed.
@@ -379,6 +387,20 @@ impl Placement {
     }
 
     pub fn withheld(&self, fragment: Fragment) -> Option<Withheld> {
+        self.withheld_by_loss(fragment).or(self.is_withheld_by_restore(fragment).then_some(Withheld::Unaccepted))
+    }
+
+    pub fn is_withheld_by_restore(&self, fragment: Fragment) -> bool {
+        let owners = self.spec.restored_unaccepted.as_ref();
+        owners.is_some_and(|owners| fragment.table.layout >= LayoutId::PRIVATE && owners.contains(&fragment.owner))
+    }
+
+    /// The names of [those owners](PlacementSpec::restored_unaccepted).
+    pub fn restored_unaccepted(&self) -> impl Iterator<Item = &str> {
+        self.spec.restored_unaccepted.iter().flatten().map(|&owner| self.owner_name(owner))
+    }
+
+    fn withheld_by_loss(&self, fragment: Fragment) -> Option<Withheld> {
         let (loss, key) = (self.spec.loss.as_ref()?, self.key_of(fragment));
         let is_lost = loss.holders.contains_key(&key);
         if is_lost && loss.ends.is_none() {
@@ -389,7 +411,9 @@ impl Placement {
 
     /// Whether `fragment` comes from a copy that may have part of a transaction, such as a row without its index entries.
     pub fn may_be_torn(&self, fragment: Fragment) -> bool {
-        let Some(loss) = self.spec.loss.as_ref().filter(|_| self.withheld(fragment).is_some()) else { return false };
+        let Some(loss) = self.spec.loss.as_ref().filter(|_| self.withheld_by_loss(fragment).is_some()) else {
+            return false;
+        };
         let (key, exact) = (self.key_of(fragment), (fragment.table.layout, fragment.owner));
         loss.ends.is_none() || loss.earlier.contains(&key) || loss.source(key).or(loss.source(exact)).is_some()
     }

@@ -23,6 +23,9 @@ pub struct PlacementStatus {
     /// The number of the last change of the schema that it has adopted, and the sites that this names to decide the next.
     pub schema_change: u64,
     pub voters: Vec<String>,
+    /// The owners whose restored rows are closed to writers until the operator accepts them.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub restored_unaccepted: Vec<String>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -62,6 +65,15 @@ impl View {
         let voters =
             changes.named_voters(placement).into_iter().map(|site| self.context.name(site).to_owned()).collect();
         let (number, schema_change) = (placement.spec().number, changes.adopted.0);
-        PlacementStatus { number, change, stream_ends, schema_change, voters, ..Default::default() }
+        let restored_unaccepted = placement.restored_unaccepted().map(str::to_owned).collect();
+        PlacementStatus {
+            number,
+            change,
+            stream_ends,
+            schema_change,
+            voters,
+            restored_unaccepted,
+            ..Default::default()
+        }
     }
 }

@@ -16,7 +16,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use tidemark_base::Access;
-use tidemark_value::{Type, Value};
+use tidemark_value::{ChangedSettings, Type, Value};
 
 use crate::catalog::{Catalog, Check, Commented, Function, Identity, Index, Language, Sequence, Table, TableColumn};
 use crate::catalog::{EVERY_ROLE, ForeignKey, Grants, PUBLIC, View, full_name, identifiers, parse_name, quoted};
@@ -24,6 +24,7 @@ use crate::catalog::{PUBLIC_COMMENT, literal, name_beside, own_name, resolve_typ
 use crate::compile::identity_sequence;
 use crate::error::{Checked, Result, fail, sqlstate, syntax_error};
 use crate::role::Role;
+use crate::setting::{AT, KNOWN_DUMP_EDITION, changed};
 use crate::syntax::parse_statement;
 use crate::syntax::scan::{Piece, pieces};
 use crate::syntax::schema_tree::{Alteration, IndexKind, Schema, TableOptions};
@@ -150,6 +151,21 @@ impl TableParts {
         let has_owner_outside_key = key.len() == 1 && options.owner_column.is_some_and(|owner| key[0] != owner);
         Ok(Self { create, alterations, column_types, refuses_ids, has_owner_outside_key })
     }
+}
+
+/// Rises whenever a cluster comes to hold something that the `backup` of an earlier release would leave out.
+pub const DUMP_EDITION: u32 = 1;
+
+/// The nodes make this check, since a program cannot know what came after it. The `backup` of every release reads the dump at a position.
+pub fn require_known_edition(settings: Option<&ChangedSettings>) -> Result {
+    let known = changed(settings, KNOWN_DUMP_EDITION).and_then(|it| it.parse().ok());
+    if changed(settings, AT).is_some() && known < Some(DUMP_EDITION) {
+        let message = "this cluster runs a later release than the program that is backing it up, which would leave things out; \
+                       use the cluster's own release";
+        let hint = format!("To read the dump at a position by hand, SET {KNOWN_DUMP_EDITION} = {DUMP_EDITION}.");
+        return Err(fail(sqlstate::OBJECT_NOT_IN_PREREQUISITE_STATE, message).with_hint(hint).into());
+    }
+    Ok(())
 }
 
 fn require_administrator(access: &dyn Access) -> Result {

@@ -30,7 +30,10 @@ impl<'run> Machine<'run> {
             (Generator::Sequence(sequence), _) => self.sequence_state(sequence, offer),
             (Generator::SequenceBlocks, _) => self.sequence_blocks(offer),
             (Generator::Indexes, _) => self.indexes(offer),
-            (Generator::SchemaDump, _) => self.records(crate::dump::records, offer),
+            (Generator::SchemaDump, _) => {
+                crate::dump::require_known_edition(self.context.session.settings.as_deref())?;
+                self.records(crate::dump::records, offer)
+            }
             (Generator::SchemaState, _) => self.records(crate::dump::state::records, offer),
             (Generator::System(table), _) => self.system_rows(table, offer),
             // The rest are strict.

@@ -3,6 +3,8 @@
 use std::fs;
 use std::path::Path;
 
+use tidemark_sql::DUMP_EDITION;
+
 use crate::round_trip::{ONE_SITE, TWO_SITES, connect, fixture, restored, settled};
 use crate::support::{Cluster, eventually};
 use crate::write_once;
@@ -247,5 +249,22 @@ fn an_older_backups_foreign_keys_protect_the_parents_that_other_owners_refer_to(
     new.run(&format!("restore {}", old.path("saved").display()));
     for table in ["by_port", "by_id"] {
         assert_eq!(ask(&new, "A", &format!("DELETE FROM {table}")), "55T03");
+    }
+}
+
+#[test]
+fn a_cluster_refuses_the_backup_of_a_program_that_knows_less_than_it_holds() {
+    let cluster = Cluster::start(ONE_SITE, "CREATE TABLE t (port text PRIMARY KEY)");
+    let dump_after = |greeting: &str| {
+        let position = cluster.try_sql("A", "SELECT FROM t; SHOW tidemark.position")?;
+        let tables = "SELECT name FROM tidemark.schema_dump WHERE kind = 'table'";
+        cluster.try_sql("A", &format!("{greeting}; SET tidemark.at = '{position}'; BEGIN READ ONLY; {tables}"))
+    };
+    let knowing = |edition| format!("SET tidemark.known_dump_edition = {edition}");
+    for greeting in [String::new(), knowing(DUMP_EDITION - 1)] {
+        eventually(|| dump_after(&greeting).unwrap_err(), |it| it.starts_with("55000") && it.contains("later release"));
+    }
+    for edition in [DUMP_EDITION, DUMP_EDITION + 1] {
+        let _ = eventually(|| dump_after(&knowing(edition)), |it| it.as_deref() == Ok("t"));
     }
 }

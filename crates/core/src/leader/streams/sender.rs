@@ -18,10 +18,10 @@ use self::cursor::Cursor;
 pub(in crate::leader) use self::recent::Recent;
 use super::reseed::Reseed;
 use crate::context::Context;
-use crate::remains::advice_on_lost_disks;
 use crate::leader::Host;
 use crate::leader::contacts::Contacts;
 use crate::leader::time::clocks::Clocks;
+use crate::remains::advice_on_lost_disks;
 use crate::site::{Outbox, SiteState, starts_joining};
 use crate::{DiskError, LogIndex, Output, StreamStatus, Term};
 

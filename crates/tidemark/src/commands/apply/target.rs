@@ -32,6 +32,10 @@ impl Target {
         let is_retiring = in_force.placement.spec().loss.is_some()
             || in_force.placement.sites().any(|site| in_force.placement.is_retired(site));
         ensure!(!is_retiring && aim.loss.is_none(), "a retirement is unfinished; run `tidemark retire` again first");
+        ensure!(
+            in_force.placement.spec().restored_unaccepted.is_none() && aim.restored_unaccepted.is_none(),
+            "some restored rows have yet to be accepted; run `tidemark restore --accept` first"
+        );
         cluster.id.clone_from(&roster.cluster.id);
         cluster.ids = standing.aim.placement.spec().ids.clone();
         keep_ids_of_folder(&mut cluster.ids, &roster.cluster.ids);

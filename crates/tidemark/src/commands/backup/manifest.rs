@@ -41,9 +41,12 @@ pub struct Manifest {
     /// The owners whose rows were left out, because a site that writes them was away.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub lacking: BTreeSet<String>,
-    /// The owners of rows that a lost site had left, and that had yet to be accepted.
+    /// The owners whose rows may lack what a site that was lost or away had written.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub incomplete: BTreeSet<String>,
+    /// Those among them that are known to have no part of a transaction. The others must be accepted after a restore.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub untorn: BTreeSet<String>,
     /// By sequence, and then by site.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     counters: BTreeMap<String, BTreeMap<String, Counters>>,
@@ -173,6 +176,7 @@ impl Manifest {
             blocks,
             lacking,
             incomplete,
+            untorn: BTreeSet::new(),
             counters,
             flaws,
             guesses,

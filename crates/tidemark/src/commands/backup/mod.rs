@@ -13,6 +13,7 @@ pub(super) mod requests;
 pub mod restore;
 pub(super) mod schema;
 pub mod take;
+mod unaccepted;
 mod workspace;
 
 use std::time::Duration;

@@ -17,6 +17,9 @@ pub struct Owners {
     /// Those that are read at another member, or else at an idle site whose heir is away. What the site that is away has written
     /// may be missing.
     pub incomplete: BTreeSet<String>,
+    /// Those among them that lack only the end of one site's stream, and the same end as all else that is saved of that site's writes.
+    /// With two streams cut, one may have rows that were built on what the other lacks.
+    pub untorn: BTreeSet<String>,
 }
 
 impl Owners {
@@ -29,7 +32,7 @@ impl Owners {
         let mut writers = BTreeMap::<_, BTreeSet<_>>::new();
         said("writer").for_each(|(owner, site)| writers.entry(owner).or_default().extend([site]));
         let mut owners = Self { all: writers.keys().map(|&owner| owner.to_owned()).collect(), ..Self::default() };
-        for (owner, writers) in writers {
+        for (&owner, writers) in &writers {
             // Sealed rows stay so until a retirement has ended, which needs every site.
             let is_sealed = said("sealed").any(|(sealed, _)| sealed == owner);
             if without.iter().any(|site| is_sealed || writers.contains(site.as_str())) {
@@ -54,7 +57,7 @@ impl Owners {
                 }
                 continue;
             }
-            for site in writers {
+            for &site in writers {
                 ensure!(
                     in_folder.iter().any(|known| known == site),
                     "the cluster has a site {site} that this folder has not heard of; use the folder that `apply` has updated"
@@ -70,6 +73,15 @@ impl Owners {
             let (site, _) = states.iter().find(writes).ok_or_else(disagreement)?;
             owners.read_at.entry((*site).to_owned()).or_default().push(owner.to_owned());
         }
+        let has_one_end = |away: &str| {
+            let is_its = |owner: &String| writers[owner.as_str()].contains(away);
+            owners.read_at.values().filter(|read| read.iter().any(is_its)).count() == 1
+        };
+        let is_untorn = |owner: &&String| {
+            let away = writers[owner.as_str()].iter().filter(|&writer| without.iter().any(|it| it == writer));
+            matches!(Vec::from_iter(away)[..], [only] if has_one_end(only))
+        };
+        owners.untorn = owners.incomplete.iter().filter(is_untorn).cloned().collect();
         Ok(owners)
     }
 
@@ -110,6 +122,26 @@ mod tests {
         assert_eq!(read_at(&[("A", "A"), ("B", "A")]), None);
         // B has yet to hear of the group.
         assert_eq!(read_at(&[("A", "A"), ("B", "B"), ("G", "A")]).unwrap(), r#"{"A": ["A", "G"], "B": ["B"]}"#);
+    }
+
+    #[test]
+    fn a_group_is_untorn_only_if_one_stream_is_cut_and_at_one_place() {
+        let untorn = |without: &[&str]| {
+            let groups = [("G", ["A", "B", "C"]), ("H", ["C", "D", "D"])];
+            let at = |site| {
+                let mut state =
+                    state(&Vec::from_iter(groups.iter().flat_map(|(group, all)| all.map(|it| (*group, it)))));
+                let own = groups.iter().filter(|(_, members)| members.contains(&site));
+                state.0.extend(own.map(|(group, _)| ["remains", group, "1"].map(|it| Some(it.to_owned())).into()));
+                (site, state)
+            };
+            let sites = ["A", "B", "C", "D"];
+            let states = Vec::from_iter(sites.into_iter().filter(|it| !without.contains(it)).map(at));
+            let without = Vec::from_iter(without.iter().map(|&it| it.to_owned()));
+            String::from_iter(Owners::of(&states, &without, &sites.map(String::from)).unwrap().untorn)
+        };
+        assert_eq!([untorn(&["B"]), untorn(&["B", "B"]), untorn(&["B", "D"])], ["G", "G", "GH"]);
+        assert_eq!([untorn(&["A", "B"]), untorn(&["C"])], ["", ""]);
     }
 
     #[test]

@@ -5,8 +5,8 @@
 
 use anyhow::{Context, ensure};
 use tidemark_harness::{Connection, Failure, Row, Target};
-use tidemark_sql::literal;
-use tidemark_sql::setting::{USE_UNACCEPTED_ROWS, WITHOUT_SITES};
+use tidemark_sql::setting::{KNOWN_DUMP_EDITION, USE_UNACCEPTED_ROWS, WITHOUT_SITES};
+use tidemark_sql::{DUMP_EDITION, literal};
 
 use super::ask;
 
@@ -16,6 +16,7 @@ const BLOCK_BYTES_MAX: usize = 4 << 20;
 const STATEMENT_OVERHEAD_BYTES: usize = 1024;
 const DIGEST_QUERY: &str = "SELECT text FROM tidemark.schema_state WHERE kind = 'catalog'";
 const COPY_TOO_STALE: &str = "55T02";
+const UNDEFINED_OBJECT: &str = "42704";
 const UNDEFINED_TABLE: &str = "42P01";
 
 pub struct Reader {
@@ -53,7 +54,7 @@ impl Reader {
     pub async fn rows(&mut self, query: &str) -> anyhow::Result<Vec<Row>> {
         if self.block_bytes > BLOCK_BYTES_MAX {
             let mut connection = self.target.connect(self.node).await?;
-            go_without(&mut connection, &self.without).await?;
+            prepare(&mut connection, &self.without).await?;
             let (target, position) = (self.target.clone(), self.position.clone());
             let next = Self::open(connection, target, self.node, position, self.without.clone()).await?;
             ensure!(next.digest == self.digest, too_early("the schema has changed".to_owned()));
@@ -64,9 +65,14 @@ impl Reader {
     }
 }
 
+/// Tells the node how much this program can save, so that one of a later release refuses it.
+///
 /// Has a group's member show its rows without waiting for `sites`, and an idle site show those that it has yet to erase. If these
 /// sites are lost, the rows may be nowhere else.
-pub async fn go_without(connection: &mut Connection, sites: &[String]) -> Result<(), Failure> {
+pub async fn prepare(connection: &mut Connection, sites: &[String]) -> Result<(), Failure> {
+    let told = ask(connection, &format!("SET {KNOWN_DUMP_EDITION} = {DUMP_EDITION}")).await;
+    // A node that has no such setting is of an earlier release.
+    told.err().filter(|failure| failure.code() != UNDEFINED_OBJECT).map_or(Ok(()), Err)?;
     if !sites.is_empty() {
         let sites = literal(&sites.join(","));
         ask(connection, &format!("SET {USE_UNACCEPTED_ROWS} = on; SET {WITHOUT_SITES} = {sites}")).await?;

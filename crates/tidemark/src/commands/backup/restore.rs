@@ -2,7 +2,7 @@
 //!
 //! If an object or a row is rejected, all the rest is restored, and the command then fails with a list of what is missing.
 //! It also fails, at the end, if it cannot be sure that something from an earlier release has come back as it was,
-//! or if incomplete rows share ids with another owner's.
+//! or if incomplete rows share ids with another owner's, or must be [accepted](unaccepted).
 //! Every statement and batch has a request id, as in `load`, so the same command resumes.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -14,15 +14,16 @@ use std::time::Instant;
 
 use anyhow::{Context, anyhow, bail, ensure};
 use tidemark_harness::{Endpoints, Failure, Row, Topology, Writer};
+use tidemark_sql::setting::USE_UNACCEPTED_ROWS;
 use tidemark_sql::{ConstraintParts, TableParts};
 use tokio::runtime::Runtime;
 
 use super::manifest::{Definition, Manifest, State, Table};
 use super::schema::{Destination, Rebuild};
-use super::{SCHEMA_QUERY, STATE_QUERY, a4fe59d, doubts, requests};
+use super::{SCHEMA_QUERY, STATE_QUERY, a4fe59d, doubts, requests, unaccepted};
 use crate::commands::load::{CannotResume, Format, Job, Loaded, Progress, send_file};
 use crate::commands::retire::moved_rows;
-use crate::local::FolderArgument;
+use crate::local::{Folder, FolderArgument};
 use crate::output::{note, say};
 
 /// The SQLSTATEs and classes that mean that a statement itself is at fault, so that sending it again is of no use.
@@ -31,6 +32,8 @@ const REJECTIONS: [&str; 12] = ["0A", "0L", "22", "23", "2B", "3F", "42", "54", 
 const NAMED_KINDS: [&str; 6] = ["schema", "table", "sequence", "function", "view", "role"];
 const PLAIN_INDEX: &str = "CREATE INDEX ";
 const ROW_TOO_WIDE: &str = "the values of one row exceed";
+/// In the refusal to prove a unique index again, after rows that are yet to be accepted have broken it.
+const CLOSED_ROWS: &str = "`tidemark restore --accept`";
 const DOUBTS_HEADING: &str = "These may give wrong answers. Compare them with the old cluster, and mend them by hand:";
 const SHARED_HEADING: &str = "These rows have ids that other owners' rows have too, and have probably moved there. \
                               Delete them before any application writes, and mind what that cascades to:";
@@ -38,7 +41,8 @@ const SHARED_HEADING: &str = "These rows have ids that other owners' rows have t
 #[derive(clap::Args)]
 pub struct Arguments {
     /// A folder from `tidemark backup`
-    backup: PathBuf,
+    #[arg(required_unless_present = "accept")]
+    backup: Option<PathBuf>,
 
     #[command(flatten)]
     folder: FolderArgument,
@@ -46,6 +50,10 @@ pub struct Arguments {
     /// Only check that the backup is whole. Needs no cluster
     #[arg(long)]
     check: bool,
+
+    /// Let writers use the rows that may have part of a transaction, as those of a group that had lost two members. Give no backup if it has been restored
+    #[arg(long, conflicts_with = "check")]
+    accept: bool,
 
     /// Leave out an index. May be repeated
     #[arg(long, value_name = "NAME")]
@@ -65,14 +73,19 @@ pub struct Cluster {
 type Restore<'backup> = Rebuild<'backup, Cluster>;
 
 pub fn run(arguments: Arguments) -> anyhow::Result<()> {
-    let (shown, began) = (arguments.backup.display(), Instant::now());
-    let verified = Manifest::verify(&arguments.backup);
+    let Some(backup) = &arguments.backup else { return accept_restored(&arguments.folder.open()?) };
+    let (shown, began) = (backup.display(), Instant::now());
+    let verified = Manifest::verify(backup);
     let mut manifest =
         verified.with_context(|| format!("{shown} is damaged or unfinished, so nothing was restored"))?;
-    let doubts = doubts::find(&manifest, &arguments.backup)?.join("\n");
+    let doubts = doubts::find(&manifest, backup)?.join("\n");
     let mut advice = if doubts.is_empty() { String::new() } else { format!("\n{DOUBTS_HEADING}\n{doubts}") };
+    let mut torn = Vec::from_iter(&manifest.incomplete - &manifest.untorn);
+    // Those that were left out whole have no part of anything.
+    torn.retain(|owner| !manifest.lacking.contains(owner));
     if arguments.check {
-        let shared = doubts::shared_ids(&manifest, &arguments.backup)?.join("\n");
+        advice.extend((!torn.is_empty()).then(|| unaccepted::advice(&torn, "tidemark restore --accept")));
+        let shared = doubts::shared_ids(&manifest, backup)?.join("\n");
         if !shared.is_empty() {
             advice += &format!(
                 "\nThese have ids that two owners both have, and a restore names the rows to delete:\n{shared}"
@@ -95,9 +108,9 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
         ensure!(exists, "the backup has rows of {owner}, which is no site or group here; add it to the cluster file");
     }
     if manifest.is_older() {
-        a4fe59d::prepare(&mut manifest, &arguments.backup)?;
+        a4fe59d::prepare(&mut manifest, backup)?;
     }
-    let progress_file = folder.endpoints_file().with_file_name("restore.progress");
+    let progress_file = progress_file(&folder);
     let mut first = Writer::new(endpoints.direct(&topology.admin_sites[0])?, 0);
     let present = read(&Runtime::new()?, &mut first, SCHEMA_QUERY)?;
     if present.is_empty() {
@@ -105,15 +118,18 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
         if progress_file.exists() {
             std::fs::remove_file(&progress_file)?;
         }
+    } else if arguments.accept && !torn.is_empty() && !progress_file.exists() {
+        return accept_restored(&folder);
     } else if !progress_file.exists() || !manifest.is_older() && !names(&State(present)).is_subset(&names_in(&manifest))
     {
         bail!("the cluster already has tables, functions or roles; restore into a new one, started without --schema");
     }
+    torn.retain(|owner| topology.owners().any(|known| known == owner));
     let progress = Progress::open(&progress_file, &format!("restore of {}", manifest.position))?;
     let postponed_logins = requests::postpone_logins(&mut manifest);
     let mut restore =
         Restore { manifest: &manifest, destination: Cluster::new(endpoints, topology, progress)?, missing: vec![] };
-    let shared = restore.all(&arguments, &postponed_logins).and_then(|()| restore.shared_ids());
+    let shared = restore.all(backup, &arguments, &torn, &postponed_logins).and_then(|()| restore.shared_ids());
     let shared = shared.map_err(|error| match error.is::<CannotResume>() {
         true => anyhow!("{error:#}\nRestore into a new cluster, started without --schema."),
         false => anyhow!("{error:#}\nRun the same command again to restore the rest."),
@@ -124,6 +140,12 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
         advice += &format!("\n{SHARED_HEADING}\n{}", shared.join("\n"));
     }
     let missing = if restore.missing.is_empty() { &manifest.flaws } else { &restore.missing };
+    if !torn.is_empty() {
+        match arguments.accept && missing.is_empty() && advice.is_empty() {
+            true => accept_restored(&folder)?,
+            false => advice += &unaccepted::advice(&torn, &folder.command("restore --accept")),
+        }
+    }
     ensure!(
         missing.is_empty(),
         "all the rest is restored, but these are not, and must be made by hand:\n{}{advice}",
@@ -134,14 +156,34 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     Ok(())
 }
 
+fn progress_file(folder: &Folder) -> PathBuf {
+    folder.endpoints_file().with_file_name("restore.progress")
+}
+
+fn accept_restored(folder: &Folder) -> anyhow::Result<()> {
+    ensure!(!progress_file(folder).exists(), "the restore is unfinished; run it again with its backup");
+    Runtime::new()?.block_on(unaccepted::accept(folder))
+}
+
 impl Restore<'_> {
-    fn all(&mut self, arguments: &Arguments, postponed_logins: &[String]) -> anyhow::Result<()> {
+    /// The rows of the `torn` owners are closed to writers before the first of them is loaded.
+    fn all(
+        &mut self,
+        backup: &Path,
+        arguments: &Arguments,
+        torn: &[String],
+        postponed_logins: &[String],
+    ) -> anyhow::Result<()> {
         self.destination.require_same_tables()?;
         let made = self.before_rows(&arguments.without_index)?;
         self.destination.require_same_tables()?;
+        if !torn.is_empty() {
+            let closed = self.destination.runtime.block_on(unaccepted::close_only(&arguments.folder.open()?, torn));
+            closed.with_context(|| format!("cannot close the rows of {} to writers", torn.join(", ")))?;
+        }
         let mut lacking_rows = Vec::new();
         for (table, parts) in &made.tables {
-            let loaded = self.load(&arguments.backup, (table, parts), &made.indexes);
+            let loaded = self.load(backup, (table, parts), &made.indexes);
             let loaded = loaded.with_context(|| format!("cannot load {} from {}", table.name, table.file))?;
             if let Some(rejections) = loaded.rejections() {
                 self.missing.push(format!("rows of {} in {}: {rejections}", table.name, table.file));
@@ -150,7 +192,7 @@ impl Restore<'_> {
         }
         self.postponed_indexes(&made.indexes)?;
         self.after_rows(&made, &Vec::from_iter(lacking_rows.iter().map(String::as_str)))?;
-        self.request_ids(&arguments.backup, postponed_logins)?;
+        self.request_ids(backup, postponed_logins)?;
         self.destination.require_same_tables()?;
         if self.missing.is_empty() && !self.manifest.is_older() {
             let present = names(&State(self.destination.read(SCHEMA_QUERY)?));
@@ -179,10 +221,11 @@ impl Restore<'_> {
         (table, parts): (&Table, &TableParts),
         indexes: &[&Definition],
     ) -> anyhow::Result<Loaded> {
+        let statement = format!("SET {USE_UNACCEPTED_ROWS} = on; {}", table.copy_statement());
         let mut dropped = BTreeSet::new();
         loop {
             let file = File::open(backup.join(&table.file))?;
-            let loaded = self.destination.load(table, parts, table.copy_statement(), file, false)?;
+            let loaded = self.destination.load(table, parts, statement.clone(), file, false)?;
             let is_blamed = |index: &ConstraintParts| {
                 let texts = [
                     format!("bytes for index \"{}\"", index.full_name),
@@ -311,6 +354,7 @@ impl Destination for Cluster {
         match self.runtime.block_on(self.writer.write(&id, statements, &[])) {
             Ok(()) => self.progress.note_done(&id).map(Ok),
             Err(failure) if REJECTIONS.iter().any(|class| failure.code().starts_with(class)) => Ok(Err(failure)),
+            Err(failure) if failure.to_string().contains(CLOSED_ROWS) => Ok(Err(failure)),
             Err(failure) => Err(failure).context("cannot change the schema"),
         }
     }

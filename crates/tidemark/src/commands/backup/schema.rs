@@ -5,7 +5,7 @@
 //! and the rest is made. Roles come last, so that no application can log in to a cluster that is half restored.
 
 use tidemark_harness::Failure;
-use tidemark_sql::setting::TRUST_EXISTING_ROWS;
+use tidemark_sql::setting::{TRUST_EXISTING_ROWS, USE_UNACCEPTED_ROWS};
 use tidemark_sql::{ConstraintParts, TableParts, literal};
 
 use super::a4fe59d;
@@ -97,7 +97,8 @@ impl<'backup, D: Destination> Rebuild<'backup, D> {
 
     /// Every statement of a restore goes through here.
     pub fn define(&mut self, statements: &str) -> anyhow::Result<Result<(), Failure>> {
-        self.destination.define(&format!("SET LOCAL tidemark.restoring = on; {statements}"))
+        self.destination
+            .define(&format!("SET LOCAL tidemark.restoring = on; SET LOCAL {USE_UNACCEPTED_ROWS} = on; {statements}"))
     }
 
     /// Returns whether it was made.

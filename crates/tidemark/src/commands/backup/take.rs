@@ -29,6 +29,8 @@ const PAGE_ROWS_MAX: usize = 4096;
 /// What a page that is too large is refused with.
 const PROGRAM_LIMIT_EXCEEDED: &str = "54000";
 const OUT_OF_MEMORY: &str = "53200";
+/// What a cluster of a later release refuses this program with.
+const OBJECT_NOT_IN_PREREQUISITE_STATE: &str = "55000";
 /// The kinds of record in `tidemark.schema_state` that follow from the catalog alone, and go into the manifest.
 const SHARED_KINDS: [&str; 4] = ["identity", "shape", "version base", "crossing"];
 
@@ -75,6 +77,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
         };
         match error.downcast_ref().map(Failure::code).filter(|_| attempt < ATTEMPTS) {
             None => return Err(error.context("no backup was made; see `tidemark status`, and --without")),
+            Some(OBJECT_NOT_IN_PREREQUISITE_STATE) => return Err(error.context("no backup was made")),
             Some(PROGRAM_LIMIT_EXCEEDED | OUT_OF_MEMORY) => page_rows_max = page_rows_max.div_ceil(16),
             Some(_) => {}
         }
@@ -114,7 +117,7 @@ async fn copy_all(
     // Logins are slow and the present is kept for a few seconds only, so they come first.
     let connect = |(site, without): (Site, Vec<String>)| async move {
         let mut connection = site.target.connect(attempt).await?;
-        reader::go_without(&mut connection, &without).await?;
+        reader::prepare(&mut connection, &without).await?;
         Ok((connection, site.target))
     };
     let connections = at_each(sites, sites.iter().map(|it| (it.clone(), without.to_vec())).collect(), connect).await?;
@@ -152,6 +155,7 @@ async fn copy_all(
     }
     let owners = Owners::of(&states, without, &in_folder.sites)?;
     manifest.lacking.clone_from(&owners.lacking);
+    manifest.untorn = &owners.untorn - &manifest.incomplete;
     manifest.incomplete.extend(owners.incomplete.iter().cloned());
 
     manifest.tables.iter().try_for_each(|table| File::create_new(out.join(&table.file)).map(drop))?;

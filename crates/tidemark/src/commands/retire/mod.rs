@@ -439,7 +439,7 @@ impl Job {
             ensure!(chosen.is_none_or(|chosen| chosen == heir), "its heir is {}", chosen.unwrap_or(heir));
         }
         let sorted = |spec: &PlacementSpec| {
-            let mut spec = PlacementSpec { loss: None, ..spec.renewed_as(wanted) };
+            let mut spec = spec.renewed_as(wanted).as_in_file();
             spec.sites.retain(|(name, _)| Some(name.as_str()) != self.idle_site());
             spec.sites.sort();
             spec

@@ -28,11 +28,20 @@ pub async fn require_none(
         let of_table = incomplete.iter().filter(|(name, _)| is_named(&table.name, name));
         Vec::from_iter(of_table.map(|(_, owner)| owner.as_str()))
     };
+    require_none_of(endpoints, survivors, owners_in).await
+}
+
+/// The same, given each table's incomplete owners.
+pub async fn require_none_of<'a>(
+    endpoints: &Endpoints,
+    survivors: &Topology,
+    owners_in: impl Fn(&Table) -> Vec<&'a str>,
+) -> anyhow::Result<()> {
     let found = find(endpoints, survivors, owners_in, SHOWN_IDS_MAX).await?;
     if !found.is_empty() {
         bail!(
             "nothing is accepted, since these rows have ids that other owners' rows have too. They have probably moved there:\n{}\n\
-             Delete them at their heir after `SET {USE_UNACCEPTED_ROWS} = on`. Mind what that cascades to",
+             Delete them at a site that writes them, after `SET {USE_UNACCEPTED_ROWS} = on`. Mind what that cascades to",
             found.join("\n")
         );
     }

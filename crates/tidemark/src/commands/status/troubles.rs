@@ -35,6 +35,7 @@ pub fn list(sites: &[Site], faults: &Faults) -> Vec<String> {
     if let ([lost], true) = (&Vec::from_iter(unadvised)[..], sites.iter().any(|site| !site.is_down())) {
         lines.push(format!("{}.", advice_on_lost_disks(&lost.name)));
     }
+    lines.extend(unaccepted_restore(sites));
     lines.extend(between_sites(sites));
     // A site that is wholly silent has had its line.
     let nodes = sites.iter().filter(|site| site.statuses().next().is_some()).flat_map(|site| &site.nodes);
@@ -53,6 +54,14 @@ fn unfinished_change(sites: &[Site]) -> Option<String> {
         let (number, stage, awaited) = (change.number, change.stage.as_str(), String::from_iter(awaited));
         format!("Change {number} of the placement is under way, at the step {stage}.{awaited}")
     })
+}
+
+fn unaccepted_restore(sites: &[Site]) -> Option<String> {
+    let latest = sites.iter().filter_map(|site| Some(&site.best_status()?.placement)).max_by_key(|it| it.number)?;
+    let owners = Some(latest.restored_unaccepted.join(", ")).filter(|it| !it.is_empty())?;
+    Some(format!(
+        "The restored rows of {owners} may be INCOMPLETE, and refuse writers until `tidemark restore --accept`."
+    ))
 }
 
 /// One site's trouble shows at many others, so these are gathered under the site that they concern.
