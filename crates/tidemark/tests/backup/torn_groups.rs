@@ -61,6 +61,9 @@ fn a_group_that_has_lost_two_members_keeps_every_surviving_write_and_waits_to_be
     check_is_closed(&new, "A");
     new.run("retire C --heir A --yes --accept --timeout 120");
     new.run("fault kill B");
+    let mut acceptance = new.command("restore --accept").spawn().unwrap();
+    eventually(|| new.node_status("A-1")["placement"]["change"].clone(), |it| it["stage"] == "announce");
+    acceptance.kill().and_then(|()| acceptance.wait()).unwrap();
     new.run("retire B --heir A --yes --lost --accept --timeout 120");
     check_is_closed(&new, "A");
 

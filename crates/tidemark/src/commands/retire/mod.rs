@@ -350,8 +350,9 @@ impl Job {
     async fn repeat_removal(&self, standing: &Standing, spec: PlacementSpec) -> anyhow::Result<()> {
         note!("Telling the other sites of the last removal.");
         let (in_force, number) = (&standing.in_force, self.next_number(standing));
-        let placement = Placement::new(PlacementSpec { number, ..spec });
-        progress::begin_plan(&self.survivors, standing, &in_force.with_placement(placement, in_force)).await?;
+        let mut plan = in_force.with_placement(Placement::new(PlacementSpec { number, ..spec }), in_force);
+        plan.addresses.retain(|node, _| plan.placement.has_site(node.site));
+        progress::begin_plan(&self.survivors, standing, &plan).await?;
         let start = Instant::now();
         while leaders(self.survivors.members.iter()).await.iter().any(|(_, it)| it.core.placement.number < number) {
             ensure!(start.elapsed() < PATIENCE, "some site has yet to hear of the last removal");
@@ -448,7 +449,9 @@ impl Job {
         let replaceable_from = if placement.site_named(site).is_some() { Stage::Fence } else { Stage::Switch };
         let is_ours = standing.aim.placement.spec().heirs.contains_key(site);
         // The change that is left of the earlier retirement is its acceptance, which this one's removal replaces.
-        let is_ours = is_ours || earlier.is_some();
+        // It also replaces the acceptance of restored rows, which no file could undo.
+        let is_of_restore = standing.aim.placement.spec().restored_unaccepted != placement.spec().restored_unaccepted;
+        let is_ours = is_ours || earlier.is_some() || is_of_restore;
         ensure!(
             sorted(&placement.spec().handed_over(site, heir).without(site)) == sorted(wanted)
                 && (is_ours || standing.unfinished.as_ref().is_none_or(|change| change.stage >= replaceable_from)),
