@@ -21,4 +21,7 @@ A backup of such a cluster passes the doubt on.
 So the manifest lists those as `untorn`, and all other incomplete owners are closed. Listing the safe ones puts earlier backups, which have no such list, on the closed side.
 Two groups that share the absent member and are read at different sites may have different ends of its stream, so they are closed too.
 
+**What failed.** Torn rows can break a unique index. The restore dropped it, loaded them, and then waited a minute for a proof that closed rows cannot give, so it could never end. It now lists that index with its statement.
+An acceptance that waits for a lost site cannot be undone by any file, so that site's removal replaces it.
+
 **Limits.** It closes an owner, not a table. If the owner is a site of the new cluster, that site's sequences and advisory locks are closed with its rows.

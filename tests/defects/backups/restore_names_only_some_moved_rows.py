@@ -24,7 +24,7 @@ def add_moved_rows(backup):
 
 def run(site, text):
     connection = connect(site)
-    sql(connection, "SET statement_timeout = '120s'; SET tidemark.max_lag = 0")
+    sql(connection, "SET statement_timeout = '120s'; SET tidemark.max_lag = 0; SET tidemark.use_unaccepted_rows = on")
     if (answer := attempt(connection, text)) in ("40001", "40003", "53T01", "55T01", "55T02", "57014"):
         not_staged(f"{text[:60]} got {answer}")
     return answer

@@ -32,8 +32,6 @@ const REJECTIONS: [&str; 12] = ["0A", "0L", "22", "23", "2B", "3F", "42", "54", 
 const NAMED_KINDS: [&str; 6] = ["schema", "table", "sequence", "function", "view", "role"];
 const PLAIN_INDEX: &str = "CREATE INDEX ";
 const ROW_TOO_WIDE: &str = "the values of one row exceed";
-/// In the refusal to prove a unique index again, after rows that are yet to be accepted have broken it.
-const CLOSED_ROWS: &str = "`tidemark restore --accept`";
 const DOUBTS_HEADING: &str = "These may give wrong answers. Compare them with the old cluster, and mend them by hand:";
 const SHARED_HEADING: &str = "These rows have ids that other owners' rows have too, and have probably moved there. \
                               Delete them before any application writes, and mind what that cascades to:";
@@ -190,7 +188,7 @@ impl Restore<'_> {
                 lacking_rows.push(table.qualified_name());
             }
         }
-        self.postponed_indexes(&made.indexes)?;
+        self.postponed_indexes(&made.indexes, torn)?;
         self.after_rows(&made, &Vec::from_iter(lacking_rows.iter().map(String::as_str)))?;
         self.request_ids(backup, postponed_logins)?;
         self.destination.require_same_tables()?;
@@ -249,7 +247,7 @@ impl Restore<'_> {
     }
 
     /// Makes again the indexes that [`Self::load`] has dropped, in this run or an earlier one.
-    fn postponed_indexes(&mut self, indexes: &[&Definition]) -> anyhow::Result<()> {
+    fn postponed_indexes(&mut self, indexes: &[&Definition], torn: &[String]) -> anyhow::Result<()> {
         let schema = State(self.destination.read(SCHEMA_QUERY)?);
         let present = BTreeSet::from_iter(schema.records("index").map(|(name, _)| name));
         for Definition { name, statement, .. } in indexes {
@@ -262,6 +260,12 @@ impl Restore<'_> {
                         "warning: a row is too long for index {name}, which will show as failed, as it did before the backup"
                     );
                     format!("CREATE INDEX CONCURRENTLY {rest}")
+                }
+                // Nothing can be proved of rows that are closed.
+                None if !torn.is_empty() => {
+                    self.missing
+                        .push(format!("index {name}: some rows break it. Mend and accept them, then run: {statement}"));
+                    continue;
                 }
                 // The comment gives it another request id than it had the first time.
                 None => format!("{statement} -- again"),
@@ -354,7 +358,6 @@ impl Destination for Cluster {
         match self.runtime.block_on(self.writer.write(&id, statements, &[])) {
             Ok(()) => self.progress.note_done(&id).map(Ok),
             Err(failure) if REJECTIONS.iter().any(|class| failure.code().starts_with(class)) => Ok(Err(failure)),
-            Err(failure) if failure.to_string().contains(CLOSED_ROWS) => Ok(Err(failure)),
             Err(failure) => Err(failure).context("cannot change the schema"),
         }
     }
