@@ -4,10 +4,12 @@
 //! would show, so a run must have no effect outside [`Access`], must not panic on odd data, and must call
 //! [`Access::spend`] in every loop.
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use bytes::Bytes;
 use minicbor::{Decode, Encode};
 
-use crate::{Fragment, Mode, OwnerId, Placement, Position, Scratch, SiteId, Span, Summary, TableId};
+use crate::{Fragment, LayoutId, Mode, OwnerId, Placement, Position, Scratch, SiteId, Span, Summary, TableId};
 
 /// The reads and writes of one run. It sees its own writes.
 pub trait Access {
@@ -205,11 +207,24 @@ pub trait Executor: Send + Sync {
         tables.iter().map(|&table| (table, self.table_name(Fragment { table, ..Fragment::SCHEMA }, access))).collect()
     }
 
+    /// What each function in the catalog may do. It may read only the schema.
+    fn function_uses(&self, _access: &mut dyn Access) -> Result<Vec<FunctionUses>, Stop> {
+        Ok(Vec::new())
+    }
+
     /// A row's `value` with no more in it than `summary` keeps, in the same format. Two rows have the same summary if
     /// this gives the same bytes for both. Keeping more is safe, and so is giving back a value that it cannot read.
     fn summarize(&self, value: &Bytes, _summary: &Summary) -> Bytes {
         value.clone()
     }
+}
+
+/// The tables that a function may use, with all those that it calls.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct FunctionUses {
+    /// Each with whether the rows may be another site's.
+    pub reads: BTreeMap<LayoutId, bool>,
+    pub writes: BTreeSet<LayoutId>,
 }
 
 /// How a run ended of its own accord.

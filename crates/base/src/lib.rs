@@ -21,8 +21,8 @@ mod summary;
 mod time;
 
 pub use access::{
-    Access, Change, Changes, CopyState, Direction, Executor, LaneTerms, Operation, Page, Row, SchemaBarrier, Stop,
-    Verdict,
+    Access, Change, Changes, CopyState, Direction, Executor, FunctionUses, LaneTerms, Operation, Page, Row,
+    SchemaBarrier, Stop, Verdict,
 };
 pub use address::{Address, NodeAddresses};
 pub use key::{Fragment, Keys, Span, TableId};

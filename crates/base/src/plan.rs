@@ -6,7 +6,7 @@ use std::time::Duration;
 use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 
-use crate::{NodeAddresses, NodeId, Placement, Scope, SiteId, Stage};
+use crate::{LayoutId, NodeAddresses, NodeId, Placement, Scope, SiteId, Stage};
 
 /// Only the placement bears on safety. The rest is about speed.
 #[derive(Clone, Debug)]
@@ -59,6 +59,12 @@ impl Plan {
     pub fn may_administer(&self, site: SiteId) -> bool {
         let allowed = &self.settings.admin_sites;
         allowed.is_empty() || self.placement.has_site(site) && allowed.contains(self.placement.site_name(site))
+    }
+
+    /// Whether the cluster file lists the table under `late_tables`.
+    pub fn declares_late(&self, table: LayoutId) -> bool {
+        let declared = &self.settings.late_tables;
+        !declared.is_empty() && self.placement.layout_name(table).is_some_and(|name| declared.contains(name))
     }
 
     pub fn round_trip(&self, from: SiteId, to: SiteId) -> Duration {
@@ -139,7 +145,7 @@ pub struct Settings {
     pub fences: FencePolicy,
     #[n(2)]
     pub lanes: LanePolicy,
-    /// The tables whose writes are answered only once every reachable holder of a copy can see them.
+    /// The tables that are never late. Their writes wait for report copies too, and warn of any holder that they gave up on.
     #[n(3)]
     pub await_holders: BTreeSet<String>,
     /// The sites from which schema, roles and placement may be changed. None means all.
@@ -149,6 +155,10 @@ pub struct Settings {
     #[cbor(n(5), default)]
     #[serde(default)]
     pub scope: Scope,
+    /// The tables for whose freshness nobody waits, whatever the catalog and the traffic show.
+    #[cbor(n(6), default)]
+    #[serde(default)]
+    pub late_tables: BTreeSet<String>,
 }
 
 impl Default for Settings {
@@ -160,6 +170,7 @@ impl Default for Settings {
             await_holders: BTreeSet::new(),
             admin_sites: BTreeSet::new(),
             scope: Scope::default(),
+            late_tables: BTreeSet::new(),
         }
     }
 }

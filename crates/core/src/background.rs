@@ -5,11 +5,14 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
-use tidemark_base::{Lane, Moment, Position, Stop};
+use tidemark_base::{FunctionUses, Lane, Moment, Position, Stop};
 
 use crate::run::{Discipline, Overlay, Ran, ReadIndex, Run};
 use crate::site::Frontier;
 use crate::{Budget, DiskError, Sender, Term, Ticket, View};
+
+/// About five seconds.
+const CATALOG_UNITS_MAX: u64 = 50_000_000;
 
 /// Work for another thread.
 pub struct BackgroundJob {
@@ -26,12 +29,14 @@ pub(crate) enum Job {
     Long(Box<LongJob>),
     Prefetch(PrefetchJob),
     Probe(ProbeJob),
+    Catalog(CatalogJob),
 }
 
 pub(crate) enum Done {
     Long(Box<LongResult>),
     Prefetched(Vec<u64>),
     Probed(ProbeResult),
+    Catalog(Option<Vec<FunctionUses>>),
 }
 
 pub(crate) struct LongJob {
@@ -77,6 +82,11 @@ pub(crate) struct ProbeResult {
     pub is_long: bool,
 }
 
+/// Finds out what the functions of the newest schema may do.
+pub(crate) struct CatalogJob {
+    pub view: Arc<View>,
+}
+
 impl BackgroundJob {
     /// Whether it computes little and only waits for the disk. Such jobs should not queue behind the others.
     pub fn is_brief(&self) -> bool {
@@ -99,6 +109,7 @@ impl BackgroundJob {
             Job::Long(job) => job.run(clock).map(|result| Done::Long(Box::new(result))),
             Job::Prefetch(job) => job.run(clock()).map(Done::Prefetched),
             Job::Probe(job) => Ok(Done::Probed(job.run(clock))),
+            Job::Catalog(job) => Ok(Done::Catalog(job.run(clock(), CATALOG_UNITS_MAX))),
         };
         BackgroundResult { term: self.term, done }
     }
@@ -165,5 +176,14 @@ impl ProbeJob {
         // A failure of this node's disk is not the request's fault.
         let is_long = ran.is_ok_and(|ran| ran.result == Err(Stop::OutOfTime));
         ProbeResult { ticket: self.ticket, took: clock().since(began), is_long }
+    }
+}
+
+impl CatalogJob {
+    /// `None` if it takes more than `units`.
+    pub fn run(&self, now: Moment, units: u64) -> Option<Vec<FunctionUses>> {
+        let (view, budget) = (&self.view, Budget { units, interrupted: &|| false, sender: None });
+        let mut run = Run::new(view, &view.frontier, None, (Discipline::Optimistic, Position::MAX), now, budget);
+        view.context.executor.function_uses(&mut run).ok()
     }
 }

@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
 
 use tidemark_base::{
-    Executor, Fragment, Holding, MemoryPool, NodeId, PerWorkload, Placement, PlacementSpec, Plan, Rank, SiteId, Stage,
-    Workload,
+    Executor, Fragment, Holding, MemoryPool, Mode, NodeId, PerWorkload, Placement, PlacementSpec, Plan, Rank, SiteId,
+    Stage, Workload,
 };
 use tidemark_wire::change::{Change, Step};
 
@@ -147,6 +147,15 @@ impl Context {
     /// The other sites to which this one streams its writes to a table's `fragment`.
     pub fn holders_of_rows(&self, fragment: Fragment) -> &[SiteId] {
         self.holding(fragment).filter(|_| !fragment.is_schema()).map_or(&[], |holding| &holding.audience)
+    }
+
+    /// Those of them whose writers may read the rows. A copy that is being filled counts from the step before it is used.
+    pub fn users_of_rows(&self, fragment: Fragment) -> impl Iterator<Item = SiteId> {
+        let is_user = move |&holder: &SiteId| match self.placement().holding(holder, fragment) {
+            Some(holding) => holding.mode != Mode::Report,
+            None => self.stage() >= Stage::Fence,
+        };
+        self.holders_of_rows(fragment).iter().copied().filter(is_user)
     }
 
     pub fn rank(&self) -> Rank {

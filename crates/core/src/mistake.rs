@@ -136,6 +136,12 @@ pub enum Mistake {
     TakeRowsBeforeSchema,
     /// A run that must follow every transaction under an older schema does not wait for them.
     SkipSchemaBarrier,
+    /// A write is answered without waiting for the holders whose writers may read it.
+    AnswerBeforeHolders,
+    /// A holder goes by a writer's last assurance for ever.
+    AssuranceNeverEnds,
+    /// A writer's assurances do not tell of the writes that it has answered without the holder.
+    AssureWithoutFloor,
 }
 
 thread_local! {

@@ -378,10 +378,12 @@ fn read_setting(key: &str, value: &Value, cluster: &mut Cluster) -> Result<(), S
             cluster.settings = protocol.try_into().map_err(wrong)?;
             let has_copies =
                 |table: &&String| cluster.copies.contains_key(*table) || cluster.report_copies.contains_key(*table);
-            if let Some(table) = cluster.settings.await_holders.iter().find(|table| !has_copies(table)) {
-                return Err(format!(
-                    "`await_holders` names `{table}`, which has no [copies] section; correct the name"
-                ));
+            let (awaited, late) = (&cluster.settings.await_holders, &cluster.settings.late_tables);
+            if let Some(table) = awaited.union(late).find(|table| !has_copies(table)) {
+                return Err(format!("`{key}` names `{table}`, which has no [copies] section; correct the name"));
+            }
+            if let Some(table) = awaited.intersection(late).next() {
+                return Err(format!("`{table}` is under both `await_holders` and `late_tables`; remove it from one"));
             }
             if let Some(site) = cluster.settings.admin_sites.iter().find(|site| cluster.site(site).is_none()) {
                 return Err(format!("`admin_sites` names `{site}`, which is not under [sites]; correct the name"));

@@ -215,7 +215,7 @@ impl Simulation {
                 let on_the_way = self.retiring.plans.iter().filter(|_| self.retiring.sudden.is_some());
                 check::history(
                     &self.history,
-                    &Vec::from_iter(self.mix.plans().chain(on_the_way).map(|plan| &plan.placement)),
+                    &Vec::from_iter(self.mix.plans().chain(on_the_way).map(|plan| &**plan)),
                     remains.as_ref(),
                     clock_error,
                     &mut self.coverage,

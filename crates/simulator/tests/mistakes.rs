@@ -128,6 +128,11 @@ fn answering_an_early_write_before_the_present_has_passed_it_is_caught() {
 }
 
 #[test]
+fn answering_a_write_before_its_holders_can_see_it_is_caught() {
+    check(Mistake::AnswerBeforeHolders, &[Concern::Freshness]);
+}
+
+#[test]
 fn a_reseed_that_misses_the_writes_made_during_it_is_caught() {
     check(Mistake::ReseedSkipsStream, WRONG_ANSWERS);
 }

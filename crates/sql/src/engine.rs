@@ -4,16 +4,16 @@
 //! transaction's own [`Access`], and compiles again if one has changed. So a plan is right for whichever position it
 //! runs at.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::hash::Hash;
 use std::sync::Arc;
 
 use quick_cache::sync::Cache;
 use quick_cache::{Equivalent, OptionsBuilder, Weighter};
-use tidemark_base::{Access, Stop};
+use tidemark_base::{Access, FunctionUses, Stop};
 use tidemark_value::{Context, Type, Value};
 
-use crate::catalog::{Catalog, Dependency};
+use crate::catalog::{Catalog, Dependency, Function};
 use crate::compile::{Compiled, compile_function, compile_statement, failing_routine};
 use crate::error::{Result, fail, sqlstate};
 use crate::plan::{Action, Callee, Plan, Routine};
@@ -154,6 +154,25 @@ impl Engine {
         let grantee = grantee(access)?;
         let caller = Caller { grantee: grantee.as_ref(), ..Caller::default() };
         self.execute_portal("SET CONSTRAINTS ALL IMMEDIATE", &[], &[], caller, context, access).map(drop)
+    }
+
+    /// What each function in the catalog may do, with those that it calls. This reads only the catalog.
+    pub fn function_uses(&self, access: &mut dyn Access) -> Result<Vec<FunctionUses>> {
+        let functions = Catalog::new(access).all_functions()?;
+        let overloads = functions.chunk_by(|one, other| one.name == other.name).flat_map(|all| all.iter().enumerate());
+        let uses_of = |(overload, function): (usize, &Function)| {
+            let (mut uses, mut seen) = (FunctionUses::default(), HashSet::new());
+            let mut reached = vec![Callee { name: function.name.clone(), overload, inherited_path: None }];
+            while let Some(callee) = reached.pop() {
+                let routine = self.routine(&callee, access)?;
+                access.spend(1 + routine.unit.callees.len() as u32)?;
+                routine.unit.tables.add_to(&mut uses);
+                let inherit = |it: &Callee| Callee { inherited_path: routine.search_path.clone(), ..it.clone() };
+                reached.extend(routine.unit.callees.iter().map(inherit).filter(|it| seen.insert(it.clone())));
+            }
+            Ok(uses)
+        };
+        overloads.map(uses_of).collect()
     }
 
     pub(crate) fn founder(&self) -> &str {

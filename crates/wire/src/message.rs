@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use minicbor::{Decode, Encode};
-use tidemark_base::{Fragment, Moment, Tick, adapter};
+use tidemark_base::{Fragment, LayoutId, Moment, Tick, adapter};
 use tidemark_consensus::{Envelope, Incarnation, Term};
 
 use crate::change::{Change, FillChunk, PlacementReport, Step};
@@ -25,7 +25,7 @@ pub enum Body {
         envelope: Envelope,
         #[n(1)]
         time: Option<Tick>,
-        /// With it, if any table is under `await_holders`: the last tick that reads at the sender see.
+        /// With it, the last tick that reads at the sender see.
         #[n(2)]
         readable_through: Option<Tick>,
         /// Where the sender's furthest copy stands, if that is too far behind to count in `readable_through`.
@@ -104,6 +104,20 @@ pub struct Ping {
     /// The last that every transaction which starts there from now on will see.
     #[cbor(n(13), default)]
     pub schema_in_force: ChangeNumber,
+    /// It counts from when the ping that `reply` echoes was sent, and replaces any earlier one.
+    #[n(14)]
+    pub assurance: Option<Assurance>,
+}
+
+/// A writer's word to a holder that, for a while, it answers no write that the holder has not confirmed.
+#[derive(Clone, Debug, Encode, Decode)]
+pub struct Assurance {
+    /// It does not cover the writes in or before this tick...
+    #[n(0)]
+    pub floor: Tick,
+    /// ...nor those to these tables.
+    #[n(1)]
+    pub late: Vec<LayoutId>,
 }
 
 /// What sites tell each other of the timetable. Merging takes the greater of everything.

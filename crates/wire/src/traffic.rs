@@ -4,10 +4,13 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use minicbor::{Decode, Encode};
-use tidemark_base::{Position, Summary, TableId, adapter};
+use tidemark_base::{LayoutId, Position, Summary, TableId, adapter};
 
 /// Tables for the late lane, each with the summary that other sites' writers may rely on, if any.
 pub type LateTables = BTreeMap<TableId, Option<Summary>>;
+
+/// For some tables, whether they are late: whether their writes are answered without waiting for holders.
+pub type Verdicts = BTreeMap<LayoutId, bool>;
 
 /// Which tables all sites should write in their late lanes. Sites pass on the newest that they know. While they disagree
 /// they are safe, but slow.
@@ -22,6 +25,9 @@ pub struct LaneChoice {
     /// Summaries that writers read. Sites should count how often their writes change each.
     #[cbor(n(2), with = "adapter")]
     pub candidates: Arc<Vec<(TableId, Summary)>>,
+    /// What the samples have shown, with one lane or two.
+    #[n(3)]
+    pub sampled: Option<Verdicts>,
 }
 
 /// One site's writers over about a second. All counts are estimates from a sample.
@@ -55,6 +61,9 @@ pub struct Shape {
     /// Whether it is the COMMIT of a block that has selected rows `FOR UPDATE`.
     #[n(4)]
     pub holds_rows: bool,
+    /// The tables in which it wrote rows that other sites' writers may read.
+    #[cbor(n(5), default)]
+    pub shared_writes: Vec<LayoutId>,
 }
 
 /// A transaction's reads of one table's rows that other sites write.

@@ -2,7 +2,7 @@
 //!
 //! - A commit in the early lane is above the site's present. Its answer, even an error, waits until the present has passed
 //!   it, so that every transaction that the client starts afterwards comes after it.
-//! - A change to the schema, or to a table under `await_holders`, waits until its holders can see it or have had their time.
+//! - A change to the schema, or to a table that is not late, waits until its holders can see it or have had their time.
 //!
 //! They wait here and not at the leader, because a gateway takes a failover without an outcome to mean that its request
 //! never ran. Nothing can refuse them any more: each ends in success, or in `40003` if this node is stranded
@@ -17,6 +17,7 @@ use crate::{Outcome, Ticket, Tuning};
 
 pub(super) struct Answers {
     wait_max: Duration,
+    holders_wait: Duration,
     margin: Duration,
     /// Those that have come since the last view was made.
     new: Vec<Held>,
@@ -42,6 +43,7 @@ impl Answers {
     pub fn new(tuning: &Tuning) -> Self {
         Self {
             wait_max: tuning.timeouts.wait_max,
+            holders_wait: tuning.timeouts.holders_wait(),
             margin: tuning.clocks.answer_margin,
             new: Vec::new(),
             waiting: Vec::new(),
@@ -60,15 +62,17 @@ impl Answers {
         // One that commits at the last moment still gets the time that an election takes, but not a whole second wait.
         // The leader's word on the holders comes within a wait, and takes a moment to pass through the log.
         let latest = now + self.wait_max;
-        let deadline =
-            if is_spreading { latest + self.wait_max / 8 } else { due.clamp(now + self.wait_max / 2, latest) };
+        // That word is worth waiting for only if it may spare the client a warning.
+        let may_warn = matches!(&outcome, Outcome::Finished(finished) if !finished.absent.is_empty());
+        let spreads_until = if may_warn { latest + self.wait_max / 8 } else { now + self.holders_wait };
+        let deadline = if is_spreading { spreads_until } else { due.clamp(now + self.wait_max / 2, latest) };
         self.new.push(Held {
             ticket,
             outcome,
             position,
             awaited: position,
             is_spreading,
-            spreads_until: deadline,
+            spreads_until,
             deadline,
             due,
         });

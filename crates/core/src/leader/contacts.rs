@@ -1,15 +1,17 @@
 //! Keeps in touch with the leaders of the sites that this one has business with, and only those, so that a site's
 //! costs do not grow with the size of the network. This file says what is known of each; [`pings`] finds it out.
 
+mod assurances;
 mod clock_offset;
 mod interest;
 mod pings;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidemark_base::{Fragment, Moment, NodeId, SiteId, Tick};
+use tidemark_base::{Fragment, LayoutId, Moment, NodeId, SiteId, Tick};
+use tidemark_wire::message::Assurance;
 use tidemark_wire::schema::ChangeNumber;
 
 use self::clock_offset::ClockOffset;
@@ -27,6 +29,7 @@ pub(super) struct Contacts {
     term: Term,
     sites: BTreeMap<SiteId, Contact>,
     interest: Interest,
+    assurances: Assurances,
 }
 
 #[derive(Default)]
@@ -58,6 +61,30 @@ struct Contact {
     pinged_at: Moment,
     /// Until when this site has business with it beyond the stream.
     busy_until: Moment,
+    assurances: Exchanged,
+}
+
+/// The writer's side of [`assurances`], for all its holders.
+struct Assurances {
+    floor: Tick,
+    /// The awaited writes that the floor does not cover yet, each with when it must.
+    recent: VecDeque<(Moment, Tick)>,
+    /// Each with when it became late. Nothing is assured until they are known.
+    late: Option<BTreeMap<LayoutId, Moment>>,
+    /// When the last that an earlier leader can have given ends.
+    inherited_until: Moment,
+}
+
+/// Both sides of [`assurances`], with one other site.
+#[derive(Default)]
+struct Exchanged {
+    given_until: Moment,
+    /// When a ping last went without one.
+    withheld_at: Moment,
+    /// The last write that was answered without it.
+    passed_over: Tick,
+    /// With when it ends.
+    received: Option<(Assurance, Moment)>,
 }
 
 /// A site's latest ping.
@@ -69,9 +96,11 @@ struct Heard {
 }
 
 impl Contacts {
-    pub fn new(context: Arc<Context>, term: Term, now: Moment) -> Self {
+    /// Earlier leaders have committed nothing above `clock`.
+    pub fn new(context: Arc<Context>, term: Term, now: Moment, clock: Tick) -> Self {
+        let assurances = Assurances::new(now, clock, &context.tuning);
         let neighbours = context.plan.neighbours(context.site);
-        let mut contacts = Self { context, term, sites: BTreeMap::new(), interest: Interest::default() };
+        let mut contacts = Self { context, term, sites: BTreeMap::new(), interest: Interest::default(), assurances };
         for site in neighbours {
             let answered_at = now + contacts.context.plan.round_trip(contacts.context.site, site);
             contacts.need(now, site);

@@ -21,7 +21,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidemark_base::{Lane, Moment, NodeId, Position, SiteId, Summary, TableId, Tick};
+use tidemark_base::{Lane, Moment, NodeId, Position, SiteId, Tick};
 use tidemark_consensus::Incarnation;
 use tidemark_wire::change::{PlacementReport, Step};
 use tidemark_wire::event::{Event, GarbageCollection};
@@ -46,6 +46,7 @@ use self::pending::Pending;
 use self::streams::recognition::Recognition;
 use self::streams::sender::Sender;
 use self::time::chooser::decider::Decider;
+use self::time::chooser::lateness::Lateness;
 use self::time::clock::Clock;
 use self::time::clocks::Clocks;
 use crate::background::Done;
@@ -68,6 +69,7 @@ pub(crate) struct Leader {
     installer: Installer,
     /// Only at the first site in the order does it hear anything.
     decider: Decider,
+    lateness: Lateness,
     adopter: Adopter,
     is_adopting: bool,
     readiness: Readiness,
@@ -110,11 +112,12 @@ impl Leader {
             schema: SchemaAgreement::new(context.clone(), term, now, adopted),
             recognition: Recognition::new(context.clone(), now, &pending.frontier),
             pending,
-            contacts: Contacts::new(context.clone(), term, now),
+            contacts: Contacts::new(context.clone(), term, now, state.frontier.clock(Lane::Early)),
             sender: Sender::new(context.clone(), term),
             scheduler: Scheduler::new(context.clone(), term, clocks.tides.next, noted),
             clocks,
             decider: Decider::new(context.clone()),
+            lateness: Lateness::default(),
             adopter: Adopter::default(),
             is_adopting: false,
             readiness: Readiness::new(&context),
@@ -240,7 +243,7 @@ impl Leader {
         if ping.lanes.made.tick <= host.time.at(host.now) + self.context.tuning.upkeep.window {
             self.adopt(host.now, &ping.lanes);
         }
-        self.scheduler.note_ping();
+        self.scheduler.note_ping(from.site);
         self.schema.note_adopted_at(from.site, ping.schema);
         let Some(progress) = self.contacts.hear(host.now, host.time.wall(host.now), from, ping) else { return Ok(()) };
         self.hear_placement(host, from.site, &ping.placement);
@@ -261,7 +264,7 @@ impl Leader {
 
     /// Makes `late` the choice of lanes, here and soon at every site.
     pub fn choose_lanes(&mut self, host: &Host, late: LateTables) {
-        self.make_choice(host, late, self.pending.frontier.choice.candidates.to_vec());
+        self.make_choice(host, LaneChoice { late: late.into(), ..self.pending.frontier.choice.clone() });
     }
 
     pub fn handle_traffic(&mut self, now: Moment, from: SiteId, traffic: Traffic) {
@@ -280,6 +283,10 @@ impl Leader {
             Done::Long(result) => self.with_scheduler(host, |scheduler, env| scheduler.finish_long_run(env, *result)),
             Done::Prefetched(ids) => {
                 self.scheduler.note_prefetched(ids);
+                Ok(())
+            }
+            Done::Catalog(functions) => {
+                self.lateness.note_functions(&self.context, functions);
                 Ok(())
             }
             Done::Probed(_) => unreachable!("the node gives these to its gateway"),
@@ -306,6 +313,10 @@ impl Leader {
             return Ok(entry);
         }
         self.agree_on_schema(host);
+        let frontier = &self.pending.frontier;
+        if let Some(late) = self.lateness.review(host, self.term, &frontier.choice) {
+            self.contacts.set_late_tables(now, frontier.clock(Lane::Early), late.into_iter());
+        }
         self.with_scheduler(host, Scheduler::begin_poll);
         if self.recognition.is_waiting() {
             let until = now + 2 * self.context.tuning.timeouts.heartbeat;
@@ -437,6 +448,8 @@ impl Leader {
         for (fragment, terms) in frontier.own.late.iter() {
             *late.entry(fragment.table).or_default() |= terms.summary.is_some();
         }
+        let names = self.contacts.late_tables().filter_map(|table| self.context.placement().layout_name(table));
+        lanes.unawaited_tables = names.map(str::to_owned).collect();
         lanes.late_tables = replica.view.late_tables(now, &late);
     }
 
@@ -463,18 +476,18 @@ impl Leader {
             None => {}
         }
         let period = self.clocks.tides.timetable.period(self.pending.frontier.clock(Lane::Early));
-        if let Some((late, candidates)) = self.decider.poll(host.now, &self.pending.frontier, period) {
-            self.make_choice(host, late, candidates);
+        if let Some(choice) = self.decider.poll(host.now, &self.pending.frontier, period, self.lateness.by_catalog()) {
+            self.make_choice(host, choice);
         }
     }
 
-    fn make_choice(&mut self, host: &Host, late: LateTables, candidates: Vec<(TableId, Summary)>) {
+    fn make_choice(&mut self, host: &Host, choice: LaneChoice) {
         let current = &self.pending.frontier.choice;
-        if late != *current.late {
-            tracing::info!(?late, "choosing new lanes");
+        if choice.late != current.late {
+            tracing::info!(late = ?choice.late, "choosing new lanes");
         }
         let made = Position::start_of(host.time.at(host.now).max(current.made.tick.next()), self.context.rank());
-        self.adopt(host.now, &LaneChoice { made, late: late.into(), candidates: candidates.into() });
+        self.adopt(host.now, &LaneChoice { made, ..choice });
     }
 
     fn adopt(&mut self, now: Moment, choice: &LaneChoice) {

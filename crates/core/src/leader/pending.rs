@@ -301,11 +301,12 @@ impl Pending {
 }
 
 /// Whether any number of such events can come at once, as when a cut ends every waiting transaction. They only take things
-/// back, so an entry may end before any of them. All other work stops while the entry is full.
+/// back or let answers go, so an entry may end before any of them. All other work stops while the entry is full.
 fn may_come_in_bulk(event: &Event) -> bool {
     match event {
         Event::Publish(Item::Notice { notice, .. }) => matches!(notice, Notice::Lift(_) | Notice::Postpone { .. }),
         Event::Publish(Item::Discard { .. }) | Event::Conclude { outcome: Outcome::Refused(_), .. } => true,
+        Event::Spread(..) => true,
         _ => false,
     }
 }

@@ -137,7 +137,7 @@ impl Node {
         outputs.extend(self.consensus_outputs.drain(..).map(|output| match output {
             ConsensusOutput::Send { to, envelope } => {
                 let time = time.filter(|_| envelope.is_hello());
-                let sight = envelope.is_hello().then(|| self.replica.view.sight(now)).flatten();
+                let sight = envelope.is_hello().then(|| self.replica.view.sight(now));
                 let (readable_through, straggler) = (sight.map(|it| it.through), sight.and_then(|it| it.straggler));
                 Output::send(
                     NodeId { member: to, ..self.id },

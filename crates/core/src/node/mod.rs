@@ -49,7 +49,7 @@ pub struct Node {
     gateway: Gateway,
     survey: LinkSurvey,
     comparison: Comparison,
-    /// What each other member last said that its reads see. A write under `await_holders` waits for all of them.
+    /// What each other member last said that its reads see. Another site's awaited write waits for all of them.
     members_sight: BTreeMap<u8, Sight>,
     /// Present once this node leads and its store holds all that earlier leaders committed.
     leader: Option<Leader>,

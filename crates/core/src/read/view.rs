@@ -32,7 +32,7 @@ pub struct View {
     pub(crate) purges: u64,
 }
 
-/// How far the reads at a node or a site see, for the writers of tables under `await_holders`.
+/// How far the reads at a node or a site see, for the writers that wait for it.
 #[derive(Clone, Copy)]
 pub(crate) struct Sight {
     /// The last tick that they all see, stragglers apart. A writer waits for this.
@@ -127,16 +127,13 @@ impl View {
         self.readers.is_purged_since(self.purges, fragment)
     }
 
-    /// If any table is under `await_holders`: how far the reads on this view see. One that joins several sites' rows goes back
+    /// How far the reads on this view see. One that joins several sites' rows goes back
     /// to the copy that is furthest behind.
-    pub(crate) fn sight(&self, now: Moment) -> Option<Sight> {
-        if self.plan().settings.await_holders.is_empty() {
-            return None;
-        }
+    pub(crate) fn sight(&self, now: Moment) -> Sight {
         let last_tick = |at: Position| if at == Position::end_of(at.tick) { at.tick } else { at.tick.previous() };
         let ticks = limits(self.context.placement(), &self.frontier).into_iter().map(last_tick);
         let own = Sight { through: self.frontier.own.marks.late, straggler: None };
-        Some(ticks.fold(own, |sight, tick| self.narrow(now, sight, tick)))
+        ticks.fold(own, |sight, tick| self.narrow(now, sight, tick))
     }
 
     /// Takes in a copy or a node that stands at `tick`.

@@ -24,6 +24,9 @@ pub struct LaneStatus {
     pub lead_ms: u64,
     /// The tables that it writes in its late lane. Their indexes go with them, and all other tables are early.
     pub late_tables: Vec<LateTable>,
+    /// The tables of the cluster file whose writes are answered without waiting for holders, with one lane or two.
+    #[serde(default)]
+    pub unawaited_tables: Vec<String>,
     /// The commits of the last ten seconds, and the share of them that was local, if there were any.
     pub recent_commits: u64,
     pub recent_local_share: Option<f64>,

@@ -20,6 +20,23 @@ pub struct Timeouts {
     pub snapshot_timeout: Duration,
 }
 
+impl Timeouts {
+    /// How long a holder goes by a writer's assurance, from when it sent the ping that this answers.
+    pub fn assurance(&self) -> Duration {
+        self.wait_max / 2
+    }
+
+    /// How long the writer takes that to be. The holder's clock may run slower than its own.
+    pub fn assurance_at_writer(&self) -> Duration {
+        self.assurance() * 21 / 20
+    }
+
+    /// After this long, no holder's writers can miss a write, whether or not it has confirmed that.
+    pub fn holders_wait(&self) -> Duration {
+        self.wait_max * 9 / 10
+    }
+}
+
 impl Default for Timeouts {
     fn default() -> Self {
         Self {

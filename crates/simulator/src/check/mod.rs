@@ -7,6 +7,7 @@ mod freshness;
 mod members;
 mod model;
 mod refusals;
+mod replaced_rows;
 mod replay;
 mod schema;
 mod sizes;
@@ -15,7 +16,7 @@ use std::fmt;
 use std::time::Duration;
 
 pub(crate) use members::Members;
-use tidemark_base::Placement;
+use tidemark_base::Plan;
 
 use crate::coverage::Coverage;
 use crate::history::History;
@@ -92,16 +93,18 @@ macro_rules! ensure {
 }
 pub(crate) use ensure;
 
-/// Judges a whole run, in which the cluster has had any of `placements`. The first has every name.
+/// Judges a whole run, in which the cluster has had any of `plans`. The first has every name.
 /// `clock_error` is the most that two nodes' clocks have disagreed.
 pub(crate) fn history(
     history: &History,
-    placements: &[&Placement],
+    plans: &[&Plan],
     remains: Option<&Remains>,
     clock_error: Duration,
     coverage: &mut Coverage,
 ) -> Result<(), Violation> {
+    let placements = &Vec::from_iter(plans.iter().map(|plan| &plan.placement));
     effects::check(history, coverage)?;
     replay::check(history, placements, remains, clock_error, coverage)?;
-    freshness::check(history, placements[0], clock_error)
+    freshness::check(history, placements[0], clock_error)?;
+    replaced_rows::check(history, plans, remains.map(|it| it.site), clock_error)
 }

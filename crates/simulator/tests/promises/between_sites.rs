@@ -120,7 +120,7 @@ fn a_cut_off_port_goes_on_with_writes_that_need_no_other() -> Script {
 
 #[test]
 fn a_stalled_copy_answers_reads_with_its_lag_and_refuses_writes_that_read_it() -> Script {
-    let mut cluster = start()?;
+    let mut cluster = start_with(with_late_tables(mix(), &["berths"]))?;
     let (berths, notes) = (cluster.place("berths", "MIDDLE"), cluster.place("notes", "LOW"));
     cluster.commit(members(MIDDLE)[0], berths, 1)?;
     cluster.run_for(millis(500))?;
@@ -306,7 +306,7 @@ fn a_write_to_an_awaited_table_is_answered_once_every_reachable_holder_can_see_i
     for is_awaited in [false, true] {
         let mut mix = mix();
         let settings = &mut Arc::get_mut(&mut mix.plan).expect("the plan is new").settings;
-        settings.await_holders.extend(is_awaited.then(|| "berths".to_owned()));
+        if is_awaited { &mut settings.await_holders } else { &mut settings.late_tables }.insert("berths".into());
         let mut cluster = start_with(mix)?;
         let (top, berths) = (cluster.roles(TOP)[0], cluster.place("berths", "TOP"));
         cluster.commit(top, berths, 1)?;

@@ -6,6 +6,7 @@
 //! ```
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::Duration;
 
 use tidemark_base::{NodeId, Placement, PlacementSpec, Plan, Position, Settings, SiteId};
@@ -44,6 +45,12 @@ pub fn plan() -> Plan {
         lags: [0, 45, 90].map(millis).into(),
         settings: Settings::default(),
     }
+}
+
+/// Lists `tables` under `late_tables`, for a script that times other waits than the one for holders.
+pub fn with_late_tables(mut mix: Mix, tables: &[&str]) -> Mix {
+    Arc::make_mut(&mut mix.plan).settings.late_tables.extend(tables.iter().map(|&table| table.into()));
+    mix
 }
 
 /// A cluster that is up and at rest.

@@ -20,6 +20,7 @@ mod long_waits;
 mod lost_changes;
 mod lost_coordinators;
 mod many_ports;
+mod replaced_plans;
 mod reseeds;
 mod resending;
 mod restart_rule;

@@ -9,7 +9,7 @@ use tidemark_base::{Fragment, NodeId, Placement, PlacementSpec, Plan, Settings, 
 use tidemark_core::{Finished, Outcome};
 use tidemark_simulator::{Fault, Mix, Op, Place, Simulation, Violation, counter_up_to};
 
-use crate::cluster::{Script, millis, start_with};
+use crate::cluster::{Script, millis, start_with, with_late_tables};
 
 /// Less than any link takes one way.
 const LOCAL: Duration = Duration::from_millis(30);
@@ -167,7 +167,7 @@ impl Ports {
         });
         mix.tuning.clocks.choice_interval = Duration::from_secs(3600);
         adjust(&mut mix);
-        let mut ports = Self { cluster: start_with(mix)?, count };
+        let mut ports = Self { cluster: start_with(with_late_tables(mix, &["berths"]))?, count };
         ports
             .send(20, |ports, site, _| ["berths", "slots"].map(|table| Op::put(ports.place(table, site), 0)).into())?;
         ports.cluster.run_for(millis(1000))?;

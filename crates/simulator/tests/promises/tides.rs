@@ -12,7 +12,7 @@ use crate::cluster::*;
 
 #[test]
 fn writers_whose_keys_keep_changing_share_a_fence_though_they_never_collide() -> Script {
-    let mut cluster = start()?;
+    let mut cluster = start_with(with_late_tables(mix(), &["slots"]))?;
     let (berths, slots) = (cluster.place("berths", "TOP"), cluster.place("slots", "LOW"));
     let mut sent = Vec::new();
     for _ in 0..40 {
@@ -100,7 +100,7 @@ fn a_commit_500_ms_after_a_cut_is_refused_though_select_for_update_has_its_fence
 #[test]
 fn hot_rows_read_and_written_round_a_cycle_starve_nobody() -> Script {
     for slow in [None, Some(TOP), Some(MIDDLE), Some(LOW)] {
-        let mut cluster = start()?;
+        let mut cluster = start_with(with_late_tables(mix(), &["berths", "slots"]))?;
         let [top, middle] = ["TOP", "MIDDLE"].map(|owner| cluster.place("berths", owner));
         let low = cluster.place("slots", "LOW");
         let cycle = [(TOP, low, top), (MIDDLE, top, middle), (LOW, middle, low)];
@@ -120,7 +120,7 @@ fn hot_rows_read_and_written_round_a_cycle_starve_nobody() -> Script {
 
 #[test]
 fn an_open_fence_closes_for_the_first_writer_that_reads_behind_it() -> Script {
-    let mut cluster = start()?;
+    let mut cluster = start_with(with_late_tables(mix(), &["slots"]))?;
     let (slots, notes) = (cluster.place("slots", "LOW"), cluster.place("notes", "TOP"));
     let load = |_| vec![(LOW, vec![Op::put(slots, 0)])];
     offer(&mut cluster, 150, load)?;

@@ -68,6 +68,7 @@ impl Compiler<'_> {
             select.memos = self.memos.take().unwrap_or_default();
             select.reaches = self.reaches(&[select.outline], first_slot)?;
         }
+        self.unit.tables.note_reads(&select.source);
         if written.locking.is_some() {
             let read =
                 self.unit.requirements[earlier_requirements..].iter().filter(|it| it.privilege == Privilege::Select);

@@ -323,6 +323,7 @@ impl Compiler<'_> {
             _ => Privilege::Update,
         };
         self.require(privilege, &table);
+        self.unit.tables.note_write(&table, &kind);
         if !target.returning.is_empty() {
             self.require(Privilege::Select, &table);
         }

@@ -9,6 +9,7 @@ mod query;
 mod reach;
 mod reference;
 mod routine;
+mod table_uses;
 mod window;
 mod write;
 
@@ -24,6 +25,7 @@ pub use query::{
 pub use reach::{KeyTest, Match, Reach, RowTest, Test};
 pub use reference::{Reference, References};
 pub use routine::{Head, Raise, Routine, Rows, RowsAllowed, Step, Target};
+pub use table_uses::TableUses;
 pub use window::{WindowCall, WindowFunction, WindowPass, Windows};
 pub use write::{Arbiters, Change, Conflict, Insert, JoinedWrite, Write, WriteKind};
 
@@ -133,6 +135,7 @@ pub struct Unit {
     pub callees: Vec<Callee>,
     pub dependencies: Vec<Dependency>,
     pub requirements: Vec<Requirement>,
+    pub tables: TableUses,
     pub writes: bool,
     pub locks_rows: bool,
     pub calls_advisory_locks: bool,

@@ -13,6 +13,7 @@ mod placement;
 mod portals;
 mod privileges;
 mod readers;
+mod replaced_plans;
 mod report_copies;
 mod request_ids;
 mod retirement;

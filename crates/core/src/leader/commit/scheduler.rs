@@ -22,6 +22,7 @@ use tidemark_wire::message::{Forwarded, Origin};
 use tidemark_wire::schema::ChangeNumber;
 
 use super::admission::Admission;
+use super::currency::Currency;
 use super::early::lane::EarlyLane;
 use super::environment::Environment;
 use super::execution::Execution;
@@ -55,6 +56,7 @@ pub(in crate::leader) struct Scheduler {
     pub sampler: Sampler,
     tally: Tally,
     spreading: Spreading,
+    currency: Currency,
     schema_queue: SchemaQueue,
     sweep_at: Moment,
 }
@@ -71,6 +73,7 @@ impl Scheduler {
             late: LateLane::new(context.clone()),
             sampler: Sampler::new(context.clone()),
             tally: Tally::default(),
+            currency: Currency::default(),
             spreading: Spreading::new(context.clone()),
             schema_queue: SchemaQueue::new(context.clone(), schema),
             row_queues: RowQueues::new(context.clone()),

@@ -1,57 +1,65 @@
 //! Commits whose answers wait until other sites can see them.
 //!
-//! A client that has changed the schema expects to find the change at every site next. The `await_holders` setting promises
-//! the same of a table's rows, at the sites that hold a copy. A site that is out of reach is not waited for, and one that is
-//! merely slow gets as long as any other wait may take. The answer names each site that was given up on. A repeat under a
-//! request id may be the only answer that its client gets, so it waits in the same way.
+//! A write to a table that is not [late](crate::leader::time::chooser::lateness) waits for each holder whose writers may read it,
+//! or until they [can no longer miss it](crate::leader::contacts::assurances).
+//!
+//! A change of the schema waits for every site, and a write under `await_holders` for report copies too. For those, a site that is
+//! out of reach is not waited for, one that is merely slow gets as long as any other wait may take, and the answer names each that
+//! was given up on.
+//!
+//! A repeat under a request id may be the only answer that its client gets, so it waits in the same ways.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use tidemark_base::{Fragment, LayoutId, Moment, Position, SiteId, Tick};
+use tidemark_base::{Fragment, LayoutId, Moment, Position, SiteId, TableId, Tick};
 use tidemark_wire::event::Event;
 use tidemark_wire::promises::Sites;
 use tidemark_wire::schema::{ChangeNumber, SchemaChange};
 use tidemark_wire::stream::Update;
 
+use super::environment::Environment;
 use crate::context::Context;
 use crate::leader::contacts::Contacts;
 use crate::leader::pending::Pending;
-use crate::site::SchemaState;
 
 pub(in crate::leader) struct Spreading {
     context: Arc<Context>,
-    /// The tables that the setting names.
+    /// The tables under `await_holders`.
     layouts: BTreeSet<LayoutId>,
     commits: Vec<Commit>,
+    look_at: Moment,
 }
 
+#[derive(Default)]
 struct Commit {
     /// Of the transaction whose answer waits.
     position: Position,
     /// What the holders must see. For a repeat, that is the tick of the first try.
     tick: Tick,
-    /// Those that cannot see it yet.
+    /// Those whose writers could still miss it.
+    users: Sites,
+    /// Those that cannot see it yet, and that the answer would name.
     holders: Sites,
-    /// Those that hold its awaited rows, which every node must show. The schema concerns only the sites' leaders.
+    /// Those that hold its rows under `await_holders`, which every node must show. The schema concerns only the sites' leaders.
     of_rows: Sites,
     /// Those of them that can see it, but for a node or a copy that is too far behind to be waited for.
     straggling: Sites,
     /// Set if it is a change of the schema, which does not travel in the stream.
     change: Option<ChangeNumber>,
-    deadline: Moment,
+    began: Moment,
 }
 
 impl Spreading {
     pub fn new(context: Arc<Context>) -> Self {
         let layouts = context.plan.settings.await_holders.iter().map(|name| context.placement().layout(name)).collect();
-        Self { context, layouts, commits: Vec::new() }
+        Self { context, layouts, commits: Vec::new(), look_at: Moment(0) }
     }
 
     pub fn inherit(&mut self, old: Self) {
         self.commits = old.commits;
-        for commit in &mut self.commits {
-            commit.holders.retain(|holder| self.context.placement().has_site(*holder));
+        for sites in self.commits.iter_mut().flat_map(|commit| [&mut commit.holders, &mut commit.users]) {
+            sites.retain(|holder| self.context.placement().has_site(*holder));
         }
     }
 
@@ -59,82 +67,46 @@ impl Spreading {
     /// until more is known, which they stay if this leader is lost.
     pub fn note_commit(
         &mut self,
-        now: Moment,
+        env: &mut Environment,
         position: Position,
         fragments: impl Iterator<Item = Fragment>,
     ) -> Option<Vec<SiteId>> {
-        let (mut holders, mut of_rows) = (BTreeSet::new(), BTreeSet::new());
-        for fragment in fragments.filter(|it| it.is_schema() || self.layouts.contains(&it.table.layout)) {
-            holders.extend(self.context.holding(fragment).iter().flat_map(|holding| holding.audience.iter().copied()));
-            of_rows.extend(self.context.holders_of_rows(fragment).iter().copied());
-        }
-        if holders.is_empty() {
-            return None;
-        }
-        let absent = holders.iter().copied().collect();
-        let deadline = now + self.context.tuning.timeouts.wait_max;
-        self.commits.push(Commit {
-            position,
-            tick: position.tick,
-            holders: holders.into_iter().collect(),
-            of_rows: of_rows.into_iter().collect(),
-            straggling: Sites::new(),
-            change: None,
-            deadline,
-        });
-        Some(absent)
+        self.begin(env, Commit { position, tick: position.tick, ..Commit::default() }, fragments)
     }
 
-    /// The transaction at `position` repeats the one at `first`. If its answer must wait, returns the sites to name as absent
-    /// until more is known.
-    pub fn note_repeat(
-        &mut self,
-        now: Moment,
-        position: Position,
-        first: Position,
-        changes: &SchemaState,
-    ) -> Option<Vec<SiteId>> {
-        let (placement, site) = (self.context.placement(), self.context.site);
-        let change = first.is_prepared().then(|| changes.in_force_at(first));
-        if change.is_none() && self.layouts.is_empty() {
-            return None;
-        }
-        // Nothing says what the first try wrote, so it may have been any of these tables.
-        let awaited = placement.holdings(site).filter(|it| self.layouts.contains(&it.0) && it.2.is_writable());
-        let of_rows: BTreeSet<_> = awaited.flat_map(|(.., holding)| holding.audience.iter().copied()).collect();
-        let holders = match change {
-            Some(_) => placement.sites().filter(|&other| other != site).collect(),
-            None => of_rows.clone(),
-        };
-        if holders.is_empty() {
-            return None;
-        }
-        let (straggling, deadline) = (Sites::new(), now + self.context.tuning.timeouts.wait_max);
-        let absent = holders.iter().copied().collect();
-        let (holders, of_rows) = (holders.into_iter().collect(), of_rows.into_iter().collect());
-        self.commits.push(Commit { position, tick: first.tick, holders, of_rows, straggling, change, deadline });
-        Some(absent)
+    /// The same for a transaction at `position` that repeats the one at `first`.
+    pub fn note_repeat(&mut self, env: &mut Environment, position: Position, first: Position) -> Option<Vec<SiteId>> {
+        let change = first.is_prepared().then(|| env.pending.frontier.changes.in_force_at(first));
+        // Nothing says what the first try wrote, so it may have been any table.
+        let context = self.context.clone();
+        let writable = context.placement().holdings(context.site).filter(|(.., holding)| holding.is_writable());
+        let fragments = writable.map(|(layout, owner, _)| Fragment { table: TableId { layout, serial: 0 }, owner });
+        self.begin(env, Commit { position, tick: first.tick, change, ..Commit::default() }, fragments)
     }
 
     /// A change of the schema that this site ran has been decided.
-    pub fn note_change(&mut self, now: Moment, change: &SchemaChange) {
-        let awaited =
-            change.rows.iter().flat_map(Update::fragments).filter(|it| self.layouts.contains(&it.table.layout));
-        let of_rows: BTreeSet<_> = awaited.flat_map(|it| self.context.holders_of_rows(it)).copied().collect();
-        self.commits.push(Commit {
-            position: change.position(),
-            tick: change.position().tick,
-            holders: self.context.placement().sites().filter(|&site| site != self.context.site).collect(),
-            of_rows: of_rows.into_iter().collect(),
-            straggling: Sites::new(),
-            change: Some(change.number),
-            deadline: now + self.context.tuning.timeouts.wait_max,
-        });
+    pub fn note_change(&mut self, env: &mut Environment, change: &SchemaChange) {
+        let position = change.position();
+        let commit = Commit { position, tick: position.tick, change: Some(change.number), ..Commit::default() };
+        self.begin(env, commit, change.rows.iter().flat_map(Update::fragments));
+    }
+
+    pub fn note_ping(&mut self) {
+        self.look_at = Moment(0);
     }
 
     /// Lets the answers go that have waited enough.
     pub fn poll(&mut self, now: Moment, contacts: &mut Contacts, pending: &mut Pending) {
-        self.commits.retain_mut(|Commit { position, tick, holders, of_rows, straggling, change, deadline }| {
+        if now < self.look_at {
+            return;
+        }
+        let timeouts = &self.context.tuning.timeouts;
+        self.look_at = now + timeouts.heartbeat / 4;
+        self.commits.retain_mut(|Commit { position, tick, users, holders, of_rows, straggling, change, began }| {
+            let may_miss = now < *began + timeouts.holders_wait();
+            users.retain(|&mut user| {
+                may_miss && !contacts.can_see(user, *tick) && !contacts.pass_over(now, user, *tick)
+            });
             holders.retain(|&mut holder| {
                 contacts.need(now, holder);
                 let holds_rows = of_rows.contains(&holder);
@@ -145,12 +117,53 @@ impl Spreading {
                 }
                 !has_it
             });
-            let is_over = holders.iter().all(|&holder| contacts.is_silent(now, holder)) || now >= *deadline;
+            let is_over = users.is_empty() && holders.iter().all(|&holder| contacts.is_silent(now, holder))
+                || now >= *began + timeouts.wait_max;
             if is_over {
                 let absent = holders.iter().chain(straggling.iter()).copied().collect();
                 pending.record(Event::Spread(*position, Some(absent)));
             }
             !is_over
         });
+    }
+
+    fn begin(
+        &mut self,
+        env: &mut Environment,
+        mut commit: Commit,
+        fragments: impl Iterator<Item = Fragment>,
+    ) -> Option<Vec<SiteId>> {
+        let context = &*self.context;
+        if commit.change.is_some() {
+            commit.holders.extend(context.placement().sites().filter(|&site| site != context.site));
+        }
+        for fragment in fragments {
+            let table = fragment.table.layout;
+            if fragment.is_schema() || self.layouts.contains(&table) {
+                commit.holders.extend(context.holding(fragment).iter().flat_map(|it| it.audience.iter().copied()));
+                commit.of_rows.extend_from_slice(context.holders_of_rows(fragment));
+            }
+            let may_miss =
+                |&user: &_| env.contacts.counts_on(env.now, user, table) && !env.contacts.can_see(user, commit.tick);
+            commit.users.extend(context.users_of_rows(fragment).filter(may_miss));
+        }
+        #[cfg(debug_assertions)]
+        if crate::Mistake::AnswerBeforeHolders.is_planted() {
+            commit.users.clear();
+        }
+        if commit.users.is_empty() && commit.holders.is_empty() && commit.change.is_none() {
+            return None;
+        }
+        for sites in [&mut commit.users, &mut commit.holders, &mut commit.of_rows] {
+            sites.sort_unstable();
+            sites.dedup();
+        }
+        if !commit.users.is_empty() {
+            env.contacts.note_awaited(env.now, commit.tick);
+        }
+        let absent = commit.holders.to_vec();
+        self.commits.push(Commit { began: env.now, ..commit });
+        self.look_at = env.now;
+        Some(absent)
     }
 }

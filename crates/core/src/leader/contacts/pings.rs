@@ -28,6 +28,7 @@ impl Contacts {
     /// Takes in a ping, and returns its news of this site's stream unless that is stale.
     pub fn hear<'a>(&mut self, now: Moment, wall: Tick, from: NodeId, ping: &'a Ping) -> Option<&'a Progress> {
         let (term, silence) = (self.term, self.context.tuning.timeouts.silence);
+        let assured_for = self.context.tuning.timeouts.assurance();
         let contact = self.contact(from.site);
         let previous = contact.heard.as_ref().map(|heard| (heard.term, heard.sent));
         if previous.is_some_and(|previous| (ping.term, ping.sent) < previous) {
@@ -45,6 +46,9 @@ impl Contacts {
         let reply = ping.reply.as_ref().filter(|reply| reply.term == term && reply.echo.0 <= now)?;
         let (echo, held) = reply.echo;
         contact.reachable_at = contact.reachable_at.max(echo - reply.doubt);
+        if let Some(assurance) = &ping.assurance {
+            contact.assurances.received = Some((assurance.clone(), echo + assured_for - reply.doubt));
+        }
         if echo > contact.echo {
             if contact.is_silent(now, silence) {
                 contact.returned_at = now;
@@ -87,6 +91,7 @@ impl Contacts {
         }
         let sight = sight(host);
         for site in due {
+            let assurance = self.assure(now, site);
             let contact = &self.sites[&site];
             let (state, stored) = (&host.replica.state, &host.replica.view.frontier);
             let acquaintance = Acquaintance {
@@ -108,6 +113,7 @@ impl Contacts {
                 placement: placement(self, site),
                 schema: state.frontier.changes.adopted,
                 schema_in_force: stored.changes.in_force_at(stored.present()),
+                assurance,
             };
             // A site that has gone quiet may have a new leader.
             let current = contact.heard.as_ref().filter(|heard| now.since(heard.at) < 4 * heartbeat);
@@ -157,12 +163,10 @@ impl Contact {
     }
 }
 
-/// How far the reads at this site see. Other copies and other members matter only to the writers of awaited tables.
+/// How far the reads at this site see.
 fn sight(host: &Host) -> Sight {
     let view = &host.replica.view;
-    let Some(own) = view.sight(host.now) else {
-        return Sight { through: view.frontier.own.marks.late, straggler: None };
-    };
+    let own = view.sight(host.now);
     let members = view.context.placement().nodes(view.site());
     let other_count = members.len() - 1;
     let heard: Vec<_> = members.filter_map(|node| host.members_sight.get(&node.member)).collect();

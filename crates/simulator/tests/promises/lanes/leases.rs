@@ -8,7 +8,7 @@ use tidemark_simulator::{Op, Place, Simulation, Terms, counter_up_to, transcript
 
 use super::LOCAL;
 use super::ports::*;
-use crate::cluster::{LOW, Script, TOP, members, millis, start_with};
+use crate::cluster::{LOW, Script, TOP, members, millis, start_with, with_late_tables};
 
 /// Each block reads the partner's hot row and its own, which others change every few milliseconds, and then writes its own.
 #[test]
@@ -83,7 +83,7 @@ fn a_retry_that_sells_out_gets_its_fence_with_its_lease() -> Script {
 
 #[test]
 fn the_queue_for_an_early_row_serves_several_blocks_behind_one_fence() -> Script {
-    let mut cluster = start()?;
+    let mut cluster = start_on(with_late_tables(mix(), &["berths"]))?;
     let (node, berths) = (members(LOW)[0], place(&cluster, "berths", LOW));
     let Place::Fixed(fragment) = berths else { unreachable!("it always exists") };
     let join = |locker| Some(Queueing::Join(LockerId(locker), vec![fragment.key(&[ROOMY])]));
@@ -102,7 +102,7 @@ fn the_queue_for_an_early_row_serves_several_blocks_behind_one_fence() -> Script
 /// The row is early, so its writers are ahead of the present, and only a late fence keeps them off it.
 #[test]
 fn the_last_try_of_a_block_wins_while_the_late_lane_is_being_ended() -> Script {
-    let mut cluster = start()?;
+    let mut cluster = start_on(with_late_tables(mix(), &["berths"]))?;
     let (node, berths) = (members(LOW)[0], place(&cluster, "berths", LOW));
     let Place::Fixed(fragment) = berths else { unreachable!("it always exists") };
     let has_late_lane = |it: &Simulation| {

@@ -81,6 +81,11 @@ impl Scheduler {
                 Decision::End(Outcome::Refused(env.outlook().too_late(it)))
             }
             Ok(_) if !env.outlook().has_heard_from_peers(it) => Decision::Wait(Blocker::Ping),
+            Ok(covered)
+                if let Some(blocker) = self.currency.blocker(&self.context, env, it, &ran, covered.position().tick) =>
+            {
+                Decision::Wait(blocker)
+            }
             // A run that has had the site to itself would be lost if it waited, so it has waited before, unless it has a lease.
             Ok(_)
                 if (ran.memo.is_some() || self.execution.long.is_prepared(id) || self.leases.covers_retry(it))
@@ -121,10 +126,8 @@ impl Scheduler {
         };
         assert!(ran.newest_seen < position, "a run commits only above every version that it read");
         let written = || ran.writes.fragments().chain(ran.ranges().iter().map(Span::fragment));
-        let changes = &env.pending.frontier.changes;
-        let absent = ran.repeats.and_then(|first| self.spreading.note_repeat(env.now, position, first, changes));
-        let absent = match absent {
-            None if ran.schema_change.is_none() => self.spreading.note_commit(env.now, position, written()),
+        let absent = match ran.repeats.and_then(|first| self.spreading.note_repeat(env, position, first)) {
+            None if ran.schema_change.is_none() => self.spreading.note_commit(env, position, written()),
             absent => absent,
         };
         let is_spreading = absent.is_some() || ran.schema_change.is_some();

@@ -23,8 +23,10 @@ impl Scheduler {
         self.transactions.waiting.wake(Blocker::Mark(writer));
     }
 
-    pub fn note_ping(&mut self) {
+    pub fn note_ping(&mut self, from: SiteId) {
+        self.currency.note_ping(from, &mut self.transactions.waiting);
         self.transactions.waiting.wake(Blocker::Ping);
+        self.spreading.note_ping();
     }
 
     pub fn note_lift_all(&mut self, writer: SiteId) {
@@ -67,7 +69,7 @@ impl Scheduler {
             self.transactions.waiting.wake(Blocker::Adoption);
             self.transactions.waiting.wake(Blocker::Mark(self.context.site));
             if change.origin == self.context.site && !change.is_void() {
-                self.spreading.note_change(env.now, change);
+                self.spreading.note_change(env, change);
             }
             // Changes take their turns, and time spent in a queue that moves is no wait for a lost site. Other sites can
             // win the ballot again and again, so the extension is bounded, as that of a large transaction is.

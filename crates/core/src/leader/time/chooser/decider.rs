@@ -7,9 +7,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidemark_base::{LanePolicy, Moment, Summary, TableId};
-use tidemark_wire::traffic::{LaneChoice, LateTables, Traffic};
+use tidemark_wire::traffic::{LaneChoice, LateTables, Traffic, Verdicts};
 
 use super::costs::{Delays, Workload};
+use super::lateness::Evidence;
 use super::sampler::LISTED_MAX;
 use crate::context::Context;
 use crate::site::Frontier;
@@ -31,6 +32,7 @@ const DWELL: (u32, u32) = (4, 120);
 pub(in crate::leader) struct Decider {
     context: Arc<Context>,
     workload: Workload,
+    evidence: Evidence,
     look_at: Moment,
     /// What the period of the tides is, or would be with one lane.
     period: Duration,
@@ -47,6 +49,7 @@ impl Decider {
         Self {
             context,
             workload,
+            evidence: Evidence::default(),
             look_at: Moment(0),
             period: Duration::ZERO,
             proposed: None,
@@ -62,6 +65,7 @@ impl Decider {
     pub fn hear(&mut self, Traffic { shapes, needs, changes, .. }: Traffic) {
         let Workload { shapes: all_shapes, candidates, changes: all_changes } = &mut self.workload;
         for (shape, count) in shapes.into_iter().take(LISTED_MAX) {
+            self.evidence.note(&shape, count.into());
             if all_shapes.len() < 2 * LISTED_MAX || all_shapes.contains_key(&shape) {
                 *all_shapes.entry(shape).or_default() += f64::from(count);
             }
@@ -84,13 +88,14 @@ impl Decider {
         }
     }
 
-    /// The late tables and candidates of a new choice, if there should be one. `period` is that of the tides.
+    /// A new choice, still to be dated, if there should be one. `period` is that of the tides.
     pub fn poll(
         &mut self,
         now: Moment,
         frontier: &Frontier,
         period: Duration,
-    ) -> Option<(LateTables, Vec<(TableId, Summary)>)> {
+        by_catalog: &Verdicts,
+    ) -> Option<LaneChoice> {
         if now < self.look_at {
             return None;
         }
@@ -104,10 +109,15 @@ impl Decider {
         Arc::make_mut(&mut current.late).retain(|&table, _| !frontier.is_dropped(table));
         Arc::make_mut(&mut current.candidates).retain(|&(table, _)| !frontier.is_dropped(table));
         self.workload.forget_tables(|table| frontier.is_dropped(table));
-        let change = (self.workload.writers() >= WRITERS_MIN).then(|| self.look(&current, period)).flatten();
+        if self.workload.writers() >= WRITERS_MIN
+            && self.context.plan.settings.lane_policy() != LanePolicy::Off
+            && let Some((late, candidates)) = self.look(&current, period)
+        {
+            (current.late, current.candidates) = (late.into(), candidates.into());
+        }
         self.fade();
-        let has_lost_table = current != frontier.choice;
-        change.or_else(|| has_lost_table.then(|| (LateTables::clone(&current.late), current.candidates.to_vec())))
+        current.sampled = Some(self.evidence.judge(&current, by_catalog)).filter(|verdicts| !verdicts.is_empty());
+        (current != frontier.choice).then_some(current)
     }
 
     fn look(&mut self, current: &LaneChoice, period: Duration) -> Option<(LateTables, Vec<(TableId, Summary)>)> {

@@ -5,8 +5,11 @@
 //! site in the order. That one adds them up, works out how long writers would wait under each choice ([`costs`]), and
 //! decides ([`decider`]). The choice spreads from site to site in their pings.
 //!
+//! The same samples, with the catalog and the cluster file, say which tables' writes need not wait for holders ([`lateness`]).
+//!
 //! Nothing waits for any of this. While the first site is away, the choice stays as it is.
 
 mod costs;
 pub(in crate::leader) mod decider;
+pub(in crate::leader) mod lateness;
 pub(in crate::leader) mod sampler;

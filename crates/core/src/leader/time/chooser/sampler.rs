@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use tidemark_base::{Fragment, LanePolicy, LayoutId, Mode, Moment, SiteId, Summary, TableId};
+use tidemark_base::{Fragment, LayoutId, Mode, Moment, SiteId, Summary, TableId};
 use tidemark_wire::traffic::{LaneChoice, RemoteRead, Shape, Traffic};
 
 use crate::context::Context;
@@ -33,7 +33,7 @@ impl Sampler {
     /// `ran` is about to commit.
     pub fn note(&mut self, ran: &Ran, holds_rows: bool, choice: &LaneChoice) {
         self.commits += 1;
-        if !self.commits.is_multiple_of(self.stride) || self.context.plan.settings.lane_policy() == LanePolicy::Off {
+        if !self.commits.is_multiple_of(self.stride) {
             return;
         }
         if ran.packed.is_some() || ran.writes.len() > ROWS_MAX || ran.reads.iter().nth(ROWS_MAX).is_some() {
@@ -42,9 +42,12 @@ impl Sampler {
         let mut shape = Shape { holds_rows, ..Shape::default() };
         for fragment in ran.writes.fragments().filter(|&fragment| is_users(fragment)) {
             shape.writes.push(fragment.table);
+            shape.shared_writes.extend(self.context.users_of_rows(fragment).next().map(|_| fragment.table.layout));
             shape.has_eager_peers |= self.context.holding(fragment).is_some_and(|it| !it.eager_peers.is_empty());
             self.note_changes(ran, fragment, choice);
         }
+        shape.shared_writes.sort_unstable();
+        shape.shared_writes.dedup();
         self.note_reads(ran, &mut shape);
         for tables in [&mut shape.writes, &mut shape.own_reads] {
             tables.sort_unstable();

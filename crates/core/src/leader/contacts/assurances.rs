@@ -1,0 +1,110 @@
+//! Keeps a transaction from using a row whose replacement another site had answered before it began. Either the write waits for
+//! the holder, or the holder's transaction waits for its own clock.
+//!
+//! With each ping a writer gives an [`Assurance`], which is a lease: for a while, it will answer no write above a floor
+//! until that holder has confirmed it, late tables apart. Under it, the holder's transactions run at once, however far their clock
+//! trails. Without it, they wait until their clock has reached the time at which they came, and the read rule then gives them every
+//! earlier write or refuses them.
+//!
+//! So a writer may answer without a holder once every assurance that left the write out has ended. It gives none to a silent
+//! holder. For one that is only slow, the floor rises past the write in time for [`Timeouts::holders_wait`]. Neither end keeps
+//! any of this: a holder's new leader has no assurance, and a writer's starts with its floor above all that was committed.
+//!
+//! [`Timeouts::holders_wait`]: crate::tuning::Timeouts::holders_wait
+
+use std::collections::{BTreeMap, VecDeque};
+
+use tidemark_base::{LayoutId, Moment, SiteId, Tick};
+use tidemark_wire::message::Assurance;
+
+use super::{Assurances, Contacts};
+use crate::Tuning;
+
+impl Assurances {
+    /// Earlier leaders have committed nothing above `clock`.
+    pub fn new(now: Moment, clock: Tick, tuning: &Tuning) -> Self {
+        let inherited_until = now + tuning.timeouts.assurance_at_writer();
+        Self { floor: clock, recent: VecDeque::new(), late: None, inherited_until }
+    }
+
+    fn raise_floor(&mut self, now: Moment) {
+        while let Some((_, tick)) = self.recent.pop_front_if(|(due, _)| *due <= now) {
+            self.floor = self.floor.max(tick);
+        }
+    }
+}
+
+impl Contacts {
+    /// The answer to a write in `tick` has begun to wait for its holders.
+    pub fn note_awaited(&mut self, now: Moment, tick: Tick) {
+        let timeouts = &self.context.tuning.timeouts;
+        self.assurances.raise_floor(now);
+        self.assurances.recent.push_back((now + (timeouts.holders_wait() - timeouts.assurance_at_writer()), tick));
+    }
+
+    /// Takes in the late tables, each with whether holders need telling first. Nothing has been committed above `clock`.
+    pub fn set_late_tables(&mut self, now: Moment, clock: Tick, tables: impl Iterator<Item = (LayoutId, bool)>) {
+        let before = self.assurances.late.take();
+        let since = |(table, is_news)| match &before {
+            Some(before) if is_news => (table, before.get(&table).copied().unwrap_or(now)),
+            _ => (table, Moment(0)),
+        };
+        let late: BTreeMap<_, _> = tables.map(since).collect();
+        if before.iter().flat_map(BTreeMap::keys).any(|table| !late.contains_key(table)) {
+            self.assurances.floor = self.assurances.floor.max(clock);
+        }
+        self.assurances.late = Some(late);
+    }
+
+    pub fn late_tables(&self) -> impl Iterator<Item = LayoutId> {
+        self.assurances.late.iter().flat_map(BTreeMap::keys).copied()
+    }
+
+    /// Whether `holder` may count on the writes to `table` waiting for it.
+    pub fn counts_on(&self, now: Moment, holder: SiteId, table: LayoutId) -> bool {
+        let Some(&since) = self.assurances.late.as_ref().and_then(|late| late.get(&table)) else { return true };
+        since > Moment(0)
+            && now < since + self.context.tuning.timeouts.assurance_at_writer()
+            && self.sites.get(&holder).is_none_or(|contact| contact.echo <= since.max(contact.assurances.withheld_at))
+    }
+
+    /// Says whether a write in `tick` may be answered although `holder` has not confirmed it, and notes that it is.
+    pub fn pass_over(&mut self, now: Moment, holder: SiteId, tick: Tick) -> bool {
+        let inherited_until = self.assurances.inherited_until;
+        let exchanged = &mut self.contact(holder).assurances;
+        let has_ended = now >= exchanged.given_until.max(inherited_until);
+        if has_ended {
+            exchanged.passed_over = exchanged.passed_over.max(tick);
+        }
+        has_ended
+    }
+
+    /// What a transaction that came at `moment` may count on from `writer`.
+    pub fn assurance_from(&self, writer: SiteId, moment: Moment) -> Option<&Assurance> {
+        let (assurance, until) = self.sites.get(&writer)?.assurances.received.as_ref()?;
+        #[cfg(debug_assertions)]
+        if crate::Mistake::AssuranceNeverEnds.is_planted() {
+            return Some(assurance);
+        }
+        (moment < *until).then_some(assurance)
+    }
+
+    /// For a ping that is about to answer the latest from `holder`.
+    pub(super) fn assure(&mut self, now: Moment, holder: SiteId) -> Option<Assurance> {
+        self.assurances.raise_floor(now);
+        let timeouts = &self.context.tuning.timeouts;
+        let late = self.assurances.late.as_ref()?.keys().copied().collect();
+        let contact = self.sites.get_mut(&holder)?;
+        // A holder gets no stream until it has answered this leader, so it could not reach the floor yet.
+        if contact.round_trip.is_none() || contact.is_silent(now, timeouts.silence) {
+            contact.assurances.withheld_at = now;
+            return None;
+        }
+        contact.assurances.given_until = contact.heard.as_ref()?.at + timeouts.assurance_at_writer();
+        #[cfg(debug_assertions)]
+        if crate::Mistake::AssureWithoutFloor.is_planted() {
+            return Some(Assurance { floor: Tick(0), late });
+        }
+        Some(Assurance { floor: self.assurances.floor.max(contact.assurances.passed_over), late })
+    }
+}

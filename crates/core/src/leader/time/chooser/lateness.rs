@@ -1,0 +1,237 @@
+//! Knows which tables are *late*, with one lane or two: those that hold what bookings make, and not what they go by. Their writes
+//! are answered without waiting for holders.
+//!
+//! A transaction *consults* a table if it reads other sites' rows of it, and writes only other tables. Those are its *outcomes*. A
+//! table is late if it is an outcome and is seldom consulted. That is known from four sources, of which the first that speaks counts:
+//! the cluster file, the samples ([`Evidence`]), the catalog's functions, and a place in the late lane. A table of which none speaks is
+//! not late.
+//!
+//! A wrong verdict moves a wait, since whoever consults a late table waits in its writers' place.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use tidemark_base::{FunctionUses, LayoutId, Position};
+use tidemark_wire::traffic::{LaneChoice, Shape, Verdicts};
+
+use super::sampler::LISTED_MAX;
+use crate::background::{CatalogJob, Job};
+use crate::context::Context;
+use crate::leader::Host;
+use crate::{BackgroundJob, Output, SchemaVersion, Term};
+
+/// This many writes that consult nothing say as much as one outcome.
+const PLAIN_WRITES_PER_OUTCOME: f64 = 64.0;
+/// A table becomes late with this many outcomes for each time that it is consulted, and ceases to be with fewer than that.
+const LATE_FROM: f64 = 4.0;
+const EARLY_BELOW: f64 = 2.0;
+/// How many consulting transactions the catalog's verdict is worth.
+const CATALOG_WEIGHT: f64 = 4.0;
+/// About this many of each table's transactions are remembered, however long ago they were.
+const REMEMBERED: f64 = 512.0;
+
+#[derive(Default)]
+pub(in crate::leader) struct Lateness {
+    by_catalog: Verdicts,
+    /// The schema that `by_catalog` is of, or is being worked out for.
+    schema: Option<SchemaVersion>,
+    is_in_background: bool,
+    /// The context and the choice with which the tables were last listed.
+    listed_for: Option<(Arc<Context>, Position)>,
+}
+
+/// What the samples of all sites say of each table.
+#[derive(Default)]
+pub(super) struct Evidence(BTreeMap<LayoutId, Counts>);
+
+#[derive(Default)]
+struct Counts {
+    consulted: f64,
+    outcomes: f64,
+    plain_writes: f64,
+}
+
+impl Lateness {
+    pub fn by_catalog(&self) -> &Verdicts {
+        &self.by_catalog
+    }
+
+    /// The late tables, if they may have changed. Each comes with whether only the samples show it.
+    pub fn review(&mut self, host: &mut Host, term: Term, choice: &LaneChoice) -> Option<BTreeMap<LayoutId, bool>> {
+        let context = &host.replica.view.context;
+        // Which of a function's reads count depends on the placement.
+        if self.listed_for.take_if(|(old, _)| !Arc::ptr_eq(old, context)).is_some() {
+            self.schema = None;
+        }
+        self.follow_catalog(host, term);
+        if self.listed_for.as_ref().is_some_and(|(_, made)| *made == choice.made) {
+            return None;
+        }
+        self.listed_for = Some((context.clone(), choice.made));
+        let learned = all_verdicts(choice, &self.by_catalog).into_iter().filter(|&(_, is_late)| is_late);
+        let mut late: BTreeMap<_, _> = learned.map(|(it, _)| (it, self.by_catalog.get(&it) != Some(&true))).collect();
+        let (settings, placement) = (&context.plan.settings, context.placement());
+        late.extend(settings.late_tables.iter().map(|name| (placement.layout(name), false)));
+        late.retain(|&table, _| placement.layout_name(table).is_none_or(|name| !settings.await_holders.contains(name)));
+        Some(late)
+    }
+
+    /// `None` if they could not be read. The earlier verdicts then stand.
+    pub fn note_functions(&mut self, context: &Context, functions: Option<Vec<FunctionUses>>) {
+        self.is_in_background = false;
+        if let Some(functions) = functions {
+            let placement = context.placement();
+            let copied = placement.spec().copies.iter().filter(|(_, owners)| owners.values().any(|it| !it.is_empty()));
+            self.by_catalog = judge_functions(&functions, &copied.map(|(name, _)| placement.layout(name)).collect());
+            self.listed_for = None;
+        }
+    }
+
+    fn follow_catalog(&mut self, host: &mut Host, term: Term) {
+        let view = &host.replica.view;
+        if self.is_in_background || self.schema.as_ref().is_some_and(|version| view.has_schema_version(version)) {
+            return;
+        }
+        self.schema = view.schema_version(Position::MAX);
+        let job = CatalogJob { view: view.clone() };
+        match job.run(host.now, view.context.tuning.limits.serial_units_max) {
+            None => {
+                self.is_in_background = true;
+                host.outputs.push(Output::RunInBackground(BackgroundJob { term, job: Job::Catalog(job) }));
+            }
+            functions => self.note_functions(&view.context, functions),
+        }
+    }
+}
+
+/// Those of every source but the cluster file.
+fn all_verdicts(choice: &LaneChoice, by_catalog: &Verdicts) -> Verdicts {
+    let mut verdicts: Verdicts = choice.late.keys().map(|table| (table.layout, true)).collect();
+    verdicts.extend(by_catalog.iter().chain(choice.sampled.iter().flatten()));
+    verdicts
+}
+
+/// It speaks only of the `copied` tables. A function that goes by its own site's rows of one has outcomes too.
+fn judge_functions(functions: &[FunctionUses], copied: &BTreeSet<LayoutId>) -> Verdicts {
+    let mut verdicts = Verdicts::new();
+    for FunctionUses { reads, writes } in functions.iter().filter(|it| !it.writes.is_empty()) {
+        let inputs = || reads.iter().filter(|(table, _)| copied.contains(table) && !writes.contains(table));
+        verdicts.extend(inputs().filter(|(_, may_be_others)| **may_be_others).map(|(&table, _)| (table, false)));
+        for &table in writes.intersection(copied).filter(|_| inputs().next().is_some()) {
+            verdicts.entry(table).or_insert(true);
+        }
+    }
+    verdicts
+}
+
+impl Evidence {
+    pub fn note(&mut self, shape: &Shape, count: f64) {
+        let written: BTreeSet<_> = shape.writes.iter().map(|table| table.layout).collect();
+        let read = shape.remote_reads.iter().map(|read| read.table.layout);
+        let consulted: BTreeSet<_> = read.filter(|table| !written.is_empty() && !written.contains(table)).collect();
+        consulted.iter().for_each(|&table| self.0.entry(table).or_default().consulted += count);
+        for &table in &shape.shared_writes {
+            let counts = self.0.entry(table).or_default();
+            *if consulted.is_empty() { &mut counts.plain_writes } else { &mut counts.outcomes } += count;
+        }
+    }
+
+    /// The verdicts that should follow the `current` ones.
+    pub fn judge(&mut self, current: &LaneChoice, by_catalog: &Verdicts) -> Verdicts {
+        let (before, mut verdicts) = (all_verdicts(current, by_catalog), current.sampled.clone().unwrap_or_default());
+        for (&table, Counts { consulted, outcomes, plain_writes }) in &mut self.0 {
+            let doubt = |is_late| if by_catalog.get(&table) == Some(&is_late) { CATALOG_WEIGHT } else { 0.0 };
+            let credit = *outcomes + *plain_writes / PLAIN_WRITES_PER_OUTCOME;
+            let was_late = before.get(&table) == Some(&true);
+            let is_late = match was_late {
+                true => credit >= EARLY_BELOW * (*consulted - doubt(true)),
+                false => credit >= 1.0 + LATE_FROM * (*consulted + doubt(false)),
+            };
+            if is_late != was_late {
+                verdicts.insert(table, is_late);
+            }
+            let kept = (REMEMBERED / (*consulted + *outcomes + *plain_writes)).min(1.0);
+            [consulted, outcomes, plain_writes].into_iter().for_each(|count| *count *= kept);
+        }
+        // The verdicts travel in every ping. A table that loses its own starts again from the safe side.
+        while verdicts.len() > LISTED_MAX
+            && let Some(&table) = verdicts.keys().min_by_key(|table| self.0.contains_key(table))
+        {
+            verdicts.remove(&table);
+            self.0.remove(&table);
+        }
+        verdicts
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidemark_base::TableId;
+    use tidemark_wire::traffic::RemoteRead;
+
+    use super::*;
+
+    const PLANS: LayoutId = LayoutId(3);
+    const SAILINGS: LayoutId = LayoutId(4);
+    const WEATHER: LayoutId = LayoutId(5);
+    const INVOICES: LayoutId = LayoutId(6);
+
+    fn shape(reads: &[LayoutId], writes: &[LayoutId]) -> Shape {
+        let table = |&layout| TableId { layout, serial: 0 };
+        let read = |table| RemoteRead { table, pattern: None, has_several_writers: false, is_on_backedge: false };
+        Shape {
+            writes: writes.iter().map(table).collect(),
+            shared_writes: writes.to_vec(),
+            remote_reads: reads.iter().map(table).map(read).collect(),
+            ..Shape::default()
+        }
+    }
+
+    /// The late tables after each look.
+    fn late_after(looks: &[&[(&Shape, f64)]]) -> Vec<Vec<LayoutId>> {
+        let (mut evidence, mut choice) = (Evidence::default(), LaneChoice::default());
+        let look = |samples: &&[(&Shape, f64)]| {
+            samples.iter().for_each(|(shape, count)| evidence.note(shape, *count));
+            choice.sampled = Some(evidence.judge(&choice, &Verdicts::new()));
+            choice.sampled.iter().flatten().filter(|(_, is_late)| **is_late).map(|(&table, _)| table).collect()
+        };
+        looks.iter().map(look).collect()
+    }
+
+    #[test]
+    fn one_booking_shows_its_outcomes_for_good_and_a_rare_report_changes_nothing() {
+        let (book, report) = (shape(&[PLANS, SAILINGS], &[SAILINGS]), shape(&[SAILINGS], &[INVOICES]));
+        let late = late_after(&[&[(&book, 1.0)], &[], &[(&book, 20.0), (&report, 1.0)]]);
+        assert_eq!(late, [vec![SAILINGS], vec![SAILINGS], vec![SAILINGS, INVOICES]]);
+    }
+
+    #[test]
+    fn a_table_that_bookings_consult_is_not_late_whatever_its_own_writers_consult() {
+        let (book, replan) = (shape(&[PLANS], &[SAILINGS]), shape(&[WEATHER], &[PLANS]));
+        let late = late_after(&[&[(&replan, 1.0)], &[(&book, 1.0)], &[(&book, 28.0), (&replan, 100.0)]]);
+        assert_eq!(late, [[PLANS], [SAILINGS], [SAILINGS]]);
+    }
+
+    #[test]
+    fn a_table_that_nobody_consults_is_late_only_after_many_writes() {
+        let (write, fruitless) = (shape(&[], &[PLANS]), shape(&[PLANS], &[]));
+        assert_eq!(late_after(&[&[(&write, 63.0), (&fruitless, 9.0)], &[(&write, 1.0)]]), [vec![], vec![PLANS]]);
+    }
+
+    #[test]
+    fn a_function_keeps_a_table_early_only_if_it_writes_and_may_read_other_sites_rows() {
+        let uses = |reads: &[_], writes: &[_]| FunctionUses {
+            reads: reads.iter().copied().collect(),
+            writes: writes.iter().copied().collect(),
+        };
+        let functions = [
+            uses(&[(PLANS, true), (SAILINGS, true)], &[SAILINGS]),
+            uses(&[(WEATHER, true)], &[PLANS]),
+            uses(&[(SAILINGS, false)], &[INVOICES]),
+            uses(&[(SAILINGS, true)], &[]),
+        ];
+        let verdicts = judge_functions(&functions, &[PLANS, SAILINGS, WEATHER].into());
+        assert_eq!(verdicts, [(PLANS, false), (SAILINGS, true), (WEATHER, false)].into());
+        assert_eq!(judge_functions(&[uses(&[(PLANS, true)], &[PLANS])], &[PLANS].into()), Verdicts::new());
+    }
+}

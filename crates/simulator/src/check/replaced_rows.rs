@@ -1,0 +1,65 @@
+//! No transaction went by a row whose replacement had been acknowledged, at any site, before it began.
+//!
+//! Clients cannot tell which tables the sites take to be late. So this judges what is promised for every table: the reads of a
+//! transaction that writes only other tables.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Bound::{Excluded, Included};
+use std::time::Duration;
+
+use tidemark_base::{LayoutId, Plan, SiteId};
+
+use super::{Violation, ensure};
+use crate::history::History;
+use crate::program::Observation;
+
+/// The cluster has had any of `plans`. The writes of a `lost` site may have been lost with it.
+pub fn check(history: &History, plans: &[&Plan], lost: Option<SiteId>, clock_error: Duration) -> Result<(), Violation> {
+    if plans.iter().any(|plan| !plan.settings.leave_behind) {
+        return Ok(());
+    }
+    let mut acknowledged = BTreeMap::<_, Vec<_>>::new();
+    for (submission, ended, finished) in history.finished() {
+        let id = submission.program.id;
+        let is_promised = Some(submission.node.site) != lost && finished.absent.is_empty();
+        let transcript = history.receipts.get(&id).filter(|_| is_promised).into_iter().flat_map(|it| &it.transcript);
+        let last_writes: BTreeMap<_, _> = transcript.filter_map(|seen| Some((seen.written_key()?, seen))).collect();
+        // A deletion may have found no row.
+        for (key, _) in last_writes.into_iter().filter(|(_, seen)| matches!(seen, Observation::Put { .. })) {
+            acknowledged.entry(key).or_default().push((id, ended, finished.position));
+        }
+    }
+    for (id, receipt) in &history.receipts {
+        let (submission, transcript) = (&history.submissions[id], &receipt.transcript);
+        let last_writes: BTreeMap<_, _> =
+            transcript.iter().filter_map(|seen| Some((seen.written_key()?, seen))).collect();
+        let layout = |seen: &Observation| Some(seen.fragment().table.layout).filter(|&it| it >= LayoutId::PRIVATE);
+        let written: BTreeSet<_> = last_writes.values().filter_map(|seen| layout(seen)).collect();
+        if !last_writes.values().any(|seen| matches!(seen, Observation::Put { .. }) && layout(seen).is_some()) {
+            continue;
+        }
+        let is_consulted = |table| !written.contains(&table) && !plans.iter().any(|plan| plan.declares_late(table));
+        for seen in transcript.iter().filter(|seen| layout(seen).is_some_and(is_consulted)) {
+            let keys = match seen {
+                Observation::Got { key, .. } => (Included(key), Included(key)),
+                Observation::Scanned { span, limit, rows, .. } if rows.len() < *limit && !span.is_empty() => {
+                    (Included(&span.start), Excluded(&span.end))
+                }
+                Observation::Summarized { span, .. } => (Included(&span.start), Excluded(&span.end)),
+                _ => continue,
+            };
+            for (writer, ended, position) in acknowledged.range::<&bytes::Bytes, _>(keys).flat_map(|(_, writes)| writes)
+            {
+                ensure!(
+                    *position <= receipt.position || *ended + clock_error > submission.began,
+                    Freshness,
+                    "T{id} began on {} at {:?} and ran at {}, on a row that T{writer} had replaced at {position} by {ended:?}: {seen:?}",
+                    plans[0].placement.node_name(submission.node),
+                    submission.began,
+                    receipt.position
+                );
+            }
+        }
+    }
+    Ok(())
+}
