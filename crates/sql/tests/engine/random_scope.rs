@@ -9,6 +9,7 @@ use tidemark_base::Scope;
 
 use crate::database::Database;
 
+/// Unless `SCOPE_QUERIES` says otherwise.
 const QUERIES: usize = 6000;
 const OWNERS: [&str; 5] = ["AE1", "BEANR", "NLRTM", "SGSIN", "USLAX"];
 const TABLES: [&str; 3] = ["berth_plans", "sailings", "copied"];
@@ -24,6 +25,8 @@ const CONDITIONS: &[&str] = &[
     "lower(x.port) = lower(@)",
     "coalesce(x.port, 'SGSIN') = 'SGSIN'",
     "x.port IS NULL",
+    "x.n IS NOT NULL",
+    "x.port IS NOT DISTINCT FROM y.port",
     "x.port IS NOT DISTINCT FROM y.dest",
     "x.dest = @",
     "x.id = #",
@@ -81,7 +84,8 @@ fn a_query_is_refused_or_answers_as_if_every_row_were_here() {
         database.memory.copy_from([&["BEANR", "NLRTM", "USLAX"], &["BEANR", "NLRTM"], &["BEANR", "USLAX"]]);
     }
     let (dice, mut runner, mut answered) = (select(Vec::from_iter(0..5040)), TestRunner::deterministic(), 0);
-    for _ in 0..QUERIES {
+    let queries = std::env::var("SCOPE_QUERIES").map_or(QUERIES, |count| count.parse().unwrap());
+    for _ in 0..queries {
         let mut roll = |sides: usize| dice.new_tree(&mut runner).unwrap().current() % sides;
         let query = fill(
             "SELECT * FROM $ a, (SELECT 'SGSIN' port, 1 id, 'BEANR' dest, 2 n) b WHERE ? ORDER BY 1, 2, 3, 4",
@@ -91,9 +95,16 @@ fn a_query_is_refused_or_answers_as_if_every_row_were_here() {
         let [expected, answer, with_indexes] = [&mut whole, &mut partial, &mut indexed].map(|it| it.answer(&query));
         assert!(answer == expected || answer == "55T03", "{query}\ngave {answer}\nfor {expected}");
         assert_eq!(answer, with_indexes, "{query}");
+        // If USLAX's rows are not needed, every use of the table names its owners, so the scope has no say.
+        let query = query.replace("berth_plans", "sailings").replace("copied", "sailings");
+        let [own, held, all] = [Scope::Own, Scope::Held, Scope::All].map(|scope| {
+            partial.scope = Some(scope);
+            partial.answer(&query)
+        });
+        assert!(all == "55T03" || [&own, &held, &whole.answer(&query)] == [&all; 3], "{query}\n{own}\n{held}\n{all}");
         answered += usize::from(answer.contains(','));
     }
-    assert!(answered > QUERIES / 10, "only {answered} gave rows");
+    assert!(answered > queries / 10, "only {answered} gave rows");
 }
 
 fn filled() -> Database {

@@ -109,6 +109,9 @@ fn an_owner_that_is_named_in_any_way_is_read_or_refused_under_every_scope() {
         FROM (SELECT FROM copied GROUP BY lower(port) HAVING lower(port) = lower('@')) x
         FROM (SELECT WHERE '@' IN (SELECT port FROM copied)) x
         FROM (WITH x AS MATERIALIZED (SELECT * FROM copied WHERE port = '@') SELECT FROM x JOIN sailings USING (port)) y
+        FROM copied x LEFT JOIN homed h ON h.dest = x.port AND h.id = # WHERE h.id IS NOT NULL
+        FROM copied x LEFT JOIN homed h ON h.dest = x.port WHERE h.id + 0 = #
+        FROM homed h LEFT JOIN copied x ON x.id = h.id WHERE lower(x.port) LIKE lower('@')
         FROM copied FULL JOIN sailings USING (port) WHERE port = '@'
         FROM copied JOIN sailings s USING (port) WHERE s.port = '@'
         FROM copied a LEFT JOIN seen b ON b.port = a.port LEFT JOIN seen c ON c.port = b.port WHERE a.port = '@' AND c.n + 0 > 0

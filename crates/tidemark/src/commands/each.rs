@@ -1,13 +1,14 @@
 //! `tidemark each`: one write at every site, each for its share of the owners. A group's rows are in one member's share.
 
 use anyhow::{anyhow, ensure};
-use tidemark_harness::{Topology, Writer};
+use tidemark_harness::{Failure, Outcome, Topology, Writer};
 use tidemark_sql::setting::{SCOPE, WRITE_OWNERS};
 use tidemark_sql::{Command, Statement, literal};
 
 use crate::local::FolderArgument;
 use crate::output::say;
 
+const NOT_READY: &str = "55000";
 const ALREADY_COMMITTED: &str = "55T05";
 
 #[derive(clap::Args)]
@@ -40,7 +41,8 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
         let request_id = format!("tidemark each {id}");
         // A site that has handed its rows over has no share.
         if !owners.is_empty() {
-            let run = async move { (writer.answer_to(&request_id, &sql).await, writer.is_in_doubt()) };
+            let topology = topology.clone();
+            let run = async move { (write(&mut writer, &topology, &request_id, &sql).await, writer.is_in_doubt()) };
             runs.push((site, owners, tokio::spawn(run)));
         }
     }
@@ -62,6 +64,16 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
         failed.join(", ")
     );
     Ok(())
+}
+
+/// An owner that the folder has not heard of would be in no site's share.
+async fn write(site: &mut Writer, topology: &Topology, request_id: &str, sql: &str) -> Result<Outcome, Failure> {
+    let owners = site.read("SELECT name FROM tidemark.schema_state WHERE kind = 'writer'").await?.rows;
+    if let Some(unknown) = owners.iter().flatten().flatten().find(|&owner| topology.owners().all(|it| it != owner)) {
+        let message = format!("this folder has not heard of {unknown}; use the folder that `apply` has updated");
+        return Err(Failure::Error { code: NOT_READY.to_owned(), message });
+    }
+    site.answer_to(request_id, sql).await
 }
 
 fn share_of<'topology>(site: &str, topology: &'topology Topology) -> Vec<&'topology str> {

@@ -135,4 +135,12 @@ fn each_writes_every_owners_rows_once() {
         assert!(!is_done && said.contains(expected), "{said}");
     }
     wire.check("SET tidemark.scope = own; DROP TABLE fares", "SET; !55T03; idle");
+
+    let file = cluster.path("data/resolved-cluster.toml");
+    let without_group = String::from_iter(
+        std::fs::read_to_string(&file).unwrap().split_inclusive('\n').filter(|line| !line.starts_with("G = [")),
+    );
+    std::fs::write(file, without_group).unwrap();
+    let (is_done, said) = each(raise, "");
+    assert!(!is_done && said.contains("has not heard of G") && !said.contains("UPDATE"), "{said}");
 }

@@ -254,7 +254,7 @@ impl<'all> Gathering<'all> {
         let facts = &self.facts;
         // A term from beyond a veil need not hold of the rows on this side of it.
         let is_found = |(_, slots, own_veils): &mut (_, &Range<Slot>, usize)| {
-            *own_veils >= veils && rejects_nulls(term, &|column| facts.copies(column).any(|slot| slots.contains(&slot)))
+            *own_veils >= veils && needs_row(term, &|column| facts.copies(column).any(|slot| slots.contains(&slot)))
         };
         for (group, _, veils) in Vec::from_iter(self.optional.extract_if(.., is_found)) {
             self.group(group, veils);
@@ -270,7 +270,7 @@ impl<'all> Gathering<'all> {
         for (term, count) in terms {
             let sees_through = |veil: &&Veil| {
                 let is_column = |column: &Expr| facts.copies(column).any(|slot| veil.slots.contains(&slot));
-                veil.is_outer_join && rejects_nulls(&term.expr, &is_column)
+                veil.is_outer_join && needs_row(&term.expr, &is_column)
             };
             let holds = count == 0 || touched(&facts, slots_read(&term.expr), count).iter().all(sees_through);
             if holds { &mut facts.terms } else { &mut facts.mentions }.push(term);
@@ -290,4 +290,19 @@ impl<'all> Gathering<'all> {
 pub fn equated(term: &Expr) -> Option<[Slot; 2]> {
     let (Expr::Compare(Comparison::Equal, operands) | Expr::Same(operands)) = term else { return None };
     Some([operands[0].as_slot()?, operands[1].as_slot()?])
+}
+
+/// Whether `term` cannot hold if an outer join has filled some row with NULLs.
+fn needs_row(term: &Expr, is_column: &dyn Fn(&Expr) -> bool) -> bool {
+    fn is_null(expr: &Expr, is_column: &dyn Fn(&Expr) -> bool) -> bool {
+        let is_strict = matches!(expr, Expr::Cast(..)) || matches!(expr, Expr::Builtin(it) if it.function.strict);
+        is_column(expr) || is_strict && expr.children().iter().any(|operand| is_null(operand, is_column))
+    }
+    let is_null = |expr: &Expr| is_null(expr, is_column);
+    match term {
+        Expr::Not(operand) if let Expr::Same(pair) = &**operand => {
+            is_null(&pair[0]) && pair[1].as_constant().is_some_and(|value| value.is_null())
+        }
+        _ => is_null(term) || rejects_nulls(term, &is_null),
+    }
 }
