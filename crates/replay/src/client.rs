@@ -162,8 +162,8 @@ impl<'a> Client<'a> {
         if request.has_id && !request.statements().any(|statement| statement.kind == "id-in-request") {
             settings += &format!("SET tidemark.request_id = 'r{id}';");
         }
-        if takes_lock(request) {
-            settings += "SET tidemark.scope = 'own';";
+        if request.statements().any(Statement::may_drop_values) {
+            settings += "SET tidemark.scope = 'all';";
         }
         if !settings.is_empty() {
             session.connection.rows(&settings).ok()?;
@@ -217,7 +217,7 @@ impl<'a> Client<'a> {
         };
         if has_settings
             || request.has_id
-            || takes_lock(request)
+            || request.statements().any(Statement::may_drop_values)
             || request.statements().any(|statement| statement.text.starts_with("SET"))
         {
             is_usable = is_usable && session.connection.rows("RESET ALL").is_ok();
@@ -261,9 +261,4 @@ fn send_until_error(connection: &mut Connection, exchanges: &[Vec<Action>], resp
         }
     }
     Ok(())
-}
-
-/// Every site's clients take advisory locks, so those must be the site's own.
-fn takes_lock(request: &Request) -> bool {
-    request.statements().any(|statement| statement.text.contains("advisory"))
 }

@@ -327,10 +327,12 @@ fn cluster_file(options: &Options) -> Result<String> {
         Some(path) => std::fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?,
         None => include_str!("../cluster.toml").into(),
     };
-    if options.set.is_empty() {
+    if options.set.is_empty() && options.cluster.is_none() {
         return Ok(text);
     }
     let mut file: toml::Table = text.parse()?;
+    // Any other file needs the scope of the default one.
+    merge(&mut file, "settings.scope = 'held'".parse()?);
     for addition in &options.set {
         merge(&mut file, addition.parse().with_context(|| format!("--set {addition}"))?);
     }

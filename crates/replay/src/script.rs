@@ -162,6 +162,19 @@ impl Statement {
         Self { errors, ..self }
     }
 
+    pub fn may_drop_values(&self) -> bool {
+        self.text.contains("DROP ") && self.text.contains(" TABLE ")
+    }
+
+    /// Has it name the owners that it means. An advisory lock is then given at only one site.
+    pub fn do_without_scope(&mut self) {
+        match &self.reference_text {
+            Some(named) if named.contains("WHERE port IN") => self.text.clone_from(named),
+            _ if self.kind == "advisory-lock" => self.errors = &["55P03", "55T03"],
+            _ => {}
+        }
+    }
+
     pub fn unordered(self) -> Self {
         Self { is_unordered: true, ..self }
     }

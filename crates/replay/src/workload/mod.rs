@@ -88,6 +88,10 @@ impl Workload<'_> {
         let count = if self.dice.chance(0.5) { 0 } else { self.dice.between(1, 3) };
         let mut statements = Vec::from_iter((0..count).map(|_| self.statement(false)));
         statements.insert(self.dice.between(0, count) as usize, statements::schema_change(&mut self.dice));
+        // Such a request runs under the scope 'all', and the others under 'held'.
+        if statements.iter().any(Statement::may_drop_values) {
+            statements.iter_mut().for_each(Statement::do_without_scope);
+        }
         self.frame(statements, Bound::None)
     }
 

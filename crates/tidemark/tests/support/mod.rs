@@ -72,7 +72,7 @@ impl Cluster {
     }
 
     pub fn write(&self, name: &str, text: &str) {
-        let text = if name.ends_with(".toml") { with_scope_held(text) } else { text.to_owned() };
+        let text = if name.ends_with(".toml") && !name.contains('/') { with_scope_held(text) } else { text.to_owned() };
         std::fs::write(self.path(name), text).unwrap();
     }
 
