@@ -317,6 +317,16 @@ pub enum Operation {
     Delete,
 }
 
+impl Operation {
+    /// The order of one transaction's changes in a feed. What frees a unique value comes before what may take it.
+    pub const FEED_ORDER: [Self; 3] = [Self::Delete, Self::Update, Self::Insert];
+
+    /// Its index in [`Self::FEED_ORDER`].
+    pub fn place_in_feed(self) -> usize {
+        Self::FEED_ORDER.iter().take_while(|&&earlier| earlier != self).count()
+    }
+}
+
 /// One row of the change feed.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Change {

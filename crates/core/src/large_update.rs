@@ -1,5 +1,7 @@
 //! A committed large update, as it is read from memory until the store has its rows.
 
+use std::ops::Range;
+
 use bytes::Bytes;
 use tidemark_base::{Direction, Fragment, Operation, Position, Span};
 use tidemark_wire::piece::{Block, Piece, RowRef};
@@ -11,34 +13,63 @@ use crate::Version;
 #[derive(Debug)]
 pub(crate) struct LargeUpdate {
     pub position: Position,
-    /// False if it came with a reseed, which brings rows and not their change feed.
-    pub is_in_feed: bool,
+    pub feed_order: FeedOrder,
     sections: Vec<Section>,
     row_count: usize,
 }
+
+/// How the change feed has a large update's writes to each fragment.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum FeedOrder {
+    /// Not at all: it came with a reseed or a fill, as rows and not as changes.
+    Absent,
+    /// As an earlier release has committed it.
+    ByKey,
+    /// One *group* for each operation, in [`Operation::FEED_ORDER`], and each group by key.
+    ByOperation,
+}
+
+/// For each group of a fragment's changes, some of their places in the feed's order, counted from the fragment's first change.
+pub(crate) type Places = [Range<usize>; 3];
 
 /// A block, with the parts of its first value that did not fit in it.
 #[derive(Debug)]
 struct Section {
     first_row: usize,
+    /// Its rows' numbers among those of their group, in the whole update.
+    groups: [Range<usize>; 3],
     value_parts: Vec<Bytes>,
     block: Block,
 }
 
+impl FeedOrder {
+    pub fn group_of(self, operation: Operation) -> usize {
+        if self == Self::ByOperation { operation.place_in_feed() } else { 0 }
+    }
+}
+
 impl LargeUpdate {
-    pub fn new(position: Position, is_in_feed: bool, pieces: Vec<Piece>) -> Self {
-        let (mut sections, mut parts, mut row_count) = (Vec::new(), Vec::new(), 0);
+    pub fn new(position: Position, feed_order: FeedOrder, pieces: Vec<Piece>) -> Self {
+        let (mut sections, mut parts, mut row_count, mut counts) = (Vec::new(), Vec::new(), 0, [0; 3]);
         for piece in pieces {
             match piece {
                 Piece::ValuePart(_, part) => parts.push(part),
                 Piece::Rows(block) => {
-                    let first_row = row_count;
+                    let (first_row, before) = (row_count, counts);
                     row_count += block.row_count();
-                    sections.push(Section { first_row, value_parts: std::mem::take(&mut parts), block });
+                    for operation in Operation::FEED_ORDER {
+                        counts[feed_order.group_of(operation)] += block.count_of(operation);
+                    }
+                    let groups = std::array::from_fn(|group| before[group]..counts[group]);
+                    sections.push(Section { first_row, groups, value_parts: std::mem::take(&mut parts), block });
                 }
             }
         }
-        Self { position, is_in_feed, sections, row_count }
+        Self { position, feed_order, sections, row_count }
+    }
+
+    pub fn is_in_feed(&self) -> bool {
+        self.feed_order != FeedOrder::Absent
     }
 
     pub fn row_count(&self) -> usize {
@@ -87,15 +118,54 @@ impl LargeUpdate {
         std::iter::from_fn(next).filter_map(|row| self.write(row)).filter(|write| span.contains(&write.key))
     }
 
-    /// Its writes to `fragment`, but for the first `skipped`.
+    /// Its writes to `fragment` in the feed's order, but for the first `skipped`.
     pub fn changes(&self, fragment: Fragment, skipped: usize) -> impl Iterator<Item = Write> {
-        let Span { start, end } = fragment.span();
-        (self.count_below(&start).saturating_add(skipped)..self.count_below(&end)).filter_map(|row| self.write(row))
+        let sections = self.sections_of(fragment);
+        self.places_of(fragment).into_iter().enumerate().flat_map(move |(group, places)| {
+            let first = sections.first().map_or(0, |section| section.groups[group].start);
+            let wanted = first.saturating_add(skipped.saturating_sub(places.start));
+            let rest = &sections[sections.partition_point(|section| section.groups[group].end <= wanted)..];
+            rest.iter().filter(move |section| !section.groups[group].is_empty()).flat_map(move |section| {
+                (0..section.block.row_count())
+                    .filter(move |&row| self.feed_order.group_of(section.block.row(row).operation) == group)
+                    .skip(wanted.saturating_sub(section.groups[group].start))
+                    .map(|row| section.write(row))
+            })
+        })
+    }
+
+    /// Those of all its writes to `fragment`.
+    pub fn places_of(&self, fragment: Fragment) -> Places {
+        let (sections, mut end) = (self.sections_of(fragment), 0);
+        let Some((first, last)) = sections.first().zip(sections.last()) else { return Places::default() };
+        std::array::from_fn(|group| {
+            let start = end;
+            end += last.groups[group].end - first.groups[group].start;
+            start..end
+        })
+    }
+
+    /// Those of the writes of one section.
+    pub fn section_places(&self, index: usize) -> Places {
+        let section = &self.sections[index];
+        let fragment = section.block.fragment();
+        let (all, first) = (self.places_of(fragment), self.sections_of(fragment).first().unwrap_or(section));
+        std::array::from_fn(|group| {
+            // Only a faulty peer could have sent the fragments out of order.
+            let start = all[group].start + section.groups[group].start.saturating_sub(first.groups[group].start);
+            start..start + section.groups[group].len()
+        })
     }
 
     /// Its blocks, in key order.
     pub fn blocks(&self) -> impl Iterator<Item = &Block> {
         self.sections.iter().map(|section| &section.block)
+    }
+
+    fn sections_of(&self, fragment: Fragment) -> &[Section] {
+        let Span { start, end } = fragment.span();
+        let rest = &self.sections[self.sections.partition_point(|section| section.block.last_key() < &start[..])..];
+        &rest[..rest.partition_point(|section| section.block.last_key() < &end[..])]
     }
 
     fn count_below(&self, bound: &[u8]) -> usize {
@@ -137,7 +207,7 @@ mod tests {
         let (key, value) = ([0; Fragment::BYTES], Bytes::from_iter((0..100_000).map(|index| index as u8)));
         let mut packer = Packer::new(1000);
         packer.push(RowRef { key: &key, operation: Operation::Insert, number: 1, value: &value });
-        let update = LargeUpdate::new(Position::MIN, true, packer.finish().0);
+        let update = LargeUpdate::new(Position::MIN, FeedOrder::ByOperation, packer.finish().0);
         let (writes, parts) = update.section_writes(0, 10_000);
         assert!(writes[0].value.is_empty() && parts.unwrap().concat() == value);
         let (writes, parts) = update.section_writes(0, value.len());

@@ -21,6 +21,10 @@ pub enum Mistake {
     SkipClockWait,
     /// A holder takes a stream that has gone around its relays to be complete a little past its mark.
     ReadPastMarkOnBypass,
+    /// A writer leaves a transaction's changes in key order, so that an insert can come before the delete that made room for it.
+    FeedInKeyOrder,
+    /// A compare-and-set believes any version in the store, unless its frontier knows of a reseed.
+    OverlookLaterReseed,
     /// A node counts a log write as durable as soon as it has asked for it.
     AcknowledgeBeforeSync,
     /// A node votes before anyone has vouched for its disk.

@@ -54,6 +54,10 @@ pub struct FragmentSummary {
     /// The highest `_version` among the deletions, or zero.
     #[n(2)]
     pub deleted: u64,
+    /// Whether the feed has them in [`Operation::FEED_ORDER`]. Those of an earlier release are in key order. The writer says which,
+    /// since copies that count an update before and after an upgrade must give its changes the same numbers.
+    #[cbor(n(3), default)]
+    pub is_fed_by_operation: bool,
 }
 
 /// One or more writes to one fragment, in key order, packed in one buffer.
@@ -64,6 +68,8 @@ pub struct FragmentSummary {
 pub struct Block {
     bytes: Bytes,
     starts: Arc<[u32]>,
+    /// How many rows each operation has, in [`Operation::FEED_ORDER`].
+    counts: [u32; 3],
 }
 
 /// A write, borrowed from wherever it is kept.
@@ -95,6 +101,7 @@ pub struct Packer {
     /// Of the block that is being filled.
     bytes: Vec<u8>,
     starts: Vec<u32>,
+    counts: [u32; 3],
 }
 
 impl StageId {
@@ -133,6 +140,10 @@ impl Block {
 
     pub fn row_count(&self) -> usize {
         self.starts.len()
+    }
+
+    pub fn count_of(&self, operation: Operation) -> usize {
+        self.counts[operation.place_in_feed()] as usize
     }
 
     pub fn weight(&self) -> usize {
@@ -178,7 +189,7 @@ impl TryFrom<Bytes> for Block {
     type Error = &'static str;
 
     fn try_from(bytes: Bytes) -> Result<Self, Self::Error> {
-        let (mut starts, mut rest, mut previous) = (Vec::new(), &bytes[..], None);
+        let (mut starts, mut rest, mut previous, mut counts) = (Vec::new(), &bytes[..], None, [0; 3]);
         while starts.is_empty() || !rest.is_empty() {
             starts.push(u32::try_from(bytes.len() - rest.len()).map_err(|_| "a block is too large")?);
             let (row, after) = parse_row(rest).ok_or("a block ends inside a row")?;
@@ -189,9 +200,10 @@ impl TryFrom<Bytes> for Block {
             {
                 return Err("a block's keys are out of order, or in several fragments");
             }
+            counts[row.operation.place_in_feed()] += 1;
             rest = after;
         }
-        Ok(Self { bytes, starts: starts.into() })
+        Ok(Self { bytes, starts: starts.into(), counts })
     }
 }
 
@@ -204,7 +216,14 @@ impl From<Block> for Bytes {
 impl Packer {
     /// No piece will weigh much more than `piece_bytes`, unless a single key does.
     pub fn new(piece_bytes: usize) -> Self {
-        Self { piece_bytes, pieces: Vec::new(), fragments: Vec::new(), bytes: Vec::new(), starts: Vec::new() }
+        Self {
+            piece_bytes,
+            pieces: Vec::new(),
+            fragments: Vec::new(),
+            bytes: Vec::new(),
+            starts: Vec::new(),
+            counts: [0; 3],
+        }
     }
 
     /// Keys must be pushed in rising order.
@@ -212,7 +231,7 @@ impl Packer {
         let fragment = Fragment::of(key);
         if self.fragments.last().is_none_or(|last| last.fragment != fragment) {
             self.close_block();
-            self.fragments.push(FragmentSummary { fragment, row_count: 0, deleted: 0 });
+            self.fragments.push(FragmentSummary { fragment, row_count: 0, deleted: 0, is_fed_by_operation: true });
         }
         let summary = self.fragments.last_mut().expect("one was just added");
         summary.row_count += 1;
@@ -227,6 +246,7 @@ impl Packer {
             self.pieces.push(Piece::ValuePart(fragment, Bytes::copy_from_slice(part)));
             value = rest;
         }
+        self.counts[operation.place_in_feed()] += 1;
         self.starts.push(self.bytes.len() as u32);
         let header = RowHeader { key_bytes: key.len() as u32, value_bytes: value.len() as u32, operation, number };
         encoding::append(&header, &mut self.bytes);
@@ -241,7 +261,8 @@ impl Packer {
 
     fn close_block(&mut self) {
         if !self.starts.is_empty() {
-            let block = Block { bytes: Bytes::copy_from_slice(&self.bytes), starts: self.starts[..].into() };
+            let counts = std::mem::take(&mut self.counts);
+            let block = Block { bytes: Bytes::copy_from_slice(&self.bytes), starts: self.starts[..].into(), counts };
             self.pieces.push(Piece::Rows(block));
             self.bytes.clear();
             self.starts.clear();

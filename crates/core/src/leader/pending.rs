@@ -111,8 +111,8 @@ impl Pending {
         }
         self.bytes += event.bytes();
         for update in event.updates() {
-            for write in &update.writes {
-                self.overlay.insert(write, update.position);
+            for (place, write) in update.writes.iter().enumerate() {
+                self.overlay.insert(write, update.position, place);
                 self.overlaid_now.push((write.key.clone(), update.position));
                 if let Some(written) = &mut self.written {
                     written.keys.push(write.key.clone());
@@ -290,8 +290,8 @@ impl Pending {
         let mut changes = Vec::new();
         self.stages.apply(self.frontier.site(), event, &mut changes);
         for change in changes {
-            if let StageChange::Committed { stage, position, is_reseeded } = change {
-                let update = Arc::new(LargeUpdate::new(position, !is_reseeded, stage.pieces));
+            if let StageChange::Committed { stage, position, feed_order } = change {
+                let update = Arc::new(LargeUpdate::new(position, feed_order, stage.pieces));
                 self.written.iter_mut().for_each(|written| written.large_updates.push(update.clone()));
                 self.overlay.large_updates.push(update);
                 self.large_entries.push_back(self.next_index());

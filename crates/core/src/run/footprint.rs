@@ -16,7 +16,7 @@ use crate::context::Context;
 use crate::large_update::LargeUpdate;
 use crate::memory::range;
 use crate::rules::Read;
-use crate::site::{Frontier, Limit};
+use crate::site::{Frontier, Limit, has_feed};
 
 /// What a written row takes in a [`WriteSet`] beyond its own bytes, as measured.
 const PENDING_ROW_BYTES: usize = 240;
@@ -419,9 +419,19 @@ impl WriteSet {
         self.keys().next().is_some_and(|key| Fragment::of(key).is_catalog())
     }
 
+    /// By fragment, and within each in the order of its change feed, which every copy takes from here.
     pub fn into_writes(self) -> Vec<Write> {
         assert!(self.shelves.is_empty(), "a snapshot's writes are never committed");
-        self.rows.into_iter().map(|(key, pending)| pending.into_write(key)).collect()
+        let mut writes = Vec::from_iter(self.rows.into_iter().map(|(key, pending)| pending.into_write(key)));
+        let fragments = writes.chunk_by_mut(|one, next| Fragment::of(&one.key) == Fragment::of(&next.key));
+        for changes in fragments.filter(|writes| has_feed(Fragment::of(&writes[0].key))) {
+            changes.sort_by_key(|write| write.operation.place_in_feed());
+        }
+        #[cfg(debug_assertions)]
+        if crate::Mistake::FeedInKeyOrder.is_planted() {
+            writes.sort_by(|one, other| one.key.cmp(&other.key));
+        }
+        writes
     }
 
     /// In key order. Each row's memory is given back as it is passed.

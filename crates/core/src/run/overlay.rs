@@ -18,22 +18,22 @@ use crate::memory::range;
 
 #[derive(Clone, Default)]
 pub(crate) struct Overlay {
-    /// Each key's versions, oldest first, with what the change feed calls them.
-    rows: BTreeMap<Bytes, SmallVec<[(Version, Operation); 1]>>,
+    /// Each key's versions, oldest first, with what the change feed calls them, and their places in their updates.
+    rows: BTreeMap<Bytes, SmallVec<[(Version, Operation, usize); 1]>>,
     /// Those whose commit records are not stored yet. After that, views have them.
     pub large_updates: Vec<Arc<LargeUpdate>>,
 }
 
 impl Overlay {
-    pub fn insert(&mut self, write: &Write, position: Position) {
+    pub fn insert(&mut self, write: &Write, position: Position, place_in_update: usize) {
         let versions = self.rows.entry(write.key.clone()).or_default();
-        let place = versions.partition_point(|(other, _)| other.position <= position);
-        versions.insert(place, (write.version(position), write.operation));
+        let place = versions.partition_point(|(other, ..)| other.position <= position);
+        versions.insert(place, (write.version(position), write.operation, place_in_update));
     }
 
     pub fn remove(&mut self, key: Bytes, position: Position) {
         let Entry::Occupied(mut versions) = self.rows.entry(key) else { return };
-        versions.get_mut().retain(|(version, _)| version.position != position);
+        versions.get_mut().retain(|(version, ..)| version.position != position);
         if versions.get().is_empty() {
             versions.remove();
         }
@@ -61,15 +61,16 @@ impl Overlay {
             .filter_map(move |(key, versions)| Some((key.clone(), newest(versions, at)?)))
     }
 
-    /// The changes to `fragment`, each transaction's in key order. The store's change feed may not have them yet.
+    /// The changes to `fragment`, each transaction's in the feed's order. The store's change feed may not have them yet.
     pub(super) fn changes(&self, fragment: Fragment) -> impl Iterator<Item = (Position, Write)> {
         let span = fragment.span();
-        let large = self.large_updates.iter().filter(|update| update.is_in_feed);
+        let large = self.large_updates.iter().filter(|update| update.is_in_feed());
         let large = large.flat_map(move |update| update.changes(fragment, 0).map(|write| (update.position, write)));
-        let small = self.rows.range(span.start..span.end).flat_map(|(key, versions)| {
-            versions.iter().map(|&(Version { position, number, ref value }, operation)| {
-                (position, Write { key: key.clone(), operation, number, value: value.clone().unwrap_or_default() })
-            })
+        let small = self.rows.range(span.start..span.end);
+        let mut small = Vec::from_iter(small.flat_map(|(key, versions)| versions.iter().map(move |it| (key, it))));
+        small.sort_by_key(|(_, (.., place_in_update))| *place_in_update);
+        let small = small.into_iter().map(|(key, &(Version { position, number, ref value }, operation, _))| {
+            (position, Write { key: key.clone(), operation, number, value: value.clone().unwrap_or_default() })
         });
         small.chain(large)
     }
@@ -79,7 +80,7 @@ impl Overlay {
     }
 }
 
-fn newest(versions: &[(Version, Operation)], at: Position) -> Option<Version> {
-    let visible = &versions[..versions.partition_point(|(version, _)| version.position <= at)];
-    visible.last().map(|(version, _)| version.clone())
+fn newest(versions: &[(Version, Operation, usize)], at: Position) -> Option<Version> {
+    let visible = &versions[..versions.partition_point(|(version, ..)| version.position <= at)];
+    visible.last().map(|(version, ..)| version.clone())
 }

@@ -42,13 +42,21 @@ impl Run<'_> {
         Ok(kept)
     }
 
-    /// Whether only an unfinished reseed has brought the version at `position`. If its writer is lost, another holder's copy may be
-    /// kept, which lacks it. So no answer may rest on it.
+    /// Whether the version at `position` may be one that only an unfinished reseed has brought. If its writer is lost, another
+    /// holder's copy may be kept, which lacks it. So no answer may rest on it.
+    ///
+    /// The store moves on beneath a run, and a reseed may have begun since its frontier was taken. So the frontier must vouch for the
+    /// version. That it knows of no reseed shows nothing.
     pub(super) fn may_be_dropped(&self, position: Position) -> bool {
-        self.rows.placement.sites().any(|writer| {
-            let inbox = self.frontier.inbox(writer);
-            inbox.reseed.is_some() && self.rows.placement.is_committer(writer, position) && !inbox.has_had(position)
-        })
+        let placement = self.rows.placement;
+        #[cfg(debug_assertions)]
+        if crate::Mistake::OverlookLaterReseed.is_planted()
+            && placement.sites().all(|writer| self.frontier.inbox(writer).reseed.is_none())
+        {
+            return false;
+        }
+        let has_had = |writer| writer == self.view.site() || self.frontier.inbox(writer).has_had(position);
+        !placement.sites().any(|writer| placement.is_committer(writer, position) && has_had(writer))
     }
 
     /// The rows of a change of the schema stay, since a table that it has copied has no earlier ones.

@@ -4,8 +4,11 @@
 //! order. A change's `seq` is how many changes by all writers are at or before it. That is worked out when the feed is
 //! read, as far as the fragment is complete, so it is the same at every copy and costs a write almost nothing.
 //!
+//! The writer decides the order within a transaction: by that of an update's writes, or for a large one by its `FeedOrder`.
+//!
 //! A large update's changes are counted when it commits, but their pages are written only as it is installed. Meanwhile
-//! a *placeholder* page stands under the key of the last of them, and sends a reader to the update in memory.
+//! a *placeholder* page stands under the key of the last of them, and sends a reader to the update in memory. It is installed
+//! in key order, so the pages of each operation grow from a start of their own, towards a placeholder of their own.
 //!
 //! A new copy first learns where each strand stands, and takes all before that as gone. A fill then sends those changes, the
 //! latest first. The copy takes only changes that end just where its own begin, so no order of events can leave a hole in its feed.
@@ -25,6 +28,7 @@ use tidemark_wire::event::{Event, GarbageCollection};
 use tidemark_wire::stream::{FeedEnd, Item, Notice, Update, Write};
 
 use crate::codec::{decode, encode};
+use crate::large_update::LargeUpdate;
 use crate::{DiskError, LongValue, RecordWrite, Store};
 
 /// Keeps pages small enough to decode many times in a search.
@@ -44,7 +48,7 @@ pub(super) struct Page<W> {
     pub count_before: u64,
     #[n(1)]
     pub changes: Vec<(Position, W)>,
-    /// In a placeholder, which has no changes: the end that the large update reaches.
+    /// In a placeholder, which has no changes: the end that it stands under.
     #[n(2)]
     pub reserved: Option<FeedEnd>,
 }
@@ -56,8 +60,8 @@ pub(crate) struct Feed {
     /// How much of each strand is no longer kept.
     #[n(1)]
     gone: BTreeMap<Strand, FeedEnd>,
-    /// For each large update and fragment whose pages are not all written: the numbers of the changes that are left,
-    /// counted from zero.
+    /// For each large update and fragment whose pages are not all written: the numbers of its changes, counted from zero,
+    /// less as many of the first as have been written.
     #[n(2)]
     reserved: BTreeMap<(Position, Fragment), Range<u64>>,
     #[n(3)]
@@ -148,38 +152,45 @@ impl Feed {
         self.extend(changes, writes);
     }
 
-    /// Writes the pages for the next `changes`, all to one fragment, of the large update at `position`.
+    /// Writes the pages for the next `section` of a large update, whose writes are `changes`.
     /// With `long`, the first of them lacks its value, which is too long to share a page.
     pub fn fill(
         &mut self,
         writer: SiteId,
-        position: Position,
+        update: &LargeUpdate,
+        section: usize,
         changes: &[Write],
-        long: Option<&mut LongValue>,
+        mut long: Option<&mut LongValue>,
         writes: &mut Vec<RecordWrite>,
     ) {
-        let fragment = Fragment::of(&changes[0].key);
+        let (position, fragment) = (update.position, Fragment::of(&changes[0].key));
         let Some(left) = self.reserved.remove(&(position, fragment)) else { return };
         let (strand, filled) = ((fragment, writer, position.sequence()), left.start + changes.len() as u64);
-        if self.gone.get(&strand).is_none_or(|gone| gone.count < left.end) {
-            let skipped = usize::from(long.is_some());
-            if let Some(long) = long {
-                let (count_before, write) = (left.start, changes[0].clone());
-                let page = move |value| {
-                    encode(&Page { count_before, changes: vec![(position, Write { value, ..write })], reserved: None })
-                };
-                // The head of a byte string is as long as its length would be as a number.
-                let longer_head = encoding::length(&(long.bytes() as u64)) - encoding::length(&0_u64);
-                let key = page_key(strand, FeedEnd { count: count_before + 1, position });
-                self.open_bytes += (key.len() + page.clone()(Bytes::new()).len() + longer_head + long.bytes()) as u64;
-                long.page = Some((writes.len(), Box::new(page)));
-                writes.push(RecordWrite::Put { key, value: Bytes::new() });
-            }
-            let changes: Vec<_> = changes[skipped..].iter().map(|write| (position, write)).collect();
-            self.put_pages(strand, left.start + skipped as u64, &changes, writes);
-        }
         if filled < left.end {
             self.reserved.insert((position, fragment), filled..left.end);
+        }
+        if self.gone.get(&strand).is_some_and(|gone| gone.count >= left.end) {
+            return;
+        }
+        let (all, own) = (update.places_of(fragment), update.section_places(section));
+        let written: usize = all.iter().zip(&own).map(|(all, own)| own.start - all.start).sum();
+        let count_before = left.start.saturating_sub(written as u64);
+        if written == 0 {
+            let ends = all.iter().filter(|places| !places.is_empty()).map(|places| count_before + places.end as u64);
+            let ends = ends.filter(|&count| count < left.end);
+            writes.extend(ends.map(|count| placeholder(strand, count_before, FeedEnd { count, position })));
+        }
+        for (group, places) in own.iter().enumerate() {
+            let is_in_group = |write: &Write| update.feed_order.group_of(write.operation) == group;
+            let mut rest = changes.iter().filter(|write| is_in_group(write)).map(|write| (position, write));
+            let mut count = count_before + places.start as u64;
+            if let Some(long) = long.take_if(|_| is_in_group(&changes[0]))
+                && let Some(first) = rest.next()
+            {
+                self.put_long_page(strand, count, first, long, writes);
+                count += 1;
+            }
+            self.put_pages(strand, count, &Vec::from_iter(rest), writes);
         }
     }
 
@@ -294,8 +305,7 @@ impl Feed {
         let count_before = self.advance(strand, position, count);
         let end = FeedEnd { count: count_before + count, position };
         self.reserved.insert((position, strand.0), count_before..end.count);
-        let placeholder = Page::<Write> { count_before, changes: Vec::new(), reserved: Some(end) };
-        writes.push(RecordWrite::Put { key: page_key(strand, end), value: encode(&placeholder) });
+        writes.push(placeholder(strand, count_before, end));
     }
 
     /// Counts changes up to `position`, and returns how many the strand had before them.
@@ -320,6 +330,27 @@ impl Feed {
         }
     }
 
+    /// The page of one change, whose value is joined to it only when the batch is written.
+    fn put_long_page(
+        &mut self,
+        strand: Strand,
+        count_before: u64,
+        (position, write): (Position, &Write),
+        long: &mut LongValue,
+        writes: &mut Vec<RecordWrite>,
+    ) {
+        let write = write.clone();
+        let page = move |value| {
+            encode(&Page { count_before, changes: vec![(position, Write { value, ..write })], reserved: None })
+        };
+        // The head of a byte string is as long as its length would be as a number.
+        let longer_head = encoding::length(&(long.bytes() as u64)) - encoding::length(&0_u64);
+        let key = page_key(strand, FeedEnd { count: count_before + 1, position });
+        self.open_bytes += (key.len() + page.clone()(Bytes::new()).len() + longer_head + long.bytes()) as u64;
+        long.page = Some((writes.len(), Box::new(page)));
+        writes.push(RecordWrite::Put { key, value: Bytes::new() });
+    }
+
     fn trim(&mut self, strand: Strand, through: FeedEnd, writes: &mut Vec<RecordWrite>) {
         if self.gone.get(&strand).is_none_or(|gone| *gone < through) {
             self.gone.insert(strand, through);
@@ -328,6 +359,12 @@ impl Feed {
             writes.push(RecordWrite::Put { key: gone_key(strand), value: encode(&through) });
         }
     }
+}
+
+/// Stands for the missing pages up to `end`, of the large update that follows `count_before` changes.
+fn placeholder(strand: Strand, count_before: u64, end: FeedEnd) -> RecordWrite {
+    let page = Page::<Write> { count_before, changes: Vec::new(), reserved: Some(end) };
+    RecordWrite::Put { key: page_key(strand, end), value: encode(&page) }
 }
 
 pub(crate) fn has_feed(fragment: Fragment) -> bool {
@@ -431,9 +468,11 @@ fn strand_key(kind: u8, (fragment, writer, sequence): Strand) -> SmallVec<[u8; 1
 #[cfg(test)]
 mod tests {
     use tidemark_base::Operation;
+    use tidemark_wire::piece::{Packer, RowRef};
 
     use super::*;
     use crate::Batch;
+    use crate::large_update::FeedOrder;
 
     /// Members that run different builds must agree on every page, and on when the feed is full.
     #[test]
@@ -447,7 +486,12 @@ mod tests {
             let (mut feed, mut batch, position) = (Feed::default(), Batch::default(), Position::MIN);
             feed.reserved.insert((position, Fragment::of(&changes[0].key)), 7..10);
             let mut long = parts.map(|parts| LongValue { parts, version: 0, page: None });
-            feed.fill(SiteId(0), position, &changes, long.as_mut(), &mut batch.records);
+            let mut packer = Packer::new(1000);
+            for Write { key, operation, number, .. } in changes.clone() {
+                packer.push(RowRef { key: &key, operation, number, value: &[] });
+            }
+            let update = LargeUpdate::new(position, FeedOrder::ByOperation, packer.finish().0);
+            feed.fill(SiteId(0), &update, 0, &changes, long.as_mut(), &mut batch.records);
             batch.versions.extend(changes.map(|write| write.into_version(position)));
             batch.long_values.extend(long);
             batch.join_long_values();

@@ -74,7 +74,7 @@ struct Cursor<'a> {
 }
 
 impl UnstoredChanges {
-    /// `changes` must be in key order, which is also their order within a transaction.
+    /// Each transaction's `changes` must be in the feed's order.
     pub fn new(placement: &Placement, fragment: Fragment, mut changes: Vec<(Position, Write)>) -> Self {
         changes.sort_by_key(|(position, _)| (placement.committer(*position), position.sequence(), *position));
         Self { fragment, changes }
@@ -231,7 +231,8 @@ impl<'a> Reader<'a> {
         position: Position,
         skipped: u64,
     ) -> Result<Vec<(Position, Write)>, Failure> {
-        let update = self.request.large_updates.iter().find(|update| update.position == position && update.is_in_feed);
+        let update =
+            self.request.large_updates.iter().find(|update| update.position == position && update.is_in_feed());
         let page = feed::take_page(position, update.into_iter().flat_map(|it| it.changes(fragment, skipped as usize)));
         (self.charge)(page.iter().map(|(_, write)| write.bytes()).sum()).map_err(Failure::Stopped)?;
         Ok(page)

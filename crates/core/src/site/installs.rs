@@ -13,7 +13,7 @@ use tidemark_base::{Fragment, Placement, Position, SiteId};
 
 use super::feed::{Feed, PAGE_BYTES_MAX};
 use super::stages::{PieceRecords, StageChange};
-use crate::large_update::LargeUpdate;
+use crate::large_update::{FeedOrder, LargeUpdate};
 use crate::{Batch, DiskError, LongValue, RecordWrite, Store};
 
 #[derive(Clone, Debug, Default, Encode, Decode)]
@@ -42,13 +42,26 @@ struct Install {
     is_in_feed: bool,
     #[n(3)]
     sections_written: usize,
+    #[cbor(n(4), default)]
+    is_fed_by_operation: bool,
+}
+
+impl Install {
+    fn feed_order(&self) -> FeedOrder {
+        match (self.is_in_feed, self.is_fed_by_operation) {
+            (false, _) => FeedOrder::Absent,
+            (true, false) => FeedOrder::ByKey,
+            (true, true) => FeedOrder::ByOperation,
+        }
+    }
 }
 
 impl Installs {
     /// Reads back the updates, which the saved state only names.
     pub fn load_updates(&mut self, store: &dyn Store) -> Result<(), DiskError> {
-        for &Install { records, position, is_in_feed, .. } in &self.queue {
-            self.updates.push_back(Arc::new(LargeUpdate::new(position, is_in_feed, records.read(store)?)));
+        for install in &self.queue {
+            let pieces = install.records.read(store)?;
+            self.updates.push_back(Arc::new(LargeUpdate::new(install.position, install.feed_order(), pieces)));
         }
         Ok(())
     }
@@ -70,13 +83,19 @@ impl Installs {
         match change {
             StageChange::Added(records, piece) => writes.push(records.put_last(piece)),
             StageChange::Discarded(stage) => self.released.push(stage.records),
-            StageChange::Committed { stage, position, is_reseeded } => {
-                let (records, is_in_feed) = (stage.records, !is_reseeded);
-                let update = LargeUpdate::new(position, is_in_feed, stage.pieces);
+            StageChange::Committed { stage, position, feed_order } => {
+                let (records, update) = (stage.records, LargeUpdate::new(position, feed_order, stage.pieces));
+                let (is_in_feed, is_fed_by_operation) = (update.is_in_feed(), feed_order == FeedOrder::ByOperation);
                 let weights = (0..update.section_count()).map(|section| update.section_weight(section));
                 // Even an update without rows, which only a faulty peer sends, needs a step to remove it.
                 self.backlog_bytes += 1 + weights.sum::<usize>();
-                self.queue.push_back(Install { records, position, is_in_feed, sections_written: 0 });
+                self.queue.push_back(Install {
+                    records,
+                    position,
+                    is_in_feed,
+                    sections_written: 0,
+                    is_fed_by_operation,
+                });
                 self.updates.push_back(Arc::new(update));
             }
         }
@@ -106,9 +125,9 @@ impl Installs {
             // A section is of one fragment, whose copy may have been dropped since the commit.
             if writes.first().is_some_and(|write| !placement.receives(site, Fragment::of(&write.key))) {
                 (writes, long) = Default::default();
-            } else if update.is_in_feed {
+            } else if update.is_in_feed() {
                 let writer = placement.committer(update.position);
-                feed.fill(writer, update.position, &writes, long.as_mut(), &mut batch.records);
+                feed.fill(writer, update, install.sections_written, &writes, long.as_mut(), &mut batch.records);
             }
             batch.long_values.extend(long);
             batch.versions.extend(writes.into_iter().map(|write| write.into_version(update.position)));

@@ -27,10 +27,10 @@ use tidemark_base::{Direction, Fragment, Placement, Position, SiteId};
 use tidemark_wire::change::EarlierChanges;
 use tidemark_wire::event::Event;
 use tidemark_wire::piece::{Piece, StageId};
-use tidemark_wire::stream::{Item, StreamNumber, Update};
+use tidemark_wire::stream::{Item, StreamNumber};
 
 use crate::codec::{decode, encode};
-use crate::large_update::LargeUpdate;
+use crate::large_update::{FeedOrder, LargeUpdate};
 use crate::{DiskError, RecordWrite, Store};
 
 #[derive(Clone, Debug, Default, Encode, Decode)]
@@ -90,7 +90,7 @@ pub(crate) enum StageChange<'a> {
     Committed {
         stage: Stage,
         position: Position,
-        is_reseeded: bool,
+        feed_order: FeedOrder,
     },
     Discarded(Stage),
 }
@@ -127,7 +127,8 @@ impl Stages {
     pub fn with_staged_value(&self, source: SiteId, earlier: &EarlierChanges) -> Option<EarlierChanges> {
         let stage = self.filled.get(&source)?.get(&StageId::FILLED_CHANGE)?;
         let &(position, _) = earlier.changes.first()?;
-        let write = LargeUpdate::new(position, false, stage.pieces.clone()).changes(earlier.strand.0, 0).next()?;
+        let write =
+            LargeUpdate::new(position, FeedOrder::Absent, stage.pieces.clone()).changes(earlier.strand.0, 0).next()?;
         Some(EarlierChanges { changes: vec![(position, write)], ..*earlier })
     }
 
@@ -199,9 +200,15 @@ impl Stages {
                 stage.pieces.push(piece.clone());
                 Some(StageChange::Added(stage.records, piece))
             }
-            &Item::Update(Update { position, .. }) => {
-                let is_reseeded = carrier != Carrier::Stream;
-                open.remove(&id).map(|stage| StageChange::Committed { stage, position, is_reseeded })
+            Item::Update(update) => {
+                let feed_order = match carrier {
+                    Carrier::Stream if update.staged().iter().all(|it| it.is_fed_by_operation) => {
+                        FeedOrder::ByOperation
+                    }
+                    Carrier::Stream => FeedOrder::ByKey,
+                    Carrier::Reseed(_) | Carrier::Fill => FeedOrder::Absent,
+                };
+                open.remove(&id).map(|stage| StageChange::Committed { stage, position: update.position, feed_order })
             }
             _ => open.remove(&id).map(StageChange::Discarded),
         });

@@ -7,7 +7,7 @@ use tidemark_base::{Fragment, Operation, Position};
 
 use crate::program::Fed;
 
-/// Each fragment's changes so far: in position order, and within a transaction in key order.
+/// Each fragment's changes so far: in position order, and within a transaction deletes, updates and inserts, each by key.
 #[derive(Clone, Default)]
 pub struct Feeds(BTreeMap<Fragment, Vec<Fed>>);
 

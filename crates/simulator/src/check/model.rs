@@ -76,6 +76,8 @@ impl<'a> Model<'a> {
     }
 
     pub fn commit(&mut self, position: Position, writes: Writes) {
+        let mut writes = Vec::from_iter(writes);
+        writes.sort_by_key(|(key, row)| (row.is_some(), !self.rows.contains_key(key)));
         for (key, row) in writes {
             let Some(row) = row else {
                 if self.rows.remove(&key).is_some() {

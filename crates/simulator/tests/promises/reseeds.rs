@@ -6,7 +6,7 @@ use std::rc::Rc;
 use tidemark_base::{Placement, PlacementSpec, Plan, SiteId, Stage, encoding};
 use tidemark_core::Outcome;
 use tidemark_plan::{Retirement, RetirementStep};
-use tidemark_simulator::{Fault, Mix, Observation, Op, Path, Simulation, Terms};
+use tidemark_simulator::{Fault, Mix, Observation, Op, Path, Simulation, Terms, Violation};
 
 use crate::cluster::{LOW, MIDDLE, Script, TOP, Words, everyone_but, keys, members, millis, mix, plan, start_with};
 
@@ -170,6 +170,51 @@ fn an_heir_that_is_reseeded_gets_the_whole_feed_whichever_leader_fails() -> Scri
         [None, Some((MIDDLE, 10)), Some((LOW, 10))].into_iter().try_for_each(|it| reseed_heir(stage, cuts, it))?;
     }
     Ok(())
+}
+
+#[test]
+fn a_compare_and_set_does_not_lose_to_a_reseed_that_begins_during_its_run() -> Script {
+    assert_eq!(answers_to_compare_and_sets_while_a_reseed_begins()?, 0);
+    #[cfg(debug_assertions)]
+    assert!(tidemark_core::Mistake::OverlookLaterReseed.plant(answers_to_compare_and_sets_while_a_reseed_begins)? > 0);
+    Ok(())
+}
+
+/// A long run is given its view a little before its thread begins. Only some tries have the first chunk stored in between.
+fn answers_to_compare_and_sets_while_a_reseed_begins() -> Result<usize, Violation> {
+    (0..8).map(answers_after_outage).sum()
+}
+
+fn answers_after_outage(extra_millis: u64) -> Result<usize, Violation> {
+    let mut mix = Mix::quiet(Plan { relays: Default::default(), ..plan() });
+    (mix.tuning.sizes.stream_bytes_max, mix.tuning.sizes.packet_bytes, mix.tuning.sizes.in_flight_bytes_max) =
+        (3000, 500, 1000);
+    let mut cluster = start_with(mix)?;
+    let (berths, writer, holder) = (cluster.place("berths", "TOP"), members(TOP)[0], members(LOW)[0]);
+    cluster.write(writer, vec![Op::put(berths, 0)])?;
+    cluster.run_for(millis(500))?;
+    cluster.separate(members(LOW), everyone_but(LOW))?;
+    for key in 0..=250 {
+        cluster.write(writer, vec![Op::Put { place: berths, key, padding: 100 }])?;
+    }
+    cluster.run_for(millis(6000 + 7 * extra_millis))?;
+    for (some, others) in [(members(LOW), everyone_but(LOW)), (everyone_but(LOW), members(LOW))] {
+        cluster.inject(Fault::Mend(some, others))?;
+    }
+    let (claim, mut ids) = (Op::CompareAndSet { place: berths, key: 0, version: 1 }, Vec::new());
+    assert!(cluster.run_until(millis(20_000), |it| it.coverage().count(Path::Reseeded) > 0)?);
+    while cluster.coverage().count(Path::Reseeded) <= 90 {
+        assert!(ids.len() < 10_000, "the reseed has stopped");
+        ids.push(cluster.submit(holder, vec![Op::Compute(100_000), claim.clone()])?);
+        cluster.run_for(millis(5))?;
+    }
+    cluster.separate(members(TOP), everyone_but(TOP))?;
+    let mut answers = 0;
+    for id in ids {
+        answers += usize::from(!matches!(cluster.await_outcome(id)?, Outcome::Refused(_)));
+    }
+    assert_eq!(keys(&cluster.scan(holder, berths)).len(), 1, "the reseed has ended");
+    Ok(answers)
 }
 
 /// If TOP were lost now, another holder's copy might be kept, in which the row is still at its first version.
