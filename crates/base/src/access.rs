@@ -162,6 +162,10 @@ pub trait Access {
     /// and none of the transaction's own.
     fn changes(&mut self, fragment: Fragment, after_seq: u64, limit: usize) -> Result<Changes, Stop>;
 
+    /// The number and position of the last change that [`Self::changes`] sees: zero and the least position if there is none. It is
+    /// the same read. `None` if that cannot be told, because even later changes are gone.
+    fn last_change(&mut self, fragment: Fragment) -> Result<Option<(u64, Position)>, Stop>;
+
     /// How fresh this node's copy of `fragment` is, if it holds one. This is no read: it never waits.
     fn copy_state(&self, fragment: Fragment) -> Option<CopyState>;
 

@@ -248,6 +248,10 @@ impl Access for Guard<'_> {
         in_storage(|| self.inner.is_schema_change_immediate())
     }
 
+    fn last_change(&mut self, fragment: Fragment) -> Result<Option<(u64, Position)>, Stop> {
+        in_storage(|| self.inner.last_change(fragment))
+    }
+
     fn changes(&mut self, fragment: Fragment, after_seq: u64, limit: usize) -> Result<Changes, Stop> {
         in_storage(|| self.inner.changes(fragment, after_seq, limit))
     }

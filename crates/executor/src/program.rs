@@ -14,8 +14,8 @@ use tidemark_base::encoding::{self, Encodable};
 use tidemark_base::{Position, adapter};
 use tidemark_sql::advisory::{Claim, ClaimResult, Lock, LockCall};
 use tidemark_sql::{
-    Column, CopyOptions, CountersSeen, Demand, FeedsRead, LastValues, Notice, Reserved, RowVersion, SetCounters,
-    Shortfall, Supply, Tag, Validation, ValidationStep,
+    Column, CopyOptions, CountersSeen, Demand, LastValues, Notice, Reserved, RowVersion, SetCounters, Shortfall,
+    Supply, Tag, Validation, ValidationStep,
 };
 use tidemark_value::{ChangedSettings, SqlError, Timestamp, Type, Value};
 
@@ -49,9 +49,7 @@ pub struct Program {
     pub lock_holder: Option<u64>,
     #[cbor(n(12), default)]
     pub held_locks: Vec<Lock>,
-    /// Its session's, as they were when it began, so that every run has the same.
-    #[cbor(n(13), with = "adapter", default)]
-    pub feeds_read: Option<Arc<FeedsRead>>,
+    // Number 13 is not to be used again.
     /// The sequences, by [`Demand::key`], whose stocks its draws have filled. Only a snapshot can fail to show those, so this is not sent.
     #[cbor(skip)]
     pub filled_stocks: BTreeSet<u32>,
@@ -290,7 +288,6 @@ impl Program {
             process_id: 0,
             lock_holder: None,
             held_locks: Vec::new(),
-            feeds_read: None,
             filled_stocks: BTreeSet::new(),
         }
     }
@@ -298,8 +295,8 @@ impl Program {
     /// Other calls, under the same role, time and random seed. It has no request id, and does not commit.
     pub fn with_calls(&self, calls: Vec<Call>) -> Self {
         let (identity, held_locks) = (self.identity.clone(), self.held_locks.clone());
-        let (feeds_read, filled_stocks) = (self.feeds_read.clone(), self.filled_stocks.clone());
-        Self { identity, held_locks, feeds_read, filled_stocks, calls, request_id: None, commit: false, ..*self }
+        let filled_stocks = self.filled_stocks.clone();
+        Self { identity, held_locks, filled_stocks, calls, request_id: None, commit: false, ..*self }
     }
 
     /// One call that the node itself makes, with the founder's rights.

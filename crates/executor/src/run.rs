@@ -32,7 +32,6 @@ impl Run<'_> {
     pub fn program(self, program: &Program, from: usize, access: &mut dyn Access) -> Result<Report, Stop> {
         let (mut answers, mut answer_bytes) = (Vec::new(), 0);
         let (mut draws, mut shortfalls, mut asides) = (Draws::new(&program.filled_stocks), Vec::new(), Vec::new());
-        draws.feeds_read.clone_from(&program.feeds_read);
         let mut has_written_rows = false;
         let grantee = match Error::apart(rights::grantee_of(program.identity.as_deref(), self.rights, access))? {
             Ok(grantee) => grantee,
@@ -137,7 +136,6 @@ impl Run<'_> {
         context: &mut Context,
         access: &mut dyn Access,
     ) -> Result<Answer, Error> {
-        draws.is_replaying = call.seen.is_some();
         // PostgreSQL refuses these even if they would change no row.
         if call.read_only
             && let Some(verb) =

@@ -11,7 +11,7 @@ use tidemark_core::{
     Budget, Finished, Freshness, LockerId, Outcome, Queueing, ReadRequest, Refusal, Request, RowClaim, Sender, View,
 };
 use tidemark_executor::{End, Identity, Program, Report, RequestId, grantee_of, rights_of};
-use tidemark_sql::{Description, Error, FeedsRead, LastValues, Validation};
+use tidemark_sql::{Description, Error, LastValues, Validation};
 use tidemark_value::{Result, SqlError};
 
 use crate::describe::{Describe, Parts, Split, at_the_present};
@@ -41,7 +41,6 @@ pub struct Runner<H: Host> {
     pub sender: Option<Sender>,
     /// What the connection has drawn from sequences.
     pub last_values: LastValues,
-    pub feeds_read: Option<Arc<FeedsRead>>,
     pub locks: Locks<H::Repetition>,
     /// The open transaction's name in the leader's queues for rows, while it is in any.
     queue_id: Option<LockerId>,
@@ -74,7 +73,6 @@ impl<H: Host> Runner<H> {
             identity,
             sender,
             last_values,
-            feeds_read: None,
             locks,
             queue_id,
             keeps_place,
@@ -102,7 +100,6 @@ impl<H: Host> Runner<H> {
         }
         if !transaction.has_answered() {
             self.keeps_place = false;
-            transaction.set_feeds_read(self.feeds_read.clone());
             self.retries.begin(&mut transaction, ending, &self.shared.forecast, limit.began);
         }
         transaction.set_locks(self.locks.held());

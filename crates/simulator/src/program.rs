@@ -230,6 +230,8 @@ pub enum Observation {
         limit: usize,
         #[n(3)]
         changes: Vec<Fed>,
+        #[n(4)]
+        end: Option<(u64, Position)>,
     },
     #[n(7)]
     FeedGone {
@@ -239,6 +241,8 @@ pub enum Observation {
         after_seq: u64,
         #[n(2)]
         through_seq: u64,
+        #[n(3)]
+        end: Option<(u64, Position)>,
     },
     #[n(10)]
     Followed {
@@ -646,13 +650,13 @@ impl Run<'_> {
     }
 
     fn changes(&mut self, fragment: Fragment, after_seq: u64, limit: usize) -> Result<(), Stop> {
-        let mut changes = Vec::new();
+        let (mut changes, end) = (Vec::new(), self.access.last_change(fragment)?);
         while changes.len() < limit {
             let after_seq = after_seq + changes.len() as u64;
             let page = match self.access.changes(fragment, after_seq, limit - changes.len())? {
                 Changes::Found(page) => page,
                 Changes::Gone { through_seq } => {
-                    self.transcript.push(Observation::FeedGone { fragment, after_seq, through_seq });
+                    self.transcript.push(Observation::FeedGone { fragment, after_seq, through_seq, end });
                     return Ok(());
                 }
             };
@@ -663,7 +667,7 @@ impl Run<'_> {
                 break;
             }
         }
-        self.transcript.push(Observation::Fed { fragment, after_seq, limit, changes });
+        self.transcript.push(Observation::Fed { fragment, after_seq, limit, changes, end });
         Ok(())
     }
 

@@ -33,6 +33,11 @@ fn reading_past_a_mark_on_a_bypass_is_caught() {
 }
 
 #[test]
+fn a_feed_that_ends_past_its_snapshot_is_caught() {
+    check(Mistake::EndFeedPastSnapshot, &[Feed]);
+}
+
+#[test]
 fn a_feed_in_key_order_is_caught() {
     check(Mistake::FeedInKeyOrder, &[Feed]);
 }

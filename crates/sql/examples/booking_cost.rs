@@ -119,6 +119,10 @@ impl Access for Rows {
         Ok(())
     }
 
+    fn last_change(&mut self, _: Fragment) -> Result<Option<(u64, Position)>, Stop> {
+        unreachable!("bookings and quotes read no feed")
+    }
+
     fn changes(&mut self, _: Fragment, _: u64, _: usize) -> Result<Changes, Stop> {
         unreachable!("bookings and quotes read no feed")
     }

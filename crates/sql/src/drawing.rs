@@ -22,13 +22,12 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use minicbor::{Decode, Encode};
-use tidemark_base::{Access, Fragment, OwnerId, adapter, encoding};
+use tidemark_base::{Access, Fragment, adapter, encoding};
 use tidemark_value::{Timestamp, Value};
 
 pub(crate) use self::aside::furthest_counter;
 use self::aside::{Aside, called, overlap};
 pub use self::last_values::LastValues;
-use crate::FeedsRead;
 use crate::advisory::LockCall;
 use crate::catalog::{self, Block, Catalog, Counter, Sequence, Series};
 use crate::ddl::require_forward;
@@ -201,12 +200,6 @@ pub struct Draws {
     counters_seen: Option<Box<CountersSeen>>,
     /// What it has drawn after a `setval`, and has not been set aside.
     asides: Vec<Demand>,
-    /// Its session's, from before the transaction.
-    pub feeds_read: Option<Arc<FeedsRead>>,
-    /// Those that a statement of this run has listed for the session. Nothing counts the lists, so no other repeats them.
-    feeds_noted: BTreeMap<(String, OwnerId), u32>,
-    /// The current statement has been answered before, so its list will not reach the session.
-    pub is_replaying: bool,
 }
 
 impl Supply {
@@ -448,12 +441,6 @@ impl Draws {
     pub(crate) fn shown_copies(&mut self, found: Vec<Vec<Value>>) -> Vec<Vec<Value>> {
         let shown = self.supply.counters_seen.as_ref().and_then(|seen| seen.copies.clone());
         shown.unwrap_or_else(|| self.counters_seen.get_or_insert_default().copies.get_or_insert(found).clone())
-    }
-
-    pub(crate) fn note_feed(&mut self, feed: (String, OwnerId), serial: u32) {
-        if self.is_replaying || self.feeds_noted.insert(feed.clone(), serial) != Some(serial) {
-            self.current.feeds_read.get_or_insert_default().insert(feed, serial);
-        }
     }
 
     /// Fails the replay of a `setval` if others have drawn as far as `wanted` since it was answered.

@@ -60,7 +60,7 @@ conditions! {
     COPY_TOO_STALE = b"55T02",
     /// This site holds no copy that the transaction may use.
     NO_COPY_HELD = b"55T03",
-    /// The change feed no longer has what was asked for.
+    /// The change feed no longer has what was asked for, or that may be from another history.
     CHANGES_TRIMMED = b"55T04",
     /// A transaction with this request id has already committed.
     ALREADY_COMMITTED = b"55T05",

@@ -2,16 +2,13 @@
 
 use bytes::Bytes;
 use tidemark_base::{
-    Access, Changes, CopyState, Direction, Fragment, Keys, LaneTerms, Mode, Page, Placement, Position, Row,
-    SchemaBarrier, Scratch, SiteId, Span, Stop, Summary,
+    Access, Changes, CopyState, Direction, Fragment, LaneTerms, Mode, Page, Placement, Position, Row, SchemaBarrier,
+    Scratch, SiteId, Span, Stop, Summary,
 };
 
-use super::memo::Memo;
 use super::memo::Scan;
-use super::{Discipline, GET_UNITS, OpenFeed, Run, UNITS_BETWEEN_CHECKS, units_to_read};
+use super::{Discipline, GET_UNITS, Run, UNITS_BETWEEN_CHECKS, units_to_read};
 use crate::Version;
-use crate::rules::Read;
-use crate::site::{FeedRequest, read_feed};
 
 impl Access for Run<'_> {
     fn placement(&self) -> &Placement {
@@ -174,46 +171,12 @@ impl Access for Run<'_> {
             && !self.frontier.has_late_lane()
     }
 
-    /// Any write to the fragment adds to its feed, so this counts as a read of all its keys. The read rule then makes the
-    /// feed complete through this run's position, and an optimistic run conflicts with every write that it missed.
     fn changes(&mut self, fragment: Fragment, after_seq: u64, limit: usize) -> Result<Changes, Stop> {
-        let (holding, span) = (self.readable(fragment)?, fragment.span());
-        self.note_read(holding, Read::whole(Keys::Span(&span.start, &span.end)))?;
-        let (store, writers) = (self.rows.store, self.rows.placement.authors(fragment.owner));
-        if self.discipline != Discipline::Snapshot {
-            writers.iter().for_each(|&writer| self.reads.push_feed(fragment, writer, &self.view.frontier));
-            self.memo.iter_mut().for_each(Memo::note_gap);
-        }
-        let mut feed = match self.feed.take() {
-            Some(open) if open.unstored.fragment() == fragment => open,
-            _ => Box::new(OpenFeed { unstored: self.find_unstored_changes(fragment)?, last: None }),
-        };
-        let after_position = feed.last.filter(|&(seq, _)| seq == after_seq).map(|(_, position)| position);
-        let (through, bytes_max) = (self.at.min(self.frontier.newest_version()), self.rows.tuning.sizes.page_bytes);
-        let (unstored, large_updates) = (&feed.unstored, self.rows.large_updates);
-        let request = FeedRequest {
-            placement: self.rows.placement,
-            writers,
-            unstored,
-            large_updates,
-            through,
-            after_seq,
-            after_position,
-            limit,
-            bytes_max,
-        };
-        // A page of the feed is found by a seek, and is decoded as well as copied.
-        let changes = read_feed(store, &request, &mut |bytes| self.spend(2 * GET_UNITS + 4 * units_to_read(bytes)));
-        let changes = changes.map_err(|error| self.fail(error))??;
-        self.check_still_held(fragment)?;
-        if let Changes::Found(page) = &changes
-            && let Some(last) = page.rows.last()
-        {
-            self.newest_seen = self.newest_seen.max(last.position);
-            feed.last = Some((last.seq, last.position));
-        }
-        self.feed = Some(feed);
-        Ok(changes)
+        self.read_changes(fragment, after_seq, limit)
+    }
+
+    fn last_change(&mut self, fragment: Fragment) -> Result<Option<(u64, Position)>, Stop> {
+        self.find_last_change(fragment)
     }
 
     fn lane_terms(&self, writer: SiteId, fragment: Fragment) -> Option<LaneTerms> {

@@ -7,6 +7,7 @@
 
 mod access;
 mod changed;
+mod feed;
 mod footprint;
 mod holdings;
 mod memo;
@@ -140,6 +141,8 @@ struct OpenFeed {
     unstored: UnstoredChanges,
     /// The number and position of the last change that was returned.
     last: Option<(u64, Position)>,
+    /// Those of the last change that the run sees. A query may ask for them with each of its rows.
+    end: Option<(u64, Position)>,
 }
 
 impl<'a> Run<'a> {

@@ -450,7 +450,7 @@ pub(super) fn page_key(strand: Strand, end: FeedEnd) -> Bytes {
     [&strand_key(b'f', strand)[..], &end.position.to_bytes(), &end.count.to_be_bytes()].concat().into()
 }
 
-fn end_of_page(key: &[u8]) -> FeedEnd {
+pub(super) fn end_of_page(key: &[u8]) -> FeedEnd {
     let (rest, count) = key.split_last_chunk().expect("a page's key ends with a count");
     let position = rest.last_chunk().expect("a page's key has a position");
     FeedEnd { count: u64::from_be_bytes(*count), position: Position::from_bytes(*position) }

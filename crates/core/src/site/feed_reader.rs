@@ -46,7 +46,7 @@ pub(crate) struct UnstoredChanges {
 }
 
 /// Is told the size of each page that is fetched from the store, and may end the read.
-type Charge<'a> = &'a mut dyn FnMut(usize) -> Result<(), Stop>;
+pub(crate) type Charge<'a> = &'a mut dyn FnMut(usize) -> Result<(), Stop>;
 
 enum Failure {
     Disk(DiskError),
@@ -104,22 +104,62 @@ pub(crate) fn read_feed(
     request: &FeedRequest,
     charge: Charge,
 ) -> Result<Result<Changes, Stop>, DiskError> {
-    let mut reader = Reader { store, request, charge };
-    loop {
-        let mut cursors = reader.open()?;
-        let changes = match reader.read(&mut cursors) {
-            Ok(changes) => changes,
-            Err(Failure::Stopped(stop)) => return Ok(Err(stop)),
-            Err(Failure::Disk(error)) => return Err(error),
-        };
-        // Pages that were trimmed meanwhile would have thrown the count off.
-        if reader.open()?.iter().zip(&cursors).all(|(now, then)| now.gone == then.gone) {
-            return Ok(Ok(changes));
-        }
-    }
+    Reader { store, request, charge }.between_trims(Reader::read)
+}
+
+/// The number and position of the last change up to `request.through`, unless even later ones are gone.
+pub(crate) fn find_feed_end(
+    store: &dyn Store,
+    request: &FeedRequest,
+    charge: Charge,
+) -> Result<Result<Option<(u64, Position)>, Stop>, DiskError> {
+    Reader { store, request, charge }.between_trims(Reader::find_end)
 }
 
 impl<'a> Reader<'a> {
+    /// Repeats `read` if pages were trimmed meanwhile, which would have thrown the count off.
+    fn between_trims<T>(
+        &mut self,
+        read: fn(&mut Self, &mut [Cursor<'a>]) -> Result<T, Failure>,
+    ) -> Result<Result<T, Stop>, DiskError> {
+        loop {
+            let mut cursors = self.open()?;
+            let answer = match read(self, &mut cursors) {
+                Ok(answer) => answer,
+                Err(Failure::Stopped(stop)) => return Ok(Err(stop)),
+                Err(Failure::Disk(error)) => return Err(error),
+            };
+            if self.open()?.iter().zip(&cursors).all(|(now, then)| now.gone == then.gone) {
+                return Ok(Ok(answer));
+            }
+        }
+    }
+
+    fn find_end(&mut self, cursors: &mut [Cursor<'a>]) -> Result<Option<(u64, Position)>, Failure> {
+        let through = self.request.through;
+        #[cfg(debug_assertions)]
+        let through = if crate::Mistake::EndFeedPastSnapshot.is_planted() { Position::MAX } else { through };
+        let mut last = cursors.iter().map(|cursor| cursor.gone.position).max().unwrap_or_default();
+        if last > through {
+            return Ok(None);
+        }
+        self.seek_all(cursors, through)?;
+        for cursor in cursors.iter().filter(|cursor| cursor.count() > cursor.gone.count) {
+            if let Some((position, _)) = cursor.page[..cursor.index].last() {
+                last = last.max(*position);
+                continue;
+            }
+            let end = feed::page_key(cursor.strand, FeedEnd { count: u64::MAX, position: through });
+            let mut take = |key: &[u8], _| {
+                last = last.max(feed::end_of_page(key).position);
+                ControlFlow::Break(())
+            };
+            let start = feed::pages(cursor.strand).start;
+            self.store.records(&start, &end, Direction::Backward, &mut take).map_err(Failure::Disk)?;
+        }
+        Ok(Some((seq(cursors), last)))
+    }
+
     fn open(&self) -> Result<Vec<Cursor<'a>>, DiskError> {
         let FeedRequest { placement, writers, unstored, .. } = *self.request;
         let open = |strand: Strand| {

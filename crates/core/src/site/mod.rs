@@ -29,7 +29,7 @@ use tidemark_wire::stream::{Item, Notice, Record};
 
 use self::feed::Feed;
 pub(crate) use self::feed::{Strand, has_feed, next_table_with_feed, read_pages_backward};
-pub(crate) use self::feed_reader::{FeedRequest, UnstoredChanges, read_feed};
+pub(crate) use self::feed_reader::{Charge, FeedRequest, UnstoredChanges, find_feed_end, read_feed};
 pub(crate) use self::frontier::{Frontier, Limit};
 use self::history::History;
 pub(crate) use self::history::limits;

@@ -190,7 +190,6 @@ impl<H: Host> Session<H> {
                 self.cursors.close_all(false);
                 self.runner.locks.release_for_session();
                 self.runner.last_values.discard();
-                self.runner.feeds_read = None;
                 "DISCARD ALL"
             }
             Discard::Plans => "DISCARD PLANS",

@@ -575,9 +575,6 @@ impl<H: Host> Session<H> {
             let drawn = answers.iter().flat_map(|answer| &answer.last_values).chain(&last_values);
             for values in drawn {
                 self.runner.last_values.update(values);
-                if let Some(read) = &values.feeds_read {
-                    Arc::make_mut(self.runner.feeds_read.get_or_insert_default()).update(read);
-                }
             }
             warning.inspect(|warning| self.replies.warn_before_answers(warning, self.settings.notice_level));
             answers

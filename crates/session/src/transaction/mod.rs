@@ -42,7 +42,6 @@ use std::time::Duration;
 use tidemark_base::{Moment, Position, Workload};
 use tidemark_core::{Freshness, ReadRequest};
 use tidemark_executor::{Answer, Call, DroppedCalls, EarlyAnswers, Program, Read, Statement, errors};
-use tidemark_sql::FeedsRead;
 use tidemark_sql::advisory::{Lock, LockCall};
 use tidemark_value::{Result, SqlError, Timestamp, sqlstate};
 
@@ -244,10 +243,6 @@ impl Transaction {
     /// It will commit only if `holder` still has the `locks`.
     pub fn set_locks(&mut self, (holder, locks): (Option<u64>, Vec<Lock>)) {
         (self.program.lock_holder, self.program.held_locks) = (holder, locks);
-    }
-
-    pub fn set_feeds_read(&mut self, feeds_read: Option<Arc<FeedsRead>>) {
-        self.program.feeds_read = feeds_read;
     }
 
     /// Its request id, with the first statement that the id stands for.

@@ -17,6 +17,16 @@ impl Feeds {
         feed.push(Fed { seq: feed.len() as u64 + 1, position, operation, key, value });
     }
 
+    /// `found`, if there is one, must be the number and position of the last change so far.
+    pub fn check_end(&self, fragment: Fragment, found: Option<(u64, Position)>) -> Result<(), String> {
+        let last = self.0.get(&fragment).and_then(|feed| feed.last());
+        let expected = last.map_or((0, Position::MIN), |change| (change.seq, change.position));
+        match found {
+            Some(found) if found != expected => Err(format!("it ended at {found:?} in place of {expected:?}")),
+            _ => Ok(()),
+        }
+    }
+
     /// `found` must be the next `limit` changes after `after_seq`, or all that there are.
     pub fn check(&self, fragment: Fragment, after_seq: u64, limit: usize, found: &[Fed]) -> Result<(), String> {
         let mut expected = self.0.get(&fragment).into_iter().flatten().skip(after_seq as usize).take(limit);

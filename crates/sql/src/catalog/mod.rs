@@ -6,6 +6,7 @@
 
 mod dependency;
 mod foreign_key;
+mod former_names;
 mod function;
 mod grants;
 mod index;
@@ -50,6 +51,8 @@ const SEQUENCE: u8 = b'q';
 const VIEW: u8 = b'w';
 const SCHEMA: u8 = b'n';
 const TEXT_KEY_RULE: u8 = b'k';
+/// The entries of this one are [`former_names`]' own.
+const FORMER_NAME: u8 = b'T';
 const LAST_SERIAL: u8 = b's';
 /// The entries of these two are [`crate::role`]'s own.
 pub const ROLE: u8 = b'u';
@@ -392,7 +395,7 @@ pub fn resolve_type(written: &TypeName) -> Checked<(Type, Modifier)> {
 /// The object that a key of the catalog stands for, in words.
 pub fn describe_entry(rest: &[u8]) -> String {
     match rest {
-        [TABLE, name @ .., 0] => format!("table {}", String::from_utf8_lossy(name)),
+        [TABLE | FORMER_NAME, name @ .., 0] if !name.is_empty() => format!("table {}", String::from_utf8_lossy(name)),
         [INDEX | STORED_KEY, name @ .., 0] => format!("index {}", String::from_utf8_lossy(name)),
         [FUNCTIONS, name @ .., 0] => format!("function {}", String::from_utf8_lossy(name)),
         [SEQUENCE, name @ .., 0] => format!("sequence {}", String::from_utf8_lossy(name)),

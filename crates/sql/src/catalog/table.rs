@@ -86,6 +86,12 @@ pub struct Table {
     /// Whether a restore may have written rows that are wider than a client's. Those have no room for an added column's default.
     #[cbor(n(32), default)]
     pub has_wide_rows: bool,
+    /// The random seed of the statement that made it, unless an earlier release did. Two restores of one backup differ in it.
+    #[n(33)]
+    pub made_by: Option<u64>,
+    /// Whether a bare `seq` that comes with its name may be from another feed. See [`super::former_names`].
+    #[cbor(n(34), default)]
+    pub follows_other_feed: bool,
     /// Taken out of `indexes` by the compiler, in the table that a write works with.
     #[cbor(skip)]
     pub rules_on_trial: Vec<Index>,
@@ -199,6 +205,8 @@ impl Table {
             rules_on_trial: vec![],
             rows_since: None,
             earlier_floors: None,
+            made_by: None,
+            follows_other_feed: false,
         }
     }
 

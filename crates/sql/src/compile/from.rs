@@ -11,7 +11,7 @@ use super::{Binding, Compiler, Typed, types_of};
 use crate::catalog::{Dependency, Index, Privilege, Table, signature};
 use crate::error::{Checked, Result, SqlError, fail, sqlstate};
 use crate::indexing::unbuilt_part;
-use crate::plan::{Expr, Generator, Scan, Slot, Source};
+use crate::plan::{Expr, Generator, Intrinsic, Operation, Scan, Slot, Source};
 use crate::syntax::tree::{self, Name};
 use crate::{Column, syntax, system};
 
@@ -22,9 +22,14 @@ const COPIES: [(&str, Type); 5] = [
     ("complete_through", Type::Text),
     ("lag_ms", Type::Int8),
 ];
-const CHANGES_ARGUMENTS: [Type; 4] = [Type::Text, Type::Text, Type::Int8, Type::Int8];
-const CHANGES: [(&str, Type); 5] =
-    [("seq", Type::Int8), ("position", Type::Text), ("op", Type::Text), ("key", Type::Json), ("new_row", Type::Json)];
+const CHANGES: [(&str, Type); 6] = [
+    ("seq", Type::Int8),
+    ("position", Type::Text),
+    ("op", Type::Text),
+    ("key", Type::Json),
+    ("new_row", Type::Json),
+    ("cursor", Type::Text),
+];
 
 const INDEXES: [(&str, Type); 5] = [
     ("index_name", Type::Text),
@@ -89,10 +94,13 @@ impl Compiler<'_> {
             }
             tree::Source::Function { name, arguments, ordinality } => {
                 let arguments = self.exprs(arguments)?;
+                // A consumer that goes by `seq` may rely on what `*` stands for.
+                let unlisted = (is_ours(name, "changes") && !has_feed_cursor(&arguments)).then_some(CHANGES.len() - 1);
                 let (generator, arguments, mut columns) =
                     self.generator(name, alias.as_ref().unwrap_or(&name.name), arguments)?;
                 columns.extend(ordinality.then(|| Column::new("ordinality", Type::Int8)));
-                (Source::Function { generator, arguments, ordinality: *ordinality }, self.relation(&name.name, columns))
+                let relation = Relation { unlisted, ..self.relation(&name.name, columns) };
+                (Source::Function { generator, arguments, ordinality: *ordinality }, relation)
             }
             tree::Source::Join(_) => unreachable!("the caller takes joins apart"),
             tree::Source::Select(select) => {
@@ -181,7 +189,14 @@ impl Compiler<'_> {
     }
 
     pub fn relation(&mut self, name: &str, columns: Vec<Column>) -> Relation {
-        Relation { name: name.to_owned(), schema: None, first: self.allocate(columns.len()), columns, table: None }
+        Relation {
+            name: name.to_owned(),
+            schema: None,
+            first: self.allocate(columns.len()),
+            columns,
+            table: None,
+            unlisted: None,
+        }
     }
 
     fn values(&mut self, written: &[Vec<tree::Expr>]) -> Result<(Source, Relation)> {
@@ -211,8 +226,19 @@ impl Compiler<'_> {
             )
         };
         if is_ours(name, "changes") {
-            let arguments = self.convert_arguments(arguments, &CHANGES_ARGUMENTS, missing)?;
+            let after = if has_feed_cursor(&arguments) { Type::Text } else { Type::Int8 };
+            let arguments = self.convert_arguments(arguments, &[Type::Text, Type::Text, after, Type::Int8], missing)?;
             return Ok((Generator::Changes { with_rows: true }, arguments, columns(&CHANGES)));
+        }
+        if is_ours(name, "feed_cursor") {
+            let arguments = self.convert_arguments(arguments, &[Type::Text, Type::Text], missing)?;
+            let call =
+                Intrinsic { operation: Operation::FeedCursor, sequence: None, arguments, is_for_identity: false };
+            return Ok((
+                Generator::Single,
+                vec![Expr::Intrinsic(Box::new(call))],
+                vec![Column::new(label, Type::Text)],
+            ));
         }
         if is_ours(name, "request_ids") {
             let arguments = self.convert_arguments(arguments, &[Type::Text, Type::Bytea], missing)?;
@@ -301,6 +327,16 @@ fn view(name: &Name) -> Option<(Generator, &'static [(&'static str, Type)])> {
         ("tidemark", "schema_state") => (Generator::SchemaState, &SCHEMA_DUMP),
         ("tidemark", "schema_dump") => (Generator::SchemaDump, &SCHEMA_DUMP),
         _ => return None,
+    })
+}
+
+/// Whether these arguments of `tidemark.changes` have a text in place of `after_seq`. A parameter of no type is a `seq`.
+fn has_feed_cursor(arguments: &[Typed]) -> bool {
+    arguments.get(2).is_some_and(|after| match after.of {
+        Type::Unknown => {
+            after.expr.as_constant().and_then(|it| it.as_str()).is_some_and(|it| it.trim().parse::<i64>().is_err())
+        }
+        of => Cast::resolve(of, Type::Text, CastContext::Implicit).is_some(),
     })
 }
 

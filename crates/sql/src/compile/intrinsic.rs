@@ -21,6 +21,7 @@ impl Compiler<'_> {
             _ if !call.named.is_empty() => return Ok(None),
             ("local_site", 0) if is_ours => (Operation::LocalSite, &[], Type::Text),
             ("new_row_id", 0) if is_ours => (Operation::NewRowId, &[], Type::Uuid),
+            ("feed_cursor", 2) if is_ours => (Operation::FeedCursor, &[Type::Text, Type::Text], Type::Text),
             ("restore_sequence", 5 | 8) if is_ours => (
                 Operation::RestoreSequence,
                 &[Type::Text, names, numbers, numbers, Type::Int8, names, numbers, flags],

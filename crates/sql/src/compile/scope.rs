@@ -49,6 +49,8 @@ pub struct Relation {
     pub columns: Vec<Column>,
     /// If it is a table's row, the last column is the hidden one.
     pub table: Option<Arc<Table>>,
+    /// A column that `*` leaves out, and that a name means only if it means nothing else.
+    pub unlisted: Option<usize>,
 }
 
 /// Where a column is. Each index is into what the one before it names.
@@ -102,7 +104,7 @@ impl Relation {
         let is_hidden = |table: &Arc<Table>, at: usize| table.columns.get(at).is_none_or(|column| column.is_hidden);
         self.slots().filter(move |slot| match &self.table {
             Some(table) => !is_hidden(table, slot - self.first),
-            None => !self.columns[slot - self.first].name.is_empty(),
+            None => !self.columns[slot - self.first].name.is_empty() && self.unlisted != Some(slot - self.first),
         })
     }
 }
@@ -115,7 +117,14 @@ impl Compiler<'_> {
         columns.push(column(VERSION, Type::Int8, Modifier::None));
         let schema = name.is_none().then(|| split_name(&table.name).0.to_owned());
         let name = name.unwrap_or(own_name(&table.name)).to_owned();
-        Ok(Relation { name, schema, first: self.allocate(columns.len()), columns, table: Some(table.clone()) })
+        Ok(Relation {
+            name,
+            schema,
+            first: self.allocate(columns.len()),
+            columns,
+            table: Some(table.clone()),
+            unlisted: None,
+        })
     }
 
     /// The innermost scope, which the caller has pushed.
@@ -173,6 +182,13 @@ impl Compiler<'_> {
     }
 
     pub fn find_column(&self, name: &Name) -> Checked<Option<ColumnPath>> {
+        match self.find_column_among(name, false)? {
+            None if self.variable_value(name).is_none() => self.find_column_among(name, true),
+            found => Ok(found),
+        }
+    }
+
+    fn find_column_among(&self, name: &Name, with_unlisted: bool) -> Checked<Option<ColumnPath>> {
         for (level, scope) in self.scopes.iter().enumerate().rev() {
             let named = |(_, relation): &(usize, &Relation)| {
                 name.qualifier.as_ref().is_none_or(|table| relation.is_called(table))
@@ -185,6 +201,7 @@ impl Compiler<'_> {
             let mut paths = relations.flat_map(|(at, relation)| {
                 let matching = relation.columns.iter().enumerate().filter(|&(index, column)| {
                     column.name == name.name
+                        && (with_unlisted || relation.unlisted != Some(index))
                         && (name.qualifier.is_some() || !scope.merged.contains(&(relation.first + index)))
                 });
                 matching.map(move |(index, _)| ColumnPath { level, relation: at, column: index })

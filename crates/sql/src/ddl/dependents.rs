@@ -56,6 +56,7 @@ impl Removal {
                 Some(_) => foreign_key::remove(&table.name, &key.name, catalog),
                 None => Ok(()),
             })?;
+            catalog.note_name_left(table)?;
             catalog.drop_table(table)?;
         }
         self.sequences.iter().try_for_each(|dropped| sequence::remove(dropped, catalog))?;

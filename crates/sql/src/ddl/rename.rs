@@ -118,7 +118,9 @@ fn table(old: &str, new: &str, catalog: &mut Catalog) -> Result<Vec<String>> {
     let mut table = catalog.table_to_change(old)?;
     super::ownership::require_placed_as(&table, new, catalog)?;
     catalog.free_key_name(&table)?;
+    catalog.note_name_left(&table)?;
     new.clone_into(&mut table.name);
+    catalog.note_name_taken(&mut table)?;
     if let Some(key) = table.stored_key_name().filter(|_| split_name(old).0 != split_name(new).0)
         && catalog.is_taken(&key)?
     {

@@ -3,7 +3,7 @@
 //! The table keeps its name and its columns' places, so all that refers to it stays right. Its rows get a new id, and every site
 //! reclaims the old ones by itself.
 
-use tidemark_base::{Access, Changes, Fragment, LayoutId, TableId};
+use tidemark_base::{Fragment, LayoutId, TableId};
 
 use super::{Statement, index, proof, sequence};
 use crate::catalog::{Catalog, Table, own_name, quoted, written_name};
@@ -131,7 +131,10 @@ fn renew(old: &Table, new: &mut Table, layout: LayoutId, catalog: &mut Catalog) 
 fn carry_numbers_over(old: &Table, new: &mut Table, catalog: &mut Catalog) -> Result {
     for owner in if old.is_new() { vec![] } else { proof::written_here(old, catalog) } {
         let fragment = Fragment { table: old.id, owner };
-        let length = feed_length(fragment, catalog.access)?;
+        let Some((length, _)) = catalog.access.last_change(fragment)? else {
+            let message = format!("table {} has been written since this transaction's snapshot", old.name);
+            return Err(fail(sqlstate::SERIALIZATION_FAILURE, message).into());
+        };
         // The floor holds in the new storage too, but only for rows that keep their owner.
         let keeps_owners = new.home == old.home && new.key.first() == old.key.first();
         let floor = if keeps_owners { 0 } else { old.floor(fragment, catalog.access.placement()) };
@@ -144,18 +147,4 @@ fn carry_numbers_over(old: &Table, new: &mut Table, catalog: &mut Catalog) -> Re
         }
     }
     Ok(())
-}
-
-/// How many changes have been committed to `fragment`, by a binary search.
-fn feed_length(fragment: Fragment, access: &mut dyn Access) -> Result<u64> {
-    let (mut at_least, mut at_most) = (0, None);
-    while at_most.is_none_or(|at_most| at_least < at_most) {
-        let after = at_most.map_or(2 * at_least, |at_most| u64::midpoint(at_least, at_most));
-        match access.changes(fragment, after, 1)? {
-            Changes::Gone { through_seq } => at_least = through_seq,
-            Changes::Found(page) if page.rows.is_empty() => at_most = Some(after),
-            Changes::Found(_) => at_least = after + 1,
-        }
-    }
-    Ok(at_least)
 }

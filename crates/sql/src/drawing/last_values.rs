@@ -5,7 +5,6 @@ use std::collections::BTreeMap;
 use minicbor::{Decode, Encode};
 
 use super::SetCounters;
-use crate::FeedsRead;
 
 /// What `currval` and `lastval` answer: each sequence's serial with its last value and [`made_by`](super::Sequence::made_by), and the serial
 /// that was last drawn from.
@@ -17,20 +16,18 @@ pub struct LastValues {
     pub(super) latest: Option<u32>,
     #[cbor(n(2), default)]
     pub set: SetCounters,
-    /// The change feeds that one statement has read, where its session knew of another table or of none.
-    #[n(3)]
-    pub feeds_read: Option<FeedsRead>,
+    // Number 3 is not to be used again.
 }
 
 impl LastValues {
     pub fn is_empty(&self) -> bool {
-        self.by_serial.is_empty() && self.set.is_empty() && self.feeds_read.is_none()
+        self.by_serial.is_empty() && self.set.is_empty()
     }
 
     /// The part that a replay must give again.
     pub fn lasting(&self) -> Option<Self> {
         let set = SetCounters { wanted: self.set.wanted.clone(), ..SetCounters::default() };
-        Some(Self { set, feeds_read: None, ..self.clone() }).filter(|lasting| !lasting.is_empty())
+        Some(Self { set, ..self.clone() }).filter(|lasting| !lasting.is_empty())
     }
 
     /// `DISCARD SEQUENCES`.

@@ -103,6 +103,7 @@ pub enum Operation {
     RestoreRequestIds,
     LocalSite,
     NewRowId,
+    FeedCursor,
     /// The arguments give its key.
     Lock(crate::advisory::LockCall),
 }

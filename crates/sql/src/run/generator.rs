@@ -1,16 +1,11 @@
 //! Functions in `FROM`, and the way to the [`super::views`].
 
-use tidemark_base::Fragment;
 use tidemark_value::{Function, Interval, Numeric, SqlError, Value};
 
 use super::Machine;
 use super::expr::Values;
-use crate::catalog::Catalog;
-use crate::catalog::Privilege;
 use crate::error::{Result, fail, sqlstate, unsupported};
 use crate::plan::{Expr, Generator};
-use crate::role::Requirement;
-use crate::syntax::tree::Name;
 
 /// Takes a row, and says whether more are wanted.
 pub type Offer<'offer, 'run> = &'offer mut dyn FnMut(&mut Machine<'run>, &mut [Value]) -> Result<bool>;
@@ -55,18 +50,8 @@ impl<'run> Machine<'run> {
                 self.require_group("mend an index")?;
                 self.mend_indexes(from, offer)
             }
-            (&Generator::Changes { with_rows }, [Value::Text(table), owner, Value::Int(after), Value::Int(most)]) => {
-                let (Ok(after), Ok(most)) = (u64::try_from(*after), u64::try_from(*most)) else {
-                    return Err(SqlError::invalid_parameter("after_seq and max_rows must not be negative").into());
-                };
-                let (schema, name) = crate::catalog::split_name(table);
-                let table = Catalog::new(self.access)
-                    .existing_table(&Name { qualifier: Some(schema.to_owned()), name: name.to_owned() })?;
-                if let Some(grantee) = self.grantee {
-                    grantee.check([&Requirement::new(Privilege::Select, "table", &table.name, &table.grants)])?;
-                }
-                let Some(owner) = self.owner_named(owner) else { return Ok(()) };
-                self.changes(&table, Fragment { table: table.id, owner }, after, most, with_rows, offer)
+            (&Generator::Changes { with_rows }, [table, owner, after, most]) => {
+                self.changes([table, owner, after, most], with_rows, offer)
             }
             _ => Err(fail(sqlstate::INTERNAL_ERROR, "a function in FROM got arguments of the wrong types").into()),
         }

@@ -21,6 +21,7 @@ mod cursor;
 mod expansion;
 mod explain;
 mod expr;
+mod feed;
 mod generator;
 mod group;
 mod index;

@@ -228,6 +228,12 @@ impl Access for Memory {
         Ok(())
     }
 
+    fn last_change(&mut self, fragment: Fragment) -> Result<Option<(u64, Position)>, Stop> {
+        self.read(fragment)?;
+        let last = self.changes.get(&fragment).and_then(|feed| feed.last());
+        Ok(Some(last.map_or((0, Position::MIN), |change| (change.seq, change.position))))
+    }
+
     fn changes(&mut self, fragment: Fragment, after_seq: u64, limit: usize) -> Result<Changes, Stop> {
         self.read(fragment)?;
         let feed = self.changes.get(&fragment).map_or(&[][..], Vec::as_slice);

@@ -192,6 +192,10 @@ impl Access for Memory {
         true
     }
 
+    fn last_change(&mut self, _: Fragment) -> Result<Option<(u64, Position)>, Stop> {
+        Ok(Some((0, Position::MIN)))
+    }
+
     fn changes(&mut self, _: Fragment, _: u64, _: usize) -> Result<Changes, Stop> {
         Ok(Changes::Found(Page { rows: Vec::new(), is_full: false }))
     }

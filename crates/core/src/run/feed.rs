@@ -1,0 +1,81 @@
+//! A run's reads of change feeds.
+//!
+//! Any write to a fragment adds to its feed, so each counts as a read of all its keys. The read rule then makes the
+//! feed complete through the run's position, and an optimistic run conflicts with every write that it missed.
+
+use tidemark_base::{Access, Changes, Fragment, Keys, Position, Stop};
+
+use super::{Discipline, GET_UNITS, Memo, OpenFeed, Run, units_to_read};
+use crate::rules::Read;
+use crate::site::{Charge, FeedRequest, find_feed_end, read_feed};
+use crate::{DiskError, Store};
+
+impl Run<'_> {
+    pub(super) fn read_changes(&mut self, fragment: Fragment, after_seq: u64, limit: usize) -> Result<Changes, Stop> {
+        let mut feed = self.open_feed(fragment)?;
+        let after_position = feed.last.filter(|&(seq, _)| seq == after_seq).map(|(_, position)| position);
+        let through = self.at.min(self.frontier.newest_version());
+        let changes = self.ask_feed(&feed, |store, all, charge| {
+            read_feed(store, &FeedRequest { through, after_seq, after_position, limit, ..all }, charge)
+        })?;
+        if let Changes::Found(page) = &changes
+            && let Some(last) = page.rows.last()
+        {
+            self.newest_seen = self.newest_seen.max(last.position);
+            feed.last = Some((last.seq, last.position));
+        }
+        self.feed = Some(feed);
+        Ok(changes)
+    }
+
+    pub(super) fn find_last_change(&mut self, fragment: Fragment) -> Result<Option<(u64, Position)>, Stop> {
+        let mut feed = self.open_feed(fragment)?;
+        if feed.end.is_none() {
+            feed.end = self.ask_feed(&feed, |store, all, charge| find_feed_end(store, &all, charge))?;
+        }
+        if let Some((_, position)) = feed.end {
+            self.newest_seen = self.newest_seen.max(position);
+        }
+        Ok(self.feed.insert(feed).end)
+    }
+
+    fn open_feed(&mut self, fragment: Fragment) -> Result<Box<OpenFeed>, Stop> {
+        let (holding, span) = (self.readable(fragment)?, fragment.span());
+        self.note_read(holding, Read::whole(Keys::Span(&span.start, &span.end)))?;
+        if self.discipline != Discipline::Snapshot {
+            for &writer in self.rows.placement.authors(fragment.owner) {
+                self.reads.push_feed(fragment, writer, &self.view.frontier);
+            }
+            self.memo.iter_mut().for_each(Memo::note_gap);
+        }
+        Ok(match self.feed.take() {
+            Some(open) if open.unstored.fragment() == fragment => open,
+            _ => Box::new(OpenFeed { unstored: self.find_unstored_changes(fragment)?, last: None, end: None }),
+        })
+    }
+
+    /// Gives `ask` a request for all of `feed` that the run sees.
+    fn ask_feed<T>(
+        &mut self,
+        feed: &OpenFeed,
+        ask: impl FnOnce(&dyn Store, FeedRequest, Charge) -> Result<Result<T, Stop>, DiskError>,
+    ) -> Result<T, Stop> {
+        let (store, fragment) = (self.rows.store, feed.unstored.fragment());
+        let all = FeedRequest {
+            placement: self.rows.placement,
+            writers: self.rows.placement.authors(fragment.owner),
+            unstored: &feed.unstored,
+            large_updates: self.rows.large_updates,
+            through: self.at,
+            after_seq: 0,
+            after_position: None,
+            limit: usize::MAX,
+            bytes_max: self.rows.tuning.sizes.page_bytes,
+        };
+        // A page of the feed is found by a seek, and is decoded as well as copied.
+        let answer = ask(store, all, &mut |bytes| self.spend(2 * GET_UNITS + 4 * units_to_read(bytes)));
+        let answer = answer.map_err(|error| self.fail(error))??;
+        self.check_still_held(fragment)?;
+        Ok(answer)
+    }
+}

@@ -1,0 +1,207 @@
+//! `tidemark.changes` and `tidemark.feed_cursor`. A consumer gets every change after its place, or an error.
+
+use std::sync::Arc;
+
+use tidemark_base::{Change, Changes, Fragment, Operation, Position};
+use tidemark_value::{SqlError, Value, json};
+
+use super::generator::Offer;
+use super::{Held, Machine};
+use crate::catalog::{Catalog, Privilege, Table, split_name};
+use crate::error::{Checked, Result, fail, sqlstate};
+use crate::feed_cursor::{FeedCursor, History};
+use crate::role::Requirement;
+use crate::syntax::tree::Name;
+
+const CHANGES_PAGE: u64 = 512;
+/// How many times over a row is in memory while it is turned into JSON.
+const COPIES_OF_JSON: usize = 3;
+
+/// One owner's feed of one table.
+struct Feed {
+    table: Arc<Table>,
+    fragment: Fragment,
+    history: History,
+    /// A lost site may have shown numbers that no survivor has heard of, so its removal has moved the whole feed above this.
+    floor: u64,
+    /// What is added to a stored change's number to make its `seq`.
+    base: u64,
+}
+
+/// Where a consumer says that it is.
+#[derive(Clone, Copy)]
+enum Place {
+    Seq(u64),
+    Cursor(FeedCursor),
+}
+
+impl Place {
+    fn of(value: &Value) -> Checked<Self> {
+        match value.as_str() {
+            None => count(value).map(Self::Seq),
+            Some(text) if let Some(cursor) = FeedCursor::parse(text) => Ok(Self::Cursor(cursor)),
+            Some(text) if let Ok(seq) = text.parse() => count(&Value::Int(seq)).map(Self::Seq),
+            Some(_) => Err(SqlError::invalid_parameter("that is not a cursor of a change feed")
+                .with_hint("Give a cursor from tidemark.changes or tidemark.feed_cursor, or 0 for the start.")),
+        }
+    }
+}
+
+fn count(value: &Value) -> Checked<u64> {
+    let count = value.as_int().and_then(|number| u64::try_from(number).ok());
+    count.ok_or_else(|| SqlError::invalid_parameter("after_seq and max_rows must not be negative"))
+}
+
+fn start_again(message: String) -> SqlError {
+    fail(sqlstate::CHANGES_TRIMMED, message).with_hint(
+        "Read the table afresh, with tidemark.feed_cursor(table_name, owner) in the same transaction, and go on by cursor.",
+    )
+}
+
+fn other_history(feed: &Feed) -> SqlError {
+    start_again(format!("the cursor is not from this history of table {}", feed.table.name)).with_detail(
+        "It is for another table or owner, or the table has been replaced, truncated or restored, or a port has been lost.",
+    )
+}
+
+impl<'run> Machine<'run> {
+    pub fn changes(
+        &mut self,
+        [table, owner, after, most]: [&Value; 4],
+        with_rows: bool,
+        offer: Offer<'_, 'run>,
+    ) -> Result {
+        let (place, mut left) = (Place::of(after)?, count(most)?);
+        let Some(feed) = self.feed(table, owner)? else {
+            return match place {
+                Place::Seq(0) => Ok(()),
+                _ => Err(start_again(no_such_owner(owner)).into()),
+            };
+        };
+        let (mut after, mut unproven) = self.resolve(place, &feed)?;
+        let gone = |through_seq: u64| start_again(format!("changes up to seq {through_seq} are no longer kept"));
+        while left > 0 {
+            let stored_after = after.checked_sub(feed.base).ok_or_else(|| gone(feed.base))?;
+            // The cursor's own change is read again, to see that it is the same one.
+            let expected = unproven.take().filter(|_| stored_after > 0);
+            let again = u64::from(expected.is_some());
+            let limit = left.min(CHANGES_PAGE) + again;
+            let page = match self.access.changes(feed.fragment, stored_after - again, limit as usize)? {
+                Changes::Found(page) => page,
+                Changes::Gone { through_seq } if expected.is_some() && through_seq == stored_after => continue,
+                Changes::Gone { through_seq } => return Err(gone(feed.base + through_seq).into()),
+            };
+            let mut changes = page.rows.iter();
+            if expected.is_some() && changes.next().map(|change| change.position) != expected {
+                return Err(other_history(&feed).into());
+            }
+            for change in changes {
+                (after, left) = (feed.base + change.seq, left - 1);
+                self.spend(64 + change.value.len())?;
+                let cursor = FeedCursor { history: feed.history, seq: after, position: change.position };
+                let mut row = self.change_row(&feed.table, change, cursor, with_rows)?;
+                if !offer(self, &mut row)? {
+                    return Ok(());
+                }
+            }
+            if !page.is_full {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    /// The cursor that goes with the rows that this transaction sees, apart from its own writes.
+    pub fn feed_cursor(&mut self, table: &Value, owner: &Value) -> Result<Value> {
+        let feed = self.feed(table, owner)?.ok_or_else(|| SqlError::invalid_parameter(no_such_owner(owner)))?;
+        let last = self.access.last_change(feed.fragment)?;
+        let (count, position) =
+            last.ok_or_else(|| start_again("the changes that follow this snapshot are no longer kept".to_owned()))?;
+        Ok(FeedCursor { history: feed.history, seq: feed.base + count, position }.to_string().into())
+    }
+
+    /// None if there is no such owner.
+    fn feed(&mut self, table: &Value, owner: &Value) -> Result<Option<Feed>> {
+        let (schema, name) = split_name(table.as_str().unwrap_or_default());
+        self.spend(schema.len() + name.len())?;
+        let name = Name { qualifier: Some(schema.to_owned()), name: name.to_owned() };
+        let table = Catalog::new(self.access).existing_table(&name)?;
+        if let Some(grantee) = self.grantee {
+            grantee.check([&Requirement::new(Privilege::Select, "table", &table.name, &table.grants)])?;
+        }
+        Ok(self.owner_named(owner).map(|owner| {
+            let (fragment, placement) = (Fragment { table: table.id, owner }, self.access.placement());
+            let (history, floor) = (History::of(&table, fragment, placement), table.floor(fragment, placement));
+            Feed { fragment, history, floor, base: table.feed_base(owner) + floor, table }
+        }))
+    }
+
+    /// The `seq` to go on from, and the position that its change has yet to be found at, if any.
+    fn resolve(&mut self, place: Place, feed: &Feed) -> Result<(u64, Option<Position>)> {
+        let FeedCursor { seq, position, .. } = match place {
+            // A consumer that has seen no change belongs to every history.
+            Place::Seq(0) => return Ok((feed.floor, None)),
+            Place::Seq(seq) if feed.table.takes_bare_seq() => return Ok((seq, None)),
+            Place::Seq(seq) => {
+                let message = format!("seq {seq} may be from another history of table {}", feed.table.name);
+                let detail = "Another table has had its name, or the cluster has been restored. So its feed takes only 0 or a cursor.";
+                return Err(start_again(message).with_detail(detail).into());
+            }
+            Place::Cursor(cursor) if cursor.history == feed.history => cursor,
+            Place::Cursor(_) => return Err(other_history(feed).into()),
+        };
+        let Some((count, last)) = self.access.last_change(feed.fragment)? else { return Ok((seq, None)) };
+        // Past the feed's end, the cursor may be from a node that is further on. Then its position is later too.
+        match seq.cmp(&(feed.base + count)) {
+            std::cmp::Ordering::Less => Ok((seq, Some(position))),
+            order if order == position.cmp(&last) || position == Position::MIN => Ok((seq, None)),
+            _ => Err(other_history(feed).into()),
+        }
+    }
+
+    fn change_row(
+        &mut self,
+        table: &Table,
+        change: &Change,
+        cursor: FeedCursor,
+        with_rows: bool,
+    ) -> Result<[Value; 6]> {
+        let seq = cursor.seq;
+        let mut row = vec![Value::Null; table.columns.len()];
+        let (operation, deleted) = match change.operation {
+            Operation::Insert => ("insert", false),
+            Operation::Update => ("update", false),
+            Operation::Delete => ("delete", true),
+        };
+        table.decode_key(&change.key, self.access.placement(), &mut row)?;
+        // The key is made first, so that it reads the same for a delete, which has no stored columns.
+        let object = |row: &[Value], columns: &mut dyn Iterator<Item = usize>| {
+            let field = |index: usize| (table.columns[index].name.as_str(), &row[index]);
+            json::object(columns.map(field))
+        };
+        let key = object(&row, &mut table.key.iter().copied().filter(|&column| !table.is_home_column(column)));
+        let mut new_row = Value::Null;
+        if !deleted && with_rows {
+            table.decode_value(&change.value, std::iter::repeat(true), &mut row)?;
+            let bytes = row.iter().map(json::rendered_bytes).sum::<usize>();
+            let mut held = Held::new(self.memory);
+            held.add(COPIES_OF_JSON * bytes).map_err(|error| {
+                error.with_hint(format!("Read change {seq} without new_row, and its row from the table."))
+            })?;
+            self.spend(bytes)?;
+            new_row = self.made(object(&row, &mut table.visible_columns().map(|(column, _)| column)))?;
+        }
+        Ok([
+            seq.cast_signed().into(),
+            change.position.to_string().into(),
+            operation.into(),
+            key,
+            new_row,
+            cursor.to_string().into(),
+        ])
+    }
+}
+
+fn no_such_owner(owner: &Value) -> String {
+    format!("there is no site or group \"{}\"", owner.as_str().unwrap_or_default())
+}
