@@ -505,12 +505,6 @@ impl Draws {
         Ok(())
     }
 
-    /// Notes a value for `currval`, and for `lastval` too if it `was_drawn`.
-    pub(crate) fn note(&mut self, sequence: &Sequence, value: i64, was_drawn: bool) {
-        self.current.by_serial.insert(sequence.serial, (value, sequence.made_by));
-        self.current.latest = if was_drawn { Some(sequence.serial) } else { self.current.latest };
-    }
-
     /// Notes what a `setval` is about to replace. A snapshot may be from before the transaction's own values were reserved.
     pub(crate) fn note_replaced(&mut self, sequence: &Sequence, access: &mut dyn Access) -> Result {
         let replaced = moved_to(sequence, counter(sequence, access)?, self.last_drawn(sequence, access));
@@ -524,15 +518,6 @@ impl Draws {
     /// Notes where the transaction itself has put a counter.
     pub(crate) fn note_set(&mut self, sequence: &Sequence, counter: Counter, access: &mut dyn Access) {
         self.current.set.wanted.insert(set_key(sequence, access), counter);
-    }
-
-    /// `currval`, or without a sequence `lastval`.
-    pub(crate) fn last_value(&mut self, sequence: Option<&Sequence>) -> Option<i64> {
-        let known = || [&self.current, &self.earlier].into_iter().chain(&self.supply.last_values);
-        let serial = sequence.map(|it| it.serial).or_else(|| known().find_map(|values| values.latest));
-        let value = serial.and_then(|serial| known().find_map(|values| values.by_serial.get(&serial).copied()));
-        self.shortfall.lacks_last_values |= value.is_none() && self.supply.last_values.is_none();
-        value.filter(|&(_, made_by)| sequence.is_none_or(|it| it.made_by == made_by)).map(|(value, _)| value)
     }
 
     /// None if the session has yet to make the call.

@@ -142,7 +142,7 @@ impl<'run> Machine<'run> {
 
     fn last_value(&mut self, sequence: Option<&Sequence>) -> Result<Value> {
         self.sequence_uses.note_read(sequence.map(|it| it.serial));
-        let value = self.draws.as_mut().and_then(|draws| draws.last_value(sequence));
+        let value = self.draws.as_mut().map_or(Ok(None), |draws| draws.last_value(sequence))?;
         value.map(Value::Int).ok_or_else(|| {
             let what = sequence.map_or("lastval".to_owned(), |it| format!("currval of sequence \"{}\"", it.name));
             fail(sqlstate::OBJECT_NOT_IN_PREREQUISITE_STATE, format!("{what} is not yet defined in this session"))

@@ -139,6 +139,7 @@ struct Machine<'run> {
     /// How many INSERT, UPDATE and DELETE statements have begun.
     writes_begun: u64,
     sequence_uses: with::SequenceUses,
+    early_draws: Vec<with::EarlyDraws>,
     /// Set while the error with which [`Self::while_wanted`] ends a query is on its way up.
     is_ending_query: bool,
 }
@@ -313,6 +314,7 @@ impl<'run> Machine<'run> {
             call_number: 0,
             writes_begun: 0,
             sequence_uses: with::SequenceUses::default(),
+            early_draws: Vec::new(),
             is_ending_query: false,
         }
     }

@@ -20,11 +20,23 @@ pub struct SequenceUses {
     drawn: BTreeSet<u32>,
     /// Those whose `currval` came from a draw before the stretch. None stands for `lastval`.
     read: BTreeSet<Option<u32>>,
+    draw_count: u64,
+}
+
+/// What a stored query has drawn, until a reader has got as far. PostgreSQL draws for each row only when it is first read.
+pub struct EarlyDraws {
+    /// The address of its [`Stored`].
+    query: usize,
+    serials: BTreeSet<u32>,
+    latest: Option<u32>,
+    /// Whether it drew after its last row, for rows that it then left out.
+    follow_last_row: bool,
 }
 
 impl SequenceUses {
     pub fn note_draw(&mut self, serial: u32) {
         self.drawn.insert(serial);
+        self.draw_count += 1;
     }
 
     pub fn note_read(&mut self, serial: Option<u32>) {
@@ -50,21 +62,34 @@ impl<'run> Machine<'run> {
         statement.memos.iter().for_each(|&memo| self.set(memo, Value::Null));
         self.settle_owners(&statement.reaches)?;
         let count = self.data_unchecked(&statement.main, wanted, sink)?;
-        statement.writes.iter().rev().try_for_each(|write| self.store(write))?;
+        for write in statement.writes.iter().rev() {
+            self.store(write)?;
+            self.catch_up_with_draws(write, true);
+        }
         // The command tag does not say whether a compare-and-set in another part has won.
         self.compared = None;
         Ok(count)
     }
 
     pub fn stored_rows(&mut self, stored: &Stored, offer: Offer<'_, 'run>) -> Result {
-        let writes_before = self.writes_begun;
+        let (writes_before, is_first_use) = (self.writes_begun, self.slot(stored.memo).is_null());
         let (outcome, ahead) = self.watching_sequences(|machine| machine.store(stored));
+        let (query, latest) = (std::ptr::from_ref(stored).addr(), self.draws.as_ref().and_then(|it| it.latest()));
+        if is_first_use {
+            self.early_draws.retain(|early| early.query != query);
+        }
+        if let Some(draws) = self.draws.as_mut().filter(|_| !ahead.drawn.is_empty())
+            && let Ok(follow_last_row) = outcome
+        {
+            ahead.drawn.iter().for_each(|&serial| draws.note_ahead(serial, true));
+            self.early_draws.push(EarlyDraws { query, serials: ahead.drawn.clone(), latest, follow_last_row });
+        }
         outcome?;
-        let uses_sequences =
-            matches!(stored.statement, Data::Select(_)) && !(ahead.drawn.is_empty() && ahead.read.is_empty());
+        let uses_sequences = !(ahead.drawn.is_empty() && ahead.read.is_empty());
         // PostgreSQL would compute only the rows that are read, so these must all be if computing them has written.
         let needs_all_rows = matches!(stored.statement, Data::Select(_)) && self.writes_begun > writes_before;
         let mut unread = self.slot(stored.memo).as_array().map_or(0, <[Value]>::len);
+        let mut is_at_end = unread == 0;
         let outcome = self.rows_in_slot(stored.memo, &mut |machine, mut row| {
             unread -= 1;
             // PostgreSQL would lock the row only now.
@@ -74,7 +99,11 @@ impl<'run> Machine<'run> {
                 machine.lock_row(select, locks, row, 1)?;
                 row = &mut row[..width];
             }
-            if !uses_sequences || unread == 0 {
+            if unread == 0 {
+                machine.catch_up_with_draws(stored, false);
+                return offer(machine, row).inspect(|&wants_more| is_at_end = wants_more);
+            }
+            if !uses_sequences {
                 return offer(machine, row);
             }
             // PostgreSQL would compute the later rows only after the reader has dealt with this one.
@@ -91,7 +120,26 @@ impl<'run> Machine<'run> {
             let hint = "Nothing was written. Put the LIMIT inside the WITH query.";
             return Err(unsupported("stopping early in a WITH query whose functions write", hint).into());
         }
+        if is_at_end {
+            self.catch_up_with_draws(stored, true);
+        }
         outcome
+    }
+
+    /// A reader has come to the last row of `stored`, or has asked for one more. Rows past a portal's limit may never be fetched.
+    fn catch_up_with_draws(&mut self, stored: &Stored, is_at_end: bool) {
+        let is_done = |early: &EarlyDraws| {
+            early.query == std::ptr::from_ref(stored).addr() && (is_at_end || !early.follow_last_row)
+        };
+        let done = self.early_draws.iter().position(is_done).filter(|_| self.rows_left != Some(0));
+        let Some((at, draws)) = done.zip(self.draws.as_mut()) else { return };
+        let EarlyDraws { serials, latest, .. } = self.early_draws.swap_remove(at);
+        for serial in serials {
+            draws.note_ahead(serial, self.early_draws.iter().any(|other| other.serials.contains(&serial)));
+        }
+        if draws.latest() != latest {
+            draws.forget_latest();
+        }
     }
 
     /// Also returns what `run` has done with sequences.
@@ -101,6 +149,7 @@ impl<'run> Machine<'run> {
         let uses = std::mem::replace(&mut self.sequence_uses, earlier);
         uses.read.iter().for_each(|&serial| self.sequence_uses.note_read(serial));
         self.sequence_uses.drawn.extend(&uses.drawn);
+        self.sequence_uses.draw_count += uses.draw_count;
         (outcome, uses)
     }
 
@@ -147,12 +196,15 @@ impl<'run> Machine<'run> {
         Ok(())
     }
 
-    fn store(&mut self, stored: &Stored) -> Result {
+    /// Returns whether it has drawn from a sequence after its last row.
+    fn store(&mut self, stored: &Stored) -> Result<bool> {
         if !self.slot(stored.memo).is_null() {
-            return Ok(());
+            return Ok(false);
         }
+        let mut draws_at_last_row = self.sequence_uses.draw_count;
         let (mut rows, mut held) = (Vec::new(), Held::new(self.memory));
-        let mut keep = |_: &mut Self, row: &mut [Value]| {
+        let mut keep = |machine: &mut Self, row: &mut [Value]| {
+            draws_at_last_row = machine.sequence_uses.draw_count;
             held.add_row(row)?;
             rows.push(Value::from(row.iter_mut().map(std::mem::take).collect::<Vec<_>>()));
             Ok(())
@@ -160,6 +212,6 @@ impl<'run> Machine<'run> {
         stack::with_stack(|| self.data_unchecked(&stored.statement, ALL, &mut keep))?;
         let rows = self.made(rows.into())?;
         self.set(stored.memo, rows);
-        Ok(())
+        Ok(self.sequence_uses.draw_count > draws_at_last_row)
     }
 }
