@@ -15,3 +15,6 @@ None had a gap, and none was refused at 0 or more often than the table was repla
 
 **Cost.** A consumer that has already started again on another connection of a pool gets a needless `55T04`, once from each connection that had read the earlier table.
 A session remembers up to 512 feeds, until `DISCARD ALL`, and sends them with each transaction that goes to the leader. A program and an answer each have one more optional field.
+
+**Since replaced.** [Cursors](../feed-cursors.md) took the place of the session's memory. The script went with it, as it demanded that a refused `seq` be taken at the second try.
+`crates/tidemark/tests/sessions/feed.rs` demands the refusal every time, on any connection.

@@ -7,7 +7,7 @@ deletions.
 
 **Fix.** The table keeps a base for each owner, which is added to the feed's numbers. The change of storage takes one number, and
 asking for anything up to it gets `55T04`, so even a consumer that was up to date is told. A table that is dropped and made again
-is another table, and its feed does start at 1, which is [an open bug](replaced_table_leaves_gap_in_feed.md).
+is another table, and its feed does start at 1, which was [another bug](replaced_table_leaves_gap_in_feed.md).
 
 If an owner has had no change since the storage was made, no number is taken, and no reader misses anything. Every row, even one that a rewrite
 has written, is an insert in the new feed, so that owner had no rows before and has none after.

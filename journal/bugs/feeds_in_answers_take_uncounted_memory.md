@@ -13,3 +13,5 @@ Counting the lists was tried first. It bounded the memory only by the limit on a
 **Test.** `tests/defects/memory/feeds_in_answers_take_uncounted_memory.py`.
 
 **Cost.** A run keeps one entry for each feed that it reads and that its session did not know.
+
+**Since replaced.** With [cursors](../feed-cursors.md), no answer lists feeds.

@@ -1,4 +1,4 @@
-# A table that takes another's name leaves a silent gap in the feed (open)
+# A table that takes another's name leaves a silent gap in the feed
 
 **How it shows.** A consumer has read a table's feed up to `seq` 10. Another table then takes the name, and has 15 rows. On a new connection, the consumer asks for what follows 10, and gets five changes and no error.
 It lacks ten rows, and keeps ten that are gone. P30 forbids a silent gap. It is the same after DROP TABLE and CREATE TABLE, after a copy is renamed into the place,
@@ -7,7 +7,7 @@ after the table is renamed away and another made, and after DROP SCHEMA. While n
 **Cause.** A feed belongs to a table, but `tidemark.changes` is given a name and a number, and neither says which table the number came from.
 [TRUNCATE and rewrites](feed_restarts_silently.md) keep the table, so there the numbers go on.
 
-**No fix keeps both P29 and P30.** By P29 the new table's changes are 1 to 15. Take a second consumer, which began at 0 after the replacement and has read ten of them. It sends the same text as the first:
+**With only a number, no fix keeps both P29 and P30.** By P29 the new table's changes are 1 to 15. Take a second consumer, which began at 0 after the replacement and has read ten of them. It sends the same text as the first:
 `tidemark.changes('t', 'A', 10, 100)`. Either may have just connected, with the same role, so the store cannot tell them apart. The second must get 11 to 15, which are kept. So the first gets them too, and no error.
 The script has both kinds of consumer. A cure must give up P29, or make callers send something more than the interface has.
 
@@ -26,6 +26,8 @@ A second reader checked this, and looked for a way round. The two consumers diff
   Every name that was ever used would need a catalog entry for good. The site that runs the DROP does not know how long the other sites' feeds are, so the numbers would have to jump.
   Every table that is dropped and made again would then start far above 1, and a rename would change the numbers under that table's own consumers. It is the cure to build if P29 may give way.
 
-**How a consumer can notice it.** The table's OID changes, and can be read in the same statement as the changes: [the change feed](../../docs/change-feed.md) has the query. That is no fix, since a consumer must know to do it.
+**Fix.** Callers send something more: [a cursor](../feed-cursors.md). A table that has taken another's name refuses every bare `seq` but 0.
 
-**Test.** `tests/defects/sql/replaced_table_leaves_gap_in_feed.py`, which is expected to fail. Its consumer connects again after each replacement. It also runs that query in each case.
+**Test.** `tests/defects/sql/replaced_table_leaves_gap_in_feed.py`, and `a_table_that_takes_a_name_refuses_the_places_of_the_one_before` in `crates/tidemark/tests/sessions/feed.rs`.
+
+**Cost.** The second consumer must use cursors too. The catalog keeps an entry for each name that a table has left.

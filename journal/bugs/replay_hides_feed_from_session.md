@@ -12,3 +12,6 @@
 **Test.** The cases "started again in a replayed block" and "first read by a replay" of `tests/defects/sql/connection_misses_replaced_table.py`.
 
 **Cost.** Each replayed statement builds its own list, which is dropped at once.
+
+**Since replaced.** [Cursors](../feed-cursors.md) took the place of the session's memory. The script went with it, as it demanded that a refused `seq` be taken at the second try.
+`crates/tidemark/tests/sessions/feed.rs` demands the refusal every time, on any connection.

@@ -7,7 +7,7 @@ And a `FOR` loop over a `WITH` query with `currval` did not see what its body dr
 [The fix for loops](loop_draws_all_values_first.md) does not reach it.
 
 **Fix.** `stored_rows` notes which sequences the query has used, and which its reader uses for each row but the last. If either asks `currval` or `lastval` for what the other draws, the statement gets `0A000`.
-The check is made at run time, so it sees into functions, and leaves alone a query of one row and the use of other sequences. [What is left](currval_runs_ahead_of_with_query.md) is an open bug.
+The check is made at run time, so it sees into functions, and leaves alone a query of one row and the use of other sequences. [What was left](currval_runs_ahead_of_with_query.md) has a fix of its own.
 
 **Test.** `tests/defects/sql/with_query_draws_all_values_first.py`. `with_query_and_reader_share_sequence.py` has further refusals, and ordinary uses that must go on.
 

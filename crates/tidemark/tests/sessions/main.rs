@@ -1,5 +1,7 @@
 //! What sessions add to PostgreSQL's behaviour: replay at COMMIT, request ids, positions and freshness.
 
+mod early_draws;
+mod feed;
 mod freshness;
 mod homes;
 mod lanes;
