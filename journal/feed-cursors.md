@@ -37,7 +37,21 @@ The old manual's example was `SELECT *`, and a consumer may well have a column o
 ## The cursor of a snapshot
 
 TRUNCATE found a feed's length by a binary search over reads. That is wrong for an old snapshot: once later changes have expired, it returns a number past the snapshot, which would be a silent gap.
-`Access::last_change` seeks each strand to the run's position, and says when it cannot tell. TRUNCATE uses it too. The simulator checks it at every read of a feed, and catches `EndFeedPastSnapshot`.
+`Access::last_change` seeks each strand to the run's position, and says when it cannot tell. TRUNCATE uses it too. The simulator checks it in runs of their own (`run_cursor_seed`), and catches `EndFeedPastSnapshot`.
+At first every read of a feed asked for it. That passed 1,000 seeds, but changed the workload of every older seed.
+
+## What it costs
+
+Medians through psycopg2, on one node with 200,000 changes, in the dev profile. The machine was busy, and each was measured once.
+
+| query | before | by `seq` | by cursor |
+| --- | --- | --- | --- |
+| a poll that finds nothing | 0.39 ms | 0.35 ms | 0.39 ms |
+| 100 changes from the middle | 1.3 ms | 1.6 ms | 3.9 ms |
+| counting all 200,000 | 470 ms | 560 ms | |
+| `tidemark.feed_cursor` | | | 0.16 ms, and 6 µs for each further call in a query |
+
+An insert of one row took 4.5 ms before, and 4.1 ms after.
 
 ## The order within a transaction
 

@@ -130,6 +130,8 @@ pub enum Op {
         #[n(2)]
         limit: usize,
     },
+    #[n(15)]
+    LastChange(#[n(0)] Place),
     /// Makes the table if the name is free, and otherwise drops it.
     #[n(9)]
     CreateOrDrop {
@@ -230,8 +232,6 @@ pub enum Observation {
         limit: usize,
         #[n(3)]
         changes: Vec<Fed>,
-        #[n(4)]
-        end: Option<(u64, Position)>,
     },
     #[n(7)]
     FeedGone {
@@ -241,9 +241,9 @@ pub enum Observation {
         after_seq: u64,
         #[n(2)]
         through_seq: u64,
-        #[n(3)]
-        end: Option<(u64, Position)>,
     },
+    #[n(12)]
+    LastChange(#[n(0)] Fragment, #[n(1)] Option<(u64, Position)>),
     #[n(10)]
     Followed {
         #[n(0)]
@@ -366,7 +366,7 @@ impl Op {
             }
             Self::Scan { place, .. } | Self::Put { place, .. } | Self::PutDerived { place, .. } => Some(place),
             Self::Add { place, .. } | Self::Summarize { place, .. } | Self::CompareAndSet { place, .. } => Some(place),
-            Self::Changes { place, .. } => Some(place),
+            Self::Changes { place, .. } | Self::LastChange(place) => Some(place),
             _ => None,
         }
     }
@@ -383,7 +383,10 @@ impl Observation {
                 Fragment::of(key)
             }
             Self::Scanned { span, .. } | Self::Summarized { span, .. } => span.fragment(),
-            Self::Fed { fragment, .. } | Self::FeedGone { fragment, .. } | Self::Held(fragment) => *fragment,
+            Self::Fed { fragment, .. }
+            | Self::FeedGone { fragment, .. }
+            | Self::LastChange(fragment, _)
+            | Self::Held(fragment) => *fragment,
             Self::Followed { .. } => Fragment::SCHEMA,
         }
     }
@@ -492,6 +495,11 @@ impl Run<'_> {
             Op::Changes { place, after_seq, limit } => {
                 self.at(place, |run, fragment| run.changes(fragment, after_seq, limit))
             }
+            Op::LastChange(place) => self.at(place, |run, fragment| {
+                let last = run.access.last_change(fragment)?;
+                run.transcript.push(Observation::LastChange(fragment, last));
+                Ok(())
+            }),
             Op::CreateOrDrop { name, layout } => self.create_or_drop(name, layout),
             Op::ListTables => {
                 self.scan(Span { end: Fragment::SCHEMA.key(&[ROLES]), ..Fragment::SCHEMA.span() }, false, 256)
@@ -650,13 +658,13 @@ impl Run<'_> {
     }
 
     fn changes(&mut self, fragment: Fragment, after_seq: u64, limit: usize) -> Result<(), Stop> {
-        let (mut changes, end) = (Vec::new(), self.access.last_change(fragment)?);
+        let mut changes = Vec::new();
         while changes.len() < limit {
             let after_seq = after_seq + changes.len() as u64;
             let page = match self.access.changes(fragment, after_seq, limit - changes.len())? {
                 Changes::Found(page) => page,
                 Changes::Gone { through_seq } => {
-                    self.transcript.push(Observation::FeedGone { fragment, after_seq, through_seq, end });
+                    self.transcript.push(Observation::FeedGone { fragment, after_seq, through_seq });
                     return Ok(());
                 }
             };
@@ -667,7 +675,7 @@ impl Run<'_> {
                 break;
             }
         }
-        self.transcript.push(Observation::Fed { fragment, after_seq, limit, changes, end });
+        self.transcript.push(Observation::Fed { fragment, after_seq, limit, changes });
         Ok(())
     }
 

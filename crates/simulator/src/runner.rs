@@ -91,6 +91,15 @@ pub fn run_even_seed(seed: u64) -> Result<Report, Failure> {
     run(seed, |seed| Mix::draw_sized(seed, true))
 }
 
+/// A run whose clients also ask where feeds end, as for the cursor of a snapshot. Every other one has changes of placement.
+pub fn run_cursor_seed(seed: u64) -> Result<Report, Failure> {
+    run(seed, |seed| {
+        let mut mix = if seed % 2 == 0 { Mix::draw(seed) } else { Mix::draw(seed).with_reshaping(seed) };
+        mix.habits.asks_for_last_changes = true;
+        mix
+    })
+}
+
 fn run(seed: u64, draw: fn(u64) -> Mix) -> Result<Report, Failure> {
     let outcome = catch_unwind(|| {
         let mix = draw(seed);

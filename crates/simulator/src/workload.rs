@@ -31,6 +31,8 @@ pub struct Habits {
     comparing: f64,
     queueing: f64,
     feeds: f64,
+    /// Whether some reads ask where a feed ends.
+    pub asks_for_last_changes: bool,
     summaries: f64,
     additions: f64,
     /// The share of transactions that write only one table.
@@ -72,6 +74,7 @@ impl Habits {
             deletes: dice.pick(&[0.0, 0.1, 0.4]),
             derived: dice.pick(&[0.0, 0.1, 0.5]),
             feeds: dice.pick(&[0.0, 0.1, 0.3]),
+            asks_for_last_changes: false,
             ddl: dice.pick(&[0.0, 0.0, 0.01, 0.05]),
             long: dice.pick(&[0.0, 0.0, 0.02, 0.2]),
             bulk: dice.pick(&[0.0, 0.0, 0.03, 0.15]),
@@ -282,6 +285,11 @@ impl Simulation {
         if self.dice.chance(self.mix.habits.summaries) {
             let key = (!self.dice.chance(self.mix.habits.scans)).then(|| self.draw_key());
             return Op::Summarize { place, key, summary: self.draw_summary() };
+        }
+        if self.mix.habits.asks_for_last_changes
+            && self.dice.chance(if can_write { self.mix.habits.feeds / 8.0 } else { 0.3 })
+        {
+            return Op::LastChange(place);
         }
         if self.dice.chance(self.mix.habits.feeds / if can_write { 8.0 } else { 1.0 }) {
             let furthest = self.dice.pick(&[0, 10, 100]);

@@ -6,8 +6,8 @@ use tidemark_simulator::Concern::{
     self, Availability, Durability, Feed, Membership, Progress, Schema, Serializability, Versions,
 };
 use tidemark_simulator::{
-    Failure, Mix, Report, run_mixed_loss_seed, run_mixed_seed, run_reshaping_seed, run_retiring_seed, run_seed,
-    run_sql_seed,
+    Failure, Mix, Report, run_cursor_seed, run_mixed_loss_seed, run_mixed_seed, run_reshaping_seed, run_retiring_seed,
+    run_seed, run_sql_seed,
 };
 
 const WRONG_ANSWERS: &[Concern] = &[Serializability, Versions, Feed];
@@ -34,7 +34,7 @@ fn reading_past_a_mark_on_a_bypass_is_caught() {
 
 #[test]
 fn a_feed_that_ends_past_its_snapshot_is_caught() {
-    check(Mistake::EndFeedPastSnapshot, &[Feed]);
+    check_runs(run_cursor_seed, 0.., Mistake::EndFeedPastSnapshot, &[Feed]);
 }
 
 #[test]

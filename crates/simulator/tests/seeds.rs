@@ -1,8 +1,8 @@
 //! Random runs. `TIDEMARK_SEEDS` sets how many.
 
 use tidemark_simulator::{
-    Failure, Path, Report, run_even_seed, run_mixed_seed, run_mixed_unique_seed, run_seed, run_seeds, run_seeds_with,
-    run_sql_reshaping_seed, run_sudden_loss_seed,
+    Failure, Path, Report, run_cursor_seed, run_even_seed, run_mixed_seed, run_mixed_unique_seed, run_seed, run_seeds,
+    run_seeds_with, run_sql_reshaping_seed, run_sudden_loss_seed,
 };
 
 const SEEDS: u64 = 1000;
@@ -13,6 +13,13 @@ fn a_thousand_seeds_keep_every_promise_and_reach_every_rare_path() {
     let summary = run_seeds(0..seeds, std::thread::available_parallelism().map_or(1, usize::from), 3);
     assert!(summary.failures.is_empty(), "{summary}");
     assert_eq!(summary.coverage.unreached(), [], "{summary}");
+}
+
+#[test]
+fn each_run_is_told_the_last_change_that_it_sees() {
+    let summary =
+        run_seeds_with(run_cursor_seed, 0..100, std::thread::available_parallelism().map_or(1, usize::from), 3);
+    assert!(summary.failures.is_empty(), "{summary}");
 }
 
 #[test]

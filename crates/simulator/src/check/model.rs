@@ -62,19 +62,17 @@ impl<'a> Model<'a> {
                     let row = writes.get(key).map_or(self.rows.get(key), Option::as_ref);
                     self.check_past(key, *version, row)?;
                 }
-                Observation::Fed { fragment, after_seq, limit, changes, end } => {
+                Observation::Fed { fragment, after_seq, limit, changes } => {
                     let checked = self.feeds.check(*fragment, *after_seq, *limit, changes);
-                    checked
-                        .and(self.feeds.check_end(*fragment, *end))
-                        .map_err(|words| self.bad_feed(*fragment, &words))?;
+                    checked.map_err(|words| self.bad_feed(*fragment, &words))?;
                 }
-                Observation::FeedGone { fragment, after_seq, through_seq, .. } if through_seq <= after_seq => {
+                Observation::LastChange(fragment, last) => {
+                    self.feeds.check_end(*fragment, *last).map_err(|words| self.bad_feed(*fragment, &words))?;
+                }
+                Observation::FeedGone { fragment, after_seq, through_seq } if through_seq <= after_seq => {
                     return Err(self.bad_feed(*fragment, &format!("said to be gone after {after_seq}, but is not")));
                 }
-                Observation::FeedGone { fragment, end, .. } => {
-                    self.feeds.check_end(*fragment, *end).map_err(|words| self.bad_feed(*fragment, &words))?;
-                }
-                Observation::Followed { .. } | Observation::Held(_) => {}
+                Observation::FeedGone { .. } | Observation::Followed { .. } | Observation::Held(_) => {}
             }
         }
         Ok(writes)
