@@ -16,10 +16,12 @@ use crate::Version;
 use crate::large_update::LargeUpdate;
 use crate::memory::range;
 
+/// A key's versions, oldest first, with what the change feed calls them, and their places in their updates.
+type Versions = SmallVec<[(Version, Operation, usize); 1]>;
+
 #[derive(Clone, Default)]
 pub(crate) struct Overlay {
-    /// Each key's versions, oldest first, with what the change feed calls them, and their places in their updates.
-    rows: BTreeMap<Bytes, SmallVec<[(Version, Operation, usize); 1]>>,
+    rows: BTreeMap<Bytes, Versions>,
     /// Those whose commit records are not stored yet. After that, views have them.
     pub large_updates: Vec<Arc<LargeUpdate>>,
 }

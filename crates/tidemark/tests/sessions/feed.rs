@@ -153,7 +153,7 @@ fn a_cursor_holds_at_every_copy_until_its_port_is_lost() {
     let ahead = port.value(CURSOR);
     cluster.await_rows("B", &next("t", &ahead), "-");
     cluster.run("fault kill A");
-    cluster.run("retire A --heir B --yes --accept");
+    cluster.run("retire A --heir B --lost --yes --accept");
     run(&mut heir, "INSERT INTO t VALUES ('A', 4), ('A', 5)");
     for after in [&kept, &ahead, "3"] {
         check_fails(&mut heir, &next("t", after), "55T04");
