@@ -8,6 +8,7 @@ One file for each key decision: the problem, the options with their numbers, wha
 **The protocol**
 
 - [The shape of the core](core-structure.md)
+- [Rooms for the leader](rooms.md)
 - [The rules as pure functions, and the scheduler in parts](rules-and-scheduler.md)
 - [The baseline, and why it convoys](baseline.md)
 - [Choosing the order of sites](site-order.md)
@@ -72,6 +73,7 @@ One file for each key decision: the problem, the options with their numbers, wha
 - [When most of a site's disks are bad](restart-rule.md)
 - [A site that wakes must not trust its copies](woken-site.md)
 - [A leader that has lost its links](leaders-links.md)
+- [Detours round a cut link](detours.md)
 - [A clock that is wrong by years](wrong-clocks.md)
 - [The simulator](simulator.md)
 - [The model check and the fuzzers](model-check-and-fuzzing.md)

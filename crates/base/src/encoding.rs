@@ -108,6 +108,17 @@ pub fn decode_first<T: Decodable>(bytes: &[u8]) -> Result<(T, &[u8]), Error> {
     Ok((decoder.decode()?, &bytes[decoder.position()..]))
 }
 
+/// Fails if a message from another site would take more memory to decode than any honest one.
+pub fn check_weight(bytes: &[u8]) -> Result<(), Error> {
+    const MEMORY_MAX: usize = 256 << 20;
+    /// No shorter message can take that much, so it is not gone through twice.
+    const WEIGHED_BYTES_MIN: usize = 1 << 20;
+    if bytes.len() >= WEIGHED_BYTES_MIN && memory_to_decode(bytes)? > MEMORY_MAX {
+        return Err(Error::message(format!("its {} bytes have too many items", bytes.len())));
+    }
+    Ok(())
+}
+
 /// About the most memory that decoding `bytes` can take, besides a copy of their strings. This itself takes none.
 pub fn memory_to_decode(bytes: &[u8]) -> Result<usize, Error> {
     let (mut decoder, mut memory) = (Decoder::new(bytes), 0usize);

@@ -140,6 +140,10 @@ impl Context {
         &self.plan.placement
     }
 
+    pub fn has_node(&self, node: NodeId) -> bool {
+        self.placement().has_site(node.site) && self.placement().nodes(node.site).any(|known| known == node)
+    }
+
     pub fn holding(&self, fragment: Fragment) -> Option<&Holding> {
         self.placement().holding(self.site, fragment)
     }

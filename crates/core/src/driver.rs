@@ -31,6 +31,14 @@ use crate::{
 #[cbor(transparent)]
 pub struct Message(pub(crate) Body);
 
+impl Message {
+    /// Its first sender and its last receiver, if it is on a detour. An injected cut may hold for those too.
+    pub fn detour_ends(&self) -> Option<(NodeId, NodeId)> {
+        let Body::Detoured(detoured) = &self.0 else { return None };
+        Some((*detoured.way.first()?, *detoured.way.last()?))
+    }
+}
+
 /// All that a node starts from.
 pub struct Setup {
     /// From the cluster file. Once the site has a log, the placement in force is the one in that.

@@ -8,6 +8,7 @@ mod background;
 mod codec;
 mod compare;
 mod context;
+mod detours;
 mod disk;
 mod driver;
 mod gateway;
@@ -39,14 +40,14 @@ pub use memory::{MemoryLog, MemoryStore};
 #[cfg(debug_assertions)]
 pub use mistake::Mistake;
 pub use node::Node;
-pub use notary::Notary;
+pub use notary::{Notary, Seal};
 pub use read::{Answer, Attempt, ReadRequest, RowClaim, SchemaVersion, Snapshot, Step, View};
 pub use remains::{Remains, advice_on_lost_disks};
 pub use retention::Retention;
 pub use run::Budget;
 pub use status::{
-    ChangeStatus, ClockOffset, CopyStatus, FenceStatus, LaneStatus, LateTable, LeaderStatus, PlacementStatus, Pulse,
-    Status, StorageStatus, StreamStatus, TideStatus,
+    ChangeStatus, ClockOffset, CopyStatus, DetourStatus, FenceStatus, LaneStatus, LateTable, LeaderStatus,
+    PlacementStatus, Pulse, Status, StorageStatus, StreamStatus, TideStatus,
 };
 pub use storage::{SnapshotEvent, SnapshotId, SnapshotPoint};
 pub use tidemark_consensus::{

@@ -1,4 +1,4 @@
-//! Signatures, which the driver provides because it has the keys.
+//! Signatures and seals, which the driver provides because it has the keys.
 
 use bytes::Bytes;
 use tidemark_base::Tick;
@@ -9,4 +9,18 @@ pub trait Notary: Send + Sync {
 
     /// `signer` is a node's name. A signature outlives its key's validity, if the statement is `dated` from before the end of that.
     fn verify(&self, signer: &str, statement: &[u8], signature: &[u8], dated: Tick) -> bool;
+
+    /// What another node needs to make its [`Seal`] with this one. It is no secret, and lasts until this node stops.
+    fn introduction(&self) -> Bytes;
+
+    /// `None` unless the node with this name made the introduction.
+    fn seal_with(&self, node: &str, introduction: &[u8]) -> Option<Box<dyn Seal>>;
+}
+
+/// Shared by two nodes. No third can read, make or alter what it closes.
+pub trait Seal: Send {
+    fn close(&self, contents: &[u8]) -> Bytes;
+
+    /// Opens what either of the two has closed.
+    fn open(&self, sealed: &[u8]) -> Option<Bytes>;
 }

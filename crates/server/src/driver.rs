@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use tidemark_base::{Moment, Plan, PlanSpec};
-use tidemark_core::{Input, Node, Outcome, Output, Replacement, SnapshotEvent, SnapshotId, Ticket};
+use tidemark_core::{Input, Message, Node, Outcome, Output, Replacement, SnapshotEvent, SnapshotId, Ticket};
 use tidemark_store::StagedSnapshot;
 use tokio::sync::{oneshot, watch};
 
@@ -82,6 +82,12 @@ impl Driver {
             events.drain(..).for_each(|event| self.handle_event(event));
             for arrival in arrivals.drain(..) {
                 self.handle(match arrival {
+                    Arrival::Message { message, .. }
+                        if Message::detour_ends(&message)
+                            .is_some_and(|it| self.services.network.faults().cuts_detour(it)) =>
+                    {
+                        continue;
+                    }
                     Arrival::Message { from, message } => Input::Message { from, message },
                     Arrival::Closed(peer) => Input::Disconnected(peer),
                 });

@@ -31,17 +31,21 @@ pub struct Faults {
 pub struct Cut {
     pub from: BTreeSet<String>,
     pub to: BTreeSet<String>,
+    /// Whether it also drops what they send through other sites.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub no_detours: bool,
 }
 
 impl Faults {
-    /// Replaces the cuts with those between `sides`. With `one_way`, only what a side sends to later sides is lost.
-    pub fn partition(&mut self, sides: &[BTreeSet<String>], one_way: bool) {
-        self.cuts.clear();
+    /// Adds cuts between `sides`. With `one_way`, only what a side sends to later sides is lost.
+    pub fn cut(&mut self, sides: &[BTreeSet<String>], one_way: bool, no_detours: bool) {
         for (index, earlier) in sides.iter().enumerate() {
             for later in &sides[index + 1..] {
-                self.cuts.push(Cut { from: earlier.clone(), to: later.clone() });
-                if !one_way {
-                    self.cuts.push(Cut { from: later.clone(), to: earlier.clone() });
+                for (from, to) in [(earlier, later)].into_iter().chain((!one_way).then_some((later, earlier))) {
+                    let cut = Cut { from: from.clone(), to: to.clone(), no_detours };
+                    if !self.cuts.contains(&cut) {
+                        self.cuts.push(cut);
+                    }
                 }
             }
         }

@@ -34,7 +34,7 @@ paths! {
     WriteHung, WriteRefused, WriteFailed, OutcomesReleased,
     SnapshotFromFollower, SnapshotDiscarded, SnapshotHung, SnapshotDamaged, SnapshotBehindLog,
     ComparedUnderFaults, MemberOutvoted, CopyKept,
-    Pinned, LeftBehind, Bypassed, Reseeded, UpdateStaged, UpdateUninstalled,
+    Pinned, LeftBehind, Bypassed, Detoured, Reseeded, UpdateStaged, UpdateUninstalled,
     FenceStanding, FencePostponed, FenceOpen, FenceClosed, TideHeld, HoldExpired, PeriodLengthened,
     LateLane, LateSummary, EarlyCommit, FencedLateCommit, TurnTaken, SummaryRead,
     PlacementChanged, ChangeFellBack, ChangeUndone, ChangeReplaced, SiteJoined, CopyFilled,
@@ -75,6 +75,7 @@ impl Coverage {
         self.reach_if(status.pins > 0, Path::Pinned);
         self.reach_if(!status.leading.left_behind.is_empty(), Path::LeftBehind);
         self.reach_if(status.leading.streams.iter().any(|stream| stream.bypassing), Path::Bypassed);
+        self.reach_if(!status.leading.detours.is_empty(), Path::Detoured);
         self.reach_if(status.leading.streams.iter().any(|stream| stream.reseeding), Path::Reseeded);
         self.reach_if(status.fences.iter().any(|fence| fence.standing), Path::FenceStanding);
         self.reach_if(status.leading.tides.postponements > 0, Path::FencePostponed);

@@ -25,9 +25,12 @@ pub enum Fault {
     Start(NodeId, Return),
     Pause(NodeId),
     Resume(NodeId),
-    /// Drops all that the first nodes send to the second.
+    /// Drops all that the first nodes send to the second, also on a detour.
     Cut(Vec<NodeId>, Vec<NodeId>),
     Mend(Vec<NodeId>, Vec<NodeId>),
+    /// Drops only what they send direct.
+    CutLinks(Vec<NodeId>, Vec<NodeId>),
+    MendLinks(Vec<NodeId>, Vec<NodeId>),
     /// Adds to all that a site sends to others; zero ends it.
     SlowSite(SiteId, Duration),
     /// The same for what one node sends to other sites.
@@ -104,8 +107,10 @@ impl Simulation {
                 let backlog = self.machine_mut(node).process.as_mut().and_then(|process| process.backlog.take());
                 backlog.into_iter().flatten().for_each(|task| self.assign(node, Duration::ZERO, task));
             }
-            Fault::Cut(from, to) => self.network.cut(&from, &to, self.now),
-            Fault::Mend(from, to) => self.network.mend(&from, &to),
+            Fault::Cut(from, to) => self.network.cuts.cut(&from, &to, self.now),
+            Fault::Mend(from, to) => self.network.cuts.mend(&from, &to),
+            Fault::CutLinks(from, to) => self.network.cut_links.cut(&from, &to, self.now),
+            Fault::MendLinks(from, to) => self.network.cut_links.mend(&from, &to),
             Fault::SlowUplink(node, delay) => drop(self.network.slow_nodes.insert(node, delay)),
             Fault::SlowSite(site, delay) => drop(self.network.slow_sites.insert(site, delay)),
             Fault::SlowDisk(node, delay) => self.machine_mut(node).disk_delay = delay,
@@ -250,6 +255,8 @@ impl Simulation {
             Fault::Pause(node) => format!("{} pauses", self.name(*node)),
             Fault::Resume(node) => format!("{} resumes", self.name(*node)),
             Fault::Cut(from, to) => format!("cut from {} to {}", names(from), names(to)),
+            Fault::CutLinks(from, to) => format!("links cut from {} to {}", names(from), names(to)),
+            Fault::MendLinks(from, to) => format!("links mended from {} to {}", names(from), names(to)),
             Fault::Mend(from, to) => format!("mended from {} to {}", names(from), names(to)),
             Fault::SlowUplink(node, delay) => format!("{} sends to other sites {delay:?} late", self.name(*node)),
             Fault::SlowSite(site, delay) => format!("{} sends {delay:?} late", self.placement().site_name(*site)),

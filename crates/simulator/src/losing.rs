@@ -79,7 +79,7 @@ impl Simulation {
                 (self.dice.some(&others, if self.is_healed { 0.0 } else { 0.4 }), self.dice.pick(&[0, 300, 1500]));
             tracing::info!("{} is no longer heard at {deaf:?}", self.placement().site_name(site));
             let (from, to) = (self.members_of(&[site]), self.members_of(&deaf));
-            self.network.cut(&from, &to, self.now);
+            self.network.cuts.cut(&from, &to, self.now);
             self.retiring.doomed_at = Some(self.now + self.dice.millis(0..=longest));
         }
         if self.retiring.doomed_at.is_none_or(|at| self.now < at) {

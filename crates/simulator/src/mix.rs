@@ -430,8 +430,12 @@ fn draw_tuning(dice: &mut Dice, plan: &Plan) -> Tuning {
 
 fn draw_faults(dice: &mut Dice) -> Faults {
     let share = dice.pick(&[0.0, 0.15, 0.15, 0.3, 0.3, 0.3, 0.6, 1.0]);
+    let mut kinds = dice.some(Kind::ALL, share);
+    if kinds.contains(&Kind::Outage) || kinds.contains(&Kind::Flapping) {
+        kinds.push(Kind::LinkCuts);
+    }
     Faults {
-        kinds: dice.some(Kind::ALL, share),
+        kinds,
         calm: if dice.chance(0.3) { dice.millis(0..=40) } else { dice.millis(0..=2000) },
         gap_max: Duration::from_millis(dice.pick(&[400, 1500, 1500, 4000])),
         length_max: Duration::from_millis(dice.pick(&[600, 2000, 2000, 6000])),

@@ -54,6 +54,8 @@ pub enum Kind {
     /// One site hears nothing from one other, for a long time.
     Outage,
     Flapping,
+    /// Any set of the links between sites is cut, which may or may not leave detours.
+    LinkCuts,
     SlowSite,
     /// One node's links to other sites are cut or slow, while those within its site are sound.
     Uplink,
@@ -156,6 +158,7 @@ impl Simulation {
                     cuts.iter().for_each(|cut| self.cut(cut.clone(), 2 * period * round, period));
                 }
             }
+            Kind::LinkCuts => self.cut_links(),
             Kind::Uplink if self.dice.chance(0.3) => {
                 let delay = self.dice.millis(100..=1000);
                 self.during(length, Fault::SlowUplink(node, delay), Fault::SlowUplink(node, Duration::ZERO));
@@ -403,6 +406,18 @@ impl Simulation {
     fn cut(&mut self, (from, to): (Vec<NodeId>, Vec<NodeId>), after: Duration, length: Duration) {
         self.schedule(after, Event::Fault(Fault::Cut(from.clone(), to.clone())));
         self.schedule(after + length, Event::Fault(Fault::Mend(from, to)));
+    }
+
+    fn cut_links(&mut self) {
+        let (sites, share) = (Vec::from_iter(self.placement().sites()), self.dice.pick(&[0.2, 0.4, 0.6]));
+        let pairs =
+            sites.iter().flat_map(|one| sites.iter().filter(move |other| one < other).map(move |it| (*one, *it)));
+        for (one, other) in self.dice.some(&Vec::from_iter(pairs), share) {
+            let length = self.dice.up_to(self.mix.faults.length_max);
+            for (from, to) in self.directions(self.members_of(&[one]), self.members_of(&[other])) {
+                self.during(length, Fault::CutLinks(from.clone(), to.clone()), Fault::MendLinks(from, to));
+            }
+        }
     }
 
     fn cut_node(&mut self, node: NodeId) -> Vec<(Vec<NodeId>, Vec<NodeId>)> {

@@ -24,8 +24,10 @@ pub struct Weather {
 #[derive(Default)]
 pub struct Network {
     pub weather: Weather,
-    /// By sender and receiver.
-    cuts: BTreeMap<(NodeId, NodeId), Cut>,
+    /// Pairs of nodes between which nothing gets through, by any way.
+    pub cuts: Cuts,
+    /// Those between which a detour does.
+    pub cut_links: Cuts,
     /// A site that is cut off from all others, also after the heal.
     pub lost: Option<SiteId>,
     /// What is added to all that a site sends to others.
@@ -35,9 +37,14 @@ pub struct Network {
     /// When the last message arrives that was repeated or held back.
     pub stragglers_until: Duration,
     tap: Option<Tap>,
+    drops_detours: bool,
     /// When the last message on each link arrives.
     arrivals: rustc_hash::FxHashMap<(NodeId, NodeId), Duration>,
 }
+
+/// By sender and receiver.
+#[derive(Default)]
+pub struct Cuts(BTreeMap<(NodeId, NodeId), Cut>);
 
 struct Cut {
     /// Faults overlap, and the link stays cut until the last has ended.
@@ -53,41 +60,64 @@ const STRAGGLER_DELAY_MAX: Duration = Duration::from_secs(3);
 /// Encoding every message would take a good part of a run's time, and show nothing more.
 const ENCODED_SHARE: f64 = 0.1;
 
-impl Network {
-    pub fn is_cut(&self, from: NodeId, to: NodeId) -> bool {
-        self.cuts.contains_key(&(from, to)) || self.lost.is_some_and(|lost| (from.site == lost) != (to.site == lost))
+impl Cuts {
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
     }
 
-    pub fn cut_since(&self, from: NodeId, to: NodeId) -> Option<Duration> {
-        self.cuts.get(&(from, to)).map(|cut| cut.since)
+    pub fn since(&self, from: NodeId, to: NodeId) -> Option<Duration> {
+        self.0.get(&(from, to)).map(|cut| cut.since)
     }
 
     pub fn cut(&mut self, from: &[NodeId], to: &[NodeId], now: Duration) {
         for link in links(from, to) {
-            self.cuts.entry(link).or_insert(Cut { fault_count: 0, since: now }).fault_count += 1;
+            self.0.entry(link).or_insert(Cut { fault_count: 0, since: now }).fault_count += 1;
         }
     }
 
     pub fn mend(&mut self, from: &[NodeId], to: &[NodeId]) {
         for link in links(from, to) {
-            if let Some(cut) = self.cuts.remove(&link).filter(|cut| cut.fault_count > 1) {
-                self.cuts.insert(link, Cut { fault_count: cut.fault_count - 1, ..cut });
+            if let Some(cut) = self.0.remove(&link).filter(|cut| cut.fault_count > 1) {
+                self.0.insert(link, Cut { fault_count: cut.fault_count - 1, ..cut });
             }
         }
     }
+}
+
+impl Network {
+    pub fn is_cut(&self, from: NodeId, to: NodeId) -> bool {
+        self.is_cut_by_any_way(from, to) || self.cut_links.since(from, to).is_some()
+    }
+
+    pub fn drops(&self, from: NodeId, to: NodeId, message: &Message) -> bool {
+        self.is_cut(from, to)
+            || message
+                .detour_ends()
+                .is_some_and(|(first, last)| self.drops_detours || self.is_cut_by_any_way(first, last))
+    }
+
+    fn is_cut_by_any_way(&self, from: NodeId, to: NodeId) -> bool {
+        self.cuts.since(from, to).is_some() || self.lost.is_some_and(|lost| (from.site == lost) != (to.site == lost))
+    }
 
     pub fn heal(&mut self) {
-        self.weather = Weather::default();
-        self.cuts.clear();
+        (self.weather, self.cuts, self.cut_links) = Default::default();
         self.slow_sites.clear();
         self.slow_nodes.clear();
     }
 }
 
 impl Simulation {
-    /// Shows `tap` every message that is sent from now on.
+    /// Shows `tap` every message that is sent from now on. None gets past it under the seal of a detour.
     pub fn tap(&mut self, tap: impl FnMut(NodeId, NodeId, &mut Message) + 'static) {
+        self.tap_with_detours(tap);
+        self.network.drops_detours = true;
+    }
+
+    /// The same, but detours stay open.
+    pub fn tap_with_detours(&mut self, tap: impl FnMut(NodeId, NodeId, &mut Message) + 'static) {
         self.network.tap = Some(Box::new(tap));
+        self.network.drops_detours = false;
     }
 
     /// Has a message that was once tapped arrive now.
@@ -101,7 +131,7 @@ impl Simulation {
             tap(from, to, &mut message);
         }
         let weather = self.network.weather;
-        if self.network.is_cut(from, to) || self.dice.chance(weather.loss) {
+        if self.network.drops(from, to, &message) || self.dice.chance(weather.loss) {
             return;
         }
         if self.dice.chance(ENCODED_SHARE) {

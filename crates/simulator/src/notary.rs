@@ -1,10 +1,10 @@
-//! Stands in for signatures. A simulated node has no way to sign but through its own notary, so a checksum is enough.
+//! Stands in for signatures and seals. A simulated node has no way to sign but through its own notary, so a checksum is enough.
 
 use std::hash::{Hash, Hasher};
 
 use bytes::Bytes;
 use tidemark_base::Tick;
-use tidemark_core::Notary;
+use tidemark_core::{Notary, Seal};
 
 /// Signs as the node with this name.
 pub struct NameNotary(pub String);
@@ -16,6 +16,29 @@ impl Notary for NameNotary {
 
     fn verify(&self, signer: &str, statement: &[u8], signature: &[u8], _: Tick) -> bool {
         checksum(signer, statement) == signature
+    }
+
+    fn introduction(&self) -> Bytes {
+        self.sign(b"introduction")
+    }
+
+    fn seal_with(&self, node: &str, introduction: &[u8]) -> Option<Box<dyn Seal>> {
+        let pair = format!("{} {}", node.min(&self.0), node.max(&self.0));
+        self.verify(node, b"introduction", introduction, Tick(0)).then(|| Box::new(PairSeal(pair)) as _)
+    }
+}
+
+/// Has the names of its two nodes.
+struct PairSeal(String);
+
+impl Seal for PairSeal {
+    fn close(&self, contents: &[u8]) -> Bytes {
+        [contents, &checksum(&self.0, contents)].concat().into()
+    }
+
+    fn open(&self, sealed: &[u8]) -> Option<Bytes> {
+        let (contents, sum) = sealed.split_last_chunk()?;
+        (checksum(&self.0, contents) == *sum).then(|| Bytes::copy_from_slice(contents))
     }
 }
 

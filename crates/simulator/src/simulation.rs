@@ -344,7 +344,7 @@ impl Simulation {
 
     fn happen(&mut self, event: Event) -> Result<(), Violation> {
         match event {
-            Event::Deliver { from, to, .. } if self.network.is_cut(from, to) => Ok(()),
+            Event::Deliver { from, to, message } if self.network.drops(from, to, &message) => Ok(()),
             Event::Deliver { from, to, message } => self.perform(to, Task::Input(Input::Message { from, message })),
             Event::Task { node, start, task } if start == self.machine(node).starts => self.perform(node, task),
             Event::Task { .. } => Ok(()),

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 
-use serde_json::Value;
+use serde_json::{Value, json};
 use support::{Cluster, NOTES, THREE_SITES, eventually, up};
 use tidemark_harness::{Address, Endpoints, Failure, Target, Writer};
 use tidemark_server::{AdminClient, Secrets};
@@ -276,6 +276,36 @@ fn no_file_of_a_node_holds_a_password_or_a_token() {
     {
         assert!(!is_in_files(secret), "{secret}");
     }
+}
+
+#[test]
+fn an_eager_peer_is_reached_by_a_sealed_detour_until_that_is_cut_too() {
+    let cluster = Cluster::new(THREE_SITES, NOTES);
+    cluster.run(&format!("{} --tls", up()));
+    let endpoints = Endpoints::read(&cluster.path("data/endpoints.json")).unwrap();
+    let [a, c] = ["A", "C"].map(|site| endpoints.direct(site).unwrap());
+    let save_note = |id: u8| {
+        await_value(&c, &format!("INSERT INTO notes VALUES ('C', {id}) ON CONFLICT DO NOTHING; SELECT 1"), "1");
+        await_value(&a, "SELECT count(*) FROM notes WHERE owner = 'C'", &id.to_string());
+    };
+    cluster.check_fails("fault cut A A", "two ends");
+    cluster.check_fails("fault cut A NOWHERE", "NOWHERE");
+
+    cluster.run("fault cut A C");
+    let detours = || cluster.node_status("C-1")["detours"].clone();
+    eventually(detours, |detours| *detours == json!([{ "site": "A", "through": ["B"] }]));
+    save_note(1);
+    // A new process has a new key, and has never been in touch with the other end.
+    cluster.run("fault kill C-1");
+    cluster.run("fault start C-1");
+    save_note(2);
+
+    cluster.run("fault cut A B");
+    let refusal = value(&c, "INSERT INTO notes VALUES ('C', 99); SELECT 1").unwrap_err();
+    assert!(format!("{refusal:?}").contains("55T0"), "{refusal:?}");
+    cluster.run("fault heal");
+    save_note(3);
+    eventually(detours, |detours| *detours == json!([]));
 }
 
 #[test]

@@ -100,7 +100,7 @@ fn a_one_way_cut_drops_only_what_goes_to_later_sides() {
     cluster.run("fault partition A-1,C rest --one-way");
     assert_eq!(cluster.status()["faults"]["cuts"], json!([{ "from": ["A-1", "C"], "to": ["A-2", "A-3", "B"] }]));
 
-    cluster.run("fault partition C A --one-way");
+    cluster.run("fault partition C A --one-way --no-detours");
     check_eager_write_is_refused(&cluster);
     cluster.save_note("A", 1);
     cluster.await_notes("B", "A", &[1]);

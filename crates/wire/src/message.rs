@@ -11,6 +11,7 @@ use tidemark_consensus::{Envelope, Incarnation, Term};
 use crate::change::{Change, FillChunk, PlacementReport, Step};
 use crate::client::{Request, RowRequest};
 use crate::compare::CompareMessage;
+use crate::detour::Detoured;
 use crate::schema::{ChangeNumber, SchemaMessage};
 use crate::stream::{Packet, ReseedChunk, ReseedProgress, StreamId, StreamNumber, Tenure};
 use crate::survey::SurveyMessage;
@@ -60,6 +61,9 @@ pub enum Body {
     Traffic(#[n(0)] Traffic),
     #[n(8)]
     Schema(#[n(0)] SchemaMessage),
+    /// On its way around a link that is down. Any node passes it on.
+    #[n(9)]
+    Detoured(#[n(0)] Detoured),
     /// From a change's coordinator to a site that does not know of it yet. Later steps go in pings.
     #[n(40)]
     Change(#[n(0)] Step, #[cbor(n(1), with = "adapter")] Arc<Change>),

@@ -95,6 +95,24 @@ struct Heard {
     at: Moment,
 }
 
+/// What pings say of a site that is being pinged.
+pub(crate) struct Touch {
+    pub site: SiteId,
+    pub leader: Option<NodeId>,
+    /// Whether this site has a use for the contact, and does not only answer.
+    pub is_needed: bool,
+    /// When its last ping came, and the last with a new echo. Neither is before it could first have answered.
+    pub heard_at: Moment,
+    pub answered_at: Moment,
+}
+
+impl Touch {
+    /// Whether no ping has come for `span`. Echoes get twice as long, since two pings in a row may echo the same one of ours.
+    pub fn is_quiet(&self, now: Moment, span: Duration) -> bool {
+        now.since(self.heard_at) >= span || now.since(self.answered_at) >= 2 * span
+    }
+}
+
 impl Contacts {
     /// Earlier leaders have committed nothing above `clock`.
     pub fn new(context: Arc<Context>, term: Term, now: Moment, clock: Tick) -> Self {
@@ -196,6 +214,10 @@ impl Contacts {
         }
     }
 
+    pub fn ping_soon(&mut self, site: SiteId) {
+        self.contact(site).is_ping_due = true;
+    }
+
     pub fn ping_all_soon(&mut self, now: Moment) {
         self.sites.values_mut().for_each(|contact| contact.is_ping_due |= contact.is_active(now));
     }
@@ -228,6 +250,17 @@ impl Contacts {
     pub fn answers(&self, now: Moment) -> impl Iterator<Item = (SiteId, Moment)> {
         let needed = self.sites.iter().filter(move |(_, contact)| now < contact.needed_until);
         needed.map(|(&site, contact)| (site, contact.answered_at))
+    }
+
+    pub fn touches(&self, now: Moment) -> Vec<Touch> {
+        let touch = |(&site, contact): (_, &Contact)| Touch {
+            site,
+            leader: contact.heard.as_ref().map(|heard| heard.leader),
+            is_needed: now < contact.needed_until,
+            heard_at: contact.heard.as_ref().map_or(contact.answered_at, |heard| heard.at.max(contact.answered_at)),
+            answered_at: contact.answered_at,
+        };
+        self.sites.iter().filter(|(_, contact)| contact.is_active(now)).map(touch).collect()
     }
 
     pub fn clock_offsets(&self, now: Moment) -> Vec<crate::ClockOffset> {

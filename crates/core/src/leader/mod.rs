@@ -36,6 +36,7 @@ use self::commit::environment::Environment;
 use self::commit::pacing::Installer;
 use self::commit::scheduler::Scheduler;
 use self::contacts::Contacts;
+pub(crate) use self::contacts::Touch;
 use self::control::change::adopter::Adopter;
 use self::control::change::coordinator::Coordinator;
 use self::control::change::fill::Fills;
@@ -415,8 +416,18 @@ impl Leader {
     }
 
     /// The sites that do not answer this leader, or take far longer to than the plan says.
-    pub fn troubled_sites(&self, now: Moment) -> BTreeSet<SiteId> {
-        self.contacts.troubled(now).collect()
+    pub fn troubled_sites(&self, now: Moment) -> impl Iterator<Item = SiteId> {
+        self.contacts.troubled(now)
+    }
+
+    pub fn touches(&self, now: Moment) -> Vec<Touch> {
+        self.contacts.touches(now)
+    }
+
+    /// Messages go to `site` by another way from now on, and those that were under way are probably lost.
+    pub fn note_new_way(&mut self, now: Moment, site: SiteId, replica: &Replica) {
+        self.contacts.ping_soon(site);
+        self.sender.send_again(now, site, &replica.state.outbox);
     }
 
     /// Fills in what only the leader knows, and returns when each site that it needs last answered.

@@ -34,6 +34,7 @@ impl Node {
         let mut leader = Leader::new(self.context.clone(), now, self.time.at(now), &self.replica.state, self.stream_id);
         leader.propose(Event::Lead(Tenure(self.consensus.incarnation().0.wrapping_add(applied.term.0))));
         self.leader = Some(leader);
+        self.detours.begin_to_lead();
         if self.consensus.wants_admission() {
             self.admit(self.id.member, self.consensus.incarnation());
         }
@@ -54,9 +55,18 @@ impl Node {
     /// A leader whose links to other sites are clearly worse than a follower's lets that follower lead.
     pub(super) fn hand_over_if_cut_off(&mut self, now: Moment) {
         let Some(leader) = &self.leader else { return };
-        let better = self.survey.lead(now, || leader.troubled_sites(now), &mut self.outbox);
+        let troubled = || leader.troubled_sites(now).chain(self.detours.in_use(now).map(|(site, _)| site)).collect();
+        let better = self.survey.lead(now, troubled, &mut self.outbox);
         if !better.is_empty() && self.consensus.offer_leadership(now, &better) {
             tracing::warn!("another node of this site has better links to the other sites; handing over");
+        }
+    }
+
+    /// Not just after this node was paused, since every site then seems quiet.
+    pub(super) fn review_detours(&mut self, now: Moment) {
+        let Some(leader) = self.leader.as_mut().filter(|_| now >= self.grace_until) else { return };
+        for site in self.detours.lead(now, || leader.touches(now), &mut self.outbox) {
+            leader.note_new_way(now, site, &self.replica);
         }
     }
 

@@ -13,14 +13,12 @@ use crate::{DiskError, Output, Queueing, Request, RowRequest, Ticket};
 
 impl Node {
     pub(super) fn handle_message(&mut self, now: Moment, from: NodeId, body: Body) -> Result<(), DiskError> {
-        let placement = self.context.placement();
-        let exists = placement.has_site(from.site) && placement.nodes(from.site).any(|node| node == from);
         let is_misdirected = match body {
             Body::Member { .. } | Body::Gateway { .. } => from.site != self.id.site,
             Body::Survey(_) | Body::Compare(_) => false,
             _ => from.site == self.id.site,
         };
-        if !exists || from == self.id || is_misdirected {
+        if !self.context.has_node(from) || from == self.id || is_misdirected {
             return Ok(());
         }
         match body {
@@ -42,6 +40,10 @@ impl Node {
                 }
             }
             Body::Survey(message) => self.survey.handle(now, from, message, self.leader.is_some(), &mut self.outbox),
+            Body::Detoured(detoured) => {
+                let opened = self.detours.handle(now, (from, detoured), self.leader.is_some(), &mut self.outbox);
+                opened.map_or(Ok(()), |(sender, body)| self.handle_message(now, sender, body))?;
+            }
             Body::Compare(message) => self.handle_compare(now, from, message)?,
             Body::Ping(ping) => {
                 self.time.hear(now, ping.time, self.context.plan.round_trip(from.site, self.id.site) / 2);

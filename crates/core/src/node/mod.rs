@@ -23,6 +23,7 @@ use crate::background::Done;
 use crate::codec::decode_sharing;
 use crate::compare::Comparison;
 use crate::context::Context;
+use crate::detours::Detours;
 use crate::gateway::{Gateway, Reach, refuse};
 use crate::leader::Leader;
 use crate::link_survey::LinkSurvey;
@@ -48,6 +49,7 @@ pub struct Node {
     storage: Storage,
     gateway: Gateway,
     survey: LinkSurvey,
+    detours: Detours,
     comparison: Comparison,
     /// What each other member last said that its reads see. Another site's awaited write waits for all of them.
     members_sight: BTreeMap<u8, Sight>,
@@ -90,6 +92,7 @@ impl Node {
             storage: Storage::new(&setup.tuning, replica.saved),
             gateway: Gateway::new(context.clone()),
             survey: LinkSurvey::new(context.clone(), setup.node),
+            detours: Detours::new(context.clone(), setup.node),
             comparison: Comparison::new(setup.seed),
             context,
             time,
@@ -175,12 +178,14 @@ impl Node {
 
     /// Does what the inputs so far and the time call for, and appends to `outputs` what the driver must do.
     pub fn poll(&mut self, now: Moment, outputs: &mut Vec<Output>) -> Result<(), DiskError> {
+        let first_output = outputs.len();
         self.note_running(now);
         self.tend_disks(now)?;
         self.consensus.tick(now)?;
         self.resign_if_deposed(now);
         self.start_leading(now);
         self.hand_over_if_cut_off(now);
+        self.review_detours(now);
 
         for message in self.gateway.poll(now, self.reach(now), &self.replica.view, outputs) {
             self.send_to_leader(now, message);
@@ -199,6 +204,7 @@ impl Node {
         self.check_store(published.map(drop))?;
         self.check_log()?;
         outputs.append(&mut self.outbox);
+        self.detours.copy(outputs, first_output);
         Ok(())
     }
 
@@ -281,6 +287,7 @@ impl Node {
         };
         if let Some(leader) = &self.leader {
             leader.describe(now, self.time.at(now), &self.replica, &mut status);
+            status.leading.detours = self.detours.describe(now, &leader.touches(now));
         }
         status
     }
@@ -385,6 +392,7 @@ impl Node {
         if is_new {
             self.context = self.replica.context.clone();
             self.survey = LinkSurvey::new(self.context.clone(), self.id);
+            self.detours.replan(self.context.clone());
             self.gateway.replan(self.context.clone());
             self.leader.iter_mut().for_each(|leader| leader.note_step_committed(now, &self.replica));
         }

@@ -6,6 +6,8 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct LeaderStatus {
     pub streams: Vec<StreamStatus>,
+    #[serde(default)]
+    pub detours: Vec<DetourStatus>,
     pub clock_offsets: Vec<ClockOffset>,
     pub left_behind: Vec<String>,
     pub transactions_waiting: usize,
@@ -14,6 +16,13 @@ pub struct LeaderStatus {
     pub transactions_shed: u64,
     pub tides: TideStatus,
     pub lanes: LaneStatus,
+}
+
+/// A site whose link with this one is down, and that is reached through others.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DetourStatus {
+    pub site: String,
+    pub through: Vec<String>,
 }
 
 /// How the site uses its lanes. The counts are of commits since the leader began to lead.

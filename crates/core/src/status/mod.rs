@@ -10,7 +10,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 pub use self::copies::{CopyStatus, FenceStatus};
-pub use self::leading::{ClockOffset, LaneStatus, LateTable, LeaderStatus, StreamStatus, TideStatus};
+pub use self::leading::{ClockOffset, DetourStatus, LaneStatus, LateTable, LeaderStatus, StreamStatus, TideStatus};
 pub use self::placement::{ChangeStatus, PlacementStatus};
 use crate::{ComparisonStatus, Role};
 

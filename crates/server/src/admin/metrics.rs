@@ -169,6 +169,8 @@ impl Reading {
             "Records not confirmed.",
             each(|stream| Some(stream.unconfirmed as f64)),
         )?;
+        let detours = core.leading.detours.iter().map(|it| ([("peer", &it.site[..])], it.through.len() as f64));
+        out.gauges("tidemark_detour_relays", "Sites on the way to one whose own link is down.", detours)?;
         let round_trips = each(|stream| Some(stream.round_trip_ms? / 1e3));
         out.gauges("tidemark_stream_round_trip_seconds", "The measured round trip to the holder.", round_trips)
     }

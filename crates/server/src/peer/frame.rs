@@ -13,9 +13,6 @@ const SHARED_BYTES_MIN: usize = 256;
 /// The largest messages between sites are a change of the schema and its fence. A change has at most 16 MiB, and so about
 /// 1,300,000 writes. That makes a fence of 40 MiB, or 200 MiB to decode.
 const OTHER_SITE_PAYLOAD_BYTES_MAX: usize = 64 << 20;
-const OTHER_SITE_DECODED_BYTES_MAX: usize = 256 << 20;
-/// No shorter payload can take that much, so it is not gone through twice.
-const WEIGHED_BYTES_MIN: usize = 1 << 20;
 
 /// Whose frames they are. A node of another site may have been taken over, and must not fill our memory with one message.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -50,11 +47,8 @@ pub fn parse<T: Decodable>(bytes: &[u8], source: Source) -> io::Result<Option<(T
     let Some((header, rest)) = bytes.split_first_chunk() else { return Ok(None) };
     let (length, checksum) = parse_header(*header, source)?;
     let Some(payload) = rest.get(..length) else { return Ok(None) };
-    if source == Source::OtherSite && length >= WEIGHED_BYTES_MIN {
-        let memory = encoding::memory_to_decode(payload).map_err(no_message)?;
-        if memory > OTHER_SITE_DECODED_BYTES_MAX {
-            return Err(invalid(format!("a frame of {length} bytes has too many items")));
-        }
+    if source == Source::OtherSite {
+        encoding::check_weight(payload).map_err(no_message)?;
     }
     Ok(Some((decode(payload, checksum)?, HEADER_BYTES + length)))
 }

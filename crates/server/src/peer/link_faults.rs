@@ -22,6 +22,8 @@ pub struct LinkFaults {
     jitter: Duration,
     cut_to: BTreeSet<NodeId>,
     cut_from: BTreeSet<NodeId>,
+    /// Senders and receivers between which no detour gets through either.
+    cut_detours: Vec<(BTreeSet<NodeId>, BTreeSet<NodeId>)>,
 }
 
 impl LinkFaults {
@@ -54,6 +56,9 @@ impl LinkFaults {
             if to.contains(&node) {
                 links.cut_from.extend(&from);
             }
+            if cut.no_detours {
+                links.cut_detours.push((from, to));
+            }
         }
         Ok(links)
     }
@@ -71,6 +76,10 @@ impl LinkFaults {
 
     pub fn cuts_to(&self, peer: NodeId) -> bool {
         self.cut_to.contains(&peer)
+    }
+
+    pub fn cuts_detour(&self, (from, to): (NodeId, NodeId)) -> bool {
+        self.cut_detours.iter().any(|(senders, receivers)| senders.contains(&from) && receivers.contains(&to))
     }
 
     pub fn cuts_from(&self, peer: NodeId) -> bool {

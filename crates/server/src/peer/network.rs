@@ -263,6 +263,10 @@ impl Network {
         }
     }
 
+    pub fn faults(&self) -> &LinkFaults {
+        &self.faults
+    }
+
     pub fn set_faults(&mut self, faults: Arc<LinkFaults>) {
         for (_, link) in self.links.iter_mut().filter(|(peer, _)| faults.cuts_to(**peer)) {
             link.drop_held();

@@ -87,7 +87,7 @@ fn at(milliseconds: u64) -> Moment {
 
 fn cut(from: &str, to: &str) -> Faults {
     let mut faults = Faults::default();
-    faults.partition(&[BTreeSet::from([from.into()]), BTreeSet::from([to.into()])], true);
+    faults.cut(&[BTreeSet::from([from.into()]), BTreeSet::from([to.into()])], true, false);
     faults
 }
 

@@ -2,30 +2,44 @@
 //!
 //! A signature carries the signer's certificate, which is checked as if that node had called. A change is passed on with
 //! its first signature for good, so the certificate may have expired since, provided that it had not when the change was made.
+//!
+//! It also signs the public half of a key that lasts as long as the process. Two such keys make a NaCl box, which seals what
+//! takes a detour.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Context;
 use bytes::Bytes;
+use crypto_box::aead::Aead;
+use crypto_box::{Nonce, PublicKey, SalsaBox, SecretKey};
+use minicbor::bytes::ByteVec;
 use minicbor::{Decode, Encode};
 use tidemark_base::{Tick, encoding};
-use tidemark_core::Notary;
+use tidemark_core::{Notary, Seal};
 use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer, UnixTime};
 use tokio_rustls::rustls::server::danger::ClientCertVerifier;
 use tokio_rustls::rustls::sign::Signer;
 use x509_cert::der::Decode as _;
 
 use super::{check_identity, provider};
+use crate::secrets::random_bytes;
 
 /// No TLS handshake signs anything that starts so.
 const PURPOSE: &[u8] = b"tidemark notary\0";
+/// Nor does any statement about the schema start so.
+const SEALING_KEY: &[u8] = b"sealing key\0";
+const NONCE_BYTES: usize = 24;
 
 pub struct CertificateNotary {
     certificate: CertificateDer<'static>,
     signer: Box<dyn Signer>,
     verifier: Arc<dyn ClientCertVerifier>,
+    sealing_key: SecretKey,
+    introduction: Bytes,
 }
+
+struct BoxSeal(SalsaBox);
 
 #[derive(Encode, Decode)]
 struct Signed {
@@ -46,7 +60,11 @@ impl CertificateNotary {
     ) -> anyhow::Result<Self> {
         let key = provider().key_provider.load_private_key(key)?;
         let signer = key.choose_scheme(&verifier.supported_verify_schemes()).context("the key cannot sign")?;
-        Ok(Self { certificate, signer, verifier })
+        let sealing_key = SecretKey::from_bytes(random_bytes());
+        let public_key = sealing_key.public_key().to_bytes().to_vec();
+        let notary = Self { certificate, signer, verifier, sealing_key, introduction: Bytes::new() };
+        let signature = notary.sign(&[SEALING_KEY, &public_key].concat()).to_vec();
+        Ok(Self { introduction: encoding::encode(&[public_key, signature].map(ByteVec::from)).into(), ..notary })
     }
 
     fn check(&self, signer: &str, statement: &[u8], signature: &[u8], dated: Tick) -> Option<()> {
@@ -76,6 +94,31 @@ impl Notary for CertificateNotary {
     fn verify(&self, signer: &str, statement: &[u8], signature: &[u8], dated: Tick) -> bool {
         self.check(signer, statement, signature, dated).is_some()
     }
+
+    fn introduction(&self) -> Bytes {
+        self.introduction.clone()
+    }
+
+    fn seal_with(&self, node: &str, introduction: &[u8]) -> Option<Box<dyn Seal>> {
+        let [public_key, signature]: [ByteVec; 2] = encoding::decode(introduction).ok()?;
+        // With no earlier date, the certificate must be valid now.
+        self.check(node, &[SEALING_KEY, &public_key].concat(), &signature, Tick(u64::MAX))?;
+        Some(Box::new(BoxSeal(SalsaBox::new(&PublicKey::from_slice(&public_key).ok()?, &self.sealing_key))))
+    }
+}
+
+impl Seal for BoxSeal {
+    fn close(&self, contents: &[u8]) -> Bytes {
+        let nonce: [u8; NONCE_BYTES] = random_bytes();
+        let mut sealed = self.0.encrypt(&nonce.into(), contents).expect("a vector has room for the tag");
+        sealed.extend(nonce);
+        sealed.into()
+    }
+
+    fn open(&self, sealed: &[u8]) -> Option<Bytes> {
+        let (closed, nonce) = sealed.split_last_chunk::<NONCE_BYTES>()?;
+        self.0.decrypt(&Nonce::from(*nonce), closed).ok().map(Bytes::from)
+    }
 }
 
 #[cfg(test)]
@@ -88,14 +131,39 @@ mod tests {
     use super::*;
     use crate::tls::{AUTHORITY_FILE, Authority, CERTIFICATE_FILE, Credentials, KEY_FILE, roots};
 
-    #[test]
-    fn a_signature_holds_only_for_its_statement_its_node_and_its_cluster() {
+    /// Makes the notary of a node of a cluster.
+    fn notaries() -> impl Fn(&str, &str) -> Arc<dyn Notary> {
         let folder = tempfile::tempdir().unwrap();
-        let notary = |cluster: &str, node: &str| {
+        move |cluster, node| {
             let own = folder.path().join(cluster).join(node);
             Authority::load_or_generate(&folder.path().join(cluster)).unwrap().issue(&own, node, &[]).unwrap();
             Credentials::load(&own, node).unwrap().notary
-        };
+        }
+    }
+
+    #[test]
+    fn a_third_node_can_neither_open_nor_alter_nor_make_what_two_seal() {
+        let notary = notaries();
+        let (a, b, relay) = (notary("ours", "A-1"), notary("ours", "B-1"), notary("ours", "C-1"));
+        let (at_a, at_b) =
+            (a.seal_with("B-1", &b.introduction()).unwrap(), b.seal_with("A-1", &a.introduction()).unwrap());
+        let sealed = at_a.close(b"a booking");
+        assert_eq!(at_b.open(&sealed).unwrap(), "a booking");
+        assert!(!sealed.windows(7).any(|part| part == b"booking"));
+        for index in 0..sealed.len() {
+            let mut altered = sealed.to_vec();
+            altered[index] ^= 1;
+            assert_eq!((at_b.open(&altered), at_b.open(&sealed[..index])), (None, None));
+        }
+        assert_eq!(relay.seal_with("A-1", &a.introduction()).unwrap().open(&sealed), None);
+        assert_eq!(at_b.open(&relay.seal_with("B-1", &b.introduction()).unwrap().close(b"a booking")), None);
+        assert!(b.seal_with("A-1", &relay.introduction()).is_none());
+        assert!(b.seal_with("A-1", &notary("theirs", "A-1").introduction()).is_none());
+    }
+
+    #[test]
+    fn a_signature_holds_only_for_its_statement_its_node_and_its_cluster() {
+        let notary = notaries();
         let (signer, checker, stranger) = (notary("ours", "A-1"), notary("ours", "B-1"), notary("theirs", "A-1"));
         let signature = signer.sign(b"decided");
         assert!(checker.verify("A-1", b"decided", &signature, Tick(0)));

@@ -23,7 +23,8 @@ impl Simulation {
         let submission = &self.history.submissions[&id];
         let (node, began) = (submission.node, submission.began);
         let was_cut = |some: &[NodeId], others: &[NodeId]| {
-            let is_old = |from, to| self.network.cut_since(from, to).is_some_and(|at| at + CUT_NOTICED_WITHIN <= began);
+            let is_old =
+                |from, to| self.network.cuts.since(from, to).is_some_and(|at| at + CUT_NOTICED_WITHIN <= began);
             links(some, others).all(|(from, to)| is_old(from, to))
                 || links(others, some).all(|(from, to)| is_old(from, to))
         };
@@ -42,8 +43,9 @@ impl Simulation {
             let puts = transcript.iter().filter(|observation| matches!(observation, crate::Observation::Put { .. }));
             let peers = puts.flat_map(|put| self.eager_peers(submission, put.fragment()));
             for peer in peers.filter(|_| only_puts(submission)) {
+                let has_routes = self.had_route(node.site, peer, began) && self.had_route(peer, node.site, began);
                 ensure!(
-                    !was_cut(&members, &self.placement().nodes(peer).collect::<Vec<_>>()),
+                    has_routes && !was_cut(&members, &self.placement().nodes(peer).collect::<Vec<_>>()),
                     Availability,
                     "T{id} began long after its eager peer {} was cut off, but committed",
                     self.placement().site_name(peer)
@@ -52,6 +54,24 @@ impl Simulation {
         }
         self.check_own_rows_stay_usable(submission, outcome)?;
         self.check_punctuality(submission, outcome)
+    }
+
+    /// Whether some chain of links leads from one site to the other, none of which has been cut since well before `began`.
+    fn had_route(&self, from: SiteId, to: SiteId, began: Duration) -> bool {
+        if self.network.cut_links.is_empty() {
+            return true;
+        }
+        let is_open = |(from, to)| {
+            let mut cuts =
+                [&self.network.cuts, &self.network.cut_links].into_iter().filter_map(|it| it.since(from, to));
+            cuts.all(|at| began < at + CUT_NOTICED_WITHIN)
+        };
+        let (mut reached, mut rest) = (vec![from], Vec::from_iter(self.placement().sites().filter(|&it| it != from)));
+        while let Some(site) = reached.pop() {
+            let near = self.members_of(&[site]);
+            reached.extend(rest.extract_if(.., |other| links(&near, &self.members_of(&[*other])).any(is_open)));
+        }
+        !rest.contains(&to)
     }
 
     /// The sites that a write of `fragment` needs. If its site has not been settled on one placement from its beginning

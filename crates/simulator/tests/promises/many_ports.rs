@@ -2,6 +2,8 @@
 //!
 //! A tide would have to visit them all. Unless a script says otherwise, `slots` are late and `berths` are early.
 
+mod detours;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 

@@ -48,8 +48,20 @@ enum Fault {
         /// Drop only what a side sends to later sides
         #[arg(long)]
         one_way: bool,
+        /// Also drop what the sides send each other through a site that is on no side
+        #[arg(long)]
+        no_detours: bool,
     },
-    /// End the partition. `slow` and `jitter` stay
+    /// Cut the link between two sites, beside any that are cut already. They look for a detour through other sites
+    Cut {
+        site: String,
+        #[arg(value_name = "SITE")]
+        other: String,
+        /// Drop only what the first sends to the second
+        #[arg(long)]
+        one_way: bool,
+    },
+    /// End the partition and all cuts. `slow` and `jitter` stay
     Heal,
     /// Add a delay to everything that a site sends; 0 ends it
     Slow {
@@ -83,10 +95,21 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
         Fault::Pause(target) => pause(folder, &target.members(roster)?)?,
         Fault::Resume(target) => resume(folder, &target.members(roster)?)?,
         Fault::Wipe(target) => wipe(folder, &target.members(roster)?)?,
-        Fault::Partition { sides: given, one_way } => {
+        Fault::Partition { sides: given, one_way, no_detours } => {
             let sides = sides(roster, &given)?;
-            change_faults(folder, roster, |faults| faults.partition(&sides, one_way)).await?;
-            say!("Cut: {}", given.join(if one_way { " -/-> " } else { " <-/-> " }));
+            let change = |faults: &mut Faults| {
+                faults.cuts.clear();
+                faults.cut(&sides, one_way, no_detours);
+            };
+            change_faults(folder, roster, change).await?;
+            say_cut(&given, one_way);
+        }
+        Fault::Cut { site, other, one_way } => {
+            ensure!(site != other, "a link has two ends; name another site than {site} as the second");
+            let given = [site, other];
+            let sides = sides(roster, &given)?;
+            change_faults(folder, roster, |faults| faults.cut(&sides, one_way, false)).await?;
+            say_cut(&given, one_way);
         }
         Fault::Heal => {
             change_faults(folder, roster, |faults| faults.cuts.clear()).await?;
@@ -107,6 +130,10 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
         }
     }
     Ok(())
+}
+
+fn say_cut(sides: &[String], one_way: bool) {
+    say!("Cut: {}", sides.join(if one_way { " -/-> " } else { " <-/-> " }));
 }
 
 impl Target {

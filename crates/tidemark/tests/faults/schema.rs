@@ -101,7 +101,7 @@ fn a_site_that_is_not_listed_changes_nothing_even_with_a_cluster_file_that_says_
     eventually(|| sql("B", honest), |output| output.starts_with("honest"));
 
     // C passes on what it may not make itself.
-    cluster.run("fault partition A B");
+    cluster.run("fault partition A B --no-detours");
     await_output("B", "DROP ROLE IF EXISTS passed_on; CREATE ROLE passed_on", "site A is not known");
     await_output("A", "SELECT rolname FROM pg_roles", "passed_on");
     cluster.run("fault heal");

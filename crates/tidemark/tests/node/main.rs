@@ -199,7 +199,7 @@ async fn a_cut_outlives_a_restart_and_is_not_undone_by_a_late_request() {
     let cut_off = site.leader().await;
     let others = [(cut_off + 1) % 3, (cut_off + 2) % 3];
     let mut faults = Faults { revision: 2, ..Faults::default() };
-    faults.partition(&[BTreeSet::from([Site::name(cut_off)]), others.map(Site::name).into()], false);
+    faults.cut(&[BTreeSet::from([Site::name(cut_off)]), others.map(Site::name).into()], false, false);
     site.admin(cut_off).set_faults(&faults).await.unwrap();
     site.admin(cut_off).set_faults(&Faults { revision: 1, ..Faults::default() }).await.unwrap();
     assert!(site.query(cut_off, "INSERT INTO items VALUES ('A', 99, 'never')").await.is_err());

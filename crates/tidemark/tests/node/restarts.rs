@@ -66,7 +66,7 @@ async fn check_that_the_site_waits(signal: Signal, damage: impl Fn(&Path)) {
     let (emptied, behind) = ((damaged + 1) % 3, (damaged + 2) % 3);
     site.insert(behind, 0..5, 10).await;
     let mut faults = Faults { revision: 1, ..Faults::default() };
-    faults.partition(&[[Site::name(behind)].into(), [damaged, emptied].map(Site::name).into()], false);
+    faults.cut(&[[Site::name(behind)].into(), [damaged, emptied].map(Site::name).into()], false, false);
     for node in 0..3 {
         site.admin(node).set_faults(&faults).await.unwrap();
     }

@@ -27,7 +27,7 @@ fn a_home_writes_without_the_others_and_they_read_its_table_also_while_cut_off()
     std::thread::sleep(std::time::Duration::from_secs(5));
     assert_eq!(other.value("SET tidemark.max_lag = 0; SELECT count(*) FROM t"), "1");
     other.check("RESET ALL", "RESET; idle");
-    cluster.run("fault partition A B");
+    cluster.run("fault partition A B --no-detours");
     eventually(|| home.query("INSERT INTO t DEFAULT VALUES").replies(), |replies| replies == "INSERT 0 1; idle");
     let lag = "SELECT count(*) FROM t; SHOW tidemark.lag_ms";
     eventually(|| other.value(lag).parse::<u64>().unwrap(), |&lag_ms| lag_ms > 7000);

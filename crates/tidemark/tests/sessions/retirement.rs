@@ -108,7 +108,7 @@ fn of_a_lost_site_all_that_any_other_has_read_stays_and_the_rest_waits_to_be_acc
     cluster.await_rows("B", "INSERT INTO secrets VALUES ('B', 8) ON CONFLICT DO NOTHING", "");
     let mut read_at_c = BTreeSet::new();
     while_writing(&cluster, &["B"], "B", || {
-        cluster.run("fault partition A B");
+        cluster.run("fault partition A B --no-detours");
         let read_at_a = notes_at(&cluster, "A", "B");
         eventually(|| notes_at(&cluster, "C", "B"), |ids| ids.len() > read_at_a.len() + 20);
         assert!(cluster.run("retire B --heir A").contains("is alive"), "C still hears from it");
@@ -161,7 +161,7 @@ fn the_last_survivor_can_be_backed_up_if_a_second_site_is_lost_while_rows_are_se
     ["A", "B", "C"].into_iter().for_each(|site| cluster.save_note(site, 1));
     cluster.run("fault kill B");
     // So the retirement gets no further than the removal.
-    cluster.run("fault partition A C");
+    cluster.run("fault partition A C --no-detours");
     let mut retire =
         cluster.command("retire B --heir A --yes --lost").stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap();
     eventually(|| cluster.node_status("A-1")["placement"]["number"].as_u64(), |&number| number >= Some(1));

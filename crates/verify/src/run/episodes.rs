@@ -41,6 +41,8 @@ pub enum Episode {
     SlowSite,
     /// One site is cut off while another's leader dies.
     CutAndKill,
+    /// About half of the links between sites, but none of one site's. That leaves detours, so it excuses no refusal.
+    CutLinks,
 }
 
 #[derive(Clone)]
@@ -53,6 +55,8 @@ pub enum Command {
     SaveDisk(NodeIndex),
     RestoreDisk(NodeIndex),
     Cut(Vec<NodeIndex>, Direction),
+    /// Between the nodes of two sites, beside other such cuts.
+    CutLink(Vec<NodeIndex>, Vec<NodeIndex>),
     Heal,
     Slow(SiteIndex, u64),
     Hold(Duration),
@@ -130,6 +134,12 @@ impl Episode {
                 cut([members, others[..others.len().saturating_sub(1) / 2].concat()].concat(), Direction::Both)
             }
             Self::SlowSite => vec![Slow(site, delay_ms), HOLD, Slow(site, 0)],
+            Self::CutLinks => {
+                let sites = Vec::from_iter([members].into_iter().chain(others.into_iter().skip(1)));
+                let (near, far) = sites.split_at(sites.len() / 2);
+                let cuts = near.iter().flat_map(|one| far.iter().map(|other| CutLink(one.clone(), other.clone())));
+                cuts.chain([HOLD, Heal]).collect()
+            }
             Self::CutAndKill => {
                 let lost = others.first().cloned().unwrap_or_default();
                 vec![Cut(lost, Direction::Both), Kill(leader()), HOLD, Heal, Start(leader())]

@@ -111,6 +111,7 @@ impl Nemesis {
                 copy_folder(self.saved_disk.take().context("no disk was saved")?.path(), &self.data_dir(node)?).await?;
             }
             Command::Cut(nodes, direction) => self.cut(&nodes, direction).await?,
+            Command::CutLink(one, other) => self.fault(&["cut", &self.names(&one), &self.names(&other)]).await?,
             Command::Heal => {
                 self.fault(&["heal"]).await?;
                 self.faults.returning.append(&mut self.faults.cut_off);

@@ -90,6 +90,13 @@ impl Sender {
         }
     }
 
+    /// Goes back to where `holder` last said that it stood, without waiting for it to report a gap.
+    pub fn send_again(&mut self, now: Moment, holder: SiteId, outbox: &Outbox) {
+        if let Some(cursor) = self.cursors.get_mut(&holder).filter(|cursor| cursor.reseed.is_none()) {
+            cursor.rewind(now, outbox);
+        }
+    }
+
     /// A leader that is told of records that it lacks has usually been replaced. If it can still commit, it has not:
     /// the whole site is back on old disks, and holders would take its new records for ones that they already have.
     pub fn settle_doubt(&mut self, applied: LogIndex, next: LogIndex) -> Result<(), DiskError> {

@@ -158,7 +158,7 @@ impl<'a> Tour<'a> {
         say!("   $ tidemark fault partition {lost} rest");
         let (inside, outside): (BTreeSet<_>, _) =
             roster.cluster.sites.iter().map(|site| site.name.clone()).partition(|site| site == lost);
-        change_faults(folder, roster, |faults| faults.partition(&[inside, outside], false)).await?;
+        change_faults(folder, roster, |faults| faults.cut(&[inside, outside], false, false)).await?;
         tokio::time::sleep(Duration::from_secs(2)).await;
 
         let booking = self.booking(2, 1003);

@@ -93,7 +93,10 @@ fn between_sites(sites: &[Site]) -> Vec<String> {
     let reseeding = gather("is being reseeded by", &|status| {
         status.leading.streams.iter().filter(|stream| stream.reseeding).map(|stream| &stream.holder).collect()
     });
-    [unreachable, stalled, reseeding].concat()
+    let detoured = gather("can be reached only by a detour from", &|status| {
+        status.leading.detours.iter().map(|detour| &detour.site).collect()
+    });
+    [unreachable, stalled, reseeding, detoured].concat()
 }
 
 fn is_unwell(node: &Node) -> bool {

@@ -1,0 +1,99 @@
+//! Chooses which ways to try, to the sites that have fallen quiet.
+//!
+//! Each try extends a way that is known to work by one link, so in time the search covers every site that can be reached
+//! at all. Short ways go first. After a first burst it goes at a fixed pace, however large the network is and however long
+//! a site stays lost.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use tidemark_base::{Moment, NodeId, SiteId};
+
+use crate::context::Context;
+
+/// How many ways are tried at once when a site falls quiet, and how many at each heartbeat after that.
+const FIRST_TRIES: usize = 14;
+const TRIES_PER_BEAT: usize = 2;
+/// How long a way that has answered is built on.
+const ECHO_LIFE: Duration = Duration::from_secs(10);
+
+/// From this node, through the relays, to another site's leader.
+pub(super) type Way = Vec<NodeId>;
+
+pub(super) fn round_trip(context: &Context, way: &[NodeId]) -> Duration {
+    way.windows(2).map(|hop| context.plan.round_trip(hop[0].site, hop[1].site)).sum()
+}
+
+#[derive(Default)]
+pub(super) struct Search {
+    /// The last way that answered, to each site that pings say nothing of.
+    echoed: BTreeMap<SiteId, (Way, Moment)>,
+    /// When each link was last tried as the end of a way.
+    tried: BTreeMap<(SiteId, SiteId), Moment>,
+    sought: Vec<SiteId>,
+    next_beat: Moment,
+}
+
+impl Search {
+    pub fn note_echo(&mut self, now: Moment, site: SiteId, way: &Way) {
+        self.echoed.insert(site, (way.clone(), now));
+    }
+
+    /// Returns the tries that are due: each a way that works, and the site to go on to. `working` gives the ways to this
+    /// site and to those that answer pings. Ways to sites that are not `sought` are tried only if it `explores`.
+    pub fn poll(
+        &mut self,
+        context: &Context,
+        now: Moment,
+        (sought, explores): (Vec<SiteId>, bool),
+        working: impl FnOnce() -> BTreeMap<SiteId, Way>,
+    ) -> Vec<(Way, SiteId)> {
+        if sought.is_empty() {
+            *self = Self::default();
+            return Vec::new();
+        }
+        let new_count = sought.iter().filter(|site| !self.sought.contains(site)).count();
+        self.sought = sought;
+        if new_count == 0 && now < self.next_beat {
+            return Vec::new();
+        }
+        let timeouts = &context.tuning.timeouts;
+        self.next_beat = now + timeouts.heartbeat;
+
+        let mut ways = working();
+        let avoids_sought = |way: &Way| way.iter().all(|node: &NodeId| !self.sought.contains(&node.site));
+        self.echoed
+            .retain(|site, (way, at)| now.since(*at) < ECHO_LIFE && avoids_sought(way) && !ways.contains_key(site));
+        // Nothing else would tell that the way to one of these has failed, so they are tried again in their turn.
+        let unsure = Vec::from_iter(context.placement().sites().filter(|site| !ways.contains_key(site)));
+        ways.extend(self.echoed.iter().map(|(&site, (way, _))| (site, way.clone())));
+
+        let mut tries = Vec::new();
+        for (&from, way) in &ways {
+            let so_far = round_trip(context, way);
+            for &to in if explores { &unsure } else { &self.sought } {
+                let tried = self.tried.get(&(from, to)).copied();
+                let is_useful = self.echoed.get(&to).is_none_or(|(_, at)| now.since(*at) >= ECHO_LIFE / 5);
+                if is_useful
+                    && tried.is_none_or(|at| now.since(at) >= timeouts.silence)
+                    && way.iter().all(|node| node.site != to)
+                {
+                    tries.push((
+                        tried,
+                        !self.sought.contains(&to),
+                        so_far + context.plan.round_trip(from, to),
+                        from,
+                        to,
+                    ));
+                }
+            }
+        }
+        let count = TRIES_PER_BEAT + FIRST_TRIES * new_count;
+        if tries.len() > count {
+            tries.select_nth_unstable(count);
+            tries.truncate(count);
+        }
+        self.tried.extend(tries.iter().map(|&(.., from, to)| ((from, to), now)));
+        tries.into_iter().map(|(.., from, to)| (ways[&from].clone(), to)).collect()
+    }
+}

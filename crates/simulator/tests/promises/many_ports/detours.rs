@@ -1,0 +1,115 @@
+//! A port is unreachable only if no way through other ports leads to it.
+
+use tidemark_core::Refusal;
+
+use super::*;
+
+#[test]
+fn no_booking_or_replan_is_refused_while_links_are_cut_and_the_detours_end_after_the_heal() -> Script {
+    let oceans = [(0, 3), (0, 4), (1, 3), (1, 4)];
+    let both_ways = |links: &[(u16, u16)]| Vec::from_iter(links.iter().flat_map(|&(a, b)| [(a, b), (b, a)]));
+    for links in [vec![(0, 4)], vec![(4, 0)], both_ways(&[(0, 4)]), both_ways(&oceans)] {
+        let mut ports = Ports::with_two_lanes(5)?;
+        ports.strike(Fault::CutLinks, &links)?;
+        let sent = ports.send(3000, Ports::either)?;
+        ports.results(&sent)?;
+        assert!(ports.detours().contains(&"P0 P4".to_owned()) || ports.detours().contains(&"P4 P0".to_owned()));
+        let bookings = ports.send(1000, Ports::booking)?;
+        assert!(ports.longest_wait(&bookings)? < LOCAL, "{links:?}: {:?}", ports.longest_wait(&bookings));
+
+        ports.strike(Fault::MendLinks, &links)?;
+        let sent = ports.send(6000, Ports::either)?;
+        ports.results(&sent)?;
+        ports.cluster.tap_with_detours(|_, _, message| assert_eq!(message.detour_ends(), None));
+        ports.check_recovery()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_flapping_link_costs_no_refusal() -> Script {
+    let mut ports = Ports::with_two_lanes(3)?;
+    for ms in [100, 300, 1000, 500, 5100, 700] {
+        for fault in [Fault::MendLinks, Fault::CutLinks] {
+            ports.strike(fault, &[(0, 2), (2, 0)])?;
+            let sent = ports.send(ms, Ports::booking)?;
+            ports.results(&sent)?;
+        }
+    }
+    ports.cluster.finish().map(drop)
+}
+
+#[test]
+fn the_only_way_is_found_though_it_passes_three_ports() -> Script {
+    let mut ports = Ports::with_two_lanes(5)?;
+    let all = (0..5u16).flat_map(|from| (0..5).map(move |to| (from, to)));
+    ports.strike(Fault::CutLinks, &Vec::from_iter(all.filter(|(from, to)| from.abs_diff(*to) > 1)))?;
+    ports.send(5000, Ports::either)?;
+    let sent = ports.send(2000, Ports::either)?;
+    ports.results(&sent)?;
+    let detours = ports.cluster.status(node_of(SiteId(0))).unwrap().leading.detours;
+    assert_eq!(detours.last().unwrap().through, ["P1", "P2", "P3"]);
+    ports.cluster.finish().map(drop)
+}
+
+#[test]
+fn a_write_is_refused_half_a_second_after_the_last_way_to_its_eager_peer_is_cut() -> Script {
+    let (mut ports, last) = (Ports::with_two_lanes(4)?, SiteId(3));
+    // Whichever relay is chosen, it is lost in the end.
+    for relay in 0..3 {
+        let sent = ports.send(1500, Ports::booking)?;
+        ports.results(&sent)?;
+        ports.strike(Fault::CutLinks, &[(3, relay), (relay, 3)])?;
+    }
+    ports.cluster.run_for(millis(500))?;
+    let outcome = ports.cluster.write(node_of(last), vec![ports.change("slots", last)])?;
+    assert!(matches!(outcome, Outcome::Refused(Refusal::Unreachable(_))), "{outcome:?}");
+    ports.cluster.finish().map(drop)
+}
+
+/// Once with each byte changed in turn, which covers the names of the sender and the receiver.
+#[test]
+fn nothing_that_a_relay_has_altered_is_taken_in() -> Script {
+    let mut ports = Ports::with_two_lanes(3)?;
+    let mut count = 0;
+    ports.cluster.tap_with_detours(move |from, _, message| {
+        if message.detour_ends().is_some_and(|(first, _)| first != from) && format!("{message:?}").contains("Sealed") {
+            let bytes = tidemark_base::encoding::encode(message);
+            *message = loop {
+                let mut altered = bytes.clone();
+                count += 1;
+                altered[count % bytes.len()] ^= 1;
+                if let Ok(altered) = tidemark_base::encoding::decode(&altered)
+                    && tidemark_base::encoding::encode(&altered) != bytes
+                {
+                    break altered;
+                }
+            };
+        }
+    });
+    ports.strike(Fault::CutLinks, &[(0, 2), (2, 0)])?;
+    ports.cluster.run_for(millis(500))?;
+    for _ in 0..200 {
+        ports.send(40, |ports, site, _| vec![ports.change("slots", site)])?;
+        assert_eq!(ports.cluster.status(node_of(SiteId(2))).unwrap().placement.sites_heard, ["P1"]);
+    }
+    ports.cluster.finish().map(drop)
+}
+
+impl Ports {
+    fn strike(&mut self, fault: fn(Vec<NodeId>, Vec<NodeId>) -> Fault, links: &[(u16, u16)]) -> Script {
+        let nodes = |site| vec![node_of(SiteId(site))];
+        links.iter().try_for_each(|&(from, to)| self.cluster.inject(fault(nodes(from), nodes(to))))
+    }
+
+    /// Mostly bookings.
+    fn either(&self, site: SiteId, step: u16) -> Vec<Op> {
+        if step % 7 == 6 { self.replan(site, step) } else { self.booking(site, step) }
+    }
+
+    /// The names of the two ends of each.
+    fn detours(&self) -> Vec<String> {
+        let of = |site| self.cluster.status(node_of(SiteId(site))).unwrap().leading.detours;
+        (0..self.count).flat_map(|site| of(site).into_iter().map(move |it| format!("P{site} {}", it.site))).collect()
+    }
+}
