@@ -115,7 +115,7 @@ fn each_writes_every_owners_rows_once() {
     let raise = "UPDATE fares SET cents = cents + 50";
     cluster.await_rows("A", "UPDATE fares SET cents = 899 WHERE port = 'A'", "");
     let (is_done, said) = each(raise, "");
-    assert!(!is_done && said.contains("no effect: 23514") && said.contains("UPDATE 2"), "{said}");
+    assert!(!is_done && said.contains("no effect: 23514") && said.contains("B: UPDATE 1"), "{said}");
     cluster.await_rows("A", "UPDATE fares SET cents = 700 WHERE port = 'A'", "");
     assert!(each(raise, &said[said.find("--resume").unwrap()..]).0);
     for site in ["A", "B"] {
