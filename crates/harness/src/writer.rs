@@ -26,6 +26,11 @@ impl Writer {
         self.insist(Some(request_id), sql, copy).await.map(drop)
     }
 
+    /// Tells whether that write would succeed now. It has no effect.
+    pub async fn rehearse(&mut self, sql: &str, copy: &[u8]) -> Result<(), Failure> {
+        self.insist(None, &format!("BEGIN; SET CONSTRAINTS ALL IMMEDIATE; {sql}; ROLLBACK"), copy).await.map(drop)
+    }
+
     /// Runs one query at the site's present, with the same patience.
     pub async fn read(&mut self, query: &str) -> Result<Outcome, Failure> {
         let mut answer = self.insist(None, &format!("SET LOCAL tidemark.max_lag = 0; {query}"), &[]).await?;
@@ -78,10 +83,8 @@ impl Writer {
                 connection
             }
         };
-        if let Some(request_id) = request_id {
-            connection.query(&format!("SET tidemark.request_id = '{}'", request_id.replace('\'', "''"))).await?;
-        }
-        let answer = connection.copy_in(sql, copy).await?;
+        let name = request_id.map(|id| format!("SET tidemark.request_id = '{}'; ", id.replace('\'', "''")));
+        let answer = connection.copy_in(&(name.unwrap_or_default() + sql), copy).await?;
         self.connection = Some(connection);
         Ok(answer)
     }

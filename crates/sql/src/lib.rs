@@ -48,7 +48,7 @@ pub use command::{
 pub use compile::spend_on_statement;
 pub use drawing::{CountersSeen, Demand, Draws, LastValues, Reserved, SetCounters, Shortfall, Supply};
 pub use dump::requests::request_key;
-pub use dump::{ConstraintParts, DUMP_EDITION, TableParts, a4fe59d, qualified_name};
+pub use dump::{ConstraintParts, DUMP_EDITION, TableParts, a4fe59d, listed_columns, qualified_name};
 pub use engine::{Caller, Engine};
 pub use error::Error;
 pub use indexing::{ALL_ROWS, unbuilt_indexes};

@@ -134,3 +134,56 @@ fn a_batch_in_doubt_stays_so_if_its_repeat_is_refused_for_another_reason() {
     cluster.run(LOAD);
     cluster.await_rows("A", "SELECT count(*), count(DISTINCT n) FROM events", "10001|10001");
 }
+
+#[test]
+fn a_spreadsheets_file_is_loaded_by_its_header() {
+    let cluster = Cluster::start(THREE_SITES, NOTES);
+    let text = "\u{feff}Notes;;\r\nBody;ID;Owner\r\n12\" wide, 3 m;1;B\r\n\r\n;2;B\r\n\"\";3;B\r\n\"é;\n\"\"\";4;B\r\n55\";5;C\r\n;;\r\n";
+    fs::write(cluster.path("notes.csv"), Vec::from_iter(text.encode_utf16().flat_map(u16::to_le_bytes))).unwrap();
+    assert!(cluster.run("load notes notes.csv").contains("Loaded 5 rows"));
+    let bodies = |owner| {
+        format!("SELECT string_agg(coalesce(body, 'null'), '/' ORDER BY id) FROM notes WHERE owner = '{owner}'")
+    };
+    cluster.await_rows("B", &bodies("B"), "12\" wide, 3 m/null//é;\n\"");
+    cluster.await_rows("C", &bodies("C"), "55\"");
+}
+
+#[test]
+fn a_row_that_the_site_refuses_is_named_by_its_line() {
+    let cluster = Cluster::start(ONE_SITE, &NOTES.replace("body text", "due date"));
+    let rows: String = (1..=900).map(|id| format!("A,{id},\n")).collect();
+    for (wrong, expected) in
+        [("A,seven,", "line 700: 22P02"), ("A,3,", "line 700: 23505"), ("A,700,1/2/2027", "line 700: 0A000")]
+    {
+        cluster.write("rows.csv", &rows.replace("A,700,", wrong));
+        cluster.check_fails("load notes rows.csv", expected);
+    }
+    cluster.await_rows("A", "SELECT count(*) FROM notes", "0");
+}
+
+const TWO_SITES: &str = "sites = { A = 1, B = 1 }\nlinks.A.B = 5";
+
+#[test]
+fn the_rows_of_a_home_table_go_to_its_home() {
+    let cluster =
+        Cluster::start(TWO_SITES, "CREATE TABLE vessels (id int PRIMARY KEY, name text) WITH (tidemark.home = 'B')");
+    cluster.write("vessels.csv", "name,id\nStar,1\nA,2\n");
+    cluster.run("load vessels vessels.csv");
+    cluster.await_rows("B", "SELECT string_agg(name, ' ' ORDER BY id) FROM vessels", "Star A");
+}
+
+#[test]
+fn no_insert_repeats_an_id_that_was_loaded_at_another_site() {
+    let schema = "CREATE TABLE tickets (id bigserial PRIMARY KEY, port text)
+        WITH (tidemark.owner_column = port, tidemark.accepts_ids = on)";
+    let cluster = Cluster::start(TWO_SITES, schema);
+    // The second file must not move the sequence back.
+    for (rows, next) in [("1,B\n70,B\n2,A\n", "71"), ("3,B\n", "72")] {
+        cluster.write("tickets.csv", rows);
+        cluster.run("load tickets tickets.csv");
+        let drawn =
+            eventually(|| cluster.try_sql("A", "INSERT INTO tickets DEFAULT VALUES RETURNING id"), Result::is_ok);
+        assert!(drawn.unwrap().parse::<i64>().unwrap() >= next.parse().unwrap());
+    }
+    cluster.await_rows("A", "ALTER TABLE tickets SET (tidemark.accepts_ids = off)", "");
+}

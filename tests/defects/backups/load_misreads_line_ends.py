@@ -15,7 +15,7 @@ FILES = [
     ("marker_without_return.csv", b"A,1,x\r\n\\.\nA,2,y\r\n", False),
     ("unended.csv", b'port,id,"no\rte"\r\nA,1,"x\ry"\r\nA,2,y', True, "--header"),
     ("unended.txt", b"A\t1\tx\r\nA\t2\ty", True),
-    ("escaped.txt", b"A\t1\tx\\\r\nA\t2\ty", True),
+    ("escaped.txt", b"A\t1\tx\\\r\nA\t2\ty", True, "--format", "text"),
     ("marker.csv", b"A,1,x\r\nA,2,y\r\n\\.\r\nno row", True),
 ]
 

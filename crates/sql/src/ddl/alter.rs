@@ -87,7 +87,8 @@ pub fn alter(name: &str, alterations: &[Alteration], statement: &mut Statement, 
     }
     texts::require_lasting_in_table(name, Some(&kept_texts(&before, &alterations)), catalog)?;
     let table = catalog.named_table(name)?;
-    if !before.has_owner_outside_key() {
+    // A backup's ids were drawn, and its sequences go on after them.
+    if !before.has_owner_outside_key() || before.accepts_ids && !catalog.is_restoring {
         require_drawn_ids(&table, statement, catalog)?;
     } else if !before.accepts_ids && source_of_ids(&table, catalog)?.is_some_and(|source| Some(source) != old_source) {
         require_no_older_ids(&table, "another sequence for the ids", catalog)?;

@@ -30,7 +30,7 @@ pub use self::column::widens;
 use self::dependents::Removal;
 pub use self::function::is_builtin;
 pub use self::index::add as add_index;
-pub use self::ownership::require_forward;
+pub use self::ownership::{id_sequence, require_forward};
 use crate::catalog::{Catalog, Table, full_name, name_beside, own_name};
 use crate::error::{Checked, Result, SqlError, fail, sqlstate, unsupported};
 use crate::setting::{LOGIN_TIME_ZONE, RESTORING, SCOPE, TEXT_KEYS_NAME_OWNERS, changed};

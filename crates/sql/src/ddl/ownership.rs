@@ -225,8 +225,8 @@ pub fn require_forward(sequence: &Sequence, counter: Counter, catalog: &mut Cata
     }
 }
 
-/// For a table whose owner has just moved out of its key, and all of whose rows are here: fails if one has an id that some site
-/// may yet draw. Nothing is known here of the other sites' counters, so all their values count.
+/// For a table whose owner has just moved out of its key, or that has just stopped accepting ids: fails if a row at any site has
+/// an id that some site may yet draw. Nothing is known here of the other sites' counters, so all their values count.
 pub fn require_drawn_ids(table: &Table, statement: &mut Statement, catalog: &mut Catalog) -> Result {
     let sequence = id_sequence(table, catalog)?.map(|name| catalog.sequence(&name)).transpose()?.flatten();
     let Some(sequence) = sequence.filter(|_| !table.accepts_ids) else { return Ok(()) };
@@ -243,12 +243,23 @@ pub fn require_drawn_ids(table: &Table, statement: &mut Statement, catalog: &mut
     let mut tests: Vec<_> = undrawn.chain(sequence.unclaimed(placement)).map(within).collect();
     // What has yet to be divided.
     tests.push(format!("{number} {} {}", if sequence.increment > 0 { ">" } else { "<" }, sequence.divided_through));
-    let (name, owners) = (written_name(&table.name), proof::written_here_condition(table, catalog));
-    let query = format!("SELECT 1 FROM {name} WHERE {owners} AND ({}) LIMIT 1", tests.join(" OR "));
-    match statement.query(&query, catalog)?.is_empty() {
-        true => Ok(()),
-        false => Err(may_repeat_ids(table, "ids that the sequence has yet to give, in the rows").into()),
-    }
+    let hint = format!(
+        "No site can see whether another has an id. First run SELECT setval({}, N) at this site, where N is the {} {} at any site.",
+        literal(&written_name(&sequence.name)),
+        if sequence.increment > 0 { "highest" } else { "lowest" },
+        quoted(&id.name)
+    );
+    let what = "ids that the sequence may have yet to give, in the rows of a table whose owner is outside its key";
+    let rule = proof::Rule {
+        predicate: format!("NOT ({})", tests.join(" OR ")),
+        is_of_one_row: true,
+        holds_for_older_rows: false,
+        shown: &[],
+        violation: &|_| unsupported(what, &hint),
+    };
+    proof::prove(&mut table.clone(), &rule, statement, catalog)?;
+    // The counter is past the values that nodes have in stock, and a row may have one of those. Setting it ends the stocks.
+    counter.map_or(Ok(()), |_| drawing::set_counter(&sequence, counter, catalog.access))
 }
 
 fn may_repeat_ids(table: &Table, what: &str) -> SqlError {

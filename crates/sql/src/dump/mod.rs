@@ -95,6 +95,14 @@ pub fn qualified_name(text: &str) -> Checked<String> {
     Ok(written_name(&catalog_name(&parse_name(&name)?)))
 }
 
+/// The columns that `text` lists after its table, as for COPY.
+pub fn listed_columns(text: &str) -> Checked<Vec<String>> {
+    match parse_statement(&format!("COPY {text} FROM STDIN"))? {
+        Statement::Data(crate::syntax::tree::Data::Insert(insert)) => Ok(insert.columns),
+        _ => Err(syntax_error("expected a table and its columns")),
+    }
+}
+
 fn catalog_name(name: &Name) -> String {
     full_name(name.qualifier.as_deref().unwrap_or(PUBLIC), &name.name)
 }

@@ -7,7 +7,8 @@
 //! - `incomplete`: an owner of rows that a lost site has left, and that have yet to be accepted. `sealed`: or even gathered.
 //! - `idle writer`: an owner, and a site that has handed over its rows. `kept`: an owner whose rows this site has handed over, and still has.
 //! - `remains`: a group that this member can show without the sites that are away, and how many of their records it has had.
-//! - `identity`, `owner column`, `version base`: of the table with that name, which has its schema.
+//! - `identity`, `owner column` or `home`, `version base`: of the table with that name, which has its schema.
+//! - `id column`, `id sequence`: of a table that accepts ids, and whose owner is outside its key.
 //! - `shape`: of a table too. It grows at its end when a column is added, and changes when one is dropped or the rows are rewritten.
 //! - `crossing`: a foreign key's statement in the dump, and a pair of owners as in [`crate::catalog::ForeignKey::crossings`].
 //! - `counter`: a sequence, and in JSON its floor and this site's counter and whole blocks.
@@ -18,6 +19,7 @@ use tidemark_value::Value;
 
 use super::{add_foreign_key, require_administrator};
 use crate::catalog::{Catalog, Counter, Sequence, quoted, written_name};
+use crate::ddl::id_sequence;
 use crate::drawing;
 use crate::error::Result;
 
@@ -59,8 +61,15 @@ pub fn records(access: &mut dyn Access) -> Result<Vec<[Value; 3]>> {
         let places = table.visible_columns().map(|(place, _)| format!("{place} "));
         add("shape", &name, format!("{} {}", table.id.serial, String::from_iter(places)));
         add("version base", &name, table.version_base.to_string());
-        if table.home.is_none() {
-            add("owner column", &name, quoted(&table.columns[table.key[0]].name));
+        match &table.home {
+            Some(home) => add("home", &name, home.clone()),
+            None => add("owner column", &name, quoted(&table.columns[table.key[0]].name)),
+        }
+        if table.accepts_ids
+            && let Some(sequence) = id_sequence(table, &mut catalog)?
+        {
+            add("id column", &name, table.columns[table.key_columns()[0]].name.clone());
+            add("id sequence", &name, written_name(&sequence));
         }
         for key in &table.foreign_keys {
             let statement = add_foreign_key(table, key, &mut catalog)?;

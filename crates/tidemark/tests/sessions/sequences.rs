@@ -260,3 +260,34 @@ fn a_setval_in_a_block_notices_draws_that_a_stock_could_serve() {
         }
     }
 }
+
+#[test]
+fn a_table_stops_accepting_ids_only_once_its_sequence_is_past_those_of_every_site() {
+    let cluster = Cluster::start("sites = { A = 1, B = 1 }\nlinks.A.B = 5", TICKETS);
+    let accept =
+        |value| format!("SET statement_timeout = '100s'; ALTER TABLE tickets SET (tidemark.accepts_ids = {value})");
+    cluster.await_rows("A", &accept("on"), "");
+    // The second is among the values that B draws.
+    for id in [5, (1 << 30) + 5] {
+        cluster.await_rows("B", &format!("INSERT INTO tickets VALUES ({id}, 'B') ON CONFLICT DO NOTHING"), "");
+        let is_final = |told: &Result<_, String>| !told.as_ref().is_err_and(|error| error.starts_with("55T0"));
+        let refusal = eventually(|| cluster.try_sql("A", &accept("off")), is_final).unwrap_err();
+        assert!(refusal.starts_with("0A000") && refusal.contains("yet to give"), "{refusal}");
+        cluster.await_rows("A", &format!("SELECT setval('tickets_id_seq', {id})"), &id.to_string());
+    }
+    cluster.await_rows("A", &accept("off"), "");
+    for site in ["A", "B"] {
+        cluster.await_rows(site, &format!("{ISSUE} > (1 << 30) + 5"), "t");
+    }
+}
+
+#[test]
+fn no_stock_repeats_an_id_that_was_given_while_the_table_accepted_ids() {
+    let (_cluster, mut wire, _) = start();
+    wire.check(TICKETS, "CREATE TABLE; idle");
+    wire.check("ALTER TABLE tickets SET (tidemark.accepts_ids = on)", "ALTER TABLE; idle");
+    (0..200).for_each(|_| drop(wire.value("SELECT nextval('tickets_id_seq')")));
+    let given = wire.value("INSERT INTO tickets SELECT last_value FROM tickets_id_seq RETURNING id");
+    wire.check("ALTER TABLE tickets SET (tidemark.accepts_ids = off)", "ALTER TABLE; idle");
+    assert_eq!(wire.value(&format!("{ISSUE} > {given}")), "t");
+}

@@ -21,7 +21,7 @@ use tokio::runtime::Runtime;
 use super::manifest::{Definition, Manifest, State, Table};
 use super::schema::{Destination, Rebuild};
 use super::{SCHEMA_QUERY, STATE_QUERY, a4fe59d, doubts, requests, unaccepted};
-use crate::commands::load::{CannotResume, Format, Job, Loaded, Progress, send_file};
+use crate::commands::load::{CannotResume, Job, Loaded, Origin, Progress, send_file};
 use crate::commands::retire::moved_rows;
 use crate::local::{Folder, FolderArgument};
 use crate::output::{note, say};
@@ -299,9 +299,7 @@ impl Cluster {
                 statement: statement.clone(),
                 table: table.qualified_name(),
                 file: file.try_clone()?,
-                format: Format::Text,
-                header: false,
-                owner_field,
+                origin: Origin::Backup { owner_field },
                 connections: 2,
                 column_types: Some(parts.column_types.clone()),
                 allows_deletions,

@@ -9,11 +9,39 @@ use anyhow::bail;
 use tidemark_harness::Topology;
 
 use super::progress::Part;
-use super::records::Records;
+use super::records::{Records, shown};
 
 /// Well inside a transaction's limit, and short enough not to hold up a site's other work for long.
 const BATCH_ROWS: usize = 10_000;
 pub const BATCH_BYTES: usize = 1 << 20;
+
+/// A file's rows, in its order.
+pub trait Rows {
+    fn next(&mut self) -> anyhow::Result<Option<Row<'_>>>;
+}
+
+pub struct Row<'file> {
+    pub line: u64,
+    pub owner: &'file [u8],
+    /// For COPY, with its line break.
+    pub data: &'file [u8],
+}
+
+/// A backup's file is right for COPY as it is.
+pub struct BackupRows<R> {
+    pub records: Records<R>,
+    pub owner_field: usize,
+}
+
+impl<R: BufRead> Rows for BackupRows<R> {
+    fn next(&mut self) -> anyhow::Result<Option<Row<'_>>> {
+        Ok(self.records.advance()?.then(|| Row {
+            line: self.records.line(),
+            owner: self.records.fields().nth(self.owner_field).unwrap_or_default(),
+            data: self.records.record(),
+        }))
+    }
+}
 
 /// Rows for one site, in the order of the file.
 #[derive(Default)]
@@ -48,8 +76,7 @@ impl Batch {
 
 /// Gives each batch with its site to `take`, until that says false. A group's rows go to its first member.
 pub fn cut(
-    mut records: Records<impl BufRead>,
-    owner_field: usize,
+    mut rows: impl Rows,
     topology: &Topology,
     earlier: &[Part],
     mut take: impl FnMut(&str, Batch) -> bool,
@@ -62,19 +89,17 @@ pub fn cut(
     let owners = topology.owners();
     let places: HashMap<_, _> =
         owners.filter_map(|owner| Some((owner.as_bytes(), place(&topology.writers(owner)[0])?))).collect();
-    while records.advance()? {
-        let (owner, line) = (records.field(owner_field), records.line());
+    while let Some(Row { line, owner, data }) = rows.next()? {
         let Some(&place) = places.get(owner) else {
-            let owner = String::from_utf8_lossy(&owner[..owner.len().min(80)]);
-            bail!("line {line}: {owner:?} is not a site or a group; see --owner-field and --header");
+            bail!("line {line}: {} is not a site or a group, so it cannot own the row", shown(owner));
         };
         let (site, ends, batch) = &mut open[place];
         // A long row is a batch of its own.
-        let is_long = records.record().len() >= BATCH_BYTES;
+        let is_long = data.len() >= BATCH_BYTES;
         if is_long && !batch.rows.is_empty() && !ends.contains_key(&batch.start) && !take(site, batch.take()) {
             return Ok(());
         }
-        batch.data.extend_from_slice(records.record());
+        batch.data.extend_from_slice(data);
         batch.rows.push((batch.data.len(), line));
         let next = batch.rows().end;
         let is_full = match ends.get(&batch.start) {

@@ -2,7 +2,10 @@
 
 use anyhow::{Context, bail};
 use tidemark_harness::{Topology, Writer};
-use tidemark_sql::literal;
+use tidemark_sql::{literal, quoted};
+use tidemark_value::Type;
+
+use super::layout::{Column, Owner, Target};
 
 /// So that the count stays quick, however much has been loaded.
 const COUNTED_ROWS_MAX: u64 = 1_000_000;
@@ -12,6 +15,9 @@ pub struct Destination {
     pub identity: String,
     /// None for a table that has a home.
     owner_column: Option<String>,
+    home: Option<String>,
+    /// If the owner is outside the key: the name of the key's column, and the sequence that keeps its values apart.
+    pub id_source: Option<(String, String)>,
 }
 
 impl Destination {
@@ -21,7 +27,45 @@ impl Destination {
         let rows = site.read(&query).await.with_context(|| format!("cannot look up {table}"))?.rows;
         let text = |kind: &str| rows.iter().find(|row| row[0].as_deref() == Some(kind))?[1].clone();
         let Some(identity) = text("identity") else { bail!("42P01: there is no table {table}") };
-        Ok(Self { identity, owner_column: text("owner column") })
+        let id_source = text("id column").zip(text("id sequence"));
+        Ok(Self { identity, owner_column: text("owner column"), home: text("home"), id_source })
+    }
+
+    /// `listed` are the columns that the command names, if any. One that the table lacks is left for the site to refuse, which
+    /// first looks whether an earlier run has loaded the batch.
+    pub async fn target(
+        &self,
+        site: &mut Writer,
+        table: &str,
+        listed: Vec<String>,
+        topology: &Topology,
+    ) -> anyhow::Result<Target> {
+        let query = format!(
+            "SELECT attname, atttypid FROM pg_attribute WHERE attrelid = {}::regclass AND attnum > 0 AND NOT attisdropped \
+             ORDER BY attnum",
+            literal(table)
+        );
+        let rows = site.read(&query).await.with_context(|| format!("cannot look up the columns of {table}"))?.rows;
+        let mut all = Vec::from_iter(rows.iter().map(|row| {
+            let of = row[1].as_ref().and_then(|oid| Type::from_oid(oid.parse().ok()?));
+            let has_fractions = matches!(of, Some(Type::Numeric | Type::Real | Type::Float8));
+            Column { name: row[0].clone().unwrap_or_default(), has_fractions }
+        }));
+        let owner = match all.iter().find(|column| Some(quoted(&column.name)) == self.owner_column) {
+            Some(column) => Owner::NamedIn(column.name.clone()),
+            None => {
+                Owner::Home(self.home.clone().with_context(|| format!("the cluster does not say who owns {table}"))?)
+            }
+        };
+        let owners = topology.owners().cloned().collect();
+        if listed.is_empty() {
+            return Ok(Target { columns: all, unlisted: None, owner, owners });
+        }
+        let take = |name: String| match all.iter().position(|column| column.name == name) {
+            Some(at) => all.remove(at),
+            None => Column { name, ..Column::default() },
+        };
+        Ok(Target { columns: listed.into_iter().map(take).collect(), unlisted: Some(all), owner, owners })
     }
 
     /// False only if the table has fewer than `rows` rows of the owners that `name`, the site's, is sent.

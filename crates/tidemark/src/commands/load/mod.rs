@@ -8,13 +8,19 @@
 mod batches;
 pub(super) mod binary;
 mod destination;
+mod dialect;
+mod ids;
+mod layout;
 mod progress;
 mod records;
+mod sheet;
+mod source;
 
 use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
-use std::io::{BufReader, Seek};
+use std::io::{BufReader, Seek, SeekFrom};
+use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -28,17 +34,20 @@ use tokio::runtime::Runtime;
 use tokio::sync::{Mutex, OnceCell, mpsc};
 use tokio::task::JoinSet;
 
-use self::batches::{BATCH_BYTES, Batch};
+use self::batches::{BATCH_BYTES, BackupRows, Batch};
 use self::destination::Destination;
+use self::ids::GivenIds;
+use self::layout::Target;
 pub use self::progress::Progress;
 use self::progress::{Outcome, Part, digest_of};
-pub use self::records::Format;
 use self::records::Records;
+use self::source::Source;
 use crate::local::FolderArgument;
-use crate::output::say;
+use crate::output::{note, say};
 
 /// A quote that is never closed must not take all memory.
 const RECORD_BYTES_MAX: usize = 32 << 20;
+const FEATURE_NOT_SUPPORTED: &str = "0A000";
 const PROGRAM_LIMIT_EXCEEDED: &str = "54000";
 const ALREADY_COMMITTED: &str = "55T05";
 const REQUEST_ID_TAKEN: &str = "55T06";
@@ -60,17 +69,8 @@ pub struct Arguments {
     #[command(flatten)]
     folder: FolderArgument,
 
-    /// As for COPY [default: csv if FILE ends in .csv, or else text]
-    #[arg(long, value_enum)]
-    format: Option<Format>,
-
-    /// Skip the first line
-    #[arg(long)]
-    header: bool,
-
-    /// Which field names the row's owner, counting from 1
-    #[arg(long, value_name = "N", default_value = "1")]
-    owner_field: std::num::NonZeroUsize,
+    #[command(flatten)]
+    options: dialect::Options,
 
     /// Connections to each site
     #[arg(long, value_name = "N", default_value_t = 2, value_parser = clap::value_parser!(u8).range(1..))]
@@ -88,16 +88,22 @@ pub struct Job {
     /// With its schema.
     pub table: String,
     pub file: File,
-    pub format: Format,
-    pub header: bool,
-    /// Counting from 0.
-    pub owner_field: usize,
+    pub origin: Origin,
     pub connections: u8,
     /// Given for a backup's file. Its rows may have any length, and the long ones are sent in binary. A row that is
     /// rejected is left out, and the others are loaded.
     pub column_types: Option<Vec<Type>>,
     /// Whether the rows that an earlier run has loaded may have been deleted on purpose.
     pub allows_deletions: bool,
+}
+
+/// Where a file comes from.
+pub enum Origin {
+    /// The field is counted from 0.
+    Backup {
+        owner_field: usize,
+    },
+    User(Arc<Source>),
 }
 
 pub struct Loaded {
@@ -131,26 +137,32 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     let topology = folder.topology()?;
     let (path, began) = (&arguments.file, Instant::now());
     let file = File::open(path).with_context(|| format!("cannot read {}", path.display()))?;
-    let is_csv = path.extension().is_some_and(|extension| extension.eq_ignore_ascii_case("csv"));
-    let format = arguments.format.unwrap_or(if is_csv { Format::Csv } else { Format::Text });
-    let statement = format!("COPY {} FROM STDIN WITH (FORMAT {})", arguments.table, format.name());
     let table = tidemark_sql::qualified_name(&arguments.table)?;
+    let listed = tidemark_sql::listed_columns(&arguments.table)?;
+    let runtime = Runtime::new()?;
+    let (Destination { id_source, .. }, target) = runtime.block_on(look_up(&table, listed, &endpoints, &topology))?;
+    let mut source =
+        Source::open(path, &file, arguments.options, target).with_context(|| path.display().to_string())?;
+    source.ids =
+        id_source.and_then(|(column, sequence)| Some(GivenIds::new(source.layout.field_of(&column)?, sequence)));
+    source.remarks().iter().for_each(|remark| note!("{remark}"));
+    let (statement, source) = (source.statement(&table, &arguments.table), Arc::new(source));
     let progress_file = arguments.progress.clone().unwrap_or_else(|| path.with_added_extension("progress"));
     let progress = Progress::open(&progress_file, &statement);
     let progress = Arc::new(progress.map_err(|error| anyhow::anyhow!("{error:#}; see --progress"))?);
-    let Arguments { header, connections, .. } = arguments;
     let job = Job {
         statement,
         table,
         file,
-        format,
-        header,
-        owner_field: arguments.owner_field.get() - 1,
-        connections,
+        origin: Origin::User(source.clone()),
+        connections: arguments.connections,
         column_types: None,
         allows_deletions: false,
     };
-    let Loaded { rows, .. } = send_file(job, &endpoints, &topology, &progress).map_err(|error| {
+    let loaded = send_file(job, &endpoints, &topology, &progress);
+    // A load that has stopped may have left rows too.
+    let passed = source.ids.as_ref().map_or(Ok(()), |ids| runtime.block_on(ids.pass(&endpoints, &topology)));
+    let Loaded { rows, .. } = loaded.and_then(|loaded| passed.map(|()| loaded)).map_err(|error| {
         let advice = match error.is::<CannotResume>() {
             true => format!(
                 "To begin again, take this file's rows out of the table, and remove {}.",
@@ -164,6 +176,24 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     let seconds = began.elapsed().as_secs_f64();
     say!("Loaded {rows} rows in {seconds:.1} s, {:.0} a second.", rows as f64 / seconds);
     Ok(())
+}
+
+/// Takes the first site's answer that comes, since a load needs only the sites that own its rows.
+async fn look_up(
+    table: &str,
+    listed: Vec<String>,
+    endpoints: &Endpoints,
+    topology: &Topology,
+) -> anyhow::Result<(Destination, Target)> {
+    let mut answers = JoinSet::new();
+    for site in &topology.sites {
+        let (mut site, table) = (Writer::new(endpoints.direct(site)?, 0), table.to_owned());
+        answers.spawn(async move { (Destination::ask(&mut site, &table).await, site) });
+    }
+    let (destination, mut site) = answers.join_next().await.context("the cluster has no site")??;
+    let destination = destination?;
+    let target = destination.target(&mut site, table, listed, topology).await?;
+    Ok((destination, target))
 }
 
 /// Several jobs may share one `progress`.
@@ -234,13 +264,14 @@ impl Loaded {
 
 impl Load {
     fn cut(&self, topology: &Topology, earlier: &[Part], take: impl FnMut(&str, Batch) -> bool) -> anyhow::Result<()> {
-        let Job { file, format, header, owner_field, column_types, .. } = &self.job;
-        let bytes_max = if column_types.is_some() { usize::MAX } else { RECORD_BYTES_MAX };
-        let mut records = Records::new(BufReader::with_capacity(1 << 20, file), *format, bytes_max);
-        if *header {
-            records.advance()?;
+        let file = BufReader::with_capacity(1 << 20, &self.job.file);
+        match self.job.origin {
+            Origin::User(ref source) => batches::cut(source.rows(file), topology, earlier, take),
+            Origin::Backup { owner_field } => {
+                let rows = BackupRows { records: Records::new(file, usize::MAX), owner_field };
+                batches::cut(rows, topology, earlier, take)
+            }
         }
-        batches::cut(records, *owner_field, topology, earlier, take)
     }
 
     /// Fails unless all the rows that may have been loaded are in the file as they were, and at the same places.
@@ -256,7 +287,11 @@ impl Load {
                 part.line_for(Outcome::Refused),
             )));
         }
-        let rewind = || (&self.job.file).rewind().context("a load can only resume from a file, and not from a pipe");
+        let start = if let Origin::User(source) = &self.job.origin { source.head_bytes() } else { 0 };
+        let rewind = || {
+            let sought = (&self.job.file).seek(SeekFrom::Start(start));
+            sought.map(drop).context("a load can only resume from a file, and not from a pipe")
+        };
         rewind()?;
         self.cut(topology, earlier, |site, batch| {
             let (rows, key) = (batch.rows(), (site.to_owned(), batch.rows().start));
@@ -358,10 +393,36 @@ impl Load {
                 rejected.push((part.first_line, failure));
                 self.must_stop.fetch_or(rejected.len() >= REJECTED_ROWS_MAX, Ordering::Relaxed);
             } else {
-                return Err(failure).with_context(|| format!("in {part}"));
+                let line = self.line_to_blame(writer, batch, rows, &failure).await;
+                return Err(failure).context(line.map_or_else(|| format!("in {part}"), |line| format!("line {line}")));
             }
         }
         Ok(loaded)
+    }
+
+    /// The last line of the shortest start of `rows` that gets the same `failure`. Every try is rolled back.
+    async fn line_to_blame(
+        &self,
+        writer: &mut Writer,
+        batch: &Batch,
+        rows: Range<u64>,
+        failure: &Failure,
+    ) -> Option<u64> {
+        // That code may be for the form of one value, or for the statement.
+        let may_be_of_row = |failure: &Failure| is_row_fault(failure) || failure.code() == FEATURE_NOT_SUPPORTED;
+        if !may_be_of_row(failure) || writer.rehearse(&self.job.statement, &[]).await.is_err() {
+            return None;
+        }
+        let (mut passes, mut fails) = (rows.start, rows.end + 1);
+        while passes + 1 < fails {
+            let end = passes.midpoint(fails);
+            match writer.rehearse(&self.job.statement, batch.data_of(&(rows.start..end))).await {
+                Err(other) if other.to_string() == failure.to_string() => fails = end,
+                Err(other) if !may_be_of_row(&other) => return None,
+                _ => passes = end,
+            }
+        }
+        (fails <= rows.end).then(|| batch.line_of(fails - 1))
     }
 
     /// The inner error is the site's, and the outer one any other.

@@ -1,21 +1,22 @@
-//! Finds where each record of a COPY file ends, and its fields. The bytes are passed on as they are: to parse and
-//! write them again would lose the difference between NULL and an empty string.
+//! Finds where each record of COPY's text format ends, and its fields. The bytes are passed on as they are.
 
 use std::io::{BufRead, Read};
+use std::ops::Range;
 
 use anyhow::ensure;
 
-#[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
-pub enum Format {
-    /// Commas and double quotes
-    Csv,
-    /// Tabs and backslashes
-    Text,
+/// One record of a file in any format. A value may carry it on over line breaks.
+#[derive(Clone, Default)]
+pub struct Line {
+    /// Where it starts, counting from 1.
+    pub number: u64,
+    pub text: Vec<u8>,
+    /// Each with its quotes and escapes.
+    pub cells: Vec<Range<usize>>,
 }
 
 pub struct Records<R> {
     input: R,
-    format: Format,
     record_bytes_max: usize,
     record: Vec<u8>,
     first_line: u64,
@@ -24,15 +25,36 @@ pub struct Records<R> {
     line_break: &'static [u8],
 }
 
-impl Format {
-    pub fn name(self) -> &'static str {
-        if self == Self::Csv { "csv" } else { "text" }
+impl Line {
+    /// It has no cells yet.
+    pub fn begin(&mut self, number: u64, text: &[u8]) {
+        self.number = number;
+        text.clone_into(&mut self.text);
+        self.cells.clear();
+    }
+
+    pub fn cell(&self, at: usize) -> &[u8] {
+        &self.text[self.cells[at].clone()]
+    }
+
+    pub fn cells(&self) -> impl Iterator<Item = &[u8]> {
+        (0..self.cells.len()).map(|at| self.cell(at))
+    }
+
+    /// How many cells have more than blanks.
+    pub fn filled(&self) -> usize {
+        self.cells().filter(|cell| !is_blank(cell)).count()
+    }
+
+    /// A lone `""` is how a row of one empty string is written.
+    pub fn is_blank(&self) -> bool {
+        self.cells().all(is_blank) && !(self.cells.len() == 1 && self.text.starts_with(b"\""))
     }
 }
 
 impl<R: BufRead> Records<R> {
-    pub fn new(input: R, format: Format, record_bytes_max: usize) -> Self {
-        Self { input, format, record_bytes_max, record: Vec::new(), first_line: 0, lines: 0, line_break: b"\n" }
+    pub fn new(input: R, record_bytes_max: usize) -> Self {
+        Self { input, record_bytes_max, record: Vec::new(), first_line: 0, lines: 0, line_break: b"\n" }
     }
 
     /// Moves to the next record, if there is one.
@@ -56,15 +78,14 @@ impl<R: BufRead> Records<R> {
             self.lines += 1;
             if !self.record.ends_with(b"\n") {
                 // It would escape the line break that is added here.
-                let is_escaping = self.format == Format::Text && ends_in_escape(&self.record);
-                ensure!(!is_escaping, "line {line}: the file ends inside this record");
+                ensure!(
+                    !ends_in_escape(&self.record),
+                    "line {line}: the file ends inside this record, after a backslash"
+                );
                 self.record.extend(if self.record.ends_with(b"\r") { b"\n" } else { self.line_break });
             }
             let added = &self.record[start..];
-            is_open = match self.format {
-                Format::Csv => is_open ^ (added.iter().filter(|&&byte| byte == b'"').count() % 2 == 1),
-                Format::Text => ends_in_escape(&added[..added.len() - 1]),
-            };
+            is_open = ends_in_escape(&added[..added.len() - 1]);
             if !is_open {
                 let line_break = self.find_line_break()?;
                 let is_marker = self.record.strip_suffix(line_break) == Some(b"\\.");
@@ -82,7 +103,7 @@ impl<R: BufRead> Records<R> {
     /// To COPY, a carriage return alone ends a record too. Here it would hide the records after it, as part of a header.
     fn find_line_break(&self) -> anyhow::Result<&'static [u8]> {
         let mut is_shielded = false;
-        let is_return = |&byte: &u8| self.is_bare(byte, &mut is_shielded) && byte == b'\r';
+        let is_return = |&byte: &u8| is_bare(byte, &mut is_shielded) && byte == b'\r';
         let Some(at) = self.record.iter().position(is_return) else { return Ok(b"\n") };
         ensure!(
             &self.record[at..] == b"\r\n",
@@ -92,12 +113,18 @@ impl<R: BufRead> Records<R> {
         Ok(b"\r\n")
     }
 
-    /// Whether a record's next `byte` is neither quoted nor escaped. `is_shielded` carries that from one byte to the next.
-    fn is_bare(&self, byte: u8, is_shielded: &mut bool) -> bool {
-        let is_bare = !*is_shielded;
-        *is_shielded =
-            if self.format == Format::Csv { *is_shielded ^ (byte == b'"') } else { is_bare && byte == b'\\' };
-        is_bare
+    /// Fills `line` with the next record, if there is one.
+    pub fn read(&mut self, line: &mut Line) -> anyhow::Result<bool> {
+        if !self.advance()? {
+            return Ok(false);
+        }
+        line.begin(self.first_line, &self.record);
+        let mut start = 0;
+        for field in self.fields() {
+            line.cells.push(start..start + field.len());
+            start += field.len() + 1;
+        }
+        Ok(true)
     }
 
     /// With its line break.
@@ -110,18 +137,29 @@ impl<R: BufRead> Records<R> {
         self.first_line
     }
 
-    /// Without quotes around it, and empty if it is missing. An owner's name needs no other decoding.
-    pub fn field(&self, index: usize) -> &[u8] {
-        let (is_csv, mut is_shielded) = (self.format == Format::Csv, false);
-        let mut fields = self.record.split(|&byte| {
-            self.is_bare(byte, &mut is_shielded)
-                && matches!((byte, is_csv), (b',', true) | (b'\t', false) | (b'\r' | b'\n', _))
-        });
-        match fields.nth(index).unwrap_or_default() {
-            [b'"', inside @ .., b'"'] if is_csv => inside,
-            field => field,
-        }
+    /// With their escapes. An owner's name has none.
+    pub fn fields(&self) -> impl Iterator<Item = &[u8]> {
+        let (text, mut is_shielded) = (&self.record[..self.record.len() - self.line_break.len()], false);
+        text.split(move |&byte| is_bare(byte, &mut is_shielded) && byte == b'\t')
     }
+}
+
+pub fn unquoted(cell: &[u8]) -> &[u8] {
+    if let [b'"', inside @ .., b'"'] = cell { inside } else { cell }
+}
+
+pub fn is_blank(cell: &[u8]) -> bool {
+    unquoted(cell).trim_ascii_start().is_empty()
+}
+
+/// For a message.
+pub fn shown(text: &[u8]) -> String {
+    format!("{:?}", String::from_utf8_lossy(&text[..text.len().min(80)]))
+}
+
+/// Whether a record's next `byte` is not escaped. `is_shielded` carries that from one byte to the next.
+fn is_bare(byte: u8, is_shielded: &mut bool) -> bool {
+    !std::mem::replace(is_shielded, !*is_shielded && byte == b'\\')
 }
 
 fn ends_in_escape(text: &[u8]) -> bool {
@@ -132,20 +170,13 @@ fn ends_in_escape(text: &[u8]) -> bool {
 mod tests {
     use super::*;
 
-    fn second_fields(format: Format, text: &str) -> anyhow::Result<Vec<String>> {
-        let (mut records, mut found) = (Records::new(text.as_bytes(), format, 1000), Vec::new());
-        while records.advance()? {
-            found.push(format!("{}:{}", records.line(), String::from_utf8_lossy(records.field(1))));
-        }
-        Ok(found)
-    }
-
     #[test]
-    fn quotes_and_escapes_hide_delimiters_and_line_breaks() {
-        let csv = "\"a,\n\"\"b\",A,x\n,\"B\"\r\nlone\n1,C";
-        assert_eq!(second_fields(Format::Csv, csv).unwrap(), ["1:A", "3:B", "4:", "5:C"]);
+    fn escapes_hide_delimiters_and_line_breaks() {
         let text = "a\\\tb\\\nc\tA\n\"\tB\tx\\\\\n\\.\nafter\tC\n";
-        assert_eq!(second_fields(Format::Text, text).unwrap(), ["1:A", "3:B"]);
-        assert!(second_fields(Format::Csv, "1,A\n\"open,B\n").unwrap_err().to_string().starts_with("line 2"));
+        let (mut records, mut line, mut found) = (Records::new(text.as_bytes(), 1000), Line::default(), Vec::new());
+        while records.read(&mut line).unwrap() {
+            found.push(format!("{}:{}", line.number, String::from_utf8_lossy(line.cell(1))));
+        }
+        assert_eq!(found, ["1:A", "3:B"]);
     }
 }

@@ -222,7 +222,9 @@ impl Backup {
         // Each time needs request ids of its own.
         let (name, time) = (table.qualified_name(), rand::random::<u64>());
         let accept_ids = |cluster: &mut Cluster, value: &str| match parts.refuses_ids {
-            true => Ok(cluster.define(&format!("ALTER TABLE {name} SET (tidemark.accepts_ids = {value}) -- {time}"))??),
+            true => Ok(cluster.define(&format!(
+                "SET LOCAL tidemark.restoring = on; ALTER TABLE {name} SET (tidemark.accepts_ids = {value}) -- {time}"
+            ))??),
             false => anyhow::Ok(()),
         };
         accept_ids(cluster, "on")?;

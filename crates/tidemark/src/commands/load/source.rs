@@ -1,0 +1,238 @@
+//! Turns a file, as someone has saved it, into rows for COPY. Each line becomes one row, is blank, or stops the load by its number.
+
+use std::borrow::Cow;
+use std::io::Read;
+use std::path::Path;
+
+use anyhow::ensure;
+
+use super::batches::{Row, Rows};
+use super::dialect::{Decimal, Dialect, EmptyQuotes, Format, Lines, Options};
+use super::ids::GivenIds;
+use super::layout::{Layout, Owner, Target, is_number, listed};
+use super::records::{Line, is_blank, shown, unquoted};
+
+const HEAD_BYTES: u64 = 1 << 20;
+const EMPTY_QUOTES: &[u8] = b"\"\"";
+
+pub struct Source {
+    /// The start of the file. It is kept, since a pipe cannot give it again.
+    head: Vec<u8>,
+    dialect: Dialect,
+    pub layout: Layout,
+    options: Options,
+    target: Target,
+    pub ids: Option<GivenIds>,
+}
+
+struct SourceRows<'source> {
+    source: &'source Source,
+    lines: Lines<'source>,
+    line: Line,
+    /// Whether the header has a blank beside each delimiter. Blanks around the values are then no part of them.
+    is_padded: bool,
+    data: Vec<u8>,
+}
+
+impl Source {
+    /// Reads the start of `input`, which is the file at `path`.
+    pub fn open(path: &Path, input: impl Read, options: Options, target: Target) -> anyhow::Result<Self> {
+        let mut head = Vec::new();
+        input.take(HEAD_BYTES).read_to_end(&mut head)?;
+        let dialect = Dialect::of(path, &head, &options, &target)?;
+        let layout = Layout::of(&head, &dialect, &options, &target)?;
+        Ok(Self { head, dialect, layout, options, target, ids: None })
+    }
+
+    /// How much [`Self::open`] has read.
+    pub fn head_bytes(&self) -> u64 {
+        self.head.len() as u64
+    }
+
+    /// The COPY that takes its rows. `table` is a name, and `as_given` is that with any list of columns that the command has.
+    pub fn statement(&self, table: &str, as_given: &str) -> String {
+        let by_header =
+            self.layout.header.as_ref().map(|_| format!("{table} ({})", listed(self.layout.columns.iter().flatten())));
+        let format = if self.dialect.format == Format::Text { "text" } else { "csv" };
+        format!("COPY {} FROM STDIN WITH (FORMAT {format})", by_header.as_deref().unwrap_or(as_given))
+    }
+
+    /// What its user may not expect.
+    pub fn remarks(&self) -> Vec<String> {
+        let header = self.layout.header.as_ref().filter(|header| header.number > 1 || !self.options.header);
+        let missing = listed(self.target.columns.iter().filter(|column| self.layout.field_of(&column.name).is_none()));
+        let missing = (!missing.is_empty())
+            .then(|| format!("These columns are not in the file, and get their defaults: {missing}."));
+        header
+            .map(|it| format!("Line {} is the header, and the rows follow it.", it.number))
+            .into_iter()
+            .chain(missing)
+            .collect()
+    }
+
+    /// `rest` is what [`Self::open`] has left of the file.
+    pub fn rows<'source>(&'source self, rest: impl Read + 'source) -> impl Rows {
+        let is_padded = self.layout.header.as_ref().is_some_and(|header| {
+            let mut pairs = header.cells().zip(header.cells().skip(1));
+            header.cells.len() > 1 && pairs.all(|(left, right)| left.ends_with(b" ") || right.starts_with(b" "))
+        });
+        let lines = self.dialect.lines(self.head.as_slice().chain(rest));
+        SourceRows { source: self, lines, line: Line::default(), is_padded, data: Vec::new() }
+    }
+
+    fn check(&self, line: &Line) -> anyhow::Result<()> {
+        let (Layout { header, columns, .. }, number) = (&self.layout, line.number);
+        self.dialect.confirm(line)?;
+        ensure!(
+            line.cells.len() == columns.len(),
+            "line {number}: the number of fields separated by {:?} is {}, but {} {}: {}",
+            char::from(self.dialect.delimiter),
+            line.cells.len(),
+            if header.is_some() { "the header has" } else { "there is no header, and the columns are" },
+            columns.len(),
+            shown(line.text.trim_ascii_end())
+        );
+        // The header of a second file may come with that file's byte order mark.
+        let cells = line.cells().map(|cell| cell.strip_prefix("\u{feff}".as_bytes()).unwrap_or(cell));
+        ensure!(header.as_ref().is_none_or(|header| header.cells().ne(cells)), "line {number} repeats the header");
+        ensure!(
+            self.dialect.format == Format::Text || self.options.trust_quotes || !self.swallows_row(line),
+            "line {number}: a quote opens a value that takes in later lines, which look like rows. Mend the quote, or give \
+             --trust-quotes if they are one value"
+        );
+        Ok(())
+    }
+
+    /// Two stray quotes, such as ditto marks, are valid CSV for one value that has all the lines between them.
+    fn swallows_row(&self, line: &Line) -> bool {
+        let is_row = |text: &[u8]| {
+            let mut cells = text.split(|&byte| byte == self.dialect.delimiter);
+            cells.clone().count() >= line.cells.len()
+                && match self.layout.owner {
+                    Owner::NamedIn(_) => {
+                        cells.any(|cell| self.target.is_owner(cell.strip_suffix(b"\"").unwrap_or(cell)))
+                    }
+                    Owner::Home(_) => cells.next().map(is_number) == line.cells().next().map(is_number),
+                }
+        };
+        let mut parts = line.text.trim_ascii_end().split(|&byte| byte == b'\n' || byte == b'\r');
+        line.text.contains(&b'"') && parts.clone().skip(1).any(is_row) && parts.next().is_some_and(is_row)
+    }
+
+    /// A program that puts quotes around every field writes a missing value like that too.
+    fn empty_quotes(&self, line: &Line) -> anyhow::Result<&'static [u8]> {
+        ensure!(
+            self.options.empty_quotes.is_some() || !line.cells().all(|cell| cell.starts_with(b"\"")),
+            "line {}: every field has quotes, so \"\" may be NULL or an empty string; give --empty-quotes",
+            line.number
+        );
+        Ok(if self.options.empty_quotes == Some(EmptyQuotes::Null) { b"" } else { EMPTY_QUOTES })
+    }
+
+    /// Semicolons come from the countries that write 1,5 and 1.000 for what others write 1.5 and 1,000.
+    fn with_decimal_point<'cell>(&self, cell: &'cell [u8], line: u64) -> anyhow::Result<Cow<'cell, [u8]>> {
+        let digits = unquoted(cell).trim_ascii();
+        let digits = digits.strip_prefix(b"-").or(digits.strip_prefix(b"+")).unwrap_or(digits);
+        match self.options.decimal {
+            None if self.dialect.delimiter == b';' => ensure!(
+                !matches!(digits, [b'1'..=b'9', .., b'.' | b',', _, _, _] if digits.len() <= 7),
+                "line {line}: {} may have a fraction, or a separator of thousands; give --decimal",
+                shown(cell)
+            ),
+            Some(Decimal::Comma) => {
+                ensure!(
+                    !cell.contains(&b'.'),
+                    "line {line}: {} has a point; save numbers with no separator of thousands",
+                    shown(cell)
+                )
+            }
+            _ => return Ok(cell.into()),
+        }
+        Ok(cell.iter().map(|&byte| if byte == b',' { b'.' } else { byte }).collect())
+    }
+}
+
+impl SourceRows<'_> {
+    /// Moves to the next line that should be a row.
+    fn advance(&mut self) -> anyhow::Result<bool> {
+        let Source { layout, dialect, .. } = self.source;
+        // To COPY, an empty line is a row of one empty string.
+        let keeps_blanks = dialect.format == Format::Text && layout.columns.len() == 1;
+        let mut end_marker = None;
+        while self.lines.read(&mut self.line)? {
+            let line = &self.line;
+            if line.is_blank() && !keeps_blanks || layout.header.as_ref().is_some_and(|it| line.number <= it.number) {
+                continue;
+            }
+            match end_marker {
+                Some(end) => ensure!(
+                    line.cells.len() < layout.columns.len(),
+                    "line {end}: \\. ends the data, but rows follow it"
+                ),
+                None if line.cells().eq([b"\\."]) => end_marker = Some(line.number),
+                None => return Ok(true),
+            }
+        }
+        Ok(false)
+    }
+}
+
+impl Rows for SourceRows<'_> {
+    fn next(&mut self) -> anyhow::Result<Option<Row<'_>>> {
+        if !self.advance()? {
+            return Ok(None);
+        }
+        let Self { source, line, data, is_padded, .. } = self;
+        source.check(line)?;
+        let (number, is_text) = (line.number, source.dialect.format == Format::Text);
+        let cell = |at: usize| if *is_padded { line.cell(at).trim_ascii() } else { line.cell(at) };
+        data.clear();
+        for (at, column) in source.layout.columns.iter().enumerate() {
+            let (cell, field) = (cell(at), at + 1);
+            let Some(column) = column else {
+                let is_skipped = source.layout.header.as_ref().is_some_and(|header| !is_blank(header.cell(at)));
+                ensure!(
+                    is_skipped || is_blank(cell),
+                    "line {number}: field {field} has {}, but no name in the header",
+                    shown(cell)
+                );
+                continue;
+            };
+            ensure!(
+                is_text || !line.cell(at).starts_with(b" ") || !cell.trim_ascii_start().starts_with(b"\""),
+                "line {number}: field {field} has a blank before its opening quote"
+            );
+            let cell = if cell == EMPTY_QUOTES && !is_text { source.empty_quotes(line)? } else { cell };
+            let cell = if column.has_fractions { source.with_decimal_point(cell, number)? } else { cell.into() };
+            if is_text {
+                data.extend_from_slice(&cell)
+            } else {
+                write_csv(&cell, data)
+            }
+            data.push(if is_text { b'\t' } else { b',' });
+        }
+        data.pop();
+        data.push(b'\n');
+        source.ids.iter().for_each(|ids| ids.note(unquoted(cell(ids.field))));
+        let owner = match &source.layout.owner {
+            Owner::NamedIn(field) => unquoted(cell(*field)),
+            Owner::Home(home) => home.as_bytes(),
+        };
+        Ok(Some(Row { line: number, owner, data }))
+    }
+}
+
+/// A cell that has quotes around it is right for COPY as it is. Any other gets them if it needs them, so an empty one stays NULL.
+fn write_csv(cell: &[u8], data: &mut Vec<u8>) {
+    if cell.starts_with(b"\"") || !cell.iter().any(|&byte| byte == b'"' || byte == b',') && cell != b"\\." {
+        return data.extend_from_slice(cell);
+    }
+    data.push(b'"');
+    for &byte in cell {
+        data.extend(std::iter::repeat_n(byte, if byte == b'"' { 2 } else { 1 }));
+    }
+    data.push(b'"');
+}
+
+#[cfg(test)]
+mod tests;
