@@ -41,6 +41,8 @@ One file for each key decision: the problem, the options with their numbers, wha
 - [Changing the placement while bookings run](changing-placement.md)
 - [Retiring a port, alive or lost](retiring.md)
 - [One memory budget, and bulk loads](memory-and-loading.md)
+- [Reading files as people save them](reading-files.md)
+- [A request id travels with its transaction](ids-with-their-transactions.md)
 - [Too much work, and too many logins](overload.md)
 - [A flight recorder, and the stalls that it showed](flight-recorder.md)
 - [Stopping a node without breaking a request](graceful-stop.md)

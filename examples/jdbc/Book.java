@@ -90,17 +90,16 @@ public class Book {
     /** Auto-commit is on, so the call is a whole transaction, and a repeat gets the first answer. */
     static String attempt(DataSource pool, UUID requestId, int slot) throws SQLException {
         try (var connection = pool.getConnection();
-                var nameRequest = connection.createStatement();
-                var call = connection.prepareStatement("SELECT book(?, ?, ?, ?, ?)")) {
-            nameRequest.execute("SET tidemark.request_id = '" + requestId + "'");
-            call.setString(1, "SGSIN");
-            call.setInt(2, 7);
-            call.setInt(3, slot);
-            call.setLong(4, 4711);
-            call.setArray(5, connection.createArrayOf("text", new String[] {"NLRTM", "DEHAM", "BEANR"}));
+                var call = connection.prepareStatement("SELECT tidemark.request_id(?), book(?, ?, ?, ?, ?)")) {
+            call.setString(1, requestId.toString());
+            call.setString(2, "SGSIN");
+            call.setInt(3, 7);
+            call.setInt(4, slot);
+            call.setLong(5, 4711);
+            call.setArray(6, connection.createArrayOf("text", new String[] {"NLRTM", "DEHAM", "BEANR"}));
             var rows = call.executeQuery();
             rows.next();
-            return rows.getString(1);
+            return rows.getString("book");
         }
     }
 }

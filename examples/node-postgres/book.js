@@ -26,12 +26,10 @@ function poolsFor(dsn) {
 }
 
 async function attempt(pool, requestId, slot) {
-  // Both statements must go over the same connection.
   const client = await pool.connect()
   try {
-    await client.query(`SET tidemark.request_id = ${client.escapeLiteral(requestId)}`)
-    const values = ['SGSIN', 7, slot, 4711, ['NLRTM', 'DEHAM', 'BEANR']]
-    const { rows } = await client.query('SELECT book($1, $2, $3, $4, $5)', values)
+    const values = [requestId, 'SGSIN', 7, slot, 4711, ['NLRTM', 'DEHAM', 'BEANR']]
+    const { rows } = await client.query('SELECT tidemark.request_id($1), book($2, $3, $4, $5, $6)', values)
     client.release()
     return rows[0].book
   } catch (error) {

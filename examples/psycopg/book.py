@@ -11,7 +11,6 @@ import uuid
 from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
-from psycopg import sql
 from psycopg_pool import ConnectionPool
 
 # The outcome is unknown, or the refusal is one that passes. See docs/errors.md.
@@ -39,9 +38,8 @@ def time_limit(connection):
 
 def attempt(pool, request_id, slot):
     with pool.connection(timeout=ANSWER_SECONDS) as connection, time_limit(connection):
-        connection.execute(sql.SQL("SET tidemark.request_id = {}").format(request_id), prepare=False)
-        arguments = ("SGSIN", 7, slot, 4711, ["NLRTM", "DEHAM", "BEANR"])
-        return connection.execute("SELECT book(%s, %s, %s, %s, %s)", arguments).fetchone()[0]
+        arguments = (request_id, "SGSIN", 7, slot, 4711, ["NLRTM", "DEHAM", "BEANR"])
+        return connection.execute("SELECT tidemark.request_id(%s), book(%s, %s, %s, %s, %s)", arguments).fetchone()[1]
 
 
 def book(pools, slot):

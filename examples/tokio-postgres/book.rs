@@ -85,8 +85,7 @@ async fn book(site: Arc<Site>, slot: i32) -> Result<String> {
 
 async fn attempt(pool: &Pool, request_id: u128, slot: i32) -> Result<String, PoolError> {
     let client = pool.get().await?;
-    let call = client.prepare_cached("SELECT book($1, $2, $3, $4, $5)").await?;
-    client.batch_execute(&format!("SET tidemark.request_id = '{request_id:x}'")).await?;
-    let calls = ["NLRTM", "DEHAM", "BEANR"];
-    Ok(client.query_one(&call, &[&"SGSIN", &7, &slot, &4711_i64, &calls]).await?.get(0))
+    let call = client.prepare_cached("SELECT tidemark.request_id($1), book($2, $3, $4, $5, $6)").await?;
+    let (request_id, calls) = (format!("{request_id:x}"), ["NLRTM", "DEHAM", "BEANR"]);
+    Ok(client.query_one(&call, &[&request_id, &"SGSIN", &7, &slot, &4711_i64, &calls]).await?.get("book"))
 }

@@ -21,7 +21,7 @@ def request(site, id, *steps):
     Returns the rows, tags and position, or an error's code.
     """
     connection, seen = connect(site, sslmode="disable"), []
-    sql(connection, f"SET statement_timeout = '60s'; SET tidemark.request_id = '{id}'")
+    sql(connection, f"SET statement_timeout = '60s'; SET tidemark.direct_connection = on; SET tidemark.request_id = '{id}'")
     with socket.socket(fileno=os.dup(connection.fileno())) as raw, raw.makefile("rb") as reader:
         raw.settimeout(120)
         for step in *steps, (query("SHOW tidemark.position"), b"Z"):

@@ -159,6 +159,10 @@ pub struct Settings {
     #[cbor(n(6), default)]
     #[serde(default)]
     pub late_tables: BTreeSet<String>,
+    /// `tidemark.direct_connection`, for a session that has no value of its own or from its role.
+    #[cbor(n(7), default)]
+    #[serde(default)]
+    pub direct_connection: bool,
 }
 
 impl Default for Settings {
@@ -171,6 +175,7 @@ impl Default for Settings {
             admin_sites: BTreeSet::new(),
             scope: Scope::default(),
             late_tables: BTreeSet::new(),
+            direct_connection: false,
         }
     }
 }

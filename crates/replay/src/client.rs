@@ -160,7 +160,7 @@ impl<'a> Client<'a> {
             settings += &format!("SET tidemark.at = '{}';", self.latest.lock());
         }
         if request.has_id && !request.statements().any(|statement| statement.kind == "id-in-request") {
-            settings += &format!("SET tidemark.request_id = 'r{id}';");
+            settings += &format!("SET tidemark.direct_connection = on; SET tidemark.request_id = 'r{id}';");
         }
         if request.statements().any(Statement::may_drop_values) {
             settings += "SET tidemark.scope = 'all';";

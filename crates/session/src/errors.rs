@@ -121,6 +121,25 @@ pub fn already_committed(position: Position) -> SqlError {
     SqlError::new(sqlstate::ALREADY_COMMITTED, message).with_detail(position.to_string())
 }
 
+/// For a block that has shown only its first statements. Another request may begin with the same.
+pub fn request_id_used(position: Position) -> SqlError {
+    let message =
+        format!("this request id has been used by a transaction that began like this one, at position {position}");
+    SqlError::new(sqlstate::ALREADY_COMMITTED, message).with_detail(position.to_string()).with_hint(
+        "This attempt wrote nothing. If no other request has had this id, that transaction was this request. To have them \
+         compared, send the whole block in one piece: another request gets 55T06.",
+    )
+}
+
+pub fn stray_request_id() -> SqlError {
+    SqlError::new(sqlstate::NO_ACTIVE_SQL_TRANSACTION, "tidemark.request_id was set apart from its transaction")
+        .with_detail("A pooler could give it to another client's transaction.")
+        .with_hint(
+            "Use SELECT tidemark.request_id($1), ... or send the SET before its query in the same string, pipeline or block. \
+             If no pooler shares this connection, you may SET tidemark.direct_connection = on.",
+        )
+}
+
 /// For a request without BEGIN that waits for an answer which it cannot be given. It may yet go on otherwise than the first attempt.
 /// Its client must not take this for a failure and go on under a new id, so the code is that of an unknown outcome.
 pub fn may_be_repeat(position: Position, lacks_lock: bool) -> SqlError {

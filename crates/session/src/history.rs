@@ -45,7 +45,7 @@ impl History {
     /// `receipt` is that of the run that failed, if it got as far as one.
     pub fn note_failure(&mut self, cause: Cause, receipt: Option<&Receipt>) {
         match (cause, receipt) {
-            (Cause::AlreadyCommitted(_), Some(receipt)) => self.note_commit(receipt.clone()),
+            (Cause::AlreadyCommitted(_) | Cause::RequestIdUsed(_), Some(receipt)) => self.note_commit(receipt.clone()),
             (Cause::StaleStatement(statement, _), Some(receipt)) => {
                 self.stalled_statements.retain(|(other, _)| other.text != statement.text);
                 if receipt.lag >= STALLED_LAG_MIN {

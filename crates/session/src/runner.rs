@@ -350,6 +350,7 @@ impl<H: Host> Runner<H> {
                 let row = row.as_ref().and_then(|key| self.peek(|access| self.describe_row(key, access))?.ok());
                 errors::answer_changed(call + 1, row)
             }
+            Cause::RequestIdUsed(position) => errors::request_id_used(*position),
             Cause::AlreadyCommitted(position) => errors::already_committed(*position),
         }
     }

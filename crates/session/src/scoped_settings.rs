@@ -75,6 +75,11 @@ impl ScopedSettings {
             && self.on_commit.as_ref().is_some_and(|lasting| lasting.request_id != self.request_id)
     }
 
+    /// Whether a commit would leave an id waiting on a connection that other clients may share.
+    pub fn has_stray_request_id(&self) -> bool {
+        self.on_commit.as_ref().unwrap_or(&self.current).has_stray_request_id()
+    }
+
     pub fn end_transaction(&mut self, committed: bool) {
         let (on_commit, on_rollback) = (self.on_commit.take(), self.on_rollback.take());
         if let Some(restored) = if committed { on_commit } else { on_rollback } {

@@ -8,15 +8,15 @@ use std::time::Duration;
 use tidemark_base::Position;
 use tidemark_core::Freshness;
 use tidemark_sql::setting::{
-    AT, INHERITED, KNOWN_DUMP_EDITION, Kind, Known, LOGIN_TIME_ZONE, RESTORING, TEXT_KEYS_NAME_OWNERS,
-    TRUST_EXISTING_ROWS, USE_UNACCEPTED_ROWS, WITHOUT_SITES, WRITE_OWNERS, changed, check_free, inherited, known,
-    parse_duration, show_duration,
+    AT, DIRECT_CONNECTION, INHERITED, KNOWN_DUMP_EDITION, Kind, Known, LOGIN_TIME_ZONE, RESTORING,
+    TEXT_KEYS_NAME_OWNERS, TRUST_EXISTING_ROWS, USE_UNACCEPTED_ROWS, WITHOUT_SITES, WRITE_OWNERS, changed, check_free,
+    inherited, known, parse_duration, show_duration,
 };
 pub use tidemark_sql::setting::{KNOWN, parse_bool, unrecognized};
 use tidemark_sql::{Column, SettingCall};
 use tidemark_value::{ChangedSettings, Result, SqlError, Type, sqlstate};
 
-const VALUE_BYTES_MAX: usize = 1024;
+pub const VALUE_BYTES_MAX: usize = 1024;
 const NAME_BYTES_MAX: usize = 256;
 const CUSTOM_SETTINGS_MAX: usize = 100;
 const INTERVAL_STYLES: [&str; 2] = ["postgres", "iso_8601"];
@@ -28,6 +28,8 @@ pub struct Settings {
     pub at: Option<Position>,
     /// For the transaction of the next query, which takes it away.
     pub request_id: Option<String>,
+    /// Whether the client has said that no pooler shares its connection.
+    pub is_direct_connection: bool,
     pub statement_timeout: Option<Duration>,
     /// The role's limit, to which a longer `statement_timeout`, or none, is cut.
     statement_time_max: Option<Duration>,
@@ -110,7 +112,7 @@ impl Settings {
                 result => result?,
             }
         }
-        Ok(settings)
+        if settings.has_stray_request_id() { Err(crate::errors::stray_request_id()) } else { Ok(settings) }
     }
 
     /// For a login at a node that cannot write just now. A client with `target_session_attrs=read-write` then tries its next host.
@@ -135,6 +137,7 @@ impl Settings {
             "tidemark.after" => self.freshness.after = given.map(|after| parse_position(name, after)).transpose()?,
             "tidemark.at" => self.at = given.map(|at| parse_position(name, at)).transpose()?,
             "tidemark.request_id" => self.request_id = given.map(str::to_owned),
+            DIRECT_CONNECTION => self.is_direct_connection = parse_bool(name, value)?,
             "statement_timeout" => self.statement_timeout = timeout()?.into_iter().chain(self.statement_time_max).min(),
             "idle_in_transaction_session_timeout" => self.idle_in_transaction_timeout = timeout()?,
             "default_transaction_read_only" => self.default_read_only = parse_bool(name, value)?,
@@ -171,13 +174,18 @@ impl Settings {
         }
         if !name.starts_with("tidemark.")
             || [AT, KNOWN_DUMP_EDITION].contains(&name)
-            || inherited(name).is_some()
+            || inherited(name).is_some() && name != DIRECT_CONNECTION
             || [RESTORING, TEXT_KEYS_NAME_OWNERS, TRUST_EXISTING_ROWS, USE_UNACCEPTED_ROWS, WITHOUT_SITES, WRITE_OWNERS]
                 .contains(&name)
         {
             self.note_change(name);
         }
         Ok(())
+    }
+
+    /// Whether an id waits where another client's query could take it.
+    pub fn has_stray_request_id(&self) -> bool {
+        self.request_id.is_some() && !self.is_direct_connection
     }
 
     pub fn login_time_zone(&self) -> Option<&str> {
@@ -222,6 +230,7 @@ impl Settings {
             "tidemark.after" => self.freshness.after.map(|after| after.to_string()).unwrap_or_default(),
             "tidemark.at" => self.at.map(|at| at.to_string()).unwrap_or_default(),
             "tidemark.request_id" => self.request_id.clone().unwrap_or_default(),
+            DIRECT_CONNECTION => show_bool(self.is_direct_connection),
             "statement_timeout" => show_duration(self.statement_timeout.unwrap_or_default()),
             "idle_in_transaction_session_timeout" => {
                 show_duration(self.idle_in_transaction_timeout.unwrap_or_default())

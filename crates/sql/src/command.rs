@@ -39,7 +39,7 @@ pub enum Command {
     Reset(Option<String>),
     /// No name means `ALL`.
     Show(Option<String>),
-    /// A SELECT of nothing but calls of `set_config` and `current_setting`.
+    /// A SELECT of nothing but calls of `set_config`, `current_setting` and `tidemark.request_id`.
     Setting(Vec<SettingCall>),
     Discard(Discard),
     Declare(Declaration),
@@ -104,6 +104,8 @@ pub struct SettingCall {
     pub change: Option<(Argument, bool)>,
     /// Whether an unknown name gives NULL.
     pub missing_ok: bool,
+    /// Whether it is `tidemark.request_id()`, whose value may not be empty.
+    pub names_request: bool,
     /// The name of the result's column.
     pub label: String,
 }

@@ -55,6 +55,7 @@ pub use indexing::{ALL_ROWS, unbuilt_indexes};
 pub use naming::{describe_key, describe_key_to, table_homes, table_layouts, table_name, table_names};
 pub use role::{Grantee, Group, Rights, Role, Verifier};
 pub use run::take_changed_rows;
+pub use syntax::request_id::request_id_in;
 pub use syntax::{NAME_BYTES_MAX, barred_from_blocks, split, split_paying};
 pub use system::DATABASE_NAME;
 pub use validation::{Finding, Validation, ValidationStep};

@@ -41,12 +41,22 @@ pub struct Inherited {
     pub of_cluster: fn(&Settings) -> &'static str,
 }
 
-/// Each is also among the [`KNOWN`], as [`Kind::Free`].
-pub const INHERITED: &[Inherited] = &[Inherited {
-    name: SCOPE,
-    parse: |value| parse_scope(value).map(Scope::as_str),
-    of_cluster: |cluster| cluster.scope.as_str(),
-}];
+/// Each is also among the [`KNOWN`].
+pub const INHERITED: &[Inherited] = &[
+    Inherited {
+        name: SCOPE,
+        parse: |value| parse_scope(value).map(Scope::as_str),
+        of_cluster: |cluster| cluster.scope.as_str(),
+    },
+    Inherited {
+        name: DIRECT_CONNECTION,
+        parse: |value| parse_bool(DIRECT_CONNECTION, value).map(|is_on| if is_on { "on" } else { "off" }),
+        of_cluster: |cluster| if cluster.direct_connection { "on" } else { "off" },
+    },
+];
+
+/// Says that no pooler shares the connection, so that a request id may be set for the next transaction.
+pub const DIRECT_CONNECTION: &str = "tidemark.direct_connection";
 
 /// See [`Scope`].
 pub const SCOPE: &str = "tidemark.scope";
@@ -171,6 +181,7 @@ pub const KNOWN: &[Known] = &[
     quiet("tcp_keepalives_interval", Kind::Free("0")),
     quiet("tidemark.after", Kind::Field("")),
     quiet(AT, Kind::Field("")),
+    quiet(DIRECT_CONNECTION, Kind::Field("off")),
     quiet(KNOWN_DUMP_EDITION, Kind::Free("")),
     quiet("tidemark.lag_ms", Kind::Session),
     quiet("tidemark.max_lag", Kind::Field("")),

@@ -62,7 +62,8 @@ impl Connection {
     pub async fn apply(&self, file: &Source, request_id: &str) -> anyhow::Result<()> {
         self.run(&format!("SET statement_timeout = {}", PATIENCE.as_millis())).await?;
         let attempt = || async {
-            self.attempt(&format!("SET tidemark.request_id = '{request_id}'")).await?;
+            self.attempt(&format!("SET tidemark.direct_connection = on; SET tidemark.request_id = '{request_id}'"))
+                .await?;
             self.attempt(&file.text).await
         };
         let Err(error) = insist(attempt).await else { return Ok(()) };

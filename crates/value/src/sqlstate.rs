@@ -62,7 +62,7 @@ conditions! {
     NO_COPY_HELD = b"55T03",
     /// The change feed no longer has what was asked for, or that may be from another history.
     CHANGES_TRIMMED = b"55T04",
-    /// A transaction with this request id has already committed.
+    /// The request id is used, by a transaction with the same statements as far as this one has shown them.
     ALREADY_COMMITTED = b"55T05",
     /// The request id was used by a transaction with other statements or parameters.
     REQUEST_ID_TAKEN = b"55T06",

@@ -7,7 +7,7 @@ from common import *
 
 TEXT = "INSERT INTO t VALUES (1); SELECT count(*) FROM pg_namespace WHERE nspname = 'spare'; INSERT INTO t VALUES (2); COPY t FROM STDIN"
 
-with cluster("[sites]\nA = 1\n", "--memory", "256") as (folder, sites):
+with cluster(DIRECT, "--memory", "256") as (folder, sites):
     a, told = connect(sites["A"]), []
     sql(a, "CREATE TABLE t (id integer)")
     for _ in range(2):

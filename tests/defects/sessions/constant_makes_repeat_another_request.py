@@ -3,7 +3,7 @@
 
 Promises: a repeated block gets 55T05 (P74), and only other statements get 55T06 (P75).
 """
-from common import attempt, cluster, connect, sql, verdict
+from common import DIRECT, attempt, cluster, connect, sql, verdict
 
 BLOCK = ["BEGIN", "SELECT 1", "INSERT INTO log VALUES (1)", "COMMIT"]
 
@@ -17,7 +17,7 @@ def request(client, id, is_apart, block):
     return "done"
 
 
-with cluster("[sites]\nA = 1\n", "--memory", "128") as (_, sites):
+with cluster(DIRECT, "--memory", "128") as (_, sites):
     client, got = connect(sites["A"]), []
     sql(client, "SET statement_timeout = '60s'")
     sql(client, "CREATE TABLE log (n int)")

@@ -3,11 +3,11 @@
 
 Promise: once a transaction may have taken effect, its client is told that it did, or 40003 (P6).
 """
-from common import attempt, cluster, connect, sql, verdict
+from common import DIRECT, attempt, cluster, connect, sql, verdict
 
 LOCK, ADD = "SELECT pg_advisory_xact_lock(1)", "INSERT INTO log VALUES (1)"
 
-with cluster("[sites]\nA = 1\n", "--memory", "128") as (_, sites):
+with cluster(DIRECT, "--memory", "128") as (_, sites):
     first, repeat = connect(sites["A"]), connect(sites["A"])
     sql(first, "SET statement_timeout = '60s'; CREATE TABLE log (n int)")
     for client in first, repeat:

@@ -3,11 +3,11 @@
 
 A driver without auto-commit sends that BEGIN unasked. Promise: a transaction with a request id takes effect at most once (P73).
 """
-from common import attempt, cluster, connect, sql, verdict
+from common import DIRECT, attempt, cluster, connect, sql, verdict
 
 PINGS = [["BEGIN", "SELECT 1", "ROLLBACK"], ["BEGIN; SELECT 1", "ROLLBACK"], ["BEGIN", "SELECT 1", "COMMIT"]]
 
-with cluster("[sites]\nA = 1\n", "--memory", "128") as (_, sites):
+with cluster(DIRECT, "--memory", "128") as (_, sites):
     client, wrong = connect(sites["A"]), []
     sql(client, "SET statement_timeout = '60s'")
     sql(client, "CREATE TABLE log (n int)")

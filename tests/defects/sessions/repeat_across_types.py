@@ -5,7 +5,7 @@ Promises: a repeat gets the first answer, or 55T05 in a block (P74), and other p
 """
 import asyncio, datetime, decimal, importlib.util
 from psycopg2.extensions import parse_dsn
-from common import cluster, connect, not_staged, sql, verdict
+from common import DIRECT, cluster, connect, not_staged, sql, verdict
 
 if not importlib.util.find_spec("asyncpg"):
     not_staged("it needs python3-asyncpg")
@@ -61,6 +61,6 @@ async def main(site):
     return wrong
 
 
-with cluster("[sites]\nA = 1\n", "--memory", "128") as (_, sites):
+with cluster(DIRECT, "--memory", "128") as (_, sites):
     wrong = asyncio.run(main(sites["A"]))
     verdict(bool(wrong), "; ".join(wrong) or "every request was recognised")

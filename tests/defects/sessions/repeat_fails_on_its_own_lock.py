@@ -5,7 +5,7 @@ Promise: once a transaction may have taken effect, its client is told that it di
 """
 import itertools
 from concurrent.futures import ThreadPoolExecutor, wait
-from common import attempt, cluster, connect, sql, verdict
+from common import DIRECT, attempt, cluster, connect, sql, verdict
 
 ADD, numbers, wrong = "INSERT INTO log VALUES (1)", itertools.count(1), []
 
@@ -40,7 +40,7 @@ def expect(what, told, *due):
     wrong.extend([f"{what} got {told}"] * (told not in due))
 
 
-with cluster("[sites]\nA = 1\n", "--memory", "128") as (_, sites), ThreadPoolExecutor() as pool:
+with cluster(DIRECT, "--memory", "128") as (_, sites), ThreadPoolExecutor() as pool:
     sql(admin := connect(site := sites["A"]), "SET statement_timeout = '60s'; CREATE TABLE log (n int)")
     sql(admin, "CREATE ROLE clerk LOGIN PASSWORD 'secret'; GRANT tidemark_writer TO clerk")
     brief = "SET lock_timeout = '20ms'"

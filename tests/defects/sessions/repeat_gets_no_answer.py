@@ -4,7 +4,7 @@
 It is told, truly, that it has committed (55T05). If it waits midway, and so may yet be another request, it gets 40003 with the position.
 Nothing takes effect twice. Broken: a repeat gets the first answer, and only a block gets 55T05 (P74).
 """
-from common import cluster, connect, not_staged, sql, verdict
+from common import DIRECT, cluster, connect, not_staged, sql, verdict
 from pipelines import at_once, flushed, message, query, request
 
 ADD, RANDOM = "INSERT INTO log (n) VALUES (1) RETURNING *", "SELECT random() FROM log LIMIT 1"
@@ -14,7 +14,7 @@ def name(id):
     return f"SET tidemark.request_id = '{id}'"
 
 
-with cluster("[sites]\nA = 1\n", "--memory", "128") as (_, sites):
+with cluster(DIRECT, "--memory", "128") as (_, sites):
     site, firsts, again = sites["A"], {}, {}
     admin = connect(site)
     sql(admin, "SET statement_timeout = '60s'")

@@ -5,7 +5,7 @@ Promise: a repeat gets the first answer (P74). The driver keeps the statement, s
 """
 import asyncio, importlib.util
 from psycopg2.extensions import parse_dsn
-from common import cluster, connect, not_staged, sql, verdict
+from common import DIRECT, cluster, connect, not_staged, sql, verdict
 
 if not importlib.util.find_spec("asyncpg"):
     not_staged("it needs python3-asyncpg")
@@ -25,7 +25,7 @@ async def insert(site, *ids):
     return told
 
 
-with cluster("[sites]\nA = 1\n", "--memory", "128") as (_, sites):
+with cluster(DIRECT, "--memory", "128") as (_, sites):
     admin = connect(sites["A"])
     sql(admin, "SET statement_timeout = '60s'")
     sql(admin, "CREATE TABLE log (n int)")

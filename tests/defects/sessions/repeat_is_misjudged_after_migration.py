@@ -8,7 +8,7 @@ Another request may also get the statement's own error, since that says "no effe
 """
 import asyncio, importlib.util, io
 from psycopg2.extensions import parse_dsn
-from common import cluster, connect, not_staged, sql, verdict
+from common import DIRECT, cluster, connect, not_staged, sql, verdict
 
 if not importlib.util.find_spec("asyncpg"):
     not_staged("it needs python3-asyncpg")
@@ -43,7 +43,7 @@ async def send(login, request, table, value):
         await connection.close()
 
 
-with cluster("[sites]\nA = 1\n", "--memory", "128") as (_, sites):
+with cluster(DIRECT, "--memory", "128") as (_, sites):
     admin, login, wrong = connect(sites["A"]), parse_dsn(sites["A"]["dsn"]), []
     for number, (name, request, change, value, due) in enumerate(CASES):
         sql(admin, f"CREATE TABLE t{number} (n integer)")

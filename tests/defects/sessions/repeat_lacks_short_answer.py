@@ -3,13 +3,13 @@
 
 Promise: a repeat gets the first answer and position (P74). It must never get the answer to another statement, or a lock that it lacks.
 """
-from common import attempt, cluster, connect, sql, verdict
+from common import DIRECT, attempt, cluster, connect, sql, verdict
 from pipelines import at_once, flushed, query, request
 
 ADD, READ, TRY = "INSERT INTO log VALUES (1) RETURNING random()", "SELECT count(*) FROM log", "SELECT pg_try_advisory_xact_lock(1)"
 WAIT = "SELECT pg_advisory_xact_lock(1) IS NULL AS it"
 
-with cluster("[sites]\nA = 1\n", "--memory", "128") as (_, sites):
+with cluster(DIRECT, "--memory", "128") as (_, sites):
     site, wrong = sites["A"], []
     sql(admin := connect(site), "SET statement_timeout = '60s'; CREATE TABLE log (n int)")
 

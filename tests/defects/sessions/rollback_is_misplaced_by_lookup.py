@@ -4,7 +4,7 @@
 Promise: a repeated block gets 55T05, and only another request gets 55T06 (P74, P75).
 """
 from itertools import product
-from common import attempt, cluster, connect, not_staged, sql, verdict
+from common import DIRECT, attempt, cluster, connect, not_staged, sql, verdict
 from pipelines import at_once, flushed, query, request
 
 ONE, TWO = "INSERT INTO log VALUES (1)", "INSERT INTO log VALUES (2)"
@@ -18,7 +18,7 @@ WAYS = {
 }
 OPEN, WAIT = "BEGIN; SET lock_timeout = '20ms'; SAVEPOINT a", "SELECT pg_advisory_xact_lock(1)"
 
-with cluster("[sites]\nA = 1\n", "--memory", "128") as (_, sites):
+with cluster(DIRECT, "--memory", "128") as (_, sites):
     site, wrong, due = sites["A"], [], []
     sql(admin := connect(site), "SET statement_timeout = '60s'; CREATE TABLE log (n int)")
     for id, (lookup, way, kept) in enumerate(product(LOOKUPS, ["in one string", "before BEGIN"], KEEPS)):

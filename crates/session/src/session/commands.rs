@@ -11,7 +11,7 @@ use crate::history::RECEIPT_SETTINGS;
 use crate::protocol::reply::{self, Formats};
 use crate::replies::{Shown, Style};
 use crate::savepoints::Savepoint;
-use crate::settings::{self, KNOWN, Settings};
+use crate::settings::{self, KNOWN, Settings, VALUE_BYTES_MAX};
 use crate::transaction::Ending;
 
 /// What keeping a savepoint costs, with settings of its own.
@@ -253,6 +253,9 @@ impl<H: Host> Session<H> {
     fn call_setting(&mut self, call: &SettingCall, parameters: &[Value]) -> Result<Shown> {
         let name = text(&call.name, parameters)?.map(|name| name.to_ascii_lowercase());
         if let Some((value, local)) = &call.change {
+            if call.names_request {
+                request_id(value, parameters)?;
+            }
             let no_name = || SqlError::new(sqlstate::NULL_VALUE_NOT_ALLOWED, "SET requires parameter name");
             self.set(name.as_deref().ok_or_else(no_name)?, text(value, parameters)?.as_deref(), *local)?;
         }
@@ -318,6 +321,15 @@ pub fn parameter_oids(command: &Command, mut oids: Vec<u32>) -> Vec<u32> {
     }
     let is_unknown = |oid| Type::from_oid(oid) == Some(Type::Unknown);
     oids.into_iter().map(|oid| if is_unknown(oid) { Type::Text.oid() } else { oid }).collect()
+}
+
+/// The value of an argument of `tidemark.request_id()`. Without one, its client would wrongly think the request safe to repeat.
+pub(super) fn request_id(argument: &Argument, parameters: &[Value]) -> Result<String> {
+    text(argument, parameters)?.filter(|id| (1..=VALUE_BYTES_MAX).contains(&id.len())).ok_or_else(|| {
+        SqlError::invalid_parameter(format!(
+            "a request id must have from 1 to {VALUE_BYTES_MAX} bytes, and not be null"
+        ))
+    })
 }
 
 fn text(argument: &Argument, parameters: &[Value]) -> Result<Option<String>> {

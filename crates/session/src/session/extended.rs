@@ -96,7 +96,8 @@ impl<H: Host> Session<H> {
             return Err(tidemark_sql::setting::needs_utc(zone));
         }
         let inferred = if let Kind::Query(it, _) = &prepared.kind { it.declared.is_some().then_some(it) } else { None };
-        let digest = inferred.filter(|_| self.has_request_id()).and_then(|it| Some(sent.digest(it.declared.as_ref()?)));
+        let named = inferred.filter(|it| self.has_request_id() || tidemark_sql::request_id_in(&it.text).is_some());
+        let digest = named.and_then(|it| Some(sent.digest(it.declared.as_ref()?)));
         let values = match self.read_parameters(&sent).await {
             Ok(values) => values,
             Err(error) if let Some((earlier, values)) = Box::pin(self.read_as_first_attempt(&sent, &error)).await? => {

@@ -88,7 +88,7 @@ pub struct Session<H: Host> {
     history: History,
     exchange: Exchange,
     /// The request id of a transaction that failed because a statement must be prepared again, and its first statement. Drivers
-    /// do that and send it again unasked, so the id goes to the next query if that is the same.
+    /// do that and send it again unasked, so on a direct connection the id goes to the next query if that is the same.
     id_for_rerun: Option<(String, Arc<Statement>)>,
 }
 
@@ -328,7 +328,12 @@ impl<H: Host> Session<H> {
         let tables_in_use =
             call.statement.starts_with(&["TRUNCATE", "ALTER", "DROP", "CREATE"]).and_then(|_| self.tables_in_use());
         let call = Call { is_in_block, tables_in_use, ..call };
-        let call = Call { is_lookup: call.is_lookup || self.may_be_pools_ping(&call.statement), ..call };
+        let own_id = match &call.input {
+            Input::Parameters(values) => repeats::own_request_id(&call.statement.text, values)?,
+            _ => None,
+        };
+        let is_lookup = own_id.is_none() && (call.is_lookup || self.may_be_pools_ping(&call.statement));
+        let call = Call { is_lookup, ..call };
         let transaction = self.block.transaction.take().unwrap_or_else(|| self.begin_transaction());
         self.block.transaction = Some(transaction);
         if !call.is_lookup {
@@ -338,8 +343,9 @@ impl<H: Host> Session<H> {
         // A driver may send a look-up of its own between the SET and the query that the id is for.
         if !call.is_lookup {
             let rerun = self.id_for_rerun.take().filter(|(_, statement)| statement.text == call.statement.text);
+            let rerun = rerun.filter(|_| own_id.is_none() && self.settings.is_direct_connection);
             let request_id = self.settings.take_request_id().or(rerun.map(|(request_id, _)| request_id));
-            request_id.map_or(Ok(()), |request_id| transaction.name(request_id))?;
+            request_id.into_iter().chain(own_id).try_for_each(|request_id| transaction.name(request_id))?;
         }
         transaction.add(call, self.exchange.arrived, &self.settings)?;
         let savepoints = self.block.savepoints.state();
@@ -442,6 +448,9 @@ impl<H: Host> Session<H> {
     }
 
     async fn end_transaction(&mut self, ending: Ending) -> Result<()> {
+        if ending == Ending::Commit {
+            self.require_no_stray_request_id()?;
+        }
         if ending == Ending::Commit && self.block.transaction.as_ref().is_some_and(|it| !it.has_request_id()) {
             self.block.name_transaction()?;
         }

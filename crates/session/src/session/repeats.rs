@@ -7,16 +7,33 @@
 use std::sync::Arc;
 
 use tidemark_executor::{End, RequestId, Statement};
-use tidemark_sql::Description;
+use tidemark_sql::{Description, request_id_in};
 use tidemark_value::{Result, SqlError, Type, Value};
 
 use super::Session;
+use super::commands::request_id;
 use super::parameter_types::with_types;
+use crate::block::BlockStatus;
 use crate::parameters::SentParameters;
 use crate::statements::{Kind, Prepared, TypesState};
 use crate::{Host, errors};
 
 impl<H: Host> Session<H> {
+    /// Comes before a commit. A pooler may then give the connection to another client, whose query would take an id that waits.
+    pub(super) fn require_no_stray_request_id(&mut self) -> Result<()> {
+        if !self.settings.has_stray_request_id() {
+            return Ok(());
+        }
+        self.settings.take_request_id();
+        // It came with queries, and only waited because all of them read the catalogs. It ends with those.
+        if self.block.transaction.as_ref().is_some_and(|transaction| transaction.has_only_looked_up_under_id()) {
+            return Ok(());
+        }
+        // A COMMIT that fails ends its block.
+        self.block.status = BlockStatus::None;
+        Err(errors::stray_request_id())
+    }
+
     /// A pool may test the connection between the SET of an id and the query that it is for. It sends that test apart from the SET, perhaps in a block of its own.
     pub(super) fn may_be_pools_ping(&self, statement: &Statement) -> bool {
         let is_apart = !self.exchange.has_set_request_id && !self.block.has_set_request_id;
@@ -88,7 +105,7 @@ impl<H: Host> Session<H> {
         let rerun = self.id_for_rerun.as_ref().filter(|(_, it)| it.text == text).map(|(id, _)| id);
         let unchecked = self.block.transaction.as_ref().filter(|it| it.may_be_repeat()).and_then(|it| it.request());
         let request_id = self.settings.request_id.as_ref().or(self.block.request_id.as_ref()).or(rerun).cloned();
-        request_id.or(unchecked.map(|(id, _)| id))
+        own_request_id(text, &[]).ok().flatten().or(request_id).or(unchecked.map(|(id, _)| id))
     }
 
     /// How the statement was described at the first attempt, if the request id is used and its transaction had one with this `text`.
@@ -116,6 +133,11 @@ impl<H: Host> Session<H> {
             transaction.ends_unlike_first = true;
         }
     }
+}
+
+/// The id that a statement gives its transaction by calling `tidemark.request_id()`.
+pub(super) fn own_request_id(text: &str, parameters: &[Value]) -> Result<Option<String>> {
+    request_id_in(text).map(|argument| request_id(&argument, parameters)).transpose()
 }
 
 /// The class 08 is for a binary value of the wrong length.

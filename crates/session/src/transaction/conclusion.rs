@@ -69,6 +69,8 @@ pub enum Cause {
     StaleStatement(Arc<Statement>, SqlError),
     /// An earlier attempt has committed, at the position in the results, and its answers cannot be repeated.
     AlreadyCommitted(Position),
+    /// The same for a block that has not shown all its calls, and so may be another request.
+    RequestIdUsed(Position),
 }
 
 impl Conclusion {

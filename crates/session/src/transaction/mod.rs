@@ -256,6 +256,11 @@ impl Transaction {
         self.program.process_id
     }
 
+    /// Whether an id has waited while it made a call, and none of its calls could take one.
+    pub fn has_only_looked_up_under_id(&self) -> bool {
+        self.awaits_request_id && self.program.calls.iter().all(|call| call.is_lookup)
+    }
+
     pub fn has_request_id(&self) -> bool {
         self.request_id.is_some()
     }

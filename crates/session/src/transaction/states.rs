@@ -688,9 +688,10 @@ impl Execution {
                 } else {
                     // Only a block is promised `55T05` before it has shown all its calls.
                     let lacks_lock = transaction.lacks_lock(std::mem::take(&mut answers).len());
-                    Some(match self.is_block || self.ending != Ending::StayOpen {
-                        true => Cause::AlreadyCommitted(position),
-                        false => Cause::Error(errors::may_be_repeat(position, lacks_lock)),
+                    Some(match self.ending {
+                        Ending::Commit => Cause::AlreadyCommitted(position),
+                        Ending::StayOpen if !self.is_block => Cause::Error(errors::may_be_repeat(position, lacks_lock)),
+                        Ending::StayOpen | Ending::Rollback => Cause::RequestIdUsed(position),
                     })
                 }
             }

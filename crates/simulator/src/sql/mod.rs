@@ -465,6 +465,7 @@ impl Simulation {
         let mut settings =
             Settings::inherited(&Default::default(), &plan.settings).expect("a plan's settings are valid");
         settings.freshness.after = Some(sql.schema);
+        settings.is_direct_connection = true;
         let identity = is_reader.then(|| Arc::new(reader()));
         let login = Login {
             user: String::new(),

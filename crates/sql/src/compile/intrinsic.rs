@@ -8,8 +8,9 @@ use super::call::is_builtin_schema;
 use super::{Compiler, Typed};
 use crate::advisory::LockCall;
 use crate::catalog::signature;
-use crate::error::{Result, fail, sqlstate};
+use crate::error::{Result, fail, sqlstate, unsupported};
 use crate::plan::{Expr, Intrinsic, Operation};
+use crate::syntax::request_id;
 use crate::syntax::tree::{Call, Expr as Written};
 
 impl Compiler<'_> {
@@ -19,6 +20,7 @@ impl Compiler<'_> {
         let (names, numbers, flags) = (Type::Text.array()?, Type::Int8.array()?, Type::Bool.array()?);
         let (operation, wanted, result): (_, &[Type], _) = match (call.name.name.as_str(), call.arguments.len()) {
             _ if !call.named.is_empty() => return Ok(None),
+            (_, 1) if request_id::is_called_by(call) => return self.request_id(&call.arguments[0]).map(Some),
             ("local_site", 0) if is_ours => (Operation::LocalSite, &[], Type::Text),
             ("new_row_id", 0) if is_ours => (Operation::NewRowId, &[], Type::Uuid),
             ("feed_cursor", 2) if is_ours => (Operation::FeedCursor, &[Type::Text, Type::Text], Type::Text),
@@ -80,6 +82,17 @@ impl Compiler<'_> {
         self.unit.sequences.extend(sequence.as_ref().map(|sequence| sequence.name.clone()));
         let intrinsic = Intrinsic { operation, sequence, arguments, is_for_identity: self.in_identity_default };
         Ok(Some(Typed::new(Expr::Intrinsic(Box::new(intrinsic)), result)))
+    }
+
+    /// The session has named the transaction by the time that this runs, so it only gives its argument back.
+    fn request_id(&mut self, written: &Written) -> Result<Typed> {
+        let hint = "Call it in the statement that the client sends, with a string or a parameter: SELECT tidemark.request_id($1), book(...).";
+        let refusal = || unsupported("this use of tidemark.request_id()", hint);
+        if self.request_id.is_none() || request_id::argument(written) != self.request_id {
+            return Err(refusal().into());
+        }
+        let typed = self.expr(written)?;
+        Ok(Typed::new(self.cast(typed, Type::Text, CastContext::Explicit)?.ok_or_else(refusal)?, Type::Text))
     }
 }
 

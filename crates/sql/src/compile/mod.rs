@@ -101,6 +101,8 @@ struct Compiler<'run> {
     unit: Unit,
     /// `$1` and so on. One whose type is still unknown is in the slot with its own index.
     parameters: Vec<(Slot, Type)>,
+    /// What the session takes for the id of the request. Only a statement from a client has one.
+    request_id: Option<crate::Argument>,
     /// Innermost last, as are the `variables`.
     scopes: Vec<Scope>,
     variables: Vec<Variable>,
@@ -190,6 +192,7 @@ pub fn compile_statement(text: &str, declared: &[Type], access: &mut dyn Access)
     if let Statement::Data(_) | Statement::Explain(_) = statement {
         let mut types = declared.to_vec();
         types.resize(declared.len().max(parameter_count(text)), Type::Unknown);
+        compiler.request_id = crate::request_id_in(text);
         compiler.parameters = types.into_iter().map(|of| (compiler.allocate(1), of)).collect();
     }
     let (action, columns) = match statement {
@@ -240,6 +243,7 @@ impl<'run> Compiler<'run> {
             catalog: Catalog::new(access),
             unit: Unit::default(),
             parameters: vec![],
+            request_id: None,
             scopes: vec![],
             variables: vec![],
             named_records: vec![],

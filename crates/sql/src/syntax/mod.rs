@@ -18,6 +18,7 @@ mod lower;
 mod parser;
 mod procedure;
 pub mod procedure_tree;
+pub mod request_id;
 pub mod scan;
 pub mod schema_tree;
 mod setting_call;

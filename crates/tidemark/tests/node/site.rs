@@ -166,7 +166,10 @@ impl Site {
     /// Returns once `sql` has been acknowledged, and has taken effect once.
     pub async fn write(&self, node: usize, sql: &str) {
         let began = Instant::now();
-        let request_id = format!("SET tidemark.request_id = '{}'", crc32fast::hash(sql.as_bytes()));
+        let request_id = format!(
+            "SET tidemark.direct_connection = on; SET tidemark.request_id = '{}'",
+            crc32fast::hash(sql.as_bytes())
+        );
         let attempt = async || {
             let client = self.connect(node).await?;
             client.batch_execute(&request_id).await?;

@@ -12,6 +12,7 @@ mod new_storage;
 mod outcomes;
 mod placed_tables;
 mod placement;
+mod poolers;
 mod portals;
 mod privileges;
 mod readers;
@@ -46,7 +47,7 @@ const TWO_SITES: &str = r#"
 const POSITION: &str = "SHOW tidemark.position";
 
 fn start() -> (Cluster, Wire, Wire) {
-    let cluster = Cluster::start("[sites]\nA = 1\n", SCHEMA);
+    let cluster = Cluster::start("[sites]\nA = 1\n[settings]\ndirect_connection = true\n", SCHEMA);
     let (first, second) = (Wire::connect(&cluster.dsn("A")), Wire::connect(&cluster.dsn("A")));
     (cluster, first, second)
 }

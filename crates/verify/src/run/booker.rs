@@ -11,7 +11,7 @@ use tidemark_harness::Control;
 
 use super::Run;
 use super::clients::is_lost_to_reseed;
-use super::session::{Failed, Session};
+use super::session::{Failed, Session, naming, without_naming};
 use crate::counters::{
     CounterAction, CounterAttempt, CounterChange, CounterFeed, LaneSample, PLANS, SCARCE_KEYS, STOCK, first_count,
 };
@@ -197,15 +197,10 @@ impl Request<'_> {
     async fn attempt(&self, session: &mut Session, repeat: bool) -> Result<Outcome> {
         let Self { run, id, steps, has_id } = *self;
         let statements = steps.iter().map(|&(fragment, action)| statement(&run.layout.counters[fragment], action, id));
-        let text = statements.collect::<Vec<_>>().join("; ");
-        if has_id
-            && let Err(failed) =
-                session.query(&format!("SET tidemark.request_id = 'verify-{}-{id}'", run.layout.seed)).await
-        {
-            return Ok(failed);
-        }
+        let name = has_id.then(|| naming(run.layout.seed, id));
+        let text = name.into_iter().chain(statements).collect::<Vec<_>>().join("; ");
         let (start, answered, end) = (run.now(), session.query(&text).await, run.now());
-        let (outcome, results) = match answered {
+        let (outcome, results) = match answered.map(|answer| without_naming(answer, has_id)) {
             Ok(answer) => {
                 let numbers = |row: &Vec<Option<String>>| {
                     row.iter().map(|it| it.as_deref().unwrap_or_default().parse()).collect()

@@ -42,7 +42,7 @@ impl Session {
 
     /// Fails only if an answer makes no sense.
     pub async fn attempt(&mut self, request: &Request, repeat: bool) -> Result<Outcome> {
-        let settings = settings(request, self.run.layout.seed);
+        let settings = settings(request);
         let set = if settings.is_empty() { Ok(Answer::default()) } else { self.query(&settings).await };
         let start = self.run.now();
         let (answered, end) = match (set, request.cancel_after_ms) {
@@ -121,8 +121,9 @@ impl Session {
         let statements =
             request.steps.iter().map(|step| sql::statement(&fragments[step.fragment], step.action, request.id));
         let endless = (request.purpose == Purpose::Endless).then(|| ENDLESS.to_owned());
-        let statements: Vec<_> = statements.chain(endless).collect();
-        match request.style {
+        let naming = request.has_request_id.then(|| naming(self.run.layout.seed, request.id));
+        let statements: Vec<_> = naming.into_iter().chain(statements).chain(endless).collect();
+        let answered = match request.style {
             Style::QueryString => self.query(&statements.join("; ")).await,
             Style::Pipeline => {
                 let send = async |connection: &mut Connection| {
@@ -146,7 +147,8 @@ impl Session {
                     Err(conversed.map_or_else(without_effect, |_| on_purpose))
                 }
             },
-        }
+        };
+        answered.map(|answer| without_naming(answer, request.has_request_id))
     }
 
     /// Everything of an interactive transaction but its end.
@@ -186,12 +188,21 @@ impl Session {
     }
 }
 
-fn settings(request: &Request, seed: u64) -> String {
-    // The seed keeps two runs on one cluster from sharing ids.
-    let id = request.has_request_id.then(|| format!("SET tidemark.request_id = 'verify-{seed}-{}';", request.id));
+/// The statement that gives a transaction its request id. The seed keeps two runs on one cluster from sharing ids.
+pub fn naming(seed: u64, id: impl std::fmt::Display) -> String {
+    format!("SELECT tidemark.request_id('verify-{seed}-{id}')")
+}
+
+/// Leaves out the answer to the [`naming`], if one was sent first.
+pub fn without_naming(mut answer: Answer, is_named: bool) -> Answer {
+    answer.outcomes.drain(..answer.outcomes.len().min(is_named.into()));
+    answer
+}
+
+fn settings(request: &Request) -> String {
     let max_lag = request.max_lag_ms.map(|ms| format!("SET tidemark.max_lag = '{ms}ms';"));
     let after = request.after.as_ref().map(|position| format!("SET tidemark.after = '{position}';"));
-    [id, max_lag, after].into_iter().flatten().collect()
+    [max_lag, after].into_iter().flatten().collect()
 }
 
 /// A transaction that the client never asked to commit must not take effect, however it failed.
