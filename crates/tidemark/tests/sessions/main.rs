@@ -69,7 +69,7 @@ fn connect_as(cluster: &Cluster, site: &str, name: &str) -> Wire {
 
 /// Cuts A off from B, and waits until B's copy of A's [`NOTES`] counts as stalled.
 fn stall_copy_of_a(cluster: &Cluster) {
-    cluster.run("fault partition A B");
+    cluster.run("fault partition A B --no-detours");
     let mut wire = Wire::connect(&cluster.dsn("B"));
     eventually(|| wire.query("SELECT id FROM notes WHERE owner = 'A'").replies(), |replies| replies.contains("?01000"));
 }
