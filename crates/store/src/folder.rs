@@ -83,6 +83,7 @@ impl DataFolder {
             names.iter().filter(|name| is_stale(name)).try_for_each(|name| files::remove(&path.join(name)))
         };
         remove_all(&|name| number_after(SCRATCH, name).is_some())?;
+        raise_format(path)?;
 
         let log = DiskLog::open(&path.join(LOG), budget.segment_bytes, lock.clone())?;
         if generation == 0 {
@@ -310,6 +311,18 @@ fn create(path: &Path, identity: &Identity, budget: &Budget) -> Result<(), DiskE
     files::write_durably(path, IDENTITY, identity.to_text().as_bytes())?;
     files::remove(&path.join(UNFINISHED))?;
     files::sync(path)
+}
+
+/// Makes older programs refuse the folder, since they would skip fields that this one writes. A crash leaves the old file or the new.
+fn raise_format(path: &Path) -> Result<(), OpenError> {
+    let (file, draft) = (path.join(IDENTITY), format!("{SCRATCH}0"));
+    let stored = fs::read(&file).map_err(|error| unreadable(&file, error))?;
+    if let Some(text) = Identity::raise_format(path, &stored)? {
+        files::write_durably(path, &draft, text.as_bytes())?;
+        fs::rename(path.join(draft), &file).at(&file)?;
+        files::sync(path)?;
+    }
+    Ok(())
 }
 
 /// After a crash at any step, doing it again finishes it.

@@ -13,7 +13,9 @@ use crate::OpenError;
 use crate::error::corrupt;
 
 /// Rises whenever an older program could misread the folder.
-const FORMAT: u32 = 7;
+const FORMAT: u32 = 8;
+/// Formats from this one on are read as they are.
+const FORMAT_MIN: u32 = 7;
 const DIFFERENCES_SHOWN_MAX: usize = 5;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -39,14 +41,24 @@ impl Identity {
 
     /// Reads `stored`, which was found in `folder`.
     pub(crate) fn read(folder: &Path, stored: &[u8]) -> Result<Self, OpenError> {
+        Ok(Self::read_with_format(folder, stored)?.identity)
+    }
+
+    /// What must replace `stored` before this program writes to the folder, if it names an earlier format.
+    pub(crate) fn raise_format(folder: &Path, stored: &[u8]) -> Result<Option<String>, OpenError> {
+        let Stored { format, identity } = Self::read_with_format(folder, stored)?;
+        Ok((format < FORMAT).then(|| identity.to_text()))
+    }
+
+    fn read_with_format(folder: &Path, stored: &[u8]) -> Result<Stored<Self>, OpenError> {
         let damaged = || corrupt(folder, "has a damaged identity file");
         let refuse = |reason| Err(OpenError::Refused { path: folder.into(), reason });
         let lines = str::from_utf8(stored).ok().and_then(|text| text.trim_end().rsplit_once('\n'));
         let (json, _) = lines.filter(|(json, last)| *last == checksum_line(json).trim_end()).ok_or_else(damaged)?;
         let Stored::<serde_json::Value> { format, identity } = serde_json::from_str(json).map_err(|_| damaged())?;
-        if format < FORMAT {
+        if format < FORMAT_MIN {
             return refuse(format!(
-                "has data in format {format}, from an earlier release, and this program reads only format {FORMAT}. \
+                "has data in format {format}, from an earlier release, and this program reads none before {FORMAT_MIN}. \
                  Nothing has been changed. To keep the data, start the cluster with the release that made it and run \
                  its `tidemark backup`; then start a new cluster in empty folders with this release, and run \
                  `tidemark restore`"
@@ -54,11 +66,11 @@ impl Identity {
         }
         if format > FORMAT {
             return refuse(format!(
-                "has data in format {format}, from a later release, and this program reads only format {FORMAT}; \
+                "has data in format {format}, from a later release, and this program reads none after {FORMAT}; \
                  run the release that made it"
             ));
         }
-        Ok(serde_json::from_value(identity).map_err(|_| damaged())?)
+        Ok(Stored { format, identity: serde_json::from_value(identity).map_err(|_| damaged())? })
     }
 
     /// Checks that `stored`, found in `folder`, is this identity.
