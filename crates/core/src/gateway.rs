@@ -26,6 +26,7 @@ use self::answers::Answers;
 pub(crate) use self::reach::Reach;
 use crate::background::{Job, ProbeJob, ProbeResult};
 use crate::context::Context;
+use crate::waits::{Trace, Wait};
 use crate::{BackgroundJob, Finished, LogIndex, Outcome, Output, Queueing, Refusal, Request, Term, Ticket, View};
 
 /// Only a larger request is repeated less and less often: backing off lets a few short cuts hold one up for seconds.
@@ -138,6 +139,14 @@ impl Gateway {
         let (&sequence, sent) = self.sent.iter_mut().find(|(_, sent)| sent.open.ticket == ticket)?;
         sent.open.is_cancelled = true;
         Some(GatewayMessage::Cancel { sequence })
+    }
+
+    /// See [`crate::Waits::own`].
+    pub fn waits(&self, member: u8) -> Vec<(Ticket, Wait, Option<Trace>)> {
+        let held = self.held.iter().map(|open| (open.ticket, Wait::Election, None));
+        let sent = self.sent.iter().map(|(&at, sent)| (sent.open.ticket, Wait::Commit, Some(Trace::Open(member, at))));
+        let undecided = self.undecided.iter().map(|it| (it.open.ticket, Wait::SchemaChange, None));
+        held.chain(sent).chain(undecided).chain(self.answers.waits()).collect()
     }
 
     pub fn take_back(&mut self, now: Moment, sequences: &[u64]) {

@@ -31,6 +31,7 @@ mod site;
 mod status;
 mod storage;
 mod tuning;
+mod waits;
 
 pub use background::{BackgroundJob, BackgroundResult};
 pub use compare::{CheckReport, CheckRequest, ComparisonStatus, DigestJob, DigestResult, Mismatch, MismatchKind};
@@ -60,3 +61,4 @@ pub use tidemark_wire::client::{
 pub use tidemark_wire::stream::Version;
 pub use tidemark_wire::traffic::LateTables;
 pub use tuning::{ClockTuning, LeaseTuning, Limits, Sizes, Timeouts, Tuning, Upkeep};
+pub use waits::{Trace, Wait, Waits};

@@ -3,13 +3,15 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use tidemark_base::{Access, Moment, Position, Workload};
+use tidemark_base::{Access, Moment, NodeId, Position, Workload};
 use tidemark_core::{Attempt, Budget, Freshness, LockerId, Outcome, ReadRequest, Request, Ticket, View};
 use tidemark_sql::Error;
 use tidemark_value::SqlError;
 use tokio::sync::{oneshot, watch};
 
 use tidemark_executor::Program;
+
+use crate::{Inquiry, NodeReport};
 
 /// A running node. No method may block.
 pub trait Backend: Send + Sync + 'static {
@@ -24,6 +26,11 @@ pub trait Backend: Send + Sync + 'static {
 
     /// Passes on [`tidemark_core::Input::GrantedRows`]. It only saves retries, so a node may ignore it.
     fn announce_rows(&self, _: LockerId, _: Vec<Bytes>) {}
+
+    /// Asks a node of this site about its connections. The sender is dropped if that does not answer soon, or cannot be asked.
+    fn inquire(&self, _: NodeId, _: Inquiry) -> oneshot::Receiver<NodeReport> {
+        oneshot::channel().1
+    }
 
     /// The time on the clock that drives the node.
     fn now(&self) -> Moment;

@@ -1,24 +1,26 @@
 //! A client's connection once it has logged in: the sockets, clocks and threads behind its session.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant, SystemTime};
 
 use bytes::Bytes;
 use tidemark_base::{Moment, Workload};
-use tidemark_core::{Budget, LockerId, Outcome, Refusal, Request, View};
+use tidemark_core::{Budget, LockerId, Outcome, Refusal, Request, View, Wait};
 use tidemark_executor::Program;
-use tidemark_session::{Cancelled, Host, Interruption, Login, Metric, Session, Submission};
+use tidemark_session::{Cancelled, Host, Interruption, Location, Login, Metric, Session, Submission};
 use tidemark_sql::Validation;
+use tidemark_sql::activity::{Listing, Signal};
 use tidemark_value::{SqlError, Timestamp, sqlstate};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
-use crate::Submitted;
-use crate::protocol::{Frame, Hangup, Socket, reply};
-use crate::registry::Registration;
+use crate::protocol::{Frame, Hangup, Socket, reply, tag};
+use crate::registry::{Registration, Revocation};
 use crate::shared::{Front, RoleThreads};
 use crate::validation_lease::Lease;
+use crate::{AUDIT, Submitted};
 
 /// How long a session may keep a client thread before it lets the others have a turn.
 const TURN: Duration = Duration::from_micros(500);
@@ -31,7 +33,7 @@ struct Connection {
     front: Arc<Front>,
     socket: Socket,
     registration: Registration,
-
+    location: Location,
     workload: Workload,
     is_confined: bool,
     role_threads: Arc<RoleThreads>,
@@ -49,6 +51,7 @@ pub async fn run_session(front: Arc<Front>, mut socket: Socket, registration: Re
         front,
         socket,
         registration,
+        location: login.location.clone(),
         workload: login.workload,
         is_confined: login.is_confined,
         resumed: Instant::now(),
@@ -61,15 +64,7 @@ pub async fn run_session(front: Arc<Front>, mut socket: Socket, registration: Re
 }
 
 impl Connection {
-    /// Completes if the client sends a cancel request or leaves.
-    async fn cancelled(&mut self) -> Cancelled {
-        tokio::select! {
-            () = self.registration.signals.cancelled() => Cancelled,
-            () = self.socket.closed() => Cancelled,
-        }
-    }
-
-    /// The same for a statement that is running, which also ends with its role.
+    /// Completes if the statement is cancelled, the connection is revoked, or the client leaves.
     async fn stopped(&mut self) -> Cancelled {
         tokio::select! {
             () = self.registration.signals.cancelled_or_revoked() => Cancelled,
@@ -87,8 +82,7 @@ impl Host for Connection {
     }
 
     fn wall_clock(&self) -> Timestamp {
-        let since_epoch = SystemTime::now().duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
-        Timestamp::from_unix_micros(since_epoch.as_micros() as i64)
+        wall_clock()
     }
 
     fn process_id(&self) -> u32 {
@@ -100,17 +94,30 @@ impl Host for Connection {
     }
 
     fn next_message(&mut self) -> Result<Option<Frame>, Hangup> {
-        self.socket.buffered_frame(self.front.limits.message_bytes_max)
+        match self.socket.buffered_frame(self.front.limits.message_bytes_max)? {
+            // A driver takes a COMMIT for done only when the Sync behind it has been answered.
+            Some(frame)
+                if frame.tag != tag::SYNC
+                    && let Some(hangup) = self.termination() =>
+            {
+                Err(hangup)
+            }
+            frame => Ok(frame),
+        }
     }
 
     async fn receive(&mut self, idle_max: Option<Duration>, is_at_rest: bool) -> Result<bool, Hangup> {
         let is_at_rest = is_at_rest && !self.socket.has_input();
         let signals = &self.registration.signals;
-        if signals.is_revoked() {
-            return Err(role_dropped());
-        }
-        if is_at_rest && self.front.registry.is_draining() || signals.has_been_closing_for(CLOSING_GRACE) {
-            return Err(shutting_down());
+        let farewell = || match signals.revocation() {
+            Some(Revocation::RoleDropped) => role_dropped(),
+            Some(Revocation::Terminated) | None => shutting_down(),
+        };
+        if signals.is_revoked()
+            || is_at_rest && self.front.registry.is_draining()
+            || signals.has_been_closing_for(CLOSING_GRACE)
+        {
+            return Err(farewell());
         }
         let closing = async {
             signals.closing().await;
@@ -122,7 +129,7 @@ impl Host for Connection {
             // A request that has come is under way, as far as its client knows.
             biased;
             filled = self.socket.fill() => filled.map(|()| true),
-            () = closing => Err(if signals.is_revoked() { role_dropped() } else { shutting_down() }),
+            () = closing => Err(farewell()),
             () = async { sleep(idle_max.unwrap_or_default()).await }, if idle_max.is_some() => Ok(false),
         };
         self.resumed = Instant::now();
@@ -133,10 +140,16 @@ impl Host for Connection {
         // Only the end of the login is ever waiting there. The one buffer is lent to the socket, to save a copy.
         bytes.splice(..0, std::mem::take(&mut self.socket.output));
         self.socket.output = std::mem::take(bytes);
+        let signals = &self.registration.signals;
+        // This begins only if the socket is full.
+        let revoked = async {
+            let _waiting = signals.caller.watch.waiting(Wait::ClientWrite, None);
+            signals.revoked().await;
+        };
         let sent = tokio::select! {
             biased;
             sent = self.socket.flush(self.front.limits.stall_max) => sent,
-            () = self.registration.signals.revoked() => Err(Hangup::Quiet),
+            () = revoked => Err(Hangup::Quiet),
         };
         *bytes = std::mem::take(&mut self.socket.output);
         sent
@@ -144,6 +157,27 @@ impl Host for Connection {
 
     fn take_cancel_request(&mut self) -> bool {
         self.registration.signals.take_cancel()
+    }
+
+    fn termination(&self) -> Option<Hangup> {
+        (self.registration.signals.revocation() == Some(Revocation::Terminated)).then(shutting_down)
+    }
+
+    async fn list_clients(&mut self) -> Result<Arc<Listing>, Cancelled> {
+        let listing = self.front.inquirer.list(&self.front.backend, &self.location);
+        tokio::select! {
+            listing = listing => listing.map_err(|_| Cancelled),
+            cancelled = self.stopped() => Err(cancelled),
+        }
+    }
+
+    async fn signal(&mut self, signals: &BTreeSet<Signal>) -> Result<(), SqlError> {
+        let caller = &self.registration.signals.caller;
+        for &Signal { process_id, terminates } in signals {
+            let what = if terminates { "terminating a connection" } else { "cancelling a statement" };
+            tracing::info!(target: AUDIT, origin = %caller.address.ip(), user = caller.user, process_id, "{what}");
+        }
+        self.front.inquirer.signal(&*self.front.backend, &self.location, signals).await
     }
 
     /// A reader that has used up its turn also waits in a queue, from which only a few are released at a time. So however
@@ -170,7 +204,7 @@ impl Host for Connection {
         tokio::select! {
             true = async { views.wait_for(is_newer).await.is_ok() } => Ok(()),
             () = sleep(time_max) => Ok(()),
-            cancelled = self.cancelled() => Err(cancelled),
+            cancelled = self.stopped() => Err(cancelled),
         }
     }
 
@@ -179,7 +213,7 @@ impl Host for Connection {
         tokio::select! {
             () = sleep(time) => Ok(()),
             () = signals.closing() => Err(Cancelled),
-            cancelled = self.cancelled() => Err(cancelled),
+            cancelled = self.stopped() => Err(cancelled),
         }
     }
 
@@ -203,6 +237,7 @@ impl Host for Connection {
             sleep(SPARE_AFTER).await;
             (Some(own_spare.acquire_owned().await), spares.acquire_owned().await)
         };
+        let waiting = self.registration.signals.caller.watch.waiting(Wait::Thread, None);
         let run = async move {
             let own_share = acquire(own_share).await;
             let (permits, is_spare) = tokio::select! {
@@ -210,6 +245,7 @@ impl Host for Connection {
                 permits = usual => (permits, false),
                 permits = spare => (permits, true),
             };
+            drop(waiting);
             let work = move || {
                 let (_permits, spare_run) = ((own_share, permits), is_spare.then(|| front.spare_core.enter()));
                 let interrupted = || {
@@ -234,20 +270,24 @@ impl Host for Connection {
 
     async fn submit(&mut self, request: Request) -> Submission {
         let Submitted { ticket, mut outcome } = self.front.backend.submit(request);
-        tokio::select! {
+        self.registration.signals.set_ticket(Some(ticket));
+        let (outcome, was_cancelled) = tokio::select! {
             biased;
-            outcome = &mut outcome => {
-                self.resumed = Instant::now();
-                return Submission { outcome: outcome.unwrap_or(Outcome::Unknown), was_cancelled: false };
+            outcome = &mut outcome => (outcome, false),
+            Cancelled = self.stopped() => {
+                self.front.backend.cancel(ticket);
+                (outcome.await, true)
             }
-            Cancelled = self.stopped() => {}
-        }
-        self.front.backend.cancel(ticket);
-        Submission { outcome: outcome.await.unwrap_or(Outcome::Unknown), was_cancelled: true }
+        };
+        self.resumed = Instant::now();
+        self.registration.signals.set_ticket(None);
+        Submission { outcome: outcome.unwrap_or(Outcome::Unknown), was_cancelled }
     }
 
     async fn submit_within_timeout(&mut self, request: Request) -> Option<Submission> {
-        timeout(request.timeout.unwrap_or(Duration::MAX), self.submit(request)).await.ok()
+        let submission = timeout(request.timeout.unwrap_or(Duration::MAX), self.submit(request)).await;
+        self.registration.signals.set_ticket(None);
+        submission.ok()
     }
 
     fn submit_and_forget(&mut self, request: Request) {
@@ -288,6 +328,11 @@ impl Host for Connection {
             Metric::Refused(refusal) => self.front.tally.count_blame(refusal),
         }
     }
+}
+
+pub fn wall_clock() -> Timestamp {
+    let since_epoch = SystemTime::now().duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
+    Timestamp::from_unix_micros(since_epoch.as_micros() as i64)
 }
 
 /// Whatever the client has sent since its last complete transaction has had no effect.

@@ -3,9 +3,10 @@
 //! `listener` accepts a connection and takes it through `protocol::login`. `connection` then runs a
 //! [`tidemark_session::Session`] on it, which decides everything about statements and transactions. `shedding` refuses
 //! work when these threads cannot keep up. `index_builder`, `validation_lease`, `schema_cleanup` and `voters` are the
-//! node's own clients.
+//! node's own clients. `activity` lists and signals the connections of the whole site.
 
 mod accounts;
+mod activity;
 mod backend;
 mod config;
 mod connection;
@@ -23,6 +24,7 @@ mod validation_lease;
 mod voters;
 
 pub use accounts::founder_verifier;
+pub use activity::{Inquiry, NodeReport};
 pub use backend::{Backend, Submitted};
 pub use config::{FrontConfig, Tls};
 pub use listener::serve;

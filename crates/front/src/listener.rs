@@ -4,6 +4,7 @@
 //! leave of the node's limit on connections. So no terminal of a crowd that the node can hold is evicted.
 
 use std::io;
+use std::net::SocketAddr;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
@@ -12,7 +13,7 @@ use socket2::{SockRef, TcpKeepalive};
 use tidemark_base::{Position, Workload};
 use tidemark_core::{Attempt, Freshness, Outcome, ReadRequest, Refusal};
 use tidemark_executor::Program;
-use tidemark_session::{Location, Login};
+use tidemark_session::{Location, Login, Watch};
 use tidemark_sql::DATABASE_NAME;
 use tidemark_value::{SqlError, sqlstate};
 use tokio::net::{TcpListener, TcpStream};
@@ -24,7 +25,7 @@ use crate::connection::run_session;
 use crate::index_builder::build_indexes;
 use crate::protocol::login::Greeting;
 use crate::protocol::{Hangup, Socket};
-use crate::registry::{Full, Registration};
+use crate::registry::{Caller, Full, Registration};
 use crate::schema_cleanup::clean_up_schema;
 use crate::settings::Settings;
 use crate::shared::Front;
@@ -80,7 +81,7 @@ pub async fn serve(
             accepted = listener.accept(), if has_room => match accepted {
                 Ok((stream, address)) => {
                     limiter.resize(capacity - front.registry.count());
-                    connections.spawn(connect(front.clone(), Arc::new(limiter.admit(address.ip().into())), stream));
+                    connections.spawn(connect(front.clone(), Arc::new(limiter.admit(address.ip().into())), stream, address));
                 }
                 // Most likely out of file descriptors, which passes when some connection ends.
                 Err(error) => {
@@ -132,12 +133,12 @@ async fn stop_dropped_roles(front: Arc<Front>) {
     }
 }
 
-async fn connect(front: Arc<Front>, pending: Arc<PendingConnection>, stream: TcpStream) {
+async fn connect(front: Arc<Front>, pending: Arc<PendingConnection>, stream: TcpStream, address: SocketAddr) {
     let _ = stream.set_nodelay(true);
     let _ = SockRef::from(&stream).set_tcp_keepalive(&KEEPALIVE);
     let mut socket = Socket::new(Metered::new(stream, &pending), &front.sessions.memory.read);
     // Boxed, so that the many idle connections do not each keep room for a login.
-    match Box::pin(admit(&front, &mut socket, pending)).await {
+    match Box::pin(admit(&front, &mut socket, pending, address)).await {
         Ok((login, registration)) => run_session(front, socket, registration, login).await,
         Err(hangup) => socket.hang_up(hangup).await,
     }
@@ -147,8 +148,9 @@ async fn admit(
     front: &Front,
     socket: &mut Socket,
     pending: Arc<PendingConnection>,
+    address: SocketAddr,
 ) -> Result<(Login, Registration), Hangup> {
-    let login = pin!(timeout(front.limits.login_time_max, log_in(front, socket, pending.origin())));
+    let login = pin!(timeout(front.limits.login_time_max, log_in(front, socket, pending.origin(), address)));
     let Some(login) = pending.unless_evicted(login).await else {
         front.tally.count_login(LoginOutcome::Evicted);
         return Err(too_many_clients());
@@ -156,7 +158,12 @@ async fn admit(
     login.unwrap_or(Err(Hangup::Quiet))
 }
 
-async fn log_in(front: &Front, socket: &mut Socket, origin: Origin) -> Result<(Login, Registration), Hangup> {
+async fn log_in(
+    front: &Front,
+    socket: &mut Socket,
+    origin: Origin,
+    address: SocketAddr,
+) -> Result<(Login, Registration), Hangup> {
     let parameters = match front.gate.greet(socket, origin).await? {
         Greeting::Startup(parameters) => parameters,
         Greeting::Cancel(key) => {
@@ -218,15 +225,17 @@ async fn log_in(front: &Front, socket: &mut Socket, origin: Origin) -> Result<(L
     // And no role can take the last few, so the founder can log in to drop it.
     let kept_for_founder = if identity.is_some() { front.limits.connections_max / 64 } else { 0 };
     let for_node = front.limits.connections_max - kept_for_writers.max(kept_for_founder.min(FOUNDER_CONNECTIONS));
+    let watch = Arc::<Watch>::default();
+    let caller = Caller { user: user.clone(), address, logged_in: front.backend.now(), watch: watch.clone() };
     let registration =
-        front.registry.register(for_node, identity.clone(), connections_max).map_err(|full| match full {
+        front.registry.register(caller, for_node, identity.clone(), connections_max).map_err(|full| match full {
             Full::Node => refuse_as_full(front),
             Full::Role => refuse(sqlstate::TOO_MANY_CONNECTIONS, format!("too many connections for role \"{user}\"")),
         })?;
     front.tally.count_login(LoginOutcome::Accepted);
     tracing::info!(target: AUDIT, %origin, user, process_id = registration.process_id(), "logged in");
     Ok((
-        Login { user, identity, position, workload, is_confined, settings, location: Location { plan, site } },
+        Login { user, identity, position, workload, is_confined, settings, location: Location { plan, site }, watch },
         registration,
     ))
 }

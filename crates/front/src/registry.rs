@@ -1,13 +1,18 @@
-//! The connections that have logged in, so that a cancel request or a shutdown can reach them.
+//! The connections that have logged in, so that they can be listed, and a cancel request, a signal or a shutdown can reach them.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::net::SocketAddr;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
+use tidemark_base::Moment;
+use tidemark_core::Ticket;
 use tidemark_executor::Identity;
+use tidemark_session::Watch;
+use tidemark_sql::activity::{self, Signal};
 use tokio::sync::Notify;
 
 /// Draining ends once no connection has left for this long for each that remains, counting no more than that many.
@@ -16,13 +21,19 @@ const DRAIN_TIME_MAX: Duration = Duration::from_secs(5);
 const CLOSING_STEP: Duration = Duration::from_millis(10);
 const CLOSING_STEPS_MAX: usize = 200;
 const CLOSED_AT_ONCE_MIN: usize = 4;
+const WALL_CLOCK_STEP_MIN_MICROS: u64 = 50_000;
+const NO_TICKET: u64 = u64::MAX;
 
 #[derive(Default)]
 pub struct Registry {
-    connections: Mutex<FxHashMap<u64, Arc<Signals>>>,
+    /// Which of its site's nodes this is.
+    member: u8,
+    /// By process id.
+    connections: Mutex<FxHashMap<u32, Arc<Signals>>>,
     /// Each role that is logged in, by its serial, with how many connections it has. It is locked after `connections`.
     roles: Mutex<BTreeMap<u32, (Arc<Identity>, u32)>>,
     is_draining: AtomicBool,
+    wall_offset: Mutex<i64>,
 }
 
 /// Whose limit on connections has been reached.
@@ -44,20 +55,51 @@ pub struct Registration {
     registry: Arc<Registry>,
 }
 
-/// What others can tell a connection.
-#[derive(Default)]
+/// Who is on a connection.
+pub struct Caller {
+    pub user: String,
+    pub address: SocketAddr,
+    pub logged_in: Moment,
+    pub watch: Arc<Watch>,
+}
+
+/// What others can tell a connection, and see of it.
 pub struct Signals {
+    key: u64,
+    pub caller: Caller,
+    /// That of the request whose outcome it is waiting for.
+    ticket: AtomicU64,
     /// The serial of its role, unless that is the founder.
-    role: Option<u32>,
+    pub role: Option<u32>,
     cancelled: AtomicBool,
-    /// Set for good once its role has been dropped.
-    is_revoked: AtomicBool,
+    /// Set once it must end at once.
+    revocation: OnceLock<Revocation>,
     /// When it was asked to close.
     closing: OnceLock<Instant>,
     changed: Notify,
 }
 
+#[derive(Clone, Copy, PartialEq)]
+pub enum Revocation {
+    RoleDropped,
+    Terminated,
+}
+
 impl Connections {
+    pub fn of_member(member: u8) -> Self {
+        Self(Arc::new(Registry { member, ..Registry::default() }))
+    }
+
+    /// A connection that has gone is passed over.
+    pub fn deliver(&self, Signal { process_id, terminates }: Signal) {
+        if let Some(signals) = self.0.connections.lock().get(&process_id) {
+            if terminates {
+                signals.revoke(Revocation::Terminated);
+            }
+            signals.cancel();
+        }
+    }
+
     pub fn count(&self) -> usize {
         self.0.count()
     }
@@ -67,6 +109,7 @@ impl Registry {
     /// No identity means the founder.
     pub fn register(
         self: &Arc<Self>,
+        caller: Caller,
         connections_max: usize,
         identity: Option<Arc<Identity>>,
         role_connections_max: Option<u32>,
@@ -80,11 +123,13 @@ impl Registry {
             return Err(Full::Role);
         }
         roles.extend(identity.map(|identity| (identity.serial, (identity, of_role + 1))));
-        let signals = Arc::new(Signals { role, ..Signals::default() });
-        // Clients expect a positive process id.
-        let mut keys = std::iter::repeat_with(|| (rand::random::<u64>() >> 1) | (1 << 32));
-        let key = keys.find(|key| !connections.contains_key(key)).expect("the keys never end");
-        connections.insert(key, signals.clone());
+        let mut ids = std::iter::repeat_with(|| activity::process_id(self.member, rand::random()));
+        let process_id = ids.find(|id| !connections.contains_key(id)).expect("the ids never end");
+        let key = u64::from(process_id) << 32 | u64::from(rand::random::<u32>());
+        let (cancelled, revocation, closing, changed) = Default::default();
+        let signals =
+            Arc::new(Signals { key, caller, ticket: NO_TICKET.into(), role, cancelled, revocation, closing, changed });
+        connections.insert(process_id, signals.clone());
         Ok(Registration { key, signals, registry: self.clone() })
     }
 
@@ -93,10 +138,24 @@ impl Registry {
     }
 
     pub fn cancel(&self, key: u64) {
-        if let Some(signals) = self.connections.lock().get(&key) {
-            signals.cancelled.store(true, Ordering::Relaxed);
-            signals.changed.notify_one();
+        if let Some(signals) = self.connections.lock().get(&process_id_in(key)).filter(|it| it.key == key) {
+            signals.cancel();
         }
+    }
+
+    /// With their process ids.
+    pub fn all(&self) -> Vec<(u32, Arc<Signals>)> {
+        self.connections.lock().iter().map(|(&process_id, signals)| (process_id, signals.clone())).collect()
+    }
+
+    /// What to add to a moment to get its time of day. Scripts know a statement by its `query_start`, which must not waver
+    /// between two looks. So this follows what is `measured` only when the wall clock has been set.
+    pub fn wall_offset(&self, measured: i64) -> i64 {
+        let mut offset = self.wall_offset.lock();
+        if offset.abs_diff(measured) >= WALL_CLOCK_STEP_MIN_MICROS {
+            *offset = measured;
+        }
+        *offset
     }
 
     pub fn roles(&self) -> Vec<Arc<Identity>> {
@@ -106,8 +165,7 @@ impl Registry {
     /// Ends the connections of the roles with these serials, and stops whatever they are running.
     pub fn revoke(&self, roles: &BTreeSet<u32>) {
         for signals in self.connections.lock().values().filter(|it| it.role.is_some_and(|role| roles.contains(&role))) {
-            signals.is_revoked.store(true, Ordering::Relaxed);
-            signals.close();
+            signals.revoke(Revocation::RoleDropped);
         }
     }
 
@@ -149,13 +207,13 @@ impl Registry {
 
 impl Registration {
     pub fn process_id(&self) -> u32 {
-        (self.key >> 32) as u32
+        process_id_in(self.key)
     }
 }
 
 impl Drop for Registration {
     fn drop(&mut self) {
-        self.registry.connections.lock().remove(&self.key);
+        self.registry.connections.lock().remove(&self.process_id());
         let mut roles = self.registry.roles.lock();
         if let Some(role) = self.signals.role
             && let Some((identity, count @ 2..)) = roles.remove(&role)
@@ -166,14 +224,15 @@ impl Drop for Registration {
 }
 
 impl Signals {
-    /// Completes at a cancel request, and uses it up.
-    pub async fn cancelled(&self) {
-        while !self.take_cancel() {
-            self.changed.notified().await;
-        }
+    pub fn ticket(&self) -> Option<Ticket> {
+        Some(self.ticket.load(Ordering::Relaxed)).filter(|&ticket| ticket != NO_TICKET).map(Ticket)
     }
 
-    /// The same, or as soon as the connection's role has been dropped.
+    pub fn set_ticket(&self, ticket: Option<Ticket>) {
+        self.ticket.store(ticket.map_or(NO_TICKET, |ticket| ticket.0), Ordering::Relaxed);
+    }
+
+    /// Completes at a cancel request, and uses it up, or as soon as the connection is revoked.
     pub async fn cancelled_or_revoked(&self) {
         while !self.take_cancel() && !self.is_revoked() {
             self.changed.notified().await;
@@ -181,7 +240,11 @@ impl Signals {
     }
 
     pub fn is_revoked(&self) -> bool {
-        self.is_revoked.load(Ordering::Relaxed)
+        self.revocation().is_some()
+    }
+
+    pub fn revocation(&self) -> Option<Revocation> {
+        self.revocation.get().copied()
     }
 
     pub async fn revoked(&self) {
@@ -204,10 +267,24 @@ impl Signals {
         self.closing.get().is_some_and(|since| since.elapsed() >= span)
     }
 
+    fn cancel(&self) {
+        self.cancelled.store(true, Ordering::Relaxed);
+        self.changed.notify_one();
+    }
+
+    fn revoke(&self, why: Revocation) {
+        self.revocation.get_or_init(|| why);
+        self.close();
+    }
+
     fn close(&self) {
         self.closing.get_or_init(Instant::now);
         self.changed.notify_one();
     }
+}
+
+fn process_id_in(key: u64) -> u32 {
+    (key >> 32) as u32
 }
 
 #[cfg(test)]
@@ -217,11 +294,15 @@ mod tests {
     #[tokio::test]
     async fn a_place_is_refused_until_one_is_free_and_an_idle_connection_hears_of_a_shutdown() {
         let registry = Arc::<Registry>::default();
-        let first = registry.register(1, None, None).unwrap();
-        assert!(registry.register(1, None, None).is_err());
+        let register = || {
+            let (user, logged_in, watch) = Default::default();
+            registry.register(Caller { user, address: ([127, 0, 0, 1], 1).into(), logged_in, watch }, 1, None, None)
+        };
+        let first = register().unwrap();
+        assert!(register().is_err());
         registry.close_all().await;
         assert!(registry.is_draining() && first.signals.has_been_closing_for(Duration::ZERO));
         drop(first);
-        assert!(registry.register(1, None, None).is_ok());
+        assert!(register().is_ok());
     }
 }

@@ -7,6 +7,7 @@ use tidemark_session::Shared;
 use tokio::sync::Semaphore;
 
 use crate::accounts::Accounts;
+use crate::activity::Inquirer;
 use crate::memory::client_pools;
 use crate::protocol::login::Gate;
 use crate::registry::Registry;
@@ -38,6 +39,7 @@ pub struct Front {
     pub shedding: Arc<Shedding>,
     pub tally: Arc<Tally>,
     pub registry: Arc<Registry>,
+    pub inquirer: Arc<Inquirer>,
     pub gate: Gate,
     pub accounts: Accounts,
     pub wrong_password_warning: LogThrottle,
@@ -86,6 +88,7 @@ impl Front {
             role_threads_max: (threads - 1).max(1),
             reader_queue: Semaphore::new(READERS_RELEASED_AT_ONCE),
             registry: config.connections.0.clone(),
+            inquirer: Arc::default(),
             gate: Gate::new(&config),
             accounts: Accounts::new(&config),
             wrong_password_warning: LogThrottle::default(),

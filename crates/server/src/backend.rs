@@ -4,23 +4,29 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytes::Bytes;
-use tidemark_base::Moment;
+use tidemark_base::{Moment, NodeId};
 use tidemark_core::{Input, LockerId, Request, Ticket, View};
-use tidemark_front::{Backend, Submitted};
+use tidemark_front::{Backend, Inquiry, NodeReport, Submitted};
 use tokio::sync::{oneshot, watch};
 
 use crate::clock;
 use crate::mailbox::{Event, Mailbox};
+use crate::peer::Switchboard;
 
 pub struct NodeBackend {
     mailbox: Arc<Mailbox>,
     views: watch::Receiver<Option<Arc<View>>>,
+    switchboard: Arc<Switchboard>,
     next_ticket: AtomicU64,
 }
 
 impl NodeBackend {
-    pub fn new(mailbox: Arc<Mailbox>, views: watch::Receiver<Option<Arc<View>>>) -> Self {
-        Self { mailbox, views, next_ticket: AtomicU64::new(1) }
+    pub fn new(
+        mailbox: Arc<Mailbox>,
+        views: watch::Receiver<Option<Arc<View>>>,
+        switchboard: Arc<Switchboard>,
+    ) -> Self {
+        Self { mailbox, views, switchboard, next_ticket: AtomicU64::new(1) }
     }
 }
 
@@ -42,6 +48,10 @@ impl Backend for NodeBackend {
 
     fn announce_rows(&self, locker: LockerId, rows: Vec<Bytes>) {
         self.mailbox.post(Event::Input(Input::GrantedRows(locker, rows)));
+    }
+
+    fn inquire(&self, node: NodeId, inquiry: Inquiry) -> oneshot::Receiver<NodeReport> {
+        self.switchboard.inquire(node, inquiry)
     }
 
     fn now(&self) -> Moment {

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tidemark_base::{Moment, NodeId, PlanSpec};
-use tidemark_core::{Input, Outcome, Patience, Refusal, Request, SnapshotId, SnapshotPoint, Status, Ticket};
+use tidemark_core::{Input, Outcome, Patience, Refusal, Request, SnapshotId, SnapshotPoint, Status, Ticket, Waits};
 use tidemark_store::StagedSnapshot;
 use tokio::sync::oneshot;
 
@@ -51,6 +51,7 @@ pub enum Event {
     /// Asks for the plan in force, and the one that the last change leads to.
     Plans(oneshot::Sender<(PlanSpec, Option<PlanSpec>)>),
     Status(oneshot::Sender<(Status, Vec<PeerStatus>)>),
+    Waits(std::sync::mpsc::Sender<Waits>),
 }
 
 pub struct Mailbox {

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use tidemark_core::{Input, Node, Part, Setup, Term, Tuning};
-use tidemark_front::{FrontConfig, SqlExecutor};
+use tidemark_front::{Connections, FrontConfig, SqlExecutor};
 use tokio::runtime::{Builder, Handle};
 use tokio::sync::watch;
 use tracing::{error, info};
@@ -93,8 +93,15 @@ impl Parts {
         let Self { arguments, release, config, mailbox, injector, disk } = self;
         let (publisher, views) = watch::channel(None);
         let (stopping, mut told_to_stop) = watch::channel(false);
-        let switchboard =
-            Switchboard::new(config.clone(), Handle::current(), mailbox.clone(), disk.clone(), injector.clone());
+        let front_config = front_config(&config);
+        let switchboard = Switchboard::new(
+            config.clone(),
+            Handle::current(),
+            mailbox.clone(),
+            disk.clone(),
+            injector.clone(),
+            front_config.connections.clone(),
+        );
         tokio::spawn(switchboard.clone().listen(listeners.peer.listen()?));
 
         let (disk_status, disk_watch) = watch::channel(DiskStatus::default());
@@ -108,7 +115,7 @@ impl Parts {
             directory: config.directory.clone(),
             injector: injector.clone(),
             network: Network::new(config.clone(), poller, injector.links()),
-            switchboard,
+            switchboard: switchboard.clone(),
             disk: disk.clone(),
             disk_status,
             writers: Writers::start(&disk, &mailbox, publisher, hot_rows.clone(), recorder.clone())?,
@@ -117,7 +124,6 @@ impl Parts {
         };
         process::spawn_urgent("core", move || Driver::new(node, services).run())?;
 
-        let front_config = front_config(&config);
         let admin = Admin {
             token: config.secrets.admin_token_sha256.clone(),
             fault_token: config.secrets.fault_token_sha256.clone(),
@@ -144,7 +150,7 @@ impl Parts {
         };
         tokio::spawn(admin.serve(listeners.admin.listen()?));
 
-        let backend = Arc::new(NodeBackend::new(mailbox.clone(), views));
+        let backend = Arc::new(NodeBackend::new(mailbox.clone(), views, switchboard));
         let front = clients.spawn(async move {
             let shutdown = async move { drop(told_to_stop.changed().await) };
             tidemark_front::serve(listener, backend, executor, front_config, shutdown).await
@@ -201,6 +207,7 @@ fn front_config(config: &Config) -> FrontConfig {
     let for_clients = all - (for_store + for_peers + SPARE_FILES).min(all / 2);
     let NodeSecrets { client_user, client_verifier, node_secret, .. } = &config.secrets;
     let mut front = FrontConfig::with_verifier(client_user, client_verifier.clone(), node_secret.as_bytes());
+    front.connections = Connections::of_member(config.node.member);
     front.tls = config.tls.as_ref().map(|tls| tls.public.clone());
     config.memory.limit_clients(&mut front.limits, front.tls.is_some());
     front.limits.connections_max = front.limits.connections_max.min(for_clients);

@@ -14,7 +14,7 @@ use crate::job::{Attempt, Job, Progress, done};
 use crate::transaction::Receipt;
 
 /// Cuts a query string into its statements.
-pub struct Split(pub String);
+pub struct Split(pub Arc<String>);
 
 /// Where each statement is in its query string, and who runs it.
 pub type Parts = Vec<(Range<usize>, Command)>;

@@ -3,6 +3,7 @@
 //! A session reads no clock, draws no random number and touches no socket or thread by itself. The server implements
 //! [`Host`] with tokio (`front/src/connection.rs`), and the simulator with its own events.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -11,7 +12,8 @@ use tidemark_base::{Moment, Plan, SiteId, Workload};
 use tidemark_core::{Budget, LockerId, Outcome, Refusal, Request, View};
 use tidemark_executor::{Program, SqlExecutor};
 use tidemark_sql::Validation;
-use tidemark_value::{SqlState, Timestamp};
+use tidemark_sql::activity::{Listing, Signal};
+use tidemark_value::{SqlError, SqlState, Timestamp};
 
 use crate::memory::ClientPools;
 use crate::protocol::{Frame, Hangup};
@@ -49,6 +51,15 @@ pub trait Host {
 
     /// Whether a cancel request has come since this was last asked.
     fn take_cancel_request(&mut self) -> bool;
+
+    /// Set once `pg_terminate_backend` has ended the connection.
+    fn termination(&self) -> Option<Hangup>;
+
+    /// The connections of all the site's nodes, as they are at some time after this call.
+    async fn list_clients(&mut self) -> Result<Arc<Listing>, Cancelled>;
+
+    /// Returns once the connections' nodes have the signals.
+    async fn signal(&mut self, signals: &BTreeSet<Signal>) -> Result<(), SqlError>;
 
     /// Lets other sessions have the thread, if this one has had it for long.
     async fn yield_now(&mut self);

@@ -18,11 +18,13 @@
 //! | `Transaction` | The calls, and the state machine that decides where they run and what came of them. |
 //! | `History` | What earlier transactions mean for later ones, such as the newest position seen. |
 //! | `Retries` | Which transactions are retries of those that lost, and so get a lease. |
+//! | [`Watch`] | What `pg_stat_activity` shows of it. |
 //! | `Runner` | The host. It drives the state machine, and does all its waiting. |
 
 mod block;
 mod cursors;
 mod describe;
+mod errands;
 pub mod errors;
 mod forecast;
 mod history;
@@ -45,6 +47,7 @@ pub mod settings;
 mod statements;
 mod transaction;
 mod validation;
+mod watch;
 
 pub use forecast::Forecast;
 pub use host::{Cancelled, Host, Interruption, Location, Metric, Shared, Submission};
@@ -54,6 +57,7 @@ pub use session::{Login, Session};
 use tidemark_core::Request;
 use tidemark_executor::Program;
 pub use validation::validation_step;
+pub use watch::{Glimpse, Watch};
 
 /// Asks the leader to run `program`, with no demands on freshness or time.
 pub fn request_for(program: &Program) -> Request {

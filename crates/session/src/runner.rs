@@ -6,9 +6,10 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidemark_base::{Access, Moment, Position, Stop, Workload, encoding};
+use tidemark_base::{Access, Moment, Position, Reservation, Stop, Workload, encoding};
 use tidemark_core::{
     Budget, Finished, Freshness, LockerId, Outcome, Queueing, ReadRequest, Refusal, Request, RowClaim, Sender, View,
+    Wait,
 };
 use tidemark_executor::{End, Identity, Program, Report, RequestId, grantee_of, rights_of};
 use tidemark_sql::{Description, Error, LastValues, Validation};
@@ -20,7 +21,7 @@ use crate::locks::Locks;
 use crate::retries::Retries;
 use crate::transaction::{self, Cause, Conclusion, Ending, State, Transaction, is_missing_name};
 use crate::validation::{Validations, Verdicts};
-use crate::{Cancelled, Host, Interruption, Location, Metric, Shared, Submission, errors, request_for};
+use crate::{Cancelled, Host, Interruption, Location, Metric, Shared, Submission, Watch, errors, request_for};
 
 /// About two milliseconds: enough for any ordinary transaction, which then costs no change of thread.
 const INLINE_BUDGET: Budget = Budget { units: 20_000, interrupted: &|| false, sender: None };
@@ -42,6 +43,9 @@ pub struct Runner<H: Host> {
     /// What the connection has drawn from sequences.
     pub last_values: LastValues,
     pub locks: Locks<H::Repetition>,
+    pub watch: Arc<Watch>,
+    /// For the lists of connections that the open transaction's statements have been given.
+    pub listings: Reservation,
     /// The open transaction's name in the leader's queues for rows, while it is in any.
     queue_id: Option<LockerId>,
     /// Whether the place is for the next transaction, as it is after the read of a compare-and-set.
@@ -64,6 +68,8 @@ impl<H: Host> Runner<H> {
         location: Location,
         identity: Option<Arc<Identity>>,
         sender: Option<Sender>,
+        watch: Arc<Watch>,
+        listings: Reservation,
     ) -> Self {
         let (last_values, locks, queue_id, keeps_place, claim, retries, validations) = Default::default();
         Self {
@@ -74,6 +80,8 @@ impl<H: Host> Runner<H> {
             sender,
             last_values,
             locks,
+            watch,
+            listings,
             queue_id,
             keeps_place,
             claim,
@@ -122,6 +130,13 @@ impl<H: Host> Runner<H> {
     async fn drive(&mut self, mut state: State, mut limit: TimeLimit) -> (Conclusion, bool) {
         let mut was_sent = false;
         loop {
+            if let State::Drawing(drawing) = &mut state
+                && let Some((errand, done)) = drawing.take_errand()
+                && let Err(error) = Box::pin(self.run_errand(errand, done, &mut limit)).await
+            {
+                state = State::failed(error);
+            }
+            let _waiting = state.wait().map(|wait| self.watch.waiting(wait, None));
             state = match state {
                 State::Running(running) => match self.run_job(running, limit).await {
                     Ok((running, result)) => running.resume(result),
@@ -213,6 +228,7 @@ impl<H: Host> Runner<H> {
     pub fn release(&mut self, abandoned: Option<&Transaction>) {
         self.validations = Validations::default();
         self.locks.end_transaction();
+        self.listings.force(0);
         abandoned.inspect(|it| self.retries.abandon(it.has_written(), &self.shared.forecast));
         if self.keeps_place {
             return;
@@ -224,7 +240,7 @@ impl<H: Host> Runner<H> {
         }
     }
 
-    pub async fn split(&mut self, query: String, timeout: Option<Duration>) -> Result<(String, Parts)> {
+    pub async fn split(&mut self, query: Arc<String>, timeout: Option<Duration>) -> Result<(Arc<String>, Parts)> {
         let split = Split(query);
         // A short one needs no view, so SET and ROLLBACK work even while the node is catching up.
         if split.0.len() <= Split::UNMETERED_BYTES_MAX {
@@ -475,11 +491,18 @@ impl<H: Host> Runner<H> {
             });
         }
         let seen = too_old.as_ref().map(|(view, _)| view);
+        let _waiting = match too_old {
+            Some((_, Refusal::Behind { site, .. } | Refusal::Unreachable(site))) => {
+                self.watch.waiting(Wait::Copy, Some(site))
+            }
+            _ => self.watch.waiting(Wait::CatchUp, None),
+        };
         self.host.await_view(seen, time_left.min(RETRY_INTERVAL)).await.map_err(|Cancelled| errors::cancelled())
     }
 
     /// Waits until other large statements have given back the memory that this one needs.
     async fn await_memory(&mut self, pool: Workload, limit: TimeLimit) -> Result<()> {
+        let _waiting = self.watch.waiting(Wait::Memory, None);
         while !limit.left_or(self.shared.limits.run_time_max, self.host.now()).is_zero() {
             self.host.sleep(RETRY_INTERVAL).await.map_err(|Cancelled| errors::cancelled())?;
             if self.host.view().is_none_or(|view| view.has_free_memory(self.sender, pool)) {

@@ -28,6 +28,8 @@ pub struct Prepared {
     /// The parameters' types as the client knows them, which may be finer than ours.
     pub oids: Vec<u32>,
     pub kind: Kind,
+    /// Only for others to see. A query has its text in its statement.
+    pub command_text: Option<Arc<String>>,
     pub known_write: KnownWrite,
     pub types: Mutex<TypesState>,
     /// Roughly the memory that it takes.
@@ -140,6 +142,7 @@ impl Prepared {
             bytes: size_of::<Self>() + text_bytes + size_of_val(&oids[..]),
             oids,
             kind,
+            command_text: None,
             known_write: KnownWrite::default(),
             types: Mutex::new(TypesState::Untold),
         };

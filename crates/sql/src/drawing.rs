@@ -15,6 +15,7 @@
 //! What it draws after a `setval` may be shown before that is kept. So those values are first [set aside](Aside), and others skip them.
 
 mod aside;
+mod errands;
 mod last_values;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -28,6 +29,7 @@ use tidemark_value::{Timestamp, Value};
 pub(crate) use self::aside::furthest_counter;
 use self::aside::{Aside, called, overlap};
 pub use self::last_values::LastValues;
+use crate::activity::{Errand, ErrandsDone};
 use crate::advisory::LockCall;
 use crate::catalog::{self, Block, Catalog, Counter, Sequence, Series};
 use crate::ddl::require_forward;
@@ -69,6 +71,8 @@ pub struct Supply {
     /// The last values of those `ended_stocks` that its transaction had filled, and that no other had drawn from.
     #[cbor(n(8), default)]
     own_stock_ends: BTreeMap<u32, i64>,
+    #[n(9)]
+    pub errands: Option<Box<ErrandsDone>>,
 }
 
 /// What supplied values of a sequence depend on. The node that got them may not have heard of a `setval` that ended that.
@@ -122,6 +126,8 @@ pub struct Shortfall {
     pub lacks_last_values: bool,
     #[n(2)]
     pub lock: Option<LockCall>,
+    #[n(3)]
+    pub errand: Option<Errand>,
 }
 
 /// So many values of a sequence.
@@ -396,7 +402,7 @@ impl Draws {
     /// Returns what the statement has lacked. If anything, what it did and answered means nothing.
     #[inline]
     pub fn take_shortfall(&mut self) -> Option<Shortfall> {
-        let lacks = self.shortfall.lacks_values() || self.shortfall.lock.is_some();
+        let lacks = self.shortfall.lacks_values() || self.shortfall.lock.is_some() || self.shortfall.errand.is_some();
         lacks.then(|| std::mem::take(&mut self.shortfall))
     }
 

@@ -233,7 +233,7 @@ impl Engine {
             description.reads_sequences = unit.reads_sequences;
             description.looks_up_names = unit.looks_up_names || !routines.is_empty();
             description.assumes_formats = unit.assumes.utc || unit.assumes.interval_style;
-            let has_effects = description.can_write || unit.draws || unit.calls_advisory_locks;
+            let has_effects = description.can_write || unit.draws || unit.calls_advisory_locks || unit.signals;
             description.is_lookup =
                 unit.reads_system_tables && unit.requirements.is_empty() && routines.is_empty() && !has_effects;
         }

@@ -14,6 +14,7 @@
 //! Beside these, `role` keeps who may log in, `system` shows the catalog as `pg_catalog` and `information_schema`,
 //! and `dump` writes it out for a backup.
 
+pub mod activity;
 pub mod advisory;
 mod answer;
 mod catalog;

@@ -21,7 +21,9 @@ use clap::{CommandFactory, Parser};
 use tidemark_base::allocated::MeasuringAllocator;
 use tikv_jemallocator::Jemalloc;
 
-use crate::commands::{apply, backup, check, demo, deploy, down, each, fault, guard, load, plan, retire, status, up};
+use crate::commands::{
+    apply, backup, check, demo, deploy, down, each, fault, guard, load, plan, retire, status, top, up,
+};
 use crate::release::RELEASE;
 
 #[global_allocator]
@@ -45,6 +47,8 @@ enum Command {
     Retire(retire::Arguments),
     /// Show what is wrong, and a line for each site. Fails if a site is down
     Status(status::Arguments),
+    /// Show what runs at every site and what it waits for, or stop it. Fails if a node cannot be asked
+    Top(top::Arguments),
     /// Compare every copy of every row: among the nodes of each site, and with its owner's. Fails if any differ
     Check(check::Arguments),
     /// Serve a live map of the cluster for a browser: lag, leaders, load, hot rows, and what is refused and why
@@ -83,6 +87,7 @@ fn main() -> ExitCode {
         Command::Apply(arguments) => block_on(apply::run(arguments)),
         Command::Retire(arguments) => block_on(retire::run(arguments)),
         Command::Status(arguments) => block_on(status::run(arguments)),
+        Command::Top(arguments) => block_on(top::run(arguments)),
         Command::Check(arguments) => block_on(check::run(arguments)),
         Command::Page(arguments) => block_on(commands::page::run(arguments)),
         Command::Fault(arguments) => block_on(fault::run(arguments)),

@@ -92,7 +92,11 @@ impl Roster {
     }
 
     pub fn dsn(&self, site: &str) -> String {
-        let hosts: Vec<_> = self.members_of(site).map(|member| member.addresses.client.to_string()).collect();
+        self.dsn_of(self.members_of(site))
+    }
+
+    pub fn dsn_of<'a>(&self, members: impl IntoIterator<Item = &'a Member>) -> String {
+        let hosts: Vec<_> = members.into_iter().map(|member| member.addresses.client.to_string()).collect();
         let Secrets { client_user, client_password, .. } = &self.secrets;
         let tls = |file: &PathBuf| format!("?sslmode=verify-full&sslrootcert={}", escape_path(file));
         let tls = self.authority_file.as_ref().map(tls).unwrap_or_default();

@@ -13,7 +13,7 @@ use std::time::Duration;
 use tidemark_base::{Moment, Position, SiteId};
 
 use super::Reach;
-use crate::{Outcome, Ticket, Tuning};
+use crate::{Outcome, Ticket, Trace, Tuning, Wait};
 
 pub(super) struct Answers {
     wait_max: Duration,
@@ -52,6 +52,11 @@ impl Answers {
 
     pub fn len(&self) -> usize {
         self.new.len() + self.waiting.len()
+    }
+
+    pub fn waits(&self) -> impl Iterator<Item = (Ticket, Wait, Option<Trace>)> {
+        let wait = |held: &Held| if held.is_spreading { Wait::Holders } else { Wait::Clock };
+        self.waiting.iter().map(move |held| (held.ticket, wait(held), Some(Trace::Committed(held.position))))
     }
 
     /// `due` is the deadline of the request.

@@ -436,6 +436,10 @@ impl Leader {
         self.contacts.answers(now)
     }
 
+    pub fn waits(&self) -> Vec<(crate::Trace, crate::Wait, Vec<SiteId>)> {
+        self.scheduler.waits(&self.clocks)
+    }
+
     pub fn advice(&self) -> Option<String> {
         self.recognition.advice()
     }

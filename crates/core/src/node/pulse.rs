@@ -1,11 +1,16 @@
-//! What a node tells its driver's flight recorder.
+//! What a node tells its driver's flight recorder, and operators who ask what is running.
 
 use tidemark_base::Moment;
 
 use super::Node;
-use crate::Pulse;
+use crate::{Pulse, Waits};
 
 impl Node {
+    pub fn waits(&self) -> Waits {
+        let led = self.leader.as_ref().map(|leader| leader.waits());
+        Waits { own: self.gateway.waits(self.id.member), led: led.unwrap_or_default() }
+    }
+
     pub fn pulse(&self, now: Moment) -> Pulse {
         let (placement, tuning) = (self.context.placement(), &self.context.tuning);
         let mut pulse = Pulse {

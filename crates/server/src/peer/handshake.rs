@@ -42,6 +42,9 @@ pub enum Purpose {
     Messages,
     #[n(1)]
     Snapshot,
+    /// It is named before a version is agreed. A release that does not know it hangs up, and so counts as not answering.
+    #[n(2)]
+    Inquiry,
 }
 
 /// A connection that another node has dialed, once it has proved who it is.

@@ -7,6 +7,7 @@ mod connection;
 mod frame;
 mod handshake;
 mod injector;
+mod inquiries;
 mod link;
 mod link_faults;
 mod network;

@@ -5,11 +5,11 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use socket2::{SockRef, TcpKeepalive};
 use tidemark_base::{Address, NodeId};
 use tidemark_core::{Input, SnapshotEvent, SnapshotId};
-use tidemark_front::LogThrottle;
+use tidemark_front::{Connections, Inquiry, LogThrottle, NodeReport};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, oneshot};
@@ -17,6 +17,7 @@ use tokio::time::timeout;
 use tracing::{debug, warn};
 
 use super::handshake::{Call, Handshake, Purpose, Retired};
+use super::inquiries::{self, Respondent};
 use super::snapshot::Transfer;
 use super::{Injector, Wire};
 use crate::config::Config;
@@ -31,6 +32,7 @@ const PATIENCE: Duration = Duration::from_secs(1);
 const ACCEPT_TIMEOUT: Duration = Duration::from_secs(5);
 const HANDSHAKES_MAX: usize = 128;
 const SNAPSHOTS_SENT_MAX: usize = 2;
+const INQUIRIES_ANSWERED_MAX: usize = 32;
 
 pub struct Switchboard {
     config: Arc<Config>,
@@ -40,6 +42,8 @@ pub struct Switchboard {
     disk: Arc<Disk>,
     injector: Arc<Injector>,
     snapshots_sent: Semaphore,
+    respondent: Respondent,
+    inquiries_answered: Semaphore,
     /// Whether [`Self::ask_admin_sites`] is at work.
     is_asking: AtomicBool,
     /// Apart, so that calls from just anyone cannot hide that this node fails to reach a peer.
@@ -54,10 +58,13 @@ impl Switchboard {
         mailbox: Arc<Mailbox>,
         disk: Arc<Disk>,
         injector: Arc<Injector>,
+        clients: Connections,
     ) -> Arc<Self> {
         let (handshake, snapshots_sent) = (Handshake::new(&config), Semaphore::new(SNAPSHOTS_SENT_MAX));
         let (dial_warning, call_warning) = Default::default();
         Arc::new(Self {
+            respondent: Respondent { config: config.clone(), mailbox: mailbox.clone(), clients },
+            inquiries_answered: Semaphore::new(INQUIRIES_ANSWERED_MAX),
             config,
             handshake,
             runtime,
@@ -138,6 +145,32 @@ impl Switchboard {
         wanted
     }
 
+    /// See [`tidemark_front::Backend::inquire`].
+    pub fn inquire(self: &Arc<Self>, node: NodeId, inquiry: Inquiry) -> oneshot::Receiver<NodeReport> {
+        let (own, (reply, report)) = (self.clone(), oneshot::channel());
+        let ask = async move {
+            if node == own.config.node {
+                return Ok(tokio::task::spawn_blocking(move || own.respondent.respond(inquiry)).await?);
+            }
+            own.check_not_cut(node)?;
+            let wire = own.connect(node, Purpose::Inquiry).await?;
+            tokio::task::spawn_blocking(move || inquiries::ask(wire, &inquiry)).await?
+        };
+        self.runtime.spawn(async move {
+            match ask.await {
+                Ok(report) => drop(reply.send(report)),
+                Err(error) => debug!(?node, "cannot ask a node about its clients: {error:#}"),
+            }
+        });
+        report
+    }
+
+    fn check_not_cut(&self, peer: NodeId) -> anyhow::Result<()> {
+        let links = self.injector.links();
+        ensure!(!links.cuts_to(peer) && !links.cuts_from(peer), "an injected cut lies between the two nodes");
+        Ok(())
+    }
+
     /// For a snapshot, which deletes its files when it is dropped.
     pub fn drop_later(&self, snapshot: impl Send + 'static) {
         self.runtime.spawn_blocking(move || drop(snapshot));
@@ -188,6 +221,12 @@ impl Switchboard {
         tracing::debug!(?peer, ?purpose, version, "answering a call");
         match purpose {
             Purpose::Messages => self.hand_to_core(peer, wire, |peer, wire| Event::Accepted { peer, wire }),
+            Purpose::Inquiry => {
+                let _permit = self.inquiries_answered.try_acquire().context("too many inquiries are open")?;
+                self.check_not_cut(peer)?;
+                let own = self.clone();
+                tokio::task::spawn_blocking(move || own.respondent.answer(wire)).await?
+            }
             Purpose::Snapshot => {
                 let _permit = self.snapshots_sent.try_acquire().context("other snapshots are being sent")?;
                 self.transfer(peer, wire, |transfer| transfer.send()).await

@@ -117,6 +117,9 @@ impl<H: Host> Session<H> {
             let name = known.name.to_ascii_lowercase();
             let value = self.setting(&name);
             if before.is_none_or(|before| before.show(&name) != value) {
+                if name == "application_name" {
+                    self.runner.watch.name_application(value.as_deref().unwrap_or_default());
+                }
                 reply::parameter_status(&mut self.replies.output, known.name, &value.unwrap_or_default());
             }
         }

@@ -46,6 +46,10 @@ impl<H: Host> Session<H> {
         let text_bytes = frame.body.len();
         let Parse { name, query, type_oids, .. } = frame.decode()?;
         let name = name.unwrap_or_default();
+        let query = match self.has_unanswered_calls() {
+            true => Arc::new(query),
+            false => self.runner.watch.begin_text(query, self.exchange.arrived),
+        };
         let (query, mut parts) = self.runner.split(query, self.settings.statement_timeout).await?;
         if parts.len() > 1 {
             let message = "cannot insert multiple commands into a prepared statement";
@@ -66,7 +70,8 @@ impl<H: Host> Session<H> {
             Some((_, command)) => (parameter_oids(&command, type_oids), Kind::Command(Box::new(command))),
         };
         let is_unnamed = name.is_empty();
-        let prepared = Prepared::new(oids, kind, text_bytes);
+        let mut prepared = Prepared::new(oids, kind, text_bytes);
+        prepared.command_text = (!matches!(prepared.kind, Kind::Query(..))).then_some(query);
         // The transaction's calls and portals keep its columns, even once it has been replaced or closed.
         self.block.reserve(prepared.column_bytes())?;
         self.statements.insert(name, prepared)?;
@@ -232,6 +237,7 @@ impl<H: Host> Session<H> {
         let Portal { prepared, formats, progress, search_path, sent, precedes_write, .. } =
             self.portals.start(&name).map_err(|error| missing_portal(error, has_failed))?;
         self.block.check_accepts(prepared.command())?;
+        self.show_execution(&prepared);
         let fetch =
             |cursor, formats| Fetch { cursor, formats, rows_max: rows_max.map_or(usize::MAX, |it| it as usize) };
         match (&prepared.kind, progress) {
@@ -298,6 +304,21 @@ impl<H: Host> Session<H> {
             }
         }
         Ok(())
+    }
+
+    fn show_execution(&self, prepared: &Prepared) {
+        match (&prepared.kind, &prepared.command_text) {
+            (Kind::Query(statement, _), _) => self.runner.watch.begin_query(statement, self.exchange.arrived),
+            (_, Some(text)) if !self.has_unanswered_calls() => {
+                self.runner.watch.begin_command(text, self.exchange.arrived)
+            }
+            _ => {}
+        }
+    }
+
+    /// If so, others go on seeing the last of those, and not the COMMIT that came with them and makes them run.
+    fn has_unanswered_calls(&self) -> bool {
+        self.block.transaction.as_ref().is_some_and(|transaction| transaction.has_unanswered())
     }
 
     /// Refuses more rows of a portal if one that it locks has been changed.

@@ -17,7 +17,7 @@ use std::time::Duration;
 
 use tidemark_base::{Access, MemoryPool, Moment, Position, Workload};
 use tidemark_core::Refusal;
-use tidemark_core::Sender;
+use tidemark_core::{Sender, Wait};
 use tidemark_executor::{Call, Identity, Input, Nesting, Program, Statement, catch_panic};
 use tidemark_sql::Description;
 use tidemark_sql::SetCounters;
@@ -38,7 +38,7 @@ use crate::scoped_settings::ScopedSettings;
 use crate::settings::Settings;
 use crate::statements::Statements;
 use crate::transaction::{Cause, Conclusion, Ending, Results, Start, Transaction};
-use crate::{Host, Location, Metric, Shared, errors};
+use crate::{Host, Location, Metric, Shared, Watch, errors};
 
 /// What keeping track of a message costs, beyond its own bytes.
 const MESSAGE_OVERHEAD_BYTES: usize = 64;
@@ -71,6 +71,7 @@ pub struct Login {
     pub is_confined: bool,
     pub settings: Settings,
     pub location: Location,
+    pub watch: Arc<Watch>,
 }
 
 pub struct Session<H: Host> {
@@ -127,7 +128,7 @@ impl<H: Host> Session<H> {
             history: History::new(login.position),
             exchange: Exchange::default(),
             id_for_rerun: None,
-            runner: Runner::new(host, shared, login.location, login.identity, sender),
+            runner: Runner::new(host, shared, login.location, login.identity, sender, login.watch, memory.reserve()),
             memory,
         }
     }
@@ -166,6 +167,12 @@ impl<H: Host> Session<H> {
         match self.handle(frame).await {
             Ok(()) => {}
             Err(Failure::Hangup(hangup)) => return Err(hangup),
+            Err(Failure::Error(error))
+                if error.code == sqlstate::QUERY_CANCELED
+                    && let Some(hangup) = self.host().termination() =>
+            {
+                return Err(hangup);
+            }
             Err(Failure::Error(error)) => Box::pin(self.fail(error)).await,
         }
         self.settle_locks().await;
@@ -262,6 +269,7 @@ impl<H: Host> Session<H> {
         let is_open = self.block.transaction.is_some() || self.block.has_begun();
         let idle_max = idle_timeout.unwrap_or(self.runner.shared.limits.stall_max);
         let is_at_rest = !is_open && !self.exchange.has_begun;
+        let _waiting = self.exchange.has_begun.then(|| self.runner.watch.waiting(Wait::ClientRead, None));
         if self.host().receive(is_open.then_some(idle_max), is_at_rest).await? {
             return Ok(());
         }
@@ -282,6 +290,7 @@ impl<H: Host> Session<H> {
         if let Some(before) = self.settings.take_unreported() {
             self.report_settings(Some(&before));
         }
+        self.runner.watch.rest(self.block.status, self.runner.host.now());
         reply::ready_for_query(&mut self.replies.output, self.block.reported_status());
         self.replies.flush(&mut self.runner.host).await
     }

@@ -18,7 +18,8 @@ use crate::{Host, errors};
 impl<H: Host> Session<H> {
     pub(super) async fn query(&mut self, frame: Frame) -> Result<(), Failure> {
         frame.check_strings(1)?;
-        let split = self.runner.split(frame.decode::<Query>()?.query, self.settings.statement_timeout).await;
+        let query = self.runner.watch.begin_text(frame.decode::<Query>()?.query, self.exchange.arrived);
+        let split = self.runner.split(query, self.settings.statement_timeout).await;
         let (query, parts) = split.inspect_err(|error| self.drop_request_id(error))?;
         self.statements.remove("");
         if parts.is_empty() {
@@ -28,6 +29,7 @@ impl<H: Host> Session<H> {
         }
         let (mut counted, mut start) = (0, 0);
         for (range, command) in &parts {
+            self.host().termination().map_or(Ok(()), Err)?;
             self.block.check_accepts(command)?;
             if parts.len() > 1 && self.block.status == BlockStatus::None {
                 self.block.status = BlockStatus::Implicit;

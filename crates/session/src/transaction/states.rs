@@ -5,8 +5,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tidemark_base::{Fragment, Moment, Position, encoding};
-use tidemark_core::{Freshness, Outcome, ReadRequest, Refusal, Request};
+use tidemark_core::{Freshness, Outcome, ReadRequest, Refusal, Request, Wait};
 use tidemark_executor::{Answer, End, Program, Report, RequestId, Statement, errors::is_accidental};
+use tidemark_sql::activity::{Errand, ErrandsDone};
 use tidemark_sql::advisory::{Lock, LockCall};
 use tidemark_sql::{Demand, LastValues, Rights, Tag, Validation};
 use tidemark_value::{Result, SqlError, sqlstate};
@@ -149,6 +150,16 @@ impl State {
             return Self::Queueing(Box::new(Queueing { execution, run: None }));
         }
         Self::Running(Running(execution))
+    }
+
+    /// What an operator is shown, where the node could only say that a request is with the leader.
+    pub fn wait(&self) -> Option<Wait> {
+        match self {
+            Self::Drawing(drawing) if drawing.lock_demand().is_some() => Some(Wait::AdvisoryLock),
+            Self::Drawing(_) => Some(Wait::Sequence),
+            Self::Validating(_) => Some(Wait::Validation),
+            _ => None,
+        }
     }
 
     /// The way out of any state but [`AtLeader`], if what it waits for fails.
@@ -371,6 +382,15 @@ impl Refreshing {
 }
 
 impl Drawing {
+    /// What it asks about the site's connections, unless it came to that by way of a guess, and the place for the result. All
+    /// else that its run lacked is forgotten: the next run will tell.
+    pub fn take_errand(&mut self) -> Option<(Errand, &mut ErrandsDone)> {
+        let (index, shortfall) = self.shortfalls.first_mut().filter(|(_, shortfall)| !shortfall.lacks_values())?;
+        let (errand, call) = (shortfall.errand.take()?, self.execution.transaction.program.calls.get_mut(*index)?);
+        (self.shortfalls, self.demands) = Default::default();
+        Some((errand, call.supply.get_or_insert_default().errands.get_or_insert_default()))
+    }
+
     /// The call of an advisory lock that it needs, unless it came to that by way of a guess.
     pub fn lock_demand(&self) -> Option<LockDemand> {
         let (index, shortfall) = self.shortfalls.first().filter(|(_, shortfall)| !shortfall.lacks_values())?;

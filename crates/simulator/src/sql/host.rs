@@ -18,6 +18,7 @@ use tidemark_core::{Budget, LockerId, Outcome, Refusal, Request, View};
 use tidemark_session::protocol::{Frame, Hangup};
 use tidemark_session::{Cancelled, Host, Interruption, Login, Metric, Session, Shared, Submission};
 use tidemark_sql::Validation;
+use tidemark_sql::activity::{Listing, Signal};
 use tidemark_value::Timestamp;
 
 use super::background::{Lease, LeaseState};
@@ -112,6 +113,19 @@ impl Host for SimulatedHost {
 
     fn process_id(&self) -> u32 {
         1
+    }
+
+    fn termination(&self) -> Option<Hangup> {
+        None
+    }
+
+    /// No client here can see another, and so none has any to signal.
+    async fn list_clients(&mut self) -> Result<Arc<Listing>, Cancelled> {
+        Ok(Arc::default())
+    }
+
+    async fn signal(&mut self, _: &std::collections::BTreeSet<Signal>) -> tidemark_value::Result<()> {
+        Ok(())
     }
 
     fn random(&mut self) -> u64 {

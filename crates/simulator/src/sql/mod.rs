@@ -468,6 +468,7 @@ impl Simulation {
         settings.is_direct_connection = true;
         let identity = is_reader.then(|| Arc::new(reader()));
         let login = Login {
+            watch: Default::default(),
             user: String::new(),
             workload: if is_reader { Workload::Read } else { Workload::Write },
             is_confined: is_reader,

@@ -41,6 +41,12 @@ impl Compiler<'_> {
             ("lastval", 0) => (Operation::LastValue, &[], Type::Int8),
             ("setval", 2 | 3) => (Operation::SetValue, &[Type::Text, Type::Int8, Type::Bool], Type::Int8),
             ("pg_get_serial_sequence", 2) => (Operation::SerialSequence, &[Type::Text, Type::Text], Type::Text),
+            ("pg_cancel_backend", 1) => (Operation::Signal { terminates: false }, &[Type::Int4], Type::Bool),
+            ("pg_terminate_backend", 1) => (Operation::Signal { terminates: true }, &[Type::Int4], Type::Bool),
+            ("pg_terminate_backend", 2) => {
+                let hint = "Leave it out, and see in pg_stat_activity when the connection has gone.";
+                return Err(unsupported("a timeout for pg_terminate_backend", hint).into());
+            }
             ("pg_advisory_unlock_all", 0) => (Operation::Lock(LockCall::ReleaseAll), &[], Type::Void),
             (name, count @ (1 | 2)) if let Some(call) = LockCall::named(name, (0, None)) => {
                 let key: &[Type] = if count == 1 { &[Type::Int8] } else { &[Type::Int4, Type::Int4] };
@@ -68,6 +74,7 @@ impl Compiler<'_> {
         }
         self.volatile_calls += usize::from(operation.is_volatile());
         self.unit.calls_advisory_locks |= matches!(operation, Operation::Lock(_));
+        self.unit.signals |= matches!(operation, Operation::Signal { .. });
         self.uses.sequence_calls +=
             usize::from(matches!(operation, Operation::NextValue | Operation::CurrentValue | Operation::LastValue));
         self.unit.draws |= operation == Operation::NextValue;

@@ -106,6 +106,10 @@ pub enum Operation {
     FeedCursor,
     /// The arguments give its key.
     Lock(crate::advisory::LockCall),
+    /// The argument gives the process id.
+    Signal {
+        terminates: bool,
+    },
 }
 
 impl Operation {

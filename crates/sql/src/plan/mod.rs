@@ -139,6 +139,8 @@ pub struct Unit {
     pub writes: bool,
     pub locks_rows: bool,
     pub calls_advisory_locks: bool,
+    /// Whether it cancels statements or ends connections.
+    pub signals: bool,
     pub reads_system_tables: bool,
     pub reads_settings: bool,
     pub reads_sequences: bool,

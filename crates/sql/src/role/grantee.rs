@@ -68,6 +68,10 @@ impl Rights {
 }
 
 impl Grantee {
+    pub(crate) fn is_administrator(&self) -> bool {
+        self.group == Some(Group::Administrator)
+    }
+
     /// `find` looks a role up by its name.
     pub fn of(role: Role, mut find: impl FnMut(&str) -> Result<Option<Role>>) -> Result<Self> {
         let mut grantee = Self { group: role.group(), ..Self::public() };

@@ -33,6 +33,7 @@ impl<'run> Machine<'run> {
                 let number = |index: usize| values.get(index).and_then(Value::as_int);
                 return self.lock(call.with_key((number(0).unwrap_or_default(), number(1))));
             }
+            Operation::Signal { terminates } => return self.signal(values[0].as_int().unwrap_or_default(), terminates),
             Operation::LastValue => return self.last_value(None),
             Operation::SerialSequence => return self.serial_sequence(text(0), text(1)),
             Operation::RestoreCrossings => {

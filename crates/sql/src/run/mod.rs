@@ -15,6 +15,7 @@
 //!   `locked_rows` notices writes to the rows that a `FOR UPDATE` has yet to hand out.
 //! - `expr` evaluates expressions, and `routine` the steps of a function, with `cursor` for some of its loops.
 
+mod activity;
 mod combination;
 mod constraints;
 mod cursor;

@@ -49,7 +49,7 @@ impl<'run> Machine<'run> {
         self.made(value)
     }
 
-    fn inspector(&mut self) -> (&mut Inspector, &mut Held<'run>, &mut dyn Access) {
+    pub(super) fn inspector(&mut self) -> (&mut Inspector, &mut Held<'run>, &mut dyn Access) {
         let is_administrator = self.level == crate::Group::Administrator;
         let Self { inspector, access, context, founder, memory, .. } = self;
         // A function may have a search path of its own.

@@ -7,8 +7,8 @@
 //!
 //! - `objects` is the schema as PostgreSQL would have it: relations, constraints, routines and roles, each with an OID.
 //!   `load` makes those from our catalog. **A new kind of object is added there**, and the tables then show it.
-//! - `tables` has one [`SystemTable`] for each table: its columns, and a function that makes its rows. **To add a table**, such as
-//!   one that shows a node's connections, list it in one of those files.
+//! - `tables` has one [`SystemTable`] for each table: its columns, and a function that makes its rows. **To add a table**,
+//!   list it in one of those files.
 //! - `functions` lists the functions. `names` resolves `regclass` and its kin, `definitions` writes what `pg_get_indexdef` and
 //!   its kin return, and `caller` knows who is asking, and with which settings.
 
@@ -28,7 +28,7 @@ pub use functions::{SystemFunction, is_function, reference_lookup, resolve_funct
 pub use load::table_oid;
 pub use objects::DATABASE_NAME;
 use objects::Objects;
-pub use tables::{Computed, SystemTable, find_table};
+pub use tables::{Computed, SystemTable, activity, find_table};
 use tidemark_base::Access;
 use tidemark_value::Value;
 
@@ -84,7 +84,7 @@ impl Inspector {
         })
     }
 
-    fn objects(&mut self, access: &mut dyn Access) -> Result<&Objects> {
+    pub fn objects(&mut self, access: &mut dyn Access) -> Result<&Objects> {
         Ok(match &mut self.objects {
             Some(objects) => objects,
             empty => empty.insert(load::load(self.caller.clone(), access)?),

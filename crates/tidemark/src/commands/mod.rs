@@ -14,4 +14,5 @@ pub mod page;
 pub mod plan;
 pub mod retire;
 pub mod status;
+pub mod top;
 pub mod up;

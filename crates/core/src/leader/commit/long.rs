@@ -166,6 +166,11 @@ pub(in crate::leader) enum Next {
 }
 
 impl LongRuns {
+    /// The transaction that has the site to itself.
+    pub fn alone(&self) -> Option<TransactionId> {
+        self.alone
+    }
+
     pub fn new(context: Arc<Context>, term: Term) -> Self {
         Self {
             context,

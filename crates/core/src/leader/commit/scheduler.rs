@@ -13,6 +13,7 @@ mod outcomes;
 mod refusing;
 mod replan;
 mod staging;
+mod waits;
 
 use std::sync::Arc;
 

@@ -56,6 +56,11 @@ impl Spreading {
         Self { context, layouts, commits: Vec::new(), look_at: Moment(0) }
     }
 
+    /// Each commit whose answer waits, with the sites that it waits for.
+    pub fn awaited(&self) -> impl Iterator<Item = (Position, Vec<SiteId>)> {
+        self.commits.iter().map(|commit| (commit.position, [&commit.users[..], &commit.holders].concat()))
+    }
+
     pub fn inherit(&mut self, old: Self) {
         self.commits = old.commits;
         for sites in self.commits.iter_mut().flat_map(|commit| [&mut commit.holders, &mut commit.users]) {

@@ -2,6 +2,7 @@
 //! expressions and lists of privileges are text.
 
 mod absent;
+pub mod activity;
 mod cluster;
 mod information_schema;
 mod relations;
@@ -60,7 +61,8 @@ macro_rules! row {
 use row;
 
 static LAYOUTS: LazyLock<Vec<Layout>> = LazyLock::new(|| {
-    let of_catalog = [relations::TABLES, types::TABLES, routines::TABLES, cluster::TABLES, absent::TABLES];
+    let of_catalog =
+        [relations::TABLES, types::TABLES, routines::TABLES, cluster::TABLES, activity::TABLES, absent::TABLES];
     let of_catalog = of_catalog.into_iter().flatten().map(|table| Layout::new(table, CATALOG_SCHEMA));
     of_catalog.chain(information_schema::TABLES.iter().map(|table| Layout::new(table, INFORMATION_SCHEMA))).collect()
 });
@@ -85,6 +87,11 @@ pub(super) fn as_relations() -> &'static [Relation] {
 impl SystemTable {
     pub fn columns(&self) -> Vec<Column> {
         self.layout().columns.clone()
+    }
+
+    /// Whether its rows come from [`activity`], and not from the schema.
+    pub fn is_activity(&self) -> bool {
+        self.oid == activity::TABLES[0].oid
     }
 
     pub fn computed_columns(&self) -> impl Iterator<Item = (usize, Computed)> {

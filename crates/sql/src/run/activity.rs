@@ -1,0 +1,110 @@
+//! Runs `pg_stat_activity`, `pg_cancel_backend` and `pg_terminate_backend`, with PostgreSQL's rights. See [`crate::activity`].
+
+use std::sync::Arc;
+
+use tidemark_value::Value;
+
+use super::Machine;
+use super::generator::Offer;
+use crate::activity::{Client, Listing, Signal, cannot_signal, member_of};
+use crate::error::{Result, fail, sqlstate, unsupported};
+use crate::system::activity::{client_row, silent_node_row};
+use crate::{Group, Notice, Severity};
+
+/// What it costs to make a row.
+const ROW_UNITS: usize = 24;
+const WARNING_BYTES: usize = 384;
+
+impl<'run> Machine<'run> {
+    pub fn activity_rows(&mut self, offer: Offer<'_, 'run>) -> Result {
+        let listing = self.listing()?;
+        for (_, node) in &listing.silent {
+            let message = format!("{node} does not answer, so pg_stat_activity lacks its connections");
+            self.spend(self.notices.len())?;
+            if self.notices.iter().all(|notice| notice.fields.message != message) {
+                self.warn_of_activity(message)?;
+            }
+        }
+        for client in &listing.clients {
+            let Standing { role_oid, has_its_rights, .. } = self.standing_towards(client)?;
+            let mut row = client_row(client, role_oid, has_its_rights || self.acts_as_administrator());
+            if !offer(self, &mut row)? {
+                return Ok(());
+            }
+        }
+        for (_, node) in &listing.silent {
+            if !offer(self, &mut silent_node_row(node))? {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    /// True means that the connection was there when the statement listed them.
+    pub fn signal(&mut self, number: i64, terminates: bool) -> Result<Value> {
+        if self.rows_left == Some(0) {
+            let hint = "Fetch all the rows at once, or put a LIMIT in the query.";
+            return Err(unsupported("a signal in a row that may never be fetched", hint).into());
+        }
+        let (listing, process_id) = (self.listing()?, u32::try_from(number).unwrap_or_default());
+        if let Some((_, node)) = listing.silent.iter().find(|(member, _)| Some(*member) == member_of(process_id)) {
+            return Err(cannot_signal(node).into());
+        }
+        let Some(client) = listing.find(process_id) else {
+            self.warn_of_activity(format!("PID {number} is not a PostgreSQL backend process"))?;
+            return Ok(false.into());
+        };
+        let standing = self.standing_towards(client)?;
+        let refusal = match terminates {
+            _ if self.acts_as_administrator() || standing.has_its_rights && !standing.is_administrator => {
+                self.draws.iter_mut().for_each(|draws| draws.signal(Signal { process_id, terminates }));
+                return Ok(true.into());
+            }
+            true if standing.is_administrator => "must be a superuser to terminate superuser process",
+            false if standing.is_administrator => "must be a superuser to cancel superuser query",
+            true => "must be a member of the role whose process is being terminated",
+            false => "must be a member of the role whose query is being canceled",
+        };
+        Err(fail(sqlstate::INSUFFICIENT_PRIVILEGE, refusal).into())
+    }
+
+    /// If it has yet to be fetched, the error only ends this run.
+    fn listing(&mut self) -> Result<Arc<Listing>> {
+        let listing = self.draws.as_mut().and_then(|draws| draws.listing());
+        Ok(listing.ok_or_else(|| unsupported("listing or signalling connections here", "Do that in a query."))?)
+    }
+
+    fn acts_as_administrator(&self) -> bool {
+        self.level == Group::Administrator || self.is_in_definer
+    }
+
+    fn standing_towards(&mut self, client: &Client) -> Result<Standing> {
+        let (inspector, _, access) = self.inspector();
+        let objects = inspector.objects(access)?;
+        // A role of the same name may have replaced the client's.
+        let theirs = objects.role_named(&client.user).filter(|role| role.serial == client.role);
+        let own = objects.role_named(objects.caller.user());
+        let standing = Standing {
+            role_oid: theirs.map(|role| role.oid),
+            is_administrator: theirs.is_some_and(|role| role.is_superuser || role.grantee.is_administrator()),
+            has_its_rights: own.zip(client.role).is_some_and(|(own, serial)| own.grantee.includes(serial)),
+        };
+        let units = ROW_UNITS + objects.roles.len() / 8;
+        self.spend(units)?;
+        Ok(standing)
+    }
+
+    fn warn_of_activity(&mut self, message: String) -> Result {
+        self.notices_held.add(WARNING_BYTES)?;
+        self.notices.push(Notice { severity: Severity::Warning, fields: fail(sqlstate::WARNING, message) });
+        Ok(())
+    }
+}
+
+/// A client's role, as the statement's own sees it.
+struct Standing {
+    role_oid: Option<u32>,
+    is_administrator: bool,
+    /// Whether the statement's role is that one, or inherits from it.
+    has_its_rights: bool,
+}

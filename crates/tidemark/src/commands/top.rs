@@ -1,0 +1,242 @@
+//! `tidemark top`
+//!
+//! It reads each site's `pg_stat_activity` as any client would, so the admin token gives no sight of statements.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use anyhow::{anyhow, bail, ensure};
+use serde::{Deserialize, Serialize};
+use serde_json::json;
+use tokio::task::JoinSet;
+use tokio::time::{sleep, timeout};
+
+use crate::output::{note, say};
+use crate::sql::Connection;
+use crate::survey::Roster;
+use crate::watched::WatchedArguments;
+
+/// A node that hangs takes connections and says nothing, so the next is tried beside it.
+const NEXT_NODE_AFTER: Duration = Duration::from_millis(250);
+const SITE_TIME_MAX: Duration = Duration::from_secs(5);
+const SHOWN_MAX: usize = 40;
+const QUERY_LETTERS_MAX: usize = 80;
+
+const LIST: &str = "SELECT row_to_json(a) FROM (
+    SELECT node, pid, usename, application_name, client_addr, state, wait_event_type, wait_event, wait_sites, query,
+        extract(epoch FROM now() - CASE state WHEN 'active' THEN query_start ELSE coalesce(xact_start, state_change) END)
+            AS seconds
+    FROM pg_stat_activity WHERE pid IS DISTINCT FROM pg_backend_pid()) a";
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    #[command(flatten)]
+    watched: WatchedArguments,
+
+    /// Ask only this site. May be given more than once
+    #[arg(long = "site", value_name = "SITE")]
+    sites: Vec<String>,
+
+    /// Show every connection, idle ones too, and more of each statement
+    #[arg(long)]
+    all: bool,
+
+    /// Print the connections as JSON
+    #[arg(long)]
+    json: bool,
+
+    /// Cancel the statement that this connection is running. Its client may send another
+    #[arg(long, value_name = "PID", conflicts_with_all = ["all", "json", "terminate"])]
+    cancel: Option<i32>,
+
+    /// Cancel its statement, roll back its transaction and close the connection
+    #[arg(long, value_name = "PID", conflicts_with_all = ["all", "json"])]
+    terminate: Option<i32>,
+}
+
+/// A row of [`LIST`].
+#[derive(Deserialize, Serialize)]
+struct Client {
+    #[serde(default)]
+    site: String,
+    node: String,
+    /// None stands for a node that did not answer.
+    pid: Option<i32>,
+    usename: Option<String>,
+    application_name: Option<String>,
+    client_addr: Option<String>,
+    state: Option<String>,
+    /// The age of its statement; or else of its open transaction; or else how long it has been idle.
+    seconds: Option<f64>,
+    wait_event_type: Option<String>,
+    wait_event: Option<String>,
+    wait_sites: Option<Vec<String>>,
+    query: Option<String>,
+}
+
+pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
+    let roster = arguments.watched.read()?.roster;
+    let mut sites = Vec::from_iter(roster.cluster.sites.iter().map(|site| site.name.clone()));
+    if let Some(unknown) = arguments.sites.iter().find(|site| !sites.contains(site)) {
+        bail!("there is no site `{unknown}`; the sites are {}", sites.join(", "));
+    }
+    sites.retain(|site| arguments.sites.is_empty() || arguments.sites.contains(site));
+    let (mut clients, unasked) = list(&roster, sites).await;
+    let missing = printable(&Vec::from_iter(unasked.iter().cloned()).join(", "));
+
+    if let Some(pid) = arguments.cancel.or(arguments.terminate) {
+        clients.retain(|client| client.pid == Some(pid));
+        return match &clients[..] {
+            [client] => stop(&roster, client, pid, arguments.terminate.is_some()).await,
+            [] if unasked.is_empty() => bail!("no connection has the pid {pid}"),
+            [] => bail!("no connection with the pid {pid} was found, but {missing} could not be asked"),
+            _ => bail!("several sites have a connection with the pid {pid}; choose one with --site"),
+        };
+    }
+    let connected = clients.len();
+    clients.retain(|client| arguments.all || !client.is_idle());
+    if arguments.json {
+        say!("{}", printable_json(&format!("{:#}", json!({ "connections": clients, "not_asked": unasked }))));
+    } else {
+        show(&clients, connected, arguments.all);
+    }
+    ensure!(unasked.is_empty(), "could not ask {missing}, so any connections there are missing");
+    Ok(())
+}
+
+/// The connections, the oldest work first, and the nodes that could not be asked.
+async fn list(roster: &Roster, sites: Vec<String>) -> (Vec<Client>, BTreeSet<String>) {
+    let ask = |site: String| {
+        let roster = roster.clone();
+        async move {
+            let parse = |row: &String| Ok(Client { site: site.clone(), ..serde_json::from_str(row)? });
+            let rows = query(&roster, &site, None, LIST).await;
+            (rows.and_then(|rows| rows.iter().map(parse).collect::<anyhow::Result<Vec<_>>>()), site)
+        }
+    };
+    let (mut clients, mut unasked) = (Vec::new(), BTreeSet::new());
+    for (found, site) in sites.into_iter().map(ask).collect::<JoinSet<_>>().join_all().await {
+        match found {
+            Ok(found) => clients.extend(found),
+            Err(error) => {
+                note!("{site}: {}", printable(&format!("{error:#}")));
+                unasked.extend(roster.members_of(&site).map(|member| member.name.clone()));
+            }
+        }
+    }
+    unasked.extend(clients.extract_if(.., |client| client.pid.is_none()).map(|client| client.node));
+    clients.sort_by(|one, other| one.is_idle().cmp(&other.is_idle()).then(other.age().total_cmp(&one.age())));
+    (clients, unasked)
+}
+
+async fn stop(roster: &Roster, client: &Client, pid: i32, terminates: bool) -> anyhow::Result<()> {
+    let is_active = client.state.as_deref() == Some("active");
+    ensure!(terminates || is_active, "{pid} is running no statement just now; --terminate closes its connection");
+    let (verb, done) = if terminates { ("terminate", "Terminated") } else { ("cancel", "Cancelled the statement of") };
+    let sent = query(roster, &client.site, Some(&client.node), &format!("SELECT pg_{verb}_backend({pid})")).await;
+    ensure!(sent.map_err(|error| anyhow!(printable(&format!("{error:#}"))))? == ["t"], "{pid} has just disconnected");
+    let [_, node, role, .., query] = client.cells(QUERY_LETTERS_MAX);
+    say!("{done} {pid} ({role} at {node}): {query}");
+    Ok(())
+}
+
+/// The one column of `sql`, from whichever of the site's nodes lets us in first. The `preferred` one gets a head start.
+async fn query(roster: &Roster, site: &str, preferred: Option<&str>, sql: &str) -> anyhow::Result<Vec<String>> {
+    let mut members = Vec::from_iter(roster.members_of(site));
+    members.sort_by_key(|member| Some(member.name.as_str()) != preferred);
+    let mut logins = JoinSet::new();
+    for (member, earlier) in members.into_iter().zip(0..) {
+        let dsn = roster.dsn_of([member]);
+        logins.spawn(async move {
+            sleep(NEXT_NODE_AFTER * earlier).await;
+            Connection::open(&dsn).await
+        });
+    }
+    let ask = async move {
+        let mut opened = Err(anyhow!("it has no node"));
+        while opened.is_err()
+            && let Some(login) = logins.join_next().await
+        {
+            opened = login?;
+        }
+        drop(logins);
+        Ok(opened?.run(sql).await?.into_iter().flatten().collect())
+    };
+    timeout(SITE_TIME_MAX, ask).await.map_err(|_| anyhow!("no answer within {SITE_TIME_MAX:?}"))?
+}
+
+fn show(clients: &[Client], connected: usize, shows_all: bool) {
+    let (rows_max, letters_max) = if shows_all { (usize::MAX, usize::MAX) } else { (SHOWN_MAX, QUERY_LETTERS_MAX) };
+    let heading = ["pid", "node", "role", "from", "application", "state", "for", "waits for", "statement"];
+    let rows = clients.iter().take(rows_max).map(|client| client.cells(letters_max));
+    let rows = Vec::from_iter((!clients.is_empty()).then(|| heading.map(String::from)).into_iter().chain(rows));
+    let widths: [usize; 8] =
+        std::array::from_fn(|at| rows.iter().map(|row| row[at].chars().count()).max().unwrap_or(0));
+    for [cells @ .., query] in &rows {
+        let cells = Vec::from_iter(cells.iter().zip(widths).map(|(cell, width)| format!("{cell:width$}")));
+        say!("{}  {query}", cells.join("  "));
+    }
+    let busy = clients.iter().filter(|client| !client.is_idle()).count();
+    let rest = if clients.len().min(rows_max) < connected { " --all shows every one." } else { "" };
+    say!("Connections: {busy} at work, {} idle.{rest}", connected - busy);
+    if busy > 0 {
+        say!("To stop one, add --cancel PID or --terminate PID.");
+    }
+}
+
+impl Client {
+    fn is_idle(&self) -> bool {
+        self.state.as_deref() == Some("idle")
+    }
+
+    /// A statement may have begun after the one that lists it.
+    fn age(&self) -> f64 {
+        self.seconds.unwrap_or_default().max(0.0)
+    }
+
+    fn cells(&self, query_letters_max: usize) -> [String; 9] {
+        let text = |text: &Option<String>| text.clone().unwrap_or_default();
+        let wait = [&self.wait_event_type, &self.wait_event].into_iter().flatten().cloned();
+        let sites = self.wait_sites.as_ref().map_or(String::new(), |sites| format!(" {}", sites.join(",")));
+        let cell = |text: String| shortened(&text, QUERY_LETTERS_MAX);
+        [
+            self.pid.unwrap_or_default().to_string(),
+            cell(self.node.clone()),
+            cell(text(&self.usename)),
+            cell(text(&self.client_addr)),
+            cell(text(&self.application_name)),
+            cell(text(&self.state)),
+            format!("{:.1} s", self.age()),
+            cell(Vec::from_iter(wait).join(":") + &sites),
+            shortened(&text(&self.query), query_letters_max),
+        ]
+    }
+}
+
+fn shortened(text: &str, letters_max: usize) -> String {
+    let mut text = printable(text);
+    if let Some((end, _)) = text.char_indices().nth(letters_max) {
+        text.replace_range(end.., "...");
+    }
+    text
+}
+
+/// Clients choose these texts. This puts one on a line, and spells out whatever a terminal would act on.
+fn printable(text: &str) -> String {
+    let line = Vec::from_iter(text.split_whitespace()).join(" ");
+    line.chars().map(|it| if is_plain(it) { it.to_string() } else { it.escape_unicode().to_string() }).collect()
+}
+
+/// JSON must escape only the controls below a blank, and terminals obey others too.
+fn printable_json(json: &str) -> String {
+    let escape = |letter: char| match letter {
+        _ if letter == '\n' || is_plain(letter) => letter.to_string(),
+        _ => Vec::from_iter(letter.encode_utf16(&mut [0; 2]).iter().map(|unit| format!("\\u{unit:04x}"))).concat(),
+    };
+    json.chars().map(escape).collect()
+}
+
+/// False for controls, and for letters that are invisible or turn the direction of writing.
+fn is_plain(letter: char) -> bool {
+    letter.is_ascii_graphic() || letter.escape_debug().len() == 1
+}
