@@ -10,7 +10,8 @@ pub trait Notary: Send + Sync {
     /// `signer` is a node's name. A signature outlives its key's validity, if the statement is `dated` from before the end of that.
     fn verify(&self, signer: &str, statement: &[u8], signature: &[u8], dated: Tick) -> bool;
 
-    /// What another node needs to make its [`Seal`] with this one. It is no secret, and lasts until this node stops.
+    /// What another node needs to make its [`Seal`] with this one. It is no secret. It changes with the certificate, but a seal
+    /// lasts until this node stops.
     fn introduction(&self) -> Bytes;
 
     /// `None` unless the node with this name made the introduction.

@@ -2,7 +2,9 @@
 
 use std::sync::Arc;
 
+use pgwire::api::auth::sasl::scram::ScramServerAuth;
 use tidemark_sql::Verifier;
+use tokio::sync::watch;
 use tokio_rustls::rustls::ServerConfig;
 
 use crate::{Connections, Limits, Tally, founder_verifier};
@@ -15,8 +17,8 @@ pub struct FrontConfig {
     pub verifier: Verifier,
     /// The same at every node, so that all give an unknown user the same salt.
     pub shared_secret: Vec<u8>,
-    /// If given, clients must use TLS.
-    pub tls: Option<Tls>,
+    /// If given, clients must use TLS. Each login uses what this holds when it begins.
+    pub tls: Option<watch::Receiver<Arc<Tls>>>,
     pub limits: Limits,
     /// Keep a clone, to watch the connections from outside.
     pub connections: Connections,
@@ -24,11 +26,20 @@ pub struct FrontConfig {
     pub tally: Arc<Tally>,
 }
 
-#[derive(Clone)]
 pub struct Tls {
     pub config: Arc<ServerConfig>,
-    /// The certificate that `config` shows, to which clients may bind their proof of the password.
-    pub certificate_pem: Vec<u8>,
+    pub(crate) scram: ScramServerAuth,
+}
+
+impl Tls {
+    /// The certificate is the one that `config` shows, to which clients may bind their proof of the password.
+    pub fn new(config: Arc<ServerConfig>, certificate_pem: &[u8]) -> Self {
+        let mut scram = ScramServerAuth::new();
+        if let Err(error) = scram.configure_certificate(certificate_pem) {
+            tracing::warn!(%error, "clients cannot bind their logins to this kind of certificate");
+        }
+        Self { config, scram }
+    }
 }
 
 impl FrontConfig {

@@ -164,7 +164,8 @@ async fn log_in(
     origin: Origin,
     address: SocketAddr,
 ) -> Result<(Login, Registration), Hangup> {
-    let parameters = match front.gate.greet(socket, origin).await? {
+    let tls = front.gate.tls();
+    let parameters = match front.gate.greet(socket, tls.as_deref(), origin).await? {
         Greeting::Startup(parameters) => parameters,
         Greeting::Cancel(key) => {
             front.registry.cancel(key);
@@ -191,7 +192,7 @@ async fn log_in(
         settings: of_role,
     } = front.accounts.find(&user, origin, &*front.backend).await?;
     // Boxed, so that a connection that says nothing holds little.
-    let proof = Box::pin(front.gate.authenticate(socket, origin, &user, verifier)).await;
+    let proof = Box::pin(front.gate.authenticate(socket, tls.as_deref(), origin, &user, verifier)).await;
     if matches!(&proof, Err(Hangup::Fatal(error)) if error.code == sqlstate::INVALID_PASSWORD) {
         front.tally.count_login(LoginOutcome::WrongPassword);
         if front.wrong_password_warning.is_due() {

@@ -69,7 +69,7 @@ async fn crowd(address: SocketAddr, size: usize) -> Vec<TcpStream> {
     crowd
 }
 
-fn certified() -> (Tls, TlsConnector) {
+fn certified() -> (watch::Receiver<Arc<Tls>>, TlsConnector) {
     #[allow(deprecated, reason = "ring is the one provider that we build")]
     let provider = Arc::new(tidemark_front::rustls::crypto::ring::default_provider());
     let issued = rcgen::generate_simple_self_signed(["node".to_owned()]).unwrap();
@@ -80,7 +80,7 @@ fn certified() -> (Tls, TlsConnector) {
     roots.add(issued.cert.der().clone()).unwrap();
     let client = ClientConfig::builder_with_provider(provider).with_safe_default_protocol_versions().unwrap();
     let client = Arc::new(client.with_root_certificates(roots).with_no_client_auth());
-    (Tls { config: Arc::new(server), certificate_pem: issued.cert.pem().into() }, client.into())
+    (watch::channel(Tls::new(Arc::new(server), issued.cert.pem().as_bytes()).into()).1, client.into())
 }
 
 #[tokio::test]

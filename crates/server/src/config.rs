@@ -9,7 +9,7 @@ use tidemark_plan::{Cluster, NodeAddresses, Nodes, Site};
 use crate::directory::Directory;
 use crate::listeners::{UNENCRYPTED, is_loopback};
 use crate::memory::MemoryBudget;
-use crate::{Credentials, NodeArguments, NodeSecrets};
+use crate::{Certificates, NodeArguments, NodeSecrets};
 
 pub struct Config {
     /// From the cluster file, with every node's addresses. The cluster may have gone on to another since.
@@ -19,7 +19,7 @@ pub struct Config {
     pub directory: Arc<Directory>,
     pub secrets: NodeSecrets,
     pub memory: MemoryBudget,
-    pub tls: Option<Arc<Credentials>>,
+    pub tls: Option<Arc<Certificates>>,
     pub lost_members: Vec<u8>,
 }
 
@@ -50,7 +50,7 @@ impl Config {
         }
         let directory = Arc::new(Directory::new(plan.clone(), node));
         let secrets = NodeSecrets::load(&arguments.secrets)?;
-        let tls = arguments.tls.as_ref().map(|folder| Credentials::load(folder, &arguments.name).map(Arc::new));
+        let tls = arguments.tls.as_ref().map(|folder| Certificates::load(folder, &arguments.name).map(Arc::new));
         let memory = MemoryBudget::from_mib(arguments.memory_mib);
         Ok(Self { cluster_id: cluster.id, node, directory, secrets, memory, tls: tls.transpose()?, lost_members, plan })
     }

@@ -51,7 +51,7 @@ pub use release::Release;
 pub use secrets::{NodeSecrets, Secrets};
 pub use start::run;
 pub use tidemark_store::{DataFolder, Identity};
-pub use tls::{AUTHORITY_FILE, Authority, Credentials, Trust};
+pub use tls::{AUTHORITY_FILE, Authority, Certificates, Credentials, Trust};
 
 /// The exit status of a node that has been told that its site is retired.
 pub const EXIT_RETIRED: i32 = 3;

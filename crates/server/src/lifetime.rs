@@ -12,11 +12,12 @@ use tokio::signal::unix::{Signal, SignalKind, signal};
 use tokio::sync::watch;
 use tokio::task::JoinHandle;
 use tokio::time::{sleep, timeout};
-use tracing::{info, warn};
+use tracing::{error, info, warn};
 
 use crate::disk::Disk;
 use crate::mailbox::{Event, Mailbox};
 use crate::peer::Injector;
+use crate::tls::Certificates;
 
 const HAND_OVER_TIME_MAX: Duration = Duration::from_secs(1);
 const STOP_TIME_MAX: Duration = Duration::from_secs(12);
@@ -25,6 +26,7 @@ pub struct Lifetime {
     pub mailbox: Arc<Mailbox>,
     pub disk: Arc<Disk>,
     pub injector: Arc<Injector>,
+    pub tls: Option<Arc<Certificates>>,
     pub is_replicated: bool,
     pub stopping: watch::Sender<bool>,
     pub front: JoinHandle<std::io::Result<()>>,
@@ -37,7 +39,8 @@ struct StopSignals {
 
 impl Lifetime {
     /// Returns when the process should end.
-    pub async fn run(mut self) -> anyhow::Result<()> {
+    pub async fn run(mut self, hangups: Signal) -> anyhow::Result<()> {
+        tokio::spawn(reload_at_each(hangups, self.tls.clone()));
         let mut stop =
             StopSignals { terminate: signal(SignalKind::terminate())?, interrupt: signal(SignalKind::interrupt())? };
         let mut resumed = signal(SignalKind::from_raw(signal_hook::consts::SIGCONT))?;
@@ -81,6 +84,19 @@ impl Lifetime {
             warn!(%error, "cannot flush the store; the next start will replay the log");
         }
         Ok(())
+    }
+}
+
+async fn reload_at_each(mut hangups: Signal, tls: Option<Arc<Certificates>>) {
+    while hangups.recv().await.is_some() {
+        let Some(tls) = tls.clone() else {
+            info!("told to reload, but there are no certificates without --tls");
+            continue;
+        };
+        match tokio::task::spawn_blocking(move || tls.reload()).await.unwrap_or_else(|error| Err(error.into())) {
+            Ok(()) => info!("reloaded the certificates"),
+            Err(error) => error!("the old certificates stay in force: {error:#}"),
+        }
     }
 }
 

@@ -7,6 +7,7 @@ use anyhow::Context;
 use tidemark_core::{Input, Node, Part, Setup, Term, Tuning};
 use tidemark_front::{Connections, FrontConfig, SqlExecutor};
 use tokio::runtime::{Builder, Handle};
+use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::watch;
 use tracing::{error, info};
 
@@ -36,6 +37,9 @@ const SPARE_FILES: usize = 384;
 /// It makes its own threads and sets up logging: call it outside any runtime.
 pub fn run(arguments: NodeArguments, release: Release<'static>) -> anyhow::Result<()> {
     process::prepare(arguments.log_format);
+    let control = Builder::new_current_thread().thread_name("snapshot").enable_all().build()?;
+    // Until somebody listens for it, this signal ends the process. Opening the disk can take long.
+    let hangups = control.block_on(async { signal(SignalKind::hangup()) })?;
     info!(version = release.version, commit = release.commit, "starting");
     let config = Arc::new(Config::read(&arguments)?);
     let (poller, waker) = Poller::new().context("cannot use epoll_pwait2; a node needs Linux 5.11 or later")?;
@@ -53,11 +57,10 @@ pub fn run(arguments: NodeArguments, release: Release<'static>) -> anyhow::Resul
     // The SQL parser takes one of the process's few thread-local keys for each thread that it ever runs on.
     clients.thread_keep_alive(std::time::Duration::from_secs(365 * 24 * 3600));
     let clients = clients.enable_all().build()?;
-    let control = Builder::new_current_thread().thread_name("snapshot").enable_all().build()?;
 
     let disk = Disk::open(&arguments.data_dir, &config, mailbox.clone())?;
     let parts = Parts { arguments, release, config, mailbox, injector, disk };
-    match control.block_on(async { parts.start(poller, listeners, clients.handle())?.run().await }) {
+    match control.block_on(async { parts.start(poller, listeners, clients.handle())?.run(hangups).await }) {
         Ok(()) => {
             info!("stopped");
             process::exit(0)
@@ -129,8 +132,7 @@ impl Parts {
             fault_token: config.secrets.fault_token_sha256.clone(),
             placement_token: config.secrets.placement_token_sha256.clone(),
             may_leave_loopback: config.tls.is_some() || arguments.allow_unencrypted_network,
-            tls: config.tls.as_ref().map(|tls| tls.public.config.clone().into()),
-            certificates: config.tls.as_ref().map(|tls| tls.expiries),
+            tls: config.tls.clone(),
             mailbox: mailbox.clone(),
             injector: injector.clone(),
             views: views.clone(),
@@ -158,7 +160,15 @@ impl Parts {
 
         let addresses = config.own_addresses();
         info!(node = arguments.name, clients = %addresses.client, admin = %addresses.admin, "started");
-        Ok(Lifetime { mailbox, disk, injector, is_replicated: config.is_replicated(), stopping, front })
+        Ok(Lifetime {
+            mailbox,
+            disk,
+            injector,
+            tls: config.tls.clone(),
+            is_replicated: config.is_replicated(),
+            stopping,
+            front,
+        })
     }
 
     fn start_node(&self, executor: Arc<SqlExecutor>) -> Node {
@@ -168,7 +178,7 @@ impl Parts {
             node: self.config.node,
             tuning: tuning(&self.arguments, &self.config),
             seed: u64::from_ne_bytes(random_bytes()),
-            notary: self.config.tls.as_ref().map(|credentials| credentials.notary.clone()),
+            notary: self.config.tls.clone().map(|certificates| certificates as _),
             lost_members: self.config.lost_members.clone(),
             accepted_loss: self.arguments.accept_loss.map(Term),
             executor,
@@ -208,7 +218,7 @@ fn front_config(config: &Config) -> FrontConfig {
     let NodeSecrets { client_user, client_verifier, node_secret, .. } = &config.secrets;
     let mut front = FrontConfig::with_verifier(client_user, client_verifier.clone(), node_secret.as_bytes());
     front.connections = Connections::of_member(config.node.member);
-    front.tls = config.tls.as_ref().map(|tls| tls.public.clone());
+    front.tls = config.tls.as_ref().map(|tls| tls.for_clients());
     config.memory.limit_clients(&mut front.limits, front.tls.is_some());
     front.limits.connections_max = front.limits.connections_max.min(for_clients);
     front

@@ -9,10 +9,11 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 
+use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
 use support::{Cluster, NOTES, THREE_SITES, eventually, up};
 use tidemark_harness::{Address, Endpoints, Failure, Target, Writer};
-use tidemark_server::{AdminClient, Secrets};
+use tidemark_server::{AdminClient, Authority, Secrets};
 
 struct Node(Child);
 
@@ -88,6 +89,56 @@ fn deployed_nodes_serve_only_over_tls_and_obey_the_operator() {
 
     cluster.write("cluster.toml", &file.replace("notes", "others"));
     cluster.check_fails(deploy, "would refuse their data");
+}
+
+#[test]
+fn a_hangup_renews_the_certificates_of_all_three_ports_unless_a_file_is_bad() {
+    let cluster = Cluster::new("[sites]\nA = 3\n", NOTES);
+    cluster.run(&format!("{} --tls", up()));
+    let target = || Endpoints::read(&cluster.path("data/endpoints.json")).unwrap().direct("A").unwrap();
+    let first_node = |all: Target| Target { addresses: all.addresses[..1].to_vec(), ..all };
+    // Each listing makes new calls to the other nodes.
+    let unreachable = "SELECT count(*) FROM pg_stat_activity WHERE pid IS NULL";
+    let old = first_node(target());
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    let mut open = runtime.block_on(old.connect(0)).unwrap();
+
+    let read = |file: &str| std::fs::read_to_string(cluster.path(&format!("data/tls/{file}"))).unwrap();
+    for (file, text, reason) in [
+        ("node.pem", "half a certificate".into(), "node.pem"),
+        ("node.pem", read("A-2/node.pem"), "not that of A-1"),
+        ("node.key", String::new(), "node.key"),
+        ("node.key", read("A-2/node.key"), "node.key does not go with node.pem"),
+        ("authority.pem", String::new(), "authority.pem: it holds no certificate"),
+    ] {
+        let (good, path) = (read(&format!("A-1/{file}")), format!("data/tls/A-1/{file}"));
+        cluster.write(&path, &text);
+        let said = hang_up(&cluster, "A-1");
+        assert!(said.contains("stay in force") && said.contains(reason), "{said}");
+        await_value(&old, unreachable, "0");
+        cluster.write(&path, &good);
+    }
+
+    // Under another authority, only the new certificates can pass.
+    let authority = Authority::load_or_generate(&cluster.path("other")).unwrap();
+    authority.publish(&cluster.path("data/tls")).unwrap();
+    for (node, still_old) in [("A-1", "2"), ("A-2", "1"), ("A-3", "0")] {
+        authority.issue(&cluster.path("data/tls").join(node), node, &["127.0.0.1"]).unwrap();
+        assert!(hang_up(&cluster, node).contains("reloaded"));
+        await_value(&first_node(target()), unreachable, still_old);
+    }
+    assert!(value(&old, "SELECT 1").is_err());
+    eventually(|| cluster.node_status("A-1"), |status| status["certificates"].is_object());
+    runtime.block_on(open.query("SELECT 1")).unwrap();
+}
+
+/// Returns the line that the node logs.
+fn hang_up(cluster: &Cluster, node: &str) -> String {
+    let log = || std::fs::read_to_string(cluster.path(&format!("data/logs/{node}.log"))).unwrap();
+    let (before, pid) = (log().len(), cluster.node(node)["pid"].as_i64().unwrap());
+    kill_process(Pid::from_raw(pid as i32).unwrap(), Signal::HUP).unwrap();
+    let said = || log()[before..].lines().find(|line| line.contains(" certificates")).map(str::to_owned);
+    eventually(said, Option::is_some).unwrap()
 }
 
 #[test]

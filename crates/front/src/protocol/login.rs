@@ -13,12 +13,12 @@ use pgwire::api::auth::sasl::{SCRAM_SHA_256_METHOD, SCRAM_SHA_256_PLUS_METHOD};
 use pgwire::messages::startup::{GssEncRequest, SASLInitialResponse, SslRequest, Startup};
 use tidemark_sql::Verifier;
 use tidemark_value::{SqlError, sqlstate};
-use tokio_rustls::rustls::ServerConfig;
+use tokio::sync::watch;
 
 use super::guesses::Guesses;
 use super::{Frame, Hangup, Socket, reply, tag};
-use crate::FrontConfig;
 use crate::unauthenticated::{KeyedMutex, Origin, RateLimiter};
+use crate::{FrontConfig, Tls};
 
 /// Nobody who has not logged in may make the node hold more than this.
 const MESSAGE_BYTES_MAX: usize = 10_000;
@@ -41,8 +41,8 @@ pub struct Gate {
     handshakes: RateLimiter,
     challenges: KeyedMutex<Origin>,
     guesses: Guesses,
-    scram: ScramServerAuth,
-    tls: Option<Arc<ServerConfig>>,
+    scram_without_tls: ScramServerAuth,
+    tls: Option<watch::Receiver<Arc<Tls>>>,
     write_timeout: Duration,
 }
 
@@ -56,22 +56,23 @@ pub enum Greeting {
 
 impl Gate {
     pub fn new(config: &FrontConfig) -> Self {
-        let mut scram = ScramServerAuth::new();
-        if let Some(Err(error)) = config.tls.as_ref().map(|tls| scram.configure_certificate(&tls.certificate_pem)) {
-            tracing::warn!(%error, "clients cannot bind their logins to this kind of certificate");
-        }
         Self {
             handshakes: RateLimiter::per_second(HANDSHAKES_PER_SECOND_MAX),
             challenges: KeyedMutex::default(),
             guesses: Guesses::default(),
-            scram,
-            tls: config.tls.as_ref().map(|tls| tls.config.clone()),
+            scram_without_tls: ScramServerAuth::new(),
+            tls: config.tls.clone(),
             write_timeout: config.limits.login_time_max,
         }
     }
 
+    /// A login must keep to one, since its proof may be bound to the certificate that it was shown.
+    pub fn tls(&self) -> Option<Arc<Tls>> {
+        self.tls.as_ref().map(|tls| tls.borrow().clone())
+    }
+
     /// Settles encryption, and reads the client's first real message.
-    pub async fn greet(&self, socket: &mut Socket, origin: Origin) -> Result<Greeting, Hangup> {
+    pub async fn greet(&self, socket: &mut Socket, tls: Option<&Tls>, origin: Origin) -> Result<Greeting, Hangup> {
         let (mut asked_tls, mut asked_gss) = (false, false);
         loop {
             let mut body = socket.untagged_body(MESSAGE_BYTES_MAX).await?;
@@ -79,10 +80,10 @@ impl Gate {
             match code.ok_or_else(|| Hangup::violation("invalid length of startup packet"))? {
                 SslRequest::BODY_MAGIC_NUMBER if !asked_tls => {
                     asked_tls = true;
-                    socket.output.push(if self.tls.is_some() { b'S' } else { b'N' });
+                    socket.output.push(if tls.is_some() { b'S' } else { b'N' });
                     socket.flush(self.write_timeout).await?;
-                    if let Some(config) = &self.tls {
-                        Box::pin(socket.accept_tls(config.clone(), self.handshakes.wait(origin))).await?;
+                    if let Some(tls) = tls {
+                        Box::pin(socket.accept_tls(tls.config.clone(), self.handshakes.wait(origin))).await?;
                     }
                 }
                 GssEncRequest::BODY_MAGIC_NUMBER if !asked_gss => {
@@ -95,7 +96,7 @@ impl Gate {
                     let protocol = format!("frontend protocol {}.{}", version >> 16, version & 0xffff);
                     return Err(SqlError::unsupported(protocol, "Use protocol 3.0.").into());
                 }
-                _ if self.tls.is_some() && !asked_tls => {
+                _ if tls.is_some() && !asked_tls => {
                     let error = SqlError::new(sqlstate::INVALID_AUTHORIZATION_SPECIFICATION, "this node requires TLS");
                     return Err(error.with_hint("Connect with sslmode=verify-full.").into());
                 }
@@ -111,19 +112,20 @@ impl Gate {
     pub async fn authenticate(
         &self,
         socket: &mut Socket,
+        tls: Option<&Tls>,
         origin: Origin,
         user: &str,
         verifier: Verifier,
     ) -> Result<(), Hangup> {
-        let first = self.agree_on_mechanism(socket).await?;
+        let scram = tls.map_or(&self.scram_without_tls, |tls| &tls.scram);
+        let first = self.agree_on_mechanism(socket, scram).await?;
         let secret = ScramSecret::Verifier {
             salt: verifier.salt,
             iterations: verifier.iterations.get() as usize,
             stored_key: verifier.stored_key.into(),
             server_key: verifier.server_key.into(),
         };
-        let (challenge, waiting) = self
-            .scram
+        let (challenge, waiting) = scram
             .on_client_first_message_with_secret(&first, secret)
             .map_err(|_| Hangup::violation("malformed SCRAM message"))?;
         let turn = self.challenges.lock(origin).await;
@@ -150,8 +152,8 @@ impl Gate {
 
     /// Returns the client's first SCRAM message. With `-PLUS` its proof will cover the certificate that it saw, so
     /// someone in the middle cannot pass it on.
-    async fn agree_on_mechanism(&self, socket: &mut Socket) -> Result<Bytes, Hangup> {
-        let offer = match self.scram.supports_channel_binding() {
+    async fn agree_on_mechanism(&self, socket: &mut Socket, scram: &ScramServerAuth) -> Result<Bytes, Hangup> {
+        let offer = match scram.supports_channel_binding() {
             true => format!("{SCRAM_SHA_256_PLUS_METHOD}\0{SCRAM_SHA_256_METHOD}\0\0"),
             false => format!("{SCRAM_SHA_256_METHOD}\0\0"),
         };

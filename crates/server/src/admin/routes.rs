@@ -18,13 +18,13 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::watch;
 use tokio_rustls::TlsAcceptor;
 
-use super::{Expiries, Monitor, monitor, plans};
+use super::{Monitor, monitor, plans};
 use crate::mailbox::{Event, Mailbox};
 use crate::peer::Injector;
 use crate::recorder::Recorder;
 use crate::scrub::Scrubber;
 use crate::secrets::TokenDigest;
-use crate::tls::Stream;
+use crate::tls::{Certificates, Stream};
 use crate::{DiskStatus, Faults, NodeStatus, Release, limited_port};
 
 const CONNECTIONS_MAX: usize = 64;
@@ -35,8 +35,7 @@ pub struct Admin {
     pub fault_token: Option<TokenDigest>,
     pub placement_token: Option<TokenDigest>,
     pub may_leave_loopback: bool,
-    pub tls: Option<TlsAcceptor>,
-    pub certificates: Option<Expiries>,
+    pub tls: Option<Arc<Certificates>>,
     pub mailbox: Arc<Mailbox>,
     pub injector: Arc<Injector>,
     pub views: watch::Receiver<Option<Arc<View>>>,
@@ -70,7 +69,8 @@ impl Admin {
         let router = router.with_state(admin);
         // `axum::serve` takes any number of connections, and keeps them for ever.
         limited_port::serve(listener, "admin", CONNECTIONS_MAX, |stream, _| {
-            let request = answer_one_request(stream, tls.clone(), router.clone());
+            let acceptor = tls.as_ref().map(|tls| tls.current().public.config.clone().into());
+            let request = answer_one_request(stream, acceptor, router.clone());
             // A caller that fails or dawdles concerns nobody else.
             async move { drop(tokio::time::timeout(REQUEST_TIME_MAX, request).await) }
         })
@@ -84,7 +84,7 @@ impl Admin {
             pid: std::process::id(),
             version: self.release.version.into(),
             commit: Some(self.release.commit.into()),
-            certificates: self.certificates,
+            certificates: self.tls.as_ref().map(|tls| tls.current().expiries),
             uptime_seconds: self.started.elapsed().as_secs(),
             client_connections: self.clients.count(),
             peers,

@@ -21,7 +21,7 @@ use super::Wire;
 use crate::config::Config;
 use crate::directory::Directory;
 use crate::secrets::random_bytes;
-use crate::tls::{self, Credentials};
+use crate::tls::{self, Certificates};
 
 const MAGIC: &[u8; 8] = b"tidemark";
 /// The versions of the peer protocol that this release speaks. A new message or variant needs a new version, and may be
@@ -79,7 +79,7 @@ pub struct Handshake {
     placement_number: u32,
     site_size: u8,
     directory: Arc<Directory>,
-    tls: Option<Arc<Credentials>>,
+    tls: Option<Arc<Certificates>>,
 }
 
 #[derive(Encode, Decode)]
@@ -130,7 +130,7 @@ impl Handshake {
     }
 
     pub async fn call(&self, mut socket: TcpStream, peer: NodeId, purpose: Purpose) -> anyhow::Result<Wire> {
-        let Some(credentials) = &self.tls else {
+        let Some(credentials) = self.tls.as_ref().map(|tls| tls.current()) else {
             self.dial(&mut socket, peer, purpose).await?;
             return Ok(Wire::plain(socket.into_std()?));
         };
@@ -141,7 +141,7 @@ impl Handshake {
     }
 
     pub async fn answer(&self, mut socket: TcpStream) -> anyhow::Result<Call> {
-        let Some(credentials) = &self.tls else {
+        let Some(credentials) = self.tls.as_ref().map(|tls| tls.current()) else {
             let (Greeting { node: peer, purpose, .. }, version) = self.accept(&mut socket).await?;
             return Ok(Call { peer, purpose, version, wire: Wire::plain(socket.into_std()?) });
         };
@@ -350,7 +350,7 @@ mod tests {
     async fn only_an_objection_of_tls_comes_with_advice_on_certificates() {
         let folder = tempfile::tempdir().unwrap();
         tls::Authority::load_or_generate(folder.path()).unwrap().issue(folder.path(), "A-1", &[]).unwrap();
-        let node = Handshake { tls: Some(Credentials::load(folder.path(), "A-1").unwrap().into()), ..node("A-1") };
+        let node = Handshake { tls: Some(Certificates::load(folder.path(), "A-1").unwrap().into()), ..node("A-1") };
         let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
         for (sent, has_advice) in [(&b"\x16\x03"[..], false), (MAGIC, true)] {
             TcpStream::connect(listener.local_addr().unwrap()).await.unwrap().write_all(sent).await.unwrap();

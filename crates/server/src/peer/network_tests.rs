@@ -13,7 +13,7 @@ use super::handshake::{Handshake, Purpose};
 use super::{Arrival, LinkFaults, Network, Wire};
 use crate::config::Config;
 use crate::poller::Poller;
-use crate::{Authority, Credentials, Faults};
+use crate::{Authority, Certificates, Faults};
 
 struct End {
     config: Arc<Config>,
@@ -250,7 +250,7 @@ fn certified(name: &str, holder: &str, authority: &Authority, trusted: &Authorit
     trusted.publish(other.path()).unwrap();
     let both = [&folder, &other].map(|it| std::fs::read(it.path().join(crate::AUTHORITY_FILE)).unwrap()).concat();
     std::fs::write(folder.path().join(crate::AUTHORITY_FILE), both).unwrap();
-    let tls = Some(Arc::new(Credentials::load(folder.path(), holder).unwrap()));
+    let tls = Some(Arc::new(Certificates::load(folder.path(), holder).unwrap()));
     Handshake::new(&Config { tls, ..Config::example(name) })
 }
 

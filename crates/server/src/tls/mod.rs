@@ -5,6 +5,7 @@
 
 mod authority;
 mod notary;
+mod renewal;
 mod verifier;
 
 use std::path::Path;
@@ -12,6 +13,8 @@ use std::sync::Arc;
 
 use anyhow::{Context, ensure};
 pub use authority::Authority;
+use crypto_box::SecretKey;
+pub use renewal::Certificates;
 use ring::digest;
 use tidemark_front::Tls;
 use tokio::io::{AsyncRead, AsyncWrite};
@@ -26,6 +29,7 @@ use x509_cert::der::Decode;
 
 use crate::admin::Expiries;
 use crate::private_files;
+use crate::secrets::random_bytes;
 
 pub const AUTHORITY_FILE: &str = "authority.pem";
 const CERTIFICATE_FILE: &str = "node.pem";
@@ -34,11 +38,11 @@ const KEY_FILE: &str = "node.key";
 /// A node's certificate and key, ready for each use.
 pub struct Credentials {
     /// For clients and operators, who prove themselves with a password or a token.
-    pub public: Tls,
+    pub public: Arc<Tls>,
     /// For other nodes, which must show a certificate too.
     pub peers: TlsAcceptor,
     pub dialer: Trust,
-    pub notary: Arc<dyn tidemark_core::Notary>,
+    notary: notary::CertificateNotary,
     pub expiries: Expiries,
 }
 
@@ -54,11 +58,16 @@ impl<S: AsyncRead + AsyncWrite + Unpin + Send> Stream for S {}
 impl Credentials {
     /// Reads a folder that [`Authority::issue`] wrote, and checks that it is `node`'s.
     pub fn load(folder: &Path, node: &str) -> anyhow::Result<Self> {
+        Self::load_with(folder, node, SecretKey::from_bytes(random_bytes()))
+    }
+
+    fn load_with(folder: &Path, node: &str, sealing_key: SecretKey) -> anyhow::Result<Self> {
         let load = || {
             let roots = Arc::new(roots(&folder.join(AUTHORITY_FILE))?);
             let certificate_pem = std::fs::read(folder.join(CERTIFICATE_FILE)).context(CERTIFICATE_FILE)?;
             let chain = vec![CertificateDer::from_pem_slice(&certificate_pem).context(CERTIFICATE_FILE)?];
-            let key = PrivateKeyDer::from_pem_slice(private_files::read(&folder.join(KEY_FILE))?.as_bytes())?;
+            let key = PrivateKeyDer::from_pem_slice(private_files::read(&folder.join(KEY_FILE))?.as_bytes())
+                .context(KEY_FILE)?;
             check_identity(&chain, node)?;
             let verifier = verifier::of_callers(roots.clone())?;
             let now = UnixTime::now();
@@ -72,13 +81,16 @@ impl Credentials {
                 let config = ServerConfig::builder_with_provider(provider())
                     .with_safe_default_protocol_versions()?
                     .with_client_cert_verifier(verifier);
-                let mut config = config.with_single_cert(chain.clone(), key.clone_key())?;
+                let mut config = config
+                    .with_single_cert(chain.clone(), key.clone_key())
+                    .with_context(|| format!("{KEY_FILE} does not go with {CERTIFICATE_FILE}"))?;
                 // Connections last long, so resuming them would save nothing.
                 config.send_tls13_tickets = 0;
                 anyhow::Ok(Arc::new(config))
             };
-            let public = Tls { config: listening(WebPkiClientVerifier::no_client_auth())?, certificate_pem };
-            let notary = Arc::new(notary::CertificateNotary::new(chain[0].clone(), key.clone_key(), verifier.clone())?);
+            let public = Arc::new(Tls::new(listening(WebPkiClientVerifier::no_client_auth())?, &certificate_pem));
+            let notary =
+                notary::CertificateNotary::new(chain[0].clone(), key.clone_key(), verifier.clone(), sealing_key)?;
             let peers = listening(verifier)?.into();
             let dialer = calling(roots)?.with_client_auth_cert(chain, key)?;
             anyhow::Ok(Self { public, peers, notary, dialer: Trust::new(dialer), expiries })
@@ -132,6 +144,7 @@ fn roots(path: &Path) -> anyhow::Result<RootCertStore> {
         for certificate in CertificateDer::pem_file_iter(path)? {
             roots.add(certificate?)?;
         }
+        ensure!(!roots.is_empty(), "it holds no certificate");
         anyhow::Ok(roots)
     };
     read().with_context(|| format!("cannot read {}", path.display()))
@@ -159,7 +172,7 @@ mod tests {
     async fn a_caller_that_prefers_the_costly_curve_gets_a_cheap_one() {
         let folder = tempfile::tempdir().unwrap();
         Authority::load_or_generate(folder.path()).unwrap().issue(folder.path(), "A-1", &[]).unwrap();
-        let acceptor = TlsAcceptor::from(Credentials::load(folder.path(), "A-1").unwrap().public.config);
+        let acceptor = TlsAcceptor::from(Credentials::load(folder.path(), "A-1").unwrap().public.config.clone());
 
         let mut costly = (*provider()).clone();
         costly.kx_groups.insert(0, crypto::ring::kx_group::SECP384R1);

@@ -35,7 +35,7 @@ pub struct CertificateNotary {
     certificate: CertificateDer<'static>,
     signer: Box<dyn Signer>,
     verifier: Arc<dyn ClientCertVerifier>,
-    sealing_key: SecretKey,
+    pub(super) sealing_key: SecretKey,
     introduction: Bytes,
 }
 
@@ -57,10 +57,10 @@ impl CertificateNotary {
         certificate: CertificateDer<'static>,
         key: PrivateKeyDer<'static>,
         verifier: Arc<dyn ClientCertVerifier>,
+        sealing_key: SecretKey,
     ) -> anyhow::Result<Self> {
         let key = provider().key_provider.load_private_key(key)?;
         let signer = key.choose_scheme(&verifier.supported_verify_schemes()).context("the key cannot sign")?;
-        let sealing_key = SecretKey::from_bytes(random_bytes());
         let public_key = sealing_key.public_key().to_bytes().to_vec();
         let notary = Self { certificate, signer, verifier, sealing_key, introduction: Bytes::new() };
         let signature = notary.sign(&[SEALING_KEY, &public_key].concat()).to_vec();
@@ -132,7 +132,7 @@ mod tests {
     use crate::tls::{AUTHORITY_FILE, Authority, CERTIFICATE_FILE, Credentials, KEY_FILE, roots};
 
     /// Makes the notary of a node of a cluster.
-    fn notaries() -> impl Fn(&str, &str) -> Arc<dyn Notary> {
+    fn notaries() -> impl Fn(&str, &str) -> CertificateNotary {
         let folder = tempfile::tempdir().unwrap();
         move |cluster, node| {
             let own = folder.path().join(cluster).join(node);
@@ -183,7 +183,7 @@ mod tests {
             let certificate = CertificateDer::from_pem_file(own.join(CERTIFICATE_FILE)).unwrap();
             let roots = Arc::new(roots(&own.join(AUTHORITY_FILE)).unwrap());
             let verifier = WebPkiClientVerifier::builder_with_provider(roots, provider()).build().unwrap();
-            CertificateNotary::new(certificate, key, verifier).unwrap()
+            CertificateNotary::new(certificate, key, verifier, SecretKey::from_bytes(random_bytes())).unwrap()
         };
         let (now, day) = (SystemTime::now().duration_since(UNIX_EPOCH).unwrap(), Duration::from_secs(86_400));
         let (signature, checker) = (notary("A-1", now - 2 * day).sign(b"decided"), notary("B-1", now + day));
