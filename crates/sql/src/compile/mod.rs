@@ -344,8 +344,11 @@ impl<'run> Compiler<'run> {
             tree::Data::Select(_) | tree::Data::With(..) => unreachable!("compiled above"),
         };
         self.outlines.finish_write(&write, mark);
-        write.skips_written = self.shares_statement && self.uses.calls == earlier.calls;
-        write.row_by_row = self.shares_statement || self.uses.calls > earlier.calls;
+        // `currval` must see the draws of the rows so far, and none of a later row.
+        let follows_draws = self.unit.reads_sequences && self.uses.sequence_calls > earlier.sequence_calls + 1;
+        write.row_by_row = self.shares_statement || follows_draws || self.uses.calls > earlier.calls;
+        write.skips_written = write.row_by_row && self.uses.calls == earlier.calls;
+        write.keeps_snapshot |= follows_draws;
         // One that changes existing rows also learns from its snapshot whether a function has got to them first.
         write.keeps_snapshot |= self.uses.may_read_after_call(earlier) || write.row_by_row && !write.kind.only_adds();
         Ok((Data::Write(write), (!columns.is_empty()).then_some(columns)))

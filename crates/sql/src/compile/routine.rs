@@ -131,9 +131,10 @@ impl Compiler<'_> {
             let Statement::Data(data) = parse_statement(text)? else {
                 return Err(unsupported("DDL or DO in a function", "Run it as a statement of its own.").into());
             };
-            let calls = self.uses.calls;
+            let calls = self.uses.calls + self.volatile_calls;
             let (statement, columns) = self.statement(&data, if index + 1 == texts.len() { &types } else { &[] })?;
-            self.ends_in_query_with_calls = matches!(statement, Data::Select(_)) && self.uses.calls > calls;
+            self.ends_in_query_with_calls =
+                matches!(statement, Data::Select(_)) && self.uses.calls + self.volatile_calls > calls;
             all.push(Rows {
                 statement,
                 lacks_record: None,

@@ -19,7 +19,7 @@ pub struct Write {
     /// As [`Select::outline`].
     pub outline: usize,
     pub reaches: Vec<Reach>,
-    /// Whether it calls a user's function, which must see each row written before the next is worked out.
+    /// Whether a user's function or `currval` must see each row done before the next is worked out.
     pub row_by_row: bool,
     /// Whether it leaves alone a row that another part of its statement has written, as writes in `WITH` do.
     pub skips_written: bool,

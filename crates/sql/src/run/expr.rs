@@ -4,7 +4,7 @@ use smallvec::SmallVec;
 use tidemark_value::{Context, Value, Volatility, array};
 
 use super::{ALL, Held, Machine};
-use crate::error::{Checked, Result, fail, sqlstate};
+use crate::error::{Checked, Result, fail, sqlstate, unsupported};
 use crate::plan::{Builtin, Expr, Slot, Subquery, SubqueryKind};
 
 /// Most rows and argument lists fit without an allocation.
@@ -179,13 +179,23 @@ impl Machine<'_> {
     }
 
     fn quantified(&mut self, all: bool, element: Slot, [array, test]: &[Expr; 2]) -> Result<Option<bool>> {
+        let effects_before = self.effects_and_draws();
         let (Value::Array(elements) | Value::Vector(elements) | Value::ZeroBased(elements)) = self.value(array)? else {
             return Ok(None);
         };
-        self.connect(!all, elements.len(), |machine, index| {
+        let needs_all_rows = matches!(array, Expr::Subquery(it) if it.kind == SubqueryKind::SortedArray)
+            && self.effects_and_draws() > effects_before
+            && elements.len() > 1;
+        let outcome = self.connect(!all, elements.len(), |machine, index| {
             machine.set(element, elements[index].clone());
             machine.truth(test)
-        })
+        })?;
+        // PostgreSQL would have ended the subquery at the row that decides.
+        if needs_all_rows && outcome == Some(!all) {
+            let what = "stopping early in a subquery of ANY or ALL that writes, locks or draws";
+            return Err(unsupported(what, "Nothing was written. Use bool_or or bool_and to run it to its end.").into());
+        }
+        Ok(outcome)
     }
 
     #[inline(never)]

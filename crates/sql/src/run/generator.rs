@@ -66,15 +66,15 @@ impl<'run> Machine<'run> {
         arguments: &[Expr],
         offer: Offer<'_, 'run>,
     ) -> Result {
-        let writes_before = self.writes_begun;
+        let effects_before = self.effects_and_draws();
         let mut result = self.call_for_rows(callee, arguments)?;
         let (routine, _) = &self.plan.routines[self.links[callee]];
-        let needs_all_rows = is_listed && routine.calls_lazily && self.writes_begun > writes_before;
+        let needs_all_rows = is_listed && routine.calls_lazily && self.effects_and_draws() > effects_before;
         for row in &mut result.rows {
             let wants_more = offer(self, row);
             let has_stopped = matches!(wants_more, Ok(false)) || wants_more.is_err() && self.is_ending_query;
             if needs_all_rows && (has_stopped || self.rows_left == Some(0)) {
-                let what = "stopping early in a SQL function that writes as it returns a set";
+                let what = "stopping early in a SQL function that writes, locks or draws as it returns a set";
                 let hint =
                     "Nothing was written. Put the LIMIT inside the function, or call it in FROM to run it to its end.";
                 return Err(unsupported(what, hint).into());

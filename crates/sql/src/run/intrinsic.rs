@@ -66,6 +66,7 @@ impl<'run> Machine<'run> {
             }
             (Operation::SetValue, [Value::Int(value), rest @ ..]) => {
                 self.require_group("set a sequence")?;
+                self.effect_count += 1;
                 let is_called = rest.first().and_then(Value::as_bool).unwrap_or(true);
                 self.set_value(&sequence, Counter { value: *value, is_called })
             }
@@ -119,6 +120,7 @@ impl<'run> Machine<'run> {
             let hint = "Fetch all the rows at once, or put a LIMIT in the query.";
             return Err(unsupported("an advisory lock in a row that may never be fetched", hint).into());
         }
+        self.effect_count += 1;
         // If it has yet to be made, the error only ends this run.
         let result = self.draws.as_mut().and_then(|draws| draws.lock_result(call));
         let (has_succeeded, ended) =

@@ -137,8 +137,8 @@ struct Machine<'run> {
     rows_left: Option<u32>,
     /// See [`Caller::call_number`].
     call_number: u64,
-    /// How many INSERT, UPDATE and DELETE statements have begun.
-    writes_begun: u64,
+    /// How many INSERT, UPDATE and DELETE statements have begun, with the calls of `setval` and of advisory locks.
+    effect_count: u64,
     sequence_uses: with::SequenceUses,
     early_draws: Vec<with::EarlyDraws>,
     /// Set while the error with which [`Self::while_wanted`] ends a query is on its way up.
@@ -313,7 +313,7 @@ impl<'run> Machine<'run> {
             compared: None,
             rows_left: None,
             call_number: 0,
-            writes_begun: 0,
+            effect_count: 0,
             sequence_uses: with::SequenceUses::default(),
             early_draws: Vec::new(),
             is_ending_query: false,
@@ -420,7 +420,7 @@ impl<'run> Machine<'run> {
         let mut run = |machine: &mut Self| match data {
             Data::Select(select) => machine.select(select, wanted, sink),
             Data::Write(write) => {
-                machine.writes_begun += 1;
+                machine.effect_count += 1;
                 machine.write(write, sink)
             }
             Data::With(statement) => machine.with_writes(statement, wanted, sink),

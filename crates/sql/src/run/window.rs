@@ -47,19 +47,29 @@ impl<'run> Machine<'run> {
         visit: Visit<'_, 'run>,
     ) -> Result {
         let (mut buffer, mut held, mut row) = (Buffer::new(self.memory), Held::new(self.memory), Values::new());
+        let mut effects_at_first_row = None;
         source(self, &mut |machine| {
             row.clear();
             machine.values(&windows.inputs, &mut row)?;
+            effects_at_first_row.get_or_insert_with(|| machine.effects_and_draws());
             buffer.push(&mut row)
         })?;
         windows.passes.iter().try_for_each(|pass| self.window_pass(pass, &mut buffer.rows, &mut held))?;
         let results = windows.passes.iter().flat_map(|pass| &pass.calls).map(|call| call.result);
         let slots: Vec<_> = windows.carried.iter().copied().chain(results).collect();
-        for row in &mut buffer.rows {
+        // With nothing to sort, PostgreSQL computes rows only as the windows come to need them.
+        let needs_all_rows = windows.passes.iter().all(|pass| pass.sort.is_empty())
+            && effects_at_first_row.is_some_and(|then| self.effects_and_draws() > then);
+        for (unread, row) in (0..buffer.rows.len()).rev().zip(&mut buffer.rows) {
             self.spend(slots.len())?;
             let values = row.drain(windows.inputs.len() - windows.carried.len()..);
             slots.iter().zip(values).for_each(|(&slot, value)| self.set(slot, value));
-            visit(self)?;
+            let outcome = visit(self);
+            if needs_all_rows && unread > 0 && (self.is_ending_query || self.rows_left == Some(0)) {
+                let what = "stopping early in a window function over a query that writes, locks or draws";
+                return Err(unsupported(what, "Nothing was written. Put the LIMIT inside that query.").into());
+            }
+            outcome?;
         }
         Ok(())
     }

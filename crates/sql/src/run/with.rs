@@ -72,7 +72,7 @@ impl<'run> Machine<'run> {
     }
 
     pub fn stored_rows(&mut self, stored: &Stored, offer: Offer<'_, 'run>) -> Result {
-        let (writes_before, is_first_use) = (self.writes_begun, self.slot(stored.memo).is_null());
+        let (effects_before, is_first_use) = (self.effect_count, self.slot(stored.memo).is_null());
         let (outcome, ahead) = self.watching_sequences(|machine| machine.store(stored));
         let (query, latest) = (std::ptr::from_ref(stored).addr(), self.draws.as_ref().and_then(|it| it.latest()));
         if is_first_use {
@@ -87,7 +87,7 @@ impl<'run> Machine<'run> {
         outcome?;
         let uses_sequences = !(ahead.drawn.is_empty() && ahead.read.is_empty());
         // PostgreSQL would compute only the rows that are read, so these must all be if computing them has written.
-        let needs_all_rows = matches!(stored.statement, Data::Select(_)) && self.writes_begun > writes_before;
+        let needs_all_rows = matches!(stored.statement, Data::Select(_)) && self.effect_count > effects_before;
         let mut unread = self.slot(stored.memo).as_array().map_or(0, <[Value]>::len);
         let mut is_at_end = unread == 0;
         let outcome = self.rows_in_slot(stored.memo, &mut |machine, mut row| {
@@ -118,7 +118,7 @@ impl<'run> Machine<'run> {
         });
         if needs_all_rows && unread > 0 && (outcome.is_ok() || self.is_ending_query) {
             let hint = "Nothing was written. Put the LIMIT inside the WITH query.";
-            return Err(unsupported("stopping early in a WITH query whose functions write", hint).into());
+            return Err(unsupported("stopping early in a WITH query whose functions write or lock", hint).into());
         }
         if is_at_end {
             self.catch_up_with_draws(stored, true);
@@ -140,6 +140,11 @@ impl<'run> Machine<'run> {
         if draws.latest() != latest {
             draws.forget_latest();
         }
+    }
+
+    /// It rises with each write, lock and draw. Whatever computes rows before PostgreSQL would must not leave one unread that had any.
+    pub fn effects_and_draws(&self) -> u64 {
+        self.effect_count + self.sequence_uses.draw_count
     }
 
     /// Also returns what `run` has done with sequences.

@@ -1,8 +1,8 @@
 //! Runs `INSERT`, `UPDATE` and `DELETE`.
 //!
 //! A statement that calls a user's function goes row by row, as PostgreSQL does, because the function can see which rows
-//! have been written so far. Its own reads then go through a snapshot. Any other statement works out all its rows first
-//! and only then writes them, which needs no snapshot.
+//! have been written so far. So does one that draws values and asks for `currval`. Its own reads then go through a snapshot.
+//! Any other statement works out all its rows first and only then writes them, which needs no snapshot.
 
 use std::collections::BTreeSet;
 

@@ -1,4 +1,4 @@
-//! A WITH query runs to its end at once. `currval` and `lastval` then give PostgreSQL's answer, or are refused.
+//! Some queries, such as those of WITH, run to their end at once. Their effects, `currval` and `lastval` are then PostgreSQL's, or are refused.
 
 use super::*;
 
@@ -57,5 +57,57 @@ fn the_last_value_is_given_if_postgresql_would_have_drawn_it_too() {
     ] {
         let value = wire.value(&last);
         assert_eq!([wire.value("SELECT currval('s')"), wire.value("SELECT lastval()")], [&*value; 2], "{last}");
+    }
+}
+
+#[test]
+fn each_row_of_a_write_sees_the_draws_up_to_its_own() {
+    let (_cluster, mut wire, _) = start();
+    wire.value(TABLES);
+    wire.value("CREATE TABLE chain (id bigint PRIMARY KEY DEFAULT nextval('s'), earlier bigint); SELECT nextval('s')");
+    for write in [
+        "INSERT INTO chain (earlier) VALUES (currval('s')), (currval('s')) RETURNING id - earlier = 1",
+        "INSERT INTO chain (earlier) SELECT lastval() FROM chain RETURNING id - earlier = 1",
+        "INSERT INTO o VALUES (nextval('s')), (nextval('s')) RETURNING id = currval('s')",
+        "UPDATE o SET id = nextval('s') RETURNING id = currval('s')",
+        "UPDATE o SET id = nextval('s') FROM chain RETURNING o.id = lastval()",
+        "INSERT INTO o SELECT nextval('s') FROM o RETURNING id = currval('s')",
+    ] {
+        let replies = wire.query(write).replies();
+        assert_eq!(replies.matches("[t]").count(), 2, "{write}: {replies}");
+    }
+    assert_eq!(wire.value("SELECT count(*) FROM o, chain"), "16");
+}
+
+#[test]
+fn no_row_has_an_effect_that_postgresql_would_never_come_to() {
+    let (_cluster, mut wire, _) = start();
+    wire.value(TABLES);
+    wire.value(
+        "CREATE FUNCTION book(n int) RETURNS bigint LANGUAGE sql AS 'INSERT INTO o VALUES (n) RETURNING id';
+         CREATE FUNCTION draws() RETURNS SETOF bigint LANGUAGE sql AS $$ SELECT nextval('s') FROM generate_series(1, 5) $$;
+         SELECT 1",
+    );
+    let booked = "(SELECT book(n) AS v FROM generate_series(1, 5) n)";
+    for query in [
+        format!("SELECT 2 > ALL {booked}"),
+        format!("SELECT 2 < ANY {booked}"),
+        format!("SELECT v, row_number() OVER () FROM {booked} b LIMIT 1"),
+        "SELECT draws() LIMIT 1".to_owned(),
+        "WITH w AS (SELECT setval('s', n) FROM generate_series(100, 105) n) TABLE w LIMIT 1".to_owned(),
+        "WITH w AS (SELECT n FROM generate_series(1, 5) n WHERE pg_try_advisory_xact_lock(n)) TABLE w LIMIT 1"
+            .to_owned(),
+    ] {
+        check_refused(&mut wire, &query);
+        assert_eq!(wire.value("SELECT count(*) FROM o"), "0");
+    }
+    for query in [
+        format!("SELECT 9 > ALL {booked}"),
+        format!("SELECT 2 < ANY (ARRAY{booked})"),
+        format!("SELECT row_number() OVER () FROM {booked} b OFFSET 4 LIMIT 1"),
+        format!("SELECT row_number() OVER (ORDER BY v) FROM {booked} b LIMIT 1"),
+    ] {
+        wire.value(&query);
+        assert_eq!(wire.value("WITH gone AS (DELETE FROM o RETURNING id) SELECT count(*) FROM gone"), "5", "{query}");
     }
 }
