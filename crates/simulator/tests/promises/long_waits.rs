@@ -55,7 +55,8 @@ fn it_lasts_longer_while_some_of_those_ahead_commit_unless_it_has_a_timeout() ->
     let (cluster, ids) = queue_for_memory(&["slots", "notes"], None)?;
     end_late(cluster, &ids, millis(18_000), millis(60_000))?;
     let (mut cluster, ids) = queue_for_memory(&["slots", "notes"], Some(millis(2000)))?;
-    all_end_within(&mut cluster, &ids, millis(2500))
+    all_end_within(&mut cluster, &ids, millis(2500))?;
+    cluster.finish().map(drop)
 }
 
 /// A large write that needs no other site comes amid smaller ones, which each keep their memory for 2 s while they wait for TOP.
@@ -91,7 +92,8 @@ fn those_that_come_later_keep_it_waiting_unless_it_has_a_timeout() -> Script {
     let (cluster, large) = write_amid_smaller_ones(35, None)?;
     end_late(cluster, &large, millis(100), millis(6000))?;
     let (mut cluster, large) = write_amid_smaller_ones(35, Some(millis(2000)))?;
-    all_end_within(&mut cluster, &large, millis(100))
+    all_end_within(&mut cluster, &large, millis(100))?;
+    cluster.finish().map(drop)
 }
 
 /// Sends TOP `count` changes of the schema that also write a row. LOW holds that row and grants their fences, but confirms no more
@@ -122,5 +124,6 @@ fn it_waits_behind_others_that_cannot_commit_unless_it_has_a_timeout() -> Script
     let (cluster, ids) = change_beside_a_stalled_holder(4, None)?;
     end_late(cluster, &ids, millis(4000), millis(13_000))?;
     let (mut cluster, ids) = change_beside_a_stalled_holder(4, Some(millis(2000)))?;
-    all_end_within(&mut cluster, &ids, millis(2500))
+    all_end_within(&mut cluster, &ids, millis(2500))?;
+    cluster.finish().map(drop)
 }
