@@ -187,3 +187,14 @@ fn no_insert_repeats_an_id_that_was_loaded_at_another_site() {
     }
     cluster.await_rows("A", "ALTER TABLE tickets SET (tidemark.accepts_ids = off)", "");
 }
+
+#[test]
+fn an_id_that_is_written_with_a_fraction_moves_the_sequence_too() {
+    let schema = "CREATE SEQUENCE ids; CREATE TABLE tickets (id numeric PRIMARY KEY DEFAULT nextval('ids'), port text)
+        WITH (tidemark.owner_column = port, tidemark.accepts_ids = on)";
+    let cluster = Cluster::start(TWO_SITES, schema);
+    cluster.write("tickets.csv", "1.0,B\n7.0,B\n");
+    cluster.run("load tickets tickets.csv");
+    let drawn = eventually(|| cluster.try_sql("A", "SELECT nextval('ids') > 7"), Result::is_ok);
+    assert_eq!(drawn.unwrap(), "t");
+}

@@ -7,7 +7,7 @@ use std::io::{BufReader, Read};
 use std::path::Path;
 
 use anyhow::{Context, bail, ensure};
-use encoding_rs::Encoding;
+use encoding_rs::{Encoding, UTF_8};
 use encoding_rs_io::DecodeReaderBytesBuilder;
 
 use super::RECORD_BYTES_MAX;
@@ -94,6 +94,8 @@ pub struct Dialect {
 
 pub struct Lines<'input> {
     reader: Reader<Box<dyn Read + 'input>>,
+    /// The decoder then puts U+FFFD for what it cannot read.
+    is_decoded: bool,
 }
 
 enum Reader<R> {
@@ -110,14 +112,18 @@ impl Dialect {
         let (format, is_guess) = match options.format {
             Some(format) => (format, false),
             None if is_named("csv") || options.delimiter.is_some() => (Format::Csv, false),
-            None if text.split(|byte| b"\t\r\n".contains(byte)).any(|field| field == b"\\N") => (Format::Text, false),
+            None if text.split(|byte| b"\t\r\n".contains(byte)).any(|field| field == b"\\N") => {
+                // A spreadsheet that has opened such a file saves it with line ends and quotes of its own.
+                (Format::Text, text.contains(&b'\r') || text.windows(2).any(|pair| pair == b"\"\""))
+            }
             None if target.columns.len() > 1 && !text.contains(&b'\t') => (Format::Csv, false),
             None if is_named("tsv") || is_named("tab") || text.contains(&b'\r') => (Format::Tsv, true),
             None => (Format::Text, true),
         };
         ensure!(format == Format::Csv || options.delimiter.is_none(), "--delimiter goes only with --format csv");
         let delimiter = options.delimiter.unwrap_or(if format == Format::Csv { b',' } else { b'\t' });
-        let usual = Self { format, delimiter, encoding: options.encoding, is_guess };
+        let encoding = Encoding::for_bom(head).map(|(marked, _)| marked).or(options.encoding).filter(|&it| it != UTF_8);
+        let usual = Self { format, delimiter, encoding, is_guess };
         if format != Format::Csv || options.delimiter.is_some() || target.columns.len() == 1 {
             return Ok(usual);
         }
@@ -140,7 +146,7 @@ impl Dialect {
             Format::Text => Reader::Text(Records::new(BufReader::new(text), RECORD_BYTES_MAX)),
             Format::Csv | Format::Tsv => Reader::Sheet(Box::new(Sheet::new(text, self.delimiter))),
         };
-        Lines { reader }
+        Lines { reader, is_decoded: self.encoding.is_some() }
     }
 
     /// Those that are not blank, and the error that ended them, if one did.
@@ -190,6 +196,11 @@ impl Lines<'_> {
             str::from_utf8(&line.text).is_ok() && !line.text.contains(&0),
             "line {} is not UTF-8 text, or has a NUL. Save the file as CSV in UTF-8, or \
              give its --encoding, such as windows-1252 or utf-16le",
+            line.number
+        );
+        ensure!(
+            !self.is_decoded || !String::from_utf8_lossy(&line.text).contains(char::REPLACEMENT_CHARACTER),
+            "line {} has a character that is damaged, or not of the file's encoding",
             line.number
         );
         is_read

@@ -22,9 +22,9 @@ impl GivenIds {
         Self { field, sequence, lowest: i64::MAX.into(), highest: i64::MIN.into() }
     }
 
-    /// No sequence gives what is not an integer.
+    /// No sequence gives what is not an integer, but a `numeric` one may be written as `7.0`.
     pub fn note(&self, id: &[u8]) {
-        if let Some(id) = str::from_utf8(id.trim_ascii()).ok().and_then(|id| id.parse().ok()) {
+        if let Some(id) = str::from_utf8(id.trim_ascii()).ok().and_then(|id| id.split('.').next()?.parse().ok()) {
             self.lowest.fetch_min(id, Relaxed);
             self.highest.fetch_max(id, Relaxed);
         }

@@ -71,6 +71,9 @@ fn encodings_line_ends_and_delimiters_change_no_row() {
         }
     }
     check("f.csv", b"A,1,rice\nB,2,th\xe9\n", Err("line 2 is not UTF-8"));
+    check("f.csv --encoding utf-8", b"A,1,rice\nB,2,th\xe9\n", Err("line 2 is not UTF-8"));
+    check("f.csv --encoding shift_jis", b"A,1,rice\nB,2,th\xe9\n", Err("line 2 has a character that is damaged"));
+    check("f.csv", b"\xff\xfeA\0,\x001\0,\0x", Err("line 1 has a character that is damaged"));
     check("f.csv --encoding windows-1252", b"A,1,rice\r\nB,2,th\xe9\n", Ok(ROWS));
 }
 
@@ -134,6 +137,8 @@ fn tabs_are_read_as_copy_or_a_spreadsheet_wrote_them_and_not_on_a_guess() {
     let (copied, saved) = ("A\t1\t\\N\nA\t2\t\"a\\tb\"\n", "A\t1\tC:\\data\r\nA\t2\t\"a\tb\"\r\n");
     for name in ["f.txt", "f.tsv"] {
         check(name, copied, Ok(copied));
+        check(name, "A\t1\t\\N\r\nA\t2\t\"rice, white\"\r\n", Err("line 2: the quotes or backslashes"));
+        check(name, "A\t1\t\\N\nA\t2\t\"12\"\" wide\"\n", Err("line 2: the quotes or backslashes"));
         check(name, saved, Ok("A,1,C:\\data\nA,2,\"a\tb\"\n"));
         check(name, "A\t1\tC:\\new\r\n", Err("line 1: the quotes or backslashes"));
     }
