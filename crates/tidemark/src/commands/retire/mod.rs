@@ -182,8 +182,12 @@ impl Job {
             Some(RetirementStep::Seal) => {
                 say!("No site hears from {site}, so it is retired as lost, and can never rejoin. {heir} is its heir.");
                 say!("All that it has committed and that has reached no other site will be LOST.");
-                if !leaders(roster.members_of(site)).await.is_empty() {
-                    note!("warning: {site} is running, and only cut off. Mend the link, and it can hand over alive.");
+                match leaders(roster.members_of(site)).await.pop().map(|(_, it)| it.core.advice) {
+                    Some(Some(advice)) => note!("warning: {site} is running: {advice}"),
+                    Some(None) => note!(
+                        "warning: {site} is running, and only cut off. Mend the link, and it can hand over alive."
+                    ),
+                    None => {}
                 }
                 self.gives_up_writes = true;
                 let Remains { ends, dropped } = self.remains(standing).await?;
