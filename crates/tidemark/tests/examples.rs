@@ -52,7 +52,8 @@ fn four_drivers_book_exactly_once_through_the_death_of_the_leader() {
         let expected: String = (first..first + SLOTS_EACH).map(|slot| format!("slot {slot}: booked\n")).collect();
         assert_eq!(program.join().unwrap(), expected, "{driver}");
     }
-    let totals = "SELECT count(*) FROM bookings; SELECT free, _version FROM sailings WHERE port = 'SGSIN'";
+    let totals =
+        "SELECT count(*) FROM bookings WHERE port = 'SGSIN'; SELECT free, _version FROM sailings WHERE port = 'SGSIN'";
     cluster.await_rows("SGSIN", totals, "100\n0|101");
 }
 
@@ -72,7 +73,7 @@ fn four_drivers_leave_a_node_that_is_cut_off_or_silent() {
                 });
             }
         });
-        cluster.await_rows("SGSIN-2", "SELECT count(*) FROM bookings", "100");
+        cluster.await_rows("SGSIN-2", "SELECT count(*) FROM bookings WHERE port = 'SGSIN'", "100");
     }
     cluster.run("fault resume SGSIN-1");
 }
@@ -90,7 +91,8 @@ fn open_voyage() -> Cluster {
         psql.args([&cluster.dsn(port), "-Xv", "ON_ERROR_STOP=1", "-v", &format!("port={port}"), "-f", "voyage.sql"]);
         eventually(|| psql.current_dir(EXAMPLES).output().unwrap(), |output| output.status.success());
     }
-    cluster.await_rows("SGSIN", "SELECT count(*) FROM berth_plans; SELECT count(*) FROM sailings", "4\n2");
+    let held = "SET tidemark.scope = held; SELECT count(*) FROM berth_plans; SELECT count(*) FROM sailings";
+    cluster.await_rows("SGSIN", held, "4\n2");
     cluster
 }
 
