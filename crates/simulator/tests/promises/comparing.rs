@@ -257,3 +257,18 @@ fn a_site_that_is_removed_while_its_question_waits_gets_no_digest() -> Script {
     assert_eq!(mismatches(&simulation, simulation.roles(TOP)[0]), []);
     Ok(())
 }
+
+/// Such a change is not fenced, so it reaches MIDDLE's members one by one, at a position that they have all passed.
+#[test]
+fn a_change_of_roles_that_arrives_during_a_comparison_outvotes_nobody() -> Script {
+    let mut simulation = start()?;
+    simulation.inject(Fault::SlowDisk(simulation.roles(MIDDLE)[0], millis(60)))?;
+    for phase in 0..40 {
+        let change = simulation.submit(members(LOW)[0], vec![Op::CreateOrDropRole(1)])?;
+        simulation.run_for(millis(10 * phase))?;
+        let mismatches = simulation.check_copies(MIDDLE, false)?.mismatches;
+        assert!(mismatches.is_empty(), "{mismatches:?}");
+        assert!(matches!(simulation.await_outcome(change)?, tidemark_core::Outcome::Finished(_)));
+    }
+    simulation.finish().map(drop)
+}

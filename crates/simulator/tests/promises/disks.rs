@@ -86,6 +86,27 @@ fn a_node_with_a_damaged_store_keeps_its_vote_and_so_its_site_survives_a_dead_on
 }
 
 #[test]
+fn an_answer_waits_for_the_view_of_a_store_that_has_just_been_rebuilt() -> Script {
+    for delay in [50, 150, 400] {
+        let mut cluster = start()?;
+        let (notes, [leader, damaged, _]) = (cluster.place("notes", "TOP"), cluster.roles(TOP));
+        cluster.commit(leader, notes, 0)?;
+        cluster.inject(Fault::SlowDisk(damaged, millis(delay)))?;
+        cluster.damage_store(damaged)?;
+        assert!(cluster.run_until(millis(5000), |it| it.shows(damaged, |status| !status.serving))?);
+        assert!(cluster.run_until(millis(20_000), |it| it.shows(damaged, |status| status.serving))?);
+        assert!(cluster.view(damaged).is_none(), "its last batch is still on its way");
+        let position = cluster.commit(damaged, notes, 1)?;
+        assert!(
+            cluster.view(damaged).is_some_and(|(view, _)| view.position() >= position),
+            "with a delay of {delay} ms"
+        );
+        cluster.finish()?;
+    }
+    Ok(())
+}
+
+#[test]
 fn a_damaged_store_is_kept_until_the_node_has_the_rows_that_a_snapshot_had_brought_ahead_of_its_log() -> Script {
     let mut mix = short_logs();
     // The site's state is then saved only every 12 s, so a snapshot has rows from well after the entry that it goes on from.

@@ -159,6 +159,68 @@ fn a_writer_goes_between_two_leases_however_long_the_queue_is() -> Script {
     simulation.finish().map(drop)
 }
 
+/// The writer has used up its patience behind a lease on its first row when a lease on its second begins.
+#[test]
+fn a_writer_that_has_run_out_of_patience_still_gives_way_to_a_last_try() -> Script {
+    let mut mix = mix();
+    mix.tuning.leases.retry_lease_max = millis(10);
+    let mut simulation = start_with(mix)?;
+    let (node, (place, _)) = (members(TOP)[0], own_row(&simulation, 0));
+    lease_last_try(&mut simulation, 0)?;
+    let writer = simulation.submit(node, vec![Op::put(place, 0), Op::put(place, 1)])?;
+    simulation.run_for(millis(40))?;
+    lease_last_try(&mut simulation, 1)?;
+    simulation.submit_queueing(node, vec![Op::put(place, 0)], Some(Queueing::Leave(LockerId(0))))?;
+    simulation.run_for(millis(100))?;
+    assert_eq!(simulation.outcome(writer), None);
+    simulation.submit_queueing(node, vec![Op::put(place, 1)], Some(Queueing::Leave(LockerId(1))))?;
+    assert!(matches!(simulation.await_outcome(writer)?, Outcome::Finished(_)));
+    simulation.finish().map(drop)
+}
+
+/// The first block's COMMIT has the site to itself for longer than the second's lease lasts.
+#[test]
+fn a_lease_does_not_run_out_while_its_commit_waits_behind_a_long_run() -> Script {
+    let (mut simulation, _) = start()?;
+    let (node, (place, _)) = (members(TOP)[0], own_row(&simulation, 0));
+    (0..2).try_for_each(|row| lease_last_try(&mut simulation, row))?;
+    let writer = simulation.submit(node, vec![Op::put(place, 1)])?;
+    let long = vec![Op::Compute(50_000), Op::Stall(millis(600)), Op::put(place, 0)];
+    simulation.submit_queueing(node, long, Some(Queueing::Leave(LockerId(0))))?;
+    simulation.run_for(millis(50))?;
+    let commit = simulation.submit_queueing(node, vec![Op::put(place, 1)], Some(Queueing::Leave(LockerId(1))))?;
+    finish_in_order(simulation, commit, writer)
+}
+
+/// An optimistic run would outlast the lease, and would read other sites' versions from above the clock that it holds still.
+#[test]
+fn a_long_commit_under_a_lease_has_the_site_to_itself_at_once() -> Script {
+    let (mut simulation, _) = start()?;
+    let (node, (place, _)) = (members(TOP)[0], own_row(&simulation, 0));
+    lease_last_try(&mut simulation, 0)?;
+    let writer = simulation.submit(node, vec![Op::put(place, 0)])?;
+    let long = vec![Op::Compute(50_000), Op::Stall(millis(600)), Op::put(place, 0)];
+    let commit = simulation.submit_queueing(node, long, Some(Queueing::Leave(LockerId(0))))?;
+    finish_in_order(simulation, commit, writer)
+}
+
+fn finish_in_order(mut simulation: Simulation, first: u64, second: u64) -> Script {
+    match (simulation.await_outcome(first)?, simulation.await_outcome(second)?) {
+        (Outcome::Finished(first), Outcome::Finished(second)) => assert!(first.position < second.position),
+        outcomes => panic!("{outcomes:?}"),
+    }
+    simulation.finish().map(drop)
+}
+
+/// The block has the number of its row.
+fn lease_last_try(simulation: &mut Simulation, row: u8) -> Script {
+    let queueing = Some(Queueing::Join(LockerId(row.into()), vec![own_row(simulation, row).1]));
+    let terms = Terms { queueing, is_retry: true, is_last_try: true, ..Terms::default() };
+    let join = simulation.submit_with(members(TOP)[0], Vec::new(), terms)?;
+    assert!(matches!(simulation.await_outcome(join)?, Outcome::Finished(_)));
+    Ok(())
+}
+
 #[test]
 fn the_bound_on_tries_catches_a_cluster_that_gives_no_leases() {
     let run = |seed| {

@@ -464,3 +464,28 @@ settings = { order = ["A", "B"] }
     assert!(!loses_three_times(None));
     assert!(!loses_three_times(Some(300)));
 }
+
+/// The second try cannot have its turn, since another block has the row. It then loses at a read, before it has written anything.
+#[test]
+fn a_retry_that_was_refused_its_turn_asks_for_a_lease_again() {
+    let mut mix = Mix::quiet(plan_of(ONE_SITE));
+    mix.tuning.leases.queue_max = millis(10);
+    let mut it = Sessions::start_on(mix, "A", &["A"]);
+    let [block, rival, spoiler] = [(); 3].map(|()| it.open("A", 0));
+    let (read, write) = (format!("BEGIN; SELECT free FROM pools {}", row("A")), add_one("A"));
+    let fresh_read = "SET LOCAL tidemark.max_lag = 0; SELECT free FROM pools";
+    let tries = [false, true, false].map(|has_rival| {
+        if has_rival {
+            it.ask(rival, &format!("{read} FOR UPDATE"));
+        }
+        it.ask(block, &read);
+        it.ask(rival, "ROLLBACK");
+        it.cluster.send_query(spoiler, &write).unwrap();
+        it.pass(millis(50));
+        let replies =
+            [if has_rival { fresh_read } else { "SELECT 1" }, &write, "COMMIT"].map(|query| it.ask(block, query));
+        it.await_replies(spoiler);
+        replies
+    });
+    assert!(tries[1][0] == "SET; !40001" && tries[2][2] == "COMMIT", "{tries:?}");
+}

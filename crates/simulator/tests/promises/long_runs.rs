@@ -55,6 +55,19 @@ fn a_patient_transaction_that_runs_out_of_time_with_the_site_tries_again_without
 }
 
 #[test]
+fn a_run_that_has_the_site_gets_as_long_again_to_say_that_its_time_is_up() -> Script {
+    let mut cluster = start()?;
+    let (notes, [leader, ..]) = (cluster.place("notes", "TOP"), cluster.roles(TOP));
+    let stall = Op::StallIfFound(notes, 1, millis(1800));
+    let ops = vec![stall, Op::Compute(50_000), Op::Stall(millis(300)), Op::put(notes, 0)];
+    let long = cluster.submit_with(leader, ops, Terms::within(millis(15_000)))?;
+    cluster.run_for(millis(100))?;
+    cluster.commit(leader, notes, 1)?;
+    assert!(matches!(cluster.await_outcome(long)?, Outcome::Finished(_)));
+    cluster.finish().map(drop)
+}
+
+#[test]
 fn a_patient_transaction_does_not_wait_long_for_the_site_after_slow_disks_have_prolonged_anothers_turn() -> Script {
     let mut mix = mix();
     mix.tuning.sizes.piece_bytes = 300;
