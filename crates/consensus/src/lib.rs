@@ -25,11 +25,13 @@
 //! | `elections` | When to stand for election, and when to hand over. |
 //! | `log`, `log_window`, `ready` | The log on disk; the part that is in memory; what must wait for a sync. |
 //! | `catching_up`, `trail` | Members that are too far behind for the log; how far behind a follower is. |
+//! | `invariants` | What is asserted before any write or message leaves. |
 
 mod catching_up;
 mod census;
 mod early_appends;
 mod elections;
+mod invariants;
 mod log;
 mod log_window;
 mod members;
@@ -283,6 +285,7 @@ impl Consensus {
     /// # Panics
     /// Unless [`Self::can_propose`].
     pub fn propose(&mut self, data: Bytes) -> LogIndex {
+        assert!(self.can_propose(), "only a leader that is not handing over proposes");
         let mut message = eraftpb::Message { from: self.raft.raft.id, ..Default::default() };
         message.set_msg_type(MessageType::MsgPropose);
         message.set_entries(vec![eraftpb::Entry { data, ..Default::default() }].into());

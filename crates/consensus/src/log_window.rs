@@ -138,6 +138,8 @@ impl LogWindow {
 
     pub fn append(&mut self, entries: &[LogEntry]) {
         let Some(first) = entries.first() else { return };
+        assert!(self.trimmed < first.id.index && first.id.index.0 <= self.last().0 + 1, "new entries join the log");
+        debug_assert!(entries.is_sorted_by(|one, next| one.id.index.0 + 1 == next.id.index.0), "the log has no gap");
         self.outline.truncate((first.id.index.0 - self.trimmed.0) as usize);
         while self.tail.pop_back_if(|entry| entry.id.index >= first.id.index).is_some() {}
         for entry in entries {
@@ -210,7 +212,7 @@ impl LogWindow {
         ConfState { voters: (0..self.size).map(raft_id).collect(), ..ConfState::default() }
     }
 
-    fn last(&self) -> LogIndex {
+    pub fn last(&self) -> LogIndex {
         LogIndex(self.trimmed.0 + self.outline.len() as u64 - 1)
     }
 

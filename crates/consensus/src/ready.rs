@@ -27,7 +27,7 @@ pub(crate) struct Syncs {
     next: LogWrite,
     last_number: u64,
     waiting: VecDeque<Waiting>,
-    /// The last commit index that followers were told of.
+    /// The commit index at the last drain. A leader has told its followers of it.
     announced: u64,
     /// How many heartbeats have passed with writes under way and none finishing.
     stuck_heartbeats: u32,
@@ -124,8 +124,10 @@ impl Consensus {
             write = LogWrite { reset: Some(base), ..LogWrite::default() };
         }
         write.entries = ready.take_entries().into_iter().map(wire::from_raft_entry).collect();
+        write.assert_keeps(LogIndex(self.syncs.announced));
         self.raft.mut_store().append(&write.entries);
         let hard_state = HardState { term: self.term(), vote: self.raft.raft.vote };
+        hard_state.assert_follows(self.syncs.hard_state);
         if std::mem::replace(&mut self.syncs.hard_state, hard_state) != hard_state {
             (write.hard_state, self.syncs.hard_state_write) = (Some(hard_state), self.syncs.last_number + 1);
         }
@@ -147,6 +149,8 @@ impl Consensus {
             self.raft.advance_apply_to(index);
         }
         self.announce_commit(outputs);
+        self.assert_log_is_in_order();
+        self.assert_role_is_allowed();
     }
 
     /// Some of the committed entries that follow `applied`. The node says where it stands at each call, so whatever

@@ -225,6 +225,7 @@ impl Recovery {
     /// The state to add to a write, if it has changed. Only the seats and a stop may need a write of their own:
     /// the entries that it speaks of are in the same write or in a later one.
     pub fn take_change(&mut self) -> Option<RecoveryState> {
+        self.state.assert_follows(&self.written);
         (std::mem::replace(&mut self.written, self.state) != self.state).then_some(self.state)
     }
 }

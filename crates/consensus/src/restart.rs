@@ -27,6 +27,7 @@ pub(crate) struct Stop {
 impl Consensus {
     /// Tells `member`, which may be this node, that `entry` was proposed after it started and is committed.
     pub fn admit(&mut self, member: u8, incarnation: Incarnation, entry: EntryId) {
+        assert!(entry.index.0 <= self.raft.raft.raft_log.committed, "only a committed entry admits a member");
         let RecoveryState { log_id, loss, seats, .. } = self.recovery.state();
         if incarnation == self.incarnation() {
             // One that has [withdrawn](Self::withdraw_if_forgotten) may hold an entry from before it claimed again.

@@ -98,6 +98,10 @@ impl Seats {
         self.0.iter_mut().zip(other).for_each(|(own, other)| *own = (*own).max(*other));
     }
 
+    pub(crate) fn are_no_older_than(&self, other: &Self) -> bool {
+        self.0.iter().zip(&other.0).all(|(own, other)| own.rank >= other.rank)
+    }
+
     /// Divides the table into `member`'s seat, if `incarnation` holds that, and the rest.
     pub(crate) fn split_off(mut self, member: u8, incarnation: Incarnation) -> (Self, Self) {
         let (mut held, place) = (Self::default(), usize::from(member));

@@ -180,3 +180,32 @@ impl Context {
         self.placement().site_name(site)
     }
 }
+
+#[cfg(test)]
+pub(crate) mod testing {
+    use std::time::Duration;
+
+    use tidemark_base::{Access, Stop, Verdict};
+
+    use super::*;
+
+    struct NoPrograms;
+
+    impl Executor for NoPrograms {
+        fn run(&self, _: &[u8], _: &mut dyn Access) -> Result<Verdict, Stop> {
+            unreachable!("no request is made")
+        }
+    }
+
+    /// Its links take no time.
+    pub fn plan_of(placement: Placement) -> Plan {
+        let (relays, settings, addresses) = Default::default();
+        let lags = vec![Duration::ZERO; placement.site_count()];
+        Plan { placement, round_trips: vec![lags.clone(); lags.len()], relays, lags, settings, addresses }
+    }
+
+    pub fn context_at(site: &str, placement: Placement) -> Arc<Context> {
+        let site = placement.site_named(site).unwrap();
+        Arc::new(Context::new(Arc::new(plan_of(placement)), site, Tuning::default(), Arc::new(NoPrograms)))
+    }
+}

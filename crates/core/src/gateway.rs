@@ -330,6 +330,8 @@ impl Gateway {
     }
 
     fn send(&mut self, now: Moment, mut open: Open, term: Term) -> Forwarded {
+        let is_in_order = self.sent.last_key_value().is_none_or(|(_, last)| last.term <= term);
+        assert!(is_in_order, "requests are sent in the order of their terms");
         let sequence = self.next_sequence;
         self.next_sequence += 1;
         open.leaders += u32::from(open.last_term.replace(term) != Some(term));

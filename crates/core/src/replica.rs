@@ -119,6 +119,11 @@ impl Replica {
 
     /// Completes a batch, and returns the view that will hold once it is written.
     pub fn seal(&mut self, batch: &mut Batch, time: NetworkTime) -> Arc<View> {
+        assert_eq!(batch.applied, self.state.applied.index, "a batch has all that its view shows");
+        let last = self.unstored.back().map_or(&self.view, |last| &last.view);
+        assert!(self.state.frontier.present().tick >= last.position().tick, "a node's present never goes back");
+        let is_saved = self.saving == batch.applied;
+        assert!(is_saved || self.context.step() == last.context.step(), "a step is stored with the state after it");
         for update in self.state.installs.updates().map(Arc::downgrade) {
             if !self.large_updates.iter().any(|known| known.ptr_eq(&update)) {
                 self.large_updates.push(update);
@@ -154,6 +159,8 @@ impl Replica {
     pub fn note_stored(&mut self, index: LogIndex) {
         let oldest = self.unstored.pop_front().expect("each batch is reported once");
         assert_eq!(oldest.applied, index, "batches are written in order");
+        assert!(self.stored <= index && self.saved <= oldest.saved, "a store never goes back");
+        assert!(oldest.saved <= index, "a restart replays every entry whose rows the store may lack");
         (self.stored, self.saved, self.view) = (oldest.applied, oldest.saved, oldest.view);
         self.published = self.view.position();
     }
@@ -175,5 +182,112 @@ pub(crate) fn load_replica(
             Ok((Replica::load(context, Arc::<MemoryStore>::default(), time)?, Some(damage)))
         }
         loaded => Ok((loaded?, None)),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use bytes::Bytes;
+    use tidemark_base::{Fragment, Moment, Placement, PlacementSpec, PlanSpec, Stage, TableId, Tick};
+    use tidemark_wire::change::{Change, ChangeId, Step};
+    use tidemark_wire::event::GarbageCollection;
+
+    use super::*;
+    use crate::context::testing::{context_at, plan_of};
+    use crate::{Term, Version};
+
+    /// A member of site A, during a change that gives it a copy of B's berths or takes that away.
+    struct Member {
+        first: Arc<Context>,
+        change: Arc<Change>,
+        berths: Fragment,
+        store: Arc<MemoryStore>,
+        /// The last that the store was given. It may collect by that at any time.
+        retention: Retention,
+        replica: Replica,
+    }
+
+    impl Member {
+        fn new(has_copy: bool) -> Self {
+            let with = |is_copied: bool| {
+                let holders = is_copied.then(|| ("B".into(), ["A".into()].into()));
+                let copies = holders.map(|holders| ("berths".into(), [holders].into())).into_iter().collect();
+                let sites = ["A", "B"].map(|site| (site.into(), 1)).into();
+                PlacementSpec { sites, copies, ..PlacementSpec::default() }
+            };
+            let old = Placement::new(with(has_copy));
+            let new = old.followed_by(with(!has_copy));
+            let table = TableId { layout: if has_copy { &old } else { &new }.layout("berths"), serial: 1 };
+            let berths = Fragment { table, owner: old.owner_of(old.site_named("B").unwrap()) };
+            let (first, store) = (context_at("A", old), Arc::<MemoryStore>::default());
+            let change = Arc::new(Change { old: PlanSpec::of(&first.plan), new: PlanSpec::of(&plan_of(new)) });
+            Self { replica: load(&first, &store), first, change, berths, store, retention: Retention::default() }
+        }
+
+        fn apply(&mut self, event: Event) {
+            let (index, mut batch) = (LogIndex(self.replica.stored.0 + 1), Batch::default());
+            self.replica.apply(EntryId { term: Term(1), index }, vec![event], &mut batch);
+            self.replica.seal(&mut batch, self.replica.view.time);
+            self.store.write(&batch);
+            self.retention = batch.retention.unwrap_or(self.retention.clone());
+            self.replica.note_stored(index);
+        }
+
+        fn adopt(&mut self, serial: u32, stage: Stage) {
+            let change = ChangeId { number: 1, coordinator: self.first.site };
+            let step = Step { change, serial, stage, after: Tick(0), vote: Default::default() };
+            let adoption = Adoption { step, change: Some(self.change.clone()), tables: vec![self.berths.table] };
+            self.apply(Event::Adopt(Box::new(adoption)));
+        }
+
+        fn store_version(&self, tick: u64, value: Option<Bytes>) {
+            let version = Version { position: Position::end_of(Tick(tick)), number: tick, value };
+            self.store.write(&Batch { versions: vec![(self.berths.key(b"1"), version)], ..Batch::default() });
+        }
+
+        fn has_row(&self) -> bool {
+            self.store.get(&self.berths.key(b"1"), Position::MAX).unwrap().is_some_and(|it| it.value.is_some())
+        }
+    }
+
+    fn load(context: &Context, store: &Arc<MemoryStore>) -> Replica {
+        Replica::load(context, store.clone(), NetworkTime::from_wall(Moment(0), Tick(0))).unwrap()
+    }
+
+    /// A node that is given the snapshot serves at once, and would find no row where there is one.
+    #[test]
+    fn a_snapshot_that_has_lost_the_rows_of_a_dropped_copy_does_not_claim_to_hold_it() {
+        let mut member = Member::new(true);
+        member.store_version(1, Some(Bytes::new()));
+        let is_held = |member: &Member| load(&member.first, &member.store).context.holding(member.berths).is_some();
+        assert!(is_held(&member) && member.has_row());
+        member.adopt(1, Stage::Settled);
+        assert!(!member.has_row() && !is_held(&member));
+    }
+
+    /// A fill sends a row's newest version first, and may be over before the site's next collection.
+    #[test]
+    fn a_deleted_row_does_not_come_back_when_a_fill_brings_its_older_version() {
+        let mut member = Member::new(false);
+        member.apply(Event::Advance(Tick(100)));
+        member.apply(Event::CollectGarbage(GarbageCollection {
+            elapsed: Duration::ZERO,
+            confirmed: Vec::new(),
+            window: Duration::ZERO,
+            stream_bytes_max: 0,
+            feed_age_max: Duration::ZERO,
+            feed_bytes_max: 0,
+            request_age_max: Duration::ZERO,
+        }));
+        assert!(member.retention.is_deletion_obsolete(&member.berths.key(b"1"), Position::end_of(Tick(2))));
+        for (serial, stage) in (1..).zip([Stage::Announce, Stage::Clear, Stage::Fill]) {
+            member.adopt(serial, stage);
+        }
+        member.store_version(2, None);
+        member.store.collect(&member.retention);
+        member.store_version(1, Some(Bytes::new()));
+        assert!(!member.has_row());
     }
 }

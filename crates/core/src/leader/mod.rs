@@ -367,8 +367,10 @@ impl Leader {
     }
 
     /// The events of an entry that this leader proposed, to save decoding them.
-    pub fn take_proposed(&mut self, index: LogIndex) -> Option<Vec<Event>> {
-        self.pending.take_proposed(index)
+    pub fn take_proposed(&mut self, entry: EntryId) -> Option<Vec<Event>> {
+        let events = self.pending.take_proposed(entry.index)?;
+        assert_eq!(entry.term, self.term, "a leader takes no other leader's entry for its own");
+        Some(events)
     }
 
     /// The store must keep every deletion from this position on. A group's version that came late may still be in the
@@ -377,8 +379,12 @@ impl Leader {
         self.pending.overlay.oldest().min(self.scheduler.oldest_overlaid())
     }
 
-    pub fn note_record(&mut self, index: LogIndex, record: Record) {
-        self.sender.note_record(index, record);
+    /// The node has applied an entry, which has led to `state` and added `record` to the stream.
+    pub fn note_applied(&mut self, state: &SiteState, record: Option<Record>) {
+        self.pending.note_applied(state.applied.index, &state.frontier);
+        if let Some(record) = record {
+            self.sender.note_record(state.applied.index, record);
+        }
     }
 
     /// Tells other sites what is committed.
@@ -618,28 +624,17 @@ fn may_forget_us(context: &Context, ping: &Ping) -> bool {
 
 #[cfg(test)]
 mod tests {
-    use tidemark_base::{Access, Executor, Placement, PlacementSpec, Plan, Stop, Verdict};
+    use tidemark_base::{Placement, PlacementSpec};
 
     use super::*;
-    use crate::{MemoryStore, Tuning};
-
-    struct NoPrograms;
-
-    impl Executor for NoPrograms {
-        fn run(&self, _: &[u8], _: &mut dyn Access) -> Result<Verdict, Stop> {
-            unreachable!("no request is made")
-        }
-    }
+    use crate::MemoryStore;
+    use crate::context::testing::context_at;
 
     fn leader() -> Leader {
         let placement = Placement::new(PlacementSpec { sites: [("A".into(), 3)].into(), ..PlacementSpec::default() });
-        let site = placement.site_named("A").unwrap();
-        let state = SiteState::load(&MemoryStore::default(), &placement, site).unwrap();
-        let (relays, settings, addresses) = Default::default();
-        let lags = vec![Duration::ZERO];
-        let plan = Plan { placement, round_trips: vec![lags.clone()], relays, lags, settings, addresses };
-        let context = Context::new(Arc::new(plan), site, Tuning::default(), Arc::new(NoPrograms));
-        Leader::new(Arc::new(context), Moment(1), Tick(1), &state, StreamId::new(Tick(1), 1))
+        let context = context_at("A", placement);
+        let state = SiteState::load(&MemoryStore::default(), context.placement(), context.site).unwrap();
+        Leader::new(context, Moment(1), Tick(1), &state, StreamId::new(Tick(1), 1))
     }
 
     /// Consensus passes on no admission from before the seat last changed, so the member would ask for ever.

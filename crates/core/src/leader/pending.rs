@@ -5,12 +5,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use tidemark_base::{Moment, Position, Rank, Reservation, Span};
+use tidemark_base::{Fragment, Lane, Moment, Position, Rank, Reservation, Span};
 use tidemark_wire::change::Adoption;
 use tidemark_wire::event::Event;
 use tidemark_wire::piece::Manifest;
 use tidemark_wire::promises::{FenceId, Marks, PreparedRows, Sites};
-use tidemark_wire::schema::{Attested, SchemaEvent};
+use tidemark_wire::schema::{Attested, ChangeNumber, SchemaEvent};
 use tidemark_wire::stream::{Item, Notice, StreamId, Update, Write};
 
 use crate::context::Context;
@@ -34,8 +34,8 @@ pub(super) struct Pending {
     /// Entries that filled up within one poll, and are waiting to be proposed.
     closed: VecDeque<Vec<Event>>,
     events: Vec<Event>,
-    /// Whether the entry has a commit whose outcome is still to be recorded. The two must be in one entry.
-    awaits_outcome: bool,
+    /// The position of a commit whose outcome is still to be recorded. The two must be in one entry.
+    unanswered: Option<Position>,
     bytes: usize,
     /// Whether anyone is waiting on one of the events.
     is_urgent: bool,
@@ -45,6 +45,8 @@ pub(super) struct Pending {
     last_index: LogIndex,
     /// The entries that are not committed yet, each with when it was proposed.
     proposed: VecDeque<(LogIndex, Moment, Vec<Event>)>,
+    /// Where each entry that is closed and not yet applied will leave the site.
+    foreseen: VecDeque<(LogIndex, Standing)>,
     /// What each entry put in the overlay.
     overlaid: VecDeque<(LogIndex, Vec<(Bytes, Position)>)>,
     overlaid_now: Vec<(Bytes, Position)>,
@@ -58,6 +60,22 @@ pub(super) struct Pending {
 pub(super) struct Written {
     pub keys: Vec<Bytes>,
     pub large_updates: Vec<Arc<LargeUpdate>>,
+}
+
+/// The part of a frontier on which the leader's later commits, and all its promises to other sites, are built.
+#[derive(Debug, PartialEq)]
+struct Standing {
+    early: Position,
+    present: Position,
+    marks: Marks,
+    schema: ChangeNumber,
+}
+
+impl Standing {
+    fn of(frontier: &Frontier) -> Self {
+        let (early, present) = (frontier.position(Lane::Early), frontier.present());
+        Self { early, present, marks: frontier.own.marks, schema: frontier.changes.adopted }
+    }
 }
 
 impl Pending {
@@ -74,13 +92,14 @@ impl Pending {
             large_entries: VecDeque::new(),
             closed: VecDeque::new(),
             events: Vec::new(),
-            awaits_outcome: false,
+            unanswered: None,
             bytes: 0,
             is_urgent: false,
             sealed_at: Moment(0),
             last_proposed: state.applied.index,
             last_index: state.applied.index,
             proposed: VecDeque::new(),
+            foreseen: VecDeque::new(),
             overlaid: VecDeque::new(),
             overlaid_now: Vec::new(),
             shares: VecDeque::new(),
@@ -97,10 +116,15 @@ impl Pending {
     }
 
     pub fn record(&mut self, event: Event) {
-        if self.bytes >= self.context.tuning.sizes.entry_bytes && !self.awaits_outcome && may_come_in_bulk(&event) {
+        assert!(!matches!(event, Event::Adopt(_)), "a step of a change has an entry of its own");
+        if self.bytes >= self.context.tuning.sizes.entry_bytes && self.unanswered.is_none() && may_come_in_bulk(&event)
+        {
             self.close();
         }
-        self.awaits_outcome &= !matches!(event, Event::Conclude { .. });
+        if let Event::Conclude { outcome, .. } = &event {
+            let told = if let Outcome::Finished(finished) = outcome { Some(finished.position) } else { None };
+            assert_eq!(told, self.unanswered.take(), "a client is told of a commit if and only if it is in the log");
+        }
         self.changed.note(&event, &self.frontier);
         // The grants that matter are those made when the entry is committed. They will be the same.
         let mut grants = Vec::new();
@@ -127,15 +151,16 @@ impl Pending {
 
     /// Commits one transaction's writes, at the position for which the write rule has been checked.
     pub fn commit(&mut self, covered: Covered, writes: Vec<Write>, manifest: Option<Box<Manifest>>) {
+        debug_assert!(writes.is_sorted_by_key(|write| Fragment::of(&write.key)), "an update goes by fragment");
+        self.await_outcome(covered.position());
         self.record(Event::Publish(Item::Update(Update { position: covered.position(), writes, manifest })));
-        self.awaits_outcome = true;
     }
 
     /// Logs a transaction that changes the schema. Nobody may read the spans in `held` until it is decided.
     pub fn prepare(&mut self, proposal: Attested, rows: Update, held: Vec<Span>) {
         let held = PreparedRows { position: rows.position, spans: held.into() };
+        self.await_outcome(rows.position);
         self.record(Event::Schema(SchemaEvent::Prepare { proposal, rows }));
-        self.awaits_outcome = true;
         if !held.spans.is_empty() {
             self.give_notice(self.holders_of(&held), Notice::Prepare(held));
         }
@@ -248,14 +273,23 @@ impl Pending {
 
     pub fn note_proposed(&mut self, now: Moment, index: LogIndex, events: Vec<Event>) {
         assert_eq!(index.0, self.last_proposed.0 + 1, "nothing but the leader's own entries enters its log");
+        assert_eq!(index.0 + self.closed.len() as u64, self.last_index.0, "an entry gets the index that it counted on");
         self.last_proposed = index;
         self.proposed.push_back((index, now, events));
     }
 
     pub fn take_proposed(&mut self, index: LogIndex) -> Option<Vec<Event>> {
+        assert!(self.proposed.front().is_none_or(|(first, ..)| *first >= index), "entries are committed in order");
         let (_, proposed_at, events) = self.proposed.pop_front_if(|(proposed, ..)| *proposed == index)?;
         self.backed_at = proposed_at;
         Some(events)
+    }
+
+    /// The node has applied the entry at `index`, which has left it with the `applied` frontier.
+    pub fn note_applied(&mut self, index: LogIndex, applied: &Frontier) {
+        if let Some((_, foreseen)) = self.foreseen.pop_front_if(|(entry, _)| *entry == index) {
+            assert_eq!(Standing::of(applied), foreseen, "an entry does to the site what its leader took it to do");
+        }
     }
 
     /// How long the oldest entry that is not committed yet has waited.
@@ -264,6 +298,7 @@ impl Pending {
     }
 
     pub fn note_stored(&mut self, stored: LogIndex) {
+        assert!(self.proposed.front().is_none_or(|(first, ..)| *first > stored), "only committed entries are stored");
         while self.shares.pop_front_if(|(index, _)| *index <= stored).is_some() {}
         while let Some((_, versions)) = self.overlaid.pop_front_if(|(index, _)| *index <= stored) {
             versions.into_iter().for_each(|(key, position)| self.overlay.remove(key, position));
@@ -271,6 +306,8 @@ impl Pending {
         while self.large_entries.pop_front_if(|index| *index <= stored).is_some() {
             self.overlay.large_updates.remove(0);
         }
+        let is_all_stored = self.overlaid.is_empty() && self.events.is_empty();
+        assert!(!is_all_stored || self.overlay.is_empty(), "the overlay keeps nothing that the store has");
     }
 
     fn holders_of(&self, rows: &PreparedRows) -> Sites {
@@ -279,10 +316,15 @@ impl Pending {
         holders.into_iter().collect()
     }
 
+    fn await_outcome(&mut self, position: Position) {
+        assert!(self.unanswered.replace(position).is_none(), "a commit has its outcome before the next is made");
+    }
+
     fn close(&mut self) {
-        assert!(!self.awaits_outcome, "a commit and its outcome are in one entry");
+        assert!(self.unanswered.is_none(), "a commit and its outcome are in one entry");
         (self.last_index, self.bytes, self.is_urgent) = (self.next_index(), 0, false);
         self.closed.push_back(std::mem::take(&mut self.events));
+        self.foreseen.push_back((self.last_index, Standing::of(&self.frontier)));
         self.overlaid.push_back((self.last_index, std::mem::take(&mut self.overlaid_now)));
     }
 

@@ -351,7 +351,7 @@ impl Node {
     fn apply(&mut self, now: Moment, outputs: &mut Vec<Output>) -> Result<(), DiskError> {
         let mut batch = Batch::default();
         for LogEntry { id, data } in self.entries_to_apply() {
-            let events = match self.leader.as_mut().and_then(|leader| leader.take_proposed(id.index)) {
+            let events = match self.leader.as_mut().and_then(|leader| leader.take_proposed(id)) {
                 Some(events) => events,
                 None if data.is_empty() => Vec::new(),
                 None => decode_sharing(&data)?,
@@ -364,8 +364,8 @@ impl Node {
                 self.observe(now, id, event);
             }
             let record = self.replica.apply(id, events, &mut batch);
-            if let Some((leader, record)) = self.leader.as_mut().zip(record) {
-                leader.note_record(id.index, record);
+            if let Some(leader) = &mut self.leader {
+                leader.note_applied(&self.replica.state, record);
             }
             // A step may remove rows, and a batch removes rows only after it has written all of its own.
             if self.follow_context(now) {

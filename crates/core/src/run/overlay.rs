@@ -41,6 +41,10 @@ impl Overlay {
         }
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.rows.is_empty() && self.large_updates.is_empty()
+    }
+
     pub fn oldest(&self) -> Position {
         let large = self.large_updates.iter().map(|update| update.position);
         self.rows.values().map(|versions| versions[0].0.position).chain(large).min().unwrap_or(Position::MAX)

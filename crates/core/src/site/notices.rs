@@ -157,10 +157,11 @@ fn apply(writer: Rank, promises: &mut Promises, notice: &Notice) {
 
 #[cfg(test)]
 mod tests {
-    use tidemark_base::PlacementSpec;
+    use tidemark_base::{Keys, PlacementSpec, TableId};
     use tidemark_consensus::Term;
 
     use super::*;
+    use crate::rules::{Read, read_rule};
 
     #[test]
     fn a_reseed_brings_no_fence_that_starts_below_what_could_already_be_read() {
@@ -181,5 +182,27 @@ mod tests {
             holder.take_all(writer, &mut promises, &current, stop.map(at));
             assert_eq!(Vec::from_iter(promises.fences.iter().map(|fence| fence.start)), starts.map(at));
         }
+    }
+
+    /// Only during a change of placement is such a holder asked. The writer may then give the move up, and write below the grant.
+    #[test]
+    fn a_holder_that_goes_by_marks_does_not_read_up_to_a_late_start_that_it_has_granted() {
+        let sites = ["A", "B"].map(|site| (site.into(), 1)).into();
+        let copies = [("slots".into(), [("A".into(), ["B".into()].into())].into())].into();
+        let placement = Placement::new(PlacementSpec { sites, copies, ..PlacementSpec::default() });
+        let [writer, site] = Vec::from_iter(placement.sites())[..] else { unreachable!() };
+        let table = TableId { layout: placement.layout("slots"), serial: 1 };
+        let fragment = Fragment { table, owner: placement.owner_of(writer) };
+        let (id, missing) = (FenceId { term: Term(1), serial: 0 }, [site].into_iter().collect());
+        let notice = Notice::MoveToLate { fragment, late: LateFragment { id, from: Tick(50), missing, summary: None } };
+        let at = |tick| Position::start_of(Tick(tick), placement.rank(site));
+
+        let (mut promises, mut grants) = (Promises::default(), Vec::new());
+        let mut holder = Holder { site, placement: &placement, position: at(100), grants: &mut grants };
+        holder.take_notice((writer, placement.rank(writer)), &mut promises, &notice);
+        assert!(matches!(grants[..], [Item::Notice { notice: Notice::Grant { start, .. }, .. }] if start > at(100)));
+        let key = fragment.key(b"1");
+        let may_read = |tick| read_rule(&promises, true, Read::whole(Keys::One(&key)), at(tick)).is_none();
+        assert!(may_read(49) && !may_read(50));
     }
 }

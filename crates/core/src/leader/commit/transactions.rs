@@ -121,7 +121,7 @@ impl Transactions {
             self.waiting.block(id, blocker.clone());
         }
         transaction.enter(state);
-        self.open.insert(id, transaction);
+        assert!(self.open.insert(id, transaction).is_none(), "a transaction is open only once");
     }
 
     /// Empties the queue, and lists every transaction so that each can be ended.

@@ -105,3 +105,34 @@ impl Terms {
         pending.give_notice(holding.audience[..].into(), notice);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use tidemark_base::{Placement, PlacementSpec, Tick};
+    use tidemark_wire::event::Event;
+
+    use super::*;
+    use crate::MemoryStore;
+    use crate::context::testing::context_at;
+    use crate::site::SiteState;
+
+    /// A holder's grant has put the start far ahead, and then the choice has changed.
+    #[test]
+    fn a_fragment_stays_late_until_the_early_mark_has_reached_its_start() {
+        let placement = Placement::new(PlacementSpec { sites: [("A".into(), 1)].into(), ..PlacementSpec::default() });
+        let context = context_at("A", placement);
+        let state = SiteState::load(&MemoryStore::default(), context.placement(), context.site).unwrap();
+        let (mut terms, mut pending) = (Terms::new(context.clone()), Pending::new(context.clone(), &state));
+        let table = TableId { layout: LayoutId::PRIVATE, serial: 1 };
+        let fragment = Fragment { table, owner: context.placement().owner_of(context.site) };
+        pending.record(Event::SplitLanes(Tick(20)));
+        let late =
+            LateFragment { id: pending.new_fence_id(), from: Tick(100), missing: Default::default(), summary: None };
+        terms.tell(fragment, Notice::MoveToLate { fragment, late }, &mut pending);
+        for (clock, is_late) in [(21, true), (99, true), (100, false)] {
+            pending.record(Event::Advance(Tick(clock)));
+            terms.review(Moment(0), &mut pending);
+            assert_eq!(pending.frontier.own.late.contains_key(&fragment), is_late, "at tick {clock}");
+        }
+    }
+}
