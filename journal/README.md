@@ -77,7 +77,9 @@ One file for each key decision: the problem, the options with their numbers, wha
 - [A leader that has lost its links](leaders-links.md)
 - [Detours round a cut link](detours.md)
 - [A clock that is wrong by years](wrong-clocks.md)
-- [The simulator](simulator.md)
+- [The simulator](simulator.md), and [the bugs that only a seed guarded](bugs-that-only-seeds-guarded.md)
+- [A gate of five minutes, and scripts that must stage their faults](the-gate.md)
+- [Asserting the invariants of consensus and of the commit path](asserted-invariants.md)
 - [The model check and the fuzzers](model-check-and-fuzzing.md)
 - [Judging a real cluster from outside](verify.md)
 - [Checking the late lane](checking-the-late-lane.md)
