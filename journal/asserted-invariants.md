@@ -29,5 +29,6 @@ Comparing whole frontiers would copy one for every entry, and they differ by des
 All are a few comparisons for each entry or transaction, and are on in every build. Two walk a list, and are only in debug builds: that
 an update's fragments are in order, and that new entries have no gap. The cost in a release build has not been measured.
 
-None fired in the simulator's scripts, in 478 new seeds of nine kinds, or under the peer fuzzer, which fails on any panic outside raft-rs.
+None fired in the simulator's scripts, in 956 new seeds of nine kinds, or in 1,400 inputs of the peer fuzzer, which fails on any panic outside raft-rs.
 Every planted mistake is still caught by the checker that is meant to catch it.
+One of those inputs did [stop a node in another way](unsettled.md).

@@ -45,7 +45,7 @@ None of these is a wrong answer or a lost write. Random seeds check for each.
 | A step of a change dropped a fence that was being handed on | 300 queued blocks across changes never met it. `Scheduler::replan` asserts it. |
 | A leader spun while a change awaited one site's report | A slow site and a cut. Neither spins without the fix. |
 | Two sites outbid a third that had a prepared change | The scripts of `schema_changes.rs` pass without the fix. |
-| A standing fence was postponed during a last try | Nothing. |
+| A standing fence was postponed during a last try | `a_last_try_on_its_sites_own_row_wins_although_a_holder_begins_to_read_it` should need this fix too. It was not tried without. |
 | Two earlier spins of the leader, and the garbage that [changes of placement](changing-placement.md) left | Nothing. |
 
 Four mended faults of the simulator's own checks have only a seed too: `simulator_forgets_deletion_before_fill`, `simulator_forgets_deletion_before_dropped_copy`,

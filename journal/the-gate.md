@@ -14,7 +14,8 @@ These were measured at four threads, on 32 cores with a load of 40 to 60. The CP
 | random seeds | 0.9 each, 1.9 with `--mixed` | | 300 and 40 |
 | the SQL engine; the store | 33; 19 | 24; 38 | yes |
 | `sessions`; `node` | 25; 19 | 105; 33 | yes |
-| `faults`, `tutorial`, `sql_scripts`, `protocol` | 9 | 40 | yes, and `stored` |
+| `faults`, `tutorial`, `sql_scripts`, `protocol` | 9 | 40 | yes |
+| `stored` | | 45 | yes |
 | defect scripts in `sql` and `backups` | | 345 in all, the longest 29 | yes |
 | the other 268 defect scripts | | 3,460 in all | no |
 | planted mistakes | 946 | 431 | no |
