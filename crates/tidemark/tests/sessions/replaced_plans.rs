@@ -59,6 +59,22 @@ fn no_booking_is_made_after_a_closing_has_been_answered_however_either_is_sent()
 }
 
 #[test]
+fn a_retry_sees_the_answered_writes_of_a_late_table_that_its_first_try_did_not_read() {
+    let (cluster, mut at_a, mut at_b) = start_far();
+    eventually(|| cluster.node_status("A-1")["lanes"]["unawaited_tables"].to_string(), |it| it.contains("bookings"));
+    let first = "BEGIN; SELECT count(*) FROM invoices WHERE port = 'B'";
+    at_b.query(&format!("{first}; INSERT INTO invoices VALUES ('B', 1)")).replies();
+    cluster.await_rows("B", "INSERT INTO invoices VALUES ('B', 2) ON CONFLICT DO NOTHING", "");
+    assert!(at_b.query("COMMIT").replies().contains("40001"));
+
+    at_a.check("INSERT INTO bookings VALUES ('A', 1)", "INSERT 0 1; idle");
+    let unless_booked = "INSERT INTO invoices SELECT 'B', 3 WHERE NOT EXISTS (SELECT FROM bookings WHERE port = 'A')";
+    at_b.query(&format!("{first}; {unless_booked}")).replies();
+    at_b.query("COMMIT").replies();
+    assert_eq!(at_b.value("SELECT array_agg(id) FROM invoices WHERE port = 'B'"), "{2}");
+}
+
+#[test]
 fn the_functions_show_the_late_tables_before_the_first_booking() {
     let (cluster, ..) = start_far();
     let tables = || cluster.node_status("A-1")["lanes"]["unawaited_tables"].to_string();

@@ -31,8 +31,7 @@ impl Currency {
         ran: &Ran,
         at: Tick,
     ) -> Option<Blocker> {
-        // No write that had been answered by then is above this.
-        let arrival = it.began.min(env.time - env.now.since(it.arrived));
+        let arrival = env.arrival_of(it);
         if at >= arrival {
             return None;
         }
@@ -43,7 +42,10 @@ impl Currency {
         }
         let written = || {
             let large = ran.ranges().iter().map(Span::fragment);
-            let rehearsed = ran.discarded.iter().filter(|_| it.joining().is_some()).map(|key| Fragment::of(key));
+            // A block that lost at a `FOR UPDATE` had not come to its writes yet.
+            let queued = it.joining().filter(|_| it.is_retry).into_iter().flat_map(|(_, rows)| rows);
+            let rehearsed =
+                ran.discarded.iter().filter(|_| it.joining().is_some()).chain(queued).map(|key| Fragment::of(key));
             ran.writes
                 .fragments()
                 .chain(large)
@@ -52,22 +54,27 @@ impl Currency {
                 .filter(|&it| it >= LayoutId::PRIVATE)
         };
         let consults = |table| written().next().is_some() && written().all(|other| other != table);
+        // A lease stops the clock, so a block with one counts from when it asked for that. The request will have waited here, unless
+        // it rehearsed other reads. The write of a compare-and-set, which asks to linger, has its lease from an earlier transaction.
+        let began = it.retry_lease_asked_at.filter(|_| it.lease.is_zero()).unwrap_or(arrival);
         let (mut awaited, mut unassured) = (at, None);
         for fragment in ran.reads.fragments().filter(|it| it.table.layout >= LayoutId::PRIVATE) {
             let table = fragment.table.layout;
             for &writer in context.placement().writers(fragment.owner).iter().filter(|&&writer| writer != context.site)
             {
                 let assurance = env.contacts.assurance_from(writer, it.arrived);
-                let needed =
-                    match assurance {
-                        // A lease stops the clock, and the request for it has waited here already.
-                        Some(assurance) if assurance.late.contains(&table) => {
-                            if consults(table) && !it.has_retry_lease { arrival } else { at }
+                let needed = match assurance {
+                    Some(assurance) if assurance.late.contains(&table) => {
+                        if consults(table) {
+                            began
+                        } else {
+                            at
                         }
-                        _ if goes_on_stale => at,
-                        Some(assurance) => assurance.floor.min(arrival.previous()).next(),
-                        None => arrival,
-                    };
+                    }
+                    _ if goes_on_stale => at,
+                    Some(assurance) => assurance.floor.min(arrival.previous()).next(),
+                    None => arrival,
+                };
                 let is_report = || context.holding(fragment).is_none_or(|holding| holding.mode == Mode::Report);
                 if needed > awaited && !context.plan.declares_late(table) && !is_report() {
                     (awaited, unassured) = (needed, assurance.is_none().then_some(writer));

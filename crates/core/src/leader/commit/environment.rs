@@ -50,6 +50,11 @@ impl Environment<'_> {
         Outlook { site, now, time, tick, clocks: self.clocks, contacts: self.contacts, sender }
     }
 
+    /// No write that had been answered when the transaction came is above this.
+    pub fn arrival_of(&self, it: &Transaction) -> Tick {
+        it.began.min(self.time - self.now.since(it.arrived))
+    }
+
     /// Notes the eager peers that a run needs and the copy that it lacks, and refuses it if either is known to be lost.
     pub fn check_peers(&mut self, it: &mut Transaction, peers: &Sites, limit: Option<Limit>) -> Result<(), Decision> {
         peers.iter().for_each(|&peer| self.contacts.need(self.now, peer));

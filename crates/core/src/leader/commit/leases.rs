@@ -19,6 +19,7 @@ use bytes::Bytes;
 use tidemark_base::{Fragment, Keys, Lane, Mode, Moment, Position, Span, Tick};
 
 use super::early::fences::Claim;
+use super::environment::Environment;
 use super::late::fences::LateClaim;
 use super::transaction::Transaction;
 use super::waiting::{Blocker, Waiting};
@@ -50,6 +51,8 @@ struct Lease {
     rows: Vec<Bytes>,
     reads: Reads,
     is_retry: bool,
+    /// When the request for it came, if there was one.
+    asked_at: Option<Tick>,
     /// Whether its block has lost twice, and so has asked for a lease of any length.
     is_last_try: bool,
     has_commit_arrived: bool,
@@ -67,7 +70,8 @@ impl Leases {
 
     /// Gives a lease to the block that `join` speaks for, which has just run and read `reads`. The lease takes over the
     /// request's fences, and leaves it those of any earlier lease to lift.
-    pub fn grant(&mut self, now: Moment, frontier: &Frontier, join: &mut Transaction, mut reads: Reads) {
+    pub fn grant(&mut self, env: &Environment, join: &mut Transaction, mut reads: Reads) {
+        let (now, frontier) = (env.now, &env.pending.frontier);
         let (locker, rows) =
             join.joining().map(|(locker, rows)| (locker, rows.to_vec())).expect("it asked for a place");
         // Only a short run lists these among its reads.
@@ -84,6 +88,7 @@ impl Leases {
             has_standing_fence: join.claim.is_sharing(),
             claims: (std::mem::take(&mut join.claim), std::mem::take(&mut join.late_claim)),
             is_retry: join.is_retry,
+            asked_at: Some(env.arrival_of(join)),
             is_last_try: join.is_last_try(),
             has_commit_arrived: false,
             stops_clock: join.is_retry && depends_on_clock || needs_open_fence,
@@ -111,6 +116,7 @@ impl Leases {
             rows: Vec::new(),
             reads: Reads::default(),
             is_retry: false,
+            asked_at: None,
             is_last_try: false,
             has_commit_arrived: false,
             stops_clock: false,
@@ -144,9 +150,12 @@ impl Leases {
 
     /// Whether the transaction is the COMMIT of a retry whose lease still lasts.
     pub fn covers_retry(&self, it: &Transaction) -> bool {
-        it.locker()
-            .and_then(|own| self.leases.get(&own))
-            .is_some_and(|lease| lease.is_retry && lease.has_commit_arrived)
+        self.retry_asked_at(it).is_some()
+    }
+
+    /// If so, when it asked for that lease.
+    pub fn retry_asked_at(&self, it: &Transaction) -> Option<Tick> {
+        self.leases.get(&it.locker()?).filter(|lease| lease.is_retry && lease.has_commit_arrived)?.asked_at
     }
 
     /// Ends the lease of `locker`, and returns its fences to be lifted.
@@ -208,7 +217,8 @@ impl Leases {
     /// The same for a transaction that is about to have the site to itself. It could not wait once its writes were known.
     pub fn blocker_of_any_write(&mut self, now: Moment, it: &mut Transaction) -> Option<Blocker> {
         let is_in_way = |lease: &Lease| lease.is_retry && lease.is_respected_by(now, it) && lease.is_worth_awaiting(it);
-        let (&locker, lease) = self.leases.iter().find(|(_, lease)| !it.has_retry_lease && is_in_way(lease))?;
+        let (&locker, lease) =
+            self.leases.iter().find(|(_, lease)| it.retry_lease_asked_at.is_none() && is_in_way(lease))?;
         lease.note_giving_way(now, it, &self.context.tuning);
         Some(Blocker::LeasedRow(locker))
     }

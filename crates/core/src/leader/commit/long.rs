@@ -301,7 +301,7 @@ impl LongRuns {
         // The rest after a turn is longer than this only if that turn was prolonged, by its staging or by a fault.
         let is_site_far_off = self.alone_from.since(now) > 4 * tuning.limits.exclusive_time_max;
         let does_without_site = may_try_on && (is_site_far_off || long.has_failed_alone);
-        let goes_first = transaction.has_retry_lease && !is_site_far_off && !long.has_failed_alone;
+        let goes_first = transaction.retry_lease_asked_at.is_some() && !is_site_far_off && !long.has_failed_alone;
         let is_alone =
             goes_first || matches!(long.stage, Stage::Conflicted) && long.overlong_runs == 0 && !does_without_site;
         if let Some(mut ran) = spoilt_run.filter(|_| is_alone && limit.is_some()) {

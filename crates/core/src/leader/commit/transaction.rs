@@ -56,8 +56,8 @@ pub(in crate::leader) struct Transaction {
     pub gives_way_until: Moment,
     /// Except for this many more of blocks that have lost twice.
     pub last_tries_to_await: u8,
-    /// Whether it is the COMMIT of a retry whose lease still lasted when the scheduler last looked at it.
-    pub has_retry_lease: bool,
+    /// Set if it is the COMMIT of a retry whose lease still lasted when the scheduler last looked at it: when that was asked for.
+    pub retry_lease_asked_at: Option<Tick>,
     /// The lane that it runs in, while the site has two.
     pub lane: Lane,
     /// Whether it has had to leave the early lane, so that it must not go back.
@@ -115,7 +115,7 @@ impl Transaction {
             must_find_rows: request.is_retry,
             gives_way_until: Moment::MAX,
             last_tries_to_await: LAST_TRIES_AWAITED_MAX,
-            has_retry_lease: false,
+            retry_lease_asked_at: None,
             queueing: request.queueing,
             lane: Lane::Late,
             has_left_early: false,

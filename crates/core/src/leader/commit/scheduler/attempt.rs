@@ -82,7 +82,7 @@ impl Scheduler {
         if let Some(decision) = known {
             return Ok(decision);
         }
-        it.has_retry_lease = self.leases.covers_retry(it);
+        it.retry_lease_asked_at = self.leases.retry_asked_at(it);
         if self.execution.long.wants_site(id, env.pending)
             && let Some(lease) = self.leases.blocker_of_any_write(env.now, it)
         {

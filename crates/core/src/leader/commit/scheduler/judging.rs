@@ -146,7 +146,7 @@ impl Scheduler {
             // An early answer waits for the present, and a lease would be over before its client had heard of it.
             let is_at_present = it.lane == Lane::Late || env.clocks.late.is_none();
             if self.row_queues.grant(env.now, locker, it.is_retry) && is_at_present {
-                self.leases.grant(env.now, &env.pending.frontier, it, ran.reads);
+                self.leases.grant(env, it, ran.reads);
             }
             it.queueing = None;
             // The whole queue waits for this entry.
