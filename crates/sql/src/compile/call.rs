@@ -82,6 +82,7 @@ impl Compiler<'_> {
             self.unit.callees.len() - 1
         });
         self.volatile_calls += usize::from(function.volatile);
+        self.outlines.may_draw = true;
         self.uses.calls += 1;
         self.uses.reads += usize::from(!function.volatile);
         Ok(Resolved::User(Invocation { function: Box::new(function), callee: index, arguments }))

@@ -77,6 +77,7 @@ impl Compiler<'_> {
         self.unit.signals |= matches!(operation, Operation::Signal { .. });
         self.uses.sequence_calls +=
             usize::from(matches!(operation, Operation::NextValue | Operation::CurrentValue | Operation::LastValue));
+        self.outlines.may_draw |= operation.names_sequence() && operation != Operation::CurrentValue;
         self.unit.draws |= operation == Operation::NextValue;
         self.unit.reads_sequences |= matches!(operation, Operation::CurrentValue | Operation::LastValue);
         self.unit.writes |= matches!(

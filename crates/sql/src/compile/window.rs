@@ -59,6 +59,11 @@ impl WindowScope {
         !self.plan.passes.is_empty()
     }
 
+    /// The calls' arguments and filters, and the keys of their windows.
+    pub fn inputs(&self) -> &[Expr] {
+        &self.plan.inputs
+    }
+
     /// `later` are the expressions that are computed after the windows. The slots below `first_slot` do not change.
     pub fn finish<'expr>(self, later: impl Iterator<Item = &'expr Expr>, first_slot: Slot) -> Option<Windows> {
         let mut windows = Some(self.plan).filter(|windows| !windows.passes.is_empty())?;

@@ -182,7 +182,18 @@ impl Expr {
 
     /// Whether it has the same value each time, as long as only the slots that `vary` do.
     pub fn is_steady(&self, vary: &impl Fn(Slot) -> bool) -> bool {
-        let by_itself = match self {
+        self.is_steady_by_itself(vary) && self.children().iter().all(|child| child.is_steady(vary))
+    }
+
+    /// As [`Self::is_volatile`], in a statement that leaves every sequence as it is.
+    pub fn is_volatile_without_draws(&self) -> bool {
+        let is_last_value = matches!(self, Self::Intrinsic(it) if matches!(it.operation, Operation::CurrentValue | Operation::LastValue));
+        !is_last_value && !self.is_steady_by_itself(&|_| false)
+            || self.children().iter().any(Self::is_volatile_without_draws)
+    }
+
+    fn is_steady_by_itself(&self, vary: &impl Fn(Slot) -> bool) -> bool {
+        match self {
             Self::Slot(slot) => !vary(*slot),
             Self::Builtin(builtin) => builtin.function.volatility != Volatility::Volatile,
             Self::Call { volatile, .. } => !volatile,
@@ -193,8 +204,7 @@ impl Expr {
                 subquery.memo.is_some() || !subquery.volatile && !subquery.outer.iter().any(|&slot| vary(slot))
             }
             _ => true,
-        };
-        by_itself && self.children().iter().all(|child| child.is_steady(vary))
+        }
     }
 
     /// Whether evaluating it again may give another value, or have another effect.

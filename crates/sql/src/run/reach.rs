@@ -85,6 +85,10 @@ impl Machine<'_> {
 
     /// Whether these rows may be read whatever the statement says: they are in the scope, and any transaction can use them.
     fn is_plain(&self, table: &Table, owner: OwnerId) -> bool {
+        // What is computed from a row of another site's share may need more of that owner's rows than are held here.
+        if self.share.as_ref().is_some_and(|share| !share.owners.contains(&owner)) {
+            return false;
+        }
         let holding = self.access.placement().holding(self.access.site(), Fragment { table: table.id, owner });
         holding.is_some_and(|holding| holding.mode != Mode::Report) && (self.scope != Scope::Own || self.writes(owner))
     }

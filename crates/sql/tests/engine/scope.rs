@@ -74,6 +74,9 @@ fn a_statement_that_names_no_owner_means_the_scope() {
         - 2 2 FROM copied c, LATERAL (SELECT n FROM private p WHERE p.port = c.port LIMIT 1) l WHERE l.n > 0
         - 2 2 FROM (SELECT (SELECT count(*) FROM private p WHERE p.port = c.port) n FROM copied c) x WHERE n > 0
         - 1 0 FROM homed h WHERE NOT EXISTS (SELECT FROM copied c WHERE c.n = h.id)
+        - 0 2 FROM copied c WHERE NOT EXISTS (SELECT FROM (TABLE private UNION ALL TABLE private) p WHERE p.port = c.port)
+        - 2 2 FROM (TABLE copied UNION TABLE seen) c JOIN private USING (port)
+        - 2 2 WITH c AS MATERIALIZED (SELECT * FROM copied WHERE id = 1) SELECT count(*) FROM c JOIN private USING (port)
         2 2 2 FROM homed
         0 0 0 FROM copied WHERE false
         0 0 0 FROM (SELECT * FROM copied LIMIT 0) x";
@@ -105,6 +108,7 @@ fn an_owner_that_is_named_in_any_way_is_read_or_refused_under_every_scope() {
         FROM (WITH x AS (SELECT * FROM copied) SELECT FROM x WHERE port = '@') y
         FROM (WITH x AS MATERIALIZED (SELECT * FROM copied) SELECT FROM x WHERE port = '@') y
         FROM (SELECT port FROM copied UNION SELECT port FROM sailings) x WHERE port = '@'
+        FROM (SELECT port FROM copied WHERE port = '@' UNION SELECT port FROM seen WHERE false) x JOIN sailings USING (port)
         FROM (SELECT port, sum(n) FROM copied GROUP BY port) x WHERE port = '@'
         FROM (SELECT FROM copied GROUP BY lower(port) HAVING lower(port) = lower('@')) x
         FROM (SELECT WHERE '@' IN (SELECT port FROM copied)) x
@@ -153,6 +157,11 @@ fn a_condition_that_could_name_an_owner_is_never_taken_for_none() {
         - 1 1 FROM (SELECT * FROM copied LIMIT 9) x WHERE port = 'BEANR'
         - 2 4 SELECT place FROM (SELECT port, rank() OVER (ORDER BY n) place FROM copied) x WHERE port = 'SGSIN'
         - - - SELECT bool_or(port = 'USLAX') FROM copied
+        - - - SELECT bool_or(port LIKE 'US%') FROM copied
+        - - - SELECT bool_or(port NOT IN ('AE1', 'SGSIN')) FROM copied
+        - - - SELECT sum(CASE port WHEN 'USLAX' THEN n ELSE 0 END) FROM copied
+        - 2 2 SELECT sum(CASE port WHEN 'BEANR' THEN n ELSE 0 END) FROM copied
+        - - - SELECT count(*) FILTER (WHERE port = 'USLAX') OVER () FROM copied
         - - - FROM seen WHERE port = 'BEANR' AND port NOT IN (SELECT port FROM private)
         - - - SELECT count(*) FILTER (WHERE port = 'USLAX') FROM copied
         - 1 0 FROM homed h LEFT JOIN copied x ON x.n = h.id WHERE x.port IS NULL OR x.port = 'SGSIN'
@@ -222,6 +231,9 @@ fn values_outside_the_scope_cannot_be_dropped() {
 #[test]
 fn a_share_narrows_only_the_table_that_is_written() {
     let mut database = ports();
+    let function =
+        "CREATE FUNCTION private_n(text) RETURNS int LANGUAGE sql STABLE AS 'SELECT n FROM private WHERE port = $1'";
+    database.run(function).unwrap();
     database.settings = vec![(WRITE_OWNERS.to_owned(), "SGSIN".to_owned())];
     for (write, answer) in [
         ("UPDATE private SET n = n RETURNING n", "4"),
@@ -232,6 +244,7 @@ fn a_share_narrows_only_the_table_that_is_written() {
         ("UPDATE private SET n = (SELECT max(n) FROM private)", REFUSED),
         ("UPDATE private SET n = total()", REFUSED),
         ("INSERT INTO copied SELECT port, 2, n FROM private RETURNING n", "4"),
+        ("INSERT INTO private SELECT port, 2, private_n(port) FROM sailings RETURNING n", "4"),
         ("INSERT INTO copied SELECT port, 3, n FROM private LIMIT 1", REFUSED),
         ("INSERT INTO copied VALUES ('nobody', 1)", "42501"),
         ("WITH d AS (DELETE FROM private RETURNING n) INSERT INTO homed SELECT n FROM d", "0A000"),

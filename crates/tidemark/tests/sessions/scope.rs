@@ -35,6 +35,19 @@ fn start() -> (Cluster, Wire) {
 }
 
 #[test]
+fn a_row_is_found_by_the_id_that_it_has_just_been_given() {
+    let (_cluster, mut wire) = start();
+    let table = "CREATE TABLE orders (id bigserial PRIMARY KEY, port text) WITH (tidemark.owner_column = 'port')";
+    wire.check(table, "CREATE TABLE; idle");
+    wire.check("INSERT INTO orders DEFAULT VALUES", "INSERT 0 1; idle");
+    for id in ["currval('orders_id_seq')", "lastval()"] {
+        assert_eq!(wire.value(&format!("SELECT port FROM orders WHERE id = {id}")), "A");
+        let drawing = format!("SELECT nextval('orders_id_seq') FROM orders WHERE id = {id}");
+        assert!(wire.query(&drawing).replies().contains("55T03"), "its later rows could have any id");
+    }
+}
+
+#[test]
 fn every_way_to_read_follows_the_scope() {
     let (_cluster, mut wire) = start();
     for query in [

@@ -281,7 +281,9 @@ impl Derivation<'_, '_> {
     }
 
     fn bound(&self, expr: &Expr, tables: &mut BTreeSet<Slot>, definitions_left: &mut usize) -> Option<Expr> {
-        if expr.is_volatile() || self.sought.is_none() && !expr.reads_no_table() {
+        let is_volatile =
+            if self.facts.outlines.may_draw { Expr::is_volatile } else { Expr::is_volatile_without_draws };
+        if is_volatile(expr) || self.sought.is_none() && !expr.reads_no_table() {
             return None;
         }
         let mut subqueries = Vec::new();

@@ -5,8 +5,9 @@ use std::ops::{Index, Range};
 use std::rc::Rc;
 use std::sync::Arc;
 
-use tidemark_value::Cast;
+use tidemark_value::{Cast, Type};
 
+use super::facts::equated;
 use crate::catalog::Table;
 use crate::compile::Compiler;
 use crate::compile::join_order::{Joined, Part, Sources};
@@ -31,6 +32,8 @@ pub struct Outlines {
     /// The tables' owner columns, and the columns of subqueries that are just those.
     owner_columns: BTreeSet<Slot>,
     copied_nodes: usize,
+    /// Whether the statement may change what `currval` gives.
+    pub may_draw: bool,
 }
 
 #[derive(Default)]
@@ -55,6 +58,8 @@ pub struct Outline {
     pub written: Vec<Slot>,
     /// The [`Scan::admitted`] of every table in it, at any depth.
     pub tables: BTreeSet<Slot>,
+    /// Whether, at any depth, it does more with an owner column than hand it on or equate it with another.
+    may_name_owners: bool,
 }
 
 /// What is known of its query's row where a subquery stands, unless that is in a term.
@@ -177,8 +182,14 @@ impl Outlines {
             _ => {}
         }
         tables.extend(inner.iter().flat_map(|&query| &self[query].tables));
-        for slot in row.clone().filter(|_| matches!(kind, Kind::Queries(_)) && inner.len() == 1) {
-            if self[inner[0]].outputs.get(slot - row.start).is_some_and(|output| self.is_owner_column(output)) {
+        let hands_owners_on = match kind {
+            Kind::Queries(_) if inner.len() == 1 => true,
+            // The conditions in these are not seen from outside, so any owners that they name must be found from their rows.
+            Kind::Queries(_) | Kind::Stored(_) => inner.iter().all(|&query| !self[query].may_name_owners),
+            _ => false,
+        };
+        for (at, slot) in row.clone().enumerate().filter(|_| hands_owners_on) {
+            if inner.iter().all(|&query| self[query].outputs.get(at).is_some_and(|it| self.is_owner_column(it))) {
                 self.owner_columns.insert(slot);
             }
         }
@@ -218,7 +229,8 @@ impl Outlines {
         let mut mentions = Vec::from_iter(scope.aggregates.iter().flat_map(|call| terms(call.filter.clone())));
         from.terms.extend(terms(filter.clone()));
         if is_total { &mut mentions } else { &mut from.terms }.extend(terms(having.clone()));
-        scope.aggregates.iter().flat_map(|call| &call.arguments).for_each(|it| add_comparisons(it, &mut mentions));
+        let arguments = scope.aggregates.iter().flat_map(|call| &call.arguments).chain(scope.windows.inputs());
+        mentions.extend(arguments.flat_map(conditions_in).map(Term::new));
         if let Some(limit) =
             limit.as_ref().filter(|it| it.reads_no_table() && it.as_constant().is_none_or(|it| it.as_int() == Some(0)))
         {
@@ -344,8 +356,26 @@ impl Outlines {
         let mut tables = BTreeSet::from_iter(outline.subqueries.iter().flat_map(|it| &self[it.0].tables).copied());
         outline.from.visit(&mut |leaf| tables.extend(&leaf.tables), &mut |_| {});
         outline.tables = tables;
+        outline.may_name_owners = self.may_name_owners(&outline);
         self.all.push(outline);
         self.all.len() - 1
+    }
+
+    fn may_name_owners(&self, outline: &Outline) -> bool {
+        let is_owner = |slot: &Slot| self.owner_columns.contains(slot);
+        let (mut inner, mut read) = (Vec::from_iter(outline.subqueries.iter().map(|it| it.0)), Vec::new());
+        let values = outline.outputs.iter().chain(outline.keys.iter().map(|(_, key)| key));
+        let mut exprs = Vec::from_iter(values.map(|it| &**it).filter(|it| it.as_slot().is_none()));
+        exprs.extend(outline.mentions.iter().map(|term| &term.expr));
+        let mut leaf = |leaf: &Leaf| match &leaf.kind {
+            Kind::Queries(queries) => inner.extend(queries),
+            Kind::Stored(query) => inner.push(*query),
+            _ => read.extend(&leaf.reads),
+        };
+        outline.from.visit(&mut leaf, &mut |term| exprs.push(&term.expr));
+        exprs.retain(|expr| !equated(expr).is_some_and(|pair| pair.iter().all(is_owner)));
+        read.extend(exprs.into_iter().flat_map(slots_read));
+        read.iter().any(is_owner) || inner.iter().any(|&query| self[query].may_name_owners)
     }
 }
 
@@ -439,10 +469,21 @@ fn terms(condition: Option<Expr>) -> Vec<Rc<Term>> {
 }
 
 /// `sum(CASE WHEN port = 'B' THEN 1 END)` names an owner just as a `FILTER` does.
-fn add_comparisons(expr: &Expr, mentions: &mut Vec<Rc<Term>>) {
+fn conditions_in(expr: &Expr) -> Vec<Expr> {
     match expr {
-        Expr::Compare(..) | Expr::Same(_) | Expr::Member { .. } => mentions.push(Term::new(expr.clone())),
-        _ => expr.children().iter().for_each(|child| add_comparisons(child, mentions)),
+        Expr::Compare(..) | Expr::Same(_) | Expr::Member { .. } | Expr::Quantified { .. } | Expr::Not(_) => {
+            vec![expr.clone()]
+        }
+        Expr::Builtin(builtin) if builtin.function.result == Type::Bool => vec![expr.clone()],
+        Expr::Let(slot, pair) => {
+            let mut conditions = Vec::from_iter(pair.iter().flat_map(conditions_in));
+            let of_value = Vec::from_iter(conditions.extract_if(.., |it| slots_read(it).contains(slot)));
+            if !of_value.is_empty() {
+                conditions.push(Expr::Let(*slot, Box::new([pair[0].clone(), Expr::Or(of_value)])));
+            }
+            conditions
+        }
+        _ => expr.children().iter().flat_map(conditions_in).collect(),
     }
 }
 
