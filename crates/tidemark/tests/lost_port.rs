@@ -177,7 +177,7 @@ fn a_retirement_completes_a_removal_that_no_admin_site_has_heard_of() {
         let is_over = |it: &Value| it["change"]["stage"] == "settled" && it["voters"].as_array().unwrap().len() == 3;
         eventually(|| placement(&cluster, site), is_over);
     }
-    cluster.run("fault partition B A,D");
+    cluster.run("fault partition B A,D --no-detours");
     hand_over_until("C", 2);
     cluster.run("fault kill B");
     assert_eq!(placement(&cluster, "A")["number"], 1);

@@ -20,7 +20,7 @@ fn torn_backup(schema: &str, transfer: &str) -> (Cluster, String) {
     old.await_rows("A", SLOTS, "100|\n110|\n7|");
     write_once(&old, "B", "UPDATE slots SET note = NULL WHERE owner = 'G'");
     old.await_rows("C", &format!("SET tidemark.max_lag = 0; {SLOTS}"), "100|\n110|\n7|");
-    old.run("fault partition A B");
+    old.run("fault partition A B --no-detours");
     write_once(&old, "B", transfer);
     write_once(&old, "C", "UPDATE slots SET note = 'seen' WHERE owner = 'G' AND id = 1");
     let unwaited = "SET tidemark.use_unaccepted_rows = on; SET tidemark.without_sites = 'B,C'";
