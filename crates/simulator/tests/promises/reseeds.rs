@@ -172,21 +172,28 @@ fn an_heir_that_is_reseeded_gets_the_whole_feed_whichever_leader_fails() -> Scri
     Ok(())
 }
 
+/// A long run is given its view a little before its thread begins. Only some outages end so that the first chunk is stored in
+/// between, and any change to the core changes which. So the planted mistake shows how many must be tried.
 #[test]
+#[cfg(debug_assertions)]
 fn a_compare_and_set_does_not_lose_to_a_reseed_that_begins_during_its_run() -> Script {
-    assert_eq!(answers_to_compare_and_sets_while_a_reseed_begins()?, 0);
-    #[cfg(debug_assertions)]
-    assert!(tidemark_core::Mistake::OverlookLaterReseed.plant(answers_to_compare_and_sets_while_a_reseed_begins)? > 0);
-    Ok(())
+    let mut is_staged = false;
+    for attempt in 0..200 {
+        assert_eq!(answers_after_outage(attempt)?, 0);
+        is_staged =
+            is_staged || tidemark_core::Mistake::OverlookLaterReseed.plant(|| answers_after_outage(attempt))? > 0;
+        if is_staged && attempt >= 7 {
+            return Ok(());
+        }
+    }
+    panic!("no reseed began during a run");
 }
 
-/// A long run is given its view a little before its thread begins. Only some tries have the first chunk stored in between.
-fn answers_to_compare_and_sets_while_a_reseed_begins() -> Result<usize, Violation> {
-    (0..8).map(answers_after_outage).sum()
-}
-
-fn answers_after_outage(extra_millis: u64) -> Result<usize, Violation> {
-    let mut mix = Mix::quiet(Plan { relays: Default::default(), ..plan() });
+#[cfg(debug_assertions)]
+fn answers_after_outage(attempt: u64) -> Result<usize, Violation> {
+    // A run that read any other table would be repeated after the outage, for its freshness.
+    let mut mix =
+        crate::cluster::with_late_tables(Mix::quiet(Plan { relays: Default::default(), ..plan() }), &["berths"]);
     (mix.tuning.sizes.stream_bytes_max, mix.tuning.sizes.packet_bytes, mix.tuning.sizes.in_flight_bytes_max) =
         (3000, 500, 1000);
     let mut cluster = start_with(mix)?;
@@ -197,7 +204,7 @@ fn answers_after_outage(extra_millis: u64) -> Result<usize, Violation> {
     for key in 0..=250 {
         cluster.write(writer, vec![Op::Put { place: berths, key, padding: 100 }])?;
     }
-    cluster.run_for(millis(6000 + 7 * extra_millis))?;
+    cluster.run_for(millis(6000 + 7 * attempt))?;
     for (some, others) in [(members(LOW), everyone_but(LOW)), (everyone_but(LOW), members(LOW))] {
         cluster.inject(Fault::Mend(some, others))?;
     }
