@@ -27,6 +27,7 @@ One file for each key decision: the problem, the options with their numbers, wha
 - [Learning the lanes from the traffic](choosing-lanes.md)
 - [The lanes on a real cluster](lanes-measured.md)
 - [Bookings that use a replaced berth plan](stale-plans.md)
+- [Waiting for holders by default](waiting-for-holders.md)
 
 **A node**
 
