@@ -377,6 +377,7 @@ class Model:
         differences += [f"link {o} {k} is an orphan" for o in OWNERS for k, row in self.rows["link", o].items() if self.before and row[1] not in self.rows["root", OWNERS[row[0] % 5]]]
         # TRUNCATE takes a number only if there has been a change since the last one.
         self.feeds["home", "C"] += [["gone"]] * (self.truncated and self.feeds["home", "C"][-1:] not in ([], [["gone"]]))
+        changes = []
         for (t, o, k), old in sorted(self.before.items()):
             new, was_emptied = self.rows[t, o].get(k), self.truncated and t == "home"
             if old and (not new or was_emptied):
@@ -385,7 +386,9 @@ class Model:
             if new and was_emptied:
                 self.rows[t, o][k] = (*new[:2], self.id, 0)
             if old or new:
-                self.feeds[t, o].append([entry["position"], "update" if old and new else "insert" if new else "delete", k, new and new[0]])
+                changes.append((t, o, "update" if old and new else "insert" if new else "delete", k, new and new[0]))
+        for t, o, *change in sorted(changes, key=lambda change: ["delete", "update", "insert"].index(change[2])):
+            self.feeds[t, o].append([entry["position"], *change])
         return differences
 
     def contents(self):
