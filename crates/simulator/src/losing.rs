@@ -115,6 +115,7 @@ impl Simulation {
         }
         self.sudden_loss().rests_until = self.now + self.dice.millis(100..=3000);
         self.retiring.number += 1;
+        self.retiring.first_asked_at.get_or_insert(self.now);
         let number = self.reshaping.number + self.retiring.number;
 
         // The command has the operator undo a change that is before the fence, but one may also fall back after it has looked.

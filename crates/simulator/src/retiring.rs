@@ -37,6 +37,8 @@ pub(crate) struct Departure {
 #[derive(Default)]
 pub(crate) struct Retiring {
     pub number: u32,
+    /// When its first step was asked for.
+    pub first_asked_at: Option<Duration>,
     /// By survivor and key: the last version that has been written to its store, of the lost site's or from before its removal.
     newest: BTreeMap<(SiteId, Bytes), Position>,
     /// By survivor and fragment: the same for each lane, of the lost site's own writes.
@@ -57,6 +59,8 @@ pub(crate) struct Retiring {
 pub(crate) struct Remains {
     pub site: SiteId,
     pub loss: Loss,
+    /// The survivors had not given the site up before this.
+    pub given_up_at: Duration,
     sudden: Option<SuddenLoss>,
     newest: BTreeMap<Bytes, Position>,
     /// After a sudden loss: how far each lane has been seen to get at each holder.
@@ -167,7 +171,8 @@ impl Simulation {
                 *last = [0, 1].map(|lane| lanes[lane].max(last[lane]));
             }
         }
-        Some(Remains { site: loss.site, loss, sudden, newest, streams })
+        let given_up_at = self.retiring.first_asked_at.unwrap_or(Duration::MAX);
+        Some(Remains { site: loss.site, loss, given_up_at, sudden, newest, streams })
     }
 
     /// A lost site's clock may have gone anywhere since, so its commits do not count.
@@ -292,6 +297,7 @@ impl Simulation {
             return false;
         }
         self.retiring.number += 1;
+        self.retiring.first_asked_at.get_or_insert(self.now);
         let number = self.reshaping.number + self.retiring.number;
         tracing::info!("{} is asked for change {number}: {step:?} {ends:?}", self.name(leader));
         let plan = Arc::new(retirement.plan_for(step, &in_force, ends, number));

@@ -106,5 +106,5 @@ pub(crate) fn history(
     effects::check(history, coverage)?;
     replay::check(history, placements, remains, clock_error, coverage)?;
     freshness::check(history, placements[0], clock_error)?;
-    replaced_rows::check(history, plans, remains.map(|it| it.site), clock_error)
+    replaced_rows::check(history, plans, remains, clock_error)
 }

@@ -7,21 +7,27 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound::{Excluded, Included};
 use std::time::Duration;
 
-use tidemark_base::{LayoutId, Plan, SiteId};
+use tidemark_base::{LayoutId, Plan};
 
 use super::{Violation, ensure};
 use crate::history::History;
 use crate::program::Observation;
+use crate::retiring::Remains;
 
-/// The cluster has had any of `plans`. The writes of a `lost` site may have been lost with it.
-pub fn check(history: &History, plans: &[&Plan], lost: Option<SiteId>, clock_error: Duration) -> Result<(), Violation> {
+/// The cluster has had any of `plans`. The writes of a lost site may have been lost with it.
+pub fn check(
+    history: &History,
+    plans: &[&Plan],
+    remains: Option<&Remains>,
+    clock_error: Duration,
+) -> Result<(), Violation> {
     if plans.iter().any(|plan| !plan.settings.leave_behind) {
         return Ok(());
     }
     let mut acknowledged = BTreeMap::<_, Vec<_>>::new();
     for (submission, ended, finished) in history.finished() {
         let id = submission.program.id;
-        let is_promised = Some(submission.node.site) != lost && finished.absent.is_empty();
+        let is_promised = Some(submission.node.site) != remains.map(|it| it.site) && finished.absent.is_empty();
         let transcript = history.receipts.get(&id).filter(|_| is_promised).into_iter().flat_map(|it| &it.transcript);
         let last_writes: BTreeMap<_, _> = transcript.filter_map(|seen| Some((seen.written_key()?, seen))).collect();
         // A deletion may have found no row.
@@ -38,6 +44,9 @@ pub fn check(history: &History, plans: &[&Plan], lost: Option<SiteId>, clock_err
         if !last_writes.values().any(|seen| matches!(seen, Observation::Put { .. }) && layout(seen).is_some()) {
             continue;
         }
+        // No write waits for a site that has been given up, and whatever that commits from then on is discarded.
+        let promised_until =
+            remains.filter(|it| it.site == submission.node.site).map_or(Duration::MAX, |it| it.given_up_at);
         let is_consulted = |table| !written.contains(&table) && !plans.iter().any(|plan| plan.declares_late(table));
         for seen in transcript.iter().filter(|seen| layout(seen).is_some_and(is_consulted)) {
             let keys = match seen {
@@ -51,7 +60,9 @@ pub fn check(history: &History, plans: &[&Plan], lost: Option<SiteId>, clock_err
             for (writer, ended, position) in acknowledged.range::<&bytes::Bytes, _>(keys).flat_map(|(_, writes)| writes)
             {
                 ensure!(
-                    *position <= receipt.position || *ended + clock_error > submission.began,
+                    *position <= receipt.position
+                        || *ended + clock_error > submission.began
+                        || *ended >= promised_until,
                     Freshness,
                     "T{id} began on {} at {:?} and ran at {}, on a row that T{writer} had replaced at {position} by {ended:?}: {seen:?}",
                     plans[0].placement.node_name(submission.node),
