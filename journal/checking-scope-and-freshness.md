@@ -22,7 +22,7 @@ joins, USING, set operations, windows, recursion, views and a definer function. 
 | Under `'all'`, `55T03` or `42501` | 6,490 |
 | Under `'own'` or `'held'`, naming no owner, PostgreSQL's answer | 5,053 |
 | The same, but refused | 45 of 2,506 before the fixes, and 4 of 2,596 after |
-| Unsupported, or an error in PostgreSQL | 475 |
+| Unsupported, or an error in PostgreSQL | 426 |
 | Another answer | 0 |
 
 The last four refusals each have a MATERIALIZED WITH in a correlated subquery, which the manual now lists. 814 statements that named all their owners gave the same answer under `'own'`.
