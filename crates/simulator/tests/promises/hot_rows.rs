@@ -8,7 +8,7 @@ use tidemark_base::{NodeId, Placement, PlacementSpec, encoding};
 use tidemark_core::{Freshness, LockerId, Outcome, Queueing};
 use tidemark_simulator::{Fault, Mix, Observation, Op, Place, Simulation, Terms, Violation};
 
-use crate::cluster::{LOW, MIDDLE, Script, TOP, Words, members, millis, mix, start_with};
+use crate::cluster::{LOW, MIDDLE, Script, TOP, Words, members, millis, mix, start_with, with_late_tables};
 
 /// A client that selects the row `FOR UPDATE`, and commits only if the row is still as it saw it.
 struct Client {
@@ -250,6 +250,16 @@ fn the_bound_on_tries_holds_for_blocks_that_are_too_long_for_the_leaders_own_thr
 /// LOW's standing fence is open while no writer at TOP reads behind it. The first that does closes it until the next tide.
 #[test]
 fn a_last_try_on_its_sites_own_row_wins_although_a_holder_begins_to_read_it() -> Script {
+    last_try_beside_a_new_reader(|| with_late_tables(mix(), &["slots"]), None)
+}
+
+/// A session's rehearsal is rolled back, so it is answered while its lease lasts.
+#[test]
+fn it_also_wins_where_writes_wait_for_that_holder() -> Script {
+    last_try_beside_a_new_reader(mix, Some(Op::Fail))
+}
+
+fn last_try_beside_a_new_reader(mix: fn() -> Mix, end_of_join: Option<Op>) -> Script {
     // The COMMIT comes just after word of the reader, which takes 75 ms. These put that at all distances from the next tide.
     for joins_after_ms in (2000..2200).step_by(40) {
         let mut cluster = start_with(mix())?;
@@ -273,7 +283,8 @@ fn a_last_try_on_its_sites_own_row_wins_although_a_holder_begins_to_read_it() ->
         let (locker, get) = (LockerId(1), Op::Get(slots, 0));
         let queueing = Some(Queueing::Join(locker, vec![fragment.key(&[0])]));
         let terms = Terms { queueing, is_retry: true, is_last_try: true, ..Terms::default() };
-        let join = cluster.submit_with(node, vec![get.clone(), Op::put(slots, 0)], terms)?;
+        let ops = [get.clone(), Op::put(slots, 0)].into_iter().chain(end_of_join.clone());
+        let join = cluster.submit_with(node, ops.collect(), terms)?;
         let freshness = Freshness { after: Some(amid_writers(&mut cluster, join)?.position), max_lag: None };
         let seen = cluster.read(node, vec![get.clone()], freshness).expect("the row is its own").transcript;
         let reader = cluster.submit(members(TOP)[0], vec![get.clone(), Op::put(notes, 0)])?;
