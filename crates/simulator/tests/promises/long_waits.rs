@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tidemark_core::WriteKind;
+use tidemark_core::{Outcome, WriteKind};
 use tidemark_simulator::{Fault, Op, Simulation, Terms, Violation};
 
 use crate::cluster::*;
@@ -126,4 +126,16 @@ fn it_waits_behind_others_that_cannot_commit_unless_it_has_a_timeout() -> Script
     let (mut cluster, ids) = change_beside_a_stalled_holder(4, Some(millis(2000)))?;
     all_end_within(&mut cluster, &ids, millis(2500))?;
     cluster.finish().map(drop)
+}
+
+#[test]
+fn a_timeout_ends_a_try_that_waits_for_the_holder() -> Script {
+    for timeout in (400..=2400).step_by(250).map(millis) {
+        let (mut cluster, ids) = change_beside_a_stalled_holder(1, Some(timeout))?;
+        all_end_within(&mut cluster, &ids, timeout + millis(500))?;
+        let outcome = cluster.outcome(ids[0]);
+        assert!(matches!(outcome, Some(Outcome::Refused(_))), "after {timeout:?} it ended with {outcome:?}");
+        cluster.finish()?;
+    }
+    Ok(())
 }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use tidemark_base::{Fragment, Lane, Position, SiteId, Span, Stage, Tick};
+use tidemark_base::{Fragment, Lane, Moment, Position, SiteId, Span, Stage, Tick};
 use tidemark_wire::promises::FenceId;
 use tidemark_wire::schema::{ChangeNumber, SchemaChange};
 use tidemark_wire::stream::Update;
@@ -26,6 +26,8 @@ pub(in crate::leader) struct SchemaQueue {
     trust: Trust,
     /// With what the last run of each needed, and the keys that must be fenced for it, if any.
     waiting: BTreeMap<TransactionId, (ChangesSchema, Option<CatalogKeys>)>,
+    /// See [`Demand::timeout_at`].
+    pub timeout_at: Option<Moment>,
     /// As they were at the last [`Self::review`].
     adopted: ChangeNumber,
     had_free_ballot: bool,
@@ -47,7 +49,17 @@ impl SchemaQueue {
     pub fn new(context: Arc<Context>, adopted: ChangeNumber) -> Self {
         let (trust, waiting) = (Trust::new(context.clone()), BTreeMap::new());
         let (had_free_ballot, had_all_sites, had_granted, fence_ids) = Default::default();
-        Self { context, trust, waiting, adopted, had_free_ballot, had_all_sites, had_granted, fence_ids }
+        Self {
+            context,
+            trust,
+            waiting,
+            timeout_at: None,
+            adopted,
+            had_free_ballot,
+            had_all_sites,
+            had_granted,
+            fence_ids,
+        }
     }
 
     pub fn adopted(&self) -> ChangeNumber {
@@ -55,7 +67,7 @@ impl SchemaQueue {
     }
 
     pub fn demand(&self) -> Demand {
-        let mut demand = Demand::default();
+        let mut demand = Demand { timeout_at: self.timeout_at, ..Demand::default() };
         for (it, keys) in self.waiting.values() {
             demand.majority |= !it.needs_all_sites && keys.is_none();
             demand.all_sites |= it.needs_all_sites;
@@ -170,7 +182,15 @@ impl SchemaQueue {
     }
 
     /// Prepares the writes of a run that has passed both rules, and returns its position. `held` is all that it keeps others from.
-    pub fn prepare(&self, env: &mut Environment, covered: Covered, mut rows: Update, held: Vec<Span>) -> Position {
+    pub fn prepare(
+        &mut self,
+        env: &mut Environment,
+        it: &Transaction,
+        covered: Covered,
+        mut rows: Update,
+        held: Vec<Span>,
+    ) -> Position {
+        self.timeout_at = it.has_timeout.then_some(it.deadline);
         rows.position = covered.position().next_prepared().expect("it has been judged");
         let count = rows.writes.partition_point(|write| Fragment::of(&write.key).is_catalog());
         let placement = self.context.placement();

@@ -139,7 +139,7 @@ impl Scheduler {
         match held {
             None => env.pending.commit(covered, writes, manifest),
             Some(held) => {
-                position = self.schema_queue.prepare(env, covered, Update { position, writes, manifest }, held)
+                position = self.schema_queue.prepare(env, it, covered, Update { position, writes, manifest }, held)
             }
         }
         if let Some((locker, _)) = it.joining() {

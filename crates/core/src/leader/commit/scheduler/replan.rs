@@ -30,6 +30,7 @@ impl Scheduler {
         self.execution.long.inherit(old.execution.long);
         self.stager.inherit(old.stager);
         self.spreading.inherit(old.spreading);
+        self.schema_queue.timeout_at = old.schema_queue.timeout_at;
         // The ids go on, so that the results of background jobs are not taken for those of the new transactions.
         (self.transactions, self.prefetch) = (old.transactions, old.prefetch);
         (self.admission, self.tally) = (old.admission, old.tally);

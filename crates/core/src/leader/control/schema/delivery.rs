@@ -6,6 +6,7 @@
 //!
 //! The change is fenced by now, so a holder that is silent or far behind cannot be waited for. The site makes the number void
 //! instead, and the transaction runs again. A change that has no fence must not need any one site, and is proposed all the same.
+//! Either kind is made void if its client's timeout ends during the wait.
 
 use std::collections::BTreeMap;
 
@@ -34,7 +35,14 @@ pub(super) enum Clearance {
 }
 
 impl Delivery {
-    pub fn clear(&mut self, now: Moment, replica: &Replica, sender: &Sender, contacts: &Contacts) -> Clearance {
+    pub fn clear(
+        &mut self,
+        now: Moment,
+        timeout_at: Option<Moment>,
+        replica: &Replica,
+        sender: &Sender,
+        contacts: &Contacts,
+    ) -> Clearance {
         let Replica { state, context, .. } = replica;
         let Some(rows) = &state.frontier.own.prepared else { return Clearance::Propose };
         if self.position != rows.position {
@@ -51,8 +59,9 @@ impl Delivery {
         };
         match state.frontier.changes.fence_of(context.site) {
             Some(_) if !self.due.keys().all(may_come) => Clearance::GiveUp,
-            _ if self.due.keys().any(may_come) => Clearance::Wait,
-            _ => Clearance::Propose,
+            _ if !self.due.keys().any(may_come) => Clearance::Propose,
+            _ if timeout_at.is_some_and(|at| now >= at) => Clearance::GiveUp,
+            _ => Clearance::Wait,
         }
     }
 }

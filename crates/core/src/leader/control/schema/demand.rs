@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use tidemark_base::Span;
+use tidemark_base::{Moment, Span};
 
 /// What the site's waiting transactions need.
 #[derive(Default)]
@@ -15,4 +15,6 @@ pub(in crate::leader) struct Demand {
     pub fence: bool,
     /// The keys of each of those that has run under the newest schema, oldest first.
     pub keys: Vec<Arc<[Span]>>,
+    /// When the client's own timeout ends, for the one that was prepared last.
+    pub timeout_at: Option<Moment>,
 }

@@ -138,7 +138,7 @@ impl SchemaAgreement {
         let gives_vote = self.context.admits_joining() && state.owes_vote(placement);
         let void =
             || self.trust.attest(Arc::new(state.void(self.context.site, placement, gives_vote)), Claim::Proposed);
-        self.proposer.clearance = self.delivery.clear(host.now, host.replica, sender, contacts);
+        self.proposer.clearance = self.delivery.clear(host.now, demand.timeout_at, host.replica, sender, contacts);
         let must_settle = findings.must_settle || gives_vote || self.proposer.clearance == Clearance::GiveUp;
         let void = must_settle.then_some(&void as &dyn Fn() -> Attested);
         let mut messages = self.proposer.poll(host.now, (&demand, void), committed, state, contacts);
