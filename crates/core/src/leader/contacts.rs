@@ -116,9 +116,11 @@ impl Touch {
 impl Contacts {
     /// Earlier leaders have committed nothing above `clock`.
     pub fn new(context: Arc<Context>, term: Term, now: Moment, clock: Tick) -> Self {
-        let assurances = Assurances::new(now, clock, &context.tuning);
+        let inherited_until = now + context.tuning.timeouts.assurance_at_writer();
+        let given = Assurances { floor: clock, recent: VecDeque::new(), late: None, inherited_until };
         let neighbours = context.plan.neighbours(context.site);
-        let mut contacts = Self { context, term, sites: BTreeMap::new(), interest: Interest::default(), assurances };
+        let mut contacts =
+            Self { context, term, sites: BTreeMap::new(), interest: Interest::default(), assurances: given };
         for site in neighbours {
             let answered_at = now + contacts.context.plan.round_trip(contacts.context.site, site);
             contacts.need(now, site);

@@ -12,21 +12,14 @@
 //!
 //! [`Timeouts::holders_wait`]: crate::tuning::Timeouts::holders_wait
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 
 use tidemark_base::{LayoutId, Moment, SiteId, Tick};
 use tidemark_wire::message::Assurance;
 
 use super::{Assurances, Contacts};
-use crate::Tuning;
 
 impl Assurances {
-    /// Earlier leaders have committed nothing above `clock`.
-    pub fn new(now: Moment, clock: Tick, tuning: &Tuning) -> Self {
-        let inherited_until = now + tuning.timeouts.assurance_at_writer();
-        Self { floor: clock, recent: VecDeque::new(), late: None, inherited_until }
-    }
-
     fn raise_floor(&mut self, now: Moment) {
         while let Some((_, tick)) = self.recent.pop_front_if(|(due, _)| *due <= now) {
             self.floor = self.floor.max(tick);
