@@ -49,6 +49,9 @@ Times are p99 in ms, from one run each unless more are given. Below 25,000 a sec
 | cluster, `orm`, 5,000 | none, none | 165, 165\* | 329, 511 | 1,640, 1,696\* |
 | cluster, `locking`, 5,000 | none, none | 160, 167 | 330, 514 | 1,660, 1,700 |
 
+A second series had three more pairs, of which the first was on a busy host. Bookings on dense took 33.7, 20.7 and 14.0 before, and 36.2, 14.6 and 11.5 after.
+On acyclic they took 16.1, 10.7 and 8.3 before, and **12.5, 14.8 and 14.3** after, with the same median. So on a quiet host acyclic's p99 may be 4 to 6 ms worse. That was not traced.
+
 Leases are as quick as before: nobody consults `pools`, so the samples make it late.
 
 ## What went wrong, and what is left
