@@ -145,7 +145,7 @@ def main():
                 query(first_nodes[0], "VACUUM ANALYZE")
             # A site's clock follows the catalogue's owner, so this returns once the site has every item.
             for dsn in first_nodes:
-                query(dsn, "SET tidemark.max_lag = 0; SELECT count(*) FROM item")
+                query(dsn, "SET tidemark.max_lag = 0; SELECT count(*) FROM item WHERE site = 'EAST'")
             for style, clients in itertools.product(options.styles, options.clients):
                 print(drive(sites, size, style, clients, options.seconds, folder), flush=True)
             wrong = []
