@@ -8,7 +8,7 @@ Under `'all'` it found no wrong answer.
 | [A block's retry commits on a replaced row of a late table](bugs/retry_uses_replaced_row_of_late_table.md). | Fixed. |
 | [An owner that an aggregate's argument names counts as absent](bugs/owner_named_in_aggregate_counts_as_absent.md), under a narrow scope. | Fixed. |
 | [Three kinds of statement are refused in vain](bugs/scope_refuses_what_is_held.md). | Fixed. |
-| [An advisory lock gets a second holder when `admin_sites` changes](bugs/advisory_lock_outlasts_its_keeper.md). | Open. |
+| [An advisory lock gets a second holder when `admin_sites` changes](bugs/advisory_lock_outlasts_its_keeper.md). | Fixed. |
 
 ## The scope
 

@@ -27,9 +27,9 @@ pub trait Access {
         self.placement().owners().filter(|&owner| self.holds(Fragment { table, owner })).collect()
     }
 
-    /// The one site whose advisory locks count for the whole cluster.
-    fn keeper_of_locks(&self) -> SiteId {
-        self.site()
+    /// The one site whose advisory locks count for the whole cluster. There is none while a change of placement moves that role.
+    fn keeper_of_locks(&self) -> Option<SiteId> {
+        Some(self.site())
     }
 
     fn get(&mut self, key: &[u8]) -> Result<Option<Row>, Stop>;

@@ -126,7 +126,7 @@ impl Access for Guard<'_> {
         self.inner.site()
     }
 
-    fn keeper_of_locks(&self) -> SiteId {
+    fn keeper_of_locks(&self) -> Option<SiteId> {
         self.inner.keeper_of_locks()
     }
 

@@ -139,7 +139,7 @@ impl<Repetition> Locks<Repetition> {
     fn claim(&mut self, holder: u64) -> Claim {
         self.claims += 1;
         let ((_, held), requests) = (self.held(), self.holds.iter().filter_map(|hold| hold.request).collect());
-        let holding = Holding { number: self.claims, held, awaited: None, requests };
+        let holding = Holding { number: self.claims, held, requests, ..Holding::default() };
         Claim { holder, holding, wanted: None, now: Tick(0), request: None }
     }
 }

@@ -63,6 +63,9 @@ pub struct Holding {
     /// Hashes of the request ids under which it took the locks that it holds.
     #[cbor(n(3), default)]
     pub requests: BTreeSet<u64>,
+    /// Whether its site gave the whole cluster's locks at any of its claims. They are void once it no longer does.
+    #[cbor(n(4), default)]
+    pub is_from_keeper: bool,
 }
 
 /// Sets a session's row, and adds `wanted` to it if that is free. Making it twice does no harm.
@@ -135,7 +138,8 @@ impl Claim {
     pub fn make(&self, access: &mut dyn Access) -> Result<ClaimResult> {
         let (key, mut holding) = (holder_key(self.holder, access), self.holding.clone());
         let lease_key = lease_key(&key);
-        let stored = access.get(&key)?.map(|row| decode(&row.value)).transpose()?;
+        let stored = valid_holding(&key, access)?;
+        holding.is_from_keeper = is_at_keeper(access);
         let lease = access.get(&lease_key)?.map(|row| decode(&row.value)).transpose()?;
         match lease.as_ref().or(stored.as_ref()).filter(|_| stored.is_some()) {
             None if !holding.held.is_empty() => return Ok(ClaimResult::Lost),
@@ -225,14 +229,27 @@ impl Holding {
 
 /// Fails unless the session still has these `locks`. It may have released one since it gave the write up as in doubt.
 pub fn require_holder(holder: u64, locks: &[Lock], access: &mut dyn Access) -> Result {
-    let holding = access.get(&holder_key(holder, access))?.map(|row| decode(&row.value)).transpose()?;
+    let holding = valid_holding(&holder_key(holder, access), access)?;
     let has_all = holding.is_some_and(|holding| locks.iter().all(|lock| holding.held.contains(lock)));
     if has_all { Ok(()) } else { Err(locks_lost().into()) }
 }
 
+/// A void row is left to run out, like that of a session that has gone.
+fn valid_holding(key: &[u8], access: &mut dyn Access) -> Result<Option<Holding>> {
+    let holding = access.get(key)?.map(|row| decode(&row.value)).transpose()?;
+    Ok(holding.filter(|holding| !holding.is_from_keeper || is_at_keeper(access)))
+}
+
+fn is_at_keeper(access: &dyn Access) -> bool {
+    access.keeper_of_locks() == Some(access.site())
+}
+
 pub fn locks_lost() -> SqlError {
     fail(sqlstate::LOCK_NOT_AVAILABLE, "this session has lost its advisory locks")
-        .with_detail("Its node was out of touch with the site for too long, and another session has taken one of them.")
+        .with_detail(
+            "Its node was out of touch with the site for too long, and another session has taken one of them. \
+             Or another site now gives the cluster's locks.",
+        )
         .with_hint("Call pg_advisory_unlock_all(), or connect again.")
 }
 

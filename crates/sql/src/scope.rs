@@ -41,10 +41,14 @@ pub fn require_whole(scope: Scope, table: &Table, what: &str, access: &dyn Acces
 
 /// Under `all` a lock excludes the whole cluster. A shared one must keep an exclusive one out, so it is taken in the same place.
 pub fn require_keeper_of_locks(scope: Scope, access: &dyn Access) -> Checked<()> {
-    if scope != Scope::All || access.keeper_of_locks() == access.site() {
+    if scope != Scope::All || access.keeper_of_locks() == Some(access.site()) {
         return Ok(());
     }
-    let [here, keeper] = [access.site(), access.keeper_of_locks()].map(|site| access.placement().site_name(site));
+    let Some(keeper) = access.keeper_of_locks() else {
+        let message = "a change of the cluster is moving the advisory locks for the whole cluster to another site";
+        return Err(fail(sqlstate::NO_COPY_HELD, message).with_hint("Try again when it has ended."));
+    };
+    let [here, keeper] = [access.site(), keeper].map(|site| access.placement().site_name(site));
     let message = format!("advisory locks for the whole cluster are taken at {keeper}, and this is {here}");
     Err(fail(sqlstate::NO_COPY_HELD, message)
         .with_hint(format!("Connect to {keeper}. For a lock among the sessions of {here} alone, SET {SCOPE} = 'own'.")))

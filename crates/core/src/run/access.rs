@@ -19,12 +19,8 @@ impl Access for Run<'_> {
         self.view.site()
     }
 
-    /// Migration tools take a lock and then change the schema, so it is a site that may. Ids stay as they are when sites are added
-    /// or put in another order.
-    fn keeper_of_locks(&self) -> SiteId {
-        let (placement, plan) = (self.placement(), &self.view.context.plan);
-        let keeper = placement.sites().min_by_key(|&it| (placement.is_retired(it), !plan.may_administer(it), it.0));
-        keeper.expect("a cluster has a site")
+    fn keeper_of_locks(&self) -> Option<SiteId> {
+        self.view.context.keeper_of_locks()
     }
 
     fn holds(&self, fragment: Fragment) -> bool {
