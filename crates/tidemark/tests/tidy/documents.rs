@@ -13,18 +13,6 @@ const ROOT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../..");
 const WORDS_MAX: usize = 2000;
 /// Folders of what is built or installed.
 const NOT_OURS: [&str; 6] = [".git", "target", "node_modules", "packages", "__pycache__", "tidemark-data"];
-/// Pages that may be linked to before they are written.
-const AWAITED: [&str; 9] = [
-    "backups.md",
-    "change-feed.md",
-    "changing-the-cluster.md",
-    "freshness.md",
-    "loading.md",
-    "lost-port.md",
-    "request-ids.md",
-    "scope.md",
-    "upgrading.md",
-];
 
 #[test]
 fn every_relative_link_resolves() {
@@ -83,7 +71,7 @@ fn resolves(from: &Path, link: &str) -> bool {
     let (file, anchor) = link.split_once('#').unwrap_or((link, ""));
     let target = if file.is_empty() { from.to_owned() } else { from.with_file_name(file) };
     if !target.exists() {
-        return AWAITED.iter().any(|page| target.ends_with(Path::new("docs").join(page)));
+        return false;
     }
     anchor.is_empty() || fs::read_to_string(target).is_ok_and(|text| anchors(&text).contains(anchor))
 }
