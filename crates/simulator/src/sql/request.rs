@@ -230,12 +230,17 @@ impl Request {
         steps.extend(self.style.is_block.then(|| vec![plain("BEGIN")]));
         for (index, statement) in self.statements.iter().enumerate() {
             let sql = if self.style.is_prepared { statement.sql() } else { plain(&statement.literal_sql()) };
-            steps.push(match self.after.filter(|&(at, _)| at == index) {
+            let mut step = match self.after.filter(|&(at, _)| at == index) {
                 Some((_, after)) => {
                     vec![plain(&format!("SET tidemark.after = '{after}'")), sql, plain("RESET tidemark.after")]
                 }
                 None => vec![sql],
-            });
+            };
+            if matches!(statement, Statement::DropTable(_)) {
+                step.insert(0, plain("SET tidemark.scope = 'all'"));
+                step.push(plain("SET tidemark.scope = 'held'"));
+            }
+            steps.push(step);
         }
         steps.extend(self.style.is_block.then(|| vec![plain(if self.rolls_back { "ROLLBACK" } else { "COMMIT" })]));
         if !self.style.is_interactive {
@@ -244,9 +249,9 @@ impl Request {
 
         let request_id = self.request_id.map_or_else(String::new, |number| format!("request-{number}"));
         let timeout_ms = self.timeout.unwrap_or_default().as_millis();
-        let settings = format!("SET tidemark.request_id = '{request_id}'; SET statement_timeout = {timeout_ms}");
-        let is_migration = self.statements.iter().any(|statement| matches!(statement, Statement::DropTable(_)));
-        let settings = format!("SET tidemark.scope = '{}'; {settings}", if is_migration { "all" } else { "held" });
+        let settings = format!(
+            "SET tidemark.scope = 'held'; SET tidemark.request_id = '{request_id}'; SET statement_timeout = {timeout_ms}"
+        );
         let exchange = |frames, ends_transaction| Exchange { frames, ends_transaction };
         let mut exchanges = VecDeque::from([exchange(vec![wire::query(&settings)], false)]);
         for (index, step) in steps.iter().enumerate() {
