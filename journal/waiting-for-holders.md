@@ -61,5 +61,6 @@ Leases are as quick as before: nobody consults `pools`, so the samples make it l
 - Hundreds of answers can end their wait at once, and made one oversized log entry. An entry may now end between them.
 - **Left:** a hot counter that other sites only consult, as with `free > 0`, waits at every write, even one that leaves that answer alone. With few clients it then
   stays under the rate at which lanes come on. `late_tables` cures it. Waiting only for writes that change a summary would too, but summaries are measured only at that rate.
-- **Left:** the wait comes on top of the 2 s that a write may take before it commits. `simulate --seed 920000030 --reshape` at `08b068d5` has a write that commits after 2.5 s and
-  is answered after 4.07, where the checker allows 4.
+- The wait comes on top of the 2 s that a write may take before it commits. `simulate --seed 920000030 --reshape` at `08b068d5` has a write that commits after 2.5 s and
+  is answered after 4.07, where the checker allows 4. Seed 612 had another. Now the floor rises sooner by as much as a write is overdue when it commits,
+  which cuts its wait to as little as 1.05 s. **Left:** if its leader is then replaced, it still waits 1.8 s.

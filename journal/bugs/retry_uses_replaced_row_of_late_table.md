@@ -12,3 +12,6 @@ as written, so that it does wait there.
 **Test.** `a_retry_sees_the_answered_writes_of_a_late_table_that_its_first_try_did_not_read` in `crates/tidemark/tests/sessions/replaced_plans.rs`.
 
 **Cost.** A retry that consults a late table which its last try did not read waits at COMMIT, and may lose again. Nothing changes for a booking in one statement.
+
+**Later.** In seed 911 the COMMIT of a retry counted from its request for a lease that did not stop the clock, and so missed a write that was answered in between. Only a lease
+that stops the clock now has that effect. The simulator's checker takes every COMMIT for a transaction that has just begun, so it may yet object to one of those.

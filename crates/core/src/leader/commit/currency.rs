@@ -30,6 +30,7 @@ impl Currency {
         it: &Transaction,
         ran: &Ran,
         at: Tick,
+        clock_stopped_at: Option<Tick>,
     ) -> Option<Blocker> {
         let arrival = env.arrival_of(it);
         if at >= arrival {
@@ -54,9 +55,9 @@ impl Currency {
                 .filter(|&it| it >= LayoutId::PRIVATE)
         };
         let consults = |table| written().next().is_some() && written().all(|other| other != table);
-        // A lease stops the clock, so a block with one counts from when it asked for that. The request will have waited here, unless
+        // A block whose lease stops the clock counts from when it asked for that. The request will have waited here, unless
         // it rehearsed other reads. The write of a compare-and-set, which asks to linger, has its lease from an earlier transaction.
-        let began = it.retry_lease_asked_at.filter(|_| it.lease.is_zero()).unwrap_or(arrival);
+        let began = clock_stopped_at.filter(|_| it.lease.is_zero()).unwrap_or(arrival);
         let (mut awaited, mut unassured) = (at, None);
         for fragment in ran.reads.fragments().filter(|it| it.table.layout >= LayoutId::PRIVATE) {
             let table = fragment.table.layout;

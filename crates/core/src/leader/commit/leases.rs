@@ -158,6 +158,11 @@ impl Leases {
         self.leases.get(&it.locker()?).filter(|lease| lease.is_retry && lease.has_commit_arrived)?.asked_at
     }
 
+    /// The same, if that lease stops the clock.
+    pub fn clock_stopped_at(&self, it: &Transaction) -> Option<Tick> {
+        self.leases.get(&it.locker()?).filter(|lease| lease.stops_clock).and(self.retry_asked_at(it))
+    }
+
     /// Ends the lease of `locker`, and returns its fences to be lifted.
     pub fn end(&mut self, locker: LockerId, waiting: &mut Waiting) -> Option<Claims> {
         let lease = self.leases.remove(&locker)?;

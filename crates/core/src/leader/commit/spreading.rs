@@ -11,6 +11,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Duration;
 
 use tidemark_base::{Fragment, LayoutId, Moment, Position, SiteId, TableId, Tick};
 use tidemark_wire::event::Event;
@@ -39,6 +40,8 @@ struct Commit {
     tick: Tick,
     /// Those whose writers could still miss it.
     users: Sites,
+    /// When they no longer can, whatever they confirm.
+    users_until: Moment,
     /// Those that cannot see it yet, and that the answer would name.
     holders: Sites,
     /// Those that hold its rows under `await_holders`, which every node must show. The schema concerns only the sites' leaders.
@@ -74,26 +77,33 @@ impl Spreading {
         &mut self,
         env: &mut Environment,
         position: Position,
+        waited: Duration,
         fragments: impl Iterator<Item = Fragment>,
     ) -> Option<Vec<SiteId>> {
-        self.begin(env, Commit { position, tick: position.tick, ..Commit::default() }, fragments)
+        self.begin(env, Commit { position, tick: position.tick, ..Commit::default() }, waited, fragments)
     }
 
     /// The same for a transaction at `position` that repeats the one at `first`.
-    pub fn note_repeat(&mut self, env: &mut Environment, position: Position, first: Position) -> Option<Vec<SiteId>> {
+    pub fn note_repeat(
+        &mut self,
+        env: &mut Environment,
+        position: Position,
+        first: Position,
+        waited: Duration,
+    ) -> Option<Vec<SiteId>> {
         let change = first.is_prepared().then(|| env.pending.frontier.changes.in_force_at(first));
         // Nothing says what the first try wrote, so it may have been any table.
         let context = self.context.clone();
         let writable = context.placement().holdings(context.site).filter(|(.., holding)| holding.is_writable());
         let fragments = writable.map(|(layout, owner, _)| Fragment { table: TableId { layout, serial: 0 }, owner });
-        self.begin(env, Commit { position, tick: first.tick, change, ..Commit::default() }, fragments)
+        self.begin(env, Commit { position, tick: first.tick, change, ..Commit::default() }, waited, fragments)
     }
 
     /// A change of the schema that this site ran has been decided.
     pub fn note_change(&mut self, env: &mut Environment, change: &SchemaChange) {
         let position = change.position();
         let commit = Commit { position, tick: position.tick, change: Some(change.number), ..Commit::default() };
-        self.begin(env, commit, change.rows.iter().flat_map(Update::fragments));
+        self.begin(env, commit, Duration::ZERO, change.rows.iter().flat_map(Update::fragments));
     }
 
     pub fn note_ping(&mut self) {
@@ -107,35 +117,38 @@ impl Spreading {
         }
         let timeouts = &self.context.tuning.timeouts;
         self.look_at = now + timeouts.heartbeat / 4;
-        self.commits.retain_mut(|Commit { position, tick, users, holders, of_rows, straggling, change, began }| {
-            let may_miss = now < *began + timeouts.holders_wait();
-            users.retain(|&mut user| {
-                may_miss && !contacts.can_see(user, *tick) && !contacts.pass_over(now, user, *tick)
-            });
-            holders.retain(|&mut holder| {
-                contacts.need(now, holder);
-                let holds_rows = of_rows.contains(&holder);
-                let has_it = change.is_none_or(|number| contacts.has_in_force(holder, number))
-                    && (change.is_some() && !holds_rows || contacts.can_see(holder, *tick));
-                if has_it && holds_rows && contacts.has_straggler(holder, *tick) {
-                    straggling.push(holder);
+        self.commits.retain_mut(
+            |Commit { position, tick, users, users_until, holders, of_rows, straggling, change, began }| {
+                let may_miss = now < *users_until;
+                users.retain(|&mut user| {
+                    may_miss && !contacts.can_see(user, *tick) && !contacts.pass_over(now, user, *tick)
+                });
+                holders.retain(|&mut holder| {
+                    contacts.need(now, holder);
+                    let holds_rows = of_rows.contains(&holder);
+                    let has_it = change.is_none_or(|number| contacts.has_in_force(holder, number))
+                        && (change.is_some() && !holds_rows || contacts.can_see(holder, *tick));
+                    if has_it && holds_rows && contacts.has_straggler(holder, *tick) {
+                        straggling.push(holder);
+                    }
+                    !has_it
+                });
+                let is_over = users.is_empty() && holders.iter().all(|&holder| contacts.is_silent(now, holder))
+                    || now >= *began + timeouts.wait_max;
+                if is_over {
+                    let absent = holders.iter().chain(straggling.iter()).copied().collect();
+                    pending.record(Event::Spread(*position, Some(absent)));
                 }
-                !has_it
-            });
-            let is_over = users.is_empty() && holders.iter().all(|&holder| contacts.is_silent(now, holder))
-                || now >= *began + timeouts.wait_max;
-            if is_over {
-                let absent = holders.iter().chain(straggling.iter()).copied().collect();
-                pending.record(Event::Spread(*position, Some(absent)));
-            }
-            !is_over
-        });
+                !is_over
+            },
+        );
     }
 
     fn begin(
         &mut self,
         env: &mut Environment,
         mut commit: Commit,
+        waited: Duration,
         fragments: impl Iterator<Item = Fragment>,
     ) -> Option<Vec<SiteId>> {
         let context = &*self.context;
@@ -164,7 +177,7 @@ impl Spreading {
             sites.dedup();
         }
         if !commit.users.is_empty() {
-            env.contacts.note_awaited(env.now, commit.tick);
+            commit.users_until = env.contacts.note_awaited(env.now, commit.tick, waited);
         }
         let absent = commit.holders.to_vec();
         self.commits.push(Commit { began: env.now, ..commit });

@@ -13,6 +13,7 @@
 //! [`Timeouts::holders_wait`]: crate::tuning::Timeouts::holders_wait
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use tidemark_base::{LayoutId, Moment, SiteId, Tick};
 use tidemark_wire::message::Assurance;
@@ -28,11 +29,16 @@ impl Assurances {
 }
 
 impl Contacts {
-    /// The answer to a write in `tick` has begun to wait for its holders.
-    pub fn note_awaited(&mut self, now: Moment, tick: Tick) {
+    /// The answer to a write in `tick` has begun to wait for its holders. Returns when none of them can miss it any more.
+    /// If its client has `waited` longer than a wait may take, the floor rises that much sooner.
+    pub fn note_awaited(&mut self, now: Moment, tick: Tick, waited: Duration) -> Moment {
         let timeouts = &self.context.tuning.timeouts;
         self.assurances.raise_floor(now);
-        self.assurances.recent.push_back((now + (timeouts.holders_wait() - timeouts.assurance_at_writer()), tick));
+        let patience = timeouts.holders_wait() - timeouts.assurance_at_writer();
+        let due = now + patience.saturating_sub(waited.saturating_sub(timeouts.wait_max));
+        let recent = &mut self.assurances.recent;
+        recent.insert(recent.partition_point(|&(other, _)| other <= due), (due, tick));
+        due + timeouts.assurance_at_writer()
     }
 
     /// Takes in the late tables, each with whether holders need telling first. Nothing has been committed above `clock`.

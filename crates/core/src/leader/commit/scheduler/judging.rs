@@ -82,7 +82,14 @@ impl Scheduler {
             }
             Ok(_) if !env.outlook().has_heard_from_peers(it) => Decision::Wait(Blocker::Ping),
             Ok(covered)
-                if let Some(blocker) = self.currency.blocker(&self.context, env, it, &ran, covered.position().tick) =>
+                if let Some(blocker) = self.currency.blocker(
+                    &self.context,
+                    env,
+                    it,
+                    &ran,
+                    covered.position().tick,
+                    self.leases.clock_stopped_at(it),
+                ) =>
             {
                 Decision::Wait(blocker)
             }
@@ -126,8 +133,9 @@ impl Scheduler {
         };
         assert!(ran.newest_seen < position, "a run commits only above every version that it read");
         let written = || ran.writes.fragments().chain(ran.ranges().iter().map(Span::fragment));
-        let absent = match ran.repeats.and_then(|first| self.spreading.note_repeat(env, position, first)) {
-            None if ran.schema_change.is_none() => self.spreading.note_commit(env, position, written()),
+        let waited = env.time.since(env.arrival_of(it));
+        let absent = match ran.repeats.and_then(|first| self.spreading.note_repeat(env, position, first, waited)) {
+            None if ran.schema_change.is_none() => self.spreading.note_commit(env, position, waited, written()),
             absent => absent,
         };
         let is_spreading = absent.is_some() || ran.schema_change.is_some();
