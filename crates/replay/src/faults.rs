@@ -29,6 +29,8 @@ pub enum Fault {
     CutSite,
     CutOneWay,
     CutLink,
+    /// A link is cut, one way or both, and its sites may reach each other through a third
+    Detour,
     /// One site is cut off, and the leader of another is killed
     KillDuringCut,
     SlowSite,
@@ -93,8 +95,10 @@ fn strike(cluster: &Cluster, fault: Fault, longest: Duration, shares: &[u32], ra
         (Fault::PauseSite, _) => stop("pause", "resume", site),
         (Fault::CutLeader, _) if cluster.nodes.len() > 1 => cut(format!("{leader} rest")),
         (Fault::CutSite, _) if cluster.topology.sites.len() > 1 => cut(format!("{site} rest")),
-        (Fault::CutOneWay, Some(other)) => cut(format!("--one-way {site} {other}")),
-        (Fault::CutLink, Some(other)) => cut(format!("{site} {other}")),
+        (Fault::CutOneWay, Some(other)) => cut(format!("--no-detours --one-way {site} {other}")),
+        (Fault::CutLink, Some(other)) => cut(format!("--no-detours {site} {other}")),
+        (Fault::Detour, Some(other)) if random.random_bool(0.5) => cut(format!("--one-way {site} {other}")),
+        (Fault::Detour, Some(other)) => cut(format!("{site} {other}")),
         (Fault::KillDuringCut, Some(other)) => both(cut(format!("{other} rest")), stop("kill", "start", &leader)),
         (Fault::SlowSite, _) => {
             (vec![format!("slow {site} {}", random.random_range(50..800))], vec![format!("slow {site} 0")])
