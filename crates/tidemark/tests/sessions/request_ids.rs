@@ -125,6 +125,25 @@ fn an_id_covers_the_settings_and_rollbacks_that_decide_what_is_written() {
 }
 
 #[test]
+fn a_repeat_need_not_have_the_position_or_the_scope_of_the_first() {
+    let (_cluster, mut wire, mut other) = start();
+    for name in ["scope", "direct_connection", "max_lag", "after", "at", "known_dump_edition"] {
+        let value = match name {
+            "scope" => "own".into(),
+            "direct_connection" => "off".into(),
+            "after" | "at" => wire.value(&format!("{TAKE}; {POSITION}")),
+            _ => "0".into(),
+        };
+        let read = format!("SET tidemark.request_id = '{name}'; {FREE}; {POSITION}");
+        wire.check(&format!("RESET ALL; SET tidemark.{name} = '{value}'"), "RESET; SET; idle");
+        let first = wire.query(&read).replies();
+        assert!(!first.contains('!'), "under {name}: {first}");
+        other.check(TAKE, "UPDATE 1; idle");
+        other.check(&read, &first);
+    }
+}
+
+#[test]
 fn a_drivers_look_up_of_a_type_has_no_part_in_an_id() {
     let (_cluster, mut wire, _) = start();
     let look_up = "SELECT oid FROM pg_catalog.pg_type WHERE typname = 'jsonb'";
