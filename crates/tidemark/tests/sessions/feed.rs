@@ -67,7 +67,7 @@ fn a_cursor_goes_on_as_a_seq_does_and_older_queries_mean_what_they_did() {
 
 #[test]
 fn a_table_that_takes_a_name_refuses_the_places_of_the_one_before() {
-    let (cluster, mut wire, _) = start();
+    let (cluster, mut wire, mut follower) = start();
     for (schema, replacement) in [
         ("remade", format!("DROP TABLE remade.t; {}", make("remade.t"))),
         ("swapped", format!("{}; DROP TABLE swapped.t; ALTER TABLE swapped.new RENAME TO t", make("swapped.new"))),
@@ -79,13 +79,21 @@ fn a_table_that_takes_a_name_refuses_the_places_of_the_one_before() {
         let table = &format!("{schema}.t");
         run(&mut wire, &format!("CREATE SCHEMA {schema}; {}", make(table)));
         let old = cursor_at(&mut wire, table, 10);
+        assert_eq!([&old, "10"].map(|after| follower.value(&next(table, after))), ["11 12 13"; 2]);
         run(&mut wire, &replacement);
         let mut consumer = Wire::connect(&cluster.dsn("A"));
         let new = cursor_at(&mut consumer, table, 10);
         for after in [&old, "10", "10"] {
-            check_fails(&mut consumer, &next(table, after), "55T04");
-            check_fails(&mut consumer, &format!("{TAKE}; {}", next(table, after)), "55T04");
+            for asker in [&mut consumer, &mut follower] {
+                check_fails(asker, &next(table, after), "55T04");
+                check_fails(asker, &format!("{TAKE}; {}", next(table, after)), "55T04");
+            }
         }
+        run(&mut follower, "BEGIN; SAVEPOINT s");
+        check_fails(&mut follower, &next(table, "10"), "55T04");
+        assert_eq!(follower.value(&format!("ROLLBACK TO s; {}", next(table, "0"))), "1 2 3");
+        run(&mut follower, "UPDATE stock SET free = free + 1 WHERE owner = 'A' AND id = 2");
+        follower.check("COMMIT", "COMMIT; idle");
         assert_eq!(consumer.value(&next(table, "0")), "1 2 3");
         assert_eq!(consumer.value(&format!("BEGIN; {TAKE}; {}", next(table, &new))), "11 12 13");
         run(&mut consumer, "COMMIT");
