@@ -2,7 +2,7 @@
 
 use tidemark_base::{Access, Scope, Stop};
 use tidemark_sql::setting::SCOPE;
-use tidemark_sql::{Answer, Engine, Error, Validation, ValidationStep, split, unbuilt_indexes};
+use tidemark_sql::{Answer, Caller, Draws, Engine, Error, Validation, ValidationStep, split, unbuilt_indexes};
 use tidemark_value::{Context, SqlError, Timestamp, Type, Value, sqlstate, wire};
 
 use crate::memory::{HOME, Memory};
@@ -13,13 +13,21 @@ pub struct Database {
     /// Unless it is set, migrations run under 'all' and the rest under 'held'.
     pub scope: Option<Scope>,
     pub settings: Vec<(String, String)>,
+    /// What a session would have fetched for the statements.
+    pub draws: Option<Draws>,
     statements: i64,
 }
 
 impl Database {
     pub fn new(setup: &str) -> Self {
-        let mut database =
-            Self { engine: Engine::new(), memory: Memory::new(), scope: None, settings: vec![], statements: 0 };
+        let mut database = Self {
+            engine: Engine::new(),
+            memory: Memory::new(),
+            scope: None,
+            settings: vec![],
+            draws: None,
+            statements: 0,
+        };
         database.run(setup).unwrap();
         database
     }
@@ -113,7 +121,8 @@ impl Database {
         let scope = self.scope.unwrap_or(if is_migration { Scope::All } else { Scope::Held });
         let scope = (scope != Scope::All).then(|| (SCOPE.to_owned(), scope.as_str().to_owned()));
         context.session.settings = Some(Vec::from_iter(self.settings.iter().cloned().chain(scope)).into());
-        self.engine.execute(text, &types, &values, &mut context, &mut self.memory)
+        let caller = Caller { draws: self.draws.as_mut(), ..Caller::default() };
+        self.engine.execute_portal(text, &types, &values, caller, &mut context, &mut self.memory)
     }
 
     pub fn transaction<T>(&mut self, work: impl FnOnce(&mut Self) -> Result<T, Error>) -> Result<T, SqlError> {

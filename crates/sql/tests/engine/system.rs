@@ -17,6 +17,10 @@ fn every_table_can_be_read_whole_and_none_written() {
     let mut database = Database::new(SCHEMA);
     let listed = database.run("SELECT oid::regclass::text FROM pg_class WHERE oid < 16384").unwrap().unwrap();
     assert!(listed.rows.len() > 50);
+    // `pg_stat_activity` needs the list of connections.
+    let mut supply = tidemark_sql::Supply::default();
+    supply.errands = Some(Box::default());
+    database.draws.insert(Default::default()).begin_statement(Some(&supply));
     for row in listed.rows {
         let Value::Text(name) = &row[0] else { panic!("{row:?}") };
         let answer = database.run(&format!("SELECT *, to_json(t) FROM {name} t"));
