@@ -64,3 +64,13 @@ Leases are as quick as before: nobody consults `pools`, so the samples make it l
 - The wait comes on top of the 2 s that a write may take before it commits. `simulate --seed 920000030 --reshape` at `08b068d5` has a write that commits after 2.5 s and
   is answered after 4.07, where the checker allows 4. Seed 612 had another. Now the floor rises sooner by as much as a write is overdue when it commits,
   which cuts its wait to as little as 1.05 s. **Left:** if its leader is then replaced, it still waits 1.8 s.
+
+## After the last fixes
+
+At `49456f3f`, four runs of 100 s on real processes had 236,411 bookings and 9,154 replans. Three had kills, pauses, cuts and slow sites. No booking used a replaced plan.
+
+Of the 4,000 seeds from 930000000, four fail. Neither the store nor the checker was changed for them.
+
+- **930001365, 930001797 and 930002405** fail `Freshness`. Each is the COMMIT of a block that had asked for its lease 0.2 to 0.7 s before the other write was answered. So the
+  block began first, and the promise holds. The checker dates it from its COMMIT. It should date it from the request, but only where that lease stops the clock, or it would miss what seed 911 showed.
+- **930000728** fails `Availability`. A write with a timeout of 0.4 s commits, and is answered 1.96 s later, beside a holder that is being crashed. That is 32 ms over the checker's limit. It was not traced further.
