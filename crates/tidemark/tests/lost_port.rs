@@ -132,11 +132,24 @@ fn the_only_admin_site_can_be_retired_at_rest_or_at_any_step_once_the_survivors_
     let cluster = start(&file("B", "A"));
     cluster.run("fault kill B");
     name_another_and_retire(&cluster);
+    let cluster = start(&file("B", "A"));
+    cluster.run("fault partition B rest");
+    lose_coordinator_at(&cluster, &file("B", "AC"), "announce");
+    name_another_and_retire(&cluster);
     at_each_step(|step| {
         let cluster = start(&file("B", "A"));
         lose_coordinator_at(&cluster, &file("B", "AC"), step);
         name_another_and_retire(&cluster);
     });
+}
+
+#[test]
+fn a_coordinator_can_be_retired_although_it_told_no_site_of_its_change() {
+    let cluster = start(&file("AB", "A"));
+    cluster.run("fault partition B rest");
+    lose_coordinator_at(&cluster, &file("AB", "AC"), "announce");
+    assert!(placement(&cluster, "A")["change"].is_null());
+    retire_or_undo(&cluster);
 }
 
 /// Of two changes with one number, the sites prefer B's to A's. The operator's folder knows nothing of B's.

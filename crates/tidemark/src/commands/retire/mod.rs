@@ -455,7 +455,10 @@ impl Job {
         // The change that is left of the earlier retirement is its acceptance, which this one's removal replaces.
         // It also replaces the acceptance of restored rows, which no file could undo.
         let is_of_restore = standing.aim.placement.spec().restored_unaccepted != placement.spec().restored_unaccepted;
-        let is_ours = is_ours || earlier.is_some() || is_of_restore;
+        // To undo a change that no survivor has heard of, `apply` begins one that moves nothing. That cannot be undone in turn.
+        let [aim, in_force] =
+            [standing.aim.placement.spec(), placement.spec()].map(|it| it.renewed_as(wanted).as_in_file());
+        let is_ours = is_ours || earlier.is_some() || is_of_restore || aim == in_force;
         ensure!(
             sorted(&placement.spec().handed_over(site, heir).without(site)) == sorted(wanted)
                 && (is_ours || standing.unfinished.as_ref().is_none_or(|change| change.stage >= replaceable_from)),
