@@ -44,3 +44,15 @@ The relays of the *plan* are another matter: they cut packets down for each hold
   then refused. What stayed: a detour whose link answers within 450 ms ends at once.
 - **Three scripts that hold back pings stopped working**, because the pings went round. Such scripts, and cuts between two of three sites, now
   also drop detours: `Fault::Cut` and `tap` in the simulator, and `fault partition --no-detours`. Nothing else in them changed.
+
+## Measured
+
+**Detours have not been measured on real processes at this size.** The target is under 0.5% of bookings refused. These are the shares
+without them, at `d723344f`: one run each, with 42 nodes on a busy machine, 2 million records, 3,000 terminals and 3,000 transactions a second.
+
+| what is cut | dense | cluster |
+| --- | --- | --- |
+| One link: SGSIN and CNSHA on dense, SGSIN and NLRTM on cluster | 14% | 21% |
+| The same, one way | 10% | 19% |
+| The same, down and up for 1 s each | 6% | 8% |
+| All 16 links between Asia and Europe | 52% | 48% |
