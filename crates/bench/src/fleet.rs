@@ -57,7 +57,8 @@ impl Fleet {
         let traffic = Traffic { mix: options.mix.clone(), skew: options.skew, style: options.style };
         let mut sites = Vec::new();
         for site in &options.sites {
-            let (share, target) = (freight.topology.shares[site], endpoints.nodes(site)?);
+            let (share, mut target) = (freight.topology.shares[site], endpoints.nodes(site)?);
+            target.login.options = options.at_leader.then(|| "-c tidemark.prefer_leader=on".to_owned());
             if share > 0.0 && Generator::new(freight, site, &traffic).is_some() {
                 let count = target.addresses.len().max((options.terminals as f64 * share).round() as usize);
                 sites.push(Part { site: site.clone(), target, terminals: (0..count).collect(), share });
@@ -76,8 +77,8 @@ impl Fleet {
             let seed = seed ^ (index as u64) << 48 ^ (first_site as u64) << 32;
             let (freight, traffic) = (freight.clone(), traffic.clone());
             let (protocol, answer_timeout) = (endpoints.protocol, Duration::from_secs(options.timeout));
-            let every_receipt = options.every_receipt;
-            let setup = Setup { freight, traffic, protocol, answer_timeout, every_receipt, parts, seed };
+            let Options { every_receipt, request_ids, .. } = *options;
+            let setup = Setup { freight, traffic, protocol, answer_timeout, every_receipt, request_ids, parts, seed };
             workers.push(Worker::start(&setup).await?);
         }
         Ok(Self { workers, terminals })

@@ -75,6 +75,12 @@ pub struct Options {
     /// of local writes are then exact, and the servers have one more query to answer for each write
     #[arg(long)]
     pub every_receipt: bool,
+    /// Send a new request id with every write, in the same round trip
+    #[arg(long)]
+    pub request_ids: bool,
+    /// Have terminals ask for their site's leader, with tidemark.prefer_leader, instead of spreading over its nodes
+    #[arg(long)]
+    pub at_leader: bool,
     /// The Zipf exponent of voyages and pools; 0 spreads the load evenly [default: 1.01 and 1.5]
     #[arg(long, value_parser = amount)]
     pub skew: Option<f64>,

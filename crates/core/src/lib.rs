@@ -14,6 +14,7 @@ mod driver;
 mod gateway;
 mod large_update;
 mod leader;
+mod leadership;
 mod link_survey;
 mod memory;
 #[cfg(debug_assertions)]
@@ -37,6 +38,7 @@ pub use background::{BackgroundJob, BackgroundResult};
 pub use compare::{CheckReport, CheckRequest, ComparisonStatus, DigestJob, DigestResult, Mismatch, MismatchKind};
 pub use disk::{Batch, Damage, LongValue, Part, RecordWrite, Remedy, Store, Visit, WriteKind};
 pub use driver::{Apply, Input, Load, Message, Output, Patience, Replacement, Setup};
+pub use leadership::Leadership;
 pub use memory::{MemoryLog, MemoryStore};
 #[cfg(debug_assertions)]
 pub use mistake::Mistake;

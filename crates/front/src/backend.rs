@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use tidemark_base::{Access, Moment, NodeId, Position, Workload};
-use tidemark_core::{Attempt, Budget, Freshness, LockerId, Outcome, ReadRequest, Request, Ticket, View};
+use tidemark_core::{Attempt, Budget, Freshness, Leadership, LockerId, Outcome, ReadRequest, Request, Ticket, View};
 use tidemark_sql::Error;
 use tidemark_value::SqlError;
 use tokio::sync::{oneshot, watch};
@@ -29,6 +29,11 @@ pub trait Backend: Send + Sync + 'static {
 
     /// Asks a node of this site about its connections. The sender is dropped if that does not answer soon, or cannot be asked.
     fn inquire(&self, _: NodeId, _: Inquiry) -> oneshot::Receiver<NodeReport> {
+        oneshot::channel().1
+    }
+
+    /// Asks which node leads the site. The sender is dropped if the node cannot be asked.
+    fn leadership(&self) -> oneshot::Receiver<Leadership> {
         oneshot::channel().1
     }
 

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use socket2::{SockRef, TcpKeepalive};
 use tidemark_base::{Position, Workload};
-use tidemark_core::{Attempt, Freshness, Outcome, ReadRequest, Refusal};
+use tidemark_core::{Attempt, Freshness, Leadership, Outcome, ReadRequest, Refusal};
 use tidemark_executor::Program;
 use tidemark_session::{Location, Login, Watch};
 use tidemark_sql::DATABASE_NAME;
@@ -27,7 +27,7 @@ use crate::protocol::login::Greeting;
 use crate::protocol::{Hangup, Socket};
 use crate::registry::{Caller, Full, Registration};
 use crate::schema_cleanup::clean_up_schema;
-use crate::settings::Settings;
+use crate::settings::{Settings, prefers_leader};
 use crate::shared::Front;
 use crate::tally::LoginOutcome;
 use crate::unauthenticated::{ConnectionLimiter, LogThrottle, Metered, Origin, PendingConnection};
@@ -42,6 +42,7 @@ const FOUNDER_CONNECTIONS: usize = 8;
 const LEAVING_MAX: usize = 16;
 /// How long a login waits for the node to catch up, before the client is sent on to its next host.
 const CATCH_UP_WAIT: Duration = Duration::from_millis(250);
+const ELECTION_WAIT: Duration = Duration::from_secs(1);
 const CUT_OFF_LAG_MIN: Duration = Duration::from_secs(1);
 const LOGGED_NAME_LETTERS_MAX: usize = 63;
 const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
@@ -175,6 +176,10 @@ async fn log_in(
     if front.registry.count() >= front.limits.connections_max {
         return Err(refuse_as_full(front));
     }
+    // libpq goes on to its next host only if it is refused before it has been asked for a password.
+    if prefers_leader(&parameters)? && is_led_elsewhere(&*front.backend).await {
+        return Err(errors::not_leading().into());
+    }
     let mut views = front.backend.views().clone();
     let _ = timeout(CATCH_UP_WAIT, views.wait_for(Option::is_some)).await;
     let (plan, site) =
@@ -239,6 +244,20 @@ async fn log_in(
         Login { user, identity, position, workload, is_confined, settings, location: Location { plan, site }, watch },
         registration,
     ))
+}
+
+/// Clients come back just when their leader is lost, so this waits for an election. A node that then knows of no leader
+/// takes them, since it can still read.
+async fn is_led_elsewhere(backend: &dyn Backend) -> bool {
+    let elected = async {
+        loop {
+            match backend.leadership().await {
+                Ok(Leadership::Unknown) => tokio::time::sleep(ELECTION_WAIT / 20).await,
+                known => return known == Ok(Leadership::Elsewhere),
+            }
+        }
+    };
+    timeout(ELECTION_WAIT, elected).await.unwrap_or(false)
 }
 
 /// Whether the node refuses writes for want of its site's majority. Only one whose view is old is asked.

@@ -4,6 +4,7 @@
 //! afford. This one sends what libpq sends, in text format, with one write for each exchange. A call that is
 //! cancelled, or that fails with [`Failure::Lost`], leaves the connection unusable: drop it.
 
+use std::fmt::Display;
 use std::io;
 
 use bytes::BytesMut;
@@ -113,7 +114,8 @@ impl Connection {
         let mut connection =
             Self { socket, input: BytesMut::new(), output: BytesMut::new(), cancel_key: CancelKey::default() };
         let parameters = [("user", login.user.as_str()), ("database", login.database.as_str())];
-        frontend::startup_message(parameters, &mut connection.output)?;
+        let options = login.options.as_deref().map(|options| ("options", options));
+        frontend::startup_message(parameters.into_iter().chain(options), &mut connection.output)?;
         connection.authenticate(login).await?;
         connection.answer(None).await?;
         Ok(connection)
@@ -138,8 +140,13 @@ impl Connection {
 
     /// Adds Bind, Describe and Execute to the pipeline.
     pub fn execute(&mut self, name: &str, parameters: &[i64]) -> Result<(), Failure> {
-        let as_text = |number: &i64, buffer: &mut BytesMut| {
-            std::fmt::Write::write_fmt(buffer, format_args!("{number}"))?;
+        self.execute_with(name, parameters)
+    }
+
+    /// The same, with parameters of any type.
+    pub fn execute_with(&mut self, name: &str, parameters: impl IntoIterator<Item: Display>) -> Result<(), Failure> {
+        let as_text = |value, buffer: &mut BytesMut| {
+            std::fmt::Write::write_fmt(buffer, format_args!("{value}"))?;
             Ok(IsNull::No)
         };
         frontend::bind("", name, [], parameters, as_text, [0], &mut self.output)

@@ -63,6 +63,8 @@ pub struct Login {
     pub database: String,
     /// The certificates in the file that `sslrootcert` names. With them, TLS is used and the host is checked.
     pub authority: Option<String>,
+    /// Settings to ask for, as in libpq's `options`.
+    pub options: Option<String>,
 }
 
 /// Servers of which any will do. There is at least one.
@@ -134,7 +136,10 @@ impl Target {
         let user = config.get_user().context("it names no user")?.to_owned();
         let password = String::from_utf8(config.get_password().unwrap_or_default().to_vec())?;
         let database = config.get_dbname().unwrap_or(&user).to_owned();
-        Ok(Self { addresses, login: Login { user, password, database, authority: authority.transpose()? } })
+        Ok(Self {
+            addresses,
+            login: Login { user, password, database, authority: authority.transpose()?, options: None },
+        })
     }
 }
 

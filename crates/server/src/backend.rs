@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytes::Bytes;
 use tidemark_base::{Moment, NodeId};
-use tidemark_core::{Input, LockerId, Request, Ticket, View};
+use tidemark_core::{Input, Leadership, LockerId, Request, Ticket, View};
 use tidemark_front::{Backend, Inquiry, NodeReport, Submitted};
 use tokio::sync::{oneshot, watch};
 
@@ -52,6 +52,12 @@ impl Backend for NodeBackend {
 
     fn inquire(&self, node: NodeId, inquiry: Inquiry) -> oneshot::Receiver<NodeReport> {
         self.switchboard.inquire(node, inquiry)
+    }
+
+    fn leadership(&self) -> oneshot::Receiver<Leadership> {
+        let (reply, leadership) = oneshot::channel();
+        self.mailbox.post(Event::Leadership(reply));
+        leadership
     }
 
     fn now(&self) -> Moment {

@@ -175,6 +175,7 @@ impl Driver {
                 let in_force = PlanSpec::of(self.node.plan_in_force());
                 let _ = reply.send((in_force, self.node.plan_aimed_at().cloned()));
             }
+            Event::Leadership(reply) => drop(reply.send(self.node.leadership(clock::now()))),
             Event::Waits(reply) => drop(reply.send(self.node.waits())),
             Event::Status(reply) => {
                 let _ = reply.send((self.node.status(clock::now()), self.services.network.status()));

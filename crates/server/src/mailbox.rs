@@ -51,6 +51,7 @@ pub enum Event {
     /// Asks for the plan in force, and the one that the last change leads to.
     Plans(oneshot::Sender<(PlanSpec, Option<PlanSpec>)>),
     Status(oneshot::Sender<(Status, Vec<PeerStatus>)>),
+    Leadership(oneshot::Sender<tidemark_core::Leadership>),
     Waits(std::sync::mpsc::Sender<Waits>),
 }
 

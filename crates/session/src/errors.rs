@@ -95,6 +95,11 @@ pub fn cancelled() -> SqlError {
     SqlError::new(sqlstate::QUERY_CANCELED, "canceling statement due to user request")
 }
 
+pub fn not_leading() -> SqlError {
+    SqlError::new(sqlstate::CANNOT_CONNECT_NOW, "another node leads this site")
+        .with_hint("List all the nodes of the site as hosts, or leave out tidemark.prefer_leader.")
+}
+
 pub fn catching_up() -> SqlError {
     SqlError::new(sqlstate::CANNOT_CONNECT_NOW, "this node is catching up with its site")
         .with_hint("Use another node of the site, or retry in a moment.")

@@ -8,7 +8,7 @@ use std::time::Duration;
 use tidemark_base::Position;
 use tidemark_core::Freshness;
 use tidemark_sql::setting::{
-    AT, DIRECT_CONNECTION, INHERITED, KNOWN_DUMP_EDITION, Kind, Known, LOGIN_TIME_ZONE, RESTORING,
+    AT, DIRECT_CONNECTION, INHERITED, KNOWN_DUMP_EDITION, Kind, Known, LOGIN_TIME_ZONE, PREFER_LEADER, RESTORING,
     TEXT_KEYS_NAME_OWNERS, TRUST_EXISTING_ROWS, USE_UNACCEPTED_ROWS, WITHOUT_SITES, WRITE_OWNERS, changed, check_free,
     inherited, known, parse_duration, show_duration,
 };
@@ -94,12 +94,15 @@ impl Settings {
         if statement_time_max.is_some() {
             settings.note_change("statement_timeout");
         }
+        if prefers_leader(parameters)? {
+            settings.others.insert(PREFER_LEADER.into(), show_bool(true));
+        }
         let options = parameters.get("options").map_or(Ok(Vec::new()), |options| parse_options(options))?;
         let direct = parameters.iter().filter(|(name, _)| !matches!(name.as_str(), "user" | "database" | "options"));
-        for (name, value) in &options {
+        for (name, value) in options.iter().filter(|(name, _)| !name.eq_ignore_ascii_case(PREFER_LEADER)) {
             settings.set(&name.to_ascii_lowercase(), value)?;
         }
-        for (name, value) in direct {
+        for (name, value) in direct.filter(|(name, _)| !name.eq_ignore_ascii_case(PREFER_LEADER)) {
             match settings.set(&name.to_ascii_lowercase(), value) {
                 // Some drivers always send the machine's zone. They are told that it is UTC, and read offsets anyway. Only
                 // what depends on the zone is refused.
@@ -275,6 +278,14 @@ impl Settings {
         self.others.insert(name, value.to_owned());
         Ok(())
     }
+}
+
+/// Whether the `parameters` of a startup message ask for the site's leader.
+pub fn prefers_leader(parameters: &BTreeMap<String, String>) -> Result<bool> {
+    let options = parameters.get("options").map_or(Ok(Vec::new()), |options| parse_options(options))?;
+    let mut all = options.iter().map(|(name, value)| (name, value)).chain(parameters);
+    let last = all.rfind(|(name, _)| name.eq_ignore_ascii_case(PREFER_LEADER));
+    last.map_or(Ok(false), |(_, value)| parse_bool(PREFER_LEADER, value))
 }
 
 /// The columns of SHOW. No name means `ALL`.

@@ -58,6 +58,9 @@ pub const INHERITED: &[Inherited] = &[
 /// Says that no pooler shares the connection, so that a request id may be set for the next transaction.
 pub const DIRECT_CONNECTION: &str = "tidemark.direct_connection";
 
+/// Given at login, it has a node send the client on to its next host if another node leads the site.
+pub const PREFER_LEADER: &str = "tidemark.prefer_leader";
+
 /// See [`Scope`].
 pub const SCOPE: &str = "tidemark.scope";
 
@@ -186,6 +189,7 @@ pub const KNOWN: &[Known] = &[
     quiet("tidemark.lag_ms", Kind::Session),
     quiet("tidemark.max_lag", Kind::Field("")),
     quiet("tidemark.position", Kind::Session),
+    quiet(PREFER_LEADER, Kind::Constant("off")),
     quiet("tidemark.request_id", Kind::Field("")),
     quiet(RESTORING, Kind::Free("")),
     quiet(SCOPE, Kind::Free("all")),

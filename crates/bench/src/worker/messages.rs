@@ -23,6 +23,8 @@ pub struct Setup {
     pub answer_timeout: Duration,
     /// Whether to ask for the receipt of every write, and not only of a sample.
     pub every_receipt: bool,
+    /// Whether every write has a request id.
+    pub request_ids: bool,
     pub parts: Vec<Part>,
     pub seed: u64,
 }

@@ -255,6 +255,14 @@ impl Node {
         PieceRecords::are_any_in(store)
     }
 
+    pub fn leadership(&self, now: Moment) -> crate::Leadership {
+        match self.consensus.reachable_leader(now) {
+            Some(member) if member == self.id.member => crate::Leadership::Here,
+            Some(_) => crate::Leadership::Elsewhere,
+            None => crate::Leadership::Unknown,
+        }
+    }
+
     pub fn status(&self, now: Moment) -> Status {
         let placement = self.context.placement();
         let (log_first, log_last) = self.consensus.log_extent();

@@ -46,7 +46,7 @@ impl Postgres {
 
     pub fn connect(&self) -> Result<Connection> {
         let (user, database) = ("postgres".into(), "postgres".into());
-        let login = Login { user, database, password: self.password.clone(), authority: None };
+        let login = Login { user, database, password: self.password.clone(), authority: None, options: None };
         Ok(Connection::open(&self.address, &login, Dialect::PostgreSql, Duration::from_secs(600))?)
     }
 

@@ -3,6 +3,7 @@
 #[cfg(debug_assertions)]
 mod disk_faults;
 mod integrity;
+mod prefer_leader;
 mod quota;
 mod restarts;
 mod rolling_restart;

@@ -4,6 +4,7 @@
 //! whoever holds a terminal ends by handing it to [`Site::release`] or [`Site::reconnect`].
 
 mod books;
+mod request_id;
 mod sending;
 
 use std::cell::{Cell, RefCell};
@@ -19,6 +20,7 @@ use tidemark_harness::{Answer, Connection, Failure, Protocol, Target};
 use tokio::task::JoinSet;
 
 use self::books::{Books, Receipt};
+use self::request_id::RequestId;
 use self::sending::Sender;
 use super::messages::{Part, Schedule, Setup};
 use crate::freight::plans::MachineTime;
@@ -47,6 +49,7 @@ pub struct Site {
     /// Cleared once the server turns out not to be Tidemark.
     is_tidemark: Cell<bool>,
     every_receipt: bool,
+    request_ids: bool,
     state: RefCell<State>,
 }
 
@@ -84,6 +87,7 @@ impl Site {
                 .expect("only a site with work gets terminals"),
             is_tidemark: Cell::new(true),
             every_receipt: setup.every_receipt,
+            request_ids: setup.request_ids,
             state: RefCell::new(State {
                 idle: Vec::new(),
                 backlog: VecDeque::new(),
@@ -161,13 +165,14 @@ impl Site {
     async fn run(self: Rc<Self>, mut terminal: Terminal, job: Job) {
         let (kind, mut retries) = (self.kind(&job), 0);
         self.state.borrow_mut().books.started(kind, job.scheduled);
+        let id = (self.request_ids && kind != Kind::Quote).then(RequestId::random);
         let mut sent = MachineTime::now();
-        let mut result = self.sender(&mut terminal.connection).attempt(&job.transaction).await;
+        let mut result = Sender { id, ..self.sender(&mut terminal.connection) }.attempt(&job.transaction).await;
         while retries < RETRIES_MAX && result.as_ref().is_err_and(|failure| matches!(failure.code(), "40001" | "40P01"))
         {
             retries += 1;
             sent = MachineTime::now();
-            result = self.sender(&mut terminal.connection).attempt(&job.transaction).await;
+            result = Sender { id, ..self.sender(&mut terminal.connection) }.attempt(&job.transaction).await;
         }
         let exchange = sent..MachineTime::now();
         self.state.borrow_mut().books.ended(kind, job.scheduled, retries, &result);
@@ -187,7 +192,13 @@ impl Site {
     }
 
     fn sender<'a>(&'a self, connection: &'a mut Connection) -> Sender<'a> {
-        Sender { connection, generator: &self.generator, protocol: self.protocol, answer_timeout: self.answer_timeout }
+        Sender {
+            connection,
+            generator: &self.generator,
+            protocol: self.protocol,
+            answer_timeout: self.answer_timeout,
+            id: None,
+        }
     }
 
     fn is_sampled(&self, kind: Kind) -> bool {
@@ -267,8 +278,12 @@ impl Site {
     }
 
     async fn log_in(&self, node: usize) -> Result<Connection, Failure> {
-        let mut connection = self.target.connect_to(node).await?;
-        Sender { answer_timeout: CONNECT_FOR, ..self.sender(&mut connection) }.prepare().await?;
+        let mut connection = match self.target.login.options {
+            // All but the leader turn it away.
+            Some(_) => self.target.connect(node).await?,
+            None => self.target.connect_to(node).await?,
+        };
+        Sender { answer_timeout: CONNECT_FOR, ..self.sender(&mut connection) }.prepare(self.request_ids).await?;
         Ok(connection)
     }
 

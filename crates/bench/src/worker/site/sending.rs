@@ -1,9 +1,11 @@
 //! How a site's transactions go over a terminal's connection: in one exchange, or for a stepwise booking, in many.
 
+use std::fmt::Display;
 use std::time::Duration;
 
 use tidemark_harness::{Answer, Connection, Failure, Protocol};
 
+use super::request_id::{self, RequestId};
 use crate::freight::stepwise::{self, Exchange, Step};
 use crate::freight::transactions::{Generator, Kind, Transaction};
 
@@ -13,15 +15,20 @@ pub struct Sender<'a> {
     pub protocol: Protocol,
     /// For each exchange.
     pub answer_timeout: Duration,
+    /// Of the transaction that it sends.
+    pub id: Option<RequestId>,
 }
 
 impl Sender<'_> {
     /// Prepares every statement, if the protocol has a use for that.
-    pub async fn prepare(&mut self) -> Result<(), Failure> {
+    pub async fn prepare(&mut self, has_ids: bool) -> Result<(), Failure> {
         if self.protocol == Protocol::Prepared {
-            let whole = self.generator.statements.iter().map(|(kind, text)| (kind.name(), text));
-            for (name, text) in whole.chain(self.generator.steps.iter().map(|(step, text)| (step.name(), text))) {
-                self.connection.prepare(name, text)?;
+            for (kind, text) in &self.generator.statements {
+                let with_id = (has_ids && *kind != Kind::Quote).then(|| request_id::add_to(text));
+                self.connection.prepare(kind.name(), with_id.as_ref().unwrap_or(text))?;
+            }
+            for (step, text) in &self.generator.steps {
+                self.connection.prepare(step.name(), text)?;
             }
             in_time(self.answer_timeout, self.connection.sync()).await?;
         }
@@ -32,8 +39,13 @@ impl Sender<'_> {
     pub async fn attempt(&mut self, transaction: &Transaction) -> Result<String, Failure> {
         let (kind, text) = &self.generator.statements[transaction.statement];
         if *kind != Kind::Book || !self.generator.style.is_stepwise() {
-            let answer = self.send(kind.name(), text, &transaction.parameters).await?;
-            return Ok(answer.value().unwrap_or_default().to_owned());
+            let (id, parameters) = (self.id, transaction.parameters.iter().map(|it| it as &dyn Display));
+            let with_id = (id.is_some() && self.protocol == Protocol::Extended).then(|| request_id::add_to(text));
+            let parameters = id.iter().map(|it| it as &dyn Display).chain(parameters);
+            self.add(kind.name(), with_id.as_ref().unwrap_or(text), parameters)?;
+            let answer = in_time(self.answer_timeout, self.connection.sync()).await?;
+            let row = answer.outcomes.into_iter().flat_map(|outcome| outcome.rows).next().unwrap_or_default();
+            return Ok(row.into_iter().nth(usize::from(id.is_some())).flatten().unwrap_or_default());
         }
         stepwise::book(self.generator.style, &transaction.parameters, self).await.map(str::to_owned)
     }
@@ -42,22 +54,24 @@ impl Sender<'_> {
         in_time(self.answer_timeout, self.connection.query(sql)).await
     }
 
-    async fn send(&mut self, name: &str, text: &str, parameters: &[i64]) -> Result<Answer, Failure> {
-        match self.protocol {
-            Protocol::Prepared => self.connection.execute(name, parameters)?,
-            Protocol::Extended => {
-                self.connection.prepare("", text)?;
-                self.connection.execute("", parameters)?;
-            }
+    /// Adds a statement to the next exchange.
+    fn add(&mut self, name: &str, text: &str, parameters: impl IntoIterator<Item: Display>) -> Result<(), Failure> {
+        if self.protocol == Protocol::Prepared && !name.is_empty() {
+            return self.connection.execute_with(name, parameters);
         }
-        in_time(self.answer_timeout, self.connection.sync()).await
+        self.connection.prepare("", text)?;
+        self.connection.execute_with("", parameters)
     }
 }
 
 impl Exchange for Sender<'_> {
     async fn run(&mut self, step: Step, parameters: &[i64]) -> Result<Answer, Failure> {
         let (_, text) = self.generator.steps.iter().find(|(known, _)| *known == step).expect("the style has this step");
-        let result = self.send(step.name(), text, parameters).await;
+        self.add(step.name(), text, parameters)?;
+        if let Some(id) = self.id.filter(|_| step == Step::Begin) {
+            self.add("", request_id::FOR_BLOCK, [id])?;
+        }
+        let result = in_time(self.answer_timeout, self.connection.sync()).await;
         // A COMMIT that fails has ended the block already.
         if step != Step::Commit && matches!(result, Err(Failure::Error { .. })) {
             self.query("ROLLBACK").await?;
