@@ -7,6 +7,7 @@
 //! It has four jobs, each in a room that knows only of those before it: [`time`], [`streams`], [`control`] and [`commit`].
 //! All of them work on [`pending`] and ask [`contacts`]. This file, [`receive`] and [`changing`] join them.
 
+mod cadence;
 mod changing;
 mod commit;
 mod contacts;
@@ -389,6 +390,10 @@ impl Leader {
 
     /// Tells other sites what is committed.
     pub fn publish(&mut self, host: &mut Host) -> Result<(), DiskError> {
+        if host.can_propose {
+            // A commit may have made the next entry due.
+            self.wake_at = self.wake_at.min(self.pending.seal_at(host.entry_interval));
+        }
         let is_beat = host.now >= self.beat_at;
         if is_beat {
             self.beat_at = host.now + self.context.tuning.timeouts.heartbeat;

@@ -13,6 +13,7 @@ use tidemark_wire::promises::{FenceId, Marks, PreparedRows, Sites};
 use tidemark_wire::schema::{Attested, ChangeNumber, SchemaEvent};
 use tidemark_wire::stream::{Item, Notice, StreamId, Update, Write};
 
+use super::cadence::{Cadence, Urgency};
 use crate::context::Context;
 use crate::large_update::LargeUpdate;
 use crate::rules::Covered;
@@ -37,9 +38,7 @@ pub(super) struct Pending {
     /// The position of a commit whose outcome is still to be recorded. The two must be in one entry.
     unanswered: Option<Position>,
     bytes: usize,
-    /// Whether anyone is waiting on one of the events.
-    is_urgent: bool,
-    sealed_at: Moment,
+    cadence: Cadence,
     /// Of the last entry that was proposed, and of the last that was closed.
     last_proposed: LogIndex,
     last_index: LogIndex,
@@ -94,8 +93,7 @@ impl Pending {
             events: Vec::new(),
             unanswered: None,
             bytes: 0,
-            is_urgent: false,
-            sealed_at: Moment(0),
+            cadence: Cadence::default(),
             last_proposed: state.applied.index,
             last_index: state.applied.index,
             proposed: VecDeque::new(),
@@ -144,8 +142,13 @@ impl Pending {
             }
         }
         self.note_stages(&event);
-        // What merely arrives can wait for the clock's next step, since readers cannot use it before.
-        self.is_urgent |= !grants.is_empty() || !matches!(event, Event::Receive { .. } | Event::CollectGarbage(_));
+        let urgency = match event {
+            Event::Conclude { .. } => Urgency::Client,
+            // What merely arrives can wait for the clock's next step, since readers cannot use it before.
+            Event::Receive { .. } | Event::CollectGarbage(_) if grants.is_empty() => Urgency::Nobody,
+            _ => Urgency::Protocol,
+        };
+        self.cadence.note(urgency, self.is_in_flight());
         self.events.push(event);
     }
 
@@ -198,7 +201,7 @@ impl Pending {
             rows.manifest.take_if(|it| self.stages.of(writer).all(|(stage, _)| stage != it.stage));
             let (items, marks) = (vec![Item::Update(rows)], Marks::default());
             self.record(Event::Receive { writer, stream_id, items, through, marks, tenure: None, sent: None });
-            self.is_urgent = true;
+            self.cadence.note(Urgency::Protocol, self.is_in_flight());
         }
     }
 
@@ -222,7 +225,7 @@ impl Pending {
 
     /// Lets the entry go without waiting for more to join it.
     pub fn hurry(&mut self) {
-        self.sealed_at = Moment(0);
+        self.cadence.hurry();
     }
 
     pub fn new_fence_id(&mut self) -> FenceId {
@@ -257,8 +260,7 @@ impl Pending {
         match () {
             () if self.is_full(tuning) => Moment(0),
             () if self.events.is_empty() => Moment::MAX,
-            () if self.is_urgent => self.sealed_at + entry_interval,
-            () => self.sealed_at + 2 * tuning.clocks.idle_mark_interval,
+            () => self.cadence.due_at(self.is_in_flight(), entry_interval, 2 * tuning.clocks.idle_mark_interval),
         }
     }
 
@@ -266,7 +268,7 @@ impl Pending {
     pub fn seal(&mut self, now: Moment, entry_interval: Duration) -> Option<Vec<Event>> {
         if self.closed.is_empty() && now >= self.seal_at(entry_interval) {
             self.close();
-            self.sealed_at = now;
+            self.cadence.note_sealed(now);
         }
         self.closed.pop_front()
     }
@@ -310,6 +312,10 @@ impl Pending {
         assert!(!is_all_stored || self.overlay.is_empty(), "the overlay keeps nothing that the store has");
     }
 
+    fn is_in_flight(&self) -> bool {
+        !self.proposed.is_empty()
+    }
+
     fn holders_of(&self, rows: &PreparedRows) -> Sites {
         let holdings = rows.spans.iter().filter_map(|span| self.context.holding(span.fragment()));
         let holders: BTreeSet<_> = holdings.flat_map(|holding| holding.audience.iter().copied()).collect();
@@ -322,7 +328,8 @@ impl Pending {
 
     fn close(&mut self) {
         assert!(self.unanswered.is_none(), "a commit and its outcome are in one entry");
-        (self.last_index, self.bytes, self.is_urgent) = (self.next_index(), 0, false);
+        (self.last_index, self.bytes) = (self.next_index(), 0);
+        self.cadence.note_closed();
         self.closed.push_back(std::mem::take(&mut self.events));
         self.foreseen.push_back((self.last_index, Standing::of(&self.frontier)));
         self.overlaid.push_back((self.last_index, std::mem::take(&mut self.overlaid_now)));

@@ -244,9 +244,9 @@ impl Node {
 
     /// It holds until the next poll.
     pub fn patience(&self) -> Patience {
-        // The leader closes its next entry an interval after the last. With less than the usual interval to spare, some
+        // The leader closes its next entry half an interval after the last. With less than the usual time to spare, some
         // requests would miss it. So they gather only on a crowded machine.
-        let submit_by = self.last_entry.1 + (self.entry_interval() - self.context.tuning.clocks.entry_interval);
+        let submit_by = self.last_entry.1 + (self.entry_interval() - self.context.tuning.clocks.entry_interval) / 2;
         Patience { submit_by, sync_can_wait: !self.consensus.is_sync_awaited() }
     }
 

@@ -18,7 +18,8 @@ pub struct ClockTuning {
     pub answer_margin: Duration,
     /// How often sites report their traffic, and the choice of lanes is looked at.
     pub choice_interval: Duration,
-    /// The least time between two log entries. It is three times this on a crowded machine.
+    /// The time between two log entries, or half that between those that clients wait for (`leader/cadence.rs`).
+    /// It is three times this on a crowded machine.
     pub entry_interval: Duration,
     /// How long a site may hold its clock at a tide for its transactions to have their turn.
     pub hold_max: Duration,
