@@ -89,6 +89,11 @@ impl Stager {
         !self.transactions.iter().all(|staging| staging.is_complete)
     }
 
+    /// The transactions whose pieces are all in the log.
+    pub fn staged(&self) -> Vec<TransactionId> {
+        self.transactions.iter().filter(|staging| staging.is_complete).map(|staging| staging.id).collect()
+    }
+
     /// Whether all the pieces of the transaction's run are in the log. If none is yet, it takes them, and begins.
     pub fn stage(
         &mut self,

@@ -14,6 +14,12 @@ use crate::run::Ran;
 impl Scheduler {
     /// Logs the next pieces of large transactions, and says whether there are more.
     pub fn stage(&mut self, env: &mut Environment, replica: &Replica) -> bool {
+        // One that has lost to another write may not be looked at for long: it waits for a fence, or another has the site.
+        for id in self.stager.staged() {
+            if self.execution.long.wants_site(id, env.pending) {
+                self.stager.discard(id, env.pending);
+            }
+        }
         if let Some((id, refusal)) = self.stager.hear_holders(env.now, replica, env.sender, env.contacts) {
             let taken = self.transactions.take(id).expect("a transaction that ends stops staging");
             self.carry_out(env, taken, Decision::End(Outcome::Refused(refusal)));
