@@ -9,6 +9,7 @@ mod address;
 pub mod allocated;
 pub mod encoding;
 mod key;
+mod logging;
 mod memory;
 mod names;
 mod placement;
@@ -26,6 +27,7 @@ pub use access::{
 };
 pub use address::{Address, NodeAddresses};
 pub use key::{Fragment, Keys, Span, TableId};
+pub use logging::{LoggedDuration, LoggedKinds};
 pub use memory::{MemoryPool, PerWorkload, Reservation, SHARE_PER_FREE, Workload};
 pub use names::{Ids, LayoutId, NodeId, OwnerId, Rank, SiteId};
 pub use placement::{

@@ -163,6 +163,13 @@ pub struct Settings {
     #[cbor(n(7), default)]
     #[serde(default)]
     pub direct_connection: bool,
+    /// These two hold for every connection at once, beside any values of its own.
+    #[cbor(n(8), default)]
+    #[serde(default)]
+    pub log_statement: crate::LoggedKinds,
+    #[cbor(n(9), default)]
+    #[serde(default)]
+    pub log_min_duration_statement: crate::LoggedDuration,
 }
 
 impl Default for Settings {
@@ -176,6 +183,8 @@ impl Default for Settings {
             scope: Scope::default(),
             late_tables: BTreeSet::new(),
             direct_connection: false,
+            log_statement: Default::default(),
+            log_min_duration_statement: Default::default(),
         }
     }
 }

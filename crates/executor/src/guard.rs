@@ -39,6 +39,8 @@ pub struct Guard<'a> {
     has_denied_schema: bool,
     /// Whether it has let through a write to anything but the schema.
     pub has_written_rows: bool,
+    /// How many times it has let a table's row be written.
+    pub rows_written: u64,
     notes: Option<Notes>,
     stopwatch: Option<Stopwatch>,
 }
@@ -75,6 +77,7 @@ impl<'a> Guard<'a> {
             rights: Rights::READER,
             has_denied_schema: false,
             has_written_rows: false,
+            rows_written: 0,
             notes: None,
             stopwatch: None,
         }
@@ -104,6 +107,12 @@ impl<'a> Guard<'a> {
         {
             reads.push(Read { key: Bytes::copy_from_slice(key), written: row.map(|row| row.position) });
         }
+    }
+
+    fn writable_at(&mut self, key: &[u8]) -> Result<&mut dyn Access, Stop> {
+        let fragment = Fragment::of(key);
+        self.rows_written += u64::from(!fragment.is_schema() && !fragment.table.is_index());
+        self.writable(fragment.is_schema())
     }
 
     fn writable(&mut self, is_schema: bool) -> Result<&mut dyn Access, Stop> {
@@ -193,11 +202,11 @@ impl Access for Guard<'_> {
     }
 
     fn put(&mut self, key: Bytes, value: Bytes) -> Result<u64, Stop> {
-        in_storage(|| self.writable(Fragment::of(&key).is_schema())?.put(key, value))
+        in_storage(|| self.writable_at(&key)?.put(key, value))
     }
 
     fn delete(&mut self, key: Bytes) -> Result<(), Stop> {
-        in_storage(|| self.writable(Fragment::of(&key).is_schema())?.delete(key))
+        in_storage(|| self.writable_at(&key)?.delete(key))
     }
 
     fn scratch(&mut self) -> &mut Scratch {

@@ -259,6 +259,9 @@ pub struct Answer {
     /// See [`tidemark_sql::take_changed_rows`].
     #[n(8)]
     pub changed_rows: Option<BTreeMap<u64, u64>>,
+    /// Those of its functions and cascades too. A small number is left out, so that a booking's answer is no longer for it.
+    #[n(9)]
+    pub rows_written: Option<u64>,
     // The rest is not sent: only the session, which runs on snapshots itself, has any use for it.
     #[cbor(skip)]
     pub locks_rows: bool,

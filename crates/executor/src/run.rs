@@ -13,6 +13,8 @@ use crate::{CopyReader, errors};
 
 /// Compiling cannot be interrupted, so it is paid for beforehand: a unit for this many bytes of a call.
 const BYTES_PER_UNIT: usize = 4;
+/// See [`Answer::rows_written`].
+const REPORTED_ROWS_MIN: u64 = 16;
 /// In the transaction's scratch: the last call's [`Context::clock_reached`].
 const CLOCK: &[u8] = b"clock";
 
@@ -88,7 +90,8 @@ impl Run<'_> {
                 }
                 (Err(error), None) => End::Failed(error),
                 (Ok(answer), None) => {
-                    answers.push(Answer { notes: guard.into_notes(), ..answer });
+                    let rows_written = Some(guard.rows_written).filter(|&rows| rows >= REPORTED_ROWS_MIN);
+                    answers.push(Answer { rows_written, notes: guard.into_notes(), ..answer });
                     continue;
                 }
             };
@@ -184,6 +187,7 @@ impl Run<'_> {
             unused_locks: draws.take_unused_locks(),
             watched_as: (locks_rows && rows_max.is_some()).then_some(call_number),
             changed_rows: Some(take_changed_rows(access)).filter(|it| !it.is_empty()),
+            rows_written: None,
             locks_rows,
             can_write,
             counters_seen,

@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use ring::hmac;
 use tidemark_base::{Access, Position, Workload};
 use tidemark_core::{Attempt, Freshness, ReadRequest};
-use tidemark_sql::{NAME_BYTES_MAX, Rights, Role, Verifier};
+use tidemark_sql::{Group, NAME_BYTES_MAX, Rights, Role, Verifier};
 use tidemark_value::Result;
 use tokio::time::{Instant, sleep};
 
@@ -42,6 +42,7 @@ pub struct Account {
     pub workload: Workload,
     /// See [`tidemark_session::Login::is_confined`].
     pub is_confined: bool,
+    pub is_administrator: bool,
     pub may_work_here: bool,
     pub connections_max: Option<u32>,
     pub statement_time_max: Option<Duration>,
@@ -72,6 +73,7 @@ impl Accounts {
                 position: Position::MIN,
                 workload: Workload::Write,
                 is_confined: false,
+                is_administrator: true,
                 may_work_here: true,
                 connections_max: None,
                 statement_time_max: None,
@@ -90,6 +92,7 @@ impl Accounts {
             position,
             workload,
             is_confined,
+            is_administrator: rights.level == Group::Administrator,
             may_work_here,
             connections_max,
             statement_time_max,

@@ -13,7 +13,8 @@ use rustc_hash::FxHashMap;
 use tidemark_base::{Moment, NodeId, Placement, SiteId};
 use tidemark_core::{Trace, Wait, Waits};
 use tidemark_session::{Glimpse, Location};
-use tidemark_sql::activity::{Client, Listing, Signal, WaitEvent, cannot_signal, member_of};
+use tidemark_sql::activity::{Client, Listing, Signal, Topic, WaitEvent, cannot_signal, member_of};
+use tidemark_sql::statistics::Statistics;
 use tidemark_value::{SqlError, Timestamp};
 use tokio::sync::oneshot;
 use tokio::task::JoinSet;
@@ -32,6 +33,11 @@ pub enum Inquiry {
     /// The report is empty.
     #[n(1)]
     Deliver(#[n(0)] Vec<Signal>),
+    #[n(2)]
+    Statements,
+    /// The report is empty.
+    #[n(3)]
+    Reset,
 }
 
 #[derive(Default, Encode, Decode)]
@@ -41,12 +47,14 @@ pub struct NodeReport {
     clients: Vec<(Client, Option<Trace>)>,
     #[n(1)]
     led: BTreeMap<Trace, WaitEvent>,
+    #[cbor(n(2), default)]
+    statements: Vec<Statistics>,
 }
 
 #[derive(Default)]
 pub struct Inquirer {
     /// Those that wait for a round that has not begun.
-    waiting: Mutex<Vec<oneshot::Sender<Arc<Listing>>>>,
+    waiting: Mutex<BTreeMap<Topic, Vec<oneshot::Sender<Arc<Listing>>>>>,
     /// Locked throughout a round.
     rounds: tokio::sync::Mutex<Pace>,
     signals: tokio::sync::Mutex<Pace>,
@@ -69,7 +77,8 @@ impl Connections {
         let offset = self.0.wall_offset(wall.0 - now.0.cast_signed());
         let time = |moment: Moment| Timestamp(moment.0.cast_signed() + offset);
         let clients = self.0.all().into_iter().map(|(process_id, entry)| {
-            let (Glimpse { progress, application, query }, caller) = (entry.caller.watch.look(), &entry.caller);
+            let (Glimpse { progress, application, query, locks, awaited_lock }, caller) =
+                (entry.caller.watch.look(), &entry.caller);
             let request = entry.ticket().map(|ticket| requests.get(&ticket).copied().unwrap_or((Wait::Commit, None)));
             let (wait, trace) = match (progress.wait(), request) {
                 (Some((wait, site)), _) => (Some(event(wait, site.as_slice())), None),
@@ -91,26 +100,43 @@ impl Connections {
                 state: progress.state().into(),
                 wait,
                 query,
+                locks,
+                awaited_lock,
             };
             (client, trace)
         });
         let led = waits.led.iter().map(|(trace, wait, sites)| (*trace, event(*wait, sites)));
-        NodeReport { clients: clients.collect(), led: led.collect() }
+        NodeReport { clients: clients.collect(), led: led.collect(), statements: Vec::new() }
+    }
+
+    pub fn report_statements(&self) -> NodeReport {
+        NodeReport { statements: self.0.statements.list(), ..NodeReport::default() }
+    }
+
+    pub fn reset_statements(&self) -> NodeReport {
+        self.0.statements.reset();
+        NodeReport::default()
     }
 }
 
 impl Inquirer {
     /// The round is a task of its own, so that it outlasts a session that is cancelled.
-    pub fn list(self: &Arc<Self>, backend: &Arc<dyn Backend>, at: &Location) -> oneshot::Receiver<Arc<Listing>> {
+    pub fn list(
+        self: &Arc<Self>,
+        backend: &Arc<dyn Backend>,
+        at: &Location,
+        topic: Topic,
+    ) -> oneshot::Receiver<Arc<Listing>> {
         let ((reply, listing), mut waiting) = (oneshot::channel(), self.waiting.lock());
+        let waiting = waiting.entry(topic).or_default();
         waiting.push(reply);
         if waiting.len() == 1 {
             let (own, backend, at) = (self.clone(), backend.clone(), at.clone());
             tokio::spawn(async move {
                 let mut pace = own.rounds.lock().await;
                 pace.wait().await;
-                let replies = std::mem::take(&mut *own.waiting.lock());
-                let listing = Arc::new(gather(&*backend, &at).await);
+                let replies = own.waiting.lock().remove(&topic).unwrap_or_default();
+                let listing = Arc::new(gather(&*backend, &at, topic).await);
                 replies.into_iter().for_each(|reply| drop(reply.send(listing.clone())));
             });
         }
@@ -145,12 +171,18 @@ impl Pace {
     }
 }
 
-async fn gather(backend: &dyn Backend, Location { plan, site }: &Location) -> Listing {
-    let reports = ask(backend, plan.placement.nodes(*site).map(|node| (node, Inquiry::List)));
+async fn gather(backend: &dyn Backend, Location { plan, site }: &Location, topic: Topic) -> Listing {
+    let inquiry = || match topic {
+        Topic::Clients => Inquiry::List,
+        Topic::Statements => Inquiry::Statements,
+        Topic::Reset => Inquiry::Reset,
+    };
+    let reports = ask(backend, plan.placement.nodes(*site).map(|node| (node, inquiry())));
     let (mut all, mut silent) = (NodeReport::default(), Vec::new());
     for (node, report) in reports.join_all().await {
         match report {
-            Some(NodeReport { clients, led }) => {
+            Some(NodeReport { clients, led, statements }) => {
+                all.statements.extend(statements);
                 all.clients.extend(clients);
                 all.led.extend(led);
             }
@@ -163,7 +195,12 @@ async fn gather(backend: &dyn Backend, Location { plan, site }: &Location) -> Li
     }));
     clients.sort_by_cached_key(|client| client.process_id);
     silent.sort();
-    Listing { clients, silent }
+    all.statements.sort_by_key(|it| (it.role, it.id));
+    all.statements.dedup_by(|later, first| {
+        let is_same = (later.role, later.id) == (first.role, first.id);
+        is_same.then(|| first.merge(later)).is_some()
+    });
+    Listing { clients, silent, statements: all.statements }
 }
 
 fn ask(

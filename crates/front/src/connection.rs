@@ -6,18 +6,20 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant, SystemTime};
 
 use bytes::Bytes;
-use tidemark_base::{Moment, Workload};
+use tidemark_base::{Moment, Plan, Workload};
 use tidemark_core::{Budget, LockerId, Outcome, Refusal, Request, View, Wait};
-use tidemark_executor::Program;
-use tidemark_session::{Cancelled, Host, Interruption, Location, Login, Metric, Session, Submission};
+use tidemark_executor::{Call, Program};
+use tidemark_session::{Cancelled, Host, Interruption, Location, Login, Metric, Ran, Session, Submission};
 use tidemark_sql::Validation;
-use tidemark_sql::activity::{Listing, Signal};
+use tidemark_sql::activity::{Listing, Signal, Topic};
 use tidemark_value::{SqlError, Timestamp, sqlstate};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
+use crate::ledger::Ledger;
 use crate::protocol::{Frame, Hangup, Socket, reply, tag};
 use crate::registry::{Registration, Revocation};
+use crate::settings::Settings;
 use crate::shared::{Front, RoleThreads};
 use crate::validation_lease::Lease;
 use crate::{AUDIT, Submitted};
@@ -39,6 +41,7 @@ struct Connection {
     role_threads: Arc<RoleThreads>,
     /// When the session last waited for something, and so gave up its thread.
     resumed: Instant,
+    ledger: Ledger,
 }
 
 /// Runs the client's session, and closes the connection when that ends.
@@ -55,6 +58,7 @@ pub async fn run_session(front: Arc<Front>, mut socket: Socket, registration: Re
         workload: login.workload,
         is_confined: login.is_confined,
         resumed: Instant::now(),
+        ledger: Ledger::default(),
     };
     let mut session = Session::new(connection, shared, login);
     let (hangup, unsent) = session.run().await;
@@ -163,8 +167,12 @@ impl Host for Connection {
         (self.registration.signals.revocation() == Some(Revocation::Terminated)).then(shutting_down)
     }
 
-    async fn list_clients(&mut self) -> Result<Arc<Listing>, Cancelled> {
-        let listing = self.front.inquirer.list(&self.front.backend, &self.location);
+    async fn list(&mut self, topic: Topic) -> Result<Arc<Listing>, Cancelled> {
+        if topic == Topic::Reset {
+            let caller = &self.registration.signals.caller;
+            tracing::info!(target: AUDIT, origin = %caller.address.ip(), user = caller.user, "resetting pg_stat_statements");
+        }
+        let listing = self.front.inquirer.list(&self.front.backend, &self.location, topic);
         tokio::select! {
             listing = listing => listing.map_err(|_| Cancelled),
             cancelled = self.stopped() => Err(cancelled),
@@ -319,6 +327,18 @@ impl Host for Connection {
     async fn end_lease(&mut self, mut lease: Lease, time_max: Option<Duration>) -> Option<Lease> {
         let has_ended = timeout(time_max.unwrap_or(Duration::MAX), lease.end()).await.is_ok();
         (!has_ended).then_some(lease)
+    }
+
+    fn note_running(&mut self, calls: &[Call], settings: &Settings, plan: &Plan) {
+        self.ledger.begin(&self.registration, calls, settings, &plan.settings);
+    }
+
+    fn note_ran(&mut self, ran: &Ran, plan: &Plan) {
+        self.ledger.end(&self.registration, ran, &self.front.registry.statements, &plan.settings);
+    }
+
+    fn note_transaction_over(&mut self) {
+        self.ledger.forget(&self.registration);
     }
 
     fn record(&self, metric: Metric) {

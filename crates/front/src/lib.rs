@@ -3,7 +3,8 @@
 //! `listener` accepts a connection and takes it through `protocol::login`. `connection` then runs a
 //! [`tidemark_session::Session`] on it, which decides everything about statements and transactions. `shedding` refuses
 //! work when these threads cannot keep up. `index_builder`, `validation_lease`, `schema_cleanup` and `voters` are the
-//! node's own clients. `activity` lists and signals the connections of the whole site.
+//! node's own clients. `activity` lists and signals the connections of the whole site. `ledger` accounts for each
+//! statement.
 
 mod accounts;
 mod activity;
@@ -11,6 +12,7 @@ mod backend;
 mod config;
 mod connection;
 mod index_builder;
+mod ledger;
 mod listener;
 mod protocol;
 mod registry;
@@ -18,6 +20,7 @@ mod schema_cleanup;
 mod shared;
 mod shedding;
 mod spare_core;
+mod statements;
 mod tally;
 mod unauthenticated;
 mod validation_lease;

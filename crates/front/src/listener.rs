@@ -3,6 +3,7 @@
 //! Until it has logged in, a connection counts against the [`ConnectionLimiter`], whose capacity is whatever the sessions
 //! leave of the node's limit on connections. So no terminal of a crowd that the node can hold is evicted.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::net::SocketAddr;
 use std::pin::pin;
@@ -15,6 +16,7 @@ use tidemark_core::{Attempt, Freshness, Leadership, Outcome, ReadRequest, Refusa
 use tidemark_executor::Program;
 use tidemark_session::{Location, Login, Watch};
 use tidemark_sql::DATABASE_NAME;
+use tidemark_sql::setting::{LOG_MIN_DURATION, LOG_STATEMENT, only_for_administrators};
 use tidemark_value::{SqlError, sqlstate};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::task::JoinSet;
@@ -191,6 +193,7 @@ async fn log_in(
         position,
         workload,
         is_confined,
+        is_administrator,
         may_work_here,
         connections_max,
         statement_time_max,
@@ -199,12 +202,7 @@ async fn log_in(
     // Boxed, so that a connection that says nothing holds little.
     let proof = Box::pin(front.gate.authenticate(socket, tls.as_deref(), origin, &user, verifier)).await;
     if matches!(&proof, Err(Hangup::Fatal(error)) if error.code == sqlstate::INVALID_PASSWORD) {
-        front.tally.count_login(LoginOutcome::WrongPassword);
-        if front.wrong_password_warning.is_due() {
-            // The name is the caller's own text.
-            let user: String = user.chars().take(LOGGED_NAME_LETTERS_MAX).collect();
-            tracing::warn!(%origin, ?user, "a wrong password or an unknown user; tidemark_logins_total counts them all");
-        }
+        note_wrong_password(front, origin, &user);
     }
     proof?;
     front.accounts.note_proved(&user, origin);
@@ -221,16 +219,17 @@ async fn log_in(
         let error = SqlError::new(sqlstate::INVALID_CATALOG_NAME, format!("database \"{name}\" does not exist"));
         return Err(error.with_hint(format!("There is one database, {DATABASE_NAME}.")).into());
     }
-    let mut settings = Settings::inherited(&of_role, &plan.settings)?.at_startup(&parameters, statement_time_max)?;
+    let mut settings = first_settings(
+        Settings::inherited(&of_role, &plan.settings)?,
+        &parameters,
+        statement_time_max,
+        is_administrator,
+    )?;
     if Box::pin(is_cut_off(&*front.backend)).await {
         settings.report_as_standby();
     }
     let identity = identity.map(Arc::new);
-    // Readers cannot take the last eighth of the connections, so a writer can always log in.
-    let kept_for_writers = if workload == Workload::Read { front.limits.connections_max / 8 } else { 0 };
-    // And no role can take the last few, so the founder can log in to drop it.
-    let kept_for_founder = if identity.is_some() { front.limits.connections_max / 64 } else { 0 };
-    let for_node = front.limits.connections_max - kept_for_writers.max(kept_for_founder.min(FOUNDER_CONNECTIONS));
+    let for_node = connections_max_for(front, workload, identity.is_none());
     let watch = Arc::<Watch>::default();
     let caller = Caller { user: user.clone(), address, logged_in: front.backend.now(), watch: watch.clone() };
     let registration =
@@ -258,6 +257,39 @@ async fn is_led_elsewhere(backend: &dyn Backend) -> bool {
         }
     };
     timeout(ELECTION_WAIT, elected).await.unwrap_or(false)
+}
+
+fn note_wrong_password(front: &Front, origin: Origin, user: &str) {
+    front.tally.count_login(LoginOutcome::WrongPassword);
+    if front.wrong_password_warning.is_due() {
+        // The name is the caller's own text.
+        let user: String = user.chars().take(LOGGED_NAME_LETTERS_MAX).collect();
+        tracing::warn!(%origin, ?user, "a wrong password or an unknown user; tidemark_logins_total counts them all");
+    }
+}
+
+fn first_settings(
+    inherited: Settings,
+    parameters: &BTreeMap<String, String>,
+    statement_time_max: Option<Duration>,
+    is_administrator: bool,
+) -> Result<Settings, SqlError> {
+    let (kinds, duration) = (inherited.logged_kinds, inherited.logged_duration);
+    match inherited.at_startup(parameters, statement_time_max)? {
+        settings if is_administrator => Ok(settings),
+        settings if settings.logged_kinds != kinds => Err(only_for_administrators(LOG_STATEMENT)),
+        settings if settings.logged_duration != duration => Err(only_for_administrators(LOG_MIN_DURATION)),
+        settings => Ok(settings),
+    }
+}
+
+/// How many connections the node may have, with this one.
+fn connections_max_for(front: &Front, workload: Workload, is_founder: bool) -> usize {
+    // Readers cannot take the last eighth of the connections, so a writer can always log in.
+    let kept_for_writers = if workload == Workload::Read { front.limits.connections_max / 8 } else { 0 };
+    // And no role can take the last few, so the founder can log in to drop it.
+    let kept_for_founder = if is_founder { 0 } else { front.limits.connections_max / 64 };
+    front.limits.connections_max - kept_for_writers.max(kept_for_founder.min(FOUNDER_CONNECTIONS))
 }
 
 /// Whether the node refuses writes for want of its site's majority. Only one whose view is old is asked.

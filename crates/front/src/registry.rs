@@ -15,6 +15,9 @@ use tidemark_session::Watch;
 use tidemark_sql::activity::{self, Signal};
 use tokio::sync::Notify;
 
+use crate::Transactions;
+use crate::statements::Statements;
+
 /// Draining ends once no connection has left for this long for each that remains, counting no more than that many.
 const DRAIN_QUIET: (Duration, usize) = (Duration::from_millis(50), 20);
 const DRAIN_TIME_MAX: Duration = Duration::from_secs(5);
@@ -34,6 +37,7 @@ pub struct Registry {
     roles: Mutex<BTreeMap<u32, (Arc<Identity>, u32)>>,
     is_draining: AtomicBool,
     wall_offset: Mutex<i64>,
+    pub statements: Statements,
 }
 
 /// Whose limit on connections has been reached.
@@ -102,6 +106,11 @@ impl Connections {
 
     pub fn count(&self) -> usize {
         self.0.count()
+    }
+
+    /// By function or verb.
+    pub fn statements_by_kind(&self) -> Vec<(String, Transactions)> {
+        self.0.statements.by_kind()
     }
 }
 

@@ -40,6 +40,25 @@ pub(crate) enum LoginOutcome {
     Evicted,
 }
 
+/// What became of a transaction or a statement.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Fate {
+    Succeeded,
+    Failed,
+    Refused,
+    Unknown,
+}
+
+impl Fate {
+    pub fn of_error(code: SqlState) -> Self {
+        match code {
+            _ if REFUSALS.contains(&code) => Self::Refused,
+            sqlstate::STATEMENT_COMPLETION_UNKNOWN => Self::Unknown,
+            _ => Self::Failed,
+        }
+    }
+}
+
 /// In the order of [`LoginOutcome`].
 const LOGIN_OUTCOMES: [&str; 4] = ["accepted", "wrong_password", "node_full", "evicted"];
 
@@ -116,21 +135,12 @@ impl Tally {
     }
 
     pub(crate) fn count_commit(&self, is_write: bool, latency: Duration) {
-        let (counters, micros) = (self.counters(is_write), latency.as_micros() as u64);
-        add(&counters.latencies[LATENCY_BOUNDS_MS.partition_point(|&bound| bound * 1e3 < micros as f64)], 1);
-        add(&counters.latency_micros_sum, micros);
+        self.counters(is_write).count(Fate::Succeeded, latency);
     }
 
     pub(crate) fn count_error(&self, is_write: bool, code: SqlState) {
-        let counters = self.counters(is_write);
-        match REFUSALS.iter().position(|refusal| code == *refusal) {
-            Some(at) => {
-                add(&self.refusals[at], 1);
-                add(&counters.refused, 1);
-            }
-            None if code == sqlstate::STATEMENT_COMPLETION_UNKNOWN => add(&counters.unknown, 1),
-            None => add(&counters.failed, 1),
-        }
+        self.counters(is_write).count(Fate::of_error(code), Duration::ZERO);
+        REFUSALS.iter().position(|refusal| code == *refusal).inspect(|&at| add(&self.refusals[at], 1));
     }
 
     pub(crate) fn count_blame(&self, refusal: &Refusal) {
@@ -159,7 +169,7 @@ impl Transactions {
 }
 
 #[derive(Default)]
-struct Counters {
+pub(crate) struct Counters {
     latencies: [AtomicU64; LATENCY_BOUNDS_MS.len() + 1],
     latency_micros_sum: AtomicU64,
     failed: AtomicU64,
@@ -168,7 +178,22 @@ struct Counters {
 }
 
 impl Counters {
-    fn read(&self) -> Transactions {
+    /// Only a success counts toward the latency.
+    pub fn count(&self, fate: Fate, latency: Duration) {
+        let micros = latency.as_micros() as u64;
+        let counter = match fate {
+            Fate::Succeeded => {
+                add(&self.latency_micros_sum, micros);
+                &self.latencies[LATENCY_BOUNDS_MS.partition_point(|&bound| bound * 1e3 < micros as f64)]
+            }
+            Fate::Failed => &self.failed,
+            Fate::Refused => &self.refused,
+            Fate::Unknown => &self.unknown,
+        };
+        add(counter, 1);
+    }
+
+    pub fn read(&self) -> Transactions {
         Transactions {
             latencies: self.latencies.iter().map(load).collect(),
             latency_micros_sum: load(&self.latency_micros_sum),

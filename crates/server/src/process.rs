@@ -58,7 +58,7 @@ fn start_logging(format: LogFormat) {
     let own_lines = filter_fn(|line| line.target().starts_with("tidemark"));
     // A log that cannot be written, as on a full disk, must not stop the node.
     let logger = tracing_subscriber::fmt().with_env_filter(levels).log_internal_errors(false);
-    let logger = logger.with_writer(std::io::stderr).with_ansi(std::io::stderr().is_terminal()).with_target(false);
+    let logger = logger.with_writer(std::io::stderr).with_ansi(std::io::stderr().is_terminal());
     // If whoever called us has set up logging, theirs stays.
     let _ = match format {
         LogFormat::Text => logger.finish().with(own_lines).try_init(),

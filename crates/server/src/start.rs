@@ -143,6 +143,7 @@ impl Parts {
             release,
             started: Instant::now(),
             recorder,
+            wrong_token_warning: Default::default(),
             monitor: Monitor::new(config.directory.clone(), config.node, front_config.tally.clone(), hot_rows),
         };
         // Before the admin port, since whoever hears there that the node serves may connect as a client at once.

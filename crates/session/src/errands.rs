@@ -1,6 +1,6 @@
 //! Lists and signals the site's connections, for a statement that has asked. See [`tidemark_sql::activity`].
 
-use tidemark_sql::activity::{Errand, ErrandsDone};
+use tidemark_sql::activity::{Errand, ErrandsDone, Listed};
 use tidemark_value::Result;
 
 use crate::job::TimeLimit;
@@ -11,9 +11,10 @@ use crate::{Cancelled, Host, errors};
 impl<H: Host> Runner<H> {
     pub async fn run_errand(&mut self, errand: Errand, done: &mut ErrandsDone, limit: &mut TimeLimit) -> Result<()> {
         match errand {
-            Errand::List => {
-                done.listing = self.host.list_clients().await.map_err(|Cancelled| errors::cancelled())?;
-                self.listings.grow(done.listing.footprint())?;
+            Errand::List(topic) => {
+                let listing = self.host.list(topic).await.map_err(|Cancelled| errors::cancelled())?;
+                self.listings.grow(listing.footprint())?;
+                done.listings.insert(topic, Listed(listing));
             }
             Errand::Send(signals) => {
                 self.host.signal(&signals).await?;

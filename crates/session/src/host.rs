@@ -10,14 +10,15 @@ use std::time::Duration;
 use bytes::Bytes;
 use tidemark_base::{Moment, Plan, SiteId, Workload};
 use tidemark_core::{Budget, LockerId, Outcome, Refusal, Request, View};
-use tidemark_executor::{Program, SqlExecutor};
+use tidemark_executor::{Call, Program, SqlExecutor};
 use tidemark_sql::Validation;
-use tidemark_sql::activity::{Listing, Signal};
+use tidemark_sql::activity::{Listing, Signal, Topic};
 use tidemark_value::{SqlError, SqlState, Timestamp};
 
 use crate::memory::ClientPools;
 use crate::protocol::{Frame, Hangup};
-use crate::{Forecast, Limits, Stocks};
+use crate::settings::Settings;
+use crate::{Forecast, Limits, Ran, Stocks};
 
 /// One client's connection, and the node that it is connected to.
 #[expect(async_fn_in_trait, reason = "the simulator's futures are not `Send`, and the server's are known to be")]
@@ -55,8 +56,8 @@ pub trait Host {
     /// Set once `pg_terminate_backend` has ended the connection.
     fn termination(&self) -> Option<Hangup>;
 
-    /// The connections of all the site's nodes, as they are at some time after this call.
-    async fn list_clients(&mut self) -> Result<Arc<Listing>, Cancelled>;
+    /// What all the site's nodes say of `topic`, at some time after this call.
+    async fn list(&mut self, topic: Topic) -> Result<Arc<Listing>, Cancelled>;
 
     /// Returns once the connections' nodes have the signals.
     async fn signal(&mut self, signals: &BTreeSet<Signal>) -> Result<(), SqlError>;
@@ -114,6 +115,13 @@ pub trait Host {
 
     /// Counts something for operators.
     fn record(&self, metric: Metric);
+
+    /// These three let it account for each statement. The `calls` are about to run; if there are none, a COMMIT is.
+    fn note_running(&mut self, _calls: &[Call], _: &Settings, _: &Plan) {}
+
+    fn note_ran(&mut self, _: &Ran, _: &Plan) {}
+
+    fn note_transaction_over(&mut self) {}
 }
 
 /// What all the sessions of one node share.

@@ -238,7 +238,9 @@ impl<H: Host> Runner<H> {
     }
 
     fn renew_locks(&mut self) {
-        (self.locks.holder, _) = self.locks.held();
+        let (holder, held) = self.locks.held();
+        self.locks.holder = holder;
+        self.watch.show_locks(held, None);
         let program = self.locks.holder.map(|holder| program_of(self.locks.claim(holder)));
         self.locks.renewal = program.map(|program| self.host.repeat(program, RENEW_INTERVAL));
     }
@@ -258,6 +260,7 @@ impl<H: Host> Runner<H> {
         }
         // Each try renews the locks that it has.
         self.locks.renewal = None;
+        self.watch.show_locks(self.locks.held().1, waits.then_some(lock));
         let (holder, mut now) = (*self.locks.holder.get_or_insert_with(|| self.host.random()), None);
         let began = self.host.now();
         loop {

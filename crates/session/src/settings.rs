@@ -5,12 +5,12 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidemark_base::Position;
+use tidemark_base::{LoggedDuration, LoggedKinds, Position};
 use tidemark_core::Freshness;
 use tidemark_sql::setting::{
-    AT, DIRECT_CONNECTION, INHERITED, KNOWN_DUMP_EDITION, Kind, Known, LOGIN_TIME_ZONE, PREFER_LEADER, RESTORING,
-    TEXT_KEYS_NAME_OWNERS, TRUST_EXISTING_ROWS, USE_UNACCEPTED_ROWS, WITHOUT_SITES, WRITE_OWNERS, changed, check_free,
-    inherited, known, parse_duration, show_duration,
+    AT, DIRECT_CONNECTION, INHERITED, KNOWN_DUMP_EDITION, Kind, Known, LOG_MIN_DURATION, LOG_STATEMENT,
+    LOGIN_TIME_ZONE, PREFER_LEADER, RESTORING, TEXT_KEYS_NAME_OWNERS, TRUST_EXISTING_ROWS, USE_UNACCEPTED_ROWS,
+    WITHOUT_SITES, WRITE_OWNERS, changed, check_free, inherited, known, logged_duration, parse_duration, show_duration,
 };
 pub use tidemark_sql::setting::{KNOWN, parse_bool, unrecognized};
 use tidemark_sql::{Column, SettingCall};
@@ -39,6 +39,8 @@ pub struct Settings {
     pub notice_level: NoticeLevel,
     /// `IntervalStyle`, which bears only on how results are sent.
     pub has_iso_intervals: bool,
+    pub logged_kinds: LoggedKinds,
+    pub logged_duration: LoggedDuration,
     /// Those that no code here acts on, by lower-case name, where they differ from the default.
     others: BTreeMap<Cow<'static, str>, String>,
     /// What goes with each statement, for `current_setting` and `pg_settings`. Most connections have nothing to send.
@@ -172,8 +174,13 @@ impl Settings {
                 let value = given.map(|value| parse_bool(name, value)).transpose()?;
                 self.set_other(name, &value.map(show_bool).unwrap_or_default())?
             }
-            _ if let Some(setting) = inherited(name) => self.set_other(name, (setting.parse)(value)?)?,
+            _ if let Some(setting) = inherited(name) => self.set_other(name, &(setting.parse)(value)?)?,
             _ => self.set_other(name, value)?,
+        }
+        match name {
+            LOG_STATEMENT => self.logged_kinds = LoggedKinds::named(value).unwrap_or_default(),
+            LOG_MIN_DURATION => self.logged_duration = logged_duration(value),
+            _ => {}
         }
         if !name.starts_with("tidemark.")
             || [AT, KNOWN_DUMP_EDITION].contains(&name)

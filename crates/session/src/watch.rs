@@ -9,6 +9,8 @@ use parking_lot::Mutex;
 use tidemark_base::{Moment, SiteId};
 use tidemark_core::Wait;
 use tidemark_executor::Statement;
+use tidemark_sql::advisory::Lock;
+use tidemark_sql::outline::without_password;
 
 use crate::block::BlockStatus;
 
@@ -29,6 +31,9 @@ struct Doing {
     text: Arc<String>,
     /// Set if a prepared query has been executed since.
     statement: Option<Arc<Statement>>,
+    locks: Vec<Lock>,
+    /// It counts only while the session shows a wait for an advisory lock.
+    wanted_lock: Option<Lock>,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -46,6 +51,8 @@ pub struct Glimpse {
     pub progress: Progress,
     pub application: String,
     pub query: String,
+    pub locks: Vec<Lock>,
+    pub awaited_lock: Option<Lock>,
 }
 
 /// Shows a wait until it is dropped.
@@ -58,8 +65,15 @@ impl Watch {
     pub fn look(&self) -> Glimpse {
         let doing = self.0.lock();
         let (progress, application, query) = (doing.progress, doing.application.clone(), doing.query().to_owned());
+        let is_awaited = matches!(progress.wait, Some((Wait::AdvisoryLock, _)));
+        let (locks, awaited_lock) = (doing.locks.clone(), doing.wanted_lock.filter(|_| is_awaited));
         drop(doing);
-        Glimpse { progress, application, query: without_password(query) }
+        Glimpse { progress, application, query: without_password(query), locks, awaited_lock }
+    }
+
+    pub(crate) fn show_locks(&self, held: Vec<Lock>, wanted: Option<Lock>) {
+        let mut doing = self.0.lock();
+        (doing.locks, doing.wanted_lock) = (held, wanted);
     }
 
     pub fn waiting(self: &Arc<Self>, wait: Wait, site: Option<SiteId>) -> Waiting {
@@ -141,22 +155,6 @@ impl Drop for Waiting {
     }
 }
 
-/// Cuts a text off where it may go on to give a role's password. It is not parsed, since it may be cut short or wrong.
-fn without_password(mut query: String) -> String {
-    let lower = query.to_ascii_lowercase();
-    let after = |from: usize, words: &[&str]| {
-        let is_apart = |at: usize| lower.as_bytes().get(at).is_none_or(|&it| !it.is_ascii_alphanumeric() && it != b'_');
-        let found = words.iter().flat_map(|word| lower[from..].match_indices(word));
-        let spans = found.map(|(at, word)| (from + at, from + at + word.len()));
-        spans.filter(|&(start, end)| is_apart(start.wrapping_sub(1)) && is_apart(end)).map(|(_, end)| end).min()
-    };
-    let steps: [&[&str]; 3] = [&["create", "alter"], &["role", "user", "group"], &["password"]];
-    if let Some(end) = steps.into_iter().try_fold(0, after) {
-        query.replace_range(end.., " <hidden>");
-    }
-    query
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -176,14 +174,5 @@ mod tests {
         let long = Arc::downgrade(&watch.begin_text("é".repeat(5000), Moment(1)));
         watch.rest(BlockStatus::None, Moment(2));
         assert_eq!((long.strong_count(), watch.look().query), (0, "é".repeat(511)));
-    }
-
-    #[test]
-    fn only_a_role_s_password_is_hidden() {
-        let shown = |query: &str| without_password(query.into());
-        assert_eq!(shown("BEGIN; alter\nUSER a Password'x'; END"), "BEGIN; alter\nUSER a Password <hidden>");
-        for query in ["CREATE TABLE users (password text)", "SELECT created, role, password FROM accounts"] {
-            assert_eq!(shown(query), query);
-        }
     }
 }

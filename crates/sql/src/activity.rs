@@ -3,19 +3,34 @@
 //! No run asks a node anything. It gives its session an [`Errand`], as it asks for [values](crate::Draws), and every later run of
 //! the statement is told what came of it. So a replay answers the same, and no signal is sent twice.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use minicbor::{Decode, Encode};
 use tidemark_base::adapter;
 use tidemark_value::{Inet, Timestamp};
 
+use crate::advisory::Lock;
 use crate::error::{SqlError, fail, sqlstate};
+use crate::statistics::Statistics;
 
 /// A process id ends in the number of its node, so no two nodes of a site give out the same.
 const NODE_NUMBERS: u32 = 10;
 
-/// Every connection of a site. The run hides what its role may not see.
+/// What a site's nodes can be asked.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Encode, Decode)]
+#[cbor(index_only)]
+pub enum Topic {
+    #[n(0)]
+    Clients,
+    #[n(1)]
+    Statements,
+    /// They forget their statements, and list nothing.
+    #[n(2)]
+    Reset,
+}
+
+/// All that a site's nodes say of one [`Topic`]. The run hides what its role may not see.
 #[derive(Debug, Default, Encode, Decode)]
 pub struct Listing {
     /// In the order of their process ids.
@@ -24,6 +39,8 @@ pub struct Listing {
     /// The members that did not answer, with their names.
     #[n(1)]
     pub silent: Vec<(u8, String)>,
+    #[cbor(n(2), default)]
+    pub statements: Vec<Statistics>,
 }
 
 /// One connection, in the terms of `pg_stat_activity`.
@@ -58,6 +75,11 @@ pub struct Client {
     pub query: String,
     #[n(13)]
     pub port: u16,
+    /// The advisory locks that it holds.
+    #[cbor(n(14), default)]
+    pub locks: Vec<Lock>,
+    #[n(15)]
+    pub awaited_lock: Option<Lock>,
 }
 
 #[derive(Clone, Debug, Encode, Decode)]
@@ -82,8 +104,9 @@ pub struct Signal {
 /// What a statement asks of its session.
 #[derive(Debug, Encode, Decode)]
 pub enum Errand {
-    #[n(0)]
-    List,
+    // Number 0 is not to be used again.
+    #[n(2)]
+    List(#[n(0)] Topic),
     /// The run has checked its role's right to send these.
     #[n(1)]
     Send(#[n(0)] BTreeSet<Signal>),
@@ -92,10 +115,30 @@ pub enum Errand {
 /// What a session has done for one statement.
 #[derive(Clone, Debug, Default, Encode, Decode)]
 pub struct ErrandsDone {
-    #[cbor(n(0), with = "adapter")]
-    pub listing: Arc<Listing>,
+    // Number 0 is not to be used again.
     #[n(1)]
     pub sent: BTreeSet<Signal>,
+    #[n(2)]
+    pub listings: BTreeMap<Topic, Listed>,
+}
+
+#[derive(Clone, Debug, Encode, Decode)]
+pub struct Listed(#[cbor(n(0), with = "adapter")] pub Arc<Listing>);
+
+impl Client {
+    pub fn may_be_blocked(&self) -> bool {
+        self.wait.as_ref().is_some_and(|wait| matches!(&*wait.name, "advisory" | "site" | "LongWriteQueue"))
+    }
+
+    /// As far as that is known: the queue for a hot row does not say who is ahead.
+    pub fn is_blocked_by(&self, other: &Self) -> bool {
+        let conflicts =
+            |wanted: Lock| other.locks.iter().any(|it| it.key == wanted.key && !(it.is_shared && wanted.is_shared));
+        let waits = [self, other].map(|client| client.wait.as_ref().map_or("", |wait| &wait.name));
+        let is_behind_write =
+            matches!(waits, ["site", "LongWriteAlone"] | ["LongWriteQueue", "LongWrite" | "LongWriteAlone"]);
+        self.process_id != other.process_id && (self.awaited_lock.is_some_and(conflicts) || is_behind_write)
+    }
 }
 
 impl Listing {
@@ -105,7 +148,9 @@ impl Listing {
 
     /// Roughly the memory that it takes, with the short names.
     pub fn footprint(&self) -> usize {
-        self.clients.iter().map(|client| 2 * size_of::<Client>() + client.query.len()).sum()
+        let clients =
+            self.clients.iter().map(|it| 2 * size_of::<Client>() + it.query.len() + size_of_val(&it.locks[..]));
+        clients.chain(self.statements.iter().map(Statistics::footprint)).sum()
     }
 }
 

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use tidemark_base::{Scope, Settings};
+use tidemark_base::{LoggedDuration, Scope, Settings};
 use tidemark_value::ChangedSettings;
 
 use crate::error::{SqlError, fail, sqlstate};
@@ -37,7 +37,7 @@ pub enum Kind {
 pub struct Inherited {
     pub name: &'static str,
     /// Checks a value, and spells it as SHOW does.
-    pub parse: fn(&str) -> Result<&'static str, SqlError>,
+    pub parse: fn(&str) -> Result<String, SqlError>,
     pub of_cluster: fn(&Settings) -> &'static str,
 }
 
@@ -45,15 +45,41 @@ pub struct Inherited {
 pub const INHERITED: &[Inherited] = &[
     Inherited {
         name: SCOPE,
-        parse: |value| parse_scope(value).map(Scope::as_str),
+        parse: |value| parse_scope(value).map(|scope| scope.as_str().into()),
         of_cluster: |cluster| cluster.scope.as_str(),
     },
     Inherited {
         name: DIRECT_CONNECTION,
-        parse: |value| parse_bool(DIRECT_CONNECTION, value).map(|is_on| if is_on { "on" } else { "off" }),
+        parse: |value| parse_bool(DIRECT_CONNECTION, value).map(|is_on| if is_on { "on" } else { "off" }.into()),
         of_cluster: |cluster| if cluster.direct_connection { "on" } else { "off" },
     },
+    // The cluster's own values of these two are not a session's to change.
+    Inherited {
+        name: LOG_STATEMENT,
+        parse: |value| check_free(LOG_STATEMENT, "", value).map(|()| value.to_ascii_lowercase()),
+        of_cluster: |_| "none",
+    },
+    Inherited {
+        name: LOG_MIN_DURATION,
+        parse: |value| {
+            check_free(LOG_MIN_DURATION, "", value)?;
+            Ok(parse_duration(LOG_MIN_DURATION, value).map_or_else(|_| "-1".into(), show_duration))
+        },
+        of_cluster: |_| "-1",
+    },
 ];
+
+pub const LOG_STATEMENT: &str = "log_statement";
+pub const LOG_MIN_DURATION: &str = "log_min_duration_statement";
+
+/// For a value that [`Inherited::parse`] has passed.
+pub fn logged_duration(value: &str) -> LoggedDuration {
+    parse_duration(LOG_MIN_DURATION, value).map_or(LoggedDuration(-1), |least| LoggedDuration(least.as_millis() as i32))
+}
+
+pub fn only_for_administrators(name: &str) -> SqlError {
+    fail(sqlstate::INSUFFICIENT_PRIVILEGE, format!("permission denied to set parameter \"{name}\""))
+}
 
 /// Says that no pooler shares the connection, so that a request id may be set for the next transaction.
 pub const DIRECT_CONNECTION: &str = "tidemark.direct_connection";

@@ -1,6 +1,6 @@
 //! One reading of a node, in Prometheus's format. docs/metrics.md lists the metrics.
 //!
-//! These need no credential, so they name sites and tables, and never a row.
+//! These need no credential, so they name sites, tables and functions, and never a row.
 
 use std::collections::BTreeMap;
 use std::fmt::Result;
@@ -22,6 +22,8 @@ pub struct Reading {
     pub node: NodeId,
     pub status: NodeStatus,
     pub traffic: Traffic,
+    /// By function or verb.
+    pub statements: Vec<(String, Transactions)>,
 }
 
 impl Reading {
@@ -48,7 +50,7 @@ impl Reading {
             .map(|(outcome, count)| ([("kind", kind), ("outcome", outcome)], count as f64))
         });
         out.counters("tidemark_transactions", "Transactions of this node's clients.", outcomes)?;
-        out.latencies("tidemark_transaction_seconds", "Time to answer the request that committed.", kinds)?;
+        out.latencies("tidemark_transaction_seconds", "Time to answer the request that committed.", "kind", kinds)?;
         let refusals = refusals.iter().map(|(code, count)| ([("sqlstate", &code[..])], *count as f64));
         out.counters("tidemark_refusals", "Transactions refused, with no effect.", refusals)?;
         let blame = blame.iter().filter(|entry| entry.count > 0);
@@ -65,6 +67,21 @@ impl Reading {
             "Writes set aside at the leader.",
             core.leading.transactions_waiting as f64,
         )
+    }
+
+    fn statements(&self, out: &mut Metrics) -> Result {
+        let kinds = || self.statements.iter().map(|(kind, counts)| (&kind[..], counts));
+        out.latencies(
+            "tidemark_statement_seconds",
+            "Time to answer a statement that succeeded.",
+            "statement",
+            kinds(),
+        )?;
+        let failures = kinds().flat_map(|(kind, counts)| {
+            [("failed", counts.failed), ("refused", counts.refused), ("unknown", counts.unknown)]
+                .map(|(outcome, count)| ([("statement", kind), ("outcome", outcome)], count as f64))
+        });
+        out.counters("tidemark_statement_failures", "Statements that did not succeed.", failures)
     }
 
     fn consensus(&self, out: &mut Metrics) -> Result {
@@ -246,6 +263,7 @@ impl Collector for Reading {
     fn encode(&self, encoder: DescriptorEncoder) -> Result {
         let parts = [
             Self::transactions,
+            Self::statements,
             Self::consensus,
             Self::copies,
             Self::lanes,
@@ -295,13 +313,19 @@ impl Metrics<'_> {
         })
     }
 
-    fn latencies(&mut self, name: &str, help: &str, kinds: [(&str, &Transactions); 2]) -> Result {
+    fn latencies<'a>(
+        &mut self,
+        name: &str,
+        help: &str,
+        label: &str,
+        kinds: impl IntoIterator<Item = (&'a str, &'a Transactions)>,
+    ) -> Result {
         let mut family = self.0.encode_descriptor(name, help, None, MetricType::Histogram)?;
         kinds.into_iter().try_for_each(|(kind, counts)| {
             let bounds = LATENCY_BOUNDS_MS.iter().map(|ms| ms / 1e3).chain([f64::INFINITY]);
             let buckets: Vec<_> = bounds.zip(counts.latencies.iter().copied()).collect();
             let sum = counts.latency_micros_sum as f64 / 1e6;
-            family.encode_family(&[("kind", kind)])?.encode_histogram::<NoLabelSet>(
+            family.encode_family(&[(label, kind)])?.encode_histogram::<NoLabelSet>(
                 sum,
                 counts.committed(),
                 &buckets,

@@ -59,7 +59,8 @@ pub async fn metrics(State(admin): State<Arc<Admin>>) -> impl IntoResponse {
         Some((_, text)) => text.clone(),
         None => {
             let (status, plan) = (admin.status().await, directory.plan());
-            let reading = Reading { traffic: tally.read(&plan.placement), plan, node: *node, status };
+            let (traffic, statements) = (tally.read(&plan.placement), admin.clients.statements_by_kind());
+            let reading = Reading { traffic, statements, plan, node: *node, status };
             latest.insert((Instant::now(), reading.into_text())).1.clone()
         }
     };

@@ -1,5 +1,6 @@
 //! The node's side of the admin interface.
 
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -8,12 +9,12 @@ use axum::http::{Method, StatusCode, header};
 use axum::middleware::{self, Next};
 use axum::response::Response;
 use axum::routing::{get, post};
-use axum::{Json, Router};
+use axum::{Extension, Json, Router};
 use hyper::server::conn::http1;
 use hyper_util::rt::TokioIo;
 use hyper_util::service::TowerToHyperService;
 use tidemark_core::{CheckRequest, Input, View};
-use tidemark_front::Connections;
+use tidemark_front::{AUDIT, Connections, LogThrottle};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::watch;
 use tokio_rustls::TlsAcceptor;
@@ -47,6 +48,7 @@ pub struct Admin {
     pub started: Instant,
     pub monitor: Monitor,
     pub recorder: Arc<Recorder>,
+    pub wrong_token_warning: LogThrottle,
 }
 
 pub(super) type Rejection = (StatusCode, String);
@@ -68,9 +70,9 @@ impl Admin {
             .route("/ready", get(ready));
         let router = router.with_state(admin);
         // `axum::serve` takes any number of connections, and keeps them for ever.
-        limited_port::serve(listener, "admin", CONNECTIONS_MAX, |stream, _| {
+        limited_port::serve(listener, "admin", CONNECTIONS_MAX, |stream, address| {
             let acceptor = tls.as_ref().map(|tls| tls.current().public.config.clone().into());
-            let request = answer_one_request(stream, acceptor, router.clone());
+            let request = answer_one_request(stream, acceptor, router.clone().layer(Extension(address)));
             // A caller that fails or dawdles concerns nobody else.
             async move { drop(tokio::time::timeout(REQUEST_TIME_MAX, request).await) }
         })
@@ -104,7 +106,13 @@ async fn answer_one_request(stream: TcpStream, tls: Option<TlsAcceptor>, router:
     Ok(http1::Builder::new().keep_alive(false).serve_connection(TokioIo::new(stream), service).await?)
 }
 
-async fn authorize(State(admin): State<Arc<Admin>>, request: Request, next: Next) -> Result<Response, Rejection> {
+/// What changes anything goes into the audit log.
+async fn authorize(
+    State(admin): State<Arc<Admin>>,
+    Extension(address): Extension<SocketAddr>,
+    request: Request,
+    next: Next,
+) -> Result<Response, Rejection> {
     let token =
         request.headers().get(header::AUTHORIZATION).and_then(|value| value.as_bytes().strip_prefix(b"Bearer "));
     let (name, wanted) = match *request.method() {
@@ -113,11 +121,21 @@ async fn authorize(State(admin): State<Arc<Admin>>, request: Request, next: Next
         Method::POST if request.uri().path() == "/plan" => ("placement_token", admin.placement_token.as_ref()),
         _ => ("fault_token", admin.fault_token.as_ref()),
     };
+    let origin = address.ip().to_canonical();
     if !wanted.zip(token).is_some_and(|(wanted, token)| wanted.matches(token)) {
+        if admin.wrong_token_warning.is_due() {
+            tracing::warn!(target: AUDIT, %origin, "a call to the admin port lacks the {name}");
+        }
         let advice = format!("send `Authorization: Bearer` with the {name} from the secrets file\n");
         return Err((StatusCode::UNAUTHORIZED, advice));
     }
-    Ok(next.run(request).await)
+    let command = (!request.method().is_safe()).then(|| format!("{} {}", request.method(), request.uri().path()));
+    let response = next.run(request).await;
+    if let Some(command) = command {
+        let status = response.status().as_u16();
+        tracing::info!(target: AUDIT, %origin, credential = name, command, status, "an operator's command");
+    }
+    Ok(response)
 }
 
 async fn ready(State(admin): State<Arc<Admin>>) -> (StatusCode, String) {

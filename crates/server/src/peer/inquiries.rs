@@ -34,6 +34,8 @@ impl Respondent {
                 let (waits, plan) = (waits.recv_timeout(CORE_WAIT_MAX), self.config.directory.plan());
                 self.clients.report(waits.unwrap_or_default(), &plan.placement, self.config.node, clock::now())
             }
+            Inquiry::Statements => self.clients.report_statements(),
+            Inquiry::Reset => self.clients.reset_statements(),
             Inquiry::Deliver(signals) => {
                 signals.into_iter().for_each(|signal| self.clients.deliver(signal));
                 NodeReport::default()

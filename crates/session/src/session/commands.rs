@@ -216,6 +216,11 @@ impl<H: Host> Session<H> {
                 let read_only = value.map_or(Ok(false), |value| settings::parse_bool(name, value))?;
                 self.block.set_modes(Modes { read_only: Some(read_only) })
             }
+            tidemark_sql::setting::LOG_STATEMENT | tidemark_sql::setting::LOG_MIN_DURATION
+                if !self.runner.is_administrator() =>
+            {
+                Err(tidemark_sql::setting::only_for_administrators(name))
+            }
             // It could name no transaction at all, and the client would think itself safe.
             "tidemark.request_id" if local && self.block.transaction.is_some() => {
                 let message = "SET LOCAL tidemark.request_id must be called before any query";

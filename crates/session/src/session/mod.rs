@@ -38,7 +38,7 @@ use crate::scoped_settings::ScopedSettings;
 use crate::settings::Settings;
 use crate::statements::Statements;
 use crate::transaction::{Cause, Conclusion, Ending, Results, Start, Transaction};
-use crate::{Host, Location, Metric, Shared, Watch, errors};
+use crate::{Host, Location, Metric, Ran, Shared, Watch, errors};
 
 /// What keeping track of a message costs, beyond its own bytes.
 const MESSAGE_OVERHEAD_BYTES: usize = 64;
@@ -518,6 +518,7 @@ impl<H: Host> Session<H> {
     }
 
     fn forget_transaction(&mut self, has_committed: bool, status: BlockStatus) {
+        self.host().note_transaction_over();
         self.settings.end_transaction(has_committed);
         self.runner.release(self.block.transaction.as_deref());
         self.block.reset(status);
@@ -537,6 +538,7 @@ impl<H: Host> Session<H> {
         let limit = TimeLimit { began: self.host().now(), timeout: transaction.timeout(&self.settings) };
         let request = (!self.block.has_begun()).then(|| transaction.request()).flatten();
         let is_replayed = ending == Ending::Commit && transaction.has_written();
+        self.runner.host.note_running(transaction.unanswered(), &self.settings, &self.runner.location.plan);
         // A transaction that has had an answer is seen through, however busy the node is.
         let (conclusion, is_write) = if transaction.has_answered() || self.host().admits(limit.began) {
             self.runner.execute(transaction, ending, self.block.has_begun(), self.history.newest_seen(), limit).await
@@ -581,6 +583,10 @@ impl<H: Host> Session<H> {
         if let Some(error) = &error {
             self.host().record(Metric::Failed { is_write, code: error.code });
         }
+        let goes_on = self.block.transaction.is_some() || self.block.spare.is_some() && ending == Ending::StayOpen;
+        let (standing, wait) = ((goes_on, ending == Ending::Commit), self.host().now().since(limit.began));
+        let ran = Ran::new((results.as_ref(), error.as_ref()), standing, wait, &self.settings);
+        self.runner.host.note_ran(&ran, &self.runner.location.plan);
         self.reply(results, error.as_mut(), ending).await;
         self.release_undone_locks();
         error.map_or(Ok(()), Err)

@@ -338,7 +338,7 @@ impl Transaction {
         Timestamp(self.program.now.0.saturating_add_unsigned(now.since(self.began).as_micros() as u64))
     }
 
-    fn unanswered(&self) -> &[Call] {
+    pub fn unanswered(&self) -> &[Call] {
         &self.program.calls[self.answered..]
     }
 

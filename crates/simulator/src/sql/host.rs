@@ -18,7 +18,7 @@ use tidemark_core::{Budget, LockerId, Outcome, Refusal, Request, View};
 use tidemark_session::protocol::{Frame, Hangup};
 use tidemark_session::{Cancelled, Host, Interruption, Login, Metric, Session, Shared, Submission};
 use tidemark_sql::Validation;
-use tidemark_sql::activity::{Listing, Signal};
+use tidemark_sql::activity::{Listing, Signal, Topic};
 use tidemark_value::Timestamp;
 
 use super::background::{Lease, LeaseState};
@@ -120,7 +120,7 @@ impl Host for SimulatedHost {
     }
 
     /// No client here can see another, and so none has any to signal.
-    async fn list_clients(&mut self) -> Result<Arc<Listing>, Cancelled> {
+    async fn list(&mut self, _: Topic) -> Result<Arc<Listing>, Cancelled> {
         Ok(Arc::default())
     }
 

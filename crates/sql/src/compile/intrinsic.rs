@@ -43,6 +43,8 @@ impl Compiler<'_> {
             ("pg_get_serial_sequence", 2) => (Operation::SerialSequence, &[Type::Text, Type::Text], Type::Text),
             ("pg_cancel_backend", 1) => (Operation::Signal { terminates: false }, &[Type::Int4], Type::Bool),
             ("pg_terminate_backend", 1) => (Operation::Signal { terminates: true }, &[Type::Int4], Type::Bool),
+            ("pg_blocking_pids", 1) => (Operation::BlockingProcesses, &[Type::Int4], Type::Int4.array()?),
+            ("pg_stat_statements_reset", 0) => (Operation::ResetStatistics, &[], Type::Void),
             ("pg_terminate_backend", 2) => {
                 let hint = "Leave it out, and see in pg_stat_activity when the connection has gone.";
                 return Err(unsupported("a timeout for pg_terminate_backend", hint).into());
@@ -74,7 +76,7 @@ impl Compiler<'_> {
         }
         self.volatile_calls += usize::from(operation.is_volatile());
         self.unit.calls_advisory_locks |= matches!(operation, Operation::Lock(_));
-        self.unit.signals |= matches!(operation, Operation::Signal { .. });
+        self.unit.signals |= matches!(operation, Operation::Signal { .. } | Operation::ResetStatistics);
         self.uses.sequence_calls +=
             usize::from(matches!(operation, Operation::NextValue | Operation::CurrentValue | Operation::LastValue));
         self.outlines.may_draw |= operation.names_sequence() && operation != Operation::CurrentValue;

@@ -4,14 +4,14 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use super::Draws;
-use crate::activity::{Errand, Listing, Signal};
+use crate::activity::{Errand, Listing, Signal, Topic};
 
 impl Draws {
     /// None if the session has yet to fetch it.
-    pub(crate) fn listing(&mut self) -> Option<Arc<Listing>> {
-        let listing = self.supply.errands.as_ref().map(|done| done.listing.clone());
+    pub(crate) fn listing(&mut self, topic: Topic) -> Option<Arc<Listing>> {
+        let listing = self.supply.errands.as_ref().and_then(|done| Some(done.listings.get(&topic)?.0.clone()));
         if listing.is_none() && self.shortfall.lock.is_none() {
-            self.shortfall.errand = Some(Errand::List);
+            self.shortfall.errand = Some(Errand::List(topic));
         }
         listing
     }

@@ -110,6 +110,8 @@ pub enum Operation {
     Signal {
         terminates: bool,
     },
+    BlockingProcesses,
+    ResetStatistics,
 }
 
 impl Operation {

@@ -84,7 +84,7 @@ fn apply(mut role: Role, attributes: &[Attribute], context: &mut Context, access
                 }
                 role.sites.clone_from(sites);
             }
-            Attribute::Setting(name, Some(value)) => drop(role.settings.insert((*name).into(), (*value).into())),
+            Attribute::Setting(name, Some(value)) => drop(role.settings.insert((*name).into(), value.clone())),
             Attribute::Setting(name, None) => drop(role.settings.remove(*name)),
             Attribute::NoSettings => {
                 role.settings.clear();

@@ -21,7 +21,7 @@ pub enum Attribute {
     StatementTimeMax(Option<std::time::Duration>),
     Sites(Option<Vec<String>>),
     /// An [inherited](crate::setting::Inherited) setting, and its value unless it is reset.
-    Setting(&'static str, Option<&'static str>),
+    Setting(&'static str, Option<String>),
     /// `RESET ALL`
     NoSettings,
 }

@@ -1,4 +1,4 @@
-//! Runs `pg_stat_activity`, `pg_cancel_backend` and `pg_terminate_backend`, with PostgreSQL's rights. See [`crate::activity`].
+//! Runs the views and functions on a site's connections and statements, with PostgreSQL's rights. See [`crate::activity`].
 
 use std::sync::Arc;
 
@@ -6,9 +6,9 @@ use tidemark_value::Value;
 
 use super::Machine;
 use super::generator::Offer;
-use crate::activity::{Client, Listing, Signal, cannot_signal, member_of};
+use crate::activity::{Listing, Signal, Topic, cannot_signal, member_of};
 use crate::error::{Result, fail, sqlstate, unsupported};
-use crate::system::activity::{client_row, silent_node_row};
+use crate::system::activity::{client_row, lock_rows, silent_node_row, statement_row};
 use crate::{Group, Notice, Severity};
 
 /// What it costs to make a row.
@@ -16,28 +16,72 @@ const ROW_UNITS: usize = 24;
 const WARNING_BYTES: usize = 384;
 
 impl<'run> Machine<'run> {
-    pub fn activity_rows(&mut self, offer: Offer<'_, 'run>) -> Result {
-        let listing = self.listing()?;
+    pub fn activity_rows(&mut self, table: &str, offer: Offer<'_, 'run>) -> Result {
+        let (topic, lacking) = match table {
+            "pg_stat_statements" => (Topic::Statements, "statements"),
+            _ => (Topic::Clients, "connections"),
+        };
+        let listing = self.listing(topic)?;
         for (_, node) in &listing.silent {
-            let message = format!("{node} does not answer, so pg_stat_activity lacks its connections");
+            let message = format!("{node} does not answer, so {table} lacks its {lacking}");
             self.spend(self.notices.len())?;
             if self.notices.iter().all(|notice| notice.fields.message != message) {
                 self.warn_of_activity(message)?;
             }
         }
+        if table == "pg_locks" {
+            for mut row in listing.clients.iter().flat_map(lock_rows) {
+                self.spend(ROW_UNITS)?;
+                if !offer(self, &mut row)? {
+                    break;
+                }
+            }
+            return Ok(());
+        }
+        for statistics in &listing.statements {
+            let Standing { role_oid, has_its_rights, .. } = self.standing_towards(&statistics.user, statistics.role)?;
+            let mut row = statement_row(statistics, role_oid, has_its_rights || self.acts_as_administrator());
+            if !offer(self, &mut row)? {
+                return Ok(());
+            }
+        }
         for client in &listing.clients {
-            let Standing { role_oid, has_its_rights, .. } = self.standing_towards(client)?;
+            let Standing { role_oid, has_its_rights, .. } = self.standing_towards(&client.user, client.role)?;
             let mut row = client_row(client, role_oid, has_its_rights || self.acts_as_administrator());
             if !offer(self, &mut row)? {
                 return Ok(());
             }
         }
-        for (_, node) in &listing.silent {
+        for (_, node) in listing.silent.iter().filter(|_| topic == Topic::Clients) {
             if !offer(self, &mut silent_node_row(node))? {
                 break;
             }
         }
         Ok(())
+    }
+
+    pub fn blocking_processes(&mut self, number: i64) -> Result<Value> {
+        let listing = self.listing(Topic::Clients)?;
+        let waiter = u32::try_from(number).ok().and_then(|process_id| listing.find(process_id));
+        let waiter = waiter.filter(|it| it.may_be_blocked());
+        let mut blockers = Vec::new();
+        for (waiter, other) in waiter.iter().flat_map(|waiter| listing.clients.iter().map(move |other| (waiter, other)))
+        {
+            self.spend(1 + other.locks.len() / 16)?;
+            blockers.extend(waiter.is_blocked_by(other).then(|| Value::from(other.process_id)));
+        }
+        Ok(blockers.into())
+    }
+
+    pub fn reset_statistics(&mut self) -> Result<Value> {
+        if !self.acts_as_administrator() {
+            let message = "permission denied for function pg_stat_statements_reset";
+            return Err(fail(sqlstate::INSUFFICIENT_PRIVILEGE, message).into());
+        }
+        for (_, node) in &self.listing(Topic::Reset)?.silent {
+            self.warn_of_activity(format!("{node} does not answer, so it may keep its statistics"))?;
+        }
+        Ok(Value::text(""))
     }
 
     /// True means that the connection was there when the statement listed them.
@@ -46,7 +90,7 @@ impl<'run> Machine<'run> {
             let hint = "Fetch all the rows at once, or put a LIMIT in the query.";
             return Err(unsupported("a signal in a row that may never be fetched", hint).into());
         }
-        let (listing, process_id) = (self.listing()?, u32::try_from(number).unwrap_or_default());
+        let (listing, process_id) = (self.listing(Topic::Clients)?, u32::try_from(number).unwrap_or_default());
         if let Some((_, node)) = listing.silent.iter().find(|(member, _)| Some(*member) == member_of(process_id)) {
             return Err(cannot_signal(node).into());
         }
@@ -54,7 +98,7 @@ impl<'run> Machine<'run> {
             self.warn_of_activity(format!("PID {number} is not a PostgreSQL backend process"))?;
             return Ok(false.into());
         };
-        let standing = self.standing_towards(client)?;
+        let standing = self.standing_towards(&client.user, client.role)?;
         let refusal = match terminates {
             _ if self.acts_as_administrator() || standing.has_its_rights && !standing.is_administrator => {
                 self.draws.iter_mut().for_each(|draws| draws.signal(Signal { process_id, terminates }));
@@ -69,8 +113,8 @@ impl<'run> Machine<'run> {
     }
 
     /// If it has yet to be fetched, the error only ends this run.
-    fn listing(&mut self) -> Result<Arc<Listing>> {
-        let listing = self.draws.as_mut().and_then(|draws| draws.listing());
+    fn listing(&mut self, topic: Topic) -> Result<Arc<Listing>> {
+        let listing = self.draws.as_mut().and_then(|draws| draws.listing(topic));
         Ok(listing.ok_or_else(|| unsupported("listing or signalling connections here", "Do that in a query."))?)
     }
 
@@ -78,16 +122,16 @@ impl<'run> Machine<'run> {
         self.level == Group::Administrator || self.is_in_definer
     }
 
-    fn standing_towards(&mut self, client: &Client) -> Result<Standing> {
+    fn standing_towards(&mut self, user: &str, serial: Option<u32>) -> Result<Standing> {
         let (inspector, _, access) = self.inspector();
         let objects = inspector.objects(access)?;
         // A role of the same name may have replaced the client's.
-        let theirs = objects.role_named(&client.user).filter(|role| role.serial == client.role);
+        let theirs = objects.role_named(user).filter(|role| role.serial == serial);
         let own = objects.role_named(objects.caller.user());
         let standing = Standing {
             role_oid: theirs.map(|role| role.oid),
             is_administrator: theirs.is_some_and(|role| role.is_superuser || role.grantee.is_administrator()),
-            has_its_rights: own.zip(client.role).is_some_and(|(own, serial)| own.grantee.includes(serial)),
+            has_its_rights: own.zip(serial).is_some_and(|(own, serial)| own.grantee.includes(serial)),
         };
         let units = ROW_UNITS + objects.roles.len() / 8;
         self.spend(units)?;

@@ -30,7 +30,7 @@ impl<'run> Machine<'run> {
                 self.records(crate::dump::records, offer)
             }
             (Generator::SchemaState, _) => self.records(crate::dump::state::records, offer),
-            (Generator::System(table), _) if table.is_activity() => self.activity_rows(offer),
+            (Generator::System(table), _) if table.is_activity() => self.activity_rows(table.name, offer),
             (Generator::System(table), _) => self.system_rows(table, offer),
             // The rest are strict.
             _ if values.iter().any(Value::is_null) => Ok(()),

@@ -34,6 +34,8 @@ impl<'run> Machine<'run> {
                 return self.lock(call.with_key((number(0).unwrap_or_default(), number(1))));
             }
             Operation::Signal { terminates } => return self.signal(values[0].as_int().unwrap_or_default(), terminates),
+            Operation::BlockingProcesses => return self.blocking_processes(values[0].as_int().unwrap_or_default()),
+            Operation::ResetStatistics => return self.reset_statistics(),
             Operation::LastValue => return self.last_value(None),
             Operation::SerialSequence => return self.serial_sequence(text(0), text(1)),
             Operation::RestoreCrossings => {

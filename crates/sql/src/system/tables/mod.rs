@@ -91,7 +91,7 @@ impl SystemTable {
 
     /// Whether its rows come from [`activity`], and not from the schema.
     pub fn is_activity(&self) -> bool {
-        self.oid == activity::TABLES[0].oid
+        activity::TABLES.iter().any(|table| table.oid == self.oid)
     }
 
     pub fn computed_columns(&self) -> impl Iterator<Item = (usize, Computed)> {

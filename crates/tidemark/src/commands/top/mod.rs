@@ -1,6 +1,8 @@
 //! `tidemark top`
 //!
-//! It reads each site's `pg_stat_activity` as any client would, so the admin token gives no sight of statements.
+//! It reads each site's `pg_stat_activity` and `pg_stat_statements` as any client would, so the admin token gives no sight of statements.
+
+pub mod statements;
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -24,6 +26,7 @@ const QUERY_LETTERS_MAX: usize = 80;
 
 const LIST: &str = "SELECT row_to_json(a) FROM (
     SELECT node, pid, usename, application_name, client_addr, state, wait_event_type, wait_event, wait_sites, query,
+        pg_blocking_pids(pid) AS blocked_by,
         extract(epoch FROM now() - CASE state WHEN 'active' THEN query_start ELSE coalesce(xact_start, state_change) END)
             AS seconds
     FROM pg_stat_activity WHERE pid IS DISTINCT FROM pg_backend_pid()) a";
@@ -41,7 +44,11 @@ pub struct Arguments {
     #[arg(long)]
     all: bool,
 
-    /// Print the connections as JSON
+    /// Show the statements that have taken the most time since the nodes started, in place of the connections
+    #[arg(long, conflicts_with_all = ["cancel", "terminate"])]
+    statements: bool,
+
+    /// Print as JSON
     #[arg(long)]
     json: bool,
 
@@ -54,9 +61,17 @@ pub struct Arguments {
     terminate: Option<i32>,
 }
 
+/// What the sites have answered.
+pub struct Survey<T> {
+    pub rows: Vec<T>,
+    /// The nodes that could not be asked.
+    pub unasked: BTreeSet<String>,
+    failures: Vec<String>,
+}
+
 /// A row of [`LIST`].
 #[derive(Deserialize, Serialize)]
-struct Client {
+pub struct Client {
     #[serde(default)]
     site: String,
     node: String,
@@ -71,6 +86,7 @@ struct Client {
     wait_event_type: Option<String>,
     wait_event: Option<String>,
     wait_sites: Option<Vec<String>>,
+    blocked_by: Option<Vec<i32>>,
     query: Option<String>,
 }
 
@@ -81,8 +97,11 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
         bail!("there is no site `{unknown}`; the sites are {}", sites.join(", "));
     }
     sites.retain(|site| arguments.sites.is_empty() || arguments.sites.contains(site));
-    let (mut clients, unasked) = list(&roster, sites).await;
-    let missing = printable(&Vec::from_iter(unasked.iter().cloned()).join(", "));
+    if arguments.statements {
+        return show_statements(&roster, &sites, &arguments).await;
+    }
+    let survey = list(&roster, &sites).await;
+    let (missing, Survey { rows: mut clients, unasked, .. }) = (survey.missing(), survey);
 
     if let Some(pid) = arguments.cancel.or(arguments.terminate) {
         clients.retain(|client| client.pid == Some(pid));
@@ -104,29 +123,61 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     Ok(())
 }
 
-/// The connections, the oldest work first, and the nodes that could not be asked.
-async fn list(roster: &Roster, sites: Vec<String>) -> (Vec<Client>, BTreeSet<String>) {
-    let ask = |site: String| {
-        let roster = roster.clone();
-        async move {
-            let parse = |row: &String| Ok(Client { site: site.clone(), ..serde_json::from_str(row)? });
-            let rows = query(&roster, &site, None, LIST).await;
-            (rows.and_then(|rows| rows.iter().map(parse).collect::<anyhow::Result<Vec<_>>>()), site)
-        }
+async fn show_statements(roster: &Roster, sites: &[String], arguments: &Arguments) -> anyhow::Result<()> {
+    let survey = statements::list(roster, sites).await;
+    if arguments.json {
+        say!("{}", printable_json(&format!("{:#}", json!({ "statements": survey.rows, "not_asked": survey.unasked }))));
+    } else {
+        let (rows_max, letters_max) = limits(arguments.all);
+        print_table(&statements::HEADING, survey.rows.iter().take(rows_max).map(|it| it.cells(letters_max)));
+    }
+    ensure!(survey.unasked.is_empty(), "could not ask {}, so any statements there are missing", survey.missing());
+    Ok(())
+}
+
+/// The oldest work comes first.
+pub async fn list(roster: &Roster, sites: &[String]) -> Survey<Client> {
+    let mut survey = ask_sites(roster, sites, LIST, |site, row, unasked| {
+        let client = Client { site: site.into(), ..serde_json::from_str(row)? };
+        unasked.extend(client.pid.is_none().then(|| client.node.clone()));
+        Ok(Some(client).filter(|client| client.pid.is_some()))
+    })
+    .await;
+    survey.rows.sort_by(|one, other| one.is_idle().cmp(&other.is_idle()).then(other.age().total_cmp(&one.age())));
+    survey
+}
+
+/// Runs `sql` at all the `sites` at once. `read` gets a site's name and one of its rows, which may name a node that was not asked.
+async fn ask_sites<T>(
+    roster: &Roster,
+    sites: &[String],
+    sql: &str,
+    read: impl Fn(&str, &str, &mut BTreeSet<String>) -> anyhow::Result<Option<T>>,
+) -> Survey<T> {
+    let ask = |site: &String| {
+        let (roster, site, sql) = (roster.clone(), site.clone(), sql.to_owned());
+        async move { (query(&roster, &site, None, &sql).await, site) }
     };
-    let (mut clients, mut unasked) = (Vec::new(), BTreeSet::new());
-    for (found, site) in sites.into_iter().map(ask).collect::<JoinSet<_>>().join_all().await {
-        match found {
-            Ok(found) => clients.extend(found),
+    let mut survey = Survey { rows: Vec::new(), unasked: BTreeSet::new(), failures: Vec::new() };
+    for (rows, site) in sites.iter().map(ask).collect::<JoinSet<_>>().join_all().await {
+        let read_all = |rows: Vec<String>| rows.iter().map(|row| read(&site, row, &mut survey.unasked)).collect();
+        match rows.and_then::<Vec<_>, _>(read_all) {
+            Ok(found) => survey.rows.extend(found.into_iter().flatten()),
             Err(error) => {
-                note!("{site}: {}", printable(&format!("{error:#}")));
-                unasked.extend(roster.members_of(&site).map(|member| member.name.clone()));
+                survey.failures.push(format!("{site}: {}", printable(&format!("{error:#}"))));
+                survey.unasked.extend(roster.members_of(&site).map(|member| member.name.clone()));
             }
         }
     }
-    unasked.extend(clients.extract_if(.., |client| client.pid.is_none()).map(|client| client.node));
-    clients.sort_by(|one, other| one.is_idle().cmp(&other.is_idle()).then(other.age().total_cmp(&one.age())));
-    (clients, unasked)
+    survey
+}
+
+impl<T> Survey<T> {
+    /// Prints why sites could not be asked, and names the nodes.
+    fn missing(&self) -> String {
+        self.failures.iter().for_each(|failure| note!("{failure}"));
+        printable(&Vec::from_iter(self.unasked.iter().cloned()).join(", "))
+    }
 }
 
 async fn stop(roster: &Roster, client: &Client, pid: i32, terminates: bool) -> anyhow::Result<()> {
@@ -166,16 +217,9 @@ async fn query(roster: &Roster, site: &str, preferred: Option<&str>, sql: &str) 
 }
 
 fn show(clients: &[Client], connected: usize, shows_all: bool) {
-    let (rows_max, letters_max) = if shows_all { (usize::MAX, usize::MAX) } else { (SHOWN_MAX, QUERY_LETTERS_MAX) };
+    let (rows_max, letters_max) = limits(shows_all);
     let heading = ["pid", "node", "role", "from", "application", "state", "for", "waits for", "statement"];
-    let rows = clients.iter().take(rows_max).map(|client| client.cells(letters_max));
-    let rows = Vec::from_iter((!clients.is_empty()).then(|| heading.map(String::from)).into_iter().chain(rows));
-    let widths: [usize; 8] =
-        std::array::from_fn(|at| rows.iter().map(|row| row[at].chars().count()).max().unwrap_or(0));
-    for [cells @ .., query] in &rows {
-        let cells = Vec::from_iter(cells.iter().zip(widths).map(|(cell, width)| format!("{cell:width$}")));
-        say!("{}  {query}", cells.join("  "));
-    }
+    print_table(&heading, clients.iter().take(rows_max).map(|client| client.cells(letters_max).into()));
     let busy = clients.iter().filter(|client| !client.is_idle()).count();
     let rest = if clients.len().min(rows_max) < connected { " --all shows every one." } else { "" };
     say!("Connections: {busy} at work, {} idle.{rest}", connected - busy);
@@ -184,8 +228,23 @@ fn show(clients: &[Client], connected: usize, shows_all: bool) {
     }
 }
 
+/// The most rows, and the most letters of a statement.
+fn limits(shows_all: bool) -> (usize, usize) {
+    if shows_all { (usize::MAX, usize::MAX) } else { (SHOWN_MAX, QUERY_LETTERS_MAX) }
+}
+
+/// With no rows it prints nothing.
+fn print_table(heading: &[&str], rows: impl Iterator<Item = Vec<String>>) {
+    let rows = Vec::from_iter([heading.iter().map(|&it| it.into()).collect()].into_iter().chain(rows));
+    let width = |at: usize| rows.iter().map(|row| row[at].chars().count()).max().unwrap_or(0);
+    let widths = Vec::from_iter((0..heading.len() - 1).map(width).chain([0]));
+    for row in rows.iter().filter(|_| rows.len() > 1) {
+        say!("{}", Vec::from_iter(row.iter().zip(&widths).map(|(cell, width)| format!("{cell:width$}"))).join("  "));
+    }
+}
+
 impl Client {
-    fn is_idle(&self) -> bool {
+    pub fn is_idle(&self) -> bool {
         self.state.as_deref() == Some("idle")
     }
 
@@ -198,6 +257,7 @@ impl Client {
         let text = |text: &Option<String>| text.clone().unwrap_or_default();
         let wait = [&self.wait_event_type, &self.wait_event].into_iter().flatten().cloned();
         let sites = self.wait_sites.as_ref().map_or(String::new(), |sites| format!(" {}", sites.join(",")));
+        let blockers = self.blocked_by.iter().flatten().map(|pid| format!(" {pid}"));
         let cell = |text: String| shortened(&text, QUERY_LETTERS_MAX);
         [
             self.pid.unwrap_or_default().to_string(),
@@ -207,7 +267,7 @@ impl Client {
             cell(text(&self.application_name)),
             cell(text(&self.state)),
             format!("{:.1} s", self.age()),
-            cell(Vec::from_iter(wait).join(":") + &sites),
+            cell(Vec::from_iter(wait).join(":") + &sites + &String::from_iter(blockers)),
             shortened(&text(&self.query), query_letters_max),
         ]
     }

@@ -1,0 +1,51 @@
+//! What a session tells its host of each run of a transaction's calls, for the statistics and the logs.
+
+use std::time::Duration;
+
+use tidemark_base::Position;
+use tidemark_executor::Answer;
+use tidemark_value::{SqlError, SqlState, sqlstate};
+
+use crate::settings::Settings;
+use crate::transaction::Results;
+
+pub struct Ran<'a> {
+    /// For the calls in order, as far as they got.
+    pub answers: &'a [Answer],
+    pub error: Option<SqlState>,
+    pub standing: Standing,
+    pub position: Option<Position>,
+    pub wait: Duration,
+    pub settings: &'a Settings,
+}
+
+/// Where a transaction stands after a run.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Standing {
+    Open,
+    Committed,
+    RolledBack,
+    InDoubt,
+}
+
+impl<'a> Ran<'a> {
+    /// `goes_on` says that the transaction can still commit, and `commits` that its client has asked for that.
+    pub(crate) fn new(
+        (results, error): (Option<&'a Results>, Option<&SqlError>),
+        (goes_on, commits): (bool, bool),
+        wait: Duration,
+        settings: &'a Settings,
+    ) -> Self {
+        let standing = match error {
+            // A function can raise any code, but only with a context.
+            Some(error) if error.code == sqlstate::STATEMENT_COMPLETION_UNKNOWN && error.context.is_none() => {
+                Standing::InDoubt
+            }
+            _ if goes_on => Standing::Open,
+            None if commits => Standing::Committed,
+            _ => Standing::RolledBack,
+        };
+        let (answers, position) = (results.map_or(&[][..], |it| &it.answers), results.map(|it| it.receipt.position));
+        Self { answers, error: error.map(|error| error.code), standing, position, wait, settings }
+    }
+}

@@ -1,0 +1,222 @@
+//! What operators are shown of a statement's text: its outline, its kind, and its words without any password.
+//!
+//! Nothing here parses, since a text may be wrong, and every statement passes through [`id`].
+
+use std::fmt::Write;
+use std::ops::Range;
+
+use crate::catalog::quoted;
+use crate::syntax::scan::{Piece, pieces};
+
+/// As for `pg_stat_activity`. Two statements that differ only after this have one outline.
+const OUTLINE_BYTES_MAX: usize = 1023;
+/// Constants shrink, so more of a text is read than is kept.
+const READ_BYTES_MAX: usize = 16 << 10;
+const LOGGED_BYTES_MAX: usize = 4096;
+const HIDDEN: &str = "<hidden>";
+
+#[derive(Clone, Copy, PartialEq)]
+enum Token {
+    Word,
+    QuotedName,
+    Constant,
+    Parameter,
+    Symbol,
+}
+
+/// The same for statements that differ only in their constants, comments, spaces and the case of their words.
+pub fn id(text: &str) -> i64 {
+    // FNV-1a, so that every node and release gives the same.
+    let mix = |hash: u64, byte: u8| (hash ^ u64::from(byte)).wrapping_mul(0x100_0000_01b3);
+    let hash = outlined(text).fold(0xcbf2_9ce4_8422_2325, |hash, (token, range)| {
+        let bytes = text.as_bytes()[range].iter().copied();
+        match token {
+            Token::Constant | Token::Parameter => mix(hash, 0),
+            Token::Word => mix(bytes.map(|byte| byte.to_ascii_lowercase()).fold(hash, mix), 1),
+            Token::QuotedName | Token::Symbol => bytes.fold(hash, mix),
+        }
+    });
+    hash.cast_signed()
+}
+
+/// The text with parameters in place of its constants, as in `pg_stat_statements`.
+pub fn outline(text: &str) -> String {
+    let parameters = outlined(text).filter(|(token, _)| *token == Token::Parameter);
+    let highest = parameters.filter_map(|(_, range)| text[range][1..].parse::<u32>().ok()).max();
+    let (mut shown, mut end, mut number) = (String::new(), 0, u64::from(highest.unwrap_or(0)));
+    for (token, range) in outlined(text) {
+        shown.extend((end > 0 && end < range.start).then_some(' '));
+        end = range.end;
+        if token == Token::Constant {
+            number += 1;
+            write!(shown, "${number}").expect("a string takes any text");
+        } else {
+            shown.push_str(&text[range]);
+        }
+    }
+    shown.truncate(shown.floor_char_boundary(OUTLINE_BYTES_MAX));
+    without_password(shown)
+}
+
+/// The first function of the user's own that a SELECT calls at its top level.
+pub fn function_called(text: &str) -> Option<String> {
+    let tokens = Vec::from_iter(outlined(text).map(|(token, range)| (token, text[range].to_ascii_lowercase())));
+    let word = |at: usize| tokens.get(at).map_or("", |(_, word)| word.as_str());
+    let mut depth = 0;
+    (0..tokens.len()).filter(|_| word(0) == "select").find_map(|at| {
+        depth += i32::from(matches!(word(at), "(" | "[")) - i32::from(matches!(word(at), ")" | "]"));
+        let (name, before) = (word(at), word(at.wrapping_sub(1)));
+        let is_call = depth == 0 && tokens[at].0 == Token::Word && word(at + 1) == "(";
+        let is_in_place = match before {
+            "." => !matches!(word(at.wrapping_sub(2)), "tidemark" | "pg_catalog"),
+            _ => matches!(before, "select" | "from" | ","),
+        };
+        let is_builtin = || {
+            tidemark_value::is_function(name)
+                || tidemark_value::is_aggregate(name)
+                || name.starts_with("pg_")
+                || name.is_ascii() && quoted(name) != name
+        };
+        (is_call && is_in_place && name.len() <= crate::NAME_BYTES_MAX && !is_builtin()).then(|| name.to_owned())
+    })
+}
+
+/// One statement on one line, with its constants, but for a role's password. Comments go, so that none can push the rest out.
+pub fn for_log(text: &str) -> String {
+    let word = |at: usize| tokens(text).nth(at).map_or(String::new(), |(_, range)| text[range].to_ascii_lowercase());
+    let is_of_role = matches!(&*word(0), "create" | "alter") && matches!(&*word(1), "role" | "user" | "group");
+    let (mut shown, mut end, mut is_after_password) = (String::new(), 0, false);
+    for (token, range) in tokens(text) {
+        let room = LOGGED_BYTES_MAX.saturating_sub(shown.len());
+        if room == 0 {
+            shown.push_str("...");
+            break;
+        }
+        let (gap, written) = (if end > 0 && end < range.start { " " } else { "" }, &text[range.clone()]);
+        end = range.end;
+        // A password can have several parts, or lack its quotes. Only the options that may follow it are shown.
+        let options = "login nologin superuser nosuperuser inherit connection limit in role group null";
+        if is_after_password && !options.split(' ').any(|option| option.eq_ignore_ascii_case(written)) {
+            if !shown.ends_with(HIDDEN) {
+                shown.extend([" ", HIDDEN]);
+            }
+            continue;
+        }
+        is_after_password &= !shown.ends_with(HIDDEN);
+        is_after_password |= is_of_role && token == Token::Word && written.eq_ignore_ascii_case("password");
+        shown.extend([gap, &written[..written.ceil_char_boundary(room)]]);
+    }
+    if is_of_role { shown } else { without_password(shown) }
+}
+
+/// Cuts any text off where it may go on to give a role's password.
+pub fn without_password(mut query: String) -> String {
+    let lower = query.to_ascii_lowercase();
+    let after = |from: usize, words: &[&str]| {
+        let is_apart = |at: usize| lower.as_bytes().get(at).is_none_or(|&it| !it.is_ascii_alphanumeric() && it != b'_');
+        let found = words.iter().flat_map(|word| lower[from..].match_indices(word));
+        let spans = found.map(|(at, word)| (from + at, from + at + word.len()));
+        spans.filter(|&(start, end)| is_apart(start.wrapping_sub(1)) && is_apart(end)).map(|(_, end)| end).min()
+    };
+    let steps: [&[&str]; 3] = [&["create", "alter"], &["role", "user", "group"], &["password"]];
+    if let Some(end) = steps.into_iter().try_fold(0, after) {
+        query.replace_range(end.., &format!(" {HIDDEN}"));
+    }
+    query
+}
+
+/// The tokens that an outline has room for.
+fn outlined(text: &str) -> impl Iterator<Item = (Token, Range<usize>)> {
+    let mut bytes = 0;
+    tokens(&text[..text.floor_char_boundary(READ_BYTES_MAX)]).take_while(move |(token, range)| {
+        let has_room = bytes < OUTLINE_BYTES_MAX;
+        bytes += if matches!(token, Token::Constant | Token::Parameter) { 3 } else { range.len() };
+        has_room
+    })
+}
+
+fn tokens(text: &str) -> impl Iterator<Item = (Token, Range<usize>)> {
+    let (bytes, mut taken, mut is_after_value) = (text.as_bytes(), 0, false);
+    let is_digit = |at: usize| bytes.get(at).is_some_and(u8::is_ascii_digit);
+    pieces(text).filter_map(move |(piece, Range { start, end })| {
+        let (token, end) = match (piece, &bytes[start..end]) {
+            _ if start < taken || piece == Piece::Blank => return None,
+            (Piece::Symbol(b'$'), _) if is_digit(end) => (Token::Parameter, number_end(bytes, end)),
+            (Piece::Symbol(b'-' | b'.'), _) if is_digit(end) && !is_after_value => {
+                (Token::Constant, number_end(bytes, end))
+            }
+            (Piece::Symbol(_), _) => (Token::Symbol, end),
+            (_, [b'0'..=b'9', ..]) => (Token::Constant, number_end(bytes, start)),
+            (_, [b'"', ..]) => (Token::QuotedName, end),
+            // The last is a comment that never ends.
+            (_, [b'\'' | b'$' | b'/', ..] | [_, b'\'', ..]) => (Token::Constant, end),
+            (_, word) if word.eq_ignore_ascii_case(b"true") || word.eq_ignore_ascii_case(b"false") => {
+                (Token::Constant, end)
+            }
+            _ => (Token::Word, end),
+        };
+        (taken, is_after_value) = (end, token != Token::Symbol || matches!(bytes[start], b')' | b']'));
+        Some((token, start..end))
+    })
+}
+
+fn number_end(bytes: &[u8], start: usize) -> usize {
+    start + bytes[start..].iter().take_while(|byte| byte.is_ascii_alphanumeric() || b"._".contains(byte)).count()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn statements_that_differ_only_in_constants_have_one_outline() {
+        let first = "SELECT book('it''s', -1.5, $2) /* till 7 */ FROM \"T\"\n WHERE a - 1 = E'\\'' AND true";
+        assert_eq!(outline(first), "SELECT book($3, $4, $2) FROM \"T\" WHERE a - $5 = $6 AND $7");
+        assert_eq!(id(first), id("select BOOK($$x$$,7,$1) from \"T\" where a-2e3='' and false"));
+        for other in ["SELECT a b", "SELECT \"AB\"", "SELECT ab + 1", "SELECT ab, 1"] {
+            assert_ne!(id(other), id("SELECT ab"), "{other}");
+        }
+        let rows = |row: &str| format!("INSERT INTO t VALUES {}", row.repeat(5000));
+        assert_eq!(id(&rows("(1, 'a'),")), id(&rows("(123456, 'é é é'),")));
+        assert_eq!(outline(&"é".repeat(20_000)), "é".repeat(511));
+    }
+
+    #[test]
+    fn a_statement_is_named_after_the_function_that_it_calls() {
+        for (text, function) in [
+            ("SELECT tidemark.request_id($1), Book($2)", Some("book")),
+            ("SELECT * FROM shop.cancel(1)", Some("cancel")),
+            ("SELECT count(*), lower(a), coalesce(f(b), 1), pg_sleep(1) FROM (VALUES (1)) t(a) WHERE a IN (1)", None),
+            ("INSERT INTO shop.notes (a) SELECT f(1)", None),
+        ] {
+            assert_eq!(function_called(text).as_deref(), function, "{text}");
+        }
+    }
+
+    #[test]
+    fn the_log_shows_all_of_a_role_but_its_password() {
+        for password in ["'se cret'", "'se'\n'cret'", "U&'secret' UESCAPE '!'", "$a$secret$a$", "secret", "\"secret\""]
+        {
+            let text = format!("create /* secret */ USER a PASSWORD {password} SUPERUSER IN ROLE b");
+            assert_eq!(for_log(&text), "create USER a PASSWORD <hidden> SUPERUSER IN ROLE b");
+            assert!(!outline(&text).contains("cret"), "{}", outline(&text));
+        }
+        assert_eq!(for_log("ALTER ROLE password PASSWORD 'x"), "ALTER ROLE password <hidden>");
+        assert_eq!(for_log("ALTER ROLE password LOGIN PASSWORD 'x'"), "ALTER ROLE password LOGIN <hidden>");
+        assert_eq!(for_log("DO $$ CREATE ROLE a PASSWORD 'x' $$"), "DO $$ CREATE ROLE a PASSWORD <hidden>");
+        assert_eq!(
+            for_log(&format!("DELETE /*{}*/ FROM t WHERE a = 'b'", " ".repeat(1 << 16))),
+            "DELETE FROM t WHERE a = 'b'"
+        );
+        assert!(for_log(&"'é', ".repeat(1 << 16)).len() < LOGGED_BYTES_MAX + 8);
+    }
+
+    #[test]
+    fn only_a_role_s_password_is_hidden() {
+        let shown = |query: &str| without_password(query.into());
+        assert_eq!(shown("BEGIN; alter\nUSER a Password'x'; END"), "BEGIN; alter\nUSER a Password <hidden>");
+        for query in ["CREATE TABLE users (password text)", "SELECT created, role, password FROM accounts"] {
+            assert_eq!(shown(query), query);
+        }
+    }
+}
