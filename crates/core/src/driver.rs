@@ -32,6 +32,16 @@ use crate::{
 pub struct Message(pub(crate) Body);
 
 impl Message {
+    /// A word for counting messages by.
+    pub fn kind(&self) -> &'static str {
+        match self.0 {
+            Body::Ping(_) => "pings",
+            Body::Packet(_) => "packets",
+            Body::Survey(_) | Body::Detoured(_) => "probes",
+            _ => "others",
+        }
+    }
+
     /// Its first sender and its last receiver, if it is on a detour. An injected cut may hold for those too.
     pub fn detour_ends(&self) -> Option<(NodeId, NodeId)> {
         let Body::Detoured(detoured) = &self.0 else { return None };

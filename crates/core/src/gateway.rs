@@ -64,6 +64,8 @@ struct Open {
     leaders: u32,
     /// Whether the site has prepared it as a change of the schema, and then made the number void.
     was_given_up: bool,
+    /// Whether its last leader has had it in a queue that moves.
+    was_queued: bool,
 }
 
 struct Undecided {
@@ -129,6 +131,7 @@ impl Gateway {
             last_term: None,
             leaders: 0,
             was_given_up: false,
+            was_queued: false,
         });
     }
 
@@ -164,6 +167,7 @@ impl Gateway {
             match self.sent.get_mut(&sequence).map(|sent| &mut sent.open) {
                 Some(open) if open.is_cancelled => cancellations.push(GatewayMessage::Cancel { sequence }),
                 Some(open) if open.request.timeout.is_none() => {
+                    open.was_queued = true;
                     open.deadline = open.deadline.max(now + self.context.tuning.timeouts.wait_max);
                 }
                 _ => {}
@@ -173,9 +177,13 @@ impl Gateway {
     }
 
     /// The log has reached `term`, so the outcomes of earlier terms are all in.
-    pub fn note_term(&mut self, term: Term) {
+    pub fn note_term(&mut self, now: Moment, term: Term) {
         while let Some(first) = self.sent.first_entry().filter(|first| first.get().term < term) {
-            self.held.push_back(first.remove().open);
+            let mut open = first.remove().open;
+            if std::mem::take(&mut open.was_queued) {
+                open.deadline = open.deadline.max(now + self.context.tuning.timeouts.wait_max);
+            }
+            self.held.push_back(open);
         }
     }
 

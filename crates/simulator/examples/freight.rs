@@ -3,9 +3,11 @@
 //! The timers are the real ones, and the sites choose their lanes themselves. CPU is free, so the waits are those of the
 //! links, the syncs and the protocol. The only fault on offer is one sick port. Every answer is checked, as in any other run.
 
-use std::collections::BTreeMap;
+use std::cell::RefCell;
+use std::collections::{BTreeMap, BTreeSet};
 use std::error::Error;
 use std::path::PathBuf;
+use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -13,7 +15,7 @@ use clap::Parser;
 use rand::distr::weighted::WeightedIndex;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use tidemark_base::{Fragment, LanePolicy, NodeId, TableId, encoding};
+use tidemark_base::{Fragment, LanePolicy, Mode, NodeId, TableId, encoding};
 use tidemark_core::Outcome;
 use tidemark_plan::Cluster;
 use tidemark_simulator::{Fault, Mix, Observation, Op, Place, Simulation, Violation, counter_up_to};
@@ -55,6 +57,12 @@ struct Arguments {
     /// Shows the first site's lanes and tides after each second of the warm-up.
     #[arg(long)]
     watch: bool,
+    /// Counts the messages between ports while the waits are measured.
+    #[arg(long)]
+    messages: bool,
+    /// Leaves out the heal and the check of the whole history, which take minutes with many ports.
+    #[arg(long)]
+    unjudged: bool,
     /// Simulated seconds before those that are measured.
     #[arg(long, default_value_t = 12)]
     warmup: u32,
@@ -117,7 +125,13 @@ fn measure(cluster: &Cluster, arguments: &Arguments) -> Result<(), Violation> {
     }
     let first = sent.len();
     set_health(&mut simulation, arguments, false)?;
+    let counts = count_messages(&mut simulation);
     sent.extend(terminals.send_for(&mut simulation, arguments.seconds)?);
+    if arguments.messages {
+        let describe = |(kind, count): (_, &u32)| format!(" {kind} {};", count / arguments.seconds);
+        println!("a second:{}", counts.borrow().iter().map(describe).collect::<String>());
+        println!("copies' age in ms, mean/most: {}", describe_ages(&mut simulation, &mut terminals)?);
+    }
     set_health(&mut simulation, arguments, true)?;
     let status = simulation
         .leader(simulation.placement().site_at(0))
@@ -134,7 +148,38 @@ fn measure(cluster: &Cluster, arguments: &Arguments) -> Result<(), Violation> {
     for (second, sent) in later.iter().enumerate() {
         println!("  from {second} s after:{}", describe_waits(&mut simulation, sent, false)?);
     }
-    simulation.finish().map(drop)
+    if arguments.unjudged { Ok(()) } else { simulation.finish().map(drop) }
+}
+
+/// By kind. A *burst* is the messages that follow each other on one link, which a server writes to its socket at once.
+fn count_messages(simulation: &mut Simulation) -> Rc<RefCell<BTreeMap<&'static str, u32>>> {
+    let counts = Rc::new(RefCell::new(BTreeMap::new()));
+    let (shared, mut sender, mut receivers) = (counts.clone(), None, BTreeSet::new());
+    simulation.tap_with_detours(move |from, to, message| {
+        if sender.replace(from) != Some(from) {
+            receivers.clear();
+        }
+        if from.site != to.site {
+            let mut counts = shared.borrow_mut();
+            *counts.entry(message.kind()).or_default() += 1;
+            *counts.entry("bursts").or_default() += u32::from(receivers.insert(to));
+        }
+    });
+    counts
+}
+
+/// Of the copies of `sailings`, over the next second.
+fn describe_ages(simulation: &mut Simulation, terminals: &mut Terminals) -> Result<String, Violation> {
+    let mut ages = Vec::new();
+    for _ in 0..29 {
+        terminals.send_until(simulation, simulation.now() + Duration::from_millis(37))?;
+        let statuses = terminals.ports.iter().filter_map(|port| simulation.status(port.nodes[0]));
+        let copies = statuses
+            .flat_map(|status| status.copies)
+            .filter(|it| it.table.as_deref() == Some("sailings") && it.mode != Mode::Own);
+        ages.extend(copies.map(|copy| copy.lag_ms));
+    }
+    Ok(format!("{}/{}", ages.iter().sum::<u64>() / ages.len().max(1) as u64, ages.iter().max().unwrap_or(&0)))
 }
 
 fn set_health(simulation: &mut Simulation, arguments: &Arguments, is_well: bool) -> Result<(), Violation> {
@@ -196,7 +241,7 @@ impl<'a> Terminals<'a> {
         let placement = simulation.placement();
         let port = |site| {
             let name = placement.site_name(site).to_owned();
-            let having = |lists: &BTreeMap<String, std::collections::BTreeSet<String>>| -> Vec<_> {
+            let having = |lists: &BTreeMap<String, BTreeSet<String>>| -> Vec<_> {
                 lists.iter().filter(|(_, sites)| sites.contains(&name)).map(|(owner, _)| owner.clone()).collect()
             };
             let partners = Some(having(&cluster.copies["sailings"])).filter(|it| !it.is_empty());
@@ -210,16 +255,22 @@ impl<'a> Terminals<'a> {
     }
 
     fn load(&self, simulation: &mut Simulation) -> Result<(), Violation> {
+        let mut ids = Vec::new();
         for port in &self.ports {
             let places = ["berth_plans", "sailings"].map(|table| place(simulation, table, &port.name));
             let rows = places.into_iter().flat_map(|place| (0..=u8::MAX).map(move |key| Op::put(place, key)));
-            simulation.write(port.nodes[0], rows.collect())?;
+            ids.push(simulation.submit(port.nodes[0], rows.collect())?);
         }
+        ids.into_iter().try_for_each(|id| simulation.await_outcome(id).map(drop))?;
         simulation.run_for(Duration::from_secs(1))
     }
 
     fn send_for(&mut self, simulation: &mut Simulation, seconds: u32) -> Result<Vec<Sent>, Violation> {
-        let (end, mut sent) = (simulation.now() + Duration::from_secs(seconds.into()), Vec::new());
+        self.send_until(simulation, simulation.now() + Duration::from_secs(seconds.into()))
+    }
+
+    fn send_until(&mut self, simulation: &mut Simulation, end: Duration) -> Result<Vec<Sent>, Violation> {
+        let mut sent = Vec::new();
         let mean_gap = Duration::from_secs(1) / self.arguments.rate;
         while simulation.now() < end {
             let (node, kind, ops) = self.draw(simulation);

@@ -111,6 +111,9 @@ pub struct Ping {
     /// It counts from when the ping that `reply` echoes was sent, and replaces any earlier one.
     #[n(14)]
     pub assurance: Option<Assurance>,
+    /// Asks for a ping at every beat.
+    #[cbor(n(15), default)]
+    pub is_hurried: bool,
 }
 
 /// A writer's word to a holder that, for a while, it answers no write that the holder has not confirmed.

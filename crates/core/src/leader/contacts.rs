@@ -6,7 +6,7 @@ mod clock_offset;
 mod interest;
 mod pings;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -28,6 +28,9 @@ pub(super) struct Contacts {
     context: Arc<Context>,
     term: Term,
     sites: BTreeMap<SiteId, Contact>,
+    /// Those to ping in the next poll, and those that must be pinged between beats.
+    due: BTreeSet<SiteId>,
+    far: Vec<SiteId>,
     interest: Interest,
     assurances: Assurances,
 }
@@ -56,11 +59,16 @@ struct Contact {
     relayed: (Term, Moment),
     /// See [`Contacts::take_in_order`].
     taken: (Term, Moment),
-    is_ping_due: bool,
+    /// The ticks of its writes whose answers wait to hear that reads here see them. They rise.
+    awaited: VecDeque<Tick>,
     interest: Vec<Fragment>,
     pinged_at: Moment,
     /// Until when this site has business with it beyond the stream.
     busy_until: Moment,
+    /// Whether it has with this one, by its last ping.
+    is_hurried: bool,
+    /// The runs that have needed it as an eager peer. The count fades at each beat.
+    recent_writes: f32,
     assurances: Exchanged,
 }
 
@@ -119,8 +127,8 @@ impl Contacts {
         let inherited_until = now + context.tuning.timeouts.assurance_at_writer();
         let given = Assurances { floor: clock, recent: VecDeque::new(), late: None, inherited_until };
         let neighbours = context.plan.neighbours(context.site);
-        let mut contacts =
-            Self { context, term, sites: BTreeMap::new(), interest: Interest::default(), assurances: given };
+        let (sites, due, far, interest) = Default::default();
+        let mut contacts = Self { context, term, sites, due, far, interest, assurances: given };
         for site in neighbours {
             let answered_at = now + contacts.context.plan.round_trip(contacts.context.site, site);
             contacts.need(now, site);
@@ -135,6 +143,8 @@ impl Contacts {
     pub fn replan(&mut self, context: Arc<Context>, now: Moment) {
         let neighbours = context.plan.neighbours(context.site);
         self.sites.retain(|&site, _| context.placement().has_site(site));
+        self.due.retain(|&site| context.placement().has_site(site));
+        self.far.clear();
         self.interest.retain(|fragment| context.holding(fragment).is_some());
         self.context = context;
         for contact in self.sites.values_mut() {
@@ -153,24 +163,34 @@ impl Contacts {
 
     /// Makes sure that `site` is being pinged until then.
     pub fn need_until(&mut self, now: Moment, site: SiteId, until: Moment) {
-        self.watch_until(now, site, until);
-        self.contact(site).busy_until = until;
+        self.watch_until(now, site, until).busy_until = until;
     }
 
-    /// The same, at the slower pace of a neighbour with which there is no business but the stream.
-    fn watch_until(&mut self, now: Moment, site: SiteId, until: Moment) {
-        let round_trip = self.context.plan.round_trip(self.context.site, site);
-        // A change of schema calls every site at once, so the handshakes also wait for each other.
-        let time_to_connect = CONNECTING_ROUND_TRIPS * round_trip + self.context.tuning.timeouts.silence;
-        let silence = self.context.tuning.timeouts.silence;
-        let contact = self.contact(site);
+    /// A run needs `site` as an eager peer.
+    pub fn need_for_write(&mut self, now: Moment, site: SiteId) {
+        self.watch(now, site).recent_writes += 1.0;
+    }
+
+    /// As [`Self::need`], at the slower pace of a neighbour with which there is no business but the stream.
+    fn watch(&mut self, now: Moment, site: SiteId) -> &mut Contact {
+        self.watch_until(now, site, now + 2 * self.context.tuning.timeouts.wait_max)
+    }
+
+    fn watch_until(&mut self, now: Moment, site: SiteId, until: Moment) -> &mut Contact {
+        let contact = self.sites.entry(site).or_default();
         if now >= contact.needed_until {
+            let round_trip = self.context.plan.round_trip(self.context.site, site);
+            let silence = self.context.tuning.timeouts.silence;
+            // A change of schema calls every site at once, so the handshakes also wait for each other.
+            let time_to_connect = CONNECTING_ROUND_TRIPS * round_trip + silence;
             // It has had no chance to answer yet.
             let is_connected = contact.heard.as_ref().is_some_and(|heard| now.since(heard.at) < silence);
             let connected_at = if is_connected { now } else { now + time_to_connect };
-            (contact.answered_at, contact.is_ping_due) = (connected_at + round_trip, true);
+            contact.answered_at = connected_at + round_trip;
+            self.due.insert(site);
         }
         contact.needed_until = contact.needed_until.max(until);
+        contact
     }
 
     /// Needs each site that has yet to confirm part of this site's stream, or to lift a fence here.
@@ -178,14 +198,14 @@ impl Contacts {
         self.interest.forget_old(&self.context, now);
         let owed = state.outbox.holders.iter().filter(|(_, holder)| holder.addressed > holder.confirmed);
         for site in owed.map(|(&site, _)| site).chain(state.frontier.inboxes.fencing()) {
-            self.need(now, site);
+            self.watch(now, site);
         }
         // The packets that keep a stream alive carry marks, which is all that the report copies of a home's tables need.
         // But only a holder's replies tell which of its nodes leads, where it stands, and that it is there at all.
         if state.frontier.is_home(self.context.placement(), self.context.site) {
-            let (own, until) = (self.context.site, now + 2 * self.context.tuning.timeouts.wait_max);
+            let own = self.context.site;
             for site in self.context.placement().sites().filter(|&site| site != own) {
-                self.watch_until(now, site, until);
+                self.watch(now, site);
             }
         }
     }
@@ -199,9 +219,7 @@ impl Contacts {
 
     /// A transaction that can write has read from `fragment`.
     pub fn note_read(&mut self, now: Moment, fragment: Fragment) {
-        for writer in self.interest.note_read(&self.context, now, fragment) {
-            self.sites.entry(*writer).or_default().is_ping_due = true;
-        }
+        self.due.extend(self.interest.note_read(&self.context, now, fragment));
     }
 
     /// Whether the writers at `peer` may be reading `fragment`. Until it has said, they may.
@@ -217,11 +235,11 @@ impl Contacts {
     }
 
     pub fn ping_soon(&mut self, site: SiteId) {
-        self.contact(site).is_ping_due = true;
+        self.due.insert(site);
     }
 
     pub fn ping_all_soon(&mut self, now: Moment) {
-        self.sites.values_mut().for_each(|contact| contact.is_ping_due |= contact.is_active(now));
+        self.due.extend(self.sites.iter().filter(|(_, contact)| contact.is_active(now)).map(|(&site, _)| site));
     }
 
     /// Pings `site` for a while, without waiting for any answer.

@@ -395,6 +395,7 @@ impl Leader {
             self.wake_at = self.wake_at.min(self.pending.seal_at(host.entry_interval));
         }
         let is_beat = host.now >= self.beat_at;
+        self.sender.note_marks(host.replica.state.frontier.own.marks, &self.clocks, is_beat);
         if is_beat {
             self.beat_at = host.now + self.context.tuning.timeouts.heartbeat;
             self.contacts.need_those_with_business(host.now, &host.replica.state);
@@ -403,6 +404,11 @@ impl Leader {
         if self.schema.publish(host, &self.contacts, &self.pending)? && host.can_propose && !self.is_adopting {
             self.wake_at = host.now;
         }
+        for holder in self.sender.begin_reseeds(host, self.pending.next_index()) {
+            self.with_scheduler(host, |scheduler, env| scheduler.give_up_on(env, holder));
+        }
+        self.sender.settle_doubt(host.replica.state.applied.index, self.pending.next_index())?;
+        let has_more = self.sender.send(host, &mut self.contacts, is_beat)?;
         // Under load that is more recent than what the members' heartbeats show.
         host.majority_at = host.majority_at.max(self.pending.backed_at);
         let (now, replica) = (host.now, host.replica);
@@ -411,11 +417,6 @@ impl Leader {
             ..self.readiness.report(now, site, replica, &self.sender, contacts)
         };
         self.contacts.ping(host, &self.pending.frontier, self.clocks.tides.timetable.news(), report, is_beat);
-        for holder in self.sender.begin_reseeds(host, self.pending.next_index()) {
-            self.with_scheduler(host, |scheduler, env| scheduler.give_up_on(env, holder));
-        }
-        self.sender.settle_doubt(host.replica.state.applied.index, self.pending.next_index())?;
-        let has_more = self.sender.send(host, &self.contacts, &self.clocks, is_beat)?;
         self.wake_at =
             self.wake_at.min(self.fills.poll(host, &self.contacts, &self.sender, self.scheduler.has_work())?);
         self.wake_at = self.wake_at.min(if has_more {
@@ -433,6 +434,11 @@ impl Leader {
 
     pub fn touches(&self, now: Moment) -> Vec<Touch> {
         self.contacts.touches(now)
+    }
+
+    /// The way to `site` is a detour. With slower pings, that could seem to have failed.
+    pub fn note_detour(&mut self, now: Moment, site: SiteId) {
+        self.contacts.hurry(now, site);
     }
 
     /// Messages go to `site` by another way from now on, and those that were under way are probably lost.

@@ -35,7 +35,7 @@ impl Leader {
         let is_genuine = inbox.stream_id.is_none_or(|stream_id| stream_id == packet.stream_id);
         let Some(after) = destination.after.filter(|_| is_genuine) else { return };
         if after > inbox.received {
-            return self.contacts.note_gap(writer, packet.sent);
+            return self.contacts.note_gap(host.now, writer, packet.sent);
         }
         let has_news =
             packet.through > inbox.received || packet.marks.raised_to(inbox.promises.marks) != inbox.promises.marks;
@@ -67,11 +67,7 @@ impl Leader {
         }
         let Packet { stream_id, through, marks, tide, tenure, .. } = packet;
         self.clocks.tides.note_announcement(writer, marks.early, tide);
-        if let Some(late) =
-            self.clocks.late.as_mut().filter(|_| items.iter().any(|item| matches!(item, Item::Update(_))))
-        {
-            late.note_activity(host.now);
-        }
+        self.contacts.note_received(writer, &items);
         let sent = is_dropping.then_some(packet.sent);
         self.pending.record(Event::Receive { writer, stream_id, items, through, marks, tenure, sent });
         self.scheduler.note_mark(writer);

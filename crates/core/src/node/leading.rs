@@ -68,6 +68,7 @@ impl Node {
         for site in self.detours.lead(now, || leader.touches(now), &mut self.outbox) {
             leader.note_new_way(now, site, &self.replica);
         }
+        self.detours.in_use(now).for_each(|(site, _)| leader.note_detour(now, site));
     }
 
     /// Why a site that has a leader has not begun to serve, or serves no more.

@@ -364,7 +364,7 @@ impl Node {
                 None if data.is_empty() => Vec::new(),
                 None => decode_sharing(&data)?,
             };
-            self.gateway.note_term(id.term);
+            self.gateway.note_term(now, id.term);
             for event in &events {
                 if let Event::Found(stream_id) = event {
                     self.consensus.identify(LogId(stream_id.0))?;

@@ -30,13 +30,15 @@ impl View {
     pub(crate) fn copies(&self, now: Moment) -> Vec<CopyStatus> {
         let placement = self.context.placement();
         let describe = |(layout, owner, holding): (_, _, &Holding)| {
-            // One layout's tables differ only in their fences, so the oldest of its writers' stands for all.
+            // One layout's tables differ only in their fences and lanes, so the oldest of its writers' stands for all.
             let is_here = |span: &Span| span.fragment().table.layout == layout && span.fragment().owner == owner;
             let fences =
                 placement.writers(owner).iter().flat_map(|&writer| self.frontier.inbox(writer).promises.fences.iter());
             let fenced = fences.flat_map(|fence| fence.spans.iter().filter(|span| is_here(span)).map(Span::fragment));
-            let fragments =
-                fenced.chain([Fragment { table: TableId { layout, serial: 0 }, owner }]).collect::<BTreeSet<_>>();
+            let late = placement.writers(owner).iter().flat_map(|&it| self.frontier.inbox(it).promises.late.keys());
+            let late = late.copied().filter(|it| it.table.layout == layout && it.owner == owner);
+            let any = Fragment { table: TableId { layout, serial: 0 }, owner };
+            let fragments = fenced.chain(late).chain([any]).collect::<BTreeSet<_>>();
             let lags = fragments.into_iter().filter_map(|fragment| Some(self.copy_state(now, fragment)?.lag_ms));
             CopyStatus {
                 table: placement.layout_name(layout).map(str::to_owned),

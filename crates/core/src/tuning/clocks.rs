@@ -8,7 +8,7 @@ pub struct ClockTuning {
     pub mark_interval: Duration,
     /// ...and otherwise of about this. Every step is a log entry at every site.
     pub idle_mark_interval: Duration,
-    /// A busy site sends its late and summary marks about this often.
+    /// A busy site sends its late and summary marks about this often. Reads that follow a write wait for half of it.
     pub late_mark_interval: Duration,
     /// What is allowed, beyond the link's delay, for a mark to be committed, sent and taken in.
     pub late_slack: Duration,
@@ -35,7 +35,7 @@ impl Default for ClockTuning {
         Self {
             mark_interval: Duration::from_millis(10),
             idle_mark_interval: Duration::from_millis(60),
-            late_mark_interval: Duration::from_millis(20),
+            late_mark_interval: Duration::from_millis(25),
             late_slack: Duration::from_millis(20),
             lead_max: Duration::from_millis(1200),
             answer_margin: Duration::from_millis(2),

@@ -321,19 +321,20 @@ fn change_what_only_the_old_summary_shows() -> Script {
 
 #[test]
 fn a_reseed_in_the_middle_of_a_sell_out_brings_the_fence() -> Script {
-    reseed_while_selling_out()?;
-    let broken = Mistake::ReseedDropsAnnouncedFences.plant(reseed_while_selling_out);
+    let at_each_moment = || (0..4).try_for_each(|step| reseed_while_selling_out(millis(1000 + 30 * step)));
+    at_each_moment()?;
+    let broken = Mistake::ReseedDropsAnnouncedFences.plant(at_each_moment);
     assert_eq!(broken.expect_err("no reseed ended inside a sell-out").concern, Concern::Serializability);
     Ok(())
 }
 
 /// Each of several rows is always about to sell out or to get room again, so the reseed ends with fences open.
-fn reseed_while_selling_out() -> Script {
+fn reseed_while_selling_out(cut_for: Duration) -> Script {
     let mut mix = mix();
     mix.tuning.sizes.stream_bytes_max = 3000;
     let mut cluster = start_on(mix)?;
     cluster.separate(members(LOW), everyone_but(LOW))?;
-    cluster.run_for(millis(1000))?;
+    cluster.run_for(cut_for)?;
     let slots = place(&cluster, "slots", TOP);
     for key in 10..60 {
         cluster.write(members(TOP)[0], vec![Op::Put { place: slots, key, padding: 100 }])?;
@@ -388,6 +389,8 @@ fn each_stalled_mark_keeps_a_snapshot_for_its_readers() -> Script {
     mix.collection = 0.2;
     let mut cluster = start_on(mix)?;
     let (reader, notes) = (members(LOW)[0], place(&cluster, "notes", LOW));
+    // A quiet site's summary mark may stand at its early mark.
+    keep_booking(&mut cluster, millis(500))?;
     cluster.separate(members(TOP), everyone_but(TOP))?;
     let mut written = Vec::new();
     for _ in 0..400 {

@@ -156,10 +156,12 @@ fn a_new_site_has_every_change_of_the_schema_before_it_serves() -> Script {
             assert!(matches!(cluster.write(members(MIDDLE)[0], change.clone())?, Outcome::Finished(_)));
         }
         // It hears all about the placement, but of no decision about the schema.
-        let mut harmless = BTreeMap::new();
-        cluster.tap(move |from, to, message| match to.site == LOW && format!("{message:?}").contains("Decided") {
-            true => *message = harmless.get(&(from, to)).cloned().expect("a ping has come before"),
-            false => drop(harmless.insert((from, to), message.clone())),
+        // A node ignores another site's messages between members.
+        let mut harmless = None;
+        cluster.tap(move |_, to, message| match format!("{message:?}") {
+            text if to.site == LOW && text.contains("Decided") => *message = harmless.clone().expect("members talk"),
+            text if text.starts_with("Message(Member") => harmless = Some(message.clone()),
+            _ => {}
         });
         let number = cluster.change_plan(TOP, &last);
         let is_settled = |it: &Simulation| it.stage_at(LOW) == Some((number, Stage::Settled));

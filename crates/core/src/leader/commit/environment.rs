@@ -57,7 +57,7 @@ impl Environment<'_> {
 
     /// Notes the eager peers that a run needs and the copy that it lacks, and refuses it if either is known to be lost.
     pub fn check_peers(&mut self, it: &mut Transaction, peers: &Sites, limit: Option<Limit>) -> Result<(), Decision> {
-        peers.iter().for_each(|&peer| self.contacts.need(self.now, peer));
+        peers.iter().for_each(|&peer| self.contacts.need_for_write(self.now, peer));
         it.peers.clone_from(peers);
         it.limit = limit;
         self.outlook().hopeless(it).map_or(Ok(()), |refusal| Err(Decision::End(Outcome::Refused(refusal))))

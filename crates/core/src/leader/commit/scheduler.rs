@@ -128,7 +128,7 @@ impl Scheduler {
         if let Some(outcome) = refusal.map(Outcome::Refused) {
             return env.pending.record(Event::Conclude { origin, outcome, is_spreading: false });
         }
-        env.clocks.late.iter_mut().for_each(|late| late.note_activity(env.now));
+        env.clocks.late.iter_mut().for_each(|late| late.note_activity());
         let is_prefetched = env.view.store.is_waiting_for_disk()
             || env.is_thread_busy
             || self.admission.is_busy(open)

@@ -1,12 +1,15 @@
 //! The pings that leaders exchange. Each echoes the other's latest, which proves the link both ways, and says how far
 //! the other's stream has got here.
+//!
+//! A ping goes with a packet if it can, so that the peer is woken once for both. Otherwise one goes at every other beat, and sooner only
+//! if something waits for it. Between beats, no other contact is looked at.
 
 use std::time::Duration;
 
 use tidemark_base::{Moment, NodeId, SiteId, Tick};
 use tidemark_wire::change::PlacementReport;
 use tidemark_wire::message::{Acquaintance, Body, Ping, Progress, Reply, TimetableNews};
-use tidemark_wire::promises::Sites;
+use tidemark_wire::stream::Item;
 
 use super::{Contact, Contacts, Heard};
 use crate::leader::Host;
@@ -14,10 +17,50 @@ use crate::read::Sight;
 use crate::site::Frontier;
 use crate::{Output, Term, Tuning};
 
+/// Any more of a site's awaited writes are reported together with the last.
+const AWAITED_MAX: usize = 16;
+/// With this many writes to a beat that need a peer, the two ping at every beat. A detour is then found up to a beat sooner, and a link
+/// that suddenly slows delays fewer writes.
+const HURRIED_FROM: f32 = 1.5;
+/// What is left of that count after each beat.
+const FADING: f32 = 0.875;
+
 impl Contacts {
-    pub fn note_gap(&mut self, writer: SiteId, sent: (Term, Moment)) {
+    /// Has the next few pings, in both directions, go at every beat.
+    pub fn hurry(&mut self, now: Moment, site: SiteId) {
+        let until = now + 2 * self.context.tuning.timeouts.heartbeat;
+        let contact = self.contact(site);
+        contact.busy_until = contact.busy_until.max(until);
+    }
+
+    /// The stream stands until its writer hears of this.
+    pub fn note_gap(&mut self, now: Moment, writer: SiteId, sent: (Term, Moment)) {
+        self.hurry(now, writer);
         let contact = self.contact(writer);
         contact.gap = contact.gap.max(sent);
+    }
+
+    /// A packet is going to `site`'s leader in this poll.
+    pub fn note_packet(&mut self, now: Moment, site: SiteId) {
+        let least = self.context.tuning.timeouts.heartbeat * 4 / 5;
+        if self.sites.get(&site).is_some_and(|it| it.is_active(now) && now.since(it.pinged_at) >= least) {
+            self.due.insert(site);
+        }
+    }
+
+    /// These have come in `writer`'s stream. The answer to any write that is not to a late table waits for a ping from here.
+    pub fn note_received(&mut self, writer: SiteId, items: &[Item]) {
+        let Contact { awaited, assurances, .. } = self.contact(writer);
+        let late = assurances.received.as_ref().map_or(&[][..], |(assurance, _)| &assurance.late);
+        for item in items {
+            if let Item::Update(update) = item
+                && update.fragments().any(|it| !late.contains(&it.table.layout))
+                && awaited.back().is_none_or(|&last| last < update.position.tick)
+            {
+                awaited.truncate(AWAITED_MAX - 1);
+                awaited.push_back(update.position.tick);
+            }
+        }
     }
 
     pub fn note_relayed(&mut self, writer: SiteId, sent: (Term, Moment)) {
@@ -29,17 +72,22 @@ impl Contacts {
     pub fn hear<'a>(&mut self, now: Moment, wall: Tick, from: NodeId, ping: &'a Ping) -> Option<&'a Progress> {
         let (term, silence) = (self.term, self.context.tuning.timeouts.silence);
         let assured_for = self.context.tuning.timeouts.assurance();
-        let contact = self.contact(from.site);
+        let contact = self.sites.entry(from.site).or_default();
         let previous = contact.heard.as_ref().map(|heard| (heard.term, heard.sent));
         if previous.is_some_and(|previous| (ping.term, ping.sent) < previous) {
             return None;
         }
         let is_new_leader = previous.is_none_or(|(term, _)| term < ping.term);
         let is_calling = ping.wants_reply && !contact.is_active(now);
-        contact.is_ping_due |= is_new_leader || is_calling;
+        // After a break, as when a detour has been found, its writes may be close to being refused.
+        let usual_gap = self.context.tuning.timeouts.heartbeat * 5 / 2;
+        let ends_break = contact.heard.as_ref().is_some_and(|heard| now.since(heard.at) >= usual_gap);
+        if is_new_leader || is_calling || ends_break && ping.wants_reply {
+            self.due.insert(from.site);
+        }
         contact.heard = Some(Heard { leader: from, term: ping.term, sent: ping.sent, at: now });
         contact.interest.clone_from(&ping.interest);
-        contact.schema_in_force = ping.schema_in_force;
+        (contact.schema_in_force, contact.is_hurried) = (ping.schema_in_force, ping.is_hurried);
         if ping.wants_reply {
             contact.wanted_until = now + 2 * silence;
         }
@@ -74,23 +122,20 @@ impl Contacts {
         let (now, heartbeat) = (host.now, self.context.tuning.timeouts.heartbeat);
         // A stream id that is not committed yet could still be replaced by another.
         let Some(stream_id) = host.replica.view.frontier.stream_id else { return };
-        let mut due = Sites::new();
-        for (&site, contact) in &mut self.sites {
-            let has_fences =
-                !pending.inbox(site).promises.fences.is_empty() || !pending.inbox(site).promises.late.is_empty();
-            if std::mem::take(&mut contact.is_ping_due)
-                || is_beat && contact.is_due_at_beat(now, has_fences, heartbeat)
-                || contact.is_due_between_beats(now, &self.context.tuning)
-            {
-                contact.pinged_at = now;
-                due.push(site);
-            }
-        }
-        if due.is_empty() {
+        let is_due = |it: &Contact| now.since(it.pinged_at) >= it.ping_interval(now, &self.context.tuning);
+        self.due.extend(self.far.iter().filter(|site| is_due(&self.sites[site])));
+        if self.due.is_empty() && !is_beat {
             return;
         }
         let sight = sight(host);
-        for site in due {
+        let visible_through = |site| host.replica.view.frontier.inbox(site).promises.marks.late.min(sight.through);
+        if is_beat {
+            self.find_due(now, visible_through);
+        }
+        for site in std::mem::take(&mut self.due) {
+            let contact = self.contact(site);
+            contact.pinged_at = now;
+            contact.awaited.retain(|&tick| tick > visible_through(site));
             let assurance = self.assure(now, site);
             let contact = &self.sites[&site];
             let (state, stored) = (&host.replica.state, &host.replica.view.frontier);
@@ -114,6 +159,7 @@ impl Contacts {
                 schema: state.frontier.changes.adopted,
                 schema_in_force: stored.changes.in_force_at(stored.present()),
                 assurance,
+                is_hurried: contact.is_busy(now),
             };
             // A site that has gone quiet may have a new leader.
             let current = contact.heard.as_ref().filter(|heard| now.since(heard.at) < 4 * heartbeat);
@@ -122,24 +168,37 @@ impl Contacts {
             host.outputs.extend(nodes.map(|node| Output::send(node, Body::Ping(Box::new(ping.clone())))));
         }
     }
+
+    /// At a beat: finds those that cannot wait for the next.
+    fn find_due(&mut self, now: Moment, visible_through: impl Fn(SiteId) -> Tick) {
+        let heartbeat = self.context.tuning.timeouts.heartbeat;
+        self.far.clear();
+        for (&site, contact) in self.sites.iter_mut().filter(|(_, contact)| contact.is_active(now)) {
+            contact.recent_writes *= FADING;
+            let interval = contact.ping_interval(now, &self.context.tuning);
+            if interval < heartbeat {
+                self.far.push(site);
+            } else if now.since(contact.pinged_at) + heartbeat * 9 / 10 >= interval
+                || contact.awaited.front().is_some_and(|&tick| tick <= visible_through(site))
+            {
+                self.due.insert(site);
+            }
+        }
+    }
 }
 
 impl Contact {
-    /// Whether a beat should bring it a ping. A writer with fences or late fragments here needs recent proof that it is heard. For the
-    /// rest, every other beat will do.
-    fn is_due_at_beat(&self, now: Moment, has_fences: bool, heartbeat: Duration) -> bool {
-        let needs_every_beat = has_fences || now < self.busy_until;
-        self.is_active(now) && (needs_every_beat || now.since(self.pinged_at) >= heartbeat * 3 / 2)
+    /// A write needs proof from within [`crate::tuning::Timeouts::silence`]. That is already a round trip old when it comes, has
+    /// waited for a ping at each end, and must leave a beat for the other site's doubt. Both ends see the same round trip.
+    fn ping_interval(&self, now: Moment, tuning: &Tuning) -> Duration {
+        let (heartbeat, silence) = (tuning.timeouts.heartbeat, tuning.timeouts.silence);
+        let most = if self.is_busy(now) || self.is_hurried { heartbeat } else { 2 * heartbeat };
+        let round_trip = self.round_trip.filter(|_| !self.is_silent(now, silence)).unwrap_or_default();
+        (silence.saturating_sub(round_trip + heartbeat) / 2).clamp(heartbeat / 4, most)
     }
 
-    /// A write needs proof from within [`Tuning::silence`], and that is already a round trip old when it comes. With so slow a
-    /// link, the waits for a beat at each end would use up the rest. Both ends see the same round trip.
-    fn is_due_between_beats(&self, now: Moment, tuning: &Tuning) -> bool {
-        let is_far = self
-            .round_trip
-            .is_some_and(|round_trip| round_trip + 3 * tuning.timeouts.heartbeat > tuning.timeouts.silence);
-        let is_answering = self.is_active(now) && !self.is_silent(now, tuning.timeouts.silence);
-        is_far && is_answering && now.since(self.pinged_at) >= tuning.timeouts.heartbeat / 4
+    fn is_busy(&self, now: Moment) -> bool {
+        now < self.busy_until || self.recent_writes * (1.0 - FADING) >= HURRIED_FROM
     }
 
     /// The answer to its latest ping.

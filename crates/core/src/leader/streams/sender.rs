@@ -2,11 +2,14 @@
 //!
 //! Holders that are equally far along and behind the same relay share a packet. There are no timers for lost packets:
 //! empty ones keep coming, a holder reports any that does not follow on, and the stream goes back to where it stands.
+//!
+//! All holders are looked at only at a beat, or when the marks have reached a [`Milestone`]. Between those, a poll costs
+//! nothing for a holder of which there is no news.
 
 mod cursor;
 mod recent;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use tidemark_base::{Fragment, Moment, SiteId, Tick};
@@ -30,6 +33,9 @@ pub(in crate::leader) struct Sender {
     term: Term,
     /// For each holder that has told this leader where it stands.
     cursors: BTreeMap<SiteId, Cursor>,
+    /// The holders to look at in the next poll.
+    due: BTreeSet<SiteId>,
+    milestone: Milestone,
     recent: Recent,
     /// A holder that has records that this site lacks, and the first entry proposed since it said so.
     doubt: Option<(SiteId, Option<LogIndex>)>,
@@ -37,9 +43,39 @@ pub(in crate::leader) struct Sender {
     tide: Tick,
 }
 
+/// As much of the site's marks as any holder waits for.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+struct Milestone {
+    early: Tick,
+    last_tide: Tick,
+    /// Where the step that the late mark is in began.
+    last_step: Tick,
+    /// Zero unless it is ahead of the late mark.
+    summary: Tick,
+}
+
 impl Sender {
     pub fn new(context: Arc<Context>, term: Term) -> Self {
-        Self { context, term, cursors: BTreeMap::new(), recent: Recent::default(), doubt: None, tide: Tick(0) }
+        let (cursors, due, milestone, recent) = Default::default();
+        Self { context, term, cursors, due, milestone, recent, doubt: None, tide: Tick(0) }
+    }
+
+    /// Takes in the committed `marks`.
+    pub fn note_marks(&mut self, marks: Marks, clocks: &Clocks, is_beat: bool) {
+        let milestone = Milestone {
+            early: marks.early,
+            last_tide: clocks.tides.last,
+            last_step: clocks.late.as_ref().map_or(Tick(0), |late| late.step_around(marks.late).0),
+            summary: if marks.summary > marks.late { marks.summary } else { Tick(0) },
+        };
+        self.tide = clocks.tides.next;
+        if std::mem::replace(&mut self.milestone, milestone) != milestone || is_beat {
+            self.look_at_all();
+        }
+    }
+
+    fn look_at_all(&mut self) {
+        self.due = self.cursors.keys().copied().collect();
     }
 
     pub fn replan(&mut self, context: Arc<Context>, now: Moment, outbox: &Outbox) {
@@ -48,6 +84,7 @@ impl Sender {
         self.cursors.iter_mut().for_each(|(&holder, cursor)| cursor.replan(&context, now, holder, outbox));
         self.doubt.take_if(|(holder, _)| !context.placement().has_site(*holder));
         self.context = context;
+        self.look_at_all();
     }
 
     /// How much of the stream `holder` has committed, if it has told this leader.
@@ -67,7 +104,10 @@ impl Sender {
         for item in &record.items {
             let Item::Notice { to, .. } = item else { continue };
             for site in to {
-                self.cursors.entry(*site).and_modify(|cursor| cursor.urgent = record.number);
+                if let Some(cursor) = self.cursors.get_mut(site) {
+                    cursor.urgent = record.number;
+                    self.due.insert(*site);
+                }
             }
         }
         self.recent.push(index, record);
@@ -88,12 +128,14 @@ impl Sender {
         if cursor.note_progress(progress) || is_new {
             cursor.rewind(now, outbox);
         }
+        self.due.insert(holder);
     }
 
     /// Goes back to where `holder` last said that it stood, without waiting for it to report a gap.
     pub fn send_again(&mut self, now: Moment, holder: SiteId, outbox: &Outbox) {
         if let Some(cursor) = self.cursors.get_mut(&holder).filter(|cursor| cursor.reseed.is_none()) {
             cursor.rewind(now, outbox);
+            self.due.insert(holder);
         }
     }
 
@@ -116,7 +158,8 @@ impl Sender {
     pub fn begin_reseeds(&mut self, host: &Host, barrier: LogIndex) -> Vec<SiteId> {
         let outbox = &host.replica.state.outbox;
         let mut begun = Vec::new();
-        for (&holder, cursor) in self.cursors.iter_mut().filter(|(_, cursor)| cursor.reseed.is_none()) {
+        for &holder in &self.due {
+            let Some(cursor) = self.cursors.get_mut(&holder).filter(|cursor| cursor.reseed.is_none()) else { continue };
             let cut = outbox.holders.get(&holder).and_then(|holder| holder.cut_short);
             if let Some(cut) = cut.filter(|cut| cursor.sent.max(cursor.confirmed) < cut.through) {
                 tracing::warn!(holder = self.context.name(holder), "a holder has fallen off the stream; reseeding it");
@@ -130,34 +173,30 @@ impl Sender {
         begun
     }
 
-    /// Sends what is due, and says whether there is more that could go at once.
-    pub fn send(
-        &mut self,
-        host: &mut Host,
-        contacts: &Contacts,
-        clocks: &Clocks,
-        is_beat: bool,
-    ) -> Result<bool, DiskError> {
-        self.tide = clocks.tides.next;
+    /// Sends what is due, and says whether there is more that could go at once. It looks at the same holders as
+    /// [`Self::begin_reseeds`] just has.
+    pub fn send(&mut self, host: &mut Host, contacts: &mut Contacts, is_beat: bool) -> Result<bool, DiskError> {
         let (now, state, tuning) = (host.now, &host.replica.state, &self.context.tuning);
         let own = &state.frontier.own;
-        let last_step = clocks.late.as_ref().map_or(Tick(0), |late| late.phases.step_around(own.marks.late, false).0);
         let mut has_more = false;
         // By where they stand, the next hop, and whether there is room for records.
         let mut groups: BTreeMap<(StreamNumber, SiteId, bool), Vec<SiteId>> = BTreeMap::new();
         let mut tests: BTreeMap<SiteId, Vec<Destination>> = BTreeMap::new();
-        for (&holder, cursor) in self.cursors.iter_mut().filter(|(holder, _)| contacts.is_active(now, **holder)) {
+        for holder in std::mem::take(&mut self.due).into_iter().filter(|&holder| contacts.is_active(now, holder)) {
+            let cursor = self.cursors.get_mut(&holder).expect("a holder is due only while it has a cursor");
             if is_beat {
                 let is_held = |fragment: &Fragment| self.context.placement().receives(holder, *fragment);
                 cursor.holds_late = own.late.keys().any(is_held);
                 if cursor.suit_route(now, state.frontier.has_late_lane()) && cursor.reseed.is_none() {
                     cursor.rewind(now, &state.outbox);
+                    self.due.insert(holder);
                     continue;
                 }
             }
             if is_beat && cursor.route.review(now) && cursor.reseed.is_none() {
                 tracing::info!(holder = self.context.name(holder), "the relays are late; sending direct");
                 cursor.rewind(now, &state.outbox);
+                self.due.insert(holder);
                 continue;
             }
             if let Some(relay) = cursor.route.relay.filter(|_| is_beat && cursor.route.is_bypassing()) {
@@ -165,6 +204,7 @@ impl Sender {
             }
             if let Some(reseed) = &mut cursor.reseed {
                 has_more |= reseed.poll(&self.context, host, contacts, &self.recent)?;
+                self.due.insert(holder);
                 continue;
             }
             let (addressed, needless) =
@@ -173,7 +213,7 @@ impl Sender {
             cursor.sent =
                 if has_records { cursor.sent.max(state.outbox.trimmed).max(needless) } else { state.outbox.last };
             let has_room = cursor.is_window_open(tuning);
-            let is_due = has_room && cursor.has_news(has_records, own.marks, (clocks.tides.last, last_step), tuning);
+            let is_due = has_room && cursor.has_news(has_records, own.marks, self.milestone, tuning);
             if is_due || is_beat && cursor.is_quiet(now, tuning) {
                 groups.entry((cursor.sent, cursor.route.first_hop(holder), has_room)).or_default().push(holder);
             }
@@ -181,8 +221,12 @@ impl Sender {
         for ((sent, hop, has_room), holders) in groups {
             let Some(leader) = contacts.leader(hop) else { continue };
             let Some(packet) = self.fill(host, sent, &holders, has_room)? else { continue };
-            has_more |= has_room && packet.through < state.outbox.last;
+            if has_room && packet.through < state.outbox.last {
+                has_more = true;
+                self.due.extend(holders);
+            }
             host.outputs.push(Output::send(leader, Body::Packet(packet)));
+            contacts.note_packet(now, hop);
         }
         for (relay, destinations) in tests {
             let test = self.empty_packet(host, StreamNumber(0)).map(|packet| Packet { destinations, ..packet });

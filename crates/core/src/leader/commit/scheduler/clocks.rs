@@ -14,6 +14,9 @@ impl Scheduler {
     pub fn advance_late(&mut self, env: &mut Environment) -> bool {
         let wanted = if self.has_work() { Tick(0) } else { self.first_late_tick() };
         let Some(late) = env.clocks.late.as_mut().filter(|_| !self.execution.long.has_site()) else { return false };
+        if self.late.fences.len() > 0 {
+            late.note_fence(env.time);
+        }
         let before = env.pending.frontier.clock(Lane::Late);
         let is_held = |step| self.leases.holds_late_clock(env.now, &env.pending.frontier, step);
         let Some(event) = late.advance(env.now, env.time, &env.pending.frontier, &self.late.turns, wanted, is_held)

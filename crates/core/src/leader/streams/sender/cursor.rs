@@ -2,11 +2,12 @@
 
 use std::collections::VecDeque;
 
-use tidemark_base::{Moment, Position, SiteId, Tick};
+use tidemark_base::{Moment, Position, SiteId};
 use tidemark_wire::message::Progress;
 use tidemark_wire::promises::Marks;
 use tidemark_wire::stream::{Packet, StreamNumber};
 
+use super::Milestone;
 use crate::Tuning;
 use crate::context::Context;
 use crate::leader::streams::reseed::Reseed;
@@ -98,14 +99,8 @@ impl Cursor {
     }
 
     /// Whether the holder is waiting for something, now that the site's marks are `marks`. Ordinary records go with a mark.
-    /// The holder should hear at once if the early mark has passed `last_tide`, or the late one `last_step`.
-    pub fn has_news(
-        &self,
-        has_records: bool,
-        marks: Marks,
-        (last_tide, last_step): (Tick, Tick),
-        tuning: &Tuning,
-    ) -> bool {
+    pub fn has_news(&self, has_records: bool, marks: Marks, milestone: Milestone, tuning: &Tuning) -> bool {
+        let Milestone { last_tide, last_step, .. } = milestone;
         let passes_tide = self.marks.early < last_tide && last_tide <= marks.early;
         let has_early_mark = passes_tide || marks.early.since(self.marks.early) >= tuning.clocks.mark_interval / 2;
         let has_late_mark = self.marks.late < last_step || marks.summary > self.marks.summary.max(marks.late);
@@ -116,7 +111,7 @@ impl Cursor {
 
     /// Whether it is time for a packet, even an empty one, so that the holder can tell if any was lost.
     pub fn is_quiet(&self, now: Moment, tuning: &Tuning) -> bool {
-        now.since(self.sent_at) >= tuning.timeouts.heartbeat * 3 / 2
+        now.since(self.sent_at) >= tuning.timeouts.heartbeat * 11 / 10
     }
 
     /// Returns what `packet`, with its `bytes` of records, follows on from.

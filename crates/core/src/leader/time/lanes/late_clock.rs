@@ -12,6 +12,7 @@ use tidemark_base::{Lane, Mode, Moment, SiteId, Tick};
 use tidemark_wire::event::Event;
 use tidemark_wire::promises::FenceKind;
 
+use super::pace::Pace;
 use super::phases::Phases;
 use super::turns::Turns;
 use crate::context::Context;
@@ -37,7 +38,7 @@ pub(in crate::leader) struct LateClock {
     awaited: BTreeSet<Tick>,
     /// The stop at which it is waiting for transactions to have their turn, and since when.
     standing: Option<(Tick, Moment)>,
-    busy_until: Moment,
+    pace: Pace,
 }
 
 impl LateClock {
@@ -65,7 +66,7 @@ impl LateClock {
             is_held_back: false,
             awaited: BTreeSet::new(),
             standing: None,
-            busy_until: now + context.tuning.timeouts.wait_max,
+            pace: Pace::default(),
             context,
         }
     }
@@ -81,9 +82,14 @@ impl LateClock {
         self.floor = Tick::MAX;
     }
 
-    /// A transaction has come, here or at a site whose rows this one holds. Marks then go out in small steps.
-    pub fn note_activity(&mut self, now: Moment) {
-        self.busy_until = now + self.context.tuning.timeouts.wait_max;
+    /// A transaction has come. With enough of them, marks go out in smaller steps.
+    pub fn note_activity(&mut self) {
+        self.pace.note_write();
+    }
+
+    /// A transaction has a late fence, and more may follow.
+    pub fn note_fence(&mut self, time: Tick) {
+        self.pace.hurry_until(time + self.context.tuning.timeouts.wait_max);
     }
 
     /// An early transaction has committed at `tick`, and its answer waits for the present.
@@ -93,6 +99,7 @@ impl LateClock {
 
     /// Looks at the other sites' marks.
     pub fn watch(&mut self, now: Moment, time: Tick, frontier: &Frontier, contacts: &Contacts) {
+        self.pace.watch(self.phases, self.phases.keeping_time(time));
         let mark_of = |writer| mark_of(frontier, &self.upstream, writer);
         self.writers.watch(now, time, frontier.clock(Lane::Late), contacts, mark_of);
         let free = self.phases.keeping_time(time - self.writers.drag().unwrap_or_default());
@@ -121,9 +128,9 @@ impl LateClock {
             && now.since(self.stand_at(now, clock)) < self.context.tuning.clocks.hold_max
             && reachable.since(clock) < self.context.tuning.clocks.hold_max;
         let target = if is_standing { clock } else { turns.bound(time, clock, reachable) };
-        let is_worth_it = self.step_around(now, clock).1 < target || target >= wanted.min(self.first_awaited());
+        let is_worth_it = self.step_around(clock).1 < target || target >= wanted.min(self.first_awaited());
         let next = if is_worth_it && target > clock && !is_held(target) { target } else { clock };
-        let summary = self.summary_mark(now, time, frontier).min(marks.early).max(marks.summary);
+        let summary = self.summary_mark(time, frontier).min(marks.early).max(marks.summary);
         while self.awaited.first().is_some_and(|&tick| tick <= next) {
             self.awaited.pop_first();
         }
@@ -134,11 +141,16 @@ impl LateClock {
     pub fn wake_at(&self, now: Moment, time: NetworkTime, wanted: Tick) -> Moment {
         let drag = self.writers.drag().unwrap_or_default();
         let ahead = [wanted, self.first_awaited()].into_iter().filter(|&tick| tick > self.target && !self.is_held_back);
-        let step = self.step_around(now, self.phases.keeping_time(time.at(now))).1;
+        let step = self.step_around(self.phases.keeping_time(time.at(now))).1;
         time.when(
             now,
             ahead.map(|tick| self.phases.time_to_reach(tick) + drag).fold(self.phases.time_to_reach(step), Tick::min),
         )
+    }
+
+    /// The start and the end of the step that `tick` is in, at the present pace.
+    pub fn step_around(&self, tick: Tick) -> (Tick, Tick) {
+        self.phases.step_around(tick, self.pace.stride(self.phases))
     }
 
     /// Since when it has been waiting at `stop`.
@@ -147,13 +159,9 @@ impl LateClock {
         self.standing.get_or_insert((stop, now)).1
     }
 
-    fn summary_mark(&self, now: Moment, time: Tick, frontier: &Frontier) -> Tick {
-        let next_step = self.step_around(now, self.phases.keeping_time(time)).1;
+    fn summary_mark(&self, time: Tick, frontier: &Frontier) -> Tick {
+        let next_step = self.step_around(self.phases.keeping_time(time)).1;
         if has_summaries(frontier, self.context.site) { next_step + self.reach + self.mark_delay } else { Tick(0) }
-    }
-
-    fn step_around(&self, now: Moment, tick: Tick) -> (Tick, Tick) {
-        self.phases.step_around(tick, now >= self.busy_until)
     }
 
     fn first_awaited(&self) -> Tick {

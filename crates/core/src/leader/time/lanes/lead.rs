@@ -10,7 +10,7 @@
 
 use std::time::Duration;
 
-use tidemark_base::Moment;
+use tidemark_base::{Lane, Moment};
 
 use super::phases::Phases;
 use crate::context::Context;
@@ -26,7 +26,8 @@ impl Lead {
     /// `found` is how far ahead an earlier leader had been running, if the site has two lanes.
     pub fn new(context: &Context, now: Moment, found: Option<Duration>) -> Self {
         // The slack is for the writers of a group's rows, which run one after another within a phase.
-        let planned = 2 * Phases::new(context).length() + 2 * context.tuning.clocks.late_slack;
+        let phases = Phases::of_lane(context, Lane::Early);
+        let planned = phases.lead_from(2 * phases.length() + context.tuning.clocks.late_slack * 7 / 4);
         let most = context.tuning.clocks.lead_max.max(planned);
         Self {
             current: found.map_or(Duration::ZERO, |found| found.clamp(planned, most)),

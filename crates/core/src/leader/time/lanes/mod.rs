@@ -20,5 +20,6 @@ pub(in crate::leader) mod early_clock;
 pub(in crate::leader) mod late_clock;
 pub(in crate::leader) mod lead;
 pub(in crate::leader) mod mark_delay;
+mod pace;
 pub(in crate::leader) mod phases;
 pub(in crate::leader) mod turns;

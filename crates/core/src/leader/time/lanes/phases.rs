@@ -82,11 +82,22 @@ impl Phases {
         Tick(tick.0.saturating_sub(offset).div_ceil(GRAIN).saturating_mul(GRAIN).saturating_add(offset))
     }
 
-    /// The start and the end of the step that `tick` is in. An idle site takes a whole phase at a step.
-    pub fn step_around(self, tick: Tick, is_idle: bool) -> (Tick, Tick) {
-        let step = if is_idle { self.length } else { self.step };
-        let start = tick.0 / step * step;
-        (Tick(start), Tick(start.saturating_add(step)))
+    pub fn step_count(self) -> u64 {
+        self.length / self.step
+    }
+
+    /// The start and the end of the step that `tick` is in, if each is `stride` of the shortest. They are counted from the end
+    /// of the phase, and none reaches into another.
+    pub fn step_around(self, tick: Tick, stride: u64) -> (Tick, Tick) {
+        let (phase_start, step) = (tick.0 / self.length * self.length, self.step * stride.min(self.step_count()));
+        let end = self.length - (self.length - 1 - (tick.0 - phase_start)) / step * step;
+        (Tick(phase_start + end.saturating_sub(step)), Tick(phase_start.saturating_add(end)))
+    }
+
+    /// The shortest lead of at least `least` with which the early clock moves just as a step ends, so that one packet takes both marks.
+    pub fn lead_from(self, least: Duration) -> Duration {
+        let lead = (least.as_micros() as u64 + self.head_start).next_multiple_of(self.step) - self.head_start;
+        Duration::from_micros(lead)
     }
 
     /// This site's last stop at or before `tick`.
@@ -157,6 +168,14 @@ mod tests {
         let stops = |order| [1, 2, 4].map(|stride| MIDDLE.stop_for(Tick(150_000), order, stride).0);
         assert_eq!(stops(Order::Down), [200_002, 400_002, 800_002]);
         assert_eq!(stops(Order::Up), [300_002, 500_002, 900_002]);
+    }
+
+    #[test]
+    fn long_steps_are_counted_from_the_end_of_their_phase() {
+        let step = |tick, stride| MIDDLE.step_around(Tick(tick), stride);
+        assert_eq!([200_000, 219_999].map(|tick| step(tick, 2)), [(Tick(200_000), Tick(220_000)); 2]);
+        assert_eq!([260_000, 299_999].map(|tick| step(tick, 2)), [(Tick(260_000), Tick(300_000)); 2]);
+        assert_eq!([5, u64::MAX].map(|stride| step(250_000, stride)), [(Tick(200_000), Tick(300_000)); 2]);
     }
 
     #[test]

@@ -1,0 +1,46 @@
+//! How many steps a site's late clock takes in a phase.
+//!
+//! Each step is a log entry here and a packet to every holder, whatever it carries. So a site takes only as many as its
+//! writes pay for. A quiet one takes one step in each phase, which is all that turns and early answers need. Its copies are then
+//! up to a phase older, and its first sell-out waits up to a phase longer. See journal/paying-for-traffic.md.
+
+use tidemark_base::Tick;
+
+use super::phases::Phases;
+
+const WRITES_PER_STEP: u64 = 4;
+
+#[derive(Default)]
+pub(super) struct Pace {
+    /// When the phase that is being counted ends.
+    phase_end: Tick,
+    /// The writes of that phase, and of the one before.
+    writes: [u64; 2],
+    /// Until when it takes every step, since fences start above the summary mark, which is a step ahead.
+    hurried_until: Tick,
+    is_hurried: bool,
+}
+
+impl Pace {
+    pub fn note_write(&mut self) {
+        self.writes[0] += 1;
+    }
+
+    pub fn hurry_until(&mut self, time: Tick) {
+        (self.hurried_until, self.is_hurried) = (time, true);
+    }
+
+    /// Steps grow longer only here, at the start of a phase, so no holder waits for one that is then left out.
+    pub fn watch(&mut self, phases: Phases, time: Tick) {
+        let phase_end = phases.step_around(time, u64::MAX).1;
+        if std::mem::replace(&mut self.phase_end, phase_end) != phase_end {
+            (self.writes, self.is_hurried) = ([0, self.writes[0]], time < self.hurried_until);
+        }
+    }
+
+    /// How many of the shortest steps make one.
+    pub fn stride(&self, phases: Phases) -> u64 {
+        let paid_for = self.writes[0].max(self.writes[1]) / WRITES_PER_STEP;
+        if self.is_hurried { 1 } else { phases.step_count().div_ceil(paid_for.max(1)) }
+    }
+}
