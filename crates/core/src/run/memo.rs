@@ -87,7 +87,12 @@ impl Memo {
         if let Some(found) = self.found(key) {
             return Ok(found.clone());
         }
-        let found = read()?;
+        // An UPDATE or DELETE often names a row that a scan has just found.
+        let scanned = self.reads.iter().find_map(|read| match read {
+            Read::Scan(scan) => scan.1.versions.iter().find(|(known, _)| known == key),
+            Read::Get { .. } => None,
+        });
+        let found = scanned.map_or_else(read, |(_, version)| Ok(Some(version.clone())))?;
         self.push(|| Read::Get { key: SmallVec::from_slice(key), found: found.clone() });
         Ok(found)
     }

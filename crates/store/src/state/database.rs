@@ -4,7 +4,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use rocksdb::{ColumnFamily, DB, DBRawIterator, FlushOptions, ReadOptions, WriteBatch};
+use rocksdb::{ColumnFamily, DB, FlushOptions, WriteBatch};
 use tidemark_base::Fragment;
 use tidemark_core::{DiskError, LogIndex, Retention};
 
@@ -12,6 +12,7 @@ use super::cache::RowCache;
 use super::collection::Collector;
 use super::encoding::{PROGRESS_KEY, Progress};
 use super::generation::Generations;
+use super::iterators::Iterators;
 use super::manifest;
 use super::options::{self, RECORDS, ROWS};
 use super::waits::Waits;
@@ -24,7 +25,8 @@ use crate::injected::Fault;
 const CHECKED_FILES_OPEN_MAX: i32 = 20;
 
 pub struct Database {
-    pub rocks: DB,
+    pub rocks: Arc<DB>,
+    pub iterators: Iterators,
     pub cache: RowCache,
     pub dirty: Mutex<Generations>,
     pub write_back: WriteBack,
@@ -81,8 +83,10 @@ impl Database {
             Mode::Create | Mode::Write => DB::open_cf_descriptors(&options, path, families),
             Mode::Read => DB::open_cf_descriptors_read_only(&options, path, families, false),
         };
+        let rocks = Arc::new(rocks.map_err(from_rocks)?);
         let database = Self {
-            rocks: rocks.map_err(from_rocks)?,
+            iterators: Iterators::new(rocks.clone()),
+            rocks,
             cache: RowCache::new(budget.row_cache_bytes),
             dirty: Mutex::new(Generations::new()),
             write_back: WriteBack::new(budget.dirty_bytes),
@@ -110,11 +114,11 @@ impl Database {
         self.rocks.cf_handle(RECORDS).expect("it was opened")
     }
 
-    /// Stays in the row that it seeks to, and skips the files whose filters rule that row out.
-    pub fn row_iterator(&self) -> DBRawIterator<'_> {
-        let mut options = ReadOptions::default();
-        options.set_prefix_same_as_start(true);
-        self.rocks.raw_iterator_opt(options)
+    /// Every write goes through here, so that later reads see it.
+    pub fn write_rocks(&self, changes: WriteBatch) -> Result<(), DiskError> {
+        let written = self.rocks.write_without_wal(changes);
+        self.iterators.outdate();
+        written.map_err(from_rocks)
     }
 
     pub fn set_retention(&self, retention: Retention) {
@@ -135,6 +139,7 @@ impl Database {
         let applied = self.written.lock().progress.applied;
         self.write_back_all()?;
         let flushed = self.rocks.flush_cfs_opt(&[self.rows(), self.records()], &FlushOptions::default());
+        self.iterators.outdate();
         self.write_back.note(flushed.map_err(from_rocks))?;
         if let Some(retention) = retention {
             self.collector.set_retention(retention);
@@ -148,6 +153,6 @@ impl Database {
         let mut changes = WriteBatch::default();
         changes.delete([0]);
         changes.delete([u8::MAX; Fragment::BYTES + 1]);
-        self.rocks.write_without_wal(changes).map_err(from_rocks)
+        self.write_rocks(changes)
     }
 }

@@ -11,6 +11,7 @@ mod collection;
 mod database;
 mod encoding;
 mod generation;
+mod iterators;
 mod manifest;
 mod options;
 mod quota;
@@ -88,6 +89,7 @@ impl DiskStore {
         let mut options = CompactOptions::default();
         options.set_bottommost_level_compaction(BottommostLevelCompaction::Force);
         self.database.rocks.compact_range_opt(None::<&[u8]>, None::<&[u8]>, &options);
+        self.database.iterators.outdate();
         while self.database.sweep()? {}
         Ok(())
     }
@@ -141,7 +143,7 @@ impl DiskStore {
     /// Flushes, and makes a new folder at `path` that shares this store's files.
     pub(crate) fn link_into(&self, path: &Path) -> Result<(), DiskError> {
         self.flush()?;
-        let link = || Checkpoint::new(&self.database.rocks).and_then(|maker| maker.create_checkpoint(path));
+        let link = || Checkpoint::new(&*self.database.rocks).and_then(|maker| maker.create_checkpoint(path));
         match link() {
             // That file only records the options, which are given anew at each start. Setting any writes another.
             Err(error) if error.as_ref().contains("/OPTIONS-") => {

@@ -17,6 +17,7 @@ use tidemark_core::{DiskError, Store, Version, Visit};
 
 use super::cache::Lookup;
 use super::generation::Generations;
+use super::iterators::Kind;
 use super::small_bytes::SmallBytes;
 use super::stored::{self, current};
 use super::{DiskStore, encoding};
@@ -28,18 +29,17 @@ impl Store for DiskStore {
             Lookup::Exact(version) => return Ok(version),
             Lookup::Partial(cached, miss) => (cached, miss),
         };
-        let (row, mut iterator) = (encoding::row(key), self.database.row_iterator());
-        let mut newest_through = |position| {
-            self.database.waits.time(|| iterator.seek(encoding::version_key(row.clone(), position)));
-            current(&iterator)?.map(|(key, value)| encoding::decode_version(key, value)).transpose()
-        };
-        let mut stored = newest_through(if miss.is_some() { Position::MAX } else { at })?;
-        if let Some(miss) = miss {
-            allocated::apart(|| self.database.cache.fill(key, miss, stored.as_ref()));
-        }
-        if stored.as_ref().is_some_and(|version| version.position > at) {
-            stored = newest_through(at)?;
-        }
+        let stored = self.database.iterators.with(Kind::Row, |iterator| {
+            let mut newest_through = |position| {
+                self.database.waits.time(|| iterator.seek(encoding::version_key(encoding::row(key), position)));
+                current(iterator)?.map(|(key, value)| encoding::decode_version(key, value)).transpose()
+            };
+            let stored = newest_through(if miss.is_some() { Position::MAX } else { at })?;
+            if let Some(miss) = miss {
+                allocated::apart(|| self.database.cache.fill(key, miss, stored.as_ref()));
+            }
+            if stored.as_ref().is_some_and(|version| version.position > at) { newest_through(at) } else { Ok(stored) }
+        })?;
         Ok(stored.into_iter().chain(cached).reduce(newer))
     }
 

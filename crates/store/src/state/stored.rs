@@ -11,11 +11,11 @@ use tidemark_core::{DiskError, Version, Visit};
 use super::database::Database;
 use super::encoding::{self, Key};
 use super::generation::Generations;
+use super::iterators::Kind;
 use crate::error::from_rocks;
 
 /// About as many steps as cost one seek.
 const STEPS_MAX: usize = 8;
-const TOMBSTONES_MAX: u64 = 64;
 
 /// A key and a value, as they are stored.
 type Item<'a> = (&'a [u8], &'a [u8]);
@@ -78,22 +78,31 @@ pub fn current<'a>(iterator: &'a DBRawIterator) -> Result<Option<Item<'a>>, Disk
 }
 
 pub fn scan_forward(database: &Database, span: &Span, at: Position, visit: Visit<Version>) -> Result<(), DiskError> {
-    let mut options = within(span);
-    options.set_max_skippable_internal_keys(TOMBSTONES_MAX);
-    let mut cursor =
-        Cursor { database, span, iterator: database.rocks.raw_iterator_opt(options), steps_max: STEPS_MAX };
-    database.waits.time(|| cursor.seek(&encoding::bound(&span.start)));
-    while let Some((key, value)) = current(&cursor.iterator)? {
-        let row = encoding::row_of(key);
-        let target = if encoding::position_of(key) > at {
-            encoding::version_key(Key::from_slice(row), at)
-        } else if visit(&encoding::key_of(row), encoding::decode_version(key, value)?).is_continue() {
-            encoding::after_row(row)
-        } else {
-            break;
-        };
-        cursor.advance(&target);
+    let (mut from, end) = (encoding::bound(&span.start), encoding::bound(&span.end));
+    let mut scan = |iterator: &mut DBRawIterator, from: &mut Key| {
+        database.waits.time(|| iterator.seek(&from));
+        let mut cursor = Cursor { iterator, steps_max: STEPS_MAX };
+        while !cursor.has_given_up() {
+            let Some((key, value)) = current(cursor.iterator)?.filter(|(key, _)| **key < *end) else { return Ok(true) };
+            let row = encoding::row_of(key);
+            *from = if encoding::position_of(key) > at {
+                encoding::version_key(Key::from_slice(row), at)
+            } else if visit(&encoding::key_of(row), encoding::decode_version(key, value)?).is_continue() {
+                encoding::after_row(row)
+            } else {
+                return Ok(true);
+            };
+            cursor.advance(from);
+        }
+        Ok(false)
+    };
+    if database.iterators.with(Kind::Scan, |iterator| scan(iterator, &mut from))? {
+        return Ok(());
     }
+    // These tombstones are of rows that are gone altogether, so there is no telling where they end. Only an iterator that is made
+    // for the span stops at its end.
+    let is_done = scan(&mut database.rocks.raw_iterator_opt(within(span)), &mut from)?;
+    assert!(is_done, "an iterator without a limit on tombstones never gives up");
     Ok(())
 }
 
@@ -125,16 +134,14 @@ pub fn scan_backward(database: &Database, span: &Span, at: Position, visit: Visi
     Ok(())
 }
 
-/// Moves forward through a span. Its iterator starts with a limit on tombstones, at which it gives up a move.
-struct Cursor<'a> {
-    database: &'a Database,
-    span: &'a Span,
-    iterator: DBRawIterator<'a>,
+/// Moves an iterator forward.
+struct Cursor<'a, 'rocks> {
+    iterator: &'a mut DBRawIterator<'rocks>,
     /// Falls while stepping does not pay: a hot row's neighbours are often hot too.
     steps_max: usize,
 }
 
-impl Cursor<'_> {
+impl Cursor<'_, '_> {
     /// Goes to the first version at or after `target`, which is ahead and may well be near.
     fn advance(&mut self, target: &[u8]) {
         for _ in 0..self.steps_max {
@@ -146,18 +153,10 @@ impl Cursor<'_> {
             }
         }
         self.steps_max = self.steps_max.div_ceil(2);
-        self.seek(target);
-    }
-
-    fn seek(&mut self, target: &[u8]) {
         self.iterator.seek(target);
-        if self.has_given_up() {
-            // These tombstones are of rows that are gone altogether, so there is no telling where they end.
-            self.iterator = self.database.rocks.raw_iterator_opt(within(self.span));
-            self.iterator.seek(target);
-        }
     }
 
+    /// Whether it has met more tombstones in one move than its limit.
     fn has_given_up(&self) -> bool {
         !self.iterator.valid() && self.iterator.status().is_err_and(|error| error.kind() == ErrorKind::Incomplete)
     }

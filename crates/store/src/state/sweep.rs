@@ -5,8 +5,8 @@ use tidemark_core::DiskError;
 
 use super::database::Database;
 use super::encoding;
+use super::iterators::Kind;
 use super::stored::current;
-use crate::error::from_rocks;
 
 const VERSIONS_SEARCHED_MAX: usize = 500_000;
 /// These share an iterator and a write.
@@ -46,7 +46,8 @@ impl Database {
     /// Removes obsolete deletions and every older version of their rows, all at once.
     fn remove_through(&self, deletions: &[Box<[u8]>]) -> Result<(), DiskError> {
         let epoch = self.written.lock().progress.epoch;
-        let (mut iterator, mut changes, mut rows) = (self.row_iterator(), WriteBatch::default(), Vec::new());
+        let mut iterator = self.rocks.raw_iterator_opt(Kind::Row.options());
+        let (mut changes, mut rows) = (WriteBatch::default(), Vec::new());
         for deletion in deletions {
             iterator.seek(deletion);
             match current(&iterator)? {
@@ -63,7 +64,7 @@ impl Database {
         let _dropping = self.dropping.lock();
         let is_same_epoch = self.written.lock().progress.epoch == epoch;
         if is_same_epoch && !rows.is_empty() {
-            self.rocks.write_without_wal(changes).map_err(from_rocks)?;
+            self.write_rocks(changes)?;
             rows.iter().for_each(|row| self.cache.invalidate(row));
         }
         Ok(())

@@ -87,6 +87,7 @@ fn run(database: &Database, stopped: &Receiver<()>) {
     let mut count = random.hash_one("place in the round") % SWEEPS_A_ROUND;
     while stopped.recv_timeout(SWEEP_INTERVAL) == Err(RecvTimeoutError::Timeout) {
         count += 1;
+        // The check is a write, so it also ends the idle iterators, which hold on to the files that compactions have replaced.
         let swept = database.check_writable().and_then(|()| database.sweep());
         let flushed = if count.is_multiple_of(SWEEPS_A_ROUND) { rounds.run_one(database) } else { Ok(()) };
         // If it matters, the node's own next read or write meets the same error.

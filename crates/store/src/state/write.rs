@@ -17,7 +17,6 @@ use tidemark_core::{Batch, DiskError, RecordWrite, Retention, Version};
 use super::database::{Database, Written};
 use super::encoding::{self, Epoch, PROGRESS_KEY, Progress};
 use super::generation::{self, Generation};
-use crate::error::from_rocks;
 use crate::injected::Fault;
 
 /// Versions go to RocksDB in pieces of this size, so that neither a piece nor a write buffer holds a copy of them all.
@@ -276,7 +275,7 @@ impl Database {
     }
 
     fn put(&self, changes: WriteBatch) -> Result<(), DiskError> {
-        self.write_back.note(self.rocks.write_without_wal(changes).map_err(from_rocks))
+        self.write_back.note(self.write_rocks(changes))
     }
 }
 
