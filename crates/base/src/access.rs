@@ -9,7 +9,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 use minicbor::{Decode, Encode};
 
-use crate::{Fragment, LayoutId, Mode, OwnerId, Placement, Position, Scratch, SiteId, Span, Summary, TableId};
+use crate::{
+    CatalogKeys, CatalogMark, Fragment, LayoutId, Mode, OwnerId, Placement, Position, Scratch, SiteId, Span, Summary,
+    TableId,
+};
 
 /// The reads and writes of one run. It sees its own writes.
 pub trait Access {
@@ -53,6 +56,16 @@ pub trait Access {
         _summary: &Summary,
     ) -> Result<Page<(Bytes, Row)>, Stop> {
         self.scan(span, direction, limit)
+    }
+
+    /// For `keys` that have just been read: what lets [`Self::read_again`] tell that they are unchanged, if anything can.
+    fn mark_catalog(&self, _keys: &CatalogKeys) -> Option<CatalogMark> {
+        None
+    }
+
+    /// If it is sure that `keys` are as they were at the `mark`, this counts as a read of each, and says true. Otherwise it reads nothing.
+    fn read_again(&mut self, _keys: &CatalogKeys, _mark: &CatalogMark) -> Result<bool, Stop> {
+        Ok(false)
     }
 
     /// True only if `key` cannot have this `_version` here in the serial order, because it has had a higher one. This

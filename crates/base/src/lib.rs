@@ -7,6 +7,7 @@ mod access;
 pub mod adapter;
 mod address;
 pub mod allocated;
+mod catalog_reads;
 pub mod encoding;
 mod key;
 mod logging;
@@ -26,6 +27,7 @@ pub use access::{
     SchemaBarrier, Stop, Verdict,
 };
 pub use address::{Address, NodeAddresses};
+pub use catalog_reads::{CatalogKeys, CatalogMark};
 pub use key::{Fragment, Keys, Span, TableId};
 pub use logging::{LoggedDuration, LoggedKinds};
 pub use memory::{MemoryPool, PerWorkload, Reservation, SHARE_PER_FREE, Workload};

@@ -23,6 +23,8 @@ pub enum Mistake {
     ReadPastMarkOnBypass,
     /// A writer leaves a transaction's changes in key order, so that an insert can come before the delete that made room for it.
     FeedInKeyOrder,
+    /// A plan that has once been checked against the catalog is used under any later one.
+    KeepPlanAcrossSchemas,
     /// A run is told where a feed ends in the store, and not at its own position.
     EndFeedPastSnapshot,
     /// A compare-and-set believes any version in the store, unless its frontier knows of a reseed.

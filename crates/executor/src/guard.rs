@@ -8,8 +8,8 @@ use std::time::Instant;
 use bytes::Bytes;
 use minicbor::{Decode, Encode};
 use tidemark_base::{
-    Access, Changes, CopyState, Direction, Fragment, LaneTerms, Page, Placement, Position, Row, SchemaBarrier, Scratch,
-    SiteId, Span, Stop, Summary, TableId, adapter,
+    Access, CatalogKeys, CatalogMark, Changes, CopyState, Direction, Fragment, LaneTerms, Page, Placement, Position,
+    Row, SchemaBarrier, Scratch, SiteId, Span, Stop, Summary, TableId, adapter,
 };
 use tidemark_sql::{Group, Rights};
 use tidemark_value::SqlError;
@@ -171,6 +171,14 @@ impl Access for Guard<'_> {
         let page = in_storage(|| self.inner.scan_summaries(span, direction, limit, summary))?;
         page.rows.iter().for_each(|(key, row)| self.note(key, Some(row)));
         Ok(page)
+    }
+
+    fn mark_catalog(&self, keys: &CatalogKeys) -> Option<CatalogMark> {
+        in_storage(|| self.inner.mark_catalog(keys))
+    }
+
+    fn read_again(&mut self, keys: &CatalogKeys, mark: &CatalogMark) -> Result<bool, Stop> {
+        in_storage(|| self.inner.read_again(keys, mark))
     }
 
     fn is_past_version(&mut self, key: &[u8], version: u64) -> Result<bool, Stop> {

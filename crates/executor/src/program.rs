@@ -396,8 +396,9 @@ impl Statement {
     }
 
     pub fn starts_with(&self, words: &[&'static str]) -> Option<&'static str> {
-        let first = self.text.split(|character: char| !character.is_ascii_alphabetic()).next()?;
-        words.iter().copied().find(|word| word.eq_ignore_ascii_case(first))
+        let text = self.text.as_bytes();
+        let first = &text[..text.iter().take_while(|byte| byte.is_ascii_alphabetic()).count()];
+        words.iter().copied().find(|word| word.as_bytes().eq_ignore_ascii_case(first))
     }
 }
 

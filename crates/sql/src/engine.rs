@@ -2,7 +2,7 @@
 //!
 //! The caches are never invalidated. Each use of a plan reads the catalog keys that it depends on, through the
 //! transaction's own [`Access`], and compiles again if one has changed. So a plan is right for whichever position it
-//! runs at.
+//! runs at. While the catalog stays the same, those reads are only noted.
 
 use std::collections::{HashMap, HashSet};
 use std::hash::Hash;
@@ -13,7 +13,7 @@ use quick_cache::{Equivalent, OptionsBuilder, Weighter};
 use tidemark_base::{Access, FunctionUses, Stop};
 use tidemark_value::{Context, Type, Value};
 
-use crate::catalog::{Catalog, Dependency, Function};
+use crate::catalog::{Catalog, Dependencies, Dependency, Function};
 use crate::compile::{Compiled, compile_function, compile_statement, failing_routine};
 use crate::error::{Result, fail, sqlstate};
 use crate::plan::{Action, Callee, Plan, Routine};
@@ -181,14 +181,14 @@ impl Engine {
 
     pub(crate) fn plan(&self, text: &str, types: &[Type], access: &mut dyn Access) -> Result<Arc<Plan>> {
         if let Some(plan) = self.plans.get(&PlanKey(text, types))
-            && Dependency::all_hold(&plan.dependencies, access)?
+            && plan.dependencies.hold(access)?
         {
             return Ok(plan);
         }
         let compiled = compile_statement(text, types, access)?;
         let plan = Arc::new(self.link(compiled, access)?);
         let may_hold_password = matches!(plan.action, Action::Role(_));
-        if !may_hold_password && !plan.dependencies.iter().any(Dependency::is_uncommitted) {
+        if !may_hold_password && !plan.dependencies.all().iter().any(Dependency::is_uncommitted) {
             self.plans.insert((text.into(), types.into()), plan.clone());
         }
         Ok(plan)
@@ -221,9 +221,7 @@ impl Engine {
             let links = links_of(&routine.unit.callees, &routine.search_path, &mut reached);
             routines.push((routine, links));
         }
-        let mut dependencies = unit.dependencies;
-        dependencies.sort_unstable();
-        dependencies.dedup();
+        let dependencies = Dependencies::new(unit.dependencies);
         if !matches!(action, Action::Explain(_)) {
             (description.can_write, description.locks_rows) = (unit.writes || unit.locks_rows, unit.locks_rows);
             (description.draws, description.reads_settings) = (unit.draws, unit.reads_settings);
@@ -238,7 +236,7 @@ impl Engine {
                 unit.reads_system_tables && unit.requirements.is_empty() && routines.is_empty() && !has_effects;
         }
         let (description, frame_slots, bytes) =
-            (Arc::new(description), unit.frame_slots, unit.bytes + bytes_of(&dependencies));
+            (Arc::new(description), unit.frame_slots, unit.bytes + bytes_of(dependencies.all()));
         Ok(Plan {
             description,
             action,

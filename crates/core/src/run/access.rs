@@ -2,8 +2,8 @@
 
 use bytes::Bytes;
 use tidemark_base::{
-    Access, Changes, CopyState, Direction, Fragment, LaneTerms, Mode, Page, Placement, Position, Row, SchemaBarrier,
-    Scratch, SiteId, Span, Stop, Summary,
+    Access, CatalogKeys, CatalogMark, Changes, CopyState, Direction, Fragment, LaneTerms, Mode, Page, Placement,
+    Position, Row, SchemaBarrier, Scratch, SiteId, Span, Stop, Summary,
 };
 
 use super::memo::Scan;
@@ -47,6 +47,14 @@ impl Access for Run<'_> {
         summary: &Summary,
     ) -> Result<Page<(Bytes, Row)>, Stop> {
         self.scan_part(Scan { span: span.clone(), direction, limit }, Some(summary))
+    }
+
+    fn mark_catalog(&self, keys: &CatalogKeys) -> Option<CatalogMark> {
+        self.mark_of(keys)
+    }
+
+    fn read_again(&mut self, keys: &CatalogKeys, mark: &CatalogMark) -> Result<bool, Stop> {
+        self.read_if_unchanged(keys, mark)
     }
 
     /// The read rule is not needed for this. A version that is here, at or before this run's position, is in the serial

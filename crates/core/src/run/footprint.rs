@@ -5,8 +5,8 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use tidemark_base::{
-    Direction, Fragment, Holding, Keys, Lane, Mode, Operation, Position, Reservation, Row, Scratch, SiteId, Span,
-    Summary,
+    CatalogKeys, Direction, Fragment, Holding, Keys, Lane, Mode, Operation, Position, Reservation, Row, Scratch,
+    SiteId, Span, Summary,
 };
 use tidemark_wire::stream::Write;
 
@@ -72,6 +72,18 @@ impl Reads {
         self.bytes.extend_from_slice(start);
         self.bytes.extend_from_slice(end);
         self.lengths.push((start.len() as u32, end.len() as u32, summary));
+    }
+
+    /// A statement that is described and then run asks for the same keys twice.
+    pub(super) fn push_catalog(&mut self, keys: &CatalogKeys) {
+        let lengths = || keys.lengths.iter().map(|&length| (length, 0, None));
+        let last = &self.lengths[self.lengths.len().saturating_sub(keys.lengths.len())..];
+        if !(self.bytes.ends_with(&keys.bytes) && last.iter().copied().eq(lengths())) {
+            self.bytes.reserve(keys.bytes.len() + 256);
+            self.lengths.reserve(keys.lengths.len() + 16);
+            self.bytes.extend_from_slice(&keys.bytes);
+            self.lengths.extend(lengths());
+        }
     }
 
     /// Notes that the change feed of `fragment` was read from a store that had got as far as `stored`. The read of the

@@ -6,6 +6,7 @@
 //! so no single call can overshoot either limit by more than one page or one row.
 
 mod access;
+mod catalog;
 mod changed;
 mod feed;
 mod footprint;

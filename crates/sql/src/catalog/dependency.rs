@@ -1,7 +1,8 @@
 //! What a plan was compiled from, and so must find again each time that it is used.
 
 use bytes::Bytes;
-use tidemark_base::{Access, Position, Row};
+use parking_lot::Mutex;
+use tidemark_base::{Access, CatalogKeys, CatalogMark, Position, Row};
 
 use crate::error::Result;
 use crate::indexing;
@@ -19,6 +20,55 @@ pub enum Dependency {
     UnbuiltIndex { progress_key: Bytes },
     /// The setting by which it resolved names without a schema.
     SearchPath(Option<String>),
+}
+
+/// All those of one plan. Their entries are compared only when the catalog may have changed.
+#[derive(Default)]
+pub struct Dependencies {
+    /// Sorted, so the entries come first.
+    all: Vec<Dependency>,
+    /// Those of the entries.
+    keys: CatalogKeys,
+    /// Under which the entries were last found to hold. A leader's runs and its node's reads each have their own copy of the catalog.
+    marks: Mutex<[Option<CatalogMark>; 2]>,
+}
+
+impl Dependencies {
+    pub fn new(mut all: Vec<Dependency>) -> Self {
+        all.sort_unstable();
+        all.dedup();
+        let keys =
+            all.iter().map_while(|it| if let Dependency::Entry { key, .. } = it { Some(&key[..]) } else { None });
+        Self { keys: keys.collect(), all, marks: Mutex::default() }
+    }
+
+    pub fn all(&self) -> &[Dependency] {
+        &self.all
+    }
+
+    /// Whether all is as it was.
+    pub fn hold(&self, access: &mut dyn Access) -> Result<bool> {
+        let (entries, others) = self.all.split_at(self.keys.lengths.len());
+        Ok((entries.is_empty() || self.entries_hold(entries, access)?) && Dependency::all_hold(others, access)?)
+    }
+
+    fn entries_hold(&self, entries: &[Dependency], access: &mut dyn Access) -> Result<bool> {
+        let marks = self.marks.lock().clone();
+        for mark in marks.iter().flatten() {
+            if access.read_again(&self.keys, mark)? {
+                return Ok(true);
+            }
+        }
+        let hold = Dependency::all_hold(entries, access)?;
+        if let Some(mark) = hold.then(|| access.mark_catalog(&self.keys)).flatten() {
+            let mut marks = self.marks.lock();
+            // Behind a fence, the same catalog is compared again and again.
+            if !marks.iter().flatten().any(|it| it.contents.ptr_eq(&mark.contents)) {
+                *marks = [Some(mark), marks[0].take()];
+            }
+        }
+        Ok(hold)
+    }
 }
 
 impl Dependency {

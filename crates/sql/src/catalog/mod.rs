@@ -20,7 +20,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use bytes::Bytes;
-pub use dependency::Dependency;
+pub use dependency::{Dependencies, Dependency};
 pub use foreign_key::{Deferral, ForeignKey, ReferenceRules, ReferentialAction};
 pub use function::{Argument, Function, Language, Signature, signature};
 pub use grants::{EVERY_ROLE, Grants, Privilege};

@@ -49,7 +49,7 @@ pub struct Plan {
     pub links: Vec<usize>,
     /// Each with its own links.
     pub routines: Vec<(Arc<Routine>, Vec<usize>)>,
-    pub dependencies: Vec<Dependency>,
+    pub dependencies: crate::catalog::Dependencies,
     /// Those of the statement itself. Each function has its own.
     pub requirements: Vec<Requirement>,
     /// Roughly the memory that it keeps alive.

@@ -263,7 +263,7 @@ fn bare_plan(frame_slots: usize) -> Plan {
         assumes: Default::default(),
         links: vec![],
         routines: vec![],
-        dependencies: vec![],
+        dependencies: Default::default(),
         requirements: vec![],
         bytes: 0,
     }
