@@ -110,6 +110,14 @@ impl Host for Connection {
         }
     }
 
+    fn are_next(&self, messages: &[(u8, &[u8])]) -> bool {
+        self.socket.begins_with(messages)
+    }
+
+    fn skip(&mut self, messages: &[(u8, &[u8])]) {
+        self.socket.skip(messages);
+    }
+
     async fn receive(&mut self, idle_max: Option<Duration>, is_at_rest: bool) -> Result<bool, Hangup> {
         let is_at_rest = is_at_rest && !self.socket.has_input();
         let signals = &self.registration.signals;

@@ -79,6 +79,7 @@ impl Front {
                 memory,
                 forecast: Default::default(),
                 stocks: Default::default(),
+                statements: Default::default(),
             }),
             background_threads: PerWorkload { read: threads, write: threads }.map(Semaphore::new).map(Arc::new),
             confined_threads: Arc::new(Semaphore::new(threads.div_ceil(2))),

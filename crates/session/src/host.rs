@@ -18,7 +18,7 @@ use tidemark_value::{SqlError, SqlState, Timestamp};
 use crate::memory::ClientPools;
 use crate::protocol::{Frame, Hangup};
 use crate::settings::Settings;
-use crate::{Forecast, Limits, Ran, Stocks};
+use crate::{Forecast, KnownStatements, Limits, Ran, Stocks};
 
 /// One client's connection, and the node that it is connected to.
 #[expect(async_fn_in_trait, reason = "the simulator's futures are not `Send`, and the server's are known to be")]
@@ -42,6 +42,12 @@ pub trait Host {
 
     /// The next message from the client, if all of it has arrived.
     fn next_message(&mut self) -> Result<Option<Frame>, Hangup>;
+
+    /// Whether the next messages have all arrived, and have exactly these tags and bodies.
+    fn are_next(&self, messages: &[(u8, &[u8])]) -> bool;
+
+    /// Passes over `messages`, which [are next](Self::are_next).
+    fn skip(&mut self, messages: &[(u8, &[u8])]);
 
     /// Waits for more bytes from the client. If none come within `idle_max`, it returns `Ok(false)`.
     /// The session `is_at_rest` if nothing is under way, so that the connection can be ended without breaking anything.
@@ -133,6 +139,7 @@ pub struct Shared {
     pub memory: ClientPools,
     pub forecast: Forecast,
     pub stocks: Stocks,
+    pub statements: KnownStatements,
 }
 
 /// Where a node stands in its cluster.

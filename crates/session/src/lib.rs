@@ -11,6 +11,7 @@
 //! | --- | --- |
 //! | [`Session`] | The parts below. It interprets the client's messages. |
 //! | `Statements`, `Portals` | Prepared statements, and those that have been bound to parameters. |
+//! | [`KnownStatements`] | What the node's sessions share of those: where each runs, while the schema stays the same. |
 //! | `Cursors` | The answers that DECLARE has kept. |
 //! | `ScopedSettings` | The settings, and what COMMIT or ROLLBACK will make of them. |
 //! | `Replies` | The output, with a gap for each answer that is not known yet. |
@@ -30,6 +31,7 @@ mod forecast;
 mod history;
 mod host;
 mod job;
+mod known;
 mod limits;
 mod locks;
 pub mod memory;
@@ -52,6 +54,7 @@ mod watch;
 
 pub use forecast::Forecast;
 pub use host::{Cancelled, Host, Interruption, Location, Metric, Shared, Submission};
+pub use known::KnownStatements;
 pub use limits::Limits;
 pub use ran::{Ran, Standing};
 pub use sequences::Stocks;

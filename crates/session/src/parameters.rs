@@ -26,16 +26,34 @@ pub struct SentParameters {
     pub data: Vec<Option<Bytes>>,
 }
 
+/// The same, wherever they lie.
+pub struct Parameters<'a, Data> {
+    pub oids: &'a [u32],
+    pub formats: &'a Formats,
+    pub data: &'a [Option<Data>],
+}
+
 impl SentParameters {
+    pub fn borrow(&self) -> Parameters<'_, Bytes> {
+        Parameters { oids: &self.prepared.oids, formats: &self.formats, data: &self.data }
+    }
+
+    /// `memory` is held only until it returns.
+    pub fn read_at_length(&self, mut memory: Reservation, is_interrupted: &dyn Fn() -> bool) -> Result<Vec<Value>> {
+        self.borrow().read(|_, bytes| if is_interrupted() { Err(errors::cancelled()) } else { memory.grow(bytes) })
+    }
+}
+
+impl<Data: AsRef<[u8]>> Parameters<'_, Data> {
     /// Whether one of them is read by the session's time zone.
     pub fn has_local_time(&self) -> bool {
-        let is_local = |(index, (bytes, &oid)): (usize, (&Option<Bytes>, &u32))| {
+        let is_local = |(index, (bytes, &oid)): (usize, (&Option<Data>, &u32))| {
             let Some(text) = bytes.as_ref().filter(|_| !self.formats.is_binary(index)) else { return false };
             let is_local = |text: &str| Timestamp::is_local_time(text.trim_matches(['{', '}', '"', ' ']));
             Type::from_oid(oid).is_some_and(|of| of.element().unwrap_or(of) == Type::Timestamptz)
-                && String::from_utf8_lossy(text).split(',').any(is_local)
+                && String::from_utf8_lossy(text.as_ref()).split(',').any(is_local)
         };
-        self.data.iter().zip(&self.prepared.oids).enumerate().any(is_local)
+        self.data.iter().zip(self.oids).enumerate().any(is_local)
     }
 
     /// See [`tidemark_executor::Call::sent`].
@@ -44,8 +62,8 @@ impl SentParameters {
         sent_digest(self.data.iter().enumerate().map(|(at, bytes)| {
             // Without the version that it begins with, a binary `jsonb` is what would be sent for `json` or `text`.
             let is_binary = self.formats.is_binary(at);
-            let skipped = usize::from(is_binary && self.prepared.oids[at] == Type::Jsonb.oid());
-            (oid(at), is_binary, bytes.as_deref().map(|bytes| bytes.get(skipped..).unwrap_or_default()))
+            let skipped = usize::from(is_binary && self.oids[at] == Type::Jsonb.oid());
+            (oid(at), is_binary, bytes.as_ref().map(|bytes| bytes.as_ref().get(skipped..).unwrap_or_default()))
         }))
     }
 
@@ -59,18 +77,14 @@ impl SentParameters {
         if spent <= INLINE_NANOSECONDS_MAX { values.map(Some) } else { Ok(None) }
     }
 
-    /// `memory` is held only until it returns.
-    pub fn read_at_length(&self, mut memory: Reservation, is_interrupted: &dyn Fn() -> bool) -> Result<Vec<Value>> {
-        self.read(|_, bytes| if is_interrupted() { Err(errors::cancelled()) } else { memory.grow(bytes) })
-    }
-
     /// `pay` is told of nanoseconds of work and of bytes of values, and may refuse them.
     fn read(&self, mut pay: impl FnMut(usize, usize) -> Result<()>) -> Result<Vec<Value>> {
         let mut values = Vec::with_capacity(self.data.len());
         work::take();
-        for (index, (bytes, &oid)) in self.data.iter().zip(&self.prepared.oids).enumerate() {
+        for (index, (bytes, &oid)) in self.data.iter().zip(self.oids).enumerate() {
             let is_binary = self.formats.is_binary(index);
-            let read = || bytes.as_ref().map_or(Ok(Value::Null), |bytes| wire::read_parameter(oid, is_binary, bytes));
+            let read =
+                || bytes.as_ref().map_or(Ok(Value::Null), |bytes| wire::read_parameter(oid, is_binary, bytes.as_ref()));
             let in_context = |error: SqlError| error.with_context(format_args!("portal parameter ${}", index + 1));
             let value = work::metered(read, |nanoseconds| pay(nanoseconds, 0)).map_err(in_context)?;
             pay(work::take(), value.footprint())?;

@@ -123,6 +123,10 @@ impl Portals {
         })
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.by_name.is_empty()
+    }
+
     /// Whether [`Self::start_before_write`] may have anything to do.
     pub fn has_bound_queries(&self) -> bool {
         !self.bound_queries.is_empty()
@@ -221,6 +225,9 @@ impl Portals {
     }
 
     pub fn clear(&mut self) {
+        if self.is_empty() && self.bound_queries.is_empty() && self.watched.is_empty() && self.by_name.capacity() < 8 {
+            return;
+        }
         self.by_name.clear();
         self.by_name.shrink_to(1);
         self.watched.clear();

@@ -9,9 +9,9 @@ use tidemark_executor::Statement;
 use tidemark_sql::{Column, Command, Declaration, Description, Motion};
 use tidemark_value::{Result, SqlError, sqlstate};
 
+use crate::known::Known;
 use crate::memory::Reserve;
-use crate::transaction::KnownWrite;
-use crate::{errors, settings};
+use crate::{KnownStatements, errors, settings};
 use tidemark_base::Reservation;
 
 pub struct Statements {
@@ -30,7 +30,8 @@ pub struct Prepared {
     pub kind: Kind,
     /// Only for others to see. A query has its text in its statement.
     pub command_text: Option<Arc<String>>,
-    pub known_write: KnownWrite,
+    /// Set for a query whose statement is shared with other connections.
+    pub known: Option<Arc<Known>>,
     pub types: Mutex<TypesState>,
     /// Roughly the memory that it takes.
     bytes: usize,
@@ -143,12 +144,20 @@ impl Prepared {
             oids,
             kind,
             command_text: None,
-            known_write: KnownWrite::default(),
+            known: None,
             types: Mutex::new(TypesState::Untold),
         };
         // A short text can have many columns, as `SELECT *` does. The statement and its description both keep them.
         prepared.bytes += 2 * prepared.column_bytes();
         prepared
+    }
+
+    /// Has a query use the statement that the role's other connections have, if they have the same.
+    pub fn shared(mut self, all: &KnownStatements, role: Option<u32>) -> Self {
+        if let Kind::Query(statement, _) = &mut self.kind {
+            *statement = self.known.insert(all.share(role, statement.clone())).statement.clone();
+        }
+        self
     }
 
     pub fn column_bytes(&self) -> usize {

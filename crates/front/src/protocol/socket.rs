@@ -64,6 +64,19 @@ impl Socket {
         Ok(self.buffered_body(1, bytes_max)?.map(|body| Frame { tag, body }))
     }
 
+    /// Whether the input begins with messages that have these tags and bodies.
+    pub fn begins_with(&self, messages: &[(u8, &[u8])]) -> bool {
+        let after = messages.iter().try_fold(&self.input[..], |rest, &(tag, body)| {
+            rest.strip_prefix(&[tag])?.strip_prefix(&(4 + body.len() as u32).to_be_bytes())?.strip_prefix(body)
+        });
+        after.is_some()
+    }
+
+    /// For `messages` that it [begins with](Self::begins_with).
+    pub fn skip(&mut self, messages: &[(u8, &[u8])]) {
+        self.input.advance(messages.iter().map(|(_, body)| 5 + body.len()).sum());
+    }
+
     pub async fn frame(&mut self, bytes_max: usize) -> Result<Frame, Hangup> {
         loop {
             if let Some(frame) = self.buffered_frame(bytes_max)? {

@@ -96,6 +96,14 @@ pub fn parameter_description(out: &mut Vec<u8>, oids: &[u32]) {
     });
 }
 
+/// The answer to a Describe. There are no `columns` if the statement returns no rows.
+pub fn result_description(out: &mut Vec<u8>, columns: Option<&[Column]>, formats: &Formats) {
+    match columns {
+        Some(columns) => row_description(out, columns, formats),
+        None => bare(out, NO_DATA),
+    }
+}
+
 pub fn row_description(out: &mut Vec<u8>, columns: &[Column], formats: &Formats) {
     message(out, b'T', |out| {
         out.put_u16(columns.len() as u16);

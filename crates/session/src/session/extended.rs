@@ -5,7 +5,7 @@ use std::sync::Arc;
 use pgwire::messages::extendedquery::{Bind, Close, Describe, Execute, Parse};
 use tidemark_base::Workload;
 use tidemark_core::{Budget, Freshness, ReadRequest};
-use tidemark_executor::{Call, Input, Statement};
+use tidemark_executor::{Call, Digest, Input, Statement};
 use tidemark_sql::{Command, Description};
 use tidemark_value::{Result, SqlError, Type, Value, sqlstate};
 
@@ -13,7 +13,7 @@ use super::commands::{Protocol, parameter_oids};
 use super::{Failure, Session};
 use crate::block::BlockStatus;
 use crate::job::TimeLimit;
-use crate::parameters::SentParameters;
+use crate::parameters::{Parameters, SentParameters};
 use crate::portals::{Portal, PortalProgress};
 use crate::protocol::Frame;
 use crate::protocol::reply::{self, Formats};
@@ -70,7 +70,7 @@ impl<H: Host> Session<H> {
             Some((_, command)) => (parameter_oids(&command, type_oids), Kind::Command(Box::new(command))),
         };
         let is_unnamed = name.is_empty();
-        let mut prepared = Prepared::new(oids, kind, text_bytes);
+        let mut prepared = self.share(Prepared::new(oids, kind, text_bytes));
         prepared.command_text = (!matches!(prepared.kind, Kind::Query(..))).then_some(query);
         // The transaction's calls and portals keep its columns, even once it has been replaced or closed.
         self.block.reserve(prepared.column_bytes())?;
@@ -78,6 +78,10 @@ impl<H: Host> Session<H> {
         reply::bare(&mut self.replies.output, reply::PARSE_COMPLETE);
         self.exchange.unsent = if is_unnamed { Unsent::Parsed } else { Unsent::Nothing };
         Ok(())
+    }
+
+    pub(super) fn share(&self, prepared: Prepared) -> Prepared {
+        prepared.shared(&self.runner.shared.statements, self.runner.identity.as_ref().map(|identity| identity.serial))
     }
 
     pub(super) async fn bind(&mut self, frame: Frame, unsent: Unsent) -> Result<()> {
@@ -97,12 +101,11 @@ impl<H: Host> Session<H> {
         }
         let sent_as = formats(&bind.parameter_format_codes, supplied, "parameter")?;
         let sent = SentParameters { prepared: prepared.clone(), formats: sent_as, data: bind.parameters };
-        if let Some(zone) = self.settings.login_time_zone().filter(|_| sent.has_local_time()) {
+        if let Some(zone) = self.settings.login_time_zone().filter(|_| sent.borrow().has_local_time()) {
             return Err(tidemark_sql::setting::needs_utc(zone));
         }
         let inferred = if let Kind::Query(it, _) = &prepared.kind { it.declared.is_some().then_some(it) } else { None };
-        let named = inferred.filter(|it| self.has_request_id() || tidemark_sql::request_id_in(&it.text).is_some());
-        let digest = named.and_then(|it| Some(sent.digest(it.declared.as_ref()?)));
+        let digest = self.digest_of(&prepared, &sent.borrow());
         let values = match self.read_parameters(&sent).await {
             Ok(values) => values,
             Err(error) if let Some((earlier, values)) = Box::pin(self.read_as_first_attempt(&sent, &error)).await? => {
@@ -138,6 +141,16 @@ impl<H: Host> Session<H> {
         Ok(())
     }
 
+    /// For [`Call::sent`].
+    pub(super) fn digest_of(&self, prepared: &Prepared, sent: &Parameters<impl AsRef<[u8]>>) -> Option<Digest> {
+        let Kind::Query(statement, _) = &prepared.kind else { return None };
+        let declared = statement.declared.as_ref()?;
+        let names_id = || tidemark_sql::request_id_in(&statement.text).is_some();
+        let has_id =
+            self.has_request_id() || prepared.known.as_ref().map_or_else(names_id, |it| it.request_id.is_some());
+        has_id.then(|| sent.digest(declared))
+    }
+
     /// A write's parameter may be bad only for the type that it has in this node's older schema.
     async fn explain_bad_parameter(&mut self, prepared: &Prepared, error: SqlError) -> SqlError {
         let Kind::Query(statement, description) = &prepared.kind else { return error };
@@ -168,7 +181,7 @@ impl<H: Host> Session<H> {
     }
 
     pub(super) async fn read_parameters(&mut self, sent: &SentParameters) -> Result<Vec<Value>> {
-        match sent.read_briefly()? {
+        match sent.borrow().read_briefly()? {
             Some(values) => Ok(values),
             None => Box::pin(self.read_in_background(sent.clone())).await,
         }
@@ -210,10 +223,7 @@ impl<H: Host> Session<H> {
             }
             other => return Err(violation(format!("invalid DESCRIBE message subtype {other}"))),
         };
-        match prepared.columns() {
-            Some(columns) => reply::row_description(out, &columns, formats),
-            None => reply::bare(out, reply::NO_DATA),
-        }
+        reply::result_description(out, prepared.columns().as_deref(), formats);
         Ok(None)
     }
 
@@ -284,10 +294,7 @@ impl<H: Host> Session<H> {
                     }
                     _ => Style::Portal(formats),
                 };
-                self.add_call(call, style)?;
-                if let Some(transaction) = self.block.transaction.as_mut().filter(|_| description.can_write) {
-                    transaction.known_write = Some(prepared.known_write.clone());
-                }
+                self.add_known_call(call, style, prepared.known.as_ref())?;
             }
             (_, PortalProgress::Fetching(cursor)) => {
                 self.portals.get_mut(&name)?.progress = PortalProgress::Fetching(cursor.clone());
@@ -306,7 +313,7 @@ impl<H: Host> Session<H> {
         Ok(())
     }
 
-    fn show_execution(&self, prepared: &Prepared) {
+    pub(super) fn show_execution(&self, prepared: &Prepared) {
         match (&prepared.kind, &prepared.command_text) {
             (Kind::Query(statement, _), _) => self.runner.watch.begin_query(statement, self.exchange.arrived),
             (_, Some(text)) if !self.has_unanswered_calls() => {
@@ -408,7 +415,7 @@ impl<H: Host> Session<H> {
 }
 
 /// No code means text, and one code stands for all.
-fn formats(codes: &[i16], count: usize, what: &str) -> Result<Formats> {
+pub(super) fn formats(codes: &[i16], count: usize, what: &str) -> Result<Formats> {
     if let Some(code) = codes.iter().find(|code| !matches!(code, 0 | 1)) {
         return Err(SqlError::invalid_parameter(format!("unsupported format code: {code}")));
     }

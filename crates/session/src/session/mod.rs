@@ -10,6 +10,7 @@ mod parameter_types;
 mod repeats;
 mod rollback;
 mod simple;
+mod whole_call;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -29,6 +30,7 @@ use crate::block::{Block, BlockStatus};
 use crate::cursors::{Change, Cursors};
 use crate::history::History;
 use crate::job::{INLINE_BYTES_MAX, TimeLimit};
+use crate::known::Known;
 use crate::portals::{EarlyCall, Portals};
 use crate::protocol::reply::{self, Severity};
 use crate::protocol::{Frame, Hangup, tag};
@@ -195,6 +197,7 @@ impl<H: Host> Session<H> {
                 match frame.tag {
                     tag::QUERY => self.query(frame).await?,
                     tag::PARSE => Box::pin(self.parse(frame)).await.inspect_err(|it| self.drop_request_id(it))?,
+                    tag::BIND if self.take_whole_call(&frame, unsent)? => {}
                     tag::BIND => self.bind(frame, unsent).await.inspect_err(|it| self.drop_request_id(it))?,
                     tag::DESCRIBE => {
                         let described = self.describe_message(frame, unsent).await;
@@ -297,6 +300,11 @@ impl<H: Host> Session<H> {
 
     /// Adds a call to the transaction, and leaves a gap for its answer.
     fn add_call(&mut self, call: Call, style: Style) -> Result<()> {
+        self.add_known_call(call, style, None)
+    }
+
+    /// `known` is that of the call's statement, if it has one.
+    fn add_known_call(&mut self, mut call: Call, style: Style, known: Option<&Arc<Known>>) -> Result<()> {
         // A request id must be sent together with its statement, and that is no reason to refuse one.
         if (self.block.status != BlockStatus::None || self.block.transaction.is_some())
             && !self.has_request_id()
@@ -330,19 +338,22 @@ impl<H: Host> Session<H> {
         let settings = self.settings.changed.iter().flat_map(|changed| changed.iter());
         self.block
             .reserve(CALL_OVERHEAD_BYTES + settings.map(|(name, value)| name.len() + value.len()).sum::<usize>())?;
-        let nesting = self.block.savepoints.innermost().map(|_| Nesting::default());
-        let call = Call { read_only: self.block.fix_read_only(self.settings.default_read_only), nesting, ..call };
-        let call = Call { settings: self.settings.changed.clone(), has_cursors: !self.cursors.is_empty(), ..call };
-        let is_in_block = call.statement.starts_with(&["DO"]).map(|_| self.block.status != BlockStatus::None);
-        let tables_in_use =
-            call.statement.starts_with(&["TRUNCATE", "ALTER", "DROP", "CREATE"]).and_then(|_| self.tables_in_use());
-        let call = Call { is_in_block, tables_in_use, ..call };
-        let own_id = match &call.input {
-            Input::Parameters(values) => repeats::own_request_id(&call.statement.text, values)?,
+        call.nesting = self.block.savepoints.innermost().map(|_| Nesting::default());
+        call.read_only = self.block.fix_read_only(self.settings.default_read_only);
+        (call.settings, call.has_cursors) = (self.settings.changed.clone(), !self.cursors.is_empty());
+        match call.statement.starts_with(&["DO", "TRUNCATE", "ALTER", "DROP", "CREATE"]) {
+            Some("DO") => call.is_in_block = Some(self.block.status != BlockStatus::None),
+            Some(_) => call.tables_in_use = self.tables_in_use(),
+            None => {}
+        }
+        let own_id = match (&call.input, known) {
+            (Input::Parameters(values), Some(known)) => {
+                known.request_id.as_ref().map(|argument| commands::request_id(argument, values)).transpose()?
+            }
+            (Input::Parameters(values), None) => repeats::own_request_id(&call.statement.text, values)?,
             _ => None,
         };
-        let is_lookup = own_id.is_none() && (call.is_lookup || self.may_be_pools_ping(&call.statement));
-        let call = Call { is_lookup, ..call };
+        call.is_lookup = own_id.is_none() && (call.is_lookup || self.may_be_pools_ping(&call.statement));
         let transaction = self.block.transaction.take().unwrap_or_else(|| self.begin_transaction());
         self.block.transaction = Some(transaction);
         if !call.is_lookup {
@@ -357,6 +368,7 @@ impl<H: Host> Session<H> {
             request_id.into_iter().chain(own_id).try_for_each(|request_id| transaction.name(request_id))?;
         }
         transaction.add(call, self.exchange.arrived, &self.settings)?;
+        transaction.known = known.cloned();
         let savepoints = self.block.savepoints.state();
         let checkpoint = Checkpoint {
             block: self.block.status,

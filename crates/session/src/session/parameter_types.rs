@@ -34,7 +34,7 @@ impl<H: Host> Session<H> {
             let present = self.runner.ask_for_present(self.settings.statement_timeout).await?;
             let description = self.infer_again(statement, Some(present)).await?;
             if description.parameters != statement.parameters {
-                self.statements.replace(name, with_types(&prepared, statement, description));
+                self.statements.replace(name, self.share(with_types(&prepared, statement, description)));
             }
         }
         *self.statements.get(name)?.types.lock() = TypesState::Told;
@@ -46,7 +46,7 @@ impl<H: Host> Session<H> {
         let Kind::Query(statement, old) = &prepared.kind else { return Ok(()) };
         let description = self.infer_again(statement, None).await?;
         if description.columns == old.columns && description.parameters.len() == prepared.oids.len() {
-            self.statements.replace(name, with_types(prepared, statement, description));
+            self.statements.replace(name, self.share(with_types(prepared, statement, description)));
         }
         Ok(())
     }

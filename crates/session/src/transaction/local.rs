@@ -1,14 +1,14 @@
 //! The part of a transaction's execution that happens on the client's own node.
 //!
 //! It has two steps, on the same view. The first reads the newest schema that the node has, to learn the role's rights
-//! and whether the statements can write. That is asked anew whenever the schema may differ, because a prepared statement outlives
+//! and whether the statements can write. A prepared statement's answer is [kept](crate::known) until the schema changes, since it outlives
 //! the functions that it calls. If the transaction can write and is ending, that is all, and it goes to the leader.
 //! Otherwise the second step runs it, perhaps at a much older position, if it meets a copy that has stalled.
 
 use std::sync::Arc;
 
 use tidemark_base::{Position, Stop, Workload};
-use tidemark_core::{Freshness, ReadRequest, Refusal, SchemaVersion};
+use tidemark_core::{Freshness, ReadRequest, Refusal};
 use tidemark_executor::{
     Answer, Call, End, Guard, Identity, Report, Statement, catch_panic, errors, grantee_of, rights_of,
 };
@@ -19,11 +19,8 @@ use super::interactive::{Calls, Interactive};
 use super::retry_hint::Remedy;
 use super::{Cause, Ending, Receipt, Transaction};
 use crate::job::{Attempt, INLINE_BYTES_MAX, Job, Progress, done};
+use crate::known::Class;
 use crate::memory::Reserve;
-
-/// The schema under which a prepared statement was last found to need the leader. While the node has that schema, the
-/// first step is skipped, which is the usual case for a booking. "It only reads" is never remembered.
-pub type KnownWrite = Arc<parking_lot::Mutex<Option<SchemaVersion>>>;
 
 /// What came of the local part.
 pub enum LocalResult {
@@ -70,12 +67,16 @@ impl Transaction {
     ) -> Progress<LocalResult> {
         // Once it has a snapshot, only COMMIT needs the leader.
         let may_leave = ending == Ending::Commit || (ending == Ending::Rollback && !self.has_answered());
-        let is_lone_write =
-            may_leave && matches!(&self.program.calls[..], [call] if !call.read_only && call.seen.is_none());
-        let known_write = self.known_write.as_ref().filter(|_| is_lone_write);
-        if known_write.is_some_and(|known| known.lock().as_ref().is_some_and(|it| attempt.view.has_schema_version(it)))
-        {
-            return Progress::Done(LocalResult::NeedsLeader);
+        let known = self.known.as_deref().filter(|known| {
+            let is_its_call = |call: &Call| Arc::ptr_eq(&call.statement, &known.statement);
+            may_leave
+                && self.interactive.is_none()
+                && matches!(&self.program.calls[..], [call] if is_its_call(call) && !call.read_only && call.seen.is_none())
+        });
+        match known.and_then(|known| known.class(attempt.view, self.search_path())) {
+            Some(Class::NeedsLeader) => return Progress::Done(LocalResult::NeedsLeader),
+            Some(Class::Reads(rights)) => return self.run_calls(ending, may_leave, rights, attempt),
+            None => {}
         }
         let statements = || self.possible_writes().filter(|_| may_leave && !self.has_written());
         let newest = ReadRequest { freshness: Freshness::default(), previous: Position::MIN, ..self.demands.read };
@@ -86,6 +87,11 @@ impl Transaction {
             Err(_) if !has_caught_up => return Progress::Done(LocalResult::MayBeOutOfDate),
             Err(error) => return Progress::Done(LocalResult::Failed(Cause::Error(error))),
         };
+        let remember = |class| {
+            if let Some((known, receipt)) = known.zip(receipt) {
+                known.note_class(class, attempt.view.schema_version(receipt.position), self.search_path());
+            }
+        };
         let has_written = may_leave && self.has_written();
         let result = match found.can_write.map(|can_write| can_write || has_written) {
             Ok(true) if rights.may_write() && found.draws => {
@@ -95,9 +101,7 @@ impl Transaction {
                 shortfalls.map_or(LocalResult::NeedsLeader, LocalResult::NeedsValues)
             }
             Ok(true) if rights.may_write() => {
-                if let Some((known, receipt)) = known_write.zip(receipt) {
-                    *known.lock() = attempt.view.schema_version(receipt.position);
-                }
+                remember(Class::NeedsLeader);
                 LocalResult::NeedsLeader
             }
             Ok(true) if !has_caught_up => LocalResult::MayBeOutOfDate,
@@ -110,7 +114,11 @@ impl Transaction {
             // The statements before it must run, and it will fail in its turn.
             Err(_) => return self.run_calls(ending, may_leave, rights, attempt),
             // A reader's statement may call a function that writes on some other branch. The guard stops any write.
-            Ok(_) => return self.run_calls(ending, may_leave, rights, attempt),
+            Ok(true) => return self.run_calls(ending, may_leave, rights, attempt),
+            Ok(false) => {
+                remember(Class::Reads(rights));
+                return self.run_calls(ending, may_leave, rights, attempt);
+            }
         };
         Progress::Done(result)
     }

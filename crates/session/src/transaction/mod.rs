@@ -47,12 +47,13 @@ use tidemark_value::{Result, SqlError, Timestamp, sqlstate};
 
 pub use self::conclusion::{Cause, Conclusion, Receipt, Results};
 use self::interactive::Interactive;
-pub use self::local::{KnownWrite, is_missing_name};
+pub use self::local::is_missing_name;
 pub use self::retry_hint::{Rehearsal, Remedy, RetryHint};
 pub use self::states::{Queueing, State};
 use crate::Location;
 use crate::forecast::BlockKind;
 use crate::job::INLINE_BYTES_MAX;
+use crate::known::Known;
 use crate::settings::Settings;
 use tidemark_base::Reservation;
 
@@ -103,8 +104,8 @@ pub struct Transaction {
     demands: Demands,
     /// Set once it has run on a snapshot.
     interactive: Option<Box<Interactive>>,
-    /// That of the prepared statement that was executed last.
-    pub known_write: Option<KnownWrite>,
+    /// That of the last call's statement.
+    pub known: Option<Arc<Known>>,
     /// How it avoids the fate of an earlier try. It is set before its first run.
     pub remedy: Option<Remedy>,
     /// How it asked for a lease, if the leader refused. Its retry asks again, even if this try fails before its first write.
@@ -178,7 +179,7 @@ impl Transaction {
             schema_changes: Vec::new(),
             demands: Demands { read, exactly_at, timeout: None, latest_max_lag: None },
             interactive: None,
-            known_write: None,
+            known: None,
             remedy: None,
             refused_lease: None,
             memory,

@@ -136,6 +136,16 @@ impl Host for SimulatedHost {
         Ok(self.0.borrow_mut().from_client.pop_front())
     }
 
+    fn are_next(&self, messages: &[(u8, &[u8])]) -> bool {
+        let port = self.0.borrow();
+        let next = port.from_client.iter().take(messages.len());
+        next.map(|frame| (frame.tag, &frame.body[..])).eq(messages.iter().copied())
+    }
+
+    fn skip(&mut self, messages: &[(u8, &[u8])]) {
+        self.0.borrow_mut().from_client.drain(..messages.len());
+    }
+
     /// No client here is idle for as long as a session's limit.
     async fn receive(&mut self, _: Option<Duration>, _: bool) -> Result<bool, Hangup> {
         self.until(|port| (!port.from_client.is_empty()).then_some(Ok(true))).await

@@ -505,6 +505,7 @@ impl Simulation {
                 memory,
                 forecast: Default::default(),
                 stocks: Default::default(),
+                statements: Default::default(),
             }),
         );
         executor

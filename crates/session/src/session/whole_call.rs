@@ -1,0 +1,121 @@
+//! The usual way in which a driver calls a prepared query: Bind, perhaps Describe, Execute and Sync, all sent at once.
+//!
+//! Outside a block, the Sync ends the portal, so no later message can name it. The call is then made straight from the Bind, with no
+//! portal and no copy of a name or a parameter. This only recognizes: whatever is unusual or wrong is left untouched, for the
+//! messages' own handlers.
+
+use smallvec::SmallVec;
+use tidemark_executor::{Call, Input};
+use tidemark_value::{Result, Value};
+
+use super::extended::{Unsent, formats};
+use super::{MESSAGE_OVERHEAD_BYTES, Session};
+use crate::Host;
+use crate::block::BlockStatus;
+use crate::parameters::Parameters;
+use crate::protocol::reply::{self, Formats};
+use crate::protocol::{Frame, tag};
+use crate::replies::Style;
+use crate::statements::{Kind, TypesState};
+
+/// For the unnamed portal, and with no limit on the rows.
+const DESCRIBE: (u8, &[u8]) = (tag::DESCRIBE, b"P\0");
+const EXECUTE: (u8, &[u8]) = (tag::EXECUTE, &[0; 5]);
+const SYNC: (u8, &[u8]) = (tag::SYNC, &[]);
+/// A longer Bind has more work in its values than in its handling.
+const BIND_BYTES_MAX: usize = 4096;
+
+/// A Bind of the unnamed portal.
+struct Bind<'a> {
+    statement: &'a str,
+    parameter_codes: Codes,
+    parameters: SmallVec<[Option<&'a [u8]>; 16]>,
+    result_codes: Codes,
+}
+
+type Codes = SmallVec<[i16; 16]>;
+
+impl<H: Host> Session<H> {
+    /// Does all but the Sync, and says whether it did. An error is that of the Execute.
+    pub(super) fn take_whole_call(&mut self, bind: &Frame, unsent: Unsent) -> Result<bool> {
+        let is_at_rest =
+            self.block.status == BlockStatus::None && self.block.transaction.is_none() && self.portals.is_empty();
+        if !is_at_rest || bind.body.len() > BIND_BYTES_MAX {
+            return Ok(false);
+        }
+        let is_described = self.runner.host.are_next(&[DESCRIBE, EXECUTE, SYNC]);
+        if !is_described && !self.runner.host.are_next(&[EXECUTE, SYNC]) {
+            return Ok(false);
+        }
+        let Some(bind) = Bind::read(&bind.body) else { return Ok(false) };
+        let Ok(prepared) = self.statements.get(bind.statement).cloned() else { return Ok(false) };
+        let Kind::Query(statement, description) = &prepared.kind else { return Ok(false) };
+        let columns = description.columns.as_deref();
+        let (Ok(sent_as), Ok(formats)) = (
+            formats(&bind.parameter_codes, bind.parameters.len(), "parameter"),
+            columns.map_or(Ok(Formats::Text), |columns| formats(&bind.result_codes, columns.len(), "result")),
+        ) else {
+            return Ok(false);
+        };
+        let sent = Parameters { oids: &prepared.oids, formats: &sent_as, data: &bind.parameters };
+        if sent.data.len() != sent.oids.len()
+            || *prepared.types.lock() == TypesState::Outdated
+            || self.settings.login_time_zone().is_some() && sent.has_local_time()
+            || self.block.check_accepts(prepared.command()).is_err()
+        {
+            return Ok(false);
+        }
+        let Ok(Some(values)) = sent.read_briefly() else { return Ok(false) };
+        let bytes = 2 * MESSAGE_OVERHEAD_BYTES + values.iter().map(Value::footprint).sum::<usize>();
+        if self.block.reserve(bytes).is_err() {
+            return Ok(false);
+        }
+
+        self.runner.host.skip(if is_described { &[DESCRIBE, EXECUTE] } else { &[EXECUTE] });
+        let mut call = Call::new(statement.clone(), Input::Parameters(values));
+        (call.is_lookup, call.sent) = (description.is_lookup, self.digest_of(&prepared, &sent));
+        let (out, is_unprepared) = (&mut self.replies.output, unsent == Unsent::Parsed && bind.statement.is_empty());
+        reply::bare(out, reply::BIND_COMPLETE);
+        let style = match columns {
+            // See [`Unsent`].
+            Some(_) if is_described && is_unprepared && !matches!(formats, Formats::Each(_)) => {
+                call.allows_other_columns = true;
+                Style::DescribedPortal(formats, description.clone())
+            }
+            _ => {
+                if is_described {
+                    reply::result_description(out, columns, &formats);
+                }
+                Style::Portal(formats)
+            }
+        };
+        self.show_execution(&prepared);
+        self.add_known_call(call, style, prepared.known.as_ref()).map(|()| true)
+    }
+}
+
+impl<'a> Bind<'a> {
+    fn read(body: &'a [u8]) -> Option<Self> {
+        let rest = &mut body.strip_prefix(&[0])?;
+        let name = rest.split_off(..=rest.iter().position(|&byte| byte == 0)?)?;
+        let statement = str::from_utf8(&name[..name.len() - 1]).ok()?;
+        let parameter_codes = codes(rest)?;
+        let mut parameters = SmallVec::new();
+        for _ in 0..u16::from_be_bytes(take(rest)?) {
+            parameters.push(match i32::from_be_bytes(take(rest)?) {
+                -1 => None,
+                length => Some(rest.split_off(..usize::try_from(length).ok()?)?),
+            });
+        }
+        let result_codes = codes(rest)?;
+        rest.is_empty().then_some(Self { statement, parameter_codes, parameters, result_codes })
+    }
+}
+
+fn codes(rest: &mut &[u8]) -> Option<Codes> {
+    (0..u16::from_be_bytes(take(rest)?)).map(|_| take(rest).map(i16::from_be_bytes)).collect()
+}
+
+fn take<const N: usize>(rest: &mut &[u8]) -> Option<[u8; N]> {
+    rest.split_off(..N)?.try_into().ok()
+}
