@@ -78,6 +78,11 @@ fn reading_the_catalog_behind_a_fence_is_caught() {
 }
 
 #[test]
+fn keeping_a_plan_across_schemas_is_caught() {
+    check_runs(run_sql_seed, 0.., Mistake::KeepPlanAcrossSchemas, WRONG_ANSWERS);
+}
+
+#[test]
 fn changing_the_schema_before_its_fence_has_started_is_caught() {
     check_among_schema_seeds(Mistake::ChangeBeforeFenceStarts, &[Serializability]);
 }
