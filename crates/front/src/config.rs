@@ -24,6 +24,8 @@ pub struct FrontConfig {
     pub connections: Connections,
     /// Likewise, for the transactions.
     pub tally: Arc<Tally>,
+    /// The runtimes over which connections are spread. With none, they stay on the one that accepts them.
+    pub threads: Vec<tokio::runtime::Handle>,
 }
 
 pub struct Tls {
@@ -50,7 +52,16 @@ impl FrontConfig {
     }
 
     pub fn with_verifier(user: &str, verifier: Verifier, shared_secret: &[u8]) -> Self {
-        let (limits, connections, tally) = Default::default();
-        Self { user: user.into(), verifier, shared_secret: shared_secret.into(), tls: None, limits, connections, tally }
+        let (limits, connections, tally, threads) = Default::default();
+        Self {
+            user: user.into(),
+            verifier,
+            shared_secret: shared_secret.into(),
+            tls: None,
+            limits,
+            connections,
+            tally,
+            threads,
+        }
     }
 }

@@ -68,6 +68,16 @@ pub async fn run_session(front: Arc<Front>, mut socket: Socket, registration: Re
 }
 
 impl Connection {
+    async fn flush_to_full_socket(&mut self) -> Result<(), Hangup> {
+        let signals = &self.registration.signals;
+        let _waiting = signals.caller.watch.waiting(Wait::ClientWrite, None);
+        tokio::select! {
+            biased;
+            sent = self.socket.flush(self.front.limits.stall_max) => sent,
+            () = signals.revoked() => Err(Hangup::Quiet),
+        }
+    }
+
     /// Completes if the statement is cancelled, the connection is revoked, or the client leaves.
     async fn stopped(&mut self) -> Cancelled {
         tokio::select! {
@@ -150,19 +160,11 @@ impl Host for Connection {
 
     async fn send(&mut self, bytes: &mut Vec<u8>) -> Result<(), Hangup> {
         // Only the end of the login is ever waiting there. The one buffer is lent to the socket, to save a copy.
-        bytes.splice(..0, std::mem::take(&mut self.socket.output));
+        if !self.socket.output.is_empty() {
+            bytes.splice(..0, std::mem::take(&mut self.socket.output));
+        }
         self.socket.output = std::mem::take(bytes);
-        let signals = &self.registration.signals;
-        // This begins only if the socket is full.
-        let revoked = async {
-            let _waiting = signals.caller.watch.waiting(Wait::ClientWrite, None);
-            signals.revoked().await;
-        };
-        let sent = tokio::select! {
-            biased;
-            sent = self.socket.flush(self.front.limits.stall_max) => sent,
-            () = revoked => Err(Hangup::Quiet),
-        };
+        let sent = if self.socket.try_flush() { Ok(()) } else { Box::pin(self.flush_to_full_socket()).await };
         *bytes = std::mem::take(&mut self.socket.output);
         sent
     }
@@ -262,6 +264,7 @@ impl Host for Connection {
                 permits = spare => (permits, true),
             };
             drop(waiting);
+            let runtime = front.threads.first().clone();
             let work = move || {
                 let (_permits, spare_run) = ((own_share, permits), is_spare.then(|| front.spare_core.enter()));
                 let interrupted = || {
@@ -271,7 +274,7 @@ impl Host for Connection {
                 let budget = Budget { units: u64::MAX, interrupted: &interrupted, sender: None };
                 work(front.backend.view(), front.backend.now(), budget)
             };
-            tokio::task::spawn_blocking(work).await.map_err(|_| Interruption::Panicked)
+            runtime.spawn_blocking(work).await.map_err(|_| Interruption::Panicked)
         };
         tokio::select! {
             done = run => done,

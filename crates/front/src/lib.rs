@@ -22,6 +22,7 @@ mod shedding;
 mod spare_core;
 mod statements;
 mod tally;
+mod threads;
 mod unauthenticated;
 mod validation_lease;
 mod voters;

@@ -84,7 +84,8 @@ pub async fn serve(
             accepted = listener.accept(), if has_room => match accepted {
                 Ok((stream, address)) => {
                     limiter.resize(capacity - front.registry.count());
-                    connections.spawn(connect(front.clone(), Arc::new(limiter.admit(address.ip().into())), stream, address));
+                    let (own, pending) = (front.clone(), Arc::new(limiter.admit(address.ip().into())));
+                    front.threads.spawn(&mut connections, stream, move |stream| connect(own, pending, stream, address));
                 }
                 // Most likely out of file descriptors, which passes when some connection ends.
                 Err(error) => {

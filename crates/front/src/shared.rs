@@ -12,6 +12,7 @@ use crate::memory::client_pools;
 use crate::protocol::login::Gate;
 use crate::registry::Registry;
 use crate::shedding::Shedding;
+use crate::threads::Threads;
 use crate::{Backend, FrontConfig, Limits, LogThrottle, SpareCore, SqlExecutor, Tally};
 use tidemark_base::PerWorkload;
 
@@ -23,6 +24,7 @@ pub struct Front {
     pub backend: Arc<dyn Backend>,
     pub sessions: Arc<Shared>,
     pub limits: Limits,
+    pub threads: Threads,
     /// A permit for each background thread.
     pub background_threads: PerWorkload<Arc<Semaphore>>,
     /// Confined roles need one of these too, for a writer's thread, so that they cannot take all of those.
@@ -95,6 +97,7 @@ impl Front {
             wrong_password_warning: LogThrottle::default(),
             full_warning: LogThrottle::default(),
             shedding: Arc::default(),
+            threads: Threads::new(config.threads),
             tally: config.tally,
             limits: config.limits,
         }

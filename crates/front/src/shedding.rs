@@ -64,10 +64,7 @@ impl Shedding {
                 // Nobody was waiting while nobody came.
                 self.share.store(0, Relaxed);
             }
-            // A thread's own queue is short, and what does not fit there waits in one that all the threads share. Only a
-            // task that is spawned from outside is sure to go through that one.
-            let this = self.clone();
-            tokio::task::spawn_blocking(move || drop(tokio::spawn(this.probe(now, Instant::now(), arrival))));
+            tokio::spawn(self.clone().probe(now, Instant::now(), arrival));
         }
         let share = self.share.load(Relaxed);
         // The odd stride spreads the refusals out.

@@ -17,6 +17,7 @@ mod admin;
 mod arguments;
 mod backend;
 mod background;
+mod client_threads;
 mod clock;
 mod config;
 mod directory;

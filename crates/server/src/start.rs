@@ -52,15 +52,11 @@ pub fn run(arguments: NodeArguments, release: Release<'static>) -> anyhow::Resul
     }
 
     let client_threads = arguments.client_threads.map_or_else(|| config.client_threads_default(), usize::from);
-    let mut clients = Builder::new_multi_thread();
-    clients.worker_threads(client_threads).thread_name(process::CLIENT_THREAD).thread_stack_size(process::STACK_BYTES);
-    // The SQL parser takes one of the process's few thread-local keys for each thread that it ever runs on.
-    clients.thread_keep_alive(std::time::Duration::from_secs(365 * 24 * 3600));
-    let clients = clients.enable_all().build()?;
+    let clients = crate::client_threads::start(client_threads)?;
 
     let disk = Disk::open(&arguments.data_dir, &config, mailbox.clone())?;
     let parts = Parts { arguments, release, config, mailbox, injector, disk };
-    match control.block_on(async { parts.start(poller, listeners, clients.handle())?.run(hangups).await }) {
+    match control.block_on(async { parts.start(poller, listeners, &clients)?.run(hangups).await }) {
         Ok(()) => {
             info!("stopped");
             process::exit(0)
@@ -83,7 +79,7 @@ struct Parts {
 
 impl Parts {
     /// Must be called on the main thread's runtime.
-    fn start(self, poller: Poller, listeners: Listeners, clients: &Handle) -> anyhow::Result<Lifetime> {
+    fn start(self, poller: Poller, listeners: Listeners, threads: &[Handle]) -> anyhow::Result<Lifetime> {
         let executor = Arc::new(SqlExecutor::with_founder(&self.config.secrets.client_user));
         let mut node = self.start_node(executor.clone());
         crate::file_edits::check_and_note(&self.config.plan, &node, &self.arguments.data_dir)?;
@@ -96,7 +92,7 @@ impl Parts {
         let Self { arguments, release, config, mailbox, injector, disk } = self;
         let (publisher, views) = watch::channel(None);
         let (stopping, mut told_to_stop) = watch::channel(false);
-        let front_config = front_config(&config);
+        let front_config = FrontConfig { threads: threads.to_vec(), ..front_config(&config) };
         let switchboard = Switchboard::new(
             config.clone(),
             Handle::current(),
@@ -112,7 +108,7 @@ impl Parts {
 
         let hot_rows = Arc::new(HotRows::new(config.directory.clone(), config.node.site));
         let (recorder, stall_min) = (Arc::<Recorder>::default(), Duration::from_millis(arguments.stall_ms));
-        recorder.start(clients.clone(), stall_min, arguments.data_dir.join(tidemark_store::STALLS))?;
+        recorder.start(threads[0].clone(), stall_min, arguments.data_dir.join(tidemark_store::STALLS))?;
         let services = Services {
             mailbox: mailbox.clone(),
             directory: config.directory.clone(),
@@ -148,13 +144,13 @@ impl Parts {
         };
         // Before the admin port, since whoever hears there that the node serves may connect as a client at once.
         let listener = {
-            let _runtime = clients.enter();
+            let _runtime = threads[0].enter();
             listeners.client.listen()?
         };
         tokio::spawn(admin.serve(listeners.admin.listen()?));
 
         let backend = Arc::new(NodeBackend::new(mailbox.clone(), views, switchboard));
-        let front = clients.spawn(async move {
+        let front = threads[0].spawn(async move {
             let shutdown = async move { drop(told_to_stop.changed().await) };
             tidemark_front::serve(listener, backend, executor, front_config, shutdown).await
         });

@@ -3,7 +3,9 @@
 //! Both buffers are small while the client is idle, and count against the node's memory when they are not. Nothing is
 //! written until [`Socket::flush`], so a transaction's replies leave in one system call.
 
+use std::pin::Pin;
 use std::sync::Arc;
+use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
 use bytes::{Buf, BufMut, BytesMut};
@@ -125,11 +127,24 @@ impl Socket {
         }
     }
 
+    /// Sends the output, if that needs no wait. Otherwise what is left stays there, for [`Self::flush`].
+    pub fn try_flush(&mut self) -> bool {
+        let context = &mut Context::from_waker(Waker::noop());
+        if self.broken || self.output.len() > IDLE_BUFFER_BYTES {
+            return false;
+        }
+        if !self.output.is_empty() {
+            let Poll::Ready(Ok(count)) = Pin::new(&mut self.stream).poll_write(context, &self.output) else {
+                return false;
+            };
+            self.output.drain(..count);
+            self.output.shrink_to(IDLE_BUFFER_BYTES);
+        }
+        self.output.is_empty() && matches!(Pin::new(&mut self.stream).poll_flush(context), Poll::Ready(Ok(())))
+    }
+
     /// Sends the output. A client that leaves it unread for `patience` is dropped.
     pub async fn flush(&mut self, patience: Duration) -> Result<(), Hangup> {
-        if self.output.is_empty() {
-            return Ok(());
-        }
         self.output_memory.force(self.output.len());
         let write = async {
             self.stream.write_all(&self.output).await?;

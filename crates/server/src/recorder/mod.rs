@@ -162,7 +162,9 @@ impl Sampler {
         if !recorder.client_queue.is_running() {
             recorder.client_queue.start(now);
             let recorder = recorder.clone();
-            self.clients.spawn(async move { recorder.client_queue.stop(clock::now()) });
+            // A task from outside goes ahead of the thread's own queue, and one that it spawns goes behind.
+            let stop = async move { recorder.client_queue.stop(clock::now()) };
+            self.clients.spawn(async move { drop(tokio::spawn(stop)) });
         }
         sample
     }
