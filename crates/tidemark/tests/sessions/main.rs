@@ -14,6 +14,7 @@ mod placed_tables;
 mod placement;
 mod poolers;
 mod portals;
+mod prepared_calls;
 mod privileges;
 mod readers;
 mod replaced_plans;
