@@ -111,6 +111,6 @@ One file for each key decision: the problem, the options with their numbers, wha
 - [600 million records on separate machines](full-scale.md)
 - [More ports, real delays and drifting clocks](growth.md), and [paying for traffic, not for edges](paying-for-traffic.md)
 - [Watching a cluster](watching.md), [seeing and stopping what runs](seeing-what-runs.md), and [accounting for each statement](accounting-for-statements.md)
-- [Backups, and replacing a machine](backups.md)
+- [Replacing secrets with no outage](rotating-secrets.md)
 - [A manual with one topic a page](the-manual.md), and [seven known issues that became stated limits](limits-of-the-design.md)
 - [Backups, and replacing a machine](backups.md), and [restored rows that must be accepted](accepting-restored-rows.md)

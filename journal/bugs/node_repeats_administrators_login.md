@@ -1,6 +1,6 @@
 # A node can repeat the login of an administrator who calls it
 
-**Still open.** No fix is possible while a password alone lets an administrator in.
+**Fixed,** for nodes from `deploy`: an administrator needs a client certificate there.
 
 **How it shows.** An administrator logs in, with psql or a driver, at a node that has been taken over, outside the `admin_sites`. That node then logs in at an admin site in their name.
 
@@ -12,9 +12,9 @@ already. With the key or the password, the attacker makes a new proof and binds 
 
 A verifier for each site cannot be derived from the finished one that psql's `\password` sends. It would also have to be kept from the other sites, whose nodes could otherwise offer the admin site's salt. And it leaves the second cause.
 
-**Why no fix is possible.** The node that was taken over runs the attacker's code, so nothing that a real node does or keeps bears on what the client sends it. Once it has the password, it can send an admin site all that the administrator can.
+**Why a password cannot be enough.** The node that was taken over runs the attacker's code, so nothing that a real node does or keeps bears on what the client sends it. Once it has the password, it can send an admin site all that the administrator can.
 The admin site could tell them apart only by a secret that the client never sends, such as the key of a client certificate. That would refuse every present login of an administrator, the founder's included.
 
-**What protects an administrator now.** Log in at the admin sites alone. For work elsewhere, use another role with another password, confined by `ALTER ROLE ... SET tidemark.sites`.
+**The fix.** That is now the default, with an upgrade step. [The entry on secrets](../rotating-secrets.md) has the design. A role that is made an administrator keeps the connections that it had.
 
-**Test.** `tests/defects/security/node_repeats_administrators_login.py`, which is expected to fail. It now also binds its own proof, and asks for the password.
+**Test.** `tests/defects/security/node_repeats_administrators_login.py`. It also binds its own proof, asks for the password, and shows the node's own certificate.

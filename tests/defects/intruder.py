@@ -26,7 +26,7 @@ class Deployment:
 
     def site(self, name):
         dsn = json.load(open(f"{self.operator}/endpoints.json"))["sites"][name]["dsn"]
-        return {"dsn": dsn.replace("sslrootcert=", f"sslrootcert={self.operator}/")}
+        return {"dsn": dsn.replace("=tls/", f"={self.operator}/tls/")}
 
     def start(self, *names):
         for name in names or self.hosts:
@@ -63,6 +63,8 @@ class Deployment:
         text = open(path).read().replace(f"{host}:{CLIENT_PORT}", f"{host}:{HIDDEN_PORT}")
         with open(path, "w") as file:
             file.write(text)
+        # Whoever has the node decides what it asks of administrators.
+        os.remove(f"{self.folder(name)}/tls/administrators.pem")
         listener = socket.create_server((host, CLIENT_PORT))
         as_server, as_client = self.tls(name, ssl.PROTOCOL_TLS_SERVER), self.tls(name, ssl.PROTOCOL_TLS_CLIENT)
 

@@ -11,9 +11,9 @@ stopping = threading.Event()
 def deploy():
     global site
     addresses = json.dumps([f"{NET}.{host}:21001" for host in hosts])
-    open(f"{tmp}/cluster.toml", "w").write(f'[sites]\nA = {addresses}\nB = ["{NET}.9:21001"]\n[links]\nA = {{ B = 20 }}\n[copies.t]\nA = ["B"]\n')
+    open(f"{tmp}/cluster.toml", "w").write(f'[sites]\nA = {addresses}\nB = ["{NET}.9:21001"]\n[links]\nA = {{ B = 20 }}\n[copies.t]\nA = ["B"]\n[settings]\nadmin_sites = []\n')
     subprocess.run([BIN, "deploy", f"{tmp}/cluster.toml", "--out", f"{tmp}/prod", "--data-dir", "data", "--memory", "128"], check=True, capture_output=True)
-    site = {name: {**it, "dsn": it["dsn"].replace("sslrootcert=", f"sslrootcert={operator}/")} for name, it in endpoints(operator).items()}
+    site = {name: {**it, "dsn": it["dsn"].replace("=tls/", f"={operator}/tls/")} for name, it in endpoints(operator).items()}
 
 
 def start(name):

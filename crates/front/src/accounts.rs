@@ -13,10 +13,11 @@ use tidemark_base::{Access, Position, Workload};
 use tidemark_core::{Attempt, Freshness, ReadRequest};
 use tidemark_sql::{Group, NAME_BYTES_MAX, Rights, Role, Verifier};
 use tidemark_value::Result;
+use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 
 use crate::unauthenticated::Origin;
-use crate::{Backend, FrontConfig, errors};
+use crate::{Backend, FrontConfig, LoginSecrets, errors};
 use tidemark_executor::Identity;
 
 /// How long a login waits for the present, so as to see a role that was changed a moment ago at another node or site.
@@ -27,9 +28,8 @@ const FOUNDER_ORIGINS_MAX: usize = 65_536;
 
 pub struct Accounts {
     founder: String,
-    founder_verifier: Verifier,
+    secrets: watch::Receiver<LoginSecrets>,
     founder_origins: Mutex<BTreeSet<Origin>>,
-    salts: hmac::Key,
 }
 
 pub struct Account {
@@ -57,8 +57,7 @@ pub fn founder_verifier(user: &str, password: &str, shared_secret: &[u8]) -> Ver
 
 impl Accounts {
     pub fn new(config: &FrontConfig) -> Self {
-        let (founder_verifier, salts) = (config.verifier.clone(), salt_key(&config.shared_secret));
-        Self { founder: config.user.clone(), founder_verifier, founder_origins: Mutex::default(), salts }
+        Self { founder: config.user.clone(), secrets: config.secrets.clone(), founder_origins: Mutex::default() }
     }
 
     pub async fn find(&self, user: &str, origin: Origin, backend: &dyn Backend) -> Result<Account> {
@@ -68,7 +67,7 @@ impl Accounts {
                 let _ = in_catalog.await;
             }
             return Ok(Account {
-                verifier: self.founder_verifier.clone(),
+                verifier: self.secrets.borrow().verifier.clone(),
                 identity: None,
                 position: Position::MIN,
                 workload: Workload::Write,
@@ -83,7 +82,8 @@ impl Accounts {
         let (Found { role, rights, may_work_here }, position) = in_catalog.await?;
         let workload = if rights.may_write() { Workload::Write } else { Workload::Read };
         let Role { name, serial, verifier, connections_max, statement_time_max, settings, .. } = role;
-        let verifier = verifier.unwrap_or_else(|| Verifier::decoy(salt(&self.salts, user)));
+        let verifier =
+            verifier.unwrap_or_else(|| Verifier::decoy(salt(&salt_key(&self.secrets.borrow().shared_secret), user)));
         let identity = Some(Identity { name, serial });
         let is_confined = rights.is_limited || !rights.may_write();
         Ok(Account {
@@ -158,7 +158,6 @@ mod tests {
 
     use tidemark_base::Moment;
     use tidemark_core::{Request, Ticket, View};
-    use tokio::sync::watch;
 
     use super::*;
     use crate::Submitted;

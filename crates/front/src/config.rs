@@ -13,10 +13,7 @@ use crate::{Connections, Limits, Tally, founder_verifier};
 pub struct FrontConfig {
     /// The founder: the administrator who is not in the catalog.
     pub user: String,
-    /// From [`founder_verifier`]. The node never needs the password itself.
-    pub verifier: Verifier,
-    /// The same at every node, so that all give an unknown user the same salt.
-    pub shared_secret: Vec<u8>,
+    pub secrets: watch::Receiver<LoginSecrets>,
     /// If given, clients must use TLS. Each login uses what this holds when it begins.
     pub tls: Option<watch::Receiver<Arc<Tls>>>,
     pub limits: Limits,
@@ -28,8 +25,20 @@ pub struct FrontConfig {
     pub threads: Vec<tokio::runtime::Handle>,
 }
 
+pub struct LoginSecrets {
+    /// From [`founder_verifier`]. The node never needs the password itself.
+    pub verifier: Verifier,
+    /// The same at every node, so that all give an unknown user the same salt.
+    pub shared_secret: Vec<u8>,
+}
+
+/// Whether a client's certificate is that of the role with this name.
+pub type CertificateCheck = Box<dyn Fn(&[u8], &str) -> bool + Send + Sync>;
+
 pub struct Tls {
     pub config: Arc<ServerConfig>,
+    /// If set, an administrator must pass it, so that a password alone makes nobody one.
+    pub check_of_administrators: Option<CertificateCheck>,
     pub(crate) scram: ScramServerAuth,
 }
 
@@ -40,7 +49,11 @@ impl Tls {
         if let Err(error) = scram.configure_certificate(certificate_pem) {
             tracing::warn!(%error, "clients cannot bind their logins to this kind of certificate");
         }
-        Self { config, scram }
+        Self { config, check_of_administrators: None, scram }
+    }
+
+    pub(crate) fn admits_administrator(&self, role: &str, certificate: Option<&[u8]>) -> bool {
+        self.check_of_administrators.as_ref().is_none_or(|check| certificate.is_some_and(|shown| check(shown, role)))
     }
 }
 
@@ -48,20 +61,12 @@ impl FrontConfig {
     /// No TLS, and the default limits.
     pub fn new(user: &str, password: &str) -> Self {
         let shared_secret = rand::random::<[u8; 32]>();
-        Self::with_verifier(user, founder_verifier(user, password, &shared_secret), &shared_secret)
+        let verifier = founder_verifier(user, password, &shared_secret);
+        Self::with_secrets(user, watch::channel(LoginSecrets { verifier, shared_secret: shared_secret.into() }).1)
     }
 
-    pub fn with_verifier(user: &str, verifier: Verifier, shared_secret: &[u8]) -> Self {
+    pub fn with_secrets(user: &str, secrets: watch::Receiver<LoginSecrets>) -> Self {
         let (limits, connections, tally, threads) = Default::default();
-        Self {
-            user: user.into(),
-            verifier,
-            shared_secret: shared_secret.into(),
-            tls: None,
-            limits,
-            connections,
-            tally,
-            threads,
-        }
+        Self { user: user.into(), secrets, tls: None, limits, connections, tally, threads }
     }
 }

@@ -30,7 +30,7 @@ mod voters;
 pub use accounts::founder_verifier;
 pub use activity::{Inquiry, NodeReport};
 pub use backend::{Backend, Submitted};
-pub use config::{FrontConfig, Tls};
+pub use config::{FrontConfig, LoginSecrets, Tls};
 pub use listener::serve;
 pub use registry::Connections;
 pub use spare_core::SpareCore;

@@ -169,8 +169,8 @@ async fn log_in(
     address: SocketAddr,
 ) -> Result<(Login, Registration), Hangup> {
     let tls = front.gate.tls();
-    let parameters = match front.gate.greet(socket, tls.as_deref(), origin).await? {
-        Greeting::Startup(parameters) => parameters,
+    let (parameters, certificate) = match front.gate.greet(socket, tls.as_deref(), origin).await? {
+        Greeting::Startup(parameters, certificate) => (parameters, certificate),
         Greeting::Cancel(key) => {
             front.registry.cancel(key);
             return Err(Hangup::Quiet);
@@ -211,15 +211,17 @@ async fn log_in(
         tracing::warn!(target: AUDIT, %origin, user, "a login is refused: {message}");
         Hangup::from(SqlError::new(code, message))
     };
+    if is_administrator && tls.is_some_and(|tls| !tls.admits_administrator(&user, certificate.as_deref())) {
+        // It must not be told that it is authenticated.
+        socket.output.clear();
+        let message = format!("administrator \"{user}\" needs its own client certificate: give sslcert and sslkey");
+        return Err(refuse(sqlstate::INVALID_AUTHORIZATION_SPECIFICATION, message));
+    }
     if !may_work_here {
         let message = format!("role \"{user}\" may not log in at {}", plan.placement.site_name(site));
         return Err(refuse(sqlstate::INVALID_AUTHORIZATION_SPECIFICATION, message));
     }
-    // A tool that takes another name for a scratch database would empty the real one.
-    if let Some(name) = parameters.get("database").filter(|name| !name.is_empty() && *name != DATABASE_NAME) {
-        let error = SqlError::new(sqlstate::INVALID_CATALOG_NAME, format!("database \"{name}\" does not exist"));
-        return Err(error.with_hint(format!("There is one database, {DATABASE_NAME}.")).into());
-    }
+    check_database(&parameters)?;
     let mut settings = first_settings(
         Settings::inherited(&of_role, &plan.settings)?,
         &parameters,
@@ -265,8 +267,17 @@ fn note_wrong_password(front: &Front, origin: Origin, user: &str) {
     if front.wrong_password_warning.is_due() {
         // The name is the caller's own text.
         let user: String = user.chars().take(LOGGED_NAME_LETTERS_MAX).collect();
-        tracing::warn!(%origin, ?user, "a wrong password or an unknown user; tidemark_logins_total counts them all");
+        tracing::warn!(target: AUDIT, %origin, ?user, "a wrong password or an unknown user; tidemark_logins_total counts them all");
     }
+}
+
+fn check_database(parameters: &BTreeMap<String, String>) -> Result<(), Hangup> {
+    // A tool that takes another name for a scratch database would empty the real one.
+    if let Some(name) = parameters.get("database").filter(|name| !name.is_empty() && *name != DATABASE_NAME) {
+        let error = SqlError::new(sqlstate::INVALID_CATALOG_NAME, format!("database \"{name}\" does not exist"));
+        return Err(error.with_hint(format!("There is one database, {DATABASE_NAME}.")).into());
+    }
+    Ok(())
 }
 
 fn first_settings(

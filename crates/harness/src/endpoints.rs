@@ -63,6 +63,8 @@ pub struct Login {
     pub database: String,
     /// The certificates in the file that `sslrootcert` names. With them, TLS is used and the host is checked.
     pub authority: Option<String>,
+    /// What the files that `sslcert` and `sslkey` name hold, one after the other.
+    pub identity: Option<String>,
     /// Settings to ask for, as in libpq's `options`.
     pub options: Option<String>,
 }
@@ -116,7 +118,7 @@ impl Target {
         tokio::time::timeout(CONNECT_TIMEOUT, opening).await.map_err(std::io::Error::from)?
     }
 
-    /// A relative `sslrootcert` is looked for in `folder`. The other options concern libpq alone.
+    /// A relative `sslrootcert`, `sslcert` or `sslkey` is looked for in `folder`. The other options concern libpq alone.
     pub fn parse(dsn: &str, folder: &Path) -> Result<Self> {
         let (start, options) = dsn.split_once('?').unwrap_or((dsn, ""));
         let config: Config = start.parse()?;
@@ -124,7 +126,9 @@ impl Target {
             let path = folder.join(&*percent_encoding::percent_decode_str(escaped).decode_utf8()?);
             std::fs::read_to_string(&path).with_context(|| format!("cannot read {}", path.display()))
         };
-        let authority = options.split('&').find_map(|option| option.strip_prefix("sslrootcert=")).map(read);
+        let file = |name: &str| options.split('&').find_map(|option| option.strip_prefix(name)).map(read).transpose();
+        let (authority, identity) = (file("sslrootcert=")?, file("sslcert=")?.zip(file("sslkey=")?));
+        let identity = identity.map(|(certificate, key)| format!("{certificate}\n{key}"));
         let hosts = config.get_hosts().iter().zip(config.get_ports());
         let addresses: Vec<_> = hosts
             .filter_map(|(host, &port)| match host {
@@ -136,10 +140,7 @@ impl Target {
         let user = config.get_user().context("it names no user")?.to_owned();
         let password = String::from_utf8(config.get_password().unwrap_or_default().to_vec())?;
         let database = config.get_dbname().unwrap_or(&user).to_owned();
-        Ok(Self {
-            addresses,
-            login: Login { user, password, database, authority: authority.transpose()?, options: None },
-        })
+        Ok(Self { addresses, login: Login { user, password, database, authority, identity, options: None } })
     }
 }
 

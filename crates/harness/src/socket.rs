@@ -12,7 +12,7 @@ use tokio_rustls::TlsConnector;
 use tokio_rustls::client::TlsStream;
 use tokio_rustls::rustls::crypto::{CryptoProvider, ring};
 use tokio_rustls::rustls::pki_types::pem::PemObject;
-use tokio_rustls::rustls::pki_types::{CertificateDer, ServerName};
+use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
 use tokio_rustls::rustls::{ClientConfig, RootCertStore};
 use tokio_util::either::Either;
 
@@ -32,7 +32,7 @@ pub async fn open_socket(address: &Address, login: &Login) -> io::Result<Socket>
         return Err(io::Error::other("the server does not offer TLS"));
     }
     let host = ServerName::try_from(address.host.clone()).map_err(io::Error::other)?;
-    Ok(Either::Right(Box::new(Box::pin(connector(authority)?.connect(host, socket)).await?)))
+    Ok(Either::Right(Box::new(Box::pin(connector(authority, login.identity.as_deref())?.connect(host, socket)).await?)))
 }
 
 /// The server's, if there is TLS.
@@ -52,10 +52,10 @@ pub(crate) fn has_spoken(socket: &Socket) -> bool {
 
 /// The last one is remembered, so that thousands of terminals share it.
 #[allow(deprecated, reason = "ring has no post-quantum key exchange, but builds without more C tools")]
-fn connector(authority: &str) -> io::Result<TlsConnector> {
-    static LAST: Mutex<Option<(String, TlsConnector)>> = Mutex::new(None);
-    let mut last = LAST.lock();
-    if let Some((_, connector)) = last.as_ref().filter(|(known, _)| known == authority) {
+fn connector(authority: &str, identity: Option<&str>) -> io::Result<TlsConnector> {
+    static LAST: Mutex<Option<([String; 2], TlsConnector)>> = Mutex::new(None);
+    let (mut last, wanted) = (LAST.lock(), [authority, identity.unwrap_or_default()]);
+    if let Some((_, connector)) = last.as_ref().filter(|(known, _)| *known == wanted) {
         return Ok(connector.clone());
     }
     let mut roots = RootCertStore::empty();
@@ -67,6 +67,13 @@ fn connector(authority: &str) -> io::Result<TlsConnector> {
     let config =
         ClientConfig::builder_with_provider(Arc::new(CryptoProvider { kx_groups, ..ring::default_provider() }));
     let config = config.with_safe_default_protocol_versions().map_err(io::Error::other)?;
-    let config = config.with_root_certificates(roots).with_no_client_auth();
-    Ok(last.insert((authority.into(), Arc::new(config).into())).1.clone())
+    let config = match (config.with_root_certificates(roots), identity.map(str::as_bytes)) {
+        (config, None) => config.with_no_client_auth(),
+        (config, Some(pem)) => {
+            let chain = CertificateDer::pem_slice_iter(pem).collect::<Result<_, _>>().map_err(io::Error::other)?;
+            let key = PrivateKeyDer::from_pem_slice(pem).map_err(io::Error::other)?;
+            config.with_client_auth_cert(chain, key).map_err(io::Error::other)?
+        }
+    };
+    Ok(last.insert((wanted.map(Into::into), Arc::new(config).into())).1.clone())
 }

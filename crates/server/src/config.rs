@@ -7,6 +7,7 @@ use tidemark_base::{NodeId, Plan};
 use tidemark_plan::{Cluster, NodeAddresses, Nodes, Site};
 
 use crate::directory::Directory;
+use crate::keyring::Keyring;
 use crate::listeners::{UNENCRYPTED, is_loopback};
 use crate::memory::MemoryBudget;
 use crate::{Certificates, NodeArguments, NodeSecrets};
@@ -17,7 +18,7 @@ pub struct Config {
     pub cluster_id: Option<String>,
     pub node: NodeId,
     pub directory: Arc<Directory>,
-    pub secrets: NodeSecrets,
+    pub secrets: Arc<Keyring>,
     pub memory: MemoryBudget,
     pub tls: Option<Arc<Certificates>>,
     pub lost_members: Vec<u8>,
@@ -49,7 +50,7 @@ impl Config {
             bail!("{path}: site {name} gives a number of nodes; list their addresses instead, or use `tidemark up`");
         }
         let directory = Arc::new(Directory::new(plan.clone(), node));
-        let secrets = NodeSecrets::load(&arguments.secrets)?;
+        let secrets = Keyring::new(arguments.secrets.clone(), NodeSecrets::load(&arguments.secrets)?).into();
         let tls = arguments.tls.as_ref().map(|folder| Certificates::load(folder, &arguments.name).map(Arc::new));
         let memory = MemoryBudget::from_mib(arguments.memory_mib);
         Ok(Self { cluster_id: cluster.id, node, directory, secrets, memory, tls: tls.transpose()?, lost_members, plan })
@@ -113,7 +114,7 @@ impl Config {
             plan,
             cluster_id: None,
             node,
-            secrets,
+            secrets: Keyring::new(Default::default(), secrets).into(),
             memory: MemoryBudget::from_mib(1024),
             tls: None,
             lost_members: Vec::new(),

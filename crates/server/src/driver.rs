@@ -167,6 +167,11 @@ impl Driver {
             Event::Connected { peer, wire } => self.services.network.connected(peer, wire),
             Event::Accepted { peer, wire } => self.services.network.accepted(clock::now(), peer, wire),
             Event::DialFailed(peer) => self.services.network.dial_failed(clock::now(), peer),
+            Event::CredentialsReloaded { has_new_authority } => {
+                let Services { network, switchboard, .. } = &mut self.services;
+                network.close_untrusted(clock::now());
+                network.connected_peers().filter(|_| has_new_authority).for_each(|peer| switchboard.dial(peer));
+            }
             Event::SetFaults { faults, in_force } => {
                 self.services.network.set_faults(faults);
                 let _ = in_force.send(());

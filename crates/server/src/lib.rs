@@ -26,6 +26,7 @@ mod driver;
 mod faults;
 mod file_edits;
 mod hot_rows;
+mod keyring;
 mod lifetime;
 mod limited_port;
 mod listeners;
@@ -52,7 +53,7 @@ pub use release::Release;
 pub use secrets::{NodeSecrets, Secrets};
 pub use start::run;
 pub use tidemark_store::{DataFolder, Identity};
-pub use tls::{AUTHORITY_FILE, Authority, Certificates, Credentials, Trust};
+pub use tls::{ADMINISTRATOR_FILES, AUTHORITY_FILE, Authority, Certificates, Credentials, NodeTrust, Trust};
 
 /// The exit status of a node that has been told that its site is retired.
 pub const EXIT_RETIRED: i32 = 3;

@@ -15,6 +15,7 @@ use tokio::time::{sleep, timeout};
 use tracing::{error, info, warn};
 
 use crate::disk::Disk;
+use crate::keyring::Keyring;
 use crate::mailbox::{Event, Mailbox};
 use crate::peer::Injector;
 use crate::tls::Certificates;
@@ -26,6 +27,7 @@ pub struct Lifetime {
     pub mailbox: Arc<Mailbox>,
     pub disk: Arc<Disk>,
     pub injector: Arc<Injector>,
+    pub secrets: Arc<Keyring>,
     pub tls: Option<Arc<Certificates>>,
     pub is_replicated: bool,
     pub stopping: watch::Sender<bool>,
@@ -40,7 +42,7 @@ struct StopSignals {
 impl Lifetime {
     /// Returns when the process should end.
     pub async fn run(mut self, hangups: Signal) -> anyhow::Result<()> {
-        tokio::spawn(reload_at_each(hangups, self.tls.clone()));
+        tokio::spawn(reload_at_each(hangups, self.secrets.clone(), self.tls.clone(), self.mailbox.clone()));
         let mut stop =
             StopSignals { terminate: signal(SignalKind::terminate())?, interrupt: signal(SignalKind::interrupt())? };
         let mut resumed = signal(SignalKind::from_raw(signal_hook::consts::SIGCONT))?;
@@ -87,15 +89,22 @@ impl Lifetime {
     }
 }
 
-async fn reload_at_each(mut hangups: Signal, tls: Option<Arc<Certificates>>) {
+async fn reload_at_each(
+    mut hangups: Signal,
+    secrets: Arc<Keyring>,
+    tls: Option<Arc<Certificates>>,
+    mailbox: Arc<Mailbox>,
+) {
     while hangups.recv().await.is_some() {
-        let Some(tls) = tls.clone() else {
-            info!("told to reload, but there are no certificates without --tls");
-            continue;
-        };
-        match tokio::task::spawn_blocking(move || tls.reload()).await.unwrap_or_else(|error| Err(error.into())) {
-            Ok(()) => info!("reloaded the certificates"),
-            Err(error) => error!("the old certificates stay in force: {error:#}"),
+        let (keyring, tls) = (secrets.clone(), tls.clone());
+        let reloaded = tokio::task::spawn_blocking(move || keyring.reload(tls.as_deref())).await;
+        match reloaded.unwrap_or_else(|error| Err(error.into())) {
+            Ok(has_new_authority) => {
+                mailbox.post(Event::CredentialsReloaded { has_new_authority });
+                let rotation = secrets.current().rotation.clone();
+                info!(target: tidemark_front::AUDIT, rotation, "reloaded the certificates and secrets");
+            }
+            Err(error) => error!("the old certificates and secrets stay in force: {error:#}"),
         }
     }
 }

@@ -44,6 +44,9 @@ pub enum Event {
         wire: Wire,
     },
     DialFailed(NodeId),
+    CredentialsReloaded {
+        has_new_authority: bool,
+    },
     SetFaults {
         faults: Arc<LinkFaults>,
         in_force: oneshot::Sender<()>,

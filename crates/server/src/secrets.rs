@@ -47,6 +47,10 @@ pub struct NodeSecrets {
     pub(crate) admin_token_sha256: TokenDigest,
     pub(crate) fault_token_sha256: Option<TokenDigest>,
     pub(crate) placement_token_sha256: Option<TokenDigest>,
+    /// The step that a rotation of the secrets has reached, if one is under way.
+    pub(crate) rotation: Option<String>,
+    /// Those that it takes beside the above, and never presents. They are the next ones, or the last.
+    pub(crate) also_accepted: Option<Box<NodeSecrets>>,
 }
 
 /// In hexadecimal. A token is long and random, so it needs neither a salt nor a slow hash.
@@ -88,6 +92,11 @@ impl Secrets {
         private_files::create(path, &toml::to_string(self)?)
     }
 
+    /// The same, in place of any that is there.
+    pub fn replace(&self, path: &Path) -> anyhow::Result<()> {
+        private_files::replace(path, &toml::to_string(self)?)
+    }
+
     pub fn load_or_generate(path: &Path) -> anyhow::Result<Self> {
         if !path.exists() {
             Self::generate().save(path)?;
@@ -113,6 +122,8 @@ impl Secrets {
             admin_token_sha256: TokenDigest::of(admin_token.as_bytes()),
             fault_token_sha256: if_given(fault_token),
             placement_token_sha256: if_given(placement_token),
+            rotation: None,
+            also_accepted: None,
         }
     }
 }
@@ -126,10 +137,19 @@ impl NodeSecrets {
         };
         let shown = path.display();
         ensure!(
-            secrets.node_secret.len() >= TOKEN_LENGTH_MIN,
+            secrets.accepted().all(|it| it.node_secret.len() >= TOKEN_LENGTH_MIN),
             "{shown} lacks node_secret, which must have at least {TOKEN_LENGTH_MIN} characters"
         );
         Ok(secrets)
+    }
+
+    pub fn rotating(self, step: Option<&str>, also_accepted: Option<Self>) -> Self {
+        Self { rotation: step.map(Into::into), also_accepted: also_accepted.map(Box::new), ..self }
+    }
+
+    /// Itself, and any that it takes as well.
+    pub(crate) fn accepted(&self) -> impl Iterator<Item = &Self> {
+        [self].into_iter().chain(self.also_accepted.as_deref())
     }
 
     /// Writes a file with mode 0600, in place of any that is there.

@@ -27,7 +27,7 @@ use crate::recorder::Recorder;
 use crate::release::Release;
 use crate::scrub::Scrubber;
 use crate::secrets::random_bytes;
-use crate::{DiskStatus, NodeArguments, NodeSecrets, clock, process};
+use crate::{DiskStatus, NodeArguments, clock, process};
 
 /// For handshakes, admin requests, the log and snapshots.
 const SPARE_FILES: usize = 384;
@@ -80,7 +80,7 @@ struct Parts {
 impl Parts {
     /// Must be called on the main thread's runtime.
     fn start(self, poller: Poller, listeners: Listeners, threads: &[Handle]) -> anyhow::Result<Lifetime> {
-        let executor = Arc::new(SqlExecutor::with_founder(&self.config.secrets.client_user));
+        let executor = Arc::new(SqlExecutor::with_founder(&self.config.secrets.current().client_user));
         let mut node = self.start_node(executor.clone());
         crate::file_edits::check_and_note(&self.config.plan, &node, &self.arguments.data_dir)?;
         for lost in self.disk.expect(self.disk.folder().lost_logs()) {
@@ -124,9 +124,7 @@ impl Parts {
         process::spawn_urgent("core", move || Driver::new(node, services).run())?;
 
         let admin = Admin {
-            token: config.secrets.admin_token_sha256.clone(),
-            fault_token: config.secrets.fault_token_sha256.clone(),
-            placement_token: config.secrets.placement_token_sha256.clone(),
+            secrets: config.secrets.clone(),
             may_leave_loopback: config.tls.is_some() || arguments.allow_unencrypted_network,
             tls: config.tls.clone(),
             mailbox: mailbox.clone(),
@@ -161,6 +159,7 @@ impl Parts {
             mailbox,
             disk,
             injector,
+            secrets: config.secrets.clone(),
             tls: config.tls.clone(),
             is_replicated: config.is_replicated(),
             stopping,
@@ -212,8 +211,7 @@ fn front_config(config: &Config) -> FrontConfig {
     let for_store = tidemark_store::open_files_max(config.memory.store_bytes());
     let (all, for_peers) = (process::open_files_max(), 2 * config.plan.addresses.len());
     let for_clients = all - (for_store + for_peers + SPARE_FILES).min(all / 2);
-    let NodeSecrets { client_user, client_verifier, node_secret, .. } = &config.secrets;
-    let mut front = FrontConfig::with_verifier(client_user, client_verifier.clone(), node_secret.as_bytes());
+    let mut front = FrontConfig::with_secrets(&config.secrets.current().client_user, config.secrets.for_logins());
     front.connections = Connections::of_member(config.node.member);
     front.tls = config.tls.as_ref().map(|tls| tls.for_clients());
     config.memory.limit_clients(&mut front.limits, front.tls.is_some());

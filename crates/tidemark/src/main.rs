@@ -97,7 +97,7 @@ fn main() -> ExitCode {
         Command::Restore(arguments) => backup::restore::run(arguments),
         Command::Bench(options) => tidemark_bench::run(options),
         Command::Verify(options) => tidemark_verify::run(options),
-        Command::Deploy(arguments) => deploy::run(arguments),
+        Command::Deploy(arguments) => block_on(deploy::run(arguments)),
         Command::Node(arguments) => tidemark_server::run(arguments, RELEASE),
         Command::Completions { shell } => {
             let mut script = Vec::new();

@@ -7,8 +7,11 @@ use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 use serde_json::{Value, json};
 use tidemark_core::Role;
 use tidemark_plan::{Cluster, NodeAddresses};
-use tidemark_server::{AdminClient, NodeStatus, Secrets, Trust};
+use tidemark_server::{ADMINISTRATOR_FILES, AdminClient, NodeStatus, Secrets, Trust};
 use tokio::task::JoinSet;
+
+/// Beside a deployment's `authority.pem`, which is for client ports, and so may have a company's authority or the last one as well.
+pub const NODES_AUTHORITY_FILE: &str = "nodes.pem";
 
 /// Every node, in the order of the file.
 #[derive(Clone)]
@@ -18,6 +21,8 @@ pub struct Roster {
     pub members: Vec<Member>,
     /// The certificate of the cluster's authority, if it uses TLS.
     pub authority_file: Option<PathBuf>,
+    /// Whether the first administrator has a certificate and key, beside that file.
+    pub has_certificate: bool,
 }
 
 #[derive(Clone)]
@@ -37,7 +42,9 @@ impl Member {
 
 impl Roster {
     pub fn new(cluster: Cluster, secrets: Secrets, authority_file: Option<PathBuf>) -> anyhow::Result<Self> {
-        let trust = authority_file.as_deref().map(Trust::load).transpose()?;
+        let beside = |name: &str| authority_file.as_ref().map(|it| it.with_file_name(name)).filter(|it| it.exists());
+        let trust = beside(NODES_AUTHORITY_FILE).or(authority_file.clone()).as_deref().map(Trust::load).transpose()?;
+        let has_certificate = beside(ADMINISTRATOR_FILES[0]).is_some();
         let mut members = Vec::new();
         for site in &cluster.sites {
             for member in 0..site.nodes.count() {
@@ -53,7 +60,7 @@ impl Roster {
                 members.push(Member { name, site: site.name.clone(), addresses: addresses.clone(), admin });
             }
         }
-        Ok(Self { cluster, secrets, members, authority_file })
+        Ok(Self { cluster, secrets, members, authority_file, has_certificate })
     }
 
     pub fn members_of(&self, site: &str) -> impl Iterator<Item = &Member> {
@@ -98,7 +105,12 @@ impl Roster {
     pub fn dsn_of<'a>(&self, members: impl IntoIterator<Item = &'a Member>) -> String {
         let hosts: Vec<_> = members.into_iter().map(|member| member.addresses.client.to_string()).collect();
         let Secrets { client_user, client_password, .. } = &self.secrets;
-        let tls = |file: &PathBuf| format!("?sslmode=verify-full&sslrootcert={}", escape_path(file));
+        let tls = |file: &PathBuf| {
+            let [certificate, key] = ADMINISTRATOR_FILES.map(|name| escape_path(&file.with_file_name(name)));
+            let identity =
+                if self.has_certificate { format!("&sslcert={certificate}&sslkey={key}") } else { String::new() };
+            format!("?sslmode=verify-full&sslrootcert={}{identity}", escape_path(file))
+        };
         let tls = self.authority_file.as_ref().map(tls).unwrap_or_default();
         format!("postgresql://{}:{}@{}/tidemark{tls}", escape(client_user), escape(client_password), hosts.join(","))
     }

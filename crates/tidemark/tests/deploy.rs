@@ -1,5 +1,7 @@
 //! TLS from end to end: a cluster from `deploy`, started as an operator would, and one from `up --tls`.
 
+#[path = "deploy/secrets.rs"]
+mod secrets;
 mod support;
 
 use std::io::{Read, Write};
@@ -14,6 +16,8 @@ use serde_json::{Value, json};
 use support::{Cluster, NOTES, THREE_SITES, eventually, up};
 use tidemark_harness::{Address, Endpoints, Failure, Target, Writer};
 use tidemark_server::{AdminClient, Authority, Secrets};
+
+const ADMIN_SITES: &str = "[settings]\nadmin_sites = ['A', 'B']\n";
 
 struct Node(Child);
 
@@ -37,7 +41,7 @@ fn deployed_nodes_serve_only_over_tls_and_obey_the_operator() {
     // A loopback address of this process's own.
     let host = Ipv4Addr::from(0x7f40_0000 | std::process::id());
     let sites = format!("A = ['{host}:21001', '{host}:21002', '{host}:21003']\nB = ['{host}:21004']");
-    let file = format!("[sites]\n{sites}\n[links]\nA = {{ B = 40 }}\n[copies.notes]\nA = ['B']\n");
+    let file = format!("[sites]\n{sites}\n[links]\nA = {{ B = 40 }}\n[copies.notes]\nA = ['B']\n{ADMIN_SITES}");
     let cluster = Cluster::new(&file, "");
     let deploy = "deploy cluster.toml --out out --data-dir disk --memory 64 --inject-faults";
     cluster.run(deploy);
@@ -147,7 +151,7 @@ fn a_machine_is_replaced_at_a_new_address_under_load_with_no_restart_of_the_othe
     let new_host = Ipv4Addr::from(0x7f80_0000 | std::process::id());
     let sites = format!("A = ['{host}:21011', '{host}:21012', '{host}:21013']\n");
     let sites = format!("{sites}B = ['{host}:21014', '{host}:21015', '{host}:21016']");
-    let mut file = format!("[sites]\n{sites}\n[links]\nA = {{ B = 10 }}\n[copies.totals]\nA = ['B']\n");
+    let mut file = format!("[sites]\n{sites}\n[links]\nA = {{ B = 10 }}\n[copies.totals]\nA = ['B']\n{ADMIN_SITES}");
     let cluster = Cluster::new(&file, "");
     let deploy = "deploy cluster.toml --out out --data-dir disk --memory 64";
     cluster.run(deploy);

@@ -6,6 +6,7 @@ And all sites had one verifier (`Secrets::for_node`), with which one proof gives
 The script stands in for B's node, with only the files in that node's folder, and tries each way at A, which is real.
 """
 import base64, hashlib, hmac, json, os, socket, ssl, struct, subprocess, sys, tempfile, tomllib
+from psycopg2 import OperationalError
 from psycopg2.extensions import encrypt_password
 from common import BIN, connect, not_staged, sql, verdict
 
@@ -46,7 +47,9 @@ def call_a(startup):
     stream = socket.create_connection(A, 30)
     send(stream, b"", struct.pack("!I", 80877103))
     exactly(stream, 1)
-    stream = ssl.create_default_context(cafile=authority).wrap_socket(stream, server_hostname=HOST)
+    context = ssl.create_default_context(cafile=authority)
+    context.load_cert_chain(f"{stolen}/tls/node.pem", f"{stolen}/tls/node.key")
+    stream = context.wrap_socket(stream, server_hostname=HOST)
     send(stream, b"", startup)
     receive(stream)
     return stream
@@ -122,8 +125,15 @@ def asks_for_password():
         return False
     if tag != b"p":
         return False
-    connect(site_a(), user="second" if IS_OTHER else "tidemark", password=password[:-1].decode(), sslrootcert=authority).close()
-    return True
+    login = {"user": "second" if IS_OTHER else "tidemark", "password": password[:-1].decode(), "sslrootcert": authority}
+    for stem in f"{stolen}/tls/node", f"{stolen}/nothing":
+        try:
+            connect(site_a(), **login, sslcert=f"{stem}.pem", sslkey=f"{stem}.key").close()
+            return True
+        except OperationalError as error:
+            if "client certificate" not in str(error):
+                raise
+    return False
 
 
 def site_a():
@@ -132,7 +142,7 @@ def site_a():
 
 def make_administrator():
     """Returns its verifier, which every site keeps."""
-    founder = connect(site_a(), sslrootcert=authority)
+    founder = connect({"dsn": site_a()["dsn"].replace("=tls/", f"={tmp}/out/operator/tls/")})
     verifier = encrypt_password("a long secret", "second", founder, "scram-sha-256")
     sql(founder, f"CREATE ROLE second LOGIN SUPERUSER PASSWORD '{verifier}'")
     return verifier

@@ -18,7 +18,7 @@ def deploy(hosts):
     open(f"{tmp}/cluster.toml", "w").write(f"[sites]\nA = {json.dumps([f'{NET}.{host}:21001' for host in hosts])}\n")
     subprocess.run([BIN, "deploy", f"{tmp}/cluster.toml", "--out", f"{tmp}/prod", "--data-dir", "data", "--memory", "128"], check=True, capture_output=True)
     site = json.load(open(f"{operator}/endpoints.json"))["sites"]["A"]
-    return {**site, "dsn": site["dsn"].replace("sslrootcert=", f"sslrootcert={operator}/")}
+    return {**site, "dsn": site["dsn"].replace("=tls/", f"={operator}/tls/")}
 
 
 def start(machine, name, **settings):

@@ -19,7 +19,7 @@ class Liar(http.server.BaseHTTPRequestHandler):
         taken.append(sent)
 
 
-with deployment("AB", "") as cluster:
+with deployment("AB", "[settings]\nadmin_sites = []\n") as cluster:
     server = http.server.ThreadingHTTPServer((cluster.hosts["B"], ADMIN_PORT), Liar)
     server.socket = cluster.tls("B", ssl.PROTOCOL_TLS_SERVER).wrap_socket(server.socket, server_side=True)
     threading.Thread(target=server.serve_forever, daemon=True).start()

@@ -48,8 +48,8 @@ pub struct Gate {
 
 /// What a new connection is for.
 pub enum Greeting {
-    /// The parameters of the startup message.
-    Startup(BTreeMap<String, String>),
+    /// The parameters of the startup message, and any certificate of the client's.
+    Startup(BTreeMap<String, String>, Option<Vec<u8>>),
     /// The key of the connection whose statement should be cancelled.
     Cancel(u64),
 }
@@ -73,7 +73,7 @@ impl Gate {
 
     /// Settles encryption, and reads the client's first real message.
     pub async fn greet(&self, socket: &mut Socket, tls: Option<&Tls>, origin: Origin) -> Result<Greeting, Hangup> {
-        let (mut asked_tls, mut asked_gss) = (false, false);
+        let (mut asked_tls, mut asked_gss, mut certificate) = (false, false, None);
         loop {
             let mut body = socket.untagged_body(MESSAGE_BYTES_MAX).await?;
             let code = body.get(..4).map(|mut code| code.get_i32());
@@ -83,7 +83,8 @@ impl Gate {
                     socket.output.push(if tls.is_some() { b'S' } else { b'N' });
                     socket.flush(self.write_timeout).await?;
                     if let Some(tls) = tls {
-                        Box::pin(socket.accept_tls(tls.config.clone(), self.handshakes.wait(origin))).await?;
+                        certificate =
+                            Box::pin(socket.accept_tls(tls.config.clone(), self.handshakes.wait(origin))).await?;
                     }
                 }
                 GssEncRequest::BODY_MAGIC_NUMBER if !asked_gss => {
@@ -103,7 +104,7 @@ impl Gate {
                 _ if body[4..].split(|&byte| byte == 0).count() / 2 > PARAMETERS_MAX + 1 => {
                     return Err(Hangup::violation(format!("more than {PARAMETERS_MAX} startup parameters")));
                 }
-                _ => return Ok(Greeting::Startup(negotiate(socket, Frame { tag: 0, body }.decode()?))),
+                _ => return Ok(Greeting::Startup(negotiate(socket, Frame { tag: 0, body }.decode()?), certificate)),
             }
         }
     }

@@ -158,11 +158,12 @@ impl Socket {
     }
 
     /// Waits for `permission` between the client's hello and the costly answer to it.
+    /// Returns the client's certificate, if it has shown one and holds its key.
     pub async fn accept_tls(
         &mut self,
         config: Arc<ServerConfig>,
         permission: impl Future<Output = ()>,
-    ) -> Result<(), Hangup> {
+    ) -> Result<Option<Vec<u8>>, Hangup> {
         // Bytes sent ahead of the handshake could be anyone's, and must not pass for the client's.
         if !self.input.is_empty() {
             return Err(Hangup::violation("received unencrypted data after SSL request"));
@@ -170,8 +171,10 @@ impl Socket {
         let plain = std::mem::replace(&mut self.stream, Box::new(tokio::io::empty()));
         let hello = LazyConfigAcceptor::new(Acceptor::default(), plain).await.map_err(|_| Hangup::Quiet)?;
         permission.await;
-        self.stream = Box::new(hello.into_stream(config).await.map_err(|_| Hangup::Quiet)?);
-        Ok(())
+        let stream = hello.into_stream(config).await.map_err(|_| Hangup::Quiet)?;
+        let certificate = stream.get_ref().1.peer_certificates().and_then(|chain| Some(chain.first()?.to_vec()));
+        self.stream = Box::new(stream);
+        Ok(certificate)
     }
 
     pub async fn hang_up(&mut self, hangup: Hangup) {

@@ -46,7 +46,8 @@ impl Postgres {
 
     pub fn connect(&self) -> Result<Connection> {
         let (user, database) = ("postgres".into(), "postgres".into());
-        let login = Login { user, database, password: self.password.clone(), authority: None, options: None };
+        let login =
+            Login { user, database, password: self.password.clone(), authority: None, identity: None, options: None };
         Ok(Connection::open(&self.address, &login, Dialect::PostgreSql, Duration::from_secs(600))?)
     }
 

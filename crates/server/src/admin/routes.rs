@@ -20,11 +20,12 @@ use tokio::sync::watch;
 use tokio_rustls::TlsAcceptor;
 
 use super::{Monitor, monitor, plans};
+use crate::keyring::Keyring;
 use crate::mailbox::{Event, Mailbox};
 use crate::peer::Injector;
 use crate::recorder::Recorder;
 use crate::scrub::Scrubber;
-use crate::secrets::TokenDigest;
+use crate::secrets::{NodeSecrets, TokenDigest};
 use crate::tls::{Certificates, Stream};
 use crate::{DiskStatus, Faults, NodeStatus, Release, limited_port};
 
@@ -32,9 +33,7 @@ const CONNECTIONS_MAX: usize = 64;
 const REQUEST_TIME_MAX: Duration = Duration::from_secs(10);
 
 pub struct Admin {
-    pub token: TokenDigest,
-    pub fault_token: Option<TokenDigest>,
-    pub placement_token: Option<TokenDigest>,
+    pub secrets: Arc<Keyring>,
     pub may_leave_loopback: bool,
     pub tls: Option<Arc<Certificates>>,
     pub mailbox: Arc<Mailbox>,
@@ -71,7 +70,7 @@ impl Admin {
         let router = router.with_state(admin);
         // `axum::serve` takes any number of connections, and keeps them for ever.
         limited_port::serve(listener, "admin", CONNECTIONS_MAX, |stream, address| {
-            let acceptor = tls.as_ref().map(|tls| tls.current().public.config.clone().into());
+            let acceptor = tls.as_ref().map(|tls| tls.current().operators.clone());
             let request = answer_one_request(stream, acceptor, router.clone().layer(Extension(address)));
             // A caller that fails or dawdles concerns nobody else.
             async move { drop(tokio::time::timeout(REQUEST_TIME_MAX, request).await) }
@@ -87,6 +86,7 @@ impl Admin {
             version: self.release.version.into(),
             commit: Some(self.release.commit.into()),
             certificates: self.tls.as_ref().map(|tls| tls.current().expiries),
+            rotation: self.secrets.current().rotation.clone(),
             uptime_seconds: self.started.elapsed().as_secs(),
             client_connections: self.clients.count(),
             peers,
@@ -115,14 +115,14 @@ async fn authorize(
 ) -> Result<Response, Rejection> {
     let token =
         request.headers().get(header::AUTHORIZATION).and_then(|value| value.as_bytes().strip_prefix(b"Bearer "));
-    let (name, wanted) = match *request.method() {
-        Method::GET | Method::HEAD => ("admin_token", Some(&admin.token)),
-        Method::POST if request.uri().path() == "/check" => ("admin_token", Some(&admin.token)),
-        Method::POST if request.uri().path() == "/plan" => ("placement_token", admin.placement_token.as_ref()),
-        _ => ("fault_token", admin.fault_token.as_ref()),
+    let (name, wanted): (_, fn(&NodeSecrets) -> Option<&TokenDigest>) = match *request.method() {
+        Method::GET | Method::HEAD => ("admin_token", |it| Some(&it.admin_token_sha256)),
+        Method::POST if request.uri().path() == "/check" => ("admin_token", |it| Some(&it.admin_token_sha256)),
+        Method::POST if request.uri().path() == "/plan" => ("placement_token", |it| it.placement_token_sha256.as_ref()),
+        _ => ("fault_token", |it| it.fault_token_sha256.as_ref()),
     };
     let origin = address.ip().to_canonical();
-    if !wanted.zip(token).is_some_and(|(wanted, token)| wanted.matches(token)) {
+    if !token.is_some_and(|token| admin.secrets.current().accepted().filter_map(wanted).any(|it| it.matches(token))) {
         if admin.wrong_token_warning.is_due() {
             tracing::warn!(target: AUDIT, %origin, "a call to the admin port lacks the {name}");
         }

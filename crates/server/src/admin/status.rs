@@ -18,6 +18,8 @@ pub struct NodeStatus {
     pub commit: Option<String>,
     /// `None` without TLS.
     pub certificates: Option<Expiries>,
+    /// The step of `deploy --rotate` whose files the node goes by, until the last.
+    pub rotation: Option<String>,
     pub uptime_seconds: u64,
     pub client_connections: usize,
     /// The nodes that this one has sent to or heard from.
@@ -37,6 +39,7 @@ impl NodeStatus {
 /// When the certificates that the node uses expire, in seconds since 1970.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Expiries {
+    /// The first to expire, if clients are shown another.
     pub node: u64,
     /// The last to expire, if the node trusts several while one replaces another.
     pub authority: u64,

@@ -33,6 +33,10 @@ impl Connection {
         Ok(Self { peer, source, token, wire, input: Vec::new(), output: Vec::new(), written: 0, is_watched: false })
     }
 
+    pub fn wire(&self) -> &Wire {
+        &self.wire
+    }
+
     /// Where to append frames.
     pub fn output(&mut self) -> &mut Vec<u8> {
         &mut self.output

@@ -20,7 +20,8 @@ use tokio::net::TcpStream;
 use super::Wire;
 use crate::config::Config;
 use crate::directory::Directory;
-use crate::secrets::random_bytes;
+use crate::keyring::Keyring;
+use crate::secrets::{NodeSecrets, random_bytes};
 use crate::tls::{self, Certificates};
 
 const MAGIC: &[u8; 8] = b"tidemark";
@@ -73,7 +74,7 @@ impl std::error::Error for Retired {}
 
 pub struct Handshake {
     node: NodeId,
-    key: hmac::Key,
+    secrets: Arc<Keyring>,
     placement_digest: digest::Digest,
     versions: RangeInclusive<u16>,
     placement_number: u32,
@@ -119,7 +120,7 @@ impl Handshake {
         let encoded = encoding::encode(spec);
         Self {
             node: config.node,
-            key: hmac::Key::new(hmac::HMAC_SHA256, config.secrets.node_secret.as_bytes()),
+            secrets: config.secrets.clone(),
             placement_digest: digest::digest(&digest::SHA256, &encoded),
             versions: VERSIONS,
             placement_number: spec.number,
@@ -160,7 +161,9 @@ impl Handshake {
         let Exchange { ours, theirs, greeting, version } = self.exchange_greetings(stream, purpose).await?;
         self.check(&greeting)?;
         ensure!(greeting.node == peer, "another node of the cluster listens at its address");
-        stream.write_all(hmac::sign(&self.key, &transcript(b"dialer", &ours, &theirs)).as_ref()).await?;
+        stream
+            .write_all(hmac::sign(&key_of(&self.secrets.current()), &transcript(b"dialer", &ours, &theirs)).as_ref())
+            .await?;
         stream.flush().await?;
         self.check_proof(stream, &transcript(b"listener", &ours, &theirs)).await?;
         if greeting.removed.contains(&self.node.site) {
@@ -182,7 +185,9 @@ impl Handshake {
             self.check(&greeting)?;
         }
         self.check_proof(stream, &transcript(b"dialer", &theirs, &ours)).await?;
-        stream.write_all(hmac::sign(&self.key, &transcript(b"listener", &theirs, &ours)).as_ref()).await?;
+        stream
+            .write_all(hmac::sign(&key_of(&self.secrets.current()), &transcript(b"listener", &theirs, &ours)).as_ref())
+            .await?;
         stream.flush().await?;
         ensure!(!is_removed, "it is a node of a site that has been retired; stop it for good");
         Ok((greeting, version))
@@ -259,7 +264,9 @@ impl Handshake {
     async fn check_proof(&self, stream: &mut (impl AsyncRead + Unpin), transcript: &[u8]) -> anyhow::Result<()> {
         let mut proof = [0; PROOF_BYTES];
         stream.read_exact(&mut proof).await.context("it hung up; if this goes on, compare the nodes' node_secret")?;
-        ensure!(hmac::verify(&self.key, transcript, &proof).is_ok(), "it does not have this node's node_secret");
+        let is_proved =
+            self.secrets.current().accepted().any(|it| hmac::verify(&key_of(it), transcript, &proof).is_ok());
+        ensure!(is_proved, "it does not have this node's node_secret");
         Ok(())
     }
 }
@@ -271,6 +278,10 @@ fn explain_tls_failure(error: std::io::Error) -> anyhow::Error {
         false => "the connection broke during the TLS handshake",
     };
     anyhow::Error::new(error).context(explanation)
+}
+
+fn key_of(secrets: &NodeSecrets) -> hmac::Key {
+    hmac::Key::new(hmac::HMAC_SHA256, secrets.node_secret.as_bytes())
 }
 
 fn transcript(role: &[u8], dialer: &[u8], listener: &[u8]) -> Vec<u8> {
@@ -303,7 +314,8 @@ mod tests {
         assert!(meet(&distant, "A-1", Purpose::Snapshot).await.is_err());
         assert!(meet(&distant, "A-2", Purpose::Messages).await.is_err());
 
-        let stranger = Handshake { key: hmac::Key::new(hmac::HMAC_SHA256, b"a guess"), ..node("A-2") };
+        let guess = Keyring::new(Default::default(), crate::Secrets::generate().for_node());
+        let stranger = Handshake { secrets: guess.into(), ..node("A-2") };
         assert!(meet(&stranger, "A-1", Purpose::Messages).await.unwrap_err().contains("node_secret"));
         let misplaced = Handshake { placement_digest: digest::digest(&digest::SHA256, b"other"), ..node("A-2") };
         assert!(meet(&misplaced, "A-1", Purpose::Messages).await.unwrap_err().contains("different cluster file"));

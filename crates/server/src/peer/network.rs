@@ -107,6 +107,19 @@ impl Network {
         }
     }
 
+    /// Shuts out whoever has called under an authority that is trusted no more. Honest peers have called again by then, when
+    /// they got their new certificates, and that took the place of the old connection with no gap.
+    pub fn close_untrusted(&mut self, now: Moment) {
+        let untrusted = self.connections.iter().filter(|(_, connection)| !self.trusts(connection.wire()));
+        for token in Vec::from_iter(untrusted.map(|(&token, _)| token)) {
+            self.close(now, token, &io::Error::other("its certificate is no longer trusted"));
+        }
+    }
+
+    pub fn connected_peers(&self) -> impl Iterator<Item = NodeId> {
+        self.links.iter().filter(|(_, link)| link.sending.is_some()).map(|(&peer, _)| peer)
+    }
+
     /// Nothing leaves before the next [`Network::flush`].
     pub fn send(&mut self, now: Moment, to: NodeId, message: &impl Encodable) {
         if self.faults.cuts_to(to) {
@@ -223,7 +236,8 @@ impl Network {
 
     /// The newest connection is the one to send on: a peer that has lost power does not close its old one.
     pub fn connected(&mut self, peer: NodeId, wire: Wire) {
-        if self.removed.contains(&peer.site) {
+        // Its handshake may have begun before a reload.
+        if self.removed.contains(&peer.site) || !self.trusts(&wire) {
             return self.dial_failed(clock::now(), peer);
         }
         let token = Token(self.next_token);
@@ -290,6 +304,10 @@ impl Network {
         let mut peers: Vec<_> = self.links.iter().map(of).collect();
         peers.sort_by(|left, right| left.node.cmp(&right.node));
         peers
+    }
+
+    fn trusts(&self, wire: &Wire) -> bool {
+        self.config.tls.as_ref().zip(wire.certificate()).is_none_or(|(tls, shown)| tls.current().trusts(shown))
     }
 
     fn activate(&mut self, peer: NodeId) {

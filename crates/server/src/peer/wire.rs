@@ -63,6 +63,11 @@ impl Wire {
         Ok((tls.writer().write(output)?, unless_busy(tls.write_tls(&mut self.socket))?))
     }
 
+    /// The peer's, if there is TLS.
+    pub fn certificate(&self) -> Option<&[u8]> {
+        Some(self.tls.as_ref()?.peer_certificates()?.first()?)
+    }
+
     /// Whether some that `send` has taken is still to be written.
     pub fn has_unsent(&self) -> bool {
         self.tls.as_ref().is_some_and(|tls| tls.wants_write())

@@ -4,12 +4,14 @@ use std::path::Path;
 use std::time::SystemTime;
 
 use anyhow::Context;
+use rcgen::ExtendedKeyUsagePurpose::{ClientAuth, ServerAuth};
 use rcgen::{
     BasicConstraints, CertificateParams, DistinguishedName, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair,
     KeyUsagePurpose,
 };
 
-use super::{AUTHORITY_FILE, CERTIFICATE_FILE, KEY_FILE, identity};
+use super::clients::{ADMINISTRATORS_FILE, CLIENTS_FILE};
+use super::{ADMINISTRATOR_FILES, AUTHORITY_FILE, CERTIFICATE_FILE, KEY_FILE, identity, role_identity};
 use crate::private_files;
 
 const AUTHORITY_KEY_FILE: &str = "authority.key";
@@ -19,6 +21,15 @@ const NODE_YEARS: u64 = 3;
 pub struct Authority {
     issuer: Issuer<'static, KeyPair>,
     certificate: String,
+}
+
+/// Whom a deployed node believes.
+pub struct NodeTrust<'a> {
+    /// In PEM.
+    pub authorities: &'a str,
+    /// Another authority, if that is the one that terminals still know.
+    pub for_clients: Option<&'a Authority>,
+    pub checks_administrators: bool,
 }
 
 impl Authority {
@@ -50,16 +61,56 @@ impl Authority {
     }
 
     pub(super) fn issue_until(&self, folder: &Path, node: &str, hosts: &[&str], end: SystemTime) -> anyhow::Result<()> {
-        let mut names: Vec<_> = hosts.iter().map(|&host| host.to_owned()).chain([identity(node)]).collect();
-        names.dedup();
-        let mut parameters = parameters(node, names, end)?;
-        parameters.key_usages = vec![KeyUsagePurpose::DigitalSignature];
-        parameters.extended_key_usages = vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
-        parameters.use_authority_key_identifier_extension = true;
+        let names = hosts.iter().map(|&host| host.to_owned()).chain([identity(node)]).collect();
+        let [certificate, key] = self.sign(node, names, vec![ServerAuth, ClientAuth], end)?;
         self.publish(folder)?;
+        private_files::replace(&folder.join(KEY_FILE), &key)?;
+        private_files::replace(&folder.join(CERTIFICATE_FILE), &certificate)
+    }
+
+    /// As [`Self::issue`], for a node that goes by `trust`. Every file is written, so that copying them over the last replaces those.
+    pub fn issue_with(&self, folder: &Path, node: &str, hosts: &[&str], trust: &NodeTrust) -> anyhow::Result<()> {
+        self.issue(folder, node, hosts)?;
+        let (names, end) = (hosts.iter().map(|&host| host.to_owned()).collect(), years_from_now(NODE_YEARS));
+        let for_clients = trust.for_clients.map(|other| other.sign(node, names, vec![ServerAuth], end)).transpose()?;
+        private_files::replace(&folder.join(CLIENTS_FILE), &for_clients.unwrap_or_default().concat())?;
+        private_files::replace(
+            &folder.join(ADMINISTRATORS_FILE),
+            if trust.checks_administrators { trust.authorities } else { "" },
+        )?;
+        private_files::replace(&folder.join(AUTHORITY_FILE), trust.authorities)
+    }
+
+    /// Writes a fresh key and a certificate, with which the administrator `role` can log in.
+    pub fn issue_to_administrator(&self, folder: &Path, role: &str) -> anyhow::Result<()> {
+        create_folder(folder)?;
+        let texts = self.sign(role, vec![role_identity(role)], vec![ClientAuth], years_from_now(NODE_YEARS))?;
+        ADMINISTRATOR_FILES
+            .iter()
+            .zip(texts)
+            .try_for_each(|(name, text)| private_files::replace(&folder.join(name), &text))
+    }
+
+    /// In PEM.
+    pub fn certificate(&self) -> &str {
+        &self.certificate
+    }
+
+    /// A certificate and its fresh key, in PEM.
+    fn sign(
+        &self,
+        subject: &str,
+        mut names: Vec<String>,
+        uses: Vec<ExtendedKeyUsagePurpose>,
+        end: SystemTime,
+    ) -> anyhow::Result<[String; 2]> {
+        names.dedup();
+        let mut parameters = parameters(subject, names, end)?;
+        parameters.key_usages = vec![KeyUsagePurpose::DigitalSignature];
+        parameters.extended_key_usages = uses;
+        parameters.use_authority_key_identifier_extension = true;
         let key = generate_key()?;
-        private_files::replace(&folder.join(KEY_FILE), &key.serialize_pem())?;
-        private_files::replace(&folder.join(CERTIFICATE_FILE), &parameters.signed_by(&key, &self.issuer)?.pem())
+        Ok([parameters.signed_by(&key, &self.issuer)?.pem(), key.serialize_pem()])
     }
 }
 

@@ -1,9 +1,11 @@
 //! TLS for all three of a node's ports, from one certificate that the cluster's own [`Authority`] has signed.
 //!
 //! The certificate names the node's hosts, for clients, and the node itself, for peers and operators. The second name
-//! is what counts among nodes, so one that takes over another's address does not become it.
+//! is what counts among nodes, so one that takes over another's address does not become it. `clients` says what
+//! else the client port may show, and ask for.
 
 mod authority;
+mod clients;
 mod notary;
 mod renewal;
 mod verifier;
@@ -12,7 +14,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Context, ensure};
-pub use authority::Authority;
+pub use authority::{Authority, NodeTrust};
 use crypto_box::SecretKey;
 pub use renewal::Certificates;
 use ring::digest;
@@ -22,10 +24,12 @@ use tokio::net::TcpStream;
 use tokio_rustls::rustls::client::{Resumption, WantsClientCert, verify_server_name};
 use tokio_rustls::rustls::pki_types::pem::PemObject;
 use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
+use tokio_rustls::rustls::server::danger::ClientCertVerifier;
 use tokio_rustls::rustls::server::{ParsedCertificate, WebPkiClientVerifier};
 use tokio_rustls::rustls::{ClientConfig, ConfigBuilder, RootCertStore, ServerConfig, crypto};
 use tokio_rustls::{TlsAcceptor, TlsConnector, client};
 use x509_cert::der::Decode;
+use x509_cert::ext::pkix::AuthorityKeyIdentifier;
 
 use crate::admin::Expiries;
 use crate::private_files;
@@ -34,16 +38,31 @@ use crate::secrets::random_bytes;
 pub const AUTHORITY_FILE: &str = "authority.pem";
 const CERTIFICATE_FILE: &str = "node.pem";
 const KEY_FILE: &str = "node.key";
+/// An administrator's certificate and key.
+pub const ADMINISTRATOR_FILES: [&str; 2] = ["administrator.pem", "administrator.key"];
 
 /// A node's certificate and key, ready for each use.
 pub struct Credentials {
-    /// For clients and operators, who prove themselves with a password or a token.
+    /// For clients, who prove themselves with a password.
     pub public: Arc<Tls>,
+    /// For the admin port, whose callers have a token.
+    pub operators: TlsAcceptor,
     /// For other nodes, which must show a certificate too.
     pub peers: TlsAcceptor,
     pub dialer: Trust,
     notary: notary::CertificateNotary,
     pub expiries: Expiries,
+    of_peers: Arc<dyn ClientCertVerifier>,
+    /// Tells the authority that has signed the node's certificate from any other.
+    authority_id: Option<AuthorityKeyIdentifier>,
+}
+
+/// What a port shows its callers.
+struct Shown {
+    chain: Vec<CertificateDer<'static>>,
+    key: PrivateKeyDer<'static>,
+    /// It starts with the chain's first certificate.
+    pem: Vec<u8>,
 }
 
 /// What it takes to know a node when calling it.
@@ -77,25 +96,47 @@ impl Credentials {
                 expiries.authority = expiries.authority.max(expiry(&authority?)?);
             }
 
+            let own = Shown { chain: chain.clone(), key: key.clone_key(), pem: certificate_pem };
             let listening = |verifier| {
-                let config = ServerConfig::builder_with_provider(provider())
-                    .with_safe_default_protocol_versions()?
-                    .with_client_cert_verifier(verifier);
-                let mut config = config
-                    .with_single_cert(chain.clone(), key.clone_key())
-                    .with_context(|| format!("{KEY_FILE} does not go with {CERTIFICATE_FILE}"))?;
-                // Connections last long, so resuming them would save nothing.
-                config.send_tls13_tickets = 0;
-                anyhow::Ok(Arc::new(config))
+                own.listening(verifier).with_context(|| format!("{KEY_FILE} does not go with {CERTIFICATE_FILE}"))
             };
-            let public = Arc::new(Tls::new(listening(WebPkiClientVerifier::no_client_auth())?, &certificate_pem));
+            let (operators, peers) =
+                (listening(WebPkiClientVerifier::no_client_auth())?.into(), listening(verifier.clone())?.into());
+            let (public, public_expiry) = clients::load(folder, own)?;
+            expiries.node = expiries.node.min(public_expiry);
             let notary =
                 notary::CertificateNotary::new(chain[0].clone(), key.clone_key(), verifier.clone(), sealing_key)?;
-            let peers = listening(verifier)?.into();
-            let dialer = calling(roots)?.with_client_auth_cert(chain, key)?;
-            anyhow::Ok(Self { public, peers, notary, dialer: Trust::new(dialer), expiries })
+            let authority_id = x509_cert::Certificate::from_der(&chain[0])?.tbs_certificate.get()?.map(|(_, id)| id);
+            let dialer = Trust::new(calling(roots)?.with_client_auth_cert(chain, key)?);
+            anyhow::Ok(Self {
+                public: public.into(),
+                operators,
+                peers,
+                notary,
+                dialer,
+                expiries,
+                of_peers: verifier,
+                authority_id,
+            })
         };
         load().with_context(|| format!("cannot use the certificate in {}", folder.display()))
+    }
+
+    /// Whether a peer that shows `certificate` would be let in now.
+    pub fn trusts(&self, certificate: &[u8]) -> bool {
+        self.of_peers.verify_client_cert(&certificate.into(), &[], UnixTime::now()).is_ok()
+    }
+}
+
+impl Shown {
+    /// Fails if the key is not the certificate's.
+    fn listening(&self, callers: Arc<dyn ClientCertVerifier>) -> anyhow::Result<Arc<ServerConfig>> {
+        let config = ServerConfig::builder_with_provider(provider()).with_safe_default_protocol_versions()?;
+        let mut config =
+            config.with_client_cert_verifier(callers).with_single_cert(self.chain.clone(), self.key.clone_key())?;
+        // Connections last long, so resuming them would save nothing.
+        config.send_tls13_tickets = 0;
+        Ok(Arc::new(config))
     }
 }
 
@@ -103,6 +144,10 @@ impl Trust {
     /// For a caller that has no certificate of its own.
     pub fn load(authority_file: &Path) -> anyhow::Result<Self> {
         Ok(Self::new(calling(Arc::new(roots(authority_file)?))?.with_no_client_auth()))
+    }
+
+    pub fn of(authorities_pem: &str) -> anyhow::Result<Self> {
+        Ok(Self::new(calling(Arc::new(roots_in(authorities_pem.as_bytes())?))?.with_no_client_auth()))
     }
 
     /// Fails unless the other end holds `node`'s key.
@@ -130,7 +175,16 @@ fn expiry(certificate: &CertificateDer) -> anyhow::Result<u64> {
 
 /// A digest, because a DNS name is shorter than a node's may be, and blind to case.
 fn identity(node: &str) -> String {
-    format!("{}.node.tidemark.invalid", hex::encode(&digest::digest(&digest::SHA256, node.as_bytes()).as_ref()[..16]))
+    format!("{}.node.tidemark.invalid", short_digest(node))
+}
+
+/// No node's certificate has such a name, and no role's has a node's.
+fn role_identity(role: &str) -> String {
+    format!("{}.role.tidemark.invalid", short_digest(role))
+}
+
+fn short_digest(name: &str) -> String {
+    hex::encode(&digest::digest(&digest::SHA256, name.as_bytes()).as_ref()[..16])
 }
 
 fn server_name(node: &str) -> ServerName<'static> {
@@ -139,15 +193,17 @@ fn server_name(node: &str) -> ServerName<'static> {
 
 /// The file may hold several, while one authority replaces another.
 fn roots(path: &Path) -> anyhow::Result<RootCertStore> {
-    let read = || {
-        let mut roots = RootCertStore::empty();
-        for certificate in CertificateDer::pem_file_iter(path)? {
-            roots.add(certificate?)?;
-        }
-        ensure!(!roots.is_empty(), "it holds no certificate");
-        anyhow::Ok(roots)
-    };
+    let read = || roots_in(&std::fs::read(path)?);
     read().with_context(|| format!("cannot read {}", path.display()))
+}
+
+fn roots_in(pem: &[u8]) -> anyhow::Result<RootCertStore> {
+    let mut roots = RootCertStore::empty();
+    for certificate in CertificateDer::pem_slice_iter(pem) {
+        roots.add(certificate?)?;
+    }
+    ensure!(!roots.is_empty(), "it holds no certificate");
+    Ok(roots)
 }
 
 fn calling(roots: Arc<RootCertStore>) -> anyhow::Result<ConfigBuilder<ClientConfig, WantsClientCert>> {

@@ -1,4 +1,4 @@
-//! The credentials in force, which SIGHUP replaces all at once or not at all. Open connections keep those that they began with.
+//! The credentials in force, which SIGHUP replaces all at once or not at all. Open connections of clients keep those that they began with.
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -26,13 +26,14 @@ impl Certificates {
         Ok(Self { folder: folder.into(), node: node.into(), current: RwLock::new(first.into()), for_clients })
     }
 
-    /// Reads the folder again. After an error nothing has changed.
-    pub fn reload(&self) -> anyhow::Result<()> {
+    /// Reads the folder again. After an error nothing has changed. Returns whether another authority now vouches for the node.
+    pub fn reload(&self) -> anyhow::Result<bool> {
         let sealing_key = self.current().notary.sealing_key.clone();
         let renewed = Credentials::load_with(&self.folder, &self.node, sealing_key)?;
         self.for_clients.send_replace(renewed.public.clone());
+        let has_new_authority = renewed.authority_id != self.current().authority_id;
         *self.current.write() = renewed.into();
-        Ok(())
+        Ok(has_new_authority)
     }
 
     pub fn current(&self) -> Arc<Credentials> {

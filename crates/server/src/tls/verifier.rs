@@ -11,13 +11,24 @@ use tokio_rustls::rustls::client::danger::{HandshakeSignatureValid, ServerCertVe
 use tokio_rustls::rustls::pki_types::{CertificateDer, ServerName, UnixTime};
 use tokio_rustls::rustls::server::WebPkiClientVerifier;
 use tokio_rustls::rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
-use tokio_rustls::rustls::{DigitallySignedStruct, DistinguishedName, Error, RootCertStore, SignatureScheme};
+use tokio_rustls::rustls::{
+    DigitallySignedStruct, DistinguishedName, Error, PeerMisbehaved, RootCertStore, SignatureScheme,
+};
 
 use super::provider;
 
 /// One of rustls's own verifiers, which does all the checking but is shown no intermediate certificates.
 #[derive(Debug)]
 struct WithoutIntermediates<Verifier: ?Sized>(Arc<Verifier>);
+
+/// Asks for a certificate, and checks only that a caller who shows one holds its key.
+#[derive(Debug)]
+struct JudgingLater(Arc<dyn ClientCertVerifier>);
+
+/// For the client port. A driver may show a certificate that it has for some other server, and most roles need none.
+pub fn judging_later(verifier: Arc<dyn ClientCertVerifier>) -> Arc<dyn ClientCertVerifier> {
+    Arc::new(JudgingLater(verifier))
+}
 
 /// For the node that is called.
 pub fn of_callers(roots: Arc<RootCertStore>) -> anyhow::Result<Arc<dyn ClientCertVerifier>> {
@@ -38,6 +49,7 @@ macro_rules! delegate_signature_checks {
             certificate: &CertificateDer<'_>,
             signature: &DigitallySignedStruct,
         ) -> Result<HandshakeSignatureValid, Error> {
+            check_scheme(&self.supported_verify_schemes(), signature)?;
             self.0.verify_tls12_signature(message, certificate, signature)
         }
 
@@ -47,13 +59,36 @@ macro_rules! delegate_signature_checks {
             certificate: &CertificateDer<'_>,
             signature: &DigitallySignedStruct,
         ) -> Result<HandshakeSignatureValid, Error> {
+            check_scheme(&self.supported_verify_schemes(), signature)?;
             self.0.verify_tls13_signature(message, certificate, signature)
         }
-
-        fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
-            self.0.supported_verify_schemes()
-        }
     };
+}
+
+impl ClientCertVerifier for JudgingLater {
+    fn verify_client_cert(
+        &self,
+        _: &CertificateDer<'_>,
+        _: &[CertificateDer<'_>],
+        _: UnixTime,
+    ) -> Result<ClientCertVerified, Error> {
+        Ok(ClientCertVerified::assertion())
+    }
+
+    fn client_auth_mandatory(&self) -> bool {
+        false
+    }
+
+    fn root_hint_subjects(&self) -> &[DistinguishedName] {
+        self.0.root_hint_subjects()
+    }
+
+    /// That of the keys that the authority makes.
+    fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
+        vec![SignatureScheme::ECDSA_NISTP256_SHA256]
+    }
+
+    delegate_signature_checks!();
 }
 
 impl ClientCertVerifier for WithoutIntermediates<dyn ClientCertVerifier> {
@@ -68,6 +103,10 @@ impl ClientCertVerifier for WithoutIntermediates<dyn ClientCertVerifier> {
 
     fn root_hint_subjects(&self) -> &[DistinguishedName] {
         self.0.root_hint_subjects()
+    }
+
+    fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
+        self.0.supported_verify_schemes()
     }
 
     delegate_signature_checks!();
@@ -85,7 +124,17 @@ impl ServerCertVerifier for WithoutIntermediates<WebPkiServerVerifier> {
         self.0.verify_server_cert(certificate, &[], name, ocsp_response, now)
     }
 
+    fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
+        self.0.supported_verify_schemes()
+    }
+
     delegate_signature_checks!();
+}
+
+/// So that a stranger cannot choose a signature that costs more to check than those that were offered.
+fn check_scheme(offered: &[SignatureScheme], signature: &DigitallySignedStruct) -> Result<(), Error> {
+    let objection = PeerMisbehaved::SignedHandshakeWithUnadvertisedSigScheme;
+    offered.contains(&signature.scheme).then_some(()).ok_or(objection.into())
 }
 
 #[cfg(test)]
