@@ -86,3 +86,35 @@ tests:
         eval_time: 2m
         exp_samples:
           - { labels: '{alertname="TidemarkCertificateExpiring",site="A"}', value: 1 }
+
+  - name: latency, conflicts, memory and an old backup raise their alerts, and a healthy site H raises none
+    interval: 1m
+    input_series:
+      - { series: 'tidemark_statement_seconds_bucket{site="H",statement="book()",le="0.1"}', values: 0+600x1700 }
+      - { series: 'tidemark_statement_seconds_bucket{site="H",statement="book()",le="+Inf"}', values: 0+600x1700 }
+      - { series: 'tidemark_statement_seconds_count{site="H",statement="book()"}', values: 0+600x1700 }
+      - { series: 'tidemark_statement_seconds_bucket{site="A",statement="book()",le="1.0"}', values: 0+500x1700 }
+      - { series: 'tidemark_statement_seconds_bucket{site="A",statement="book()",le="2.0"}', values: 0+600x1700 }
+      - { series: 'tidemark_statement_seconds_bucket{site="A",statement="book()",le="+Inf"}', values: 0+600x1700 }
+      - { series: 'tidemark_statement_seconds_count{site="A",statement="book()"}', values: 0+600x1700 }
+      - { series: 'tidemark_transactions_total{site="A"}', values: 0+600x1700 }
+      - { series: 'tidemark_refusals_total{site="A",sqlstate="40001"}', values: 0+100x1700 }
+      - { series: 'process_resident_memory_bytes{site="A",node="A-1"}', values: 2e9x1700 }
+      - { series: 'tidemark_memory_budget_bytes{site="A",node="A-1"}', values: 1e9x1700 }
+      - { series: 'process_resident_memory_bytes{site="H",node="H-1"}', values: 1e9x1700 }
+      - { series: 'tidemark_memory_budget_bytes{site="H",node="H-1"}', values: 1e9x1700 }
+      - { series: 'tidemark_last_backup_timestamp_seconds{site="A",node="A-1"}', values: 60x1700 }
+      # It has restarted since its backup.
+      - { series: 'tidemark_last_backup_timestamp_seconds{site="H",node="H-1"}', values: 0x1000 60000x100 0x600 }
+      - { series: 'tidemark_site_nodes{site="A",node="A-1"}', values: 1x1700 }
+      - { series: 'tidemark_site_nodes{site="H",node="H-1"}', values: 1x1700 }
+      - { series: 'tidemark_leader{site="A",node="A-1"}', values: 1x1700 }
+      - { series: 'tidemark_leader{site="H",node="H-1"}', values: 1x1700 }
+    promql_expr_test:
+      - expr: count by (alertname, site) (ALERTS{alertstate="firing"})
+        eval_time: 28h
+        exp_samples:
+          - { labels: '{alertname="TidemarkSlowFunction",site="A"}', value: 1 }
+          - { labels: '{alertname="TidemarkManyConflicts",site="A"}', value: 1 }
+          - { labels: '{alertname="TidemarkMemoryHigh",site="A"}', value: 1 }
+          - { labels: '{alertname="TidemarkBackupOverdue",site="A"}', value: 1 }

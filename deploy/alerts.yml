@@ -61,6 +61,44 @@ groups:
           summary: "{{ $labels.site }} sheds or times out {{ $value | humanizePercentage }} of transactions"
           runbook: docs/runbook-slow.md#a-site-is-overloaded
 
+      # Change the limit to what your business needs. Reports and DDL may well take longer, so only functions count.
+      - alert: TidemarkSlowFunction
+        expr: >
+          histogram_quantile(0.99, sum by (site, statement, le) (rate(tidemark_statement_seconds_bucket{statement=~".*[)]"}[5m]))) > 1
+          and sum by (site, statement) (rate(tidemark_statement_seconds_count[5m])) > 1
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "The p99 of {{ $labels.statement }} at {{ $labels.site }} is {{ $value | humanizeDuration }}"
+          runbook: docs/runbook-slow.md#one-client-slows-its-port
+
+      - alert: TidemarkManyConflicts
+        expr: >
+          sum by (site) (rate(tidemark_refusals_total{sqlstate="40001"}[5m]))
+          / sum by (site) (rate(tidemark_transactions_total[5m])) > 0.1
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of transactions at {{ $labels.site }} lose to another, and must be retried"
+          runbook: docs/runbook-slow.md#rows-are-hot
+
+      - alert: TidemarkMemoryHigh
+        expr: process_resident_memory_bytes > 1.25 * tidemark_memory_budget_bytes
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.node }} uses {{ $value | humanize1024 }}B, well over its budget"
+          runbook: docs/runbook-slow.md#a-node-is-over-its-memory-budget
+
+      # A node forgets the last backup when it restarts, so Prometheus remembers it.
+      - alert: TidemarkBackupOverdue
+        expr: time() - max by (site) (max_over_time(tidemark_last_backup_timestamp_seconds[2d])) > 26 * 3600 and on (site) tidemark_site_nodes
+        for: 1h
+        labels: { severity: warning }
+        annotations:
+          summary: "No backup has saved {{ $labels.site }} for over a day"
+          runbook: docs/backups.md#making-one
+
       # The median over a site's neighbours blames the site whose clock is wrong, and not each of its neighbours.
       - alert: TidemarkClockOffset
         expr: >

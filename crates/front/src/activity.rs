@@ -10,10 +10,10 @@ use std::time::Duration;
 use minicbor::{Decode, Encode};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
-use tidemark_base::{Moment, NodeId, Placement, SiteId};
+use tidemark_base::{Moment, NodeId, Placement, SiteId, TableId};
 use tidemark_core::{Trace, Wait, Waits};
 use tidemark_session::{Glimpse, Location};
-use tidemark_sql::activity::{Client, Listing, Signal, Topic, WaitEvent, cannot_signal, member_of};
+use tidemark_sql::activity::{Client, Listing, Signal, Topic, WaitEvent, cannot_signal, member_of, stored_ids};
 use tidemark_sql::statistics::Statistics;
 use tidemark_value::{SqlError, Timestamp};
 use tokio::sync::oneshot;
@@ -38,6 +38,8 @@ pub enum Inquiry {
     /// The report is empty.
     #[n(3)]
     Reset,
+    #[n(4)]
+    Sizes(#[n(0)] Vec<TableId>),
 }
 
 #[derive(Default, Encode, Decode)]
@@ -49,10 +51,20 @@ pub struct NodeReport {
     led: BTreeMap<Trace, WaitEvent>,
     #[cbor(n(2), default)]
     statements: Vec<Statistics>,
+    #[cbor(n(3), default)]
+    sizes: BTreeMap<TableId, u64>,
+}
+
+impl NodeReport {
+    pub fn of_sizes(sizes: BTreeMap<TableId, u64>) -> Self {
+        Self { sizes, ..Self::default() }
+    }
 }
 
 #[derive(Default)]
 pub struct Inquirer {
+    /// Which of its site's nodes this is.
+    member: u8,
     /// Those that wait for a round that has not begun.
     waiting: Mutex<BTreeMap<Topic, Vec<oneshot::Sender<Arc<Listing>>>>>,
     /// Locked throughout a round.
@@ -106,7 +118,7 @@ impl Connections {
             (client, trace)
         });
         let led = waits.led.iter().map(|(trace, wait, sites)| (*trace, event(*wait, sites)));
-        NodeReport { clients: clients.collect(), led: led.collect(), statements: Vec::new() }
+        NodeReport { clients: clients.collect(), led: led.collect(), ..NodeReport::default() }
     }
 
     pub fn report_statements(&self) -> NodeReport {
@@ -120,6 +132,10 @@ impl Connections {
 }
 
 impl Inquirer {
+    pub fn new(member: u8) -> Self {
+        Self { member, ..Self::default() }
+    }
+
     /// The round is a task of its own, so that it outlasts a session that is cancelled.
     pub fn list(
         self: &Arc<Self>,
@@ -136,7 +152,7 @@ impl Inquirer {
                 let mut pace = own.rounds.lock().await;
                 pace.wait().await;
                 let replies = own.waiting.lock().remove(&topic).unwrap_or_default();
-                let listing = Arc::new(gather(&*backend, &at, topic).await);
+                let listing = Arc::new(gather(&*backend, &at, own.member, topic).await);
                 replies.into_iter().for_each(|reply| drop(reply.send(listing.clone())));
             });
         }
@@ -171,17 +187,25 @@ impl Pace {
     }
 }
 
-async fn gather(backend: &dyn Backend, Location { plan, site }: &Location, topic: Topic) -> Listing {
+async fn gather(
+    backend: &(dyn Backend + 'static),
+    Location { plan, site }: &Location,
+    own: u8,
+    topic: Topic,
+) -> Listing {
     let inquiry = || match topic {
         Topic::Clients => Inquiry::List,
         Topic::Statements => Inquiry::Statements,
         Topic::Reset => Inquiry::Reset,
+        Topic::Sizes => Inquiry::Sizes(backend.list(stored_ids)),
     };
-    let reports = ask(backend, plan.placement.nodes(*site).map(|node| (node, inquiry())));
+    let asked = plan.placement.nodes(*site).filter(|node| topic != Topic::Sizes || node.member == own);
+    let reports = ask(backend, asked.map(|node| (node, inquiry())));
     let (mut all, mut silent) = (NodeReport::default(), Vec::new());
     for (node, report) in reports.join_all().await {
         match report {
-            Some(NodeReport { clients, led, statements }) => {
+            Some(NodeReport { clients, led, statements, sizes }) => {
+                all.sizes.extend(sizes);
                 all.statements.extend(statements);
                 all.clients.extend(clients);
                 all.led.extend(led);
@@ -200,7 +224,7 @@ async fn gather(backend: &dyn Backend, Location { plan, site }: &Location, topic
         let is_same = (later.role, later.id) == (first.role, first.id);
         is_same.then(|| first.merge(later)).is_some()
     });
-    Listing { clients, silent, statements: all.statements }
+    Listing { clients, silent, statements: all.statements, sizes: all.sizes }
 }
 
 fn ask(

@@ -11,15 +11,13 @@ use tidemark_session::settings::Settings;
 use tidemark_session::{Ran, Standing};
 use tidemark_sql::{Tag, outline};
 
-use crate::AUDIT;
 use crate::registry::Registration;
 use crate::statements::{Execution, Statements};
 use crate::tally::Fate;
+use crate::{AUDIT, STATEMENT_LOG};
 
 /// A transaction that writes this many rows is audited.
 const LARGE_WRITE_ROWS: u64 = 1000;
-/// The target of what `log_statement` and `log_min_duration_statement` ask for.
-const STATEMENT_LOG: &str = "tidemark::statement";
 const IDLE_CAPACITY_MAX: usize = 4;
 
 /// Stands for a run with no statement of its own.

@@ -44,3 +44,5 @@ pub use voters::RENEWAL_OF_VOTERS;
 
 /// The target of the log records that say who did what.
 pub const AUDIT: &str = "tidemark::audit";
+/// The target of what `log_statement` and `log_min_duration_statement` ask for.
+pub const STATEMENT_LOG: &str = "tidemark::statement";

@@ -30,7 +30,7 @@ const NO_TICKET: u64 = u64::MAX;
 #[derive(Default)]
 pub struct Registry {
     /// Which of its site's nodes this is.
-    member: u8,
+    pub member: u8,
     /// By process id.
     connections: Mutex<FxHashMap<u32, Arc<Signals>>>,
     /// Each role that is logged in, by its serial, with how many connections it has. It is locked after `connections`.

@@ -91,7 +91,7 @@ impl Front {
             role_threads_max: (threads - 1).max(1),
             reader_queue: Semaphore::new(READERS_RELEASED_AT_ONCE),
             registry: config.connections.0.clone(),
-            inquirer: Arc::default(),
+            inquirer: Arc::new(Inquirer::new(config.connections.0.member)),
             gate: Gate::new(&config),
             accounts: Accounts::new(&config),
             wrong_password_warning: LogThrottle::default(),

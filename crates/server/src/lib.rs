@@ -38,6 +38,7 @@ mod poller;
 pub mod private_files;
 mod process;
 mod queue;
+mod recent_log;
 mod recorder;
 mod release;
 mod scrub;

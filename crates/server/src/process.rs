@@ -57,12 +57,13 @@ fn start_logging(format: LogFormat) {
     // Only our own lines, whose rate and length we bound. Libraries quote what any caller sends them, as often as it likes.
     let own_lines = filter_fn(|line| line.target().starts_with("tidemark"));
     // A log that cannot be written, as on a full disk, must not stop the node.
-    let logger = tracing_subscriber::fmt().with_env_filter(levels).log_internal_errors(false);
+    let logger = tracing_subscriber::fmt::layer().log_internal_errors(false);
     let logger = logger.with_writer(std::io::stderr).with_ansi(std::io::stderr().is_terminal());
+    let all = tracing_subscriber::registry().with(levels).with(own_lines).with(crate::recent_log::layer());
     // If whoever called us has set up logging, theirs stays.
     let _ = match format {
-        LogFormat::Text => logger.finish().with(own_lines).try_init(),
-        LogFormat::Json => logger.json().finish().with(own_lines).try_init(),
+        LogFormat::Text => all.with(logger).try_init(),
+        LogFormat::Json => all.with(logger.json()).try_init(),
     };
 }
 

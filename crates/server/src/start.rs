@@ -137,6 +137,7 @@ impl Parts {
             release,
             started: Instant::now(),
             recorder,
+            memory_budget_bytes: arguments.memory_mib << 20,
             wrong_token_warning: Default::default(),
             monitor: Monitor::new(config.directory.clone(), config.node, front_config.tally.clone(), hot_rows),
         };

@@ -7,11 +7,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use minicbor::{Decode, Encode};
-use tidemark_base::adapter;
+use tidemark_base::{Access, TableId, adapter};
 use tidemark_value::{Inet, Timestamp};
 
 use crate::advisory::Lock;
-use crate::error::{SqlError, fail, sqlstate};
+use crate::catalog::Catalog;
+use crate::error::{Result, SqlError, fail, sqlstate};
 use crate::statistics::Statistics;
 
 /// A process id ends in the number of its node, so no two nodes of a site give out the same.
@@ -28,6 +29,9 @@ pub enum Topic {
     /// They forget their statements, and list nothing.
     #[n(2)]
     Reset,
+    /// Only the client's own node is asked.
+    #[n(3)]
+    Sizes,
 }
 
 /// All that a site's nodes say of one [`Topic`]. The run hides what its role may not see.
@@ -41,6 +45,9 @@ pub struct Listing {
     pub silent: Vec<(u8, String)>,
     #[cbor(n(2), default)]
     pub statements: Vec<Statistics>,
+    /// The bytes of each table and index.
+    #[cbor(n(3), default)]
+    pub sizes: BTreeMap<TableId, u64>,
 }
 
 /// One connection, in the terms of `pg_stat_activity`.
@@ -150,8 +157,14 @@ impl Listing {
     pub fn footprint(&self) -> usize {
         let clients =
             self.clients.iter().map(|it| 2 * size_of::<Client>() + it.query.len() + size_of_val(&it.locks[..]));
-        clients.chain(self.statements.iter().map(Statistics::footprint)).sum()
+        clients.chain(self.statements.iter().map(Statistics::footprint)).sum::<usize>() + 32 * self.sizes.len()
     }
+}
+
+/// Every table and index.
+pub fn stored_ids(access: &mut dyn Access) -> Result<Vec<TableId>> {
+    let tables = Catalog::new(access).tables()?;
+    Ok(tables.iter().flat_map(|table| table.indexes.iter().map(|index| index.id).chain([table.id])).collect())
 }
 
 /// A positive `integer`, as clients expect.

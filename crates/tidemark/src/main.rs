@@ -22,7 +22,7 @@ use tidemark_base::allocated::MeasuringAllocator;
 use tikv_jemallocator::Jemalloc;
 
 use crate::commands::{
-    apply, backup, check, demo, deploy, down, each, fault, guard, load, plan, retire, status, top, up,
+    apply, backup, bundle, check, demo, deploy, down, each, fault, guard, load, plan, retire, status, top, up,
 };
 use crate::release::RELEASE;
 
@@ -49,6 +49,8 @@ enum Command {
     Status(status::Arguments),
     /// Show what runs at every site and what it waits for, or stop it. Fails if a node cannot be asked
     Top(top::Arguments),
+    /// Collect every node's status, metrics and recent log for a bug report, with no secrets
+    Bundle(bundle::Arguments),
     /// Compare every copy of every row: among the nodes of each site, and with its owner's. Fails if any differ
     Check(check::Arguments),
     /// Serve a live map of the cluster for a browser: lag, leaders, load, hot rows, and what is refused and why
@@ -88,6 +90,7 @@ fn main() -> ExitCode {
         Command::Retire(arguments) => block_on(retire::run(arguments)),
         Command::Status(arguments) => block_on(status::run(arguments)),
         Command::Top(arguments) => block_on(top::run(arguments)),
+        Command::Bundle(arguments) => block_on(bundle::run(arguments)),
         Command::Check(arguments) => block_on(check::run(arguments)),
         Command::Page(arguments) => block_on(commands::page::run(arguments)),
         Command::Fault(arguments) => block_on(fault::run(arguments)),

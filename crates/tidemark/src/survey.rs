@@ -63,6 +63,10 @@ impl Roster {
         Ok(Self { cluster, secrets, members, authority_file, has_certificate })
     }
 
+    pub fn site_names(&self) -> Vec<String> {
+        self.cluster.sites.iter().map(|site| site.name.clone()).collect()
+    }
+
     pub fn members_of(&self, site: &str) -> impl Iterator<Item = &Member> {
         self.members.iter().filter(move |member| member.site == site)
     }

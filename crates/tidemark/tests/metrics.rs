@@ -43,7 +43,7 @@ fn metrics_count_transactions_and_show_a_site_that_is_cut_off() {
     let metrics = await_metric("tidemark_copy_lag_seconds", &[r#"owner="B""#, r#"table="notes""#], 1.0);
 
     let known = |name: &str| {
-        let families = ["", "_total", "_bucket"].map(|ending| name.strip_suffix(ending));
+        let families = ["", "_total", "_bucket", "_count"].map(|ending| name.strip_suffix(ending));
         families.into_iter().flatten().any(|family| metrics.contains(&format!("# TYPE {family} ")))
     };
     for text in [include_str!("../../../deploy/alerts.yml"), include_str!("../../../deploy/grafana.json")] {

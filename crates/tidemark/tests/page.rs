@@ -48,6 +48,14 @@ fn the_page_shows_the_cluster_and_explains_the_faults_that_its_buttons_cause() {
     );
     assert!(browser.texts("#mismatches").is_empty());
 
+    // So must a statement.
+    let mut open = support::wire::Wire::connect(&cluster.dsn("B-1"));
+    open.query("BEGIN; SELECT '<i>slow</i>'").replies();
+    browser.click("//button[@id = 'look']");
+    browser.await_text("#top", "SELECT '<i>slow</i>'");
+    browser.await_text("#top", "INSERT INTO tags VALUES ($1, $2, $3)");
+    drop(open);
+
     assert!(browser.fits_width(390) && browser.fits_width(1440));
 
     press("A-1", "Kill");
@@ -93,6 +101,7 @@ fn the_page_refuses_strangers_and_other_web_sites() {
     let kill = r#"{"fault": "kill", "target": "A"}"#;
 
     assert_eq!([get("/", &[]), get("/api/plan", &[]), get("/api/overview", &[])], [200, 401, 401]);
+    assert_eq!([get("/api/top", &[]), get("/api/top", &[key])], [401, 200]);
     assert_eq!(get("/api/overview", &[key, ("Host", "ops.example:80")]), 200);
     assert_eq!(get("/api/overview", &[key, ("Host", "evil.example:8080@localhost")]), 421);
     assert_eq!(get("/api/overview", &[key, ("Host", "127.0.0.1.rebound.example")]), 421);

@@ -175,6 +175,68 @@ fn pg_locks_names_who_holds_a_lock_and_who_waits_for_it() {
     cluster.await_rows("A-3", locks, &format!("{second}|1|2|1|ExclusiveLock|t|{{}}"));
 }
 
+#[test]
+fn sizes_are_those_of_the_files() {
+    let cluster = start("[sites]\nA = 1\n");
+    let mut chief = log_in(&cluster, "A-1", "chief");
+    chief.check("CREATE TABLE empty (id integer PRIMARY KEY)", "CREATE TABLE; idle");
+    // About 4 MB of hexadecimal digits, which cannot shrink below half. One large update would still be on its way to the store.
+    let body = "(SELECT string_agg(md5((n * 100 + m)::text), '') FROM generate_series(1, 32) m)";
+    for first in (0..4000).step_by(100) {
+        let fill = format!("INSERT INTO notes SELECT 'A', n, {body} FROM generate_series({first}, {first} + 99) n");
+        chief.check(&fill, "INSERT 0 100; idle");
+    }
+    drop(chief);
+    // A node that stops flushes its store. Until they are compacted, its files may have a row twice.
+    cluster.run("down");
+    cluster.run(&support::up());
+    let sizes = "SELECT pg_table_size('notes') BETWEEN 2e6 AND 12e6, pg_indexes_size('notes') BETWEEN 2e6 AND 12e6, \
+        pg_relation_size('notes_owner_body_idx') = pg_indexes_size('notes'), pg_relation_size('notes_pkey'), \
+        pg_total_relation_size('notes') = pg_table_size('notes') + pg_indexes_size('notes'), pg_table_size('empty') < 1e5, \
+        pg_database_size('tidemark') >= pg_total_relation_size('notes'), pg_table_size(1::oid) IS NULL";
+    cluster.await_rows("A", sizes, "t|t|t|0|t|t|t|t");
+}
+
+#[test]
+fn a_bundle_has_every_node_that_answers_and_no_secret_or_row() {
+    let cluster = start("[sites]\nA = 3\n[settings]\nlog_statement = 'all'\n");
+    cluster.await_rows("A-1", "INSERT INTO notes VALUES ('A', 1, 'a private note') ON CONFLICT DO NOTHING", "");
+    let last_backup = || cluster.node_status("A-1")["last_backup"].as_u64().unwrap();
+    assert_eq!(last_backup(), 0);
+    cluster.run("backup saved");
+    assert!(last_backup().abs_diff(std::time::UNIX_EPOCH.elapsed().unwrap().as_secs()) < 600);
+    cluster.run("fault kill A-3");
+    cluster.run("bundle bundle");
+    cluster.check_fails("bundle bundle", "give a new folder");
+
+    let read = |file: &str| std::fs::read_to_string(cluster.path(&format!("bundle/{file}"))).unwrap();
+    assert!(read("nodes/A-1/log.txt").contains("started") && read("nodes/A-2/metrics.txt").contains("tidemark_leader"));
+    assert!(
+        read("statements.json").contains("INSERT INTO notes VALUES ($1, $2, $3)")
+            && read("missing.txt").contains("A-3")
+    );
+    let is_in = |folder: &str, text: &str| {
+        std::process::Command::new("grep")
+            .args(["-rqF", "-e", text])
+            .arg(cluster.path(folder))
+            .status()
+            .unwrap()
+            .success()
+    };
+    assert!(is_in("data/logs", "a private note"));
+    let secrets = tidemark_server::Secrets::load(&cluster.path("data/secrets.toml")).unwrap();
+    let tokens = [
+        &secrets.client_password,
+        &secrets.node_secret,
+        &secrets.admin_token,
+        &secrets.fault_token,
+        &secrets.placement_token,
+    ];
+    for secret in tokens.map(String::as_str).into_iter().chain(["a private note", "-secret", "SCRAM"]) {
+        assert!(!is_in("bundle", secret), "{secret}");
+    }
+}
+
 fn start(cluster_file: &str) -> Cluster {
     Cluster::start(cluster_file, &format!("{NOTES}{SCHEMA}"))
 }

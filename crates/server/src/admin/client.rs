@@ -72,6 +72,16 @@ impl AdminClient {
         Ok(serde_json::from_slice(&self.request(Method::GET, "/activity", Vec::new()).await?)?)
     }
 
+    /// For a path that answers GET with text.
+    pub async fn text(&self, path: &str) -> anyhow::Result<String> {
+        Ok(String::from_utf8_lossy(&self.request(Method::GET, path, Vec::new()).await?).into())
+    }
+
+    /// Tells the node that its site has just been saved.
+    pub async fn note_backup(&self) -> anyhow::Result<()> {
+        self.request(Method::POST, "/backup", Vec::new()).await.map(drop)
+    }
+
     /// Whether the node is up and answers clients.
     pub async fn is_ready(&self) -> bool {
         self.request(Method::GET, "/ready", Vec::new()).await.is_ok()

@@ -240,7 +240,7 @@ impl Reading {
     }
 
     fn machine(&self, out: &mut Metrics) -> Result {
-        let NodeStatus { disk, uptime_seconds, certificates, .. } = &self.status;
+        let NodeStatus { disk, uptime_seconds, certificates, memory_budget_bytes, last_backup, .. } = &self.status;
         let release = self.status.release();
         let labels = [("version", release.version), ("commit", release.commit)];
         out.gauges("tidemark_build_info", "The release and the commit of the program.", [(labels, 1.0)])?;
@@ -249,6 +249,12 @@ impl Reading {
         out.gauges("tidemark_certificate_expiry_timestamp_seconds", "When it expires, since 1970.", expiries)?;
         out.gauge("tidemark_disk_free_bytes", "Room on the data folder's disk.", disk.free_bytes as f64)?;
         out.gauge("tidemark_disk_full", "Whether writes are refused for lack of room.", disk.full)?;
+        out.gauge("tidemark_memory_budget_bytes", "What --memory-mib allows.", *memory_budget_bytes as f64)?;
+        out.gauge(
+            "tidemark_last_backup_timestamp_seconds",
+            "When this site was last saved, or 0.",
+            *last_backup as f64,
+        )?;
         out.gauge("tidemark_uptime_seconds", "Time since this node started.", *uptime_seconds as f64)?;
         let stalls = self.status.stalls.iter().map(|(cause, &count)| ([("cause", &cause[..])], count as f64));
         out.counters("tidemark_stalls", "Stalls that the flight recorder has saved.", stalls)?;

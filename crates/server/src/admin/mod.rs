@@ -7,6 +7,8 @@
 //! | `GET /metrics` | no | counts and gauges for Prometheus |
 //! | `GET /activity` | yes | [`Activity`], for the live page |
 //! | `GET /status` | yes | [`NodeStatus`] |
+//! | `GET /log` | yes | the end of the log, for a support bundle |
+//! | `POST /backup` | yes | 200; the metrics then say that the site has just been saved |
 //! | `GET /plan` | yes | [`Plans`], in CBOR |
 //! | `POST /plan` | the placement token | 202; a leader begins a change to the plan, and `/status` follows it |
 //! | `GET /faults` | yes | [`crate::Faults`] |

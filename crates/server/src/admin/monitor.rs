@@ -2,6 +2,7 @@
 //! they are asked for, so a node that nobody watches only counts.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 use std::time::{Duration, Instant};
 
 use axum::Json;
@@ -29,6 +30,8 @@ pub struct Monitor {
     tally: Arc<Tally>,
     hot_rows: Arc<HotRows>,
     metrics: Mutex<Option<(Instant, String)>>,
+    /// In seconds since 1970, or 0.
+    pub(super) last_backup: AtomicU64,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -48,7 +51,7 @@ pub struct HotRow {
 
 impl Monitor {
     pub fn new(directory: Arc<Directory>, node: NodeId, tally: Arc<Tally>, hot_rows: Arc<HotRows>) -> Self {
-        Self { directory, node, tally, hot_rows, metrics: Mutex::default() }
+        Self { directory, node, tally, hot_rows, metrics: Mutex::default(), last_backup: 0.into() }
     }
 }
 

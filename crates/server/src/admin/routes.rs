@@ -2,7 +2,8 @@
 
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::sync::atomic::Ordering;
+use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use axum::extract::{Request, State};
 use axum::http::{Method, StatusCode, header};
@@ -47,6 +48,7 @@ pub struct Admin {
     pub started: Instant,
     pub monitor: Monitor,
     pub recorder: Arc<Recorder>,
+    pub memory_budget_bytes: u64,
     pub wrong_token_warning: LogThrottle,
 }
 
@@ -60,6 +62,8 @@ impl Admin {
             .route("/status", get(status))
             .route("/activity", get(monitor::activity))
             .route("/recent", get(async |State(admin): State<Arc<Admin>>| admin.recorder.table()))
+            .route("/log", get(async || crate::recent_log::text()))
+            .route("/backup", post(note_backup))
             .route("/check", post(start_check))
             .route("/plan", get(plans::get).post(plans::begin_change))
             .route("/faults", get(faults).put(set_faults))
@@ -87,6 +91,8 @@ impl Admin {
             commit: Some(self.release.commit.into()),
             certificates: self.tls.as_ref().map(|tls| tls.current().expiries),
             rotation: self.secrets.current().rotation.clone(),
+            memory_budget_bytes: self.memory_budget_bytes,
+            last_backup: self.monitor.last_backup.load(Ordering::Relaxed),
             uptime_seconds: self.started.elapsed().as_secs(),
             client_connections: self.clients.count(),
             peers,
@@ -117,7 +123,9 @@ async fn authorize(
         request.headers().get(header::AUTHORIZATION).and_then(|value| value.as_bytes().strip_prefix(b"Bearer "));
     let (name, wanted): (_, fn(&NodeSecrets) -> Option<&TokenDigest>) = match *request.method() {
         Method::GET | Method::HEAD => ("admin_token", |it| Some(&it.admin_token_sha256)),
-        Method::POST if request.uri().path() == "/check" => ("admin_token", |it| Some(&it.admin_token_sha256)),
+        Method::POST if matches!(request.uri().path(), "/check" | "/backup") => {
+            ("admin_token", |it| Some(&it.admin_token_sha256))
+        }
         Method::POST if request.uri().path() == "/plan" => ("placement_token", |it| it.placement_token_sha256.as_ref()),
         _ => ("fault_token", |it| it.fault_token_sha256.as_ref()),
     };
@@ -160,6 +168,10 @@ async fn status(State(admin): State<Arc<Admin>>) -> Json<NodeStatus> {
 async fn start_check(State(admin): State<Arc<Admin>>, Json(request): Json<CheckRequest>) -> StatusCode {
     admin.mailbox.post(Event::Input(Input::Check(request)));
     StatusCode::ACCEPTED
+}
+
+async fn note_backup(State(admin): State<Arc<Admin>>) {
+    admin.monitor.last_backup.store(UNIX_EPOCH.elapsed().unwrap_or_default().as_secs(), Ordering::Relaxed);
 }
 
 async fn faults(State(admin): State<Arc<Admin>>) -> Json<Faults> {

@@ -20,6 +20,11 @@ pub struct NodeStatus {
     pub certificates: Option<Expiries>,
     /// The step of `deploy --rotate` whose files the node goes by, until the last.
     pub rotation: Option<String>,
+    #[serde(default)]
+    pub memory_budget_bytes: u64,
+    /// When `tidemark backup` last said that it had saved this site, in seconds since 1970. It is 0 if it has not since the node started.
+    #[serde(default)]
+    pub last_backup: u64,
     pub uptime_seconds: u64,
     pub client_connections: usize,
     /// The nodes that this one has sent to or heard from.

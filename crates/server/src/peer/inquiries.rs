@@ -13,6 +13,7 @@ use tidemark_front::{Connections, Inquiry, NodeReport};
 use super::{Wire, frame};
 use crate::clock;
 use crate::config::Config;
+use crate::disk::Disk;
 use crate::mailbox::{Event, Mailbox};
 
 const SILENCE_MAX: Duration = Duration::from_secs(1);
@@ -22,6 +23,7 @@ pub struct Respondent {
     pub config: Arc<Config>,
     pub mailbox: Arc<Mailbox>,
     pub clients: Connections,
+    pub disk: Arc<Disk>,
 }
 
 impl Respondent {
@@ -36,6 +38,10 @@ impl Respondent {
             }
             Inquiry::Statements => self.clients.report_statements(),
             Inquiry::Reset => self.clients.reset_statements(),
+            Inquiry::Sizes(tables) => {
+                let store = self.disk.folder().store();
+                NodeReport::of_sizes(tables.into_iter().map(|table| (table, store.table_bytes(table))).collect())
+            }
             Inquiry::Deliver(signals) => {
                 signals.into_iter().for_each(|signal| self.clients.deliver(signal));
                 NodeReport::default()

@@ -63,7 +63,7 @@ impl Switchboard {
         let (handshake, snapshots_sent) = (Handshake::new(&config), Semaphore::new(SNAPSHOTS_SENT_MAX));
         let (dial_warning, call_warning) = Default::default();
         Arc::new(Self {
-            respondent: Respondent { config: config.clone(), mailbox: mailbox.clone(), clients },
+            respondent: Respondent { config: config.clone(), mailbox: mailbox.clone(), clients, disk: disk.clone() },
             inquiries_answered: Semaphore::new(INQUIRIES_ANSWERED_MAX),
             config,
             handshake,

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use tidemark_base::TableId;
 use tidemark_value::Value;
 
 use super::Machine;
@@ -71,6 +72,16 @@ impl<'run> Machine<'run> {
             blockers.extend(waiter.is_blocked_by(other).then(|| Value::from(other.process_id)));
         }
         Ok(blockers.into())
+    }
+
+    /// NULL if the node does not know one of them yet.
+    pub fn size_of(&mut self, parts: &[TableId]) -> Result<Value> {
+        self.spend(ROW_UNITS + parts.len())?;
+        if parts.is_empty() {
+            return Ok(0.into());
+        }
+        let listing = self.listing(Topic::Sizes)?;
+        Ok(parts.iter().map(|part| listing.sizes.get(part)).sum::<Option<u64>>().map(u64::cast_signed).into())
     }
 
     pub fn reset_statistics(&mut self) -> Result<Value> {

@@ -45,6 +45,9 @@ impl<'run> Machine<'run> {
         let is_in_definer = self.is_in_definer;
         let (inspector, _, access) = self.inspector();
         inspector.caller.is_in_definer = is_in_definer;
+        if let Some(parts) = inspector.sized_parts(function, &values, access)? {
+            return self.size_of(&parts);
+        }
         let value = inspector.call(function, &values, access)?;
         self.made(value)
     }

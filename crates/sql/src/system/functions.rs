@@ -2,6 +2,7 @@
 
 use std::sync::LazyLock;
 
+use tidemark_base::TableId;
 use tidemark_value::Type::{
     Bool, Int4, Int8, Name, Oid, Regclass, Regnamespace, Regproc, Regprocedure, Regrole, Regtype, Text,
 };
@@ -32,9 +33,13 @@ pub(super) enum Body {
     /// It reads nothing from the store.
     OfCaller(fn(&Caller, &[Value]) -> Checked<Value>),
     OfSchema(fn(&Objects, &[Value]) -> Checked<Value>),
+    /// It says whose sizes make the answer. None means NULL.
+    Size(SizeParts),
     /// It finishes a cast to this type: see [`Type::is_reference`].
     Lookup(Type),
 }
+
+type SizeParts = fn(&Objects, &[Value]) -> Checked<Option<Vec<TableId>>>;
 
 #[derive(Default)]
 struct Functions(Vec<SystemFunction>);
@@ -48,6 +53,7 @@ static FUNCTIONS: LazyLock<Functions> = LazyLock::new(|| {
     all.add_names();
     all.add_definitions();
     all.add_privileges();
+    all.add_sizes();
     all.add_absent();
     all
 });
@@ -296,7 +302,25 @@ impl Functions {
         });
     }
 
-    /// Functions on objects of which there are none, and on sizes, which no site knows for the rows that it does not hold.
+    fn add_sizes(&mut self) {
+        fn parts(objects: &Objects, a: &[Value], has_rows: bool, has_indexes: bool) -> Checked<Option<Vec<TableId>>> {
+            Ok(objects.relation(named_or_numbered(objects, Regclass, &a[0])?).map(|relation| {
+                let indexes = relation.stored_indexes.iter().filter(|_| has_indexes);
+                relation.stored.iter().filter(|_| has_rows).chain(indexes).copied().collect()
+            }))
+        }
+        let mut add = |names, forms, body| self.add(names, forms, Int8, Body::Size(body));
+        add("pg_table_size pg_relation_size", &[&[Regclass]], |objects, a| parts(objects, a, true, false));
+        add("pg_indexes_size", &[&[Regclass]], |objects, a| parts(objects, a, false, true));
+        add("pg_total_relation_size", &[&[Regclass]], |objects, a| parts(objects, a, true, true));
+        add("pg_database_size", &[&[Name], &[Oid]], |objects, a| {
+            let is_ours = a[0].as_str() == Some(DATABASE_NAME) || a[0].as_int() == Some(FIRST_USER_OID.into());
+            let tables = objects.relations.iter().filter(|relation| relation.kind == 'r');
+            Ok(is_ours.then(|| tables.flat_map(|it| it.stored.iter().chain(&it.stored_indexes)).copied().collect()))
+        });
+    }
+
+    /// Functions on objects of which there are none.
     fn add_absent(&mut self) {
         let nothing = |_: &Caller, _: &[Value]| Ok(Value::Null);
         let names = "pg_get_partkeydef pg_get_partition_constraintdef pg_get_statisticsobjdef pg_get_statisticsobjdef_columns \
@@ -304,13 +328,7 @@ impl Functions {
         self.of_caller(names, &[&[Oid]], Text, nothing);
         self.of_caller("pg_get_triggerdef pg_get_ruledef", &[&[Oid], &[Oid, Bool]], Text, nothing);
         self.of_caller("shobj_description", &[&[Oid, Name]], Text, nothing);
-        self.of_caller(
-            "pg_table_size pg_indexes_size pg_relation_size pg_total_relation_size",
-            &[&[Regclass]],
-            Int8,
-            nothing,
-        );
-        self.of_caller("pg_database_size pg_tablespace_size", &[&[Name], &[Oid]], Int8, nothing);
+        self.of_caller("pg_tablespace_size", &[&[Name], &[Oid]], Int8, nothing);
         self.of_caller("pg_tablespace_location", &[&[Oid]], Text, |_, _| Ok("".into()));
         self.of_caller("pg_relation_is_publishable", &[&[Regclass]], Bool, |_, _| Ok(false.into()));
     }

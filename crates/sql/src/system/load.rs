@@ -137,6 +137,8 @@ impl<'tables> Loader<'tables> {
             has_foreign_keys: !table.foreign_keys.is_empty() || !table.referenced_by.is_empty(),
             check_count: table.checks.len() as i32,
             grants: table.grants.clone(),
+            stored: Some(table.id),
+            stored_indexes: table.indexes.iter().map(|index| index.id).collect(),
             ..self.relation(oid, &table.name, 'r')
         };
         indexes.into_iter().for_each(|index| self.add_index(table, &relation, index));
@@ -198,6 +200,7 @@ impl<'tables> Loader<'tables> {
             name: name.into(),
             schema: indexed.schema,
             kind: 'i',
+            stored: table.indexes.iter().find(|it| own_name(&it.name) == name).map(|it| it.id),
             columns: columns.iter().filter_map(|&number| indexed.column(number)).zip(1..).map(copy).collect(),
             index: Some(Index {
                 table: indexed.oid,

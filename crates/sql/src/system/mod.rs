@@ -29,7 +29,7 @@ pub use load::table_oid;
 pub use objects::DATABASE_NAME;
 use objects::Objects;
 pub use tables::{Computed, SystemTable, activity, find_table};
-use tidemark_base::Access;
+use tidemark_base::{Access, TableId};
 use tidemark_value::Value;
 
 use crate::error::{Result, unsupported};
@@ -80,8 +80,22 @@ impl Inspector {
         Ok(match function.body {
             functions::Body::OfCaller(body) => body(&self.caller, arguments)?,
             functions::Body::OfSchema(body) => body(self.objects(access)?, arguments)?,
+            functions::Body::Size(_) => Value::Null,
             functions::Body::Lookup(of) => names::look_up(self.objects(access)?, of, &arguments[0])?,
         })
+    }
+
+    /// For a function that gives the size of something that exists: the tables and indexes that count.
+    pub fn sized_parts(
+        &mut self,
+        function: &SystemFunction,
+        arguments: &[Value],
+        access: &mut dyn Access,
+    ) -> Result<Option<Vec<TableId>>> {
+        match function.body {
+            functions::Body::Size(parts) if !arguments[0].is_null() => Ok(parts(self.objects(access)?, arguments)?),
+            _ => Ok(None),
+        }
     }
 
     pub fn objects(&mut self, access: &mut dyn Access) -> Result<&Objects> {

@@ -73,6 +73,10 @@ pub struct Relation {
     /// The catalog's names of the objects that a view uses, directly or not.
     pub uses: Vec<String>,
     pub grants: crate::catalog::Grants,
+    /// Where its rows or entries are. A primary key that the rows are stored by has none of its own.
+    pub stored: Option<tidemark_base::TableId>,
+    /// The same for a table's indexes.
+    pub stored_indexes: Vec<tidemark_base::TableId>,
 }
 
 #[derive(Clone)]

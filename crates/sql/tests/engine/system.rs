@@ -1,5 +1,6 @@
 //! `pg_catalog` and `information_schema`. The SQL test files compare their contents with PostgreSQL's.
 
+use tidemark_sql::activity::{ErrandsDone, Listed, Topic};
 use tidemark_value::Value;
 
 use crate::database::Database;
@@ -17,9 +18,10 @@ fn every_table_can_be_read_whole_and_none_written() {
     let mut database = Database::new(SCHEMA);
     let listed = database.run("SELECT oid::regclass::text FROM pg_class WHERE oid < 16384").unwrap().unwrap();
     assert!(listed.rows.len() > 50);
-    // `pg_stat_activity` needs the list of connections.
+    // Some views need what the site's nodes say.
     let mut supply = tidemark_sql::Supply::default();
-    supply.errands = Some(Box::default());
+    let listings = [Topic::Clients, Topic::Statements].map(|topic| (topic, Listed(Default::default()))).into();
+    supply.errands = Some(Box::new(ErrandsDone { listings, ..Default::default() }));
     database.draws.insert(Default::default()).begin_statement(Some(&supply));
     for row in listed.rows {
         let Value::Text(name) = &row[0] else { panic!("{row:?}") };

@@ -17,6 +17,7 @@ mod options;
 mod quota;
 mod read;
 mod scrub;
+mod sizes;
 mod small_bytes;
 mod stored;
 mod sweep;

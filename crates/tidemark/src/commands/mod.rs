@@ -2,6 +2,7 @@
 
 pub mod apply;
 pub mod backup;
+pub mod bundle;
 pub mod check;
 pub mod demo;
 pub mod deploy;

@@ -8,6 +8,7 @@
 //! | `GET /`, and its script and style | no | the same for every cluster |
 //! | `GET /api/plan` | yes | `plan --json`, with the picture |
 //! | `GET /api/overview` | yes | [`overview::Overview`] |
+//! | `GET /api/top` | yes | the tables of `tidemark top`. It logs in at every site, so a browser asks only when its user does |
 //! | `POST /api/fault` | yes | once the [`faults::Fault`] is in force |
 
 mod access;
@@ -54,11 +55,12 @@ pub async fn serve(
     let mut plan = planned.to_json();
     (plan["picture"], plan["can_inject_faults"]) = (json!(planned.to_svg()), json!(folder.is_some()));
     let watch = Mutex::new(Watch::new(roster.clone(), planned, folder.clone()));
-    let page = Arc::new(Page { plan, watch, roster, folder, injecting: Mutex::default() });
+    let page = Arc::new(Page { plan, watch, roster, folder, listing: Mutex::default(), injecting: Mutex::default() });
 
     let mut router = Router::new()
         .route("/api/plan", get(async |State(page): State<Arc<Page>>| Json(page.plan.clone())))
         .route("/api/overview", get(overview))
+        .route("/api/top", get(top))
         .route("/api/fault", post(inject))
         .route_layer(middleware::from_fn_with_state(access.clone(), access::check_key));
     for (path, kind, text) in ASSETS {
@@ -73,11 +75,17 @@ struct Page {
     watch: Mutex<Watch>,
     roster: Arc<Roster>,
     folder: Option<Folder>,
+    listing: Mutex<()>,
     injecting: Mutex<()>,
 }
 
 async fn overview(State(page): State<Arc<Page>>) -> Json<Arc<Overview>> {
     Json(page.watch.lock().await.overview().await)
+}
+
+async fn top(State(page): State<Arc<Page>>) -> Json<Value> {
+    let _turn = page.listing.lock().await;
+    Json(crate::commands::top::tables(&page.roster).await)
 }
 
 async fn inject(State(page): State<Arc<Page>>, Json(fault): Json<Fault>) -> Result<String, (StatusCode, String)> {

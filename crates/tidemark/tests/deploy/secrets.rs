@@ -137,10 +137,15 @@ fn terminals_change_no_schema_and_a_password_alone_makes_no_administrator() {
     let machines = ["A-1", "B-1"].map(|name| Machine::start(&cluster, name));
     make_roles(&cluster, "CREATE TABLE t (owner text PRIMARY KEY); CREATE USER chief PASSWORD 'secret' SUPERUSER;");
     let refusal = |target: &Target, sql| value(target, sql).unwrap_err().code().to_owned();
-    let (a, b) = (terminal(&cluster, "A"), terminal(&cluster, "B"));
+    let a = terminal(&cluster, "A");
+    await_value(&terminal(&cluster, "B"), "SELECT 1", "1");
     await_value(&a, "INSERT INTO t VALUES ('A') ON CONFLICT DO NOTHING; SELECT 1", "1");
     assert_eq!([refusal(&a, "DROP TABLE t"), refusal(&a, "CREATE ROLE other")], ["42501"; 2]);
-    check_shut_out(&Target { login: b.login, ..a.clone() }, "may not log in at A");
+    let of_b = std::fs::read_to_string(cluster.path("out/terminals/B/dsn")).unwrap();
+    assert_eq!(psql(&cluster, "out/terminals/B", of_b.trim()), "terminal_B");
+    assert!(
+        psql(&cluster, "out/terminals/B", &of_b.trim().replace(":21072", ":21071")).contains("may not log in at A")
+    );
 
     cluster.run(&format!("{DEPLOY} --administrator chief"));
     let read = |stem: &str| {

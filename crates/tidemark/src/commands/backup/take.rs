@@ -100,6 +100,11 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
         out.display(),
         manifest.flaws.join("\n")
     );
+    // For the alert on a backup's age, which one node of a site satisfies.
+    if let Ok(roster) = folder.roster() {
+        let saved = roster.members.iter().filter(|member| !without.contains(&member.site));
+        crate::survey::ask_each(saved, |member| async move { member.admin.note_backup().await }).await;
+    }
     say!("Saved {}, in {:.1} s.", manifest.summary(), began.elapsed().as_secs_f64());
     Ok(())
 }

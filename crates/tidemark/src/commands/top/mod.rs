@@ -23,6 +23,9 @@ const NEXT_NODE_AFTER: Duration = Duration::from_millis(250);
 const SITE_TIME_MAX: Duration = Duration::from_secs(5);
 const SHOWN_MAX: usize = 40;
 const QUERY_LETTERS_MAX: usize = 80;
+const PAGE_LETTERS_MAX: usize = 300;
+
+const HEADING: [&str; 9] = ["pid", "node", "role", "from", "application", "state", "for", "waits for", "statement"];
 
 const LIST: &str = "SELECT row_to_json(a) FROM (
     SELECT node, pid, usename, application_name, client_addr, state, wait_event_type, wait_event, wait_sites, query,
@@ -71,7 +74,7 @@ pub struct Survey<T> {
 
 /// A row of [`LIST`].
 #[derive(Deserialize, Serialize)]
-pub struct Client {
+struct Client {
     #[serde(default)]
     site: String,
     node: String,
@@ -92,7 +95,7 @@ pub struct Client {
 
 pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let roster = arguments.watched.read()?.roster;
-    let mut sites = Vec::from_iter(roster.cluster.sites.iter().map(|site| site.name.clone()));
+    let mut sites = roster.site_names();
     if let Some(unknown) = arguments.sites.iter().find(|site| !sites.contains(site)) {
         bail!("there is no site `{unknown}`; the sites are {}", sites.join(", "));
     }
@@ -135,8 +138,22 @@ async fn show_statements(roster: &Roster, sites: &[String], arguments: &Argument
     Ok(())
 }
 
+/// Both of the command's tables, each with its heading first, for the live page.
+pub async fn tables(roster: &Roster) -> serde_json::Value {
+    let sites = roster.site_names();
+    let (clients, statements) = tokio::join!(list(roster, &sites), statements::list(roster, &sites));
+    let busy =
+        clients.rows.iter().filter(|client| !client.is_idle()).map(|client| json!(client.cells(PAGE_LETTERS_MAX)));
+    let costly = statements.rows.iter().map(|statement| json!(statement.cells(PAGE_LETTERS_MAX)));
+    json!({
+        "connections": Vec::from_iter([json!(HEADING)].into_iter().chain(busy.take(SHOWN_MAX))),
+        "statements": Vec::from_iter([json!(statements::HEADING)].into_iter().chain(costly.take(SHOWN_MAX))),
+        "not_asked": &clients.unasked | &statements.unasked,
+    })
+}
+
 /// The oldest work comes first.
-pub async fn list(roster: &Roster, sites: &[String]) -> Survey<Client> {
+async fn list(roster: &Roster, sites: &[String]) -> Survey<Client> {
     let mut survey = ask_sites(roster, sites, LIST, |site, row, unasked| {
         let client = Client { site: site.into(), ..serde_json::from_str(row)? };
         unasked.extend(client.pid.is_none().then(|| client.node.clone()));
@@ -218,8 +235,7 @@ async fn query(roster: &Roster, site: &str, preferred: Option<&str>, sql: &str) 
 
 fn show(clients: &[Client], connected: usize, shows_all: bool) {
     let (rows_max, letters_max) = limits(shows_all);
-    let heading = ["pid", "node", "role", "from", "application", "state", "for", "waits for", "statement"];
-    print_table(&heading, clients.iter().take(rows_max).map(|client| client.cells(letters_max).into()));
+    print_table(&HEADING, clients.iter().take(rows_max).map(|client| client.cells(letters_max).into()));
     let busy = clients.iter().filter(|client| !client.is_idle()).count();
     let rest = if clients.len().min(rows_max) < connected { " --all shows every one." } else { "" };
     say!("Connections: {busy} at work, {} idle.{rest}", connected - busy);
@@ -244,7 +260,7 @@ fn print_table(heading: &[&str], rows: impl Iterator<Item = Vec<String>>) {
 }
 
 impl Client {
-    pub fn is_idle(&self) -> bool {
+    fn is_idle(&self) -> bool {
         self.state.as_deref() == Some("idle")
     }
 

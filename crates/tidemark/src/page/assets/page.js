@@ -64,6 +64,13 @@ async function inject(fault) {
   choose(chosen);
 }
 
+async function look() {
+  find("#look").disabled = true;
+  const shown = ask("top").then(async (response) => panels.showTop(await response.json()));
+  await shown.catch((error) => (find("#top").textContent = error.message));
+  find("#look").disabled = false;
+}
+
 /** Resolves once the user has given a key. */
 function logIn() {
   find("#login-error").textContent = sessionStorage.pageKey ? "That key is not this page's." : "";
@@ -89,6 +96,7 @@ function takeKeyFromAddress() {
 
 takeKeyFromAddress();
 window.onhashchange = () => location.reload();
+find("#look").onclick = look;
 find("#copies").onpointerdown = (event) => choose(event.target.closest("tr")?.dataset.site ?? chosen);
 for (;;) {
   const pause = new Promise((resolve) => setTimeout(resolve, INTERVAL_MS));

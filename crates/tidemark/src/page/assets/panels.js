@@ -148,6 +148,17 @@ export function showHotRows({ hot_rows: rows }) {
   find("#hot-rows").replaceChildren(...(rows.length ? rows.map(line) : [none]));
 }
 
+export function showTop({ connections, statements, not_asked: unasked }) {
+  const table = ([heading, ...rows], none) => {
+    if (!rows.length) return element("p.hint", none);
+    const line = (tag) => (cells) => element("tr", cells.map((cell) => element(tag, cell)));
+    return element("div.scroll", element("table", element("thead", line("th")(heading)), element("tbody", rows.map(line("td")))));
+  };
+  const missing = unasked.length ? ` ${list(unasked)} could not be asked.` : "";
+  const note = element("p.hint", `As of ${new Date().toLocaleTimeString()}.${missing} To stop one, run tidemark top --cancel PID.`);
+  find("#top").replaceChildren(table(connections, "No statement is running."), table(statements, "None has run."), note);
+}
+
 export function showCopies({ sites }, chosen) {
   const copiesAt = (site) => site.status?.copies ?? [];
   const groups = sites.flatMap(copiesAt).filter((copy) => copy.mode === "group");
