@@ -80,6 +80,12 @@ pub trait Access {
         Ok(self.get(key)?.map(|row| row.value))
     }
 
+    /// The keys and values that this node has at one end of `span`, on the terms of [`Self::peek`]. It may leave out the
+    /// transaction's own writes.
+    fn peek_page(&mut self, _span: &Span, _direction: Direction, _limit: usize) -> Result<Page<(Bytes, Bytes)>, Stop> {
+        Ok(Page { rows: Vec::new(), is_full: false })
+    }
+
     /// Tells that the row at `key` was selected `FOR UPDATE`. Only a hint: nothing is promised for it.
     fn note_for_update(&mut self, _key: &[u8]) {}
 

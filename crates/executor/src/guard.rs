@@ -193,6 +193,10 @@ impl Access for Guard<'_> {
         in_storage(|| self.inner.peek(key))
     }
 
+    fn peek_page(&mut self, span: &Span, direction: Direction, limit: usize) -> Result<Page<(Bytes, Bytes)>, Stop> {
+        in_storage(|| self.inner.peek_page(span, direction, limit))
+    }
+
     fn note_for_update(&mut self, key: &[u8]) {
         if let Some(Notes { for_update, .. }) = &mut self.notes
             && for_update.len() < READS_MAX

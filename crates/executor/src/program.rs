@@ -14,8 +14,8 @@ use tidemark_base::encoding::{self, Encodable};
 use tidemark_base::{Position, adapter};
 use tidemark_sql::advisory::{Claim, ClaimResult, Lock, LockCall};
 use tidemark_sql::{
-    Column, CopyOptions, CountersSeen, Demand, LastValues, Notice, Reserved, RowVersion, SetCounters, Shortfall,
-    Supply, Tag, Validation, ValidationStep,
+    Column, CopyOptions, CountersSeen, Demand, Guesses, LastValues, Notice, Reserved, RowVersion, SetCounters,
+    Shortfall, Supply, Tag, Validation, ValidationStep,
 };
 use tidemark_value::{ChangedSettings, SqlError, Timestamp, Type, Value};
 
@@ -82,6 +82,9 @@ pub struct Call {
     /// If that answer was a compare-and-set's success: the key, and the version that it must still have.
     #[n(7)]
     pub won: Option<Box<RowVersion>>,
+    /// What the run that gave that answer was planned by. Another plan might give the same rows in another order.
+    #[n(18)]
+    pub guesses: Option<Box<Guesses>>,
     /// The session's settings when it was made, if any differ from their defaults.
     #[cbor(n(12), with = "adapter", default)]
     pub settings: Option<Arc<ChangedSettings>>,
@@ -191,6 +194,9 @@ pub struct Report {
     /// [`Answer::unused_locks`], for the call that failed.
     #[n(3)]
     pub unused_locks: Option<Vec<LockCall>>,
+    /// [`Answer::guesses`], for the call that failed.
+    #[n(4)]
+    pub guesses: Option<Box<Guesses>>,
 }
 
 #[derive(Debug, Encode, Decode)]
@@ -262,6 +268,9 @@ pub struct Answer {
     /// Those of its functions and cascades too. A small number is left out, so that a booking's answer is no longer for it.
     #[n(9)]
     pub rows_written: Option<u64>,
+    /// For [`Call::guesses`]. A run that commits has no use for them.
+    #[n(10)]
+    pub guesses: Option<Box<Guesses>>,
     // The rest is not sent: only the session, which runs on snapshots itself, has any use for it.
     #[cbor(skip)]
     pub locks_rows: bool,
@@ -414,6 +423,7 @@ impl Call {
             allows_other_columns: false,
             seen: None,
             won: None,
+            guesses: None,
             settings: None,
             has_cursors: false,
             is_in_block: None,
@@ -456,7 +466,7 @@ impl Call {
 
 impl Report {
     pub fn new(answers: Vec<Answer>, end: End) -> Self {
-        Self { answers, end, last_values: None, unused_locks: None }
+        Self { answers, end, last_values: None, unused_locks: None, guesses: None }
     }
 
     pub fn failed(error: SqlError) -> Self {

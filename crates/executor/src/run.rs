@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use tidemark_base::{Access, Fragment, Stop};
 use tidemark_sql::setting::{RESTORING, USE_UNACCEPTED_ROWS, WITHOUT_SITES, changed};
-use tidemark_sql::{Caller, Draws, Engine, Error, Grantee, Group, Notice, Rights, Severity, Tag, take_changed_rows};
+use tidemark_sql::{Caller, Draws, Engine, Error, Group, Notice, Rights, Severity, Tag, take_changed_rows};
 use tidemark_value::{Context, SessionFacts, SqlError, Timestamp, Type, Value, wire};
 
 use super::guard::{Guard, Notes};
@@ -51,16 +51,14 @@ impl Run<'_> {
             self.allow_mending(call, access)?;
             // The call before may have ended in a panic.
             access.fence_catalog_writes(true);
-            let mut guard = Guard::new(access, call, self.rights, self.has_stopwatch);
-            if self.is_on_snapshot || call.seen.is_some() {
-                guard.keep_notes();
-            }
-            let result = catch_panic(|| self.call(call, index, grantee.as_ref(), &mut draws, &mut context, &mut guard));
+            let mut guard = self.guard(call, access);
+            let mut guesses = call.guesses.clone();
+            let caller = Caller { grantee: grantee.as_ref(), guesses: Some(&mut guesses), ..Caller::default() };
+            let result = catch_panic(|| self.call(call, index, caller, &mut draws, &mut context, &mut guard));
             has_written_rows |= guard.has_written_rows;
             shortfalls.extend(draws.take_shortfall().map(|shortfall| (index, shortfall)));
             asides.extend(draws.take_asides().filter(|_| call.seen.is_none()).map(|it| (index, it)));
-            // Its client has been told which locks it took and released, and now it asks for another.
-            if call.seen.is_some() && matches!(&shortfalls[..], [(at, it)] if *at == index && !it.lacks_values()) {
+            if asks_for_another_lock(call, index, &shortfalls) {
                 return Ok(Report::new(answers, End::Changed { call: index, reads: guard.into_notes().reads }));
             }
             let drawn_in_vain = result.is_err().then(|| draws.fail_statement()).flatten();
@@ -91,7 +89,8 @@ impl Run<'_> {
                 (Err(error), None) => End::Failed(error),
                 (Ok(answer), None) => {
                     let rows_written = Some(guard.rows_written).filter(|&rows| rows >= REPORTED_ROWS_MIN);
-                    answers.push(Answer { rows_written, notes: guard.into_notes(), ..answer });
+                    let guesses = guesses.filter(|_| self.is_on_snapshot || !program.commit);
+                    answers.push(Answer { rows_written, notes: guard.into_notes(), guesses, ..answer });
                     continue;
                 }
             };
@@ -102,7 +101,7 @@ impl Run<'_> {
             let is_repeatable = matches!(&end, End::Failed(error) if !errors::is_accidental(error));
             let last_values = drawn_in_vain.filter(|_| is_repeatable).map(Box::new);
             let unused_locks = unused_locks.filter(|_| matches!(end, End::Failed(_)));
-            return Ok(Report { answers, end, last_values, unused_locks });
+            return Ok(Report { answers, end, last_values, unused_locks, guesses });
         }
         if shortfalls.is_empty() && !program.commit {
             shortfalls = asides;
@@ -116,6 +115,14 @@ impl Run<'_> {
             fence_change(access)?;
         }
         Ok(Report::new(answers, End::Done))
+    }
+
+    fn guard<'access>(self, call: &Call, access: &'access mut dyn Access) -> Guard<'access> {
+        let mut guard = Guard::new(access, call, self.rights, self.has_stopwatch);
+        if self.is_on_snapshot || call.seen.is_some() {
+            guard.keep_notes();
+        }
+        guard
     }
 
     /// Opens a lost site's rows to an administrator who has asked for them. An idle site runs no other statement, although it may
@@ -134,7 +141,7 @@ impl Run<'_> {
         self,
         call: &Call,
         index: usize,
-        grantee: Option<&Grantee>,
+        caller: Caller,
         draws: &mut Draws,
         context: &mut Context,
         access: &mut dyn Access,
@@ -152,7 +159,7 @@ impl Run<'_> {
         self.engine.set_search_path(call.search_path(), context.session.user.as_deref(), access)?;
         access.spend(u32::try_from(call.bytes() / BYTES_PER_UNIT).unwrap_or(u32::MAX))?;
         let (rows_max, call_number) = (call.rows_max, index as u64);
-        let caller = Caller { rows_max, call_number, draws: Some(draws), grantee, level: Some(self.rights.level) };
+        let caller = Caller { rows_max, call_number, draws: Some(draws), level: Some(self.rights.level), ..caller };
         // The node that read the values may have had an older schema. A statement that does not compile fails below.
         if let Some(declared) = &call.statement.declared
             && let Ok(description) = Error::apart(self.engine.describe(&call.statement.text, declared, access))?
@@ -188,6 +195,7 @@ impl Run<'_> {
             watched_as: (locks_rows && rows_max.is_some()).then_some(call_number),
             changed_rows: Some(take_changed_rows(access)).filter(|it| !it.is_empty()),
             rows_written: None,
+            guesses: None,
             locks_rows,
             can_write,
             counters_seen,
@@ -252,6 +260,11 @@ impl Run<'_> {
             Input::CleanUp => tidemark_sql::clean_up(access).map(|()| empty_answer()),
         }
     }
+}
+
+/// Whether its client has been told which locks it took and released, and now it asks for another.
+fn asks_for_another_lock(call: &Call, index: usize, shortfalls: &[(usize, tidemark_sql::Shortfall)]) -> bool {
+    call.seen.is_some() && matches!(shortfalls, [(at, it)] if *at == index && !it.lacks_values())
 }
 
 fn context_of(program: &Program, index: usize, access: &mut dyn Access) -> Context {

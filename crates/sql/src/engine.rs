@@ -3,9 +3,10 @@
 //! The caches are never invalidated. Each use of a plan reads the catalog keys that it depends on, through the
 //! transaction's own [`Access`], and compiles again if one has changed. So a plan is right for whichever position it
 //! runs at. While the catalog stays the same, those reads are only noted.
+//! A plan that rests on [statistics](crate::sampling) is also made again once those have worn out.
 
 use std::collections::{HashMap, HashSet};
-use std::hash::Hash;
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher, Hash};
 use std::sync::Arc;
 
 use quick_cache::sync::Cache;
@@ -17,6 +18,7 @@ use crate::catalog::{Catalog, Dependencies, Dependency, Function};
 use crate::compile::{Compiled, compile_function, compile_statement, failing_routine};
 use crate::error::{Result, fail, sqlstate};
 use crate::plan::{Action, Callee, Plan, Routine};
+use crate::sampling::{Guesses, Oracle, Statistics};
 use crate::{Answer, Description, Draws, Error, Grantee, Group, run};
 
 const CACHE_BYTES_MAX: u64 = 32 << 20;
@@ -30,6 +32,9 @@ pub struct Engine {
     plans: Cache<OwnedPlanKey, Arc<Plan>, Size>,
     /// Apart from the plans, so that a call with literals in it, which is new text each time, compiles only itself.
     routines: Cache<Callee, Arc<Routine>, Size>,
+    /// The plans that other nodes have chosen, for replays. Each text comes after a hash of its guesses.
+    replayed: Cache<OwnedPlanKey, Arc<Plan>, Size>,
+    statistics: Statistics,
     founder: String,
 }
 
@@ -47,6 +52,8 @@ pub struct Caller<'run> {
     pub grantee: Option<&'run Grantee>,
     /// The most that its role may do. None is the node itself, which may do anything.
     pub level: Option<Group>,
+    /// If they are set, the statement is planned by these. Otherwise they are set to what it was planned by, if that is anything.
+    pub guesses: Option<&'run mut Option<Box<Guesses>>>,
 }
 
 type OwnedPlanKey = (Box<str>, Box<[Type]>);
@@ -65,7 +72,13 @@ impl Engine {
 
     /// The founder is the administrator who is not in the catalog: no role may have that name.
     pub fn with_founder(founder: &str) -> Self {
-        Self { plans: cache(), routines: cache(), founder: founder.to_owned() }
+        Self {
+            plans: cache(),
+            routines: cache(),
+            replayed: cache(),
+            statistics: Statistics::new(),
+            founder: founder.to_owned(),
+        }
     }
 
     /// Sets the search path for the statements that follow on this `access`. No `role` is the founder.
@@ -115,11 +128,19 @@ impl Engine {
         text: &str,
         types: &[Type],
         values: &[Value],
-        caller: Caller,
+        mut caller: Caller,
         context: &mut Context,
         access: &mut dyn Access,
     ) -> Result<Answer> {
-        let plan = self.plan(text, types, access)?;
+        let plan = match caller.guesses.take() {
+            Some(Some(guesses)) => self.plan_by(guesses, text, types, access)?,
+            Some(unset) => {
+                let plan = self.plan(text, types, access)?;
+                *unset = (!plan.guesses.0.is_empty()).then(|| Box::new(plan.guesses.clone()));
+                plan
+            }
+            None => self.plan(text, types, access)?,
+        };
         run::run(&plan, self, [values], caller, context, access)
     }
 
@@ -164,7 +185,7 @@ impl Engine {
             let (mut uses, mut seen) = (FunctionUses::default(), HashSet::new());
             let mut reached = vec![Callee { name: function.name.clone(), overload, inherited_path: None }];
             while let Some(callee) = reached.pop() {
-                let routine = self.routine(&callee, access)?;
+                let routine = self.routine(&callee, None, access)?;
                 access.spend(1 + routine.unit.callees.len() as u32)?;
                 routine.unit.tables.add_to(&mut uses);
                 let inherit = |it: &Callee| Callee { inherited_path: routine.search_path.clone(), ..it.clone() };
@@ -182,11 +203,11 @@ impl Engine {
     pub(crate) fn plan(&self, text: &str, types: &[Type], access: &mut dyn Access) -> Result<Arc<Plan>> {
         if let Some(plan) = self.plans.get(&PlanKey(text, types))
             && plan.dependencies.hold(access)?
+            && !plan.wear.iter().any(|wear| wear.is_worn_out())
         {
             return Ok(plan);
         }
-        let compiled = compile_statement(text, types, access)?;
-        let plan = Arc::new(self.link(compiled, access)?);
+        let plan = self.compile(None, text, types, access)?;
         let may_hold_password = matches!(plan.action, Action::Role(_));
         if !may_hold_password && !plan.dependencies.all().iter().any(Dependency::is_uncommitted) {
             self.plans.insert((text.into(), types.into()), plan.clone());
@@ -194,8 +215,40 @@ impl Engine {
         Ok(plan)
     }
 
+    /// The plan that any node makes of these `guesses`.
+    fn plan_by(&self, guesses: &Guesses, text: &str, types: &[Type], access: &mut dyn Access) -> Result<Arc<Plan>> {
+        let marked = format!("{:x} {text}", BuildHasherDefault::<DefaultHasher>::new().hash_one(guesses));
+        let cached = [self.plans.get(&PlanKey(text, types)), self.replayed.get(&PlanKey(&marked, types))];
+        for plan in cached.into_iter().flatten().filter(|plan| plan.guesses == *guesses) {
+            if plan.dependencies.hold(access)? {
+                return Ok(plan);
+            }
+        }
+        let plan = self.compile(Some(guesses), text, types, access)?;
+        if plan.guesses == *guesses && !plan.dependencies.all().iter().any(Dependency::is_uncommitted) {
+            self.replayed.insert((marked.into(), types.into()), plan.clone());
+        }
+        Ok(plan)
+    }
+
+    fn compile(
+        &self,
+        guesses: Option<&Guesses>,
+        text: &str,
+        types: &[Type],
+        access: &mut dyn Access,
+    ) -> Result<Arc<Plan>> {
+        let oracle = Oracle::new(&self.statistics, guesses.map_or(&[], |guesses| guesses.of_unit(0)));
+        Ok(Arc::new(self.link(compile_statement(text, types, oracle, access)?, guesses, access)?))
+    }
+
     /// Gathers every function that the statement may reach.
-    fn link(&self, Compiled { action, mut description, mut unit }: Compiled, access: &mut dyn Access) -> Result<Plan> {
+    fn link(
+        &self,
+        Compiled { action, mut description, mut unit }: Compiled,
+        given: Option<&Guesses>,
+        access: &mut dyn Access,
+    ) -> Result<Plan> {
         let (mut reached, mut indexes) = (Vec::new(), HashMap::new());
         let mut links_of = |callees: &[Callee], path: &Option<Arc<str>>, reached: &mut Vec<Callee>| -> Vec<usize> {
             let mut index_of = |callee: &Callee| {
@@ -210,7 +263,8 @@ impl Engine {
         let links = links_of(&unit.callees, &None, &mut reached);
         let mut routines = Vec::new();
         while let Some(callee) = reached.get(routines.len()) {
-            let routine = self.routine(callee, access)?;
+            let routine = self.routine(callee, given.map(|given| given.of_unit(routines.len() + 1)), access)?;
+            unit.wear.extend_from_slice(&routine.unit.wear);
             unit.dependencies.extend_from_slice(&routine.unit.dependencies);
             unit.assumes.add(routine.unit.assumes);
             unit.writes |= routine.unit.writes;
@@ -222,6 +276,9 @@ impl Engine {
             routines.push((routine, links));
         }
         let dependencies = Dependencies::new(unit.dependencies);
+        let all = [&unit.guesses].into_iter().chain(routines.iter().map(|(routine, _)| &routine.unit.guesses));
+        let has_guesses = all.clone().any(|guesses| !guesses.is_empty());
+        let guesses = Guesses(all.filter(|_| has_guesses).map(|guesses| guesses.clone().into()).collect());
         if !matches!(action, Action::Explain(_)) {
             (description.can_write, description.locks_rows) = (unit.writes || unit.locks_rows, unit.locks_rows);
             (description.draws, description.reads_settings) = (unit.draws, unit.reads_settings);
@@ -246,12 +303,17 @@ impl Engine {
             routines,
             dependencies,
             requirements: unit.requirements,
+            guesses,
+            wear: unit.wear,
             bytes,
         })
     }
 
-    fn routine(&self, callee: &Callee, access: &mut dyn Access) -> Result<Arc<Routine>> {
+    /// It is planned by the `guesses`, if there are any.
+    fn routine(&self, callee: &Callee, guesses: Option<&[u8]>, access: &mut dyn Access) -> Result<Arc<Routine>> {
         if let Some(routine) = self.routines.get(callee)
+            && guesses
+                .map_or_else(|| !routine.unit.wear.iter().any(|it| it.is_worn_out()), |it| routine.unit.guesses == it)
             && Dependency::all_hold(&routine.unit.dependencies, access)?
         {
             return Ok(routine);
@@ -263,11 +325,12 @@ impl Engine {
             .ok_or_else(|| fail(sqlstate::UNDEFINED_FUNCTION, format!("function {} does not exist", callee.name)))?;
         function.search_path = function.search_path.take().or_else(|| callee.inherited_path.as_deref().map(Into::into));
         let mut dependencies = catalog.dependencies.into_iter().collect();
-        let routine = Arc::new(match compile_function(function, access, &mut dependencies) {
+        let oracle = Oracle::new(&self.statistics, guesses.unwrap_or_default());
+        let routine = Arc::new(match compile_function(function, oracle, access, &mut dependencies) {
             Err(Error::Sql(error)) => failing_routine(function, error, dependencies),
             compiled => compiled?,
         });
-        if !routine.unit.dependencies.iter().any(Dependency::is_uncommitted) {
+        if guesses.is_none_or(<[u8]>::is_empty) && !routine.unit.dependencies.iter().any(Dependency::is_uncommitted) {
             self.routines.insert(callee.clone(), routine.clone());
         }
         Ok(routine)

@@ -6,7 +6,7 @@
 //! A statement passes through these modules in order:
 //!
 //! - `syntax` turns text into a tree of only what is supported, and refuses the rest.
-//! - `compile` resolves that against the `catalog`, and chooses which keys to read.
+//! - `compile` resolves that against the `catalog`, and chooses which keys to read, by `sampling` where it has a choice.
 //! - `plan` is the result, which the [`Engine`] caches.
 //! - `run` executes it; `ddl` executes changes to the catalog; `indexing` fills an index that is added to a table,
 //!   and `validation` proves beforehand that a unique one will hold. `cleanup` finishes what was dropped.
@@ -34,6 +34,7 @@ pub mod outline;
 mod plan;
 mod role;
 mod run;
+mod sampling;
 mod scope;
 pub mod setting;
 mod stack;
@@ -58,6 +59,7 @@ pub use indexing::{ALL_ROWS, unbuilt_indexes};
 pub use naming::{describe_key, describe_key_to, table_homes, table_layouts, table_name, table_names};
 pub use role::{Grantee, Group, Rights, Role, Verifier};
 pub use run::take_changed_rows;
+pub use sampling::Guesses;
 pub use syntax::request_id::request_id_in;
 pub use syntax::{NAME_BYTES_MAX, barred_from_blocks, split, split_paying};
 pub use system::DATABASE_NAME;

@@ -7,7 +7,7 @@ use tidemark_base::{
 };
 
 use super::memo::Scan;
-use super::{Discipline, GET_UNITS, Run, UNITS_BETWEEN_CHECKS, units_to_read};
+use super::{Discipline, GET_UNITS, Run, SCANNED_ROW_UNITS, UNITS_BETWEEN_CHECKS, units_to_read};
 use crate::Version;
 
 impl Access for Run<'_> {
@@ -83,6 +83,22 @@ impl Access for Run<'_> {
         self.spend(GET_UNITS)?;
         let value = self.rows.get(key, self.at).map_err(|error| self.fail(error))?.and_then(|version| version.value);
         self.spend(units_to_read(value.as_ref().map_or(0, Bytes::len))).map(|()| value)
+    }
+
+    fn peek_page(&mut self, span: &Span, direction: Direction, limit: usize) -> Result<Page<(Bytes, Bytes)>, Stop> {
+        let (mut rest, mut rows, mut bytes) = (span.clone(), Vec::new(), 0);
+        while !rest.is_empty() && rows.len() < limit && (rows.is_empty() || bytes < self.rows.tuning.sizes.page_bytes) {
+            let step =
+                self.rows.scan(&rest, self.at, direction, limit - rows.len()).map_err(|error| self.fail(error))?;
+            self.spend(GET_UNITS + SCANNED_ROW_UNITS * step.versions.len() as u32 + units_to_read(step.bytes))?;
+            rows.extend(step.versions.into_iter().filter_map(|(key, version)| Some((key, version.value?))));
+            bytes += step.bytes;
+            match direction {
+                Direction::Forward => rest.start = step.covered.end,
+                Direction::Backward => rest.end = step.covered.start,
+            }
+        }
+        Ok(Page { rows, is_full: !rest.is_empty() })
     }
 
     fn put(&mut self, key: Bytes, value: Bytes) -> Result<u64, Stop> {

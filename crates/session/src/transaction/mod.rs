@@ -379,6 +379,7 @@ impl Transaction {
         let interactive = self.interactive.as_mut().expect("answers before the end come from a snapshot");
         for (call, answer) in self.program.calls[self.answered..].iter_mut().zip(answers) {
             (call.seen, call.won) = (Some(answer.digest()), answer.won.take().map(Box::new));
+            call.guesses = answer.guesses.take();
             if let Some(seen) = answer.counters_seen.take() {
                 call.supply.get_or_insert_default().counters_seen = Some(seen);
             }

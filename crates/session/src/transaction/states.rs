@@ -652,7 +652,7 @@ impl Execution {
 
     /// Acts on the report of a run, from this node or from the leader.
     fn conclude(mut self, FinishedRun { report, mut receipt }: FinishedRun) -> State {
-        let Report { mut answers, end, last_values, unused_locks } = report;
+        let Report { mut answers, end, last_values, unused_locks, guesses } = report;
         let transaction = &mut *self.transaction;
         let mut max_lag = transaction.demands.read.freshness.max_lag;
         if let End::Repeat(_, Some(lag_micros)) = end {
@@ -683,6 +683,7 @@ impl Execution {
                 transaction.has_unchecked_error |= self.has_failed_validation && is_about_rows;
                 let is_repeatable = !self.has_failed_validation && !is_accidental(&error);
                 let ran_on_snapshot = transaction.interactive.is_some() && !self.was_sent;
+                transaction.program.calls[transaction.answered + answers.len()].guesses = guesses;
                 transaction.survive(&mut answers, &error, is_repeatable, ran_on_snapshot);
                 let results = Results { answers, last_values, unused_locks, receipt, warning };
                 return State::Concluded(Conclusion::CallFailed(self.transaction, results, cause));

@@ -46,12 +46,7 @@ impl Table {
 
     /// Fills in the key columns of `row`.
     pub fn decode_key(&self, encoded: &[u8], placement: &Placement, row: &mut [Value]) -> Checked<()> {
-        row[self.key[0]] = Value::text(placement.owner_name(Fragment::of(encoded).owner));
-        let mut rest = &encoded[Fragment::BYTES..];
-        for &column in &self.key[1..] {
-            row[column] = key::decode(&mut rest)?;
-        }
-        Ok(())
+        decode_key(&self.key, encoded, placement, row)
     }
 
     /// Fills in those stored columns of `row` that are `wanted`, which is in the order of `stored` and may end early.
@@ -85,6 +80,16 @@ impl Table {
         self.decode_key(key, placement, row)?;
         self.decode_value(value, std::iter::repeat(true), row)
     }
+}
+
+/// Fills in the `columns` of `row` that the key of a row or of an index's entry has. The first is the owner.
+pub fn decode_key(columns: &[usize], encoded: &[u8], placement: &Placement, row: &mut [Value]) -> Checked<()> {
+    row[columns[0]] = Value::text(placement.owner_name(Fragment::of(encoded).owner));
+    let mut rest = &encoded[Fragment::BYTES..];
+    for &column in &columns[1..] {
+        row[column] = key::decode(&mut rest)?;
+    }
+    Ok(())
 }
 
 /// A row's `value` with no more in it than `summary` keeps. Equal summaries give equal bytes.

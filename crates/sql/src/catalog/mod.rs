@@ -25,7 +25,7 @@ pub use foreign_key::{Deferral, ForeignKey, ReferenceRules, ReferentialAction};
 pub use function::{Argument, Function, Language, Signature, signature};
 pub use grants::{EVERY_ROLE, Grants, Privilege};
 pub use index::{ColumnStyle, Index, IndexEntry, RowRule};
-pub use layout::summarize;
+pub use layout::{decode_key, summarize};
 use minicbor::{Decode, Encode};
 pub use names::{
     NEWER_KEYWORDS, PUBLIC, full_name, identifiers, literal, name_beside, own_name, parse_name, quoted,

@@ -3,6 +3,7 @@
 use tidemark_value::{Cast, CastContext, Modifier, Type, common_type};
 
 use super::aggregate::require_order;
+use super::outside::Outside;
 use super::{Compiler, Typed};
 use crate::Column;
 use crate::error::{Checked, Result, syntax_error};
@@ -15,8 +16,8 @@ static OPEN: [Type; super::output::OUTPUTS_MAX] = [Type::Unknown; _];
 impl Compiler<'_> {
     pub fn combination(&mut self, written: &tree::Combination) -> Result<(Combination, Vec<Column>)> {
         let &tree::Combination { operator, all, ref left, ref right } = written;
-        let (left, left_columns) = self.select(left, &OPEN)?;
-        let (right, right_columns) = self.select(right, &OPEN)?;
+        let (left, left_columns) = self.query(left, &OPEN, &Outside::default())?;
+        let (right, right_columns) = self.query(right, &OPEN, &Outside::default())?;
         if left_columns.len() != right_columns.len() {
             let message = format!("each {} query must have the same number of columns", operator.word());
             return Err(syntax_error(message).into());

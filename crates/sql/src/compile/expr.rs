@@ -4,9 +4,8 @@ use std::sync::Arc;
 
 use tidemark_value::{Cast, CastContext, Type, Value, common_type, wire};
 
-use super::narrowing::Outside;
 use super::operator::simplified;
-use super::summary::Compared;
+use super::outside::Outside;
 use super::{Binding, Compiler, NODE_BYTES, Typed, types_of};
 use crate::Column;
 use crate::catalog::resolve_type;
@@ -101,18 +100,16 @@ impl Compiler<'_> {
         let bare = (kind == SubqueryKind::Exists && is_plain && lists_all)
             .then(|| tree::Select { items: vec![], ..written.clone() });
         let drops_outputs = kind == SubqueryKind::Exists && written.having.is_none() && written.offset.is_none();
-        let outside = Outside { drops_outputs, ..Outside::default() };
+        let outside = Outside { drops_outputs, is_exists: kind == SubqueryKind::Exists, ..Outside::default() };
         let (mut select, columns) = self.query(bare.as_ref().unwrap_or(written), &[], &outside)?;
-        if kind == SubqueryKind::Exists && !select.distinct {
-            (select.outputs, select.sort, select.width, select.stops_early) = (vec![], vec![], 0, true);
-            (select.late, select.locks) = (None, None);
-        }
+        self.note_semi_join(&select, kind);
+        let uses = self.plan(&mut select, if outside.is_exists { 1.0 } else { f64::INFINITY })?;
         let outer: Vec<_> =
             self.references[first_reference..].iter().copied().filter(|&slot| slot < first_slot).collect();
         let memo = (outer.is_empty() && self.memos.is_some()).then(|| self.allocate(2));
         self.memos.iter_mut().for_each(|memos| memos.extend(memo));
         let volatile = self.volatile_calls > volatile_calls;
-        let subquery = Subquery { kind, select, casts: vec![], outer, volatile, memo };
+        let subquery = Subquery { kind, select, casts: vec![], outer, uses, volatile, memo };
         self.outlines.subquery(&subquery);
         Ok((subquery, columns))
     }
@@ -190,7 +187,6 @@ impl Compiler<'_> {
             Written::Name(name) if self.is_record(name) => self.record_or_null(&name.name)?,
             _ => vec![self.expr(operand)?],
         };
-        self.comparisons.extend(fields.iter().filter_map(|field| field.expr.as_slot()).map(Compared::with_null));
         let test = |field: Typed| {
             let is_null = Expr::Same(Box::new([field.expr, Expr::NULL]));
             if null { is_null } else { Expr::Not(Box::new(is_null)) }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use tidemark_value::{Cast, CastContext, Type, common_type, is_set_function, resolve_function, resolve_operator};
 
 use super::call::{Invocation, Resolved, is_builtin_schema};
-use super::narrowing::{Outside, Where};
+use super::outside::Outside;
 use super::scope::Relation;
 use super::{Binding, Compiler, Typed, types_of};
 use crate::catalog::{Dependency, Index, Privilege, Table, signature};
@@ -56,7 +56,6 @@ impl Compiler<'_> {
     pub fn from(
         &mut self,
         written @ tree::From { source, alias, column_aliases, .. }: &tree::From,
-        around: Where,
     ) -> Result<(Source, Relation)> {
         let (source, mut relation) = match source {
             tree::Source::Table(name) if let Some((generator, all)) = view(name) => {
@@ -80,7 +79,7 @@ impl Compiler<'_> {
                 self.computed_columns.extend(table.computed_columns().map(|(at, how)| (relation.first + at, how)));
                 (source, relation)
             }
-            tree::Source::Table(name) if let Some(found) = self.view_or_sequence(name, written, around)? => found,
+            tree::Source::Table(name) if let Some(found) = self.view_or_sequence(name, written)? => found,
             tree::Source::Table(name) => {
                 let mut table = self.table_to_scan(name)?;
                 self.require(Privilege::Select, &table);
@@ -104,14 +103,8 @@ impl Compiler<'_> {
             }
             tree::Source::Join(_) => unreachable!("the caller takes joins apart"),
             tree::Source::Select(select) => {
-                let terms = &self.narrowings(around, None, alias.as_deref().unwrap_or_default())?;
-                let outside = Outside {
-                    column_names: column_aliases,
-                    terms,
-                    spreads_rows: column_aliases.is_empty(),
-                    drops_outputs: false,
-                    takes_keys: self.keys.are_wanted,
-                };
+                let (spreads_rows, takes_keys) = (column_aliases.is_empty(), self.keys.are_wanted);
+                let outside = Outside { spreads_rows, takes_keys, ..Outside::default() };
                 let (select, columns) = self.query(select, &[], &outside)?;
                 self.subquery_source("", select, columns)
             }
@@ -139,6 +132,7 @@ impl Compiler<'_> {
 
     /// A scan that has yet to be planned, into the slots from `row` on.
     pub fn scan(&mut self, table: Arc<Table>, row: Slot) -> Scan {
+        self.planning.tables.insert(row, table.clone());
         self.rows_by_owner.insert(row + table.key[0], row);
         Scan { admitted: table.home.is_none().then(|| self.allocate(1)), ..Scan::whole(table, row) }
     }

@@ -1,6 +1,6 @@
 //! The names in a `FROM` of several sources, and the conditions that join them.
 //!
-//! Inner joins become one flat list of sources, whose order `join_order` is free to choose. The nullable side of an
+//! Inner joins become one flat list of sources, whose order the planner is free to choose. The nullable side of an
 //! outer join is one member of that list, even if it is itself a join.
 
 use std::ops::Range;
@@ -8,17 +8,15 @@ use std::ops::Range;
 use tidemark_base::TableId;
 use tidemark_value::{CastContext, Modifier, common_type};
 
-use super::join_order::{Joined, Part, Sources, plan_join};
-use super::narrowing::Where;
 use super::scope::{Relation, Scope, locate};
 use super::{Binding, Compiler, Typed};
 use crate::Column;
 use crate::error::{Checked, Result, fail, sqlstate, too_complex, unsupported};
-use crate::plan::{Comparison, Expr, Generator, Input, Slot, Source};
+use crate::plan::{Comparison, Expr, Generator, Joined, Part, Slot, Source, Sources};
 use crate::syntax::tree::{self, Join, JoinKind, Locking, Matching};
 
 /// The most sources in one `FROM`. The planner keeps sets of them in a word.
-const SOURCES_MAX: usize = 48;
+pub const SOURCES_MAX: usize = 48;
 
 /// The names that a part of `FROM` has brought.
 #[derive(Default)]
@@ -35,9 +33,6 @@ struct Place<'place> {
     /// The parts before it, which it may use if it is lateral.
     earlier: &'place [&'place Names],
     locking: Option<&'place Locking>,
-    /// The query's `WHERE`.
-    filter: Option<&'place tree::Expr>,
-    is_alone: bool,
     is_nullable: bool,
 }
 
@@ -55,13 +50,8 @@ type Computed = Vec<(Expr, Column)>;
 
 impl Compiler<'_> {
     /// Compiles `FROM`, and makes its names those of the innermost scope.
-    pub fn sources(
-        &mut self,
-        written: Option<&tree::From>,
-        locking: Option<&Locking>,
-        filter: Option<&tree::Expr>,
-    ) -> Result<Sources> {
-        let place = Place { earlier: &[], locking, filter, is_alone: true, is_nullable: false };
+    pub fn sources(&mut self, written: Option<&tree::From>, locking: Option<&Locking>) -> Result<Sources> {
+        let place = Place { earlier: &[], locking, is_nullable: false };
         let side = written.map(|written| self.side(written, place)).transpose()?;
         let (sources, Names { relations, merged, listed, locked }) =
             side.map(|side| (side.sources, side.names)).unwrap_or_default();
@@ -74,26 +64,10 @@ impl Compiler<'_> {
         Ok(sources)
     }
 
-    /// Plans a join, whose query has `nodes` expressions and the references from `first_reference` on.
-    pub fn join_order(
-        &mut self,
-        sources: Sources,
-        filter: Option<Expr>,
-        first_reference: usize,
-        nodes: usize,
-    ) -> Result<Vec<Input>> {
-        // Each source may be weighed at each step.
-        self.catalog.access.spend(u32::try_from(sources.count().pow(2) * nodes / 4).unwrap_or(u32::MAX))?;
-        let inputs = plan_join(sources, filter, &self.references[first_reference..], &mut self.copies);
-        self.count_copies().map(|()| inputs)
-    }
-
     fn side(&mut self, written: &tree::From, place: Place) -> Result<Side> {
         let (first_slot, first_reference) = (self.allocate(0), self.references.len());
         let (sources, names) = match &written.source {
-            tree::Source::Join(join) => {
-                self.deeper(1, |compiler| compiler.join(join, Place { is_alone: false, ..place }))?
-            }
+            tree::Source::Join(join) => self.deeper(1, |compiler| compiler.join(join, place))?,
             _ => self.single(written, place)?,
         };
         let (slots, references) = (first_slot..self.allocate(0), first_reference..self.references.len());
@@ -105,7 +79,7 @@ impl Compiler<'_> {
         let (first_slot, first_reference) = (self.allocate(0), self.references.len());
         let (calls, first_table) = ((self.volatile_calls, self.uses.calls), self.tables_read.len());
         let first_node = self.nodes;
-        let (source, relation) = self.from(written, Where { filter: place.filter, is_alone: place.is_alone })?;
+        let (source, relation) = self.from(written)?;
         let writes =
             matches!(source, Source::Function { generator: Generator::BuildIndex | Generator::MendIndexes, .. });
         let nodes = (calls.0 == self.volatile_calls && !writes).then_some(self.nodes - first_node);
@@ -116,8 +90,7 @@ impl Compiler<'_> {
         let is_always_the_same = calls == (self.volatile_calls, self.uses.calls)
             && self.references[first_reference..].iter().all(|&slot| slot >= first_slot);
         let may_run_again = self.scopes.len() > 1 || self.in_named_query;
-        let memo = (is_always_the_same && may_run_again && is_worth_keeping(&source)).then(|| self.allocate(1));
-        self.memos.iter_mut().for_each(|memos| memos.extend(memo));
+        let may_be_kept = is_always_the_same && may_run_again && is_worth_keeping(&source);
         if place.is_nullable && matches!(source, Source::Working(_)) {
             let message = "recursive reference to a query must not appear within an outer join";
             return Err(fail(sqlstate::INVALID_RECURSION, message).into());
@@ -131,9 +104,10 @@ impl Compiler<'_> {
         let locked = locking.map_or_else(Vec::new, |_| self.tables_read[first_table..].to_vec());
         let reads = if place.earlier.is_empty() { vec![] } else { self.references[first_reference..].to_vec() };
         let joined = Joined {
-            memo,
+            may_be_kept,
+            is_repeatable: nodes.is_some(),
             presence,
-            leaf: Some(leaf),
+            leaf: Some(self.outlines.keep(leaf)),
             for_update: locking.is_some(),
             ..Joined::new(Part::Source(source), relation.slots(), reads)
         };
@@ -254,7 +228,8 @@ impl Compiler<'_> {
         exprs.iter().for_each(|expr| expr.add_slots_read(&mut reads));
         self.references.extend(&reads);
         let relation = self.relation("", columns);
-        let leaf = Some(self.outlines.merged(&exprs, relation.slots()));
+        let leaf = self.outlines.merged(&exprs, relation.slots());
+        let leaf = Some(self.outlines.keep(leaf));
         let (source, reads) = (Source::Values(vec![exprs]), Vec::from_iter(reads));
         let joined = Joined { leaf, ..Joined::new(Part::Source(source), relation.slots(), reads) };
         names.listed.splice(0..0, relation.slots());
@@ -263,11 +238,14 @@ impl Compiler<'_> {
     }
 }
 
-/// A table can be sought in, and a function's arguments could ask for more rows than any query would read.
+/// A function's arguments could ask for more rows than any query would read.
 fn is_worth_keeping(source: &Source) -> bool {
     match source {
         Source::Function { arguments, .. } => arguments.is_empty(),
-        source => matches!(source, Source::Select(_) | Source::Stored(_) | Source::Values(_)),
+        source => matches!(
+            source,
+            Source::Table(_) | Source::Select(_) | Source::Combination(_) | Source::Stored(_) | Source::Values(_)
+        ),
     }
 }
 

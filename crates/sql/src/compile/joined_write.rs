@@ -23,9 +23,9 @@ impl Compiler<'_> {
         let source = tree::Source::Table(Name { qualifier: Some(schema.to_owned()), name: name.to_owned() });
         let written = tree::From { alias: target.alias.clone(), ..tree::From::of(source) };
         let from = tree::From::join(JoinKind::Inner, written, others.clone(), Matching::All);
-        let (first_reference, mark) = (self.references.len(), self.outlines.mark());
+        let mark = self.outlines.mark();
         self.scopes.push(Scope::new(vec![], "FROM"));
-        let sources = self.sources(Some(&from), None, filter)?;
+        let sources = self.sources(Some(&from), None)?;
         let marks = [mark, self.outlines.mark()];
         let filter = self.condition(filter, "WHERE")?;
         let change = assignments.map(|assignments| self.assign(&table, assignments)).transpose()?;
@@ -37,7 +37,7 @@ impl Compiler<'_> {
         slots.extend(self.nullable_rows.iter().filter(|(first, _)| is_own(first)).filter_map(|row| row.1));
         self.references.extend(&slots);
         let outline = self.outlines.change(&sources, filter.clone(), scope.relations[0].first + table.key[0], marks);
-        let inputs = self.join_order(sources, filter, first_reference, self.nodes)?;
+        let inputs = self.plan_bare_join(sources, filter, &slots)?;
         self.finish_write(
             table,
             scope,

@@ -7,12 +7,12 @@
 //!
 //! - Names: `scope` for columns, `variable` for a function's variables, `with` for named queries.
 //! - Expressions: `expr`, `operator`, `row`, `call`, `aggregate`, `window`, `sets` and `constants`.
-//! - Statements: `select` with `output`, `from`, `join`, `narrowing` and `combination`; `write` with `arbiter` and `joined_write`.
+//! - Statements: `select` with `output`, `from`, `join` and `combination`; `write` with `arbiter` and `joined_write`.
 //! - Functions: `routine`, and `step` for PL/pgSQL.
 //! - Whose rows a statement means: `reach`.
 //!
-//! The planner works on what those have compiled, and has no state: `seek` chooses each scan's keys from the `terms` of
-//! its condition, `seek_order` its direction, `join_order` the order of a join, and `summary` how much of each row is needed.
+//! The `planner` works on what those have compiled. For it, `seek` finds a scan's keys in the `terms` of its condition, `seek_order`
+//! its direction, and `summary` how much of each row is needed.
 
 mod aggregate;
 mod arbiter;
@@ -25,12 +25,12 @@ mod expr;
 mod from;
 mod intrinsic;
 mod join;
-mod join_order;
 mod joined_write;
 mod locking;
-mod narrowing;
 mod operator;
 mod output;
+mod outside;
+mod planner;
 mod reach;
 mod routine;
 mod row;
@@ -70,6 +70,7 @@ use crate::error::{Error, Result, SqlError, fail, sqlstate, too_complex};
 use crate::plan::{Action, Data, Expr, Slot, Unit};
 use crate::role::Requirement;
 use crate::run::{evaluate_constant, pay};
+use crate::sampling::Oracle;
 use crate::stack;
 use crate::syntax::LongInsert;
 use crate::syntax::scan::{self, Piece};
@@ -128,8 +129,7 @@ struct Compiler<'run> {
     /// Those that `FOR UPDATE` applies to, in the statement being compiled. None unless that is a query.
     tables_locked: Option<Vec<TableId>>,
     keys: locking::Keys,
-    /// Those of the references that were operands of a comparison.
-    comparisons: Vec<summary::Compared>,
+    planning: planner::Planning<'run>,
     /// Counted in the same way: all volatile calls, and what decides whether a statement keeps a snapshot.
     volatile_calls: usize,
     uses: Uses,
@@ -185,10 +185,16 @@ struct Typed {
     modifier: Modifier,
 }
 
-pub fn compile_statement(text: &str, declared: &[Type], access: &mut dyn Access) -> Result<Compiled> {
+pub fn compile_statement<'run>(
+    text: &str,
+    declared: &[Type],
+    oracle: Oracle<'run>,
+    access: &'run mut dyn Access,
+) -> Result<Compiled> {
     spend_on_statement(text, access)?;
     let statement = syntax::parse_statement(text)?;
     let mut compiler = Compiler::new(access);
+    compiler.planning.oracle = oracle;
     if let Statement::Data(_) | Statement::Explain(_) = statement {
         let mut types = declared.to_vec();
         types.resize(declared.len().max(parameter_count(text)), Type::Unknown);
@@ -259,7 +265,7 @@ impl<'run> Compiler<'run> {
             outlines: reach::Outlines::default(),
             tables_locked: None,
             keys: locking::Keys::default(),
-            comparisons: vec![],
+            planning: planner::Planning::default(),
             volatile_calls: 0,
             has_system_call: false,
             uses: Uses::default(),
@@ -291,7 +297,8 @@ impl<'run> Compiler<'run> {
         self.unit.requirements.dedup();
         self.unit.bytes += self.unit.requirements.iter().map(Requirement::bytes).sum::<usize>();
         let bytes = self.unit.bytes + 2 * source.len() + self.nodes * NODE_BYTES;
-        Unit { dependencies: self.catalog.dependencies.into_iter().collect(), bytes, ..self.unit }
+        let (guesses, wear) = self.planning.oracle.finish();
+        Unit { dependencies: self.catalog.dependencies.into_iter().collect(), bytes, guesses, wear, ..self.unit }
     }
 
     /// A statement, with its result's columns if it has a result. Literals in that take their types from `hints`.
@@ -331,6 +338,7 @@ impl<'run> Compiler<'run> {
     fn begin_statement(&mut self) -> Option<Slot> {
         self.memos.is_none().then(|| {
             (self.memos, self.outlines) = (Some(vec![]), reach::Outlines::default());
+            self.planning.begin_statement(self.unit.frame_slots);
             self.allocate(0)
         })
     }

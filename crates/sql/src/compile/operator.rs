@@ -4,7 +4,6 @@ use std::sync::Arc;
 
 use tidemark_value::{Cast, CastContext, Function, Type, Value, Volatility, common_type, resolve_operator};
 
-use super::summary::Compared;
 use super::{Binding, Compiler, Typed, types_of};
 use crate::error::{Result, fail, sqlstate, syntax_error, unsupported};
 use crate::plan::{Builtin, Comparison, Expr, SubqueryKind};
@@ -15,9 +14,6 @@ impl Compiler<'_> {
         let function = resolve_operator(name, &types_of(&operands))?;
         let Some(comparison) = Comparison::named(name) else { return self.builtin(name, function, operands) };
         let operands = self.pair(operands, &function)?;
-        if function.arguments[0].is_integer() {
-            self.comparisons.extend(Compared::of(comparison, &operands));
-        }
         Ok(Typed::boolean(simplified(Expr::Compare(comparison, operands))))
     }
 
@@ -141,8 +137,6 @@ impl Compiler<'_> {
     fn separate_tests(&mut self, operator: &str, left: Typed, members: Vec<(Typed, bool)>) -> Result<Typed> {
         let fixed = fixed_types(&members);
         let common = list_operator(operator, left.of, &fixed).filter(|_| fixed.len() > 1).map(|it| it.arguments[1]);
-        // Each test is a use of its own. A summary clamps a column if it has as many known comparisons as uses.
-        self.references.extend(members.iter().skip(1).filter_map(|_| left.expr.as_slot()));
         let tests = |compiler: &mut Self, left: &dyn Fn() -> Typed| {
             let mut tests = Vec::new();
             for (mut member, reads_row) in members {

@@ -10,19 +10,22 @@ use crate::catalog::{Dependency, Function, Language, Privilege, own_name, signat
 use crate::error::{Error, Result, fail, sqlstate, unsupported};
 use crate::plan::{Data, Expr, Head, Routine, Rows, RowsAllowed, Step, Target, Unit};
 use crate::role::Requirement;
+use crate::sampling::Oracle;
 use crate::syntax::tree::Statement;
 use crate::syntax::{parse_block, parse_statement, scan};
 
 /// Fails with the errors that `CREATE FUNCTION` reports. The rest are in the steps that they belong to.
 ///
 /// What it read of the catalog is added to `dependencies` either way.
-pub fn compile_function(
+pub fn compile_function<'run>(
     function: &Function,
-    access: &mut dyn Access,
+    oracle: Oracle<'run>,
+    access: &'run mut dyn Access,
     dependencies: &mut Vec<Dependency>,
 ) -> Result<Routine> {
     spend_on_parsing(&function.body, access)?;
     let mut compiler = Compiler::new(access);
+    compiler.planning.oracle = oracle;
     compiler.catalog.fixed_search_path = function.search_path.clone().map(Some);
     let compiled = compiler.function(function);
     dependencies.extend(std::mem::take(&mut compiler.catalog.dependencies));

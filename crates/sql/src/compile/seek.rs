@@ -1,16 +1,16 @@
-//! Chooses which keys a scan reads, and in which order. There are no costs to weigh: fewer keys are always better.
+//! Works out which keys a condition leaves to a scan by the primary key, or by one index.
 //!
 //! It matters beyond speed. Whatever is read must be complete at this site, so a needless read of another owner's rows
 //! can make a transaction wait for a distant port, or be refused.
 
-use std::ops::Range;
 use std::sync::Arc;
 
-use super::copies::Copies;
-use super::seek_order::{Following, Freedom, follow_all, wanted_orders};
+use tidemark_value::{Type, Value};
+
+use super::seek_order::Freedom;
 use super::terms::{conjunction, split_terms, terms_of};
 use crate::catalog::Table;
-use crate::plan::{Bound, Choice, Comparison, Expr, Generator, Probe, Scan, Select, Slot, Source};
+use crate::plan::{Bound, Choice, Comparison, Expr, Probe, Scan, Slot};
 
 /// The most probes that multiplying out `(a OR b) AND (c OR d)` may give. One long `OR` may give more.
 const PROBES_MAX: usize = 256;
@@ -18,13 +18,17 @@ const PROBES_MAX: usize = 256;
 const REPEATED_TERMS_MAX: usize = 16;
 /// And small. Multiplying out may copy this many nodes, and so many more for each arm.
 const REPEATED_NODES_MAX: (usize, usize) = (16_384, 64);
-/// Where `new_row` is among the columns of `tidemark.changes`.
-const NEW_ROW_COLUMN: usize = 4;
+
+static TRUE: Expr = Expr::Constant(Value::Bool(true));
+static FALSE: Expr = Expr::Constant(Value::Bool(false));
 
 /// What one term of a condition says about one key column.
 #[derive(Clone, Copy)]
 enum Constraint<'expr> {
     Compare(Comparison, &'expr Expr),
+    Near(Comparison, &'expr Expr),
+    /// `IS NOT DISTINCT FROM`, and so `IS NULL`.
+    Same(&'expr Expr),
     AnyOf(&'expr Expr),
     Like(&'expr Expr),
 }
@@ -39,78 +43,34 @@ pub struct Precision {
     bounded: bool,
 }
 
-/// What narrowing a scan has found.
-struct Narrowed {
-    /// For each key column.
-    freedom: Vec<Freedom>,
-    /// A column for each term that the keys now stand for.
-    absorbed: Vec<Slot>,
-}
-
-/// `references` are the query's uses of columns.
-pub fn plan_select(select: &mut Select, references: &[Slot], copies: &mut Copies) {
-    skip_unread_feed_rows(&mut select.source, &select.row, references);
-    let Source::Table(whole) = &select.source else { return };
-    let (mut scan, orders) = (whole.clone(), wanted_orders(select));
-    let may_stop = !orders.is_empty() && (select.limit.is_some() || select.grouping.is_some());
-    let follows = |way: &Scan| {
-        let mut way = way.clone();
-        let Narrowed { freedom, .. } = plan_keys(&mut way, &mut select.filter.clone());
-        !follow_all(&way, &freedom, &orders).is_empty()
-    };
-    choose_index(&mut scan, select.filter.as_ref(), |way| may_stop && follows(way));
-    let mut filter = select.filter.clone();
-    let Narrowed { freedom, absorbed } = plan_keys(&mut scan, &mut filter);
-    copies.note_probes(&scan);
-    scan.decode_only(references, &absorbed);
-    for Following { direction, only_by_range } in follow_all(&scan, &freedom, &orders) {
-        scan.limits_each_range |= only_by_range;
-        match &mut select.grouping {
-            None => {
-                (select.direction, select.stops_early) = (direction, true);
-                select.sort.retain(|_| only_by_range);
-            }
-            Some(grouping) if !grouping.ends.contains(&direction) => grouping.ends.push(direction),
-            Some(_) => {}
-        }
-    }
-    (select.source, select.filter) = (Source::Table(scan), filter);
-}
-
-/// A scan of whole rows for a statement that writes them, and what is left of its condition.
-pub fn plan_write(mut scan: Scan, mut filter: Option<Expr>, copies: &mut Copies) -> (Scan, Option<Expr>) {
-    choose_index(&mut scan, filter.as_ref(), |_| false);
-    plan_keys(&mut scan, &mut filter);
-    copies.note_probes(&scan);
-    // A compare-and-set that has lost does not evaluate its condition, so that must have no effects.
-    let terms = filter.iter().filter(|filter| !filter.is_volatile()).flat_map(terms_of);
-    scan.expected_version = terms.into_iter().find_map(|term| scan.version_demanded_by(term)).cloned();
-    (scan, filter)
-}
-
-/// Narrows the scan of one input of a join.
-pub fn plan_input(scan: &mut Scan, filter: &mut Option<Expr>, references: &[Slot]) {
-    choose_index(scan, filter.as_ref(), |_| false);
-    plan_keys(scan, filter);
-    // The terms of a join are copied about, so no column counts as absorbed.
-    scan.decode_only(references, &[]);
-}
-
-/// A row can be too large to show as JSON. Its reader must still be able to learn its `seq` and key, and go on.
-pub fn skip_unread_feed_rows(source: &mut Source, row: &Range<Slot>, references: &[Slot]) {
-    if let Source::Function { generator: Generator::Changes { with_rows }, .. } = source {
-        *with_rows = references.contains(&(row.start + NEW_ROW_COLUMN));
-    }
-}
-
 /// The best that the primary key or any index can do with `terms`.
 pub fn precision(scan: &Scan, terms: Vec<&Expr>) -> Precision {
     ways(scan).map(|way| way.precision(terms.clone())).max().unwrap_or_default()
 }
 
+/// Whether any way to the rows reads fewer of an owner's with `terms` than with the `fewer`.
+pub fn is_narrowed(scan: &Scan, terms: Vec<&Expr>, fewer: Vec<&Expr>) -> bool {
+    !precision(scan, fewer.clone()).unique
+        && ways(scan).any(|way| way.precision(terms.clone()).narrows(way.precision(fewer.clone())))
+}
+
+/// Narrows a scan by the way whose keys are best known, and has it decode only the key.
+pub fn plan_lookup(scan: &mut Scan, filter: &mut Option<Expr>) {
+    let terms = filter.as_ref().map_or(vec![], terms_of);
+    scan.index = ways(scan).max_by_key(|way| way.precision(terms.clone())).and_then(|way| way.index);
+    plan_keys(scan, filter);
+    let last = scan.table.stored.iter().rposition(|column| scan.key()[..scan.unique_width()].contains(column));
+    scan.decodes.truncate(last.map_or(0, |last| last + 1));
+}
+
 impl Precision {
-    /// Of a source that is no table. It cannot be sought in, so it should rather lead to the keys of others.
-    pub const COMPUTED: Self = Self { names_owner: true, unique: false, columns: usize::MAX, bounded: false };
+    pub fn is_unique(self) -> bool {
+        self.unique
+    }
+
+    pub fn seeks(self) -> bool {
+        self.narrows(Self::default())
+    }
 
     pub fn is_one_row(self) -> bool {
         self.names_owner && self.unique
@@ -130,7 +90,9 @@ impl Scan {
             index: None,
             admitted: None,
             guard: None,
-            probes: vec![Probe { guard: None, owner, columns: vec![], bounds: vec![] }],
+            probes: vec![Probe::whole(owner)],
+            arms: vec![],
+            is_covered: false,
             owner_filter: None,
             limits_each_range: false,
             decodes_key: true,
@@ -142,11 +104,10 @@ impl Scan {
         }
     }
 
-    fn precision(&self, terms: Vec<&Expr>) -> Precision {
-        let unique_width = self.index().filter(|index| index.is_unique()).map_or(self.key().len(), |index| index.width);
+    pub(super) fn precision(&self, terms: Vec<&Expr>) -> Precision {
         let of = |terms: &Vec<&Expr>| {
-            let (Probe { owner, columns, bounds, .. }, _) = probe(self, terms);
-            let unique = columns.len() + 1 >= unique_width;
+            let (Probe { owner, columns, nulls, bounds, .. }, _) = probe(self, terms);
+            let unique = columns.len() + 1 >= self.unique_width() && nulls == 0;
             // Nothing is better than one row, so the way to it with the least work wins the tie.
             let (columns, bounded) = if unique { (0, false) } else { (columns.len(), !bounds.is_empty()) };
             Precision { names_owner: owner.is_some(), unique, columns, bounded }
@@ -154,17 +115,7 @@ impl Scan {
         alternatives(self, terms).iter().map(of).min().unwrap_or_default()
     }
 
-    /// Leaves out the columns to which every reference was `absorbed` by the seek.
-    fn decode_only(&mut self, references: &[Slot], absorbed: &[Slot]) {
-        let uses = |slots: &[Slot], column: usize| slots.iter().filter(|&&slot| slot == self.row + column).count();
-        let needed = |&column: &usize| uses(references, column) > uses(absorbed, column);
-        let (decodes_key, mut decodes) =
-            (self.table.key.iter().any(needed), self.table.stored.iter().map(needed).collect::<Vec<_>>());
-        decodes.truncate(decodes.iter().rposition(|&needed| needed).map_or(0, |last| last + 1));
-        (self.decodes_key, self.decodes) = (decodes_key, decodes);
-    }
-
-    fn version_demanded_by<'expr>(&self, term: &'expr Expr) -> Option<&'expr Expr> {
+    pub(super) fn version_demanded_by<'expr>(&self, term: &'expr Expr) -> Option<&'expr Expr> {
         let Expr::Compare(Comparison::Equal, operands) = term else { return None };
         let ([left, right], version) = (&**operands, Some(self.row + self.table.columns.len()));
         let fits = |(column, value): &(&Expr, &Expr)| {
@@ -173,7 +124,7 @@ impl Scan {
         [(left, right), (right, left)].into_iter().find(fits).map(|(_, value)| value)
     }
 
-    fn holds(&self, slot: Slot) -> bool {
+    pub(super) fn holds(&self, slot: Slot) -> bool {
         (self.row..=self.row + self.table.columns.len()).contains(&slot)
     }
 
@@ -187,15 +138,48 @@ impl Scan {
         let on = |column: &Expr, value: &Expr| {
             self.key_position(column).filter(|_| value.is_steady(&|slot| self.holds(slot)))
         };
+        let compared = |column: &Expr, comparison, value: &'expr Expr| match column {
+            Expr::Cast(cast, column)
+                if matches!(
+                    (cast.from, cast.to),
+                    (Type::Date, Type::Timestamp) | (Type::Date | Type::Timestamp, Type::Timestamptz)
+                ) =>
+            {
+                Some((on(column, value).filter(|&position| position > 0)?, Constraint::Near(comparison, value)))
+            }
+            _ => Some((on(column, value)?, Constraint::Compare(comparison, value))),
+        };
+        // Only an index can have NULLs.
+        let nullable = |column: &Expr, value: &Expr| {
+            let may_be_null = |&position: &usize| !self.table.columns[self.key()[position]].not_null;
+            on(column, value)
+                .filter(|position| self.index.is_some() && (1..u32::BITS as usize).contains(position))
+                .filter(may_be_null)
+        };
         match (term, term.children()) {
             (Expr::Compare(Comparison::NotEqual, _), _) => None,
-            (Expr::Compare(comparison, _), [left, right]) => match on(left, right) {
-                Some(position) => Some((position, Constraint::Compare(*comparison, right))),
-                None => Some((on(right, left)?, Constraint::Compare(comparison.mirrored(), left))),
-            },
+            (Expr::Compare(comparison, _), [left, right]) => {
+                compared(left, *comparison, right).or_else(|| compared(right, comparison.mirrored(), left))
+            }
+            (Expr::Same(_), [left, right]) => [(left, right), (right, left)].into_iter().find_map(|(column, value)| {
+                let is_null = value.as_constant().is_none_or(Value::is_null);
+                let same =
+                    nullable(column, value).filter(|_| is_null).map(|position| (position, Constraint::Same(value)));
+                // Otherwise one side is not NULL, and that is as good as an equality.
+                let is_equality =
+                    |&(position, _): &(usize, _)| !is_null || self.table.columns[self.key()[position]].not_null;
+                same.or_else(|| {
+                    Some((on(column, value)?, Constraint::Compare(Comparison::Equal, value))).filter(is_equality)
+                })
+            }),
+            (Expr::Slot(_), _) => compared(term, Comparison::Equal, &TRUE),
+            (Expr::Not(_), [column @ Expr::Slot(_)]) => compared(column, Comparison::Equal, &FALSE),
+            (Expr::Not(_), [Expr::Same(pair)]) if pair[1].as_constant().is_some_and(Value::is_null) => {
+                Some((nullable(&pair[0], &TRUE)?, Constraint::Compare(Comparison::NotEqual, &TRUE)))
+            }
             (Expr::Member { .. }, [column, array]) => Some((on(column, array)?, Constraint::AnyOf(array))),
-            (Expr::Builtin(builtin), [column, pattern]) if builtin.name == "~~" => {
-                let is_text = builtin.function.arguments[0] == tidemark_value::Type::Text;
+            (Expr::Builtin(builtin), [column, pattern]) if matches!(&*builtin.name, "~~" | "^@" | "starts_with") => {
+                let is_text = builtin.function.arguments[0] == Type::Text;
                 Some((on(column, pattern).filter(|_| is_text)?, Constraint::Like(pattern)))
             }
             _ => None,
@@ -204,23 +188,14 @@ impl Scan {
 }
 
 /// Whole scans of the same table: by each index, the newest first, and then by the primary key.
-fn ways(scan: &Scan) -> impl Iterator<Item = Scan> {
+pub fn ways(scan: &Scan) -> impl Iterator<Item = Scan> {
     let is_usable = |&at: &usize| !scan.table.indexes[at].is_validating() && !scan.table.indexes[at].is_unbuilt;
     let indexes = (0..scan.table.indexes.len()).rev().filter(is_usable).map(Some).chain([None]);
-    indexes.map(|index| Scan { index, ..Scan::whole(scan.table.clone(), scan.row) })
+    indexes.map(|index| Scan { index, admitted: scan.admitted, ..Scan::whole(scan.table.clone(), scan.row) })
 }
 
-/// Takes the way that reads the fewest rows, then one that `stops_early`, then the primary key, which is read directly.
-fn choose_index(scan: &mut Scan, filter: Option<&Expr>, stops_early: impl Fn(&Scan) -> bool) {
-    if !scan.table.indexes.is_empty() {
-        let terms = filter.map_or(vec![], terms_of);
-        let best = ways(scan).max_by_key(|way| (way.precision(terms.clone()), stops_early(way)));
-        scan.index = best.and_then(|way| way.index);
-    }
-}
-
-/// Narrows the scan, and takes out of the filter what it then need not test.
-fn plan_keys(scan: &mut Scan, filter: &mut Option<Expr>) -> Narrowed {
+/// Narrows the scan, and takes out of the filter what it then need not test. Returns what is left of each key column.
+pub fn plan_keys(scan: &mut Scan, filter: &mut Option<Expr>) -> Vec<Freedom> {
     let mut terms = Vec::new();
     filter.take().into_iter().for_each(|filter| split_terms(filter, &mut terms));
     let (guard, terms): (Vec<_>, Vec<_>) = terms.into_iter().partition(|term| term.is_steady(&|slot| scan.holds(slot)));
@@ -240,20 +215,20 @@ fn plan_keys(scan: &mut Scan, filter: &mut Option<Expr>) -> Narrowed {
     if scan.table.home.is_some() {
         freedom[0] = Freedom::One;
     }
-    let (mut absorbed, mut rest) = (Vec::new(), Vec::new());
+    let mut rest = Vec::new();
     for (index, term) in terms.into_iter().enumerate() {
-        let constraint = scan.constraint(&term);
-        if let Some((position, Constraint::Compare(Comparison::Equal, _))) = constraint {
-            freedom[position] = Freedom::One;
+        match scan.constraint(&term) {
+            Some((at, Constraint::Compare(Comparison::Equal, _) | Constraint::Same(_))) => freedom[at] = Freedom::One,
+            Some((at, _)) if freedom[at] == Freedom::Many => freedom[at] = Freedom::ManyButNull,
+            _ => {}
         }
-        match constraint {
-            Some((position, _)) if exact.contains(&index) => absorbed.push(scan.row + scan.key()[position]),
-            _ => rest.push(term),
+        if !exact.contains(&index) {
+            rest.push(term);
         }
     }
     scan.owner_filter = owner_filter.filter(|_| probes.iter().any(|probe| probe.owner.is_none()));
     (scan.guard, scan.probes, *filter) = (conjunction(guard), probes, conjunction(rest));
-    Narrowed { freedom, absorbed }
+    freedom
 }
 
 /// Multiplies out the `OR`s that help: every row that passes all of `terms` passes all the terms of one alternative.
@@ -292,7 +267,9 @@ fn probe(scan: &Scan, terms: &[&Expr]) -> (Probe, Vec<usize>) {
     };
     let choice = |position| {
         let one = on(position).find_map(|(index, constraint)| match constraint {
-            Constraint::Compare(Comparison::Equal, value) => Some((index, Choice::One(value.clone()))),
+            Constraint::Compare(Comparison::Equal, value) | Constraint::Same(value) => {
+                Some((index, Choice::One(value.clone())))
+            }
             _ => None,
         });
         one.or_else(|| {
@@ -307,6 +284,8 @@ fn probe(scan: &Scan, terms: &[&Expr]) -> (Probe, Vec<usize>) {
         None => choice(0).unzip(),
     };
     let (mut exact, columns): (Vec<_>, Vec<_>) = (1..).map_while(choice).unzip();
+    let takes_null = |at: usize| on(at + 1).any(|(index, it)| index == exact[at] && matches!(it, Constraint::Same(_)));
+    let nulls = (0..columns.len()).filter(|&at| takes_null(at)).fold(0, |nulls, at| nulls | 1 << at);
     exact.extend(owner_term);
     let mut bounds = Vec::new();
     for (index, constraint) in on(columns.len() + 1) {
@@ -316,9 +295,10 @@ fn probe(scan: &Scan, terms: &[&Expr]) -> (Probe, Vec<usize>) {
                 exact.push(index);
             }
             Constraint::Like(pattern) => bounds.push(Bound::Like(pattern.clone())),
-            Constraint::AnyOf(_) => {}
+            Constraint::Near(comparison, value) => bounds.push(Bound::Near(comparison, value.clone())),
+            Constraint::AnyOf(_) | Constraint::Same(_) => {}
         }
     }
     let guards = terms.iter().filter(|term| term.is_steady(&|slot| scan.holds(slot)) && term.reads_no_table());
-    (Probe { guard: conjunction(guards.map(|&term| term.clone()).collect()), owner, columns, bounds }, exact)
+    (Probe { guard: conjunction(guards.map(|&term| term.clone()).collect()), owner, columns, nulls, bounds }, exact)
 }

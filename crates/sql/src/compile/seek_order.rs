@@ -10,14 +10,27 @@ pub enum Freedom {
     One,
     /// One in each range that is read.
     OnePerRange,
+    ManyButNull,
     Many,
 }
 
 /// One key of an order that a query wants.
 pub struct Ordered<'expr> {
-    expr: &'expr Expr,
-    descending: bool,
-    nulls_first: bool,
+    pub expr: &'expr Expr,
+    pub descending: bool,
+    pub nulls_first: bool,
+}
+
+impl Ordered<'_> {
+    /// Whether the first key of `order` is a column of the scan's table.
+    pub fn begins_in(order: &[Self], scan: &Scan) -> bool {
+        order[0].expr.as_slot().is_some_and(|slot| scan.holds(slot))
+    }
+
+    /// False if the scan's keys surely do not give `order`.
+    pub fn may_follow(order: &[Self], scan: &Scan) -> bool {
+        scan.key_position(order[0].expr).is_some()
+    }
 }
 
 /// How to read a scan so that its rows come in a wanted order.
@@ -25,6 +38,8 @@ pub struct Following {
     pub direction: Direction,
     /// Whether they are in that order only within each range.
     pub only_by_range: bool,
+    /// How many of the order's keys they are sorted by.
+    pub keys: usize,
 }
 
 /// The orders that would each let `select` stop early: that of its result, or one for each `min` and `max`.
@@ -41,14 +56,16 @@ pub fn wanted_orders(select: &Select) -> Vec<Vec<Ordered<'_>>> {
     }
 }
 
-/// How `scan` gives each of `orders`. It is empty unless it can give them all.
-pub fn follow_all(scan: &Scan, freedom: &[Freedom], orders: &[Vec<Ordered>]) -> Vec<Following> {
-    let follow = |keys: &Vec<Ordered>| {
+/// How `scan` gives each of `orders`, or their first keys. It is empty unless it can give them all. Unless it `is_alone`, each of its
+/// rows may become many.
+pub fn follow_all(scan: &Scan, freedom: &[Freedom], orders: &[Vec<Ordered>], is_alone: bool) -> Vec<Following> {
+    let follow = |order: &Vec<Ordered>| {
         let given = |fixed: &[Freedom], only_by_range| {
-            let is_fixed = |position: usize| fixed.contains(&freedom[position]);
-            Some(Following { direction: direction_for(scan, keys, is_fixed)?, only_by_range })
+            let (direction, keys) = direction_for(scan, order, freedom, fixed, is_alone);
+            Following { direction, only_by_range, keys }
         };
-        given(&[Freedom::One], false).or_else(|| given(&[Freedom::One, Freedom::OnePerRange], true))
+        let (whole, by_range) = (given(&[Freedom::One], false), given(&[Freedom::One, Freedom::OnePerRange], true));
+        Some(if by_range.keys > whole.keys { by_range } else { whole }).filter(|following| following.keys > 0)
     };
     orders.iter().map(follow).collect::<Option<_>>().unwrap_or_default()
 }
@@ -63,23 +80,39 @@ fn order_of_extreme(call: &AggregateCall) -> Option<Vec<Ordered<'_>>> {
     }
 }
 
-/// The direction in which rows come sorted by `keys`, given which of the scan's key columns have only one value.
-fn direction_for(scan: &Scan, keys: &[Ordered], is_fixed: impl Fn(usize) -> bool) -> Option<Direction> {
+/// The direction in which rows come sorted by the most of `keys`, and by how many, if the `fixed` columns have only one value.
+fn direction_for(
+    scan: &Scan,
+    keys: &[Ordered],
+    freedom: &[Freedom],
+    fixed: &[Freedom],
+    is_alone: bool,
+) -> (Direction, usize) {
+    let is_fixed = |position: usize| fixed.contains(&freedom[position]);
     let mut free = (0..scan.key().len()).filter(|&position| !is_fixed(position)).peekable();
-    let mut is_backward = None;
-    for &Ordered { expr, descending, nulls_first } in keys {
+    let (mut is_backward, mut count) = (None, keys.len());
+    for (at, &Ordered { expr, descending, nulls_first }) in keys.iter().enumerate() {
         // Once the whole key is used, there are no ties left to break.
-        let Some(&next) = free.peek() else { break };
-        let position = scan.key_position(expr)?;
-        if is_fixed(position) {
+        if free.peek().is_none() && is_alone {
+            break;
+        }
+        let position = scan.key_position(expr);
+        if position.is_some_and(is_fixed) {
             continue;
         }
         // Keys put NULL last.
-        let nulls_fit = nulls_first == descending || scan.table.columns[scan.key()[position]].not_null;
-        if position != next || !nulls_fit || *is_backward.get_or_insert(descending) != descending {
-            return None;
+        let nulls_fit = |&position: &usize| {
+            nulls_first == descending
+                || freedom[position] == Freedom::ManyButNull
+                || scan.table.columns[scan.key()[position]].not_null
+        };
+        if position.filter(nulls_fit).is_none_or(|it| free.next() != Some(it))
+            || *is_backward.get_or_insert(descending) != descending
+        {
+            // Columns that have only one value put nothing in order.
+            count = if is_backward.is_some() { at } else { 0 };
+            break;
         }
-        free.next();
     }
-    Some(if is_backward == Some(true) { Direction::Backward } else { Direction::Forward })
+    (if is_backward == Some(true) { Direction::Backward } else { Direction::Forward }, count)
 }

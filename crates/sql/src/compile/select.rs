@@ -1,23 +1,18 @@
 //! Compiles a query, clause by clause in the order in which they run.
 
-use std::collections::BTreeSet;
-use std::ops::Range;
-
 use tidemark_value::Type;
 
 use super::aggregate::require_order;
-use super::join_order::Sources;
-use super::narrowing::Outside;
 use super::output::{Item, Output};
+use super::outside::Outside;
+use super::planner::move_having;
 use super::reach::QueryParts;
 use super::scope::Scope;
-use super::summary::plan_summaries;
-use super::terms::{conjunction, drop_unused_outputs, having_to_where, push_down, take_guard, terms_of};
 use super::{Binding, Compiler};
 use crate::Column;
 use crate::catalog::Privilege;
 use crate::error::{Checked, Result, fail, sqlstate, unsupported};
-use crate::plan::{AggregateCall, Expansion, Expr, Grouping, LateOutputs, Select, SetCall, Slot, SortKey, Source};
+use crate::plan::{Expansion, Expr, Grouping, Select, SetCall, SortKey, Source};
 use crate::role::Requirement;
 use crate::syntax::tree::{self, Expr as Written, Order};
 
@@ -31,7 +26,11 @@ struct Outputs {
 impl Compiler<'_> {
     /// Literals in the result take their types from `hints`.
     pub fn select(&mut self, written: &tree::Select, hints: &[Type]) -> Result<(Select, Vec<Column>)> {
-        self.query(written, hints, &Outside::default())
+        let (mut select, columns) = self.query(written, hints, &Outside::default())?;
+        if matches!(select.source, Source::Unplanned(_)) {
+            self.plan(&mut select, f64::INFINITY)?;
+        }
+        Ok((select, columns))
     }
 
     /// The same for a whole statement.
@@ -50,7 +49,7 @@ impl Compiler<'_> {
         Ok((select, columns))
     }
 
-    /// The same for a subquery.
+    /// The same for a subquery. It is left for the caller to plan, unless it is a whole statement.
     pub fn query(
         &mut self,
         written: &tree::Select,
@@ -65,10 +64,10 @@ impl Compiler<'_> {
             .with(&written.with, |compiler| compiler.deeper(4, |compiler| compiler.clauses(written, hints, outside)))?;
         select.memos = memos;
         if let Some(first_slot) = first_slot {
+            self.plan(&mut select, if outside.is_exists { 1.0 } else { f64::INFINITY })?;
             select.memos = self.memos.take().unwrap_or_default();
             select.reaches = self.reaches(&[select.outline], first_slot)?;
         }
-        self.unit.tables.note_reads(&select.source);
         if written.locking.is_some() {
             let read =
                 self.unit.requirements[earlier_requirements..].iter().filter(|it| it.privilege == Privilege::Select);
@@ -87,9 +86,8 @@ impl Compiler<'_> {
             clause.as_ref().map(|count| self.expr_as(count, Type::Int8, name)).transpose()
         };
         let (limit, offset) = (count(&written.limit, "LIMIT")?, count(&written.offset, "OFFSET")?);
-        let (first_reference, first_node) = (self.references.len(), self.nodes);
-        let (first_comparison, first_slot) = (self.comparisons.len(), self.allocate(0));
-        let sources = self.sources(written.from.as_ref(), written.locking.as_ref(), written.filter.as_ref())?;
+        let first_slot = self.allocate(0);
+        let sources = self.sources(written.from.as_ref(), written.locking.as_ref())?;
 
         let slots = first_slot..self.allocate(0);
         let filter = self.condition(written.filter.as_ref(), "WHERE")?;
@@ -114,7 +112,6 @@ impl Compiler<'_> {
         let (conditions, results) = ([&filter, &having, &limit], &outputs.exprs[..columns.len()]);
         let parts = QueryParts { written, scope, conditions, keys: &keys, results, is_volatile, slots, marks };
         let outline = self.outlines.query(&sources, parts);
-        let filter = self.narrow(written, &listed, outside, filter)?;
 
         let Scope { relations, locked, aggregates, ungrouped, windows, mut sets, .. } =
             self.scopes.pop().expect("pushed above");
@@ -135,9 +132,6 @@ impl Compiler<'_> {
         if outside.takes_keys && !groups && !written.distinct && distinct_on.is_empty() && expansion.is_none() {
             self.pass_keys_up(&relations, &mut outputs.exprs);
         }
-        let [filter, having] = move_having(filter, having, &keys, &aggregates);
-        let (source, row, [guard, filter]) =
-            self.one_source(sources, filter, first_reference, self.nodes - first_node)?;
         let mut select = Select {
             grouping: groups.then_some(Grouping { keys, sets: key_sets, aggregates, having, ends: vec![] }),
             expansion,
@@ -148,38 +142,21 @@ impl Compiler<'_> {
             distinct_on,
             stops_early: sort.is_empty() && !written.distinct,
             outline,
-            guard: guard.map(Box::new),
+            first_slot,
             filter,
             outputs: outputs.exprs,
             sort,
             limit,
             offset,
-            ..Select::all_of(source, row)
+            ..Select::all_of(Source::Unplanned(Box::new(sources)), 0..0)
         };
-        let references = &self.references[first_reference..];
-        super::seek::plan_select(&mut select, references, &mut self.copies);
-        plan_summaries(&mut select, references, &self.comparisons[first_comparison..], first_slot);
-        self.count_copies()?;
-        postpone_volatile_outputs(&mut select);
+        if outside.is_exists && !select.distinct {
+            (select.outputs, select.sort, select.width, select.stops_early) = (vec![], vec![], 0, true);
+            select.locks = None;
+        }
+        move_having(&mut select);
+        self.flatten(&mut select)?;
         Ok((select, columns))
-    }
-
-    /// All of `FROM` as one source, with the slots of its row and what it leaves of the `filter`: the guard, and the rest.
-    fn one_source(
-        &mut self,
-        mut sources: Sources,
-        mut filter: Option<Expr>,
-        first_reference: usize,
-        nodes: usize,
-    ) -> Result<(Source, Range<Slot>, [Option<Expr>; 2])> {
-        let Some((mut source, row)) = sources.take_single(filter.as_ref()) else {
-            return Ok((Source::Join(self.join_order(sources, filter, first_reference, nodes)?), 0..0, [None, None]));
-        };
-        let guard = take_guard(&mut filter, &source, |slot| row.contains(&slot));
-        let filter = push_down(filter, &mut source, &row, &mut self.copies);
-        self.count_copies()?;
-        drop_unused_outputs(&mut source, &row, &self.references[first_reference..]);
-        Ok((source, row, [guard, filter]))
     }
 
     /// Adds to `outputs` the keys that are not there yet.
@@ -267,25 +244,6 @@ fn refuse_locking(written: &tree::Select, has_it: bool, what: &str, hint: &str) 
     if written.locking.is_some() && has_it { Err(unsupported(format!("FOR UPDATE with {what}"), hint)) } else { Ok(()) }
 }
 
-/// `WHERE` and `HAVING`, with the terms that need no group tested before the rows are grouped.
-fn move_having(
-    filter: Option<Expr>,
-    having: Option<Expr>,
-    keys: &[(Expr, Slot)],
-    aggregates: &[AggregateCall],
-) -> [Option<Expr>; 2] {
-    let needs_group = |slot| {
-        let is_computed_key = keys.iter().any(|(key, at)| *at == slot && key.as_slot() != Some(slot));
-        is_computed_key || aggregates.iter().any(|call| call.result == slot)
-    };
-    if !keys.is_empty() || having.is_none() {
-        return having_to_where(filter, having, needs_group);
-    }
-    // Without keys there is a group even if no row passes, so they must stay in `HAVING` too.
-    let guards = having.iter().flat_map(terms_of).filter(|term| term.is_steady(&needs_group)).cloned();
-    [conjunction(filter.into_iter().chain(guards).collect()), having]
-}
-
 /// The keys of `DISTINCT ON` must come first in the sort, in any order.
 fn check_distinct_on(distinct_on: &[usize], sort: &[SortKey]) -> Checked<()> {
     let leading = sort.iter().take_while(|key| distinct_on.contains(&key.index)).count();
@@ -307,26 +265,4 @@ fn require_set_in_keys<'key>(mut keys: impl Iterator<Item = &'key Expr>, sets: &
 
 pub fn sort_key(index: usize, of: Type, order: &Order) -> Checked<SortKey> {
     require_order(of).map(|()| SortKey { index, descending: order.descending, nulls_first: order.nulls_first })
-}
-
-/// Rows that are sorted or grouped are all projected before a limit drops some, which only a volatile output can tell.
-fn postpone_volatile_outputs(select: &mut Select) {
-    let compares_all = select.distinct && (select.distinct_on.is_empty() || select.sort.is_empty());
-    if compares_all || select.sort.is_empty() && select.grouping.is_none() {
-        return;
-    }
-    let (mut outputs, mut carried) = (Vec::new(), BTreeSet::new());
-    for (index, output) in select.outputs.iter_mut().enumerate() {
-        if output.is_volatile()
-            && select.sort.iter().all(|key| key.index != index)
-            && !select.distinct_on.contains(&index)
-        {
-            output.add_slots_read(&mut carried);
-            outputs.push((index, std::mem::replace(output, Expr::NULL)));
-        }
-    }
-    if !outputs.is_empty() {
-        select.outputs.extend(carried.iter().copied().map(Expr::Slot));
-        select.late = Some(Box::new(LateOutputs { carried: carried.into_iter().collect(), outputs }));
-    }
 }

@@ -11,7 +11,7 @@ use tidemark_base::Access;
 use tidemark_value::{Modifier, Type};
 
 use super::Compiler;
-use super::narrowing::Outside;
+use super::outside::Outside;
 use super::scope::ColumnPath;
 use crate::catalog::{Argument, Catalog, Sequence, Signature, Table, TableColumn, View, parse_name, written_name};
 use crate::error::{Error, Result, SqlError};

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use tidemark_base::Access;
 use tidemark_value::Type;
 
-use super::narrowing::{Outside, Where};
+use super::outside::Outside;
 use super::scope::Relation;
 use super::{Binding, Compiler};
 use crate::Column;
@@ -36,7 +36,7 @@ pub fn compile_view(view: &View, access: &mut dyn Access) -> Result<View> {
 
 impl Compiler<'_> {
     /// The rows of a view or a sequence, if `name` means one.
-    pub fn view_or_sequence(&mut self, name: &Name, from: &From, around: Where) -> Result<Option<(Source, Relation)>> {
+    pub fn view_or_sequence(&mut self, name: &Name, from: &From) -> Result<Option<(Source, Relation)>> {
         for candidate in self.catalog.candidates(name) {
             if self.catalog.table(&candidate)?.is_some() {
                 break;
@@ -47,15 +47,7 @@ impl Compiler<'_> {
                 if let Some(&(_, width)) = self.view_widths.iter().find(|(name, _)| *name == view.name) {
                     view.columns.truncate(width);
                 }
-                let mut terms =
-                    self.narrowings(around, schema.as_deref(), from.alias.as_ref().unwrap_or(&name.name))?;
-                let column_names: Vec<_> = {
-                    let own_names = view.columns.iter().map(|column| &column.name).skip(from.column_aliases.len());
-                    from.column_aliases.iter().chain(own_names).cloned().collect()
-                };
-                terms.retain(|term| column_names.contains(&term.column));
-                let takes_keys = self.keys.are_wanted;
-                let outside = Outside { column_names: &column_names, terms: &terms, takes_keys, ..Outside::default() };
+                let outside = Outside { takes_keys: self.keys.are_wanted, ..Outside::default() };
                 let (mut select, _) = self.unbound(|compiler| compiler.view_query(&view, &outside))?;
                 // It may have gained columns since the view that reads it was made.
                 select.width = view.columns.len();

@@ -4,6 +4,7 @@
 //! PostgreSQL runs it at most once. That gives the same rows unless it is volatile or writes. So such a query, and one
 //! that is `MATERIALIZED`, is compiled once, and [`Stored`] keeps its rows for all its uses.
 
+use std::collections::BTreeSet;
 use std::mem::replace;
 use std::sync::Arc;
 
@@ -11,6 +12,7 @@ use tidemark_value::{Cast, common_type};
 
 use super::Compiler;
 use super::aggregate::require_order;
+use super::outside::Outside;
 use crate::Column;
 use crate::error::{Result, fail, sqlstate, syntax_error, unsupported};
 use crate::plan::{Branch, Data, Recursion, Select, Slot, Source, Stored, WithWrites};
@@ -45,8 +47,6 @@ enum State {
 struct StoredQuery {
     plan: Arc<Stored>,
     columns: Option<Vec<Column>>,
-    /// The columns of enclosing queries that it reads.
-    outer: Vec<Slot>,
     /// How many levels deep its plan is.
     height: usize,
 }
@@ -73,7 +73,7 @@ impl Compiler<'_> {
             Ok(compiled)
         });
         let correlated = self.named_queries.drain(first..).filter_map(|visible| match visible.state {
-            State::Stored(stored) if !stored.outer.is_empty() => Some(stored.plan.memo),
+            State::Stored(stored) if !stored.plan.outer.is_empty() => Some(stored.plan.memo),
             _ => None,
         });
         let memos = correlated.collect();
@@ -131,13 +131,19 @@ impl Compiler<'_> {
         if let Some((select, columns)) = self.compile_named(index)? {
             return Ok((Source::Select(Box::new(select)), columns));
         }
-        let StoredQuery { plan, columns, outer, height } = self.stored(index).expect("it was not inlined");
-        self.references.extend(outer);
+        let StoredQuery { plan, columns, height } = self.stored(index).expect("it was not inlined");
+        self.references.extend(&plan.outer);
         let was_in_named_query = replace(&mut self.in_named_query, true);
         let fits = self.deeper(height, |_| Ok(()));
         self.in_named_query = was_in_named_query;
         let columns = columns.ok_or_else(|| unsupported(format!("reading \"{name}\" without RETURNING"), "Add it."))?;
         fits.map(|()| (Source::Stored(plan), columns))
+    }
+
+    /// The slots below `first_slot` that were referred to from `first_reference` on.
+    fn outer_references(&self, first_reference: usize, first_slot: Slot) -> Vec<Slot> {
+        let outer = self.references[first_reference..].iter().copied().filter(|&slot| slot < first_slot);
+        Vec::from_iter(BTreeSet::from_iter(outer))
     }
 
     fn working_uses(&self) -> usize {
@@ -182,14 +188,13 @@ impl Compiler<'_> {
             (Data::Select(select), Some(columns)) if !runs_once => Ok(Some((select, columns))),
             (mut statement, columns) => {
                 let locking_width = self.store_keys(&mut statement, first_locked);
-                let mut outer = self.references[first_reference..].to_vec();
-                outer.retain(|&slot| slot < first_slot);
-                outer.sort_unstable();
-                outer.dedup();
-                let plan =
-                    Arc::new(Stored { name: query.name.clone(), memo: self.allocate(1), statement, locking_width });
+                if let Data::Select(select) = &mut statement {
+                    self.plan(select, f64::INFINITY)?;
+                }
+                let (outer, memo) = (self.outer_references(first_reference, first_slot), self.allocate(1));
+                let plan = Arc::new(Stored { name: query.name.clone(), memo, statement, locking_width, outer });
                 self.memos.iter_mut().for_each(|memos| memos.push(plan.memo));
-                self.named_queries[index].state = State::Stored(StoredQuery { plan, columns, outer, height });
+                self.named_queries[index].state = State::Stored(StoredQuery { plan, columns, height });
                 Ok(None)
             }
         }
@@ -203,7 +208,7 @@ impl Compiler<'_> {
                 return Ok((Data::Select(Select { memos, ..select }), Some(columns)));
             }
         }
-        self.select(written, &[]).map(|(select, columns)| (Data::Select(select), Some(columns)))
+        self.query(written, &[], &Outside::default()).map(|(select, columns)| (Data::Select(select), Some(columns)))
     }
 
     /// None if the query turns out not to refer to itself.
@@ -213,7 +218,7 @@ impl Compiler<'_> {
         query: &NamedQuery,
         union: &Combination,
     ) -> Result<Option<(Select, Vec<Column>)>> {
-        let working = self.allocate(1);
+        let (working, first_reference) = (self.allocate(1), self.references.len());
         let (seed, mut columns) = self.select(&union.left, &[])?;
         rename(&mut columns, query)?;
         let visible = self.named_queries.len();
@@ -252,11 +257,16 @@ impl Compiler<'_> {
             *first = Column::new(&first.name, overall);
         }
         self.outlines.cast(&step, &casts);
-        let recursion = Recursion { seed, step: Branch { select: step, casts }, all: union.all, working };
+        let outer = self.outer_references(first_reference, working);
+        let recursion = Recursion { seed, step: Branch { select: step, casts }, all: union.all, working, outer };
         let first = self.allocate(columns.len());
         let (source, row) = (Source::Recursive(Box::new(recursion)), first..first + columns.len());
         Ok(Some((
-            Select { outline: self.outlines.all_of(&source, row.clone()), ..Select::all_of(source, row) },
+            Select {
+                outline: self.outlines.all_of(&source, row.clone()),
+                first_slot: working,
+                ..Select::all_of(source, row)
+            },
             columns,
         )))
     }

@@ -8,7 +8,6 @@ use tidemark_value::{CastContext, Type};
 
 use super::arbiter::arbiters;
 use super::scope::{Relation, Scope};
-use super::seek::plan_write;
 use super::{Compiler, Typed};
 use crate::Column;
 use crate::catalog::{Check, Identity, Privilege, RowRule, Table, TableColumn, VERSION, split_name};
@@ -189,8 +188,7 @@ impl Compiler<'_> {
             self.require(Privilege::Select, &table);
         }
         let outline = self.outlines.plain_change(&scan, change.filter.clone(), mark);
-        let (scan, filter) = plan_write(scan, change.filter, &mut self.copies);
-        self.count_copies()?;
+        let (scan, filter) = self.plan_write(scan, change.filter)?;
         self.finish_write(
             table,
             returning(relation),
@@ -214,8 +212,7 @@ impl Compiler<'_> {
             self.require(Privilege::Select, &table);
         }
         let outline = self.outlines.plain_change(&scan, filter.clone(), mark);
-        let (scan, filter) = plan_write(scan, filter, &mut self.copies);
-        self.count_copies()?;
+        let (scan, filter) = self.plan_write(scan, filter)?;
         self.finish_write(table, returning(relation), WriteKind::Delete(scan, filter), outline, &written.target)
     }
 

@@ -83,7 +83,7 @@ pub fn create(written: &CreateFunction, checks_body: bool, catalog: &mut Catalog
         }
     }
     if checks_body && written.checks_body {
-        compile_function(&function, catalog.access, &mut vec![])?;
+        compile_function(&function, Default::default(), catalog.access, &mut vec![])?;
     }
     Ok(())
 }

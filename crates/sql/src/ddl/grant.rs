@@ -115,7 +115,9 @@ pub fn note_write_grants(catalog: &mut Catalog) -> Result {
 
 /// False for one that plainly only reads, and is `VOLATILE` because that is the default. What it calls, or lacks, may change later.
 fn may_have_effects(function: &Function, catalog: &mut Catalog) -> Result<bool> {
-    let Ok(routine) = Error::apart(compile_function(function, catalog.access, &mut vec![]))? else { return Ok(true) };
+    let Ok(routine) = Error::apart(compile_function(function, Default::default(), catalog.access, &mut vec![]))? else {
+        return Ok(true);
+    };
     let Unit { writes, draws, locks_rows, calls_advisory_locks, signals, has_failing_step, callees, .. } = routine.unit;
     Ok(writes || draws || locks_rows || calls_advisory_locks || signals || has_failing_step || !callees.is_empty())
 }

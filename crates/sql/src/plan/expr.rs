@@ -132,9 +132,19 @@ pub struct Subquery {
     pub casts: Vec<(usize, Cast)>,
     /// The columns of enclosing queries that it reads.
     pub outer: Vec<Slot>,
+    /// How its plan uses those, and the statement's parameters.
+    pub uses: Vec<Use>,
     pub volatile: bool,
     /// Set if it runs once for its whole statement: this slot says whether it has, and the next holds its value.
     pub memo: Option<Slot>,
+}
+
+/// One reading of a slot.
+#[derive(Clone)]
+pub struct Use {
+    pub slot: Slot,
+    /// Set if all that matters is whether the value compares in this way with that expression.
+    pub compared: Option<(Comparison, Expr)>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -169,6 +179,25 @@ impl Expr {
             Self::Slice(three) => &three[..],
             Self::Builtin(builtin) => &builtin.arguments,
             Self::Intrinsic(intrinsic) => &intrinsic.arguments,
+            Self::And(many) | Self::Or(many) | Self::Case(many) | Self::Coalesce(many) | Self::Array(many) => many,
+            Self::Extreme(_, many)
+            | Self::RowMember(many)
+            | Self::System(_, many)
+            | Self::Call { arguments: many, .. } => many,
+        }
+    }
+
+    pub fn children_mut(&mut self) -> &mut [Expr] {
+        match self {
+            Self::Constant(_) | Self::Slot(_) | Self::Subquery(_) | Self::Fail(_) => &mut [],
+            Self::Not(one) | Self::Statement(one) | Self::Cast(_, one) | Self::Fit(_, _, one) => {
+                std::slice::from_mut(one)
+            }
+            Self::Compare(_, two) | Self::Same(two) | Self::Let(_, two) | Self::Element(two) => &mut two[..],
+            Self::Member { operands, .. } | Self::Quantified { operands, .. } => &mut operands[..],
+            Self::Slice(three) => &mut three[..],
+            Self::Builtin(builtin) => &mut builtin.arguments,
+            Self::Intrinsic(intrinsic) => &mut intrinsic.arguments,
             Self::And(many) | Self::Or(many) | Self::Case(many) | Self::Coalesce(many) | Self::Array(many) => many,
             Self::Extreme(_, many)
             | Self::RowMember(many)
@@ -245,10 +274,16 @@ impl Expr {
 
     /// Its value, if constants decide that without any function. What it leaves out would never be evaluated.
     pub fn known_value(&self) -> Option<Value> {
-        let both = |[left, right]: &[Self; 2]| Some((left.known_value()?, right.known_value()?));
+        self.value_given(&|_| None)
+    }
+
+    /// The same, if some `slots` are known too.
+    pub fn value_given(&self, slots: &dyn Fn(Slot) -> Option<Value>) -> Option<Value> {
+        let both = |[left, right]: &[Self; 2]| Some((left.value_given(slots)?, right.value_given(slots)?));
         Some(match self {
             Self::Constant(value) => value.clone(),
-            Self::Not(operand) => operand.known_value()?.as_bool().map(|truth| !truth).into(),
+            Self::Slot(slot) => slots(*slot)?,
+            Self::Not(operand) => operand.value_given(slots)?.as_bool().map(|truth| !truth).into(),
             Self::Same(operands) => both(operands).map(|(left, right)| left == right)?.into(),
             Self::Compare(comparison, operands) => {
                 let (left, right) = both(operands)?;
@@ -263,7 +298,7 @@ impl Expr {
                 let decisive = matches!(self, Self::Or(_));
                 let mut result = Some(!decisive);
                 for operand in operands {
-                    match operand.known_value()?.as_bool() {
+                    match operand.value_given(slots)?.as_bool() {
                         Some(truth) if truth == decisive => return Some(decisive.into()),
                         Some(_) => {}
                         None => result = None,
@@ -272,19 +307,19 @@ impl Expr {
                 result.into()
             }
             Self::Coalesce(operands) => {
-                let mut values = operands.iter().map(Self::known_value);
+                let mut values = operands.iter().map(|operand| operand.value_given(slots));
                 values.find(|value| !matches!(value, Some(Value::Null))).unwrap_or(Some(Value::Null))?
             }
             Self::Extreme(wins, operands) => operands.iter().try_fold(Value::Null, |best, operand| {
-                let value = operand.known_value()?;
+                let value = operand.value_given(slots)?;
                 Some(if best.is_null() || !value.is_null() && value.cmp(&best) == *wins { value } else { best })
             })?,
             Self::Case(parts) => {
                 let mut rest = &parts[..];
-                while rest.len() > 1 && rest[0].known_value()?.as_bool() != Some(true) {
+                while rest.len() > 1 && rest[0].value_given(slots)?.as_bool() != Some(true) {
                     rest = &rest[2..];
                 }
-                rest.get(1).unwrap_or(&rest[0]).known_value()?
+                rest.get(1).unwrap_or(&rest[0]).value_given(slots)?
             }
             _ => return None,
         })

@@ -10,6 +10,7 @@ mod reach;
 mod reference;
 mod routine;
 mod table_uses;
+mod unplanned;
 mod window;
 mod write;
 
@@ -17,21 +18,23 @@ use std::sync::Arc;
 
 use tidemark_value::ChangedSettings;
 
-pub use expr::{Builtin, Comparison, Expr, Intrinsic, Operation, Subquery, SubqueryKind};
+pub use expr::{Builtin, Comparison, Expr, Intrinsic, Operation, Subquery, SubqueryKind, Use};
 pub use query::{
-    AggregateCall, Bound, Branch, Choice, Combination, Expansion, FullJoin, Generator, Grouping, Hashing, Input,
-    LateOutputs, Locks, Lookup, Needs, Probe, Recursion, Scan, Select, SetCall, SortKey, Source, Stored,
+    AggregateCall, Bound, Branch, Choice, Combination, Expansion, FullJoin, Generator, Grouping, Hashing, Input, Kept,
+    LateOutputs, Locks, Needs, Probe, Recursion, Scan, Select, SetCall, SortKey, Source, Stored,
 };
 pub use reach::{KeyTest, Match, Reach, RowTest, Test};
 pub use reference::{Reference, References};
 pub use routine::{Head, Raise, Routine, Rows, RowsAllowed, Step, Target};
 pub use table_uses::TableUses;
+pub use unplanned::{Joined, Part, Sources};
 pub use window::{WindowCall, WindowFunction, WindowPass, Windows};
 pub use write::{Arbiters, Change, Conflict, Insert, JoinedWrite, Write, WriteKind};
 
 use crate::catalog::Dependency;
 use crate::error::{Checked, SqlError, unsupported};
 use crate::role::{Requirement, RoleStatement};
+use crate::sampling::{Guesses, Wear};
 use crate::setting::{LOGIN_TIME_ZONE, changed, needs_utc};
 use crate::syntax::schema_tree::Schema;
 use crate::syntax::tree::Name;
@@ -52,6 +55,9 @@ pub struct Plan {
     pub dependencies: crate::catalog::Dependencies,
     /// Those of the statement itself. Each function has its own.
     pub requirements: Vec<Requirement>,
+    pub guesses: Guesses,
+    /// Of the samples that it and its functions were planned from.
+    pub wear: Vec<Arc<Wear>>,
     /// Roughly the memory that it keeps alive.
     pub bytes: usize,
 }
@@ -152,6 +158,9 @@ pub struct Unit {
     /// Whether it calls `nextval`, and the sequences that it names.
     pub draws: bool,
     pub sequences: Vec<String>,
+    /// See [`crate::sampling::Oracle::finish`].
+    pub guesses: Vec<u8>,
+    pub wear: Vec<Arc<Wear>>,
     pub bytes: usize,
 }
 

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use tidemark_base::{Direction, Summary, TableId};
 use tidemark_value::{Aggregate, Cast, Function};
 
-use super::{Comparison, Data, Expr, Reach, Slot, Windows};
+use super::{Comparison, Data, Expr, Reach, Slot, Sources, Windows};
 use crate::catalog::{Index, Sequence, Table};
 use crate::syntax::tree::SetOperator;
 use crate::system::SystemTable;
@@ -19,6 +19,8 @@ pub struct Select {
     pub source: Source,
     /// Where the source puts its row, unless it is a join.
     pub row: Range<Slot>,
+    /// The slots below this keep their values while it runs: parameters, variables, and the rows of the queries around it.
+    pub first_slot: Slot,
     /// The part of `WHERE` that reads no row. Unless it holds, the source is not run. A table's scan has its own.
     pub guard: Option<Box<Expr>>,
     /// What is left of `WHERE` once the source has done its part.
@@ -40,6 +42,8 @@ pub struct Select {
     pub distinct_on: Vec<usize>,
     /// Empty if the source's order will do.
     pub sort: Vec<SortKey>,
+    /// By how many of those keys, if not by all, each range of the source is in order already.
+    pub presorted: usize,
     pub direction: Direction,
     /// Whether the first rows of the result are among the first rows of the source, so that a limit can stop it.
     pub stops_early: bool,
@@ -59,6 +63,7 @@ impl Select {
             outputs: row.clone().map(Expr::Slot).collect(),
             width: row.len(),
             source,
+            first_slot: row.start,
             row,
             guard: None,
             filter: None,
@@ -71,6 +76,7 @@ impl Select {
             distinct: false,
             distinct_on: vec![],
             sort: vec![],
+            presorted: 0,
             direction: Direction::Forward,
             stops_early: true,
             limit: None,
@@ -79,6 +85,19 @@ impl Select {
             outline: 0,
             reaches: vec![],
         }
+    }
+
+    /// All its own, which leaves out those of its source.
+    pub fn exprs(&self) -> impl Iterator<Item = &Expr> {
+        let (grouping, expansion) = (self.grouping.iter(), self.expansion.iter());
+        let sets = grouping.clone().flat_map(|it| &it.sets).chain(expansion.clone().flat_map(|it| &it.sets));
+        let calls = grouping.clone().flat_map(|it| &it.aggregates);
+        (self.outputs.iter().chain(&self.filter).chain(self.guard.as_deref()).chain(&self.limit).chain(&self.offset))
+            .chain(self.late.iter().flat_map(|late| &late.outputs).map(|(_, output)| output))
+            .chain(grouping.flat_map(|it| it.keys.iter().map(|(key, _)| key).chain(&it.having)))
+            .chain(calls.flat_map(|call| call.arguments.iter().chain(&call.filter)))
+            .chain(sets.flatten().flat_map(|call| &call.arguments))
+            .chain(expansion.flat_map(|it| &it.windows).flat_map(|windows| &windows.inputs))
     }
 }
 
@@ -138,10 +157,10 @@ pub enum Source {
     FullJoin(Box<FullJoin>),
     Combination(Box<Combination>),
     Stored(Arc<Stored>),
-    Lookup(Box<Lookup>),
     Recursive(Box<Recursion>),
     /// Inside a [`Recursion`]'s step, the rows of the round before, which are in this slot.
     Working(Slot),
+    Unplanned(Box<Sources>),
 }
 
 /// The right side is read once into a hash table, and its rows that nothing has matched come last.
@@ -153,17 +172,6 @@ pub struct FullJoin {
     pub hashing: Hashing,
 }
 
-/// A source that cannot be sought in, and that a correlated subquery reads again for each outer row. Once it has been read
-/// twice, its rows are kept in the order of the keys for the rest of the statement.
-#[derive(Clone)]
-pub struct Lookup {
-    pub source: Source,
-    /// NULL at first, true after one reading, and then the rows. False if those could not be kept.
-    pub memo: Slot,
-    /// Pairs that must be equal: on the source's row, and on others. They are also still in the filter.
-    pub keys: Vec<[Expr; 2]>,
-}
-
 /// A named query or write that runs once, however often it is read.
 #[derive(Clone)]
 pub struct Stored {
@@ -173,6 +181,8 @@ pub struct Stored {
     pub statement: Data,
     /// If it locks rows: how many columns it has. Those that it keeps beyond them end in the keys of its [`Locks`].
     pub locking_width: Option<usize>,
+    /// The columns of enclosing queries that it reads.
+    pub outer: Vec<Slot>,
 }
 
 /// `seed UNION [ALL] step`, in which the step runs again until it gives no new row.
@@ -182,6 +192,8 @@ pub struct Recursion {
     pub step: Branch,
     pub all: bool,
     pub working: Slot,
+    /// As [`Stored::outer`].
+    pub outer: Vec<Slot>,
 }
 
 #[derive(Clone)]
@@ -204,7 +216,7 @@ pub struct Input {
     pub source: Source,
     /// Where the source puts its row, unless it is a join.
     pub row: Range<Slot>,
-    /// All the slots that it fills.
+    /// The slots that it fills, as far as they are read afterwards.
     pub columns: Vec<Slot>,
     /// One of those, which is NULL only where an outer join has found no row. A table needs none, as it has `_version`.
     pub presence: Option<Slot>,
@@ -212,6 +224,7 @@ pub struct Input {
     pub guard: Option<Expr>,
     /// Tested as the source is read.
     pub filter: Option<Expr>,
+    pub direction: Direction,
     /// Without it, the source is read anew for each combination.
     pub hashing: Option<Hashing>,
     /// Whether a combination that matches no row goes on with NULLs.
@@ -230,6 +243,16 @@ pub struct Hashing {
     pub keys: Vec<[Expr; 2]>,
     /// The rest of what a match must satisfy.
     pub rest: Option<Expr>,
+    pub kept: Option<Kept>,
+}
+
+/// Keeps a hash table for the rest of the statement, in a query that runs again and again.
+#[derive(Clone, Copy)]
+pub struct Kept {
+    /// NULL at first, then the number of searches so far, and true once there is a table. False if there cannot be one.
+    pub memo: Slot,
+    /// So many searches read the source instead, since there may be no more.
+    pub after_runs: u32,
 }
 
 #[derive(Clone)]
@@ -279,10 +302,14 @@ pub struct Scan {
     pub guard: Option<Expr>,
     /// It reads every key that any of these covers, once.
     pub probes: Vec<Probe>,
+    /// If there are any, it reads only the rows that one of these finds. Each stands for an arm of an `OR`.
+    pub arms: Vec<Scan>,
     /// Rules out owners, when a probe names none. It reads no column but the owner.
     pub owner_filter: Option<Expr>,
     /// Whether a limit applies to each range rather than to all, because only within one are the rows in order.
     pub limits_each_range: bool,
+    /// Whether the entries of its index have all that is needed, so that the rows are not read.
+    pub is_covered: bool,
     pub decodes_key: bool,
     /// Which of the table's stored columns are needed.
     pub decodes: Vec<bool>,
@@ -312,6 +339,17 @@ impl Scan {
         self.index().map_or(&self.table.key, |index| &index.key)
     }
 
+    /// How many of those leave at most one row, unless one is NULL.
+    pub fn unique_width(&self) -> usize {
+        self.index().filter(|index| index.is_unique()).map_or(self.key().len(), |index| index.width)
+    }
+
+    /// All that it evaluates to find its keys.
+    pub fn exprs(&self) -> Vec<&Expr> {
+        let own = self.guard.iter().chain(&self.owner_filter).chain(&self.expected_version);
+        own.chain(self.probes.iter().flat_map(Probe::exprs)).chain(self.arms.iter().flat_map(Self::exprs)).collect()
+    }
+
     /// The owner and the other key columns, if it can match only the one key that they give.
     #[inline]
     pub fn whole_key(&self) -> Option<(&Expr, &[Choice])> {
@@ -339,8 +377,26 @@ pub struct Probe {
     pub owner: Option<Choice>,
     /// For the key columns after the owner, as far as they are known.
     pub columns: Vec<Choice>,
+    /// A bit for each of the first of those in which a NULL finds the NULLs, as in `IS NULL`.
+    pub nulls: u32,
     /// On the next key column.
     pub bounds: Vec<Bound>,
+}
+
+impl Probe {
+    /// Every key of these owners.
+    pub fn whole(owner: Option<Choice>) -> Self {
+        Self { guard: None, owner, columns: vec![], nulls: 0, bounds: vec![] }
+    }
+
+    pub fn takes_null(&self, column: usize) -> bool {
+        column < u32::BITS as usize && self.nulls & 1 << column != 0
+    }
+
+    pub fn exprs(&self) -> impl Iterator<Item = &Expr> {
+        let choices = self.owner.iter().chain(&self.columns).map(|(Choice::One(it) | Choice::AnyOf(it))| it);
+        choices.chain(self.bounds.iter().map(Bound::expr)).chain(&self.guard)
+    }
 }
 
 #[derive(Clone)]
@@ -352,9 +408,24 @@ pub enum Choice {
 
 #[derive(Clone)]
 pub enum Bound {
+    /// `NotEqual` rules out only the NULLs.
     Compare(Comparison, Expr),
+    /// The same for a column of dates or local times, and a moment of another type. The keys at the bound are left to the filter.
+    Near(Comparison, Expr),
     /// A `LIKE` pattern, of which only the text before the first wildcard is used.
     Like(Expr),
+}
+
+impl Bound {
+    pub fn expr(&self) -> &Expr {
+        let (Self::Compare(_, expr) | Self::Near(_, expr) | Self::Like(expr)) = self;
+        expr
+    }
+
+    /// What every text begins with that is like `pattern`.
+    pub fn literal_prefix(pattern: &str) -> &str {
+        pattern.split(['%', '_', '\\']).next().unwrap_or_default()
+    }
 }
 
 #[derive(Clone)]

@@ -15,13 +15,14 @@ pub struct TableUses {
 }
 
 impl TableUses {
-    /// Notes the tables that `source` scans. Its subqueries are noted as they are compiled.
+    /// Notes the tables that `source` scans. The subqueries in its expressions are noted as they are compiled.
     pub fn note_reads(&mut self, source: &Source) {
         let mut sources = vec![source];
         while let Some(source) = sources.pop() {
             match source {
                 Source::Table(scan) => drop(self.reads.insert((scan.table.id.layout, owner_slot(scan)))),
-                Source::Lookup(lookup) => sources.push(&lookup.source),
+                Source::Select(select) => sources.push(&select.source),
+                Source::Combination(both) => sources.extend(both.branches.iter().map(|it| &it.select.source)),
                 Source::Join(inputs) => sources.extend(inputs.iter().map(|input| &input.source)),
                 Source::FullJoin(join) => sources.extend(join.sides.iter().flatten().map(|input| &input.source)),
                 _ => {}

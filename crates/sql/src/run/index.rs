@@ -177,9 +177,9 @@ impl<'run> Machine<'run> {
         wanted: u64,
         visit: VisitKey<'_, 'run>,
     ) -> Result<u64> {
-        let mut visited = 0;
+        let mut visited = 0u64;
         for (_, key) in entries {
-            visited += self.read_key(reading, None, key, visit)?;
+            visited = self.read_key(reading, None, key, visit)?.saturating_add(visited);
             if visited >= wanted {
                 break;
             }

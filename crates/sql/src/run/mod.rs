@@ -7,7 +7,7 @@
 //! One [`Machine`] has a part in each module. Rows are pushed from a source into slots, and on to a callback:
 //!
 //! - `reach` first settles whose rows each table stands for, or refuses the statement.
-//! - Sources: `scan` reads the keys that `seek` works out, or goes through an `index`; `join`, `combination`, `with`, `lookup`,
+//! - Sources: `scan` reads the keys that `seek` works out, or goes through an `index`; `join` with `hashed`, `combination`, `with`,
 //!   `generator`, `views` and `system` make the other rows.
 //! - Queries: `select` filters, sorts and limits them, `group` aggregates them, and `expansion` adds sets and `window` functions.
 //! - Writes: `write` and `joined_write`, with `constraints`, `references` and `index_upkeep`.
@@ -25,13 +25,13 @@ mod expr;
 mod feed;
 mod generator;
 mod group;
+mod hashed;
 mod index;
 mod index_upkeep;
 mod intrinsic;
 mod join;
 mod joined_write;
 mod locked_rows;
-mod lookup;
 mod memory;
 mod reach;
 mod references;
@@ -49,6 +49,7 @@ mod with;
 mod write;
 
 use std::cell::Cell;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use tidemark_base::{Access, Scope, Stop};
@@ -90,6 +91,9 @@ const BYTES_PER_EIGHTH: usize = 8;
 const NANOSECONDS_PER_EIGHTH: usize = 12;
 /// Work is reported to [`Access`] in batches of this much, which is about 12 microseconds.
 const OWED_EIGHTHS_MAX: usize = 1024;
+/// For [`crate::sampling::Wear`]: what any run costs, and what the store does for each unit of a machine's own work.
+const RUN_UNITS: u64 = 50;
+const ROW_UNITS_PER_UNIT: u64 = 4;
 const ERROR_NOTICES_BYTES_MAX: usize = 64 << 10;
 
 struct Machine<'run> {
@@ -121,6 +125,10 @@ struct Machine<'run> {
     call_depth: usize,
     /// Time spent that `access` has not yet been told of.
     owed: usize,
+    /// All the time that it has been told of, in units.
+    spent: u64,
+    /// The hash tables that are [kept](crate::plan::Kept), by the places of their memos among the slots.
+    kept: BTreeMap<usize, hashed::Hashed<'run>>,
     memory: &'run Cell<usize>,
     large_values: LargeValues,
     /// For encoding keys and rows. Whoever uses it must not evaluate anything meanwhile.
@@ -150,7 +158,7 @@ pub fn run(
     plan: &Plan,
     engine: &Engine,
     parameter_sets: impl IntoIterator<Item = impl AsRef<[Value]>>,
-    Caller { rows_max, call_number, draws, grantee, level }: Caller,
+    Caller { rows_max, call_number, draws, grantee, level, .. }: Caller,
     context: &mut Context,
     access: &mut dyn Access,
 ) -> Result<Answer> {
@@ -200,6 +208,9 @@ pub fn run(
     if ran.is_ok() && !machine.key_changes.notes.is_empty() {
         ran = stack::with_stack(|| machine.enforce_references(0));
     }
+    plan.wear
+        .iter()
+        .for_each(|wear| wear.add(RUN_UNITS + ROW_UNITS_PER_UNIT * (machine.spent + machine.owed as u64 / 8)));
     if let Err(Error::Sql(error)) = &mut ran
         && machine.rows_left == Some(0)
         && !result.rows.is_empty()
@@ -265,6 +276,8 @@ fn bare_plan(frame_slots: usize) -> Plan {
         routines: vec![],
         dependencies: Default::default(),
         requirements: vec![],
+        guesses: Default::default(),
+        wear: vec![],
         bytes: 0,
     }
 }
@@ -302,6 +315,8 @@ impl<'run> Machine<'run> {
             links: &plan.links,
             call_depth: 0,
             owed: 0,
+            spent: 0,
+            kept: BTreeMap::new(),
             memory,
             large_values: LargeValues::default(),
             scratch: Vec::with_capacity(128),
@@ -506,6 +521,7 @@ impl<'run> Machine<'run> {
         self.owed += work::take() / NANOSECONDS_PER_EIGHTH;
         self.context.advance_clock((self.owed * NANOSECONDS_PER_EIGHTH) as u64);
         let units = std::mem::take(&mut self.owed) / 8;
+        self.spent += units as u64;
         self.access.spend(u32::try_from(units).unwrap_or(u32::MAX))
     }
 }

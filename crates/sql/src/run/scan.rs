@@ -1,11 +1,12 @@
 //! Reads a table's rows into slots: a `get` for each whole key, and pages of a `scan` for each range.
 
 use bytes::Bytes;
-use tidemark_base::{Detail, Direction, Row, Span, Stop, Summary};
+use tidemark_base::{Detail, Direction, Fragment, Row, Span, Stop, Summary};
 
-use super::seek::Pieces;
+use super::seek::{Key, Pieces};
 use super::{BYTES_PER_EIGHTH, Held, Machine};
 use crate::RowVersion;
+use crate::catalog::decode_key;
 use crate::error::{Error, Result};
 use crate::plan::{Expr, Needs, Scan};
 
@@ -141,7 +142,7 @@ impl<'run> Machine<'run> {
         wanted: u64,
         visit: VisitKey<'_, 'run>,
     ) -> Result<u64> {
-        let (mut visited, mut read) = (0, 0);
+        let (mut visited, mut read) = (0u64, 0);
         let mut rest = Some(span).filter(|span| !span.is_empty());
         while let Some(span) = rest.filter(|_| visited < wanted) {
             // Asking only for the rows still wanted never reads too far, but is slow if the filter passes few. So
@@ -155,10 +156,12 @@ impl<'run> Machine<'run> {
             let mut held = Held::new(self.memory);
             held.add(page.rows.iter().map(|(key, row)| key.len() + row.value.len()).sum())?;
             for (key, row) in &page.rows {
-                visited += match reading.scan.index {
+                let count = match reading.scan.index {
                     None => self.offer(reading, key, row, visit)?,
-                    Some(_) => self.read_key(reading, None, &reading.scan.table.indexed_row(key, &row.value), visit)?,
+                    Some(_) if reading.scan.is_covered => self.offer_entry(reading, key, &row.value, visit)?,
+                    Some(_) => self.read_key(reading, None, &indexed_row(reading.scan, key, &row.value), visit)?,
                 };
+                visited = count.saturating_add(visited);
                 if visited >= wanted {
                     return Ok(visited);
                 }
@@ -166,6 +169,16 @@ impl<'run> Machine<'run> {
             rest = page.rest;
         }
         Ok(visited)
+    }
+
+    /// The same as [`Self::offer`], with only the columns that an entry of the scan's index has.
+    fn offer_entry(&mut self, reading: &Reading, key: &[u8], value: &[u8], visit: VisitKey<'_, 'run>) -> Result<u64> {
+        let scan = reading.scan;
+        self.spend(4 + key.len() / BYTES_PER_EIGHTH)?;
+        if scan.decodes_key {
+            decode_key(scan.key(), key, self.access.placement(), &mut self.slots[self.frame + scan.row..])?;
+        }
+        if self.passes(reading.filter)? { visit(self, &indexed_row(scan, key, value)) } else { Ok(0) }
     }
 
     /// Visits a row if it passes the filter.
@@ -196,6 +209,13 @@ impl Reading<'_> {
     pub fn writes_named_owners(&self) -> bool {
         self.writing && self.scan.probes.iter().all(|probe| probe.owner.is_some())
     }
+}
+
+/// The key of the row that an entry of the scan's index stands for.
+fn indexed_row(scan: &Scan, entry_key: &[u8], entry_value: &[u8]) -> Key {
+    let mut key = Key::from_slice(&Fragment { table: scan.table.id, owner: Fragment::of(entry_key).owner }.prefix());
+    key.extend_from_slice(entry_value);
+    key
 }
 
 /// Why a read was refused, as the writer of those rows should hear it.

@@ -2,12 +2,14 @@
 
 use bytes::Bytes;
 use smallvec::SmallVec;
-use tidemark_base::{Fragment, OwnerId, Span};
-use tidemark_value::{Value, key};
+use tidemark_base::{Direction, Fragment, OwnerId, Span};
+use tidemark_value::{Timestamp, Type, Value, key};
 
-use super::{Held, Machine};
+use super::scan::Reading;
+use super::{ALL, Held, Machine};
 use crate::error::{Error, Result};
 use crate::plan::{Bound, Choice, Comparison, Expr, Probe, Scan};
+use crate::stack;
 
 pub type Key = SmallVec<[u8; 32]>;
 
@@ -49,7 +51,9 @@ impl Machine<'_> {
     }
 
     pub fn pieces(&mut self, scan: &Scan, pieces: &mut Pieces, held: &mut Held) -> Result {
-        for probe in &scan.probes {
+        let probes =
+            if !scan.arms.is_empty() && self.keys_by_arms(scan, pieces, held)? { &[][..] } else { &scan.probes };
+        for probe in probes {
             match self.probe(scan, probe, pieces, held) {
                 // An arm of an OR may have terms that keep every row from reaching the expression that failed. So the
                 // rows are read, and the condition, which is then still whole, fails if one does reach it.
@@ -59,7 +63,7 @@ impl Machine<'_> {
                         Some(Ok(_)) => probe.owner.clone(),
                         Some(Err(Error::Sql(_))) | None => None,
                     };
-                    self.probe(scan, &Probe { guard: None, owner, columns: vec![], bounds: vec![] }, pieces, held)?;
+                    self.probe(scan, &Probe::whole(owner), pieces, held)?;
                 }
                 outcome => outcome?,
             }
@@ -71,6 +75,25 @@ impl Machine<'_> {
         let placement = self.access.placement();
         pieces.sort_by_key(|piece| placement.owner_name(Fragment::of(&piece.start).owner));
         Ok(())
+    }
+
+    /// Adds the key of each row that an arm finds. False if one fails: the condition then shows whether any row gets that far.
+    fn keys_by_arms(&mut self, scan: &Scan, pieces: &mut Pieces, held: &mut Held) -> Result<bool> {
+        for arm in &scan.arms {
+            let reading = Reading { scan: arm, filter: None, direction: Direction::Forward, writing: false };
+            let found = stack::with_stack(|| {
+                self.scan(&reading, ALL, &mut |_, key| {
+                    held.add(size_of::<Piece>() + key.len())?;
+                    pieces.push(Piece { start: Key::from_slice(key), end: None });
+                    Ok(1)
+                })
+            });
+            if Error::apart(found)?.is_err() {
+                pieces.clear();
+                return Ok(false);
+            }
+        }
+        Ok(true)
     }
 
     fn probe(&mut self, scan: &Scan, probe: &Probe, pieces: &mut Pieces, held: &mut Held) -> Result {
@@ -101,10 +124,10 @@ impl Machine<'_> {
         }
         self.spend(prefixes.len() * 4)?;
         held.add(prefixes.len() * size_of::<Piece>())?;
-        for choice in &probe.columns {
+        for (at, choice) in probe.columns.iter().enumerate() {
             let chosen = self.choice(choice)?;
             let shorter = std::mem::take(&mut prefixes);
-            for value in choices(choice, &chosen).iter().filter(|value| !value.is_null()) {
+            for value in choices(choice, &chosen).iter().filter(|value| !value.is_null() || probe.takes_null(at)) {
                 self.spend(1 + shorter.len() * 4)?;
                 let encoded = self.encoded(value);
                 for prefix in &shorter {
@@ -127,8 +150,7 @@ impl Machine<'_> {
         let mut ranges: SmallVec<[(Key, Key); 4]> =
             prefixes.iter().map(|start| (start.clone(), after(start))).collect();
         for bound in &probe.bounds {
-            let (Bound::Compare(_, expr) | Bound::Like(expr)) = bound;
-            let value = self.value(expr)?;
+            let value = self.value(bound.expr())?;
             if value.is_null() {
                 return Ok(());
             }
@@ -139,9 +161,18 @@ impl Machine<'_> {
                     key::encode(&value, &mut self.scratch);
                     *comparison
                 }
+                Bound::Near(comparison, _) => {
+                    let of = scan.table.columns[scan.key()[probe.columns.len() + 1]].of;
+                    let Some(floor) = floor_of(&value, of) else { continue };
+                    key::encode(&floor, &mut self.scratch);
+                    match comparison {
+                        Comparison::Greater => Comparison::GreaterOrEqual,
+                        Comparison::Less => Comparison::LessOrEqual,
+                        other => *other,
+                    }
+                }
                 Bound::Like(_) => {
-                    let literal = value.as_str().and_then(|pattern| pattern.split(['%', '_', '\\']).next());
-                    key::encode_text_prefix(literal.unwrap_or_default(), &mut self.scratch);
+                    key::encode_text_prefix(value.as_str().map_or("", Bound::literal_prefix), &mut self.scratch);
                     Comparison::Equal
                 }
             };
@@ -195,6 +226,18 @@ pub fn choices<'value>(choice: &Choice, value: &'value Value) -> &'value [Value]
         Choice::One(_) => std::slice::from_ref(value),
         Choice::AnyOf(_) => value.as_array().unwrap_or_default(),
     }
+}
+
+/// The latest date or local time that is not after a `moment`, unless that is infinite.
+fn floor_of(moment: &Value, of: Type) -> Option<Value> {
+    const DAY: i64 = 86_400_000_000;
+    let (Value::Timestamp(Timestamp(micros)) | Value::WallTime(Timestamp(micros))) = *moment else { return None };
+    let floor = if of == Type::Date {
+        Value::Date(Timestamp(micros.checked_sub(micros.rem_euclid(DAY))?))
+    } else {
+        Value::WallTime(Timestamp(micros))
+    };
+    (micros != i64::MAX && micros != i64::MIN).then_some(floor)
 }
 
 #[inline]

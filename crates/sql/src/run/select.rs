@@ -50,10 +50,7 @@ impl<'run> Machine<'run> {
 
     pub fn sort(&mut self, rows: &mut [Vec<Value>], keys: &[SortKey]) -> Result {
         self.pay_for_sort(rows.len(), rows.iter().flat_map(|row| keys.iter().map(|key| &row[key.index])))?;
-        rows.sort_by(|left, right| {
-            let mut orderings = keys.iter().map(|key| compare(&left[key.index], &right[key.index], key));
-            orderings.find(|ordering| ordering.is_ne()).unwrap_or(Ordering::Equal)
-        });
+        rows.sort_by(|left, right| compare_rows(left, right, keys));
         Ok(())
     }
 
@@ -109,23 +106,46 @@ impl<'run> Machine<'run> {
     fn sorted(&mut self, select: &Select, wanted: u64, sink: Sink<'_, 'run>) -> Result {
         let keep = usize::try_from(wanted).unwrap_or(usize::MAX);
         let (mut buffer, mut distinct, mut held) = (Buffer::new(self.memory), BTreeSet::new(), Held::new(self.memory));
-        self.project(select, wanted, &mut |machine, row| {
+        // The last of the rows that are wanted, as of the latest sort. No row that comes after it need be kept.
+        let mut last: Option<Vec<Value>> = None;
+        let mut take = |machine: &mut Self, row: &mut [Value]| {
+            if let Some(last) = &last {
+                let (presorted, others) = select.sort.split_at(select.presorted);
+                match compare_rows(row, last, presorted) {
+                    Ordering::Greater => return Ok(ALL),
+                    ordering if ordering.then_with(|| compare_rows(row, last, others)).is_ge() => return Ok(0),
+                    _ => {}
+                }
+            }
             if select.distinct && select.distinct_on.is_empty() {
                 machine.spend(16)?;
                 if distinct.contains(row) {
-                    return Ok(());
+                    return Ok(0);
                 }
                 held.add_row(row)?;
                 distinct.insert(row.to_vec());
             }
             buffer.push(row)?;
             // With a limit, memory stays in proportion to it.
-            if buffer.rows.len() / 2 > keep.max(512) && select.distinct_on.is_empty() {
+            let is_due = if last.is_none() { buffer.rows.len() >= keep } else { buffer.rows.len() / 2 >= keep.max(16) };
+            if is_due && select.distinct_on.is_empty() {
                 machine.sort(&mut buffer.rows, &select.sort)?;
                 buffer.truncate(keep)?;
+                last = buffer.rows.last().cloned();
             }
-            Ok(())
-        })?;
+            Ok(0)
+        };
+        if select.presorted > 0 {
+            // A row that is past `last` ends its range. The others count for nothing, so `wanted` only sizes the pages.
+            let mut row = Values::new();
+            self.followed_rows(select, select.direction, wanted.saturating_add(1), &mut |machine| {
+                row.clear();
+                machine.values(&select.outputs, &mut row)?;
+                take(machine, &mut row)
+            })?;
+        } else {
+            self.project(select, wanted, &mut |machine, row| take(machine, row).map(drop))?;
+        }
         self.sort(&mut buffer.rows, &select.sort)?;
         if !select.distinct_on.is_empty() {
             let keys = buffer.rows.iter().flat_map(|row| select.distinct_on.iter().map(|&at| &row[at]));
@@ -137,6 +157,18 @@ impl<'run> Machine<'run> {
 
     /// Visits the rows of the source that pass the filter: at least the first `wanted`.
     pub fn rows(&mut self, select: &Select, direction: Direction, wanted: u64, visit: Visit<'_, 'run>) -> Result {
+        self.followed_rows(select, direction, wanted, &mut |machine| visit(machine).map(|()| 1))
+    }
+
+    /// The same, but `visit` says how many of the rows wanted each accounts for.
+    #[inline]
+    fn followed_rows(
+        &mut self,
+        select: &Select,
+        direction: Direction,
+        wanted: u64,
+        visit: &mut impl FnMut(&mut Self) -> Result<u64>,
+    ) -> Result {
         let filter = select.filter.as_ref();
         match &select.source {
             _ if !self.passes(select.guard.as_deref())? => Ok(()),
@@ -145,20 +177,20 @@ impl<'run> Machine<'run> {
                     if select.for_update {
                         machine.access.note_for_update(key);
                     }
-                    visit(machine).map(|()| 1)
+                    visit(machine)
                 })
             }
-            Source::Nothing if self.passes(filter)? => visit(self),
+            Source::Nothing if self.passes(filter)? => visit(self).map(drop),
             Source::Nothing => Ok(()),
-            Source::Join(inputs) => self.join(inputs, wanted, visit),
+            Source::Join(inputs) => self.follow_join(inputs, wanted, &mut |machine, _| visit(machine)),
             Source::Select(inner) if filter.is_none() => {
                 let mut offer = |machine: &mut Self, row: &mut [Value]| {
                     machine.set_row(select.row.start, row);
-                    visit(machine)
+                    visit(machine).map(drop)
                 };
                 self.select(inner, wanted, &mut offer).map(drop)
             }
-            source => self.computed(source, &select.row, filter, wanted, &mut |machine, _| visit(machine).map(|()| 1)),
+            source => self.computed(source, &select.row, filter, wanted, &mut |machine, _| visit(machine)),
         }
     }
 
@@ -194,11 +226,6 @@ impl<'run> Machine<'run> {
             Source::Recursive(recursion) => {
                 self.while_wanted(&mut offer, |machine, sink| machine.recursion(recursion, sink))?
             }
-            Source::Lookup(lookup) => {
-                if !self.look_up_rows(lookup, slots, &mut offer)? {
-                    self.computed(&lookup.source, slots, filter, wanted, follow)?;
-                }
-            }
             Source::Stored(stored) => self.stored_rows(stored, &mut offer)?,
             Source::Working(slot) => self.rows_in_slot(*slot, &mut offer)?,
             Source::Values(rows) => {
@@ -220,7 +247,9 @@ impl<'run> Machine<'run> {
                     offer(machine, row)
                 })?;
             }
-            Source::Nothing | Source::Table(_) | Source::Join(_) => unreachable!("the caller reads these"),
+            Source::Nothing | Source::Table(_) | Source::Join(_) | Source::Unplanned(_) => {
+                unreachable!("the caller reads these")
+            }
         }
         Ok(())
     }
@@ -246,6 +275,11 @@ impl<'run> Machine<'run> {
             outcome => outcome,
         }
     }
+}
+
+pub fn compare_rows(left: &[Value], right: &[Value], keys: &[SortKey]) -> Ordering {
+    let mut orderings = keys.iter().map(|key| compare(&left[key.index], &right[key.index], key));
+    orderings.find(|ordering| ordering.is_ne()).unwrap_or(Ordering::Equal)
 }
 
 pub fn compare(left: &Value, right: &Value, key: &SortKey) -> Ordering {

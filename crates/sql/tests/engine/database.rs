@@ -2,7 +2,7 @@
 
 use tidemark_base::{Access, Scope, Stop};
 use tidemark_sql::setting::SCOPE;
-use tidemark_sql::{Answer, Caller, Draws, Engine, Error, Validation, ValidationStep, split, unbuilt_indexes};
+use tidemark_sql::{Answer, Caller, Draws, Engine, Error, Guesses, Validation, ValidationStep, split, unbuilt_indexes};
 use tidemark_value::{Context, SqlError, Timestamp, Type, Value, sqlstate, wire};
 
 use crate::memory::{HOME, Memory};
@@ -15,6 +15,8 @@ pub struct Database {
     pub settings: Vec<(String, String)>,
     /// What a session would have fetched for the statements.
     pub draws: Option<Draws>,
+    /// Unless it is `None`, it is the next statement's [`Caller::guesses`].
+    pub guesses: Option<Option<Box<Guesses>>>,
     statements: i64,
 }
 
@@ -26,6 +28,7 @@ impl Database {
             scope: None,
             settings: vec![],
             draws: None,
+            guesses: None,
             statements: 0,
         };
         database.run(setup).unwrap();
@@ -121,7 +124,7 @@ impl Database {
         let scope = self.scope.unwrap_or(if is_migration { Scope::All } else { Scope::Held });
         let scope = (scope != Scope::All).then(|| (SCOPE.to_owned(), scope.as_str().to_owned()));
         context.session.settings = Some(Vec::from_iter(self.settings.iter().cloned().chain(scope)).into());
-        let caller = Caller { draws: self.draws.as_mut(), ..Caller::default() };
+        let caller = Caller { draws: self.draws.as_mut(), guesses: self.guesses.as_mut(), ..Caller::default() };
         self.engine.execute_portal(text, &types, &values, caller, &mut context, &mut self.memory)
     }
 
@@ -148,7 +151,7 @@ pub fn context() -> Context {
     context
 }
 
-fn brief(rows: &[Vec<Value>]) -> String {
+pub fn brief(rows: &[Vec<Value>]) -> String {
     let row = |row: &Vec<Value>| row.iter().map(Value::to_string).collect::<Vec<_>>().join(",");
     rows.iter().map(row).collect::<Vec<_>>().join(";")
 }

@@ -32,12 +32,12 @@ fn it_shows_seeks_scans_and_how_each_owner_is_held() {
 Limit
   ->  Sort
         ->  Join
-              ->  Seek on copied
+              ->  Scan on copied
+                    Reads: SGSIN (own)
+              ->  Hashed: Seek on copied
                     By: id (range)
                     Reads: NLRTM (lazy), USLAX (not held here)
-              ->  Hashed: Scan on copied
-                    Reads: SGSIN (own)
-              ->  For each row, left: Index Seek using by_n on private
+              ->  For each row, left: Index Only Seek using by_n on private
                     By: n
                     Reads: AE1 (group), SGSIN (own)",
     );

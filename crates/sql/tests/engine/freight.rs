@@ -22,7 +22,9 @@ fn ports() -> Database {
 fn a_slot_is_sold_once_until_it_is_cancelled() {
     let mut database = ports();
     let book = format!("SELECT book('SGSIN', $1, $2, $3, {CALLS});");
+    database.guesses = Some(None);
     assert_eq!(database.answer_with(&book, &["1", "5", "77", "2", "1"]), "booked");
+    assert_eq!(database.guesses.take(), Some(None), "a booking's plan rests on no statistics");
     assert_eq!(database.memory.rows_read, 8);
     assert_eq!(database.answer_with(&book, &["1", "5", "78", "2", "1"]), "slot taken");
     assert_eq!(database.answer_with(&book, &["4", "5", "78", "2", "1"]), "berth closed");

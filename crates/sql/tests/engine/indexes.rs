@@ -29,9 +29,9 @@ fn an_index_is_used_only_once_it_is_built() {
     database.run_at("NLRTM", "UPDATE copied SET n = -1000 - n WHERE port = 'NLRTM' AND id IN (1, 999)");
     assert_eq!(find(&mut database), ("1;999".to_owned(), 1000));
     database.build_indexes(2);
-    assert_eq!(find(&mut database), ("1;999".to_owned(), 5));
+    assert_eq!(find(&mut database), ("1;999".to_owned(), 3));
     let latest = database.answer("SELECT id FROM copied WHERE port = 'NLRTM' AND n < -5 ORDER BY n DESC LIMIT 2");
-    assert_eq!((latest.as_str(), database.memory.rows_read), ("6;7", 5));
+    assert_eq!((latest.as_str(), database.memory.rows_read), ("6;7", 3));
 }
 
 #[test]

@@ -188,13 +188,13 @@ fn memory_is_bounded() {
     let mut database = Database::new("");
     for query in [
         format!("SELECT big {rows}"),
-        format!("SELECT count(*) FROM (SELECT big {rows} ORDER BY i DESC) sorted"),
+        format!("SELECT count(big) FROM (SELECT big {rows} ORDER BY i DESC) sorted"),
         format!("SELECT count(*) {rows} GROUP BY i, big"),
         format!("SELECT array_agg(big) {rows}"),
         format!("SELECT ARRAY(SELECT big {rows})"),
-        format!("SELECT count(*) FROM (SELECT big, rank() OVER () {rows}) ranked"),
+        format!("SELECT count(big) FROM (SELECT big, rank() OVER () {rows}) ranked"),
         format!("WITH kept AS MATERIALIZED (SELECT big {rows}) SELECT count(*) FROM kept"),
-        format!("SELECT count(*) FROM (SELECT 1 AS j) s FULL JOIN (SELECT * {rows}) t ON i = j"),
+        format!("SELECT count(big) FROM (SELECT 1 AS j) s FULL JOIN (SELECT * {rows}) t ON i = j"),
         format!("SELECT (1, 'x') IN (SELECT i, big {rows})"),
         "WITH RECURSIVE t (x) AS (SELECT repeat('x', 1000000) UNION SELECT x || 'x' FROM t) SELECT count(*) FROM t"
             .to_owned(),

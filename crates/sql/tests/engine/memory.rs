@@ -31,6 +31,7 @@ pub struct Memory {
     /// The most memory that a statement has said that it holds.
     pub bytes_held: usize,
     pub last_summary: Option<Summary>,
+    pub hides_rows_from_peeks: bool,
     /// By the serial number of the table. If there are none, the site has one lane.
     pub lanes: BTreeMap<u32, LaneTerms>,
 }
@@ -71,6 +72,7 @@ impl Memory {
             time_left: u64::MAX,
             bytes_held: 0,
             last_summary: None,
+            hides_rows_from_peeks: false,
             lanes: BTreeMap::new(),
         }
     }
@@ -190,6 +192,13 @@ impl Access for Memory {
 
     fn peek(&mut self, key: &[u8]) -> Result<Option<Bytes>, Stop> {
         Ok(self.rows.get(key).map(|row| row.value.clone()))
+    }
+
+    fn peek_page(&mut self, span: &Span, direction: Direction, limit: usize) -> Result<Page<(Bytes, Bytes)>, Stop> {
+        let rows =
+            self.rows.range(span.start.clone()..span.end.clone()).map(|(key, row)| (key.clone(), row.value.clone()));
+        let rows = rows.filter(|_| !self.hides_rows_from_peeks);
+        Ok(if direction == Direction::Forward { first_page(rows, limit) } else { first_page(rows.rev(), limit) })
     }
 
     fn put(&mut self, key: Bytes, value: Bytes) -> Result<u64, Stop> {

@@ -45,7 +45,7 @@ fn the_engine_and_postgres_agree_on_random_statements() {
     assert_eq!(database.answer("SELECT DISTINCT state FROM tidemark.indexes"), "ready");
 }
 
-fn brief(message: &SimpleQueryMessage) -> Option<String> {
+pub fn brief(message: &SimpleQueryMessage) -> Option<String> {
     let SimpleQueryMessage::Row(row) = message else { return None };
     Some((0..row.len()).map(|index| row.get(index).unwrap_or("null")).collect::<Vec<_>>().join(","))
 }

@@ -28,8 +28,8 @@ fn pushing_a_condition_down_makes_it_no_deeper_than_the_stack_allows() {
         format!("SELECT count(*) FROM ({query}) s WHERE coalesce({}) = 1", list("c#", ", ", columns))
     };
     assert_eq!(wire.value(&through(9, 25)), "1");
-    check_refused(&mut wire, &through(45, 1600));
-    check_refused(&mut wire, &through(45, 200));
+    assert_eq!(wire.value(&through(45, 1600)), "1");
+    assert_eq!(wire.value(&through(45, 200)), "1");
 }
 
 #[test]
@@ -37,7 +37,10 @@ fn the_planners_copies_are_counted() {
     let (_cluster, mut wire) = start_patient();
     let large = format!("coalesce({})", list("free", ", ", 2000));
     let terms = list("a > #", " AND ", 2000);
-    check_refused(&mut wire, &format!("SELECT 1 FROM (SELECT random(), {large} a FROM stock) s WHERE {terms}"));
+    assert_eq!(
+        wire.value(&format!("SELECT count(*) FROM (SELECT random(), {large} a FROM stock) s WHERE {terms}")),
+        "0"
+    );
 
     let (owner, arms) = (format!("concat({})", list("now()", ", ", 2000)), list("id = #", " OR ", 2000));
     assert_eq!(wire.value(&format!("SELECT count(*) FROM stock WHERE owner = {owner} AND ({arms})")), "0");
@@ -66,10 +69,7 @@ fn a_row_of_a_copy_is_counted_as_it_is_converted() {
 fn the_values_that_aggregates_keep_are_counted() {
     let (_cluster, mut wire) = start_patient();
     let maxima = list("max(repeat('a', 490) || i || #)", ", ", 100);
-    check_refused(
-        &mut wire,
-        &format!("SELECT count(*) FROM (SELECT {maxima} FROM generate_series(1, 6000) i GROUP BY i) q"),
-    );
+    check_refused(&mut wire, &format!("SELECT {maxima} FROM generate_series(1, 6000) i GROUP BY i LIMIT 1"));
 }
 
 #[test]
@@ -171,8 +171,5 @@ fn an_error_comes_with_only_the_last_of_many_notices() {
 fn the_sets_of_distinct_aggregates_are_counted() {
     let (_cluster, mut wire) = start_patient();
     let counts = list("count(DISTINCT i + #)", ", ", 100);
-    check_refused(
-        &mut wire,
-        &format!("SELECT count(*) FROM (SELECT {counts} FROM generate_series(1, 6000) i GROUP BY i) q"),
-    );
+    check_refused(&mut wire, &format!("SELECT {counts} FROM generate_series(1, 6000) i GROUP BY i LIMIT 1"));
 }

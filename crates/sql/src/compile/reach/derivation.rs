@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use super::facts::{Facts, equated};
 use super::outline::{Kind, Leaf, Outline, add_subqueries, slots_read};
 use crate::compile::Compiler;
-use crate::compile::seek::plan_input;
+use crate::compile::seek::plan_lookup;
 use crate::error::Result;
 use crate::plan::{Choice, Comparison, Expr, KeyTest, Match, Reach, Scan, Slot, SubqueryKind, Test};
 use crate::stack;
@@ -179,7 +179,7 @@ impl Derivation<'_, '_> {
         let equal = |at: usize| Expr::Compare(Comparison::Equal, Box::new([columns[at], sought + at].map(Expr::Slot)));
         let (mut scan, mut filter) =
             (Scan::whole(target.table.clone(), target.row), Some(Expr::And(vec![equal(0), equal(1)])));
-        plan_input(&mut scan, &mut filter, &columns);
+        plan_lookup(&mut scan, &mut filter);
         self.copied_nodes += 16;
         Some(Test::Key(Box::new(KeyTest { ids, scan, filter, sought })))
     }

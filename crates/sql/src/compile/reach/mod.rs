@@ -13,7 +13,7 @@ mod witness;
 
 use std::collections::{BTreeMap, VecDeque};
 
-pub use outline::{Leaf, Outlines, QueryParts};
+pub use outline::{Outlines, QueryParts};
 
 use self::derivation::Derived;
 use self::facts::Facts;

@@ -10,11 +10,13 @@ use tidemark_value::{Cast, Type};
 use super::facts::equated;
 use crate::catalog::Table;
 use crate::compile::Compiler;
-use crate::compile::join_order::{Joined, Part, Sources};
-use crate::compile::narrowing::picks_rows;
+use crate::compile::outside::picks_rows;
 use crate::compile::scope::Scope;
 use crate::compile::terms::split_terms;
-use crate::plan::{Comparison, Conflict, Data, Expr, Insert, Scan, Select, Slot, Source, Subquery, Write, WriteKind};
+use crate::plan::{
+    Comparison, Conflict, Data, Expr, Insert, Joined, Part, Scan, Select, Slot, Source, Sources, Subquery, Write,
+    WriteKind,
+};
 use crate::syntax::tree;
 
 /// A query in `FROM` is copied once for each query around it. Beyond this, in one statement, its rows name no owners.
@@ -27,6 +29,7 @@ const NEVER_SETTLED: Slot = Slot::MAX;
 #[derive(Default)]
 pub struct Outlines {
     all: Vec<Outline>,
+    leaves: Vec<Rc<Leaf>>,
     /// The subqueries of the queries that are still being compiled.
     open: Vec<usize>,
     /// The tables' owner columns, and the columns of subqueries that are just those.
@@ -212,6 +215,12 @@ impl Outlines {
         })
     }
 
+    /// Returns its [`Joined::leaf`].
+    pub fn keep(&mut self, leaf: Rc<Leaf>) -> usize {
+        self.leaves.push(leaf);
+        self.leaves.len() - 1
+    }
+
     pub fn merged(&mut self, columns: &[Expr], row: Range<Slot>) -> Rc<Leaf> {
         for (slot, column) in row.clone().zip(columns) {
             if column.children().iter().all(|side| self.is_owner_column(side)) {
@@ -225,7 +234,7 @@ impl Outlines {
     pub fn query(&mut self, sources: &Sources, parts: QueryParts) -> usize {
         let QueryParts { written, scope, conditions: [filter, having, limit], .. } = parts;
         let is_total = parts.keys.is_empty() && (!scope.aggregates.is_empty() || having.is_some());
-        let mut from = Group::of(sources);
+        let mut from = Group::of(sources, &self.leaves);
         let mut mentions = Vec::from_iter(scope.aggregates.iter().flat_map(|call| terms(call.filter.clone())));
         from.terms.extend(terms(filter.clone()));
         if is_total { &mut mentions } else { &mut from.terms }.extend(terms(having.clone()));
@@ -265,7 +274,7 @@ impl Outlines {
 
     /// An `UPDATE` or a `DELETE` of the row with this `owner` column. The `marks` are from before and after its `FROM`.
     pub fn change(&mut self, sources: &Sources, filter: Option<Expr>, owner: Slot, marks: [usize; 2]) -> usize {
-        let mut from = Group::of(sources);
+        let mut from = Group::of(sources, &self.leaves);
         from.terms.extend(terms(filter));
         let query = self.write(from, vec![owner], marks[0]);
         self.all[query].subqueries[..marks[1] - marks[0]].iter_mut().for_each(|(_, place)| *place = Place::Anywhere);
@@ -399,15 +408,15 @@ impl Outline {
 }
 
 impl Group {
-    fn of(sources: &Sources) -> Self {
+    fn of(sources: &Sources, leaves: &[Rc<Leaf>]) -> Self {
         let member = |joined: &Joined| match (&joined.part, &joined.leaf) {
-            (Part::Group(sources), _) => Self::of(sources),
+            (Part::Group(sources), _) => Self::of(sources, leaves),
             (Part::Full(sides, on), _) => {
-                let sides = sides.each_ref().map(|(sources, slots)| (Self::of(sources), slots.clone()));
+                let sides = sides.each_ref().map(|(sources, slots)| (Self::of(sources, leaves), slots.clone()));
                 Self { members: vec![Member::Full(sides, terms(on.clone()))], terms: vec![] }
             }
             (Part::Source(_), leaf) => {
-                Self { members: leaf.iter().cloned().map(Member::Leaf).collect(), terms: vec![] }
+                Self { members: leaf.iter().map(|&at| Member::Leaf(leaves[at].clone())).collect(), terms: vec![] }
             }
         };
         let mut group = Self { members: vec![], terms: terms(Some(Expr::And(sources.conditions.clone()))) };

@@ -8,10 +8,9 @@ use std::collections::BTreeSet;
 use super::derivation::Derivation;
 use super::outline::{Leaf, slots_read};
 use crate::compile::Compiler;
-use crate::compile::join_order::{Joined, Part, Sources, plan_join};
 use crate::compile::terms::conjunction;
 use crate::error::Result;
-use crate::plan::{Choice, Expr, RowTest, Select, Slot, Source, Test};
+use crate::plan::{Choice, Expr, Joined, Part, RowTest, Select, Slot, Source, Sources, Test};
 
 const WITNESSES_MAX: usize = 16;
 
@@ -103,17 +102,14 @@ impl Derivation<'_, '_> {
         if slots.is_empty() {
             return Ok(test);
         }
-        let mut references = Vec::from_iter(slots.iter().copied().chain(filter.iter().flat_map(slots_read)));
         let mut sources = Sources::default();
         for leaf in &self.witnesses {
             let source = leaf.source.clone().expect("a witness has one");
             sources.list.push(Joined::new(Part::Source(source), leaf.row.clone(), leaf.reads.clone()));
-            references.extend(&leaf.reads);
             self.tables.extend(&leaf.tables);
             compiler.count_nodes(leaf.nodes)?;
         }
-        let inputs = plan_join(sources, conjunction(filter), &references, &mut compiler.copies);
-        compiler.count_copies()?;
+        let inputs = compiler.plan_bare_join(sources, conjunction(filter), &Vec::from_iter(slots.clone()))?;
         let rows = Select {
             outputs: slots.iter().copied().map(Expr::Slot).collect(),
             width: slots.len(),

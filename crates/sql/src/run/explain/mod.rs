@@ -61,7 +61,7 @@ impl Explainer<'_, '_, '_> {
         let windows = select.expansion.as_ref().and_then(|expansion| expansion.windows.as_ref());
         let stages = [
             (select.limit.is_some(), "Limit"),
-            (!select.sort.is_empty(), "Sort"),
+            (!select.sort.is_empty(), if select.presorted > 0 { "Incremental Sort" } else { "Sort" }),
             (select.distinct, "Distinct"),
             (select.expansion.as_ref().is_some_and(|expansion| !expansion.sets.is_empty()), "Sets"),
             (windows.is_some(), "Window"),
@@ -87,10 +87,7 @@ impl Explainer<'_, '_, '_> {
     /// `role` starts the title.
     fn source(&mut self, source: &Source, direction: Direction, filter: Option<&Expr>, role: &str) -> Result {
         let title = match source {
-            Source::Nothing => return self.exprs(filter),
-            Source::Lookup(lookup) => {
-                return self.source(&lookup.source, direction, filter, &format!("{role}Kept by key: "));
-            }
+            Source::Nothing | Source::Unplanned(_) => return self.exprs(filter),
             Source::Table(scan) => scan_title(scan, direction),
             Source::Select(_) => "Subquery".to_owned(),
             Source::Values(_) => "Values".to_owned(),
@@ -104,7 +101,7 @@ impl Explainer<'_, '_, '_> {
         };
         self.node(&format!("{role}{title}"), |this| {
             match source {
-                Source::Nothing | Source::Working(_) | Source::Lookup(_) => {}
+                Source::Nothing | Source::Working(_) | Source::Unplanned(_) => {}
                 Source::Table(scan) => this.scan(scan, filter)?,
                 Source::Select(select) => this.select(select)?,
                 Source::Values(rows) => this.exprs(rows.iter().flatten())?,
@@ -142,13 +139,14 @@ impl Explainer<'_, '_, '_> {
 
     fn input(&mut self, input: &Input, is_first: bool) -> Result {
         let role = match (&input.hashing, input.optional) {
+            (Some(hashing), false) if is_first && hashing.kept.is_some() => "Kept by key: ",
             _ if is_first => "",
             (None, false) => "For each row: ",
             (None, true) => "For each row, left: ",
             (Some(_), false) => "Hashed: ",
             (Some(_), true) => "Hashed, left: ",
         };
-        self.source(&input.source, Direction::Forward, input.filter.as_ref(), role)?;
+        self.source(&input.source, input.direction, input.filter.as_ref(), role)?;
         self.exprs(input.hashing.iter().flat_map(|hashing| hashing.keys.iter().flatten().chain(&hashing.rest)))?;
         self.exprs(input.guard.iter().chain(&input.after))
     }
@@ -160,6 +158,9 @@ impl Explainer<'_, '_, '_> {
             self.detail(format!("By: {columns}"))?;
         }
         self.reads(scan)?;
+        for arm in &scan.arms {
+            self.node(&scan_title(arm, Direction::Forward), |this| this.scan(arm, None))?;
+        }
         if filter.is_some() {
             self.detail("Filter: tests each row".to_owned())?;
         }
@@ -295,8 +296,10 @@ fn scan_title(scan: &Scan, direction: Direction) -> String {
     let seeks = scan.probes.iter().all(|probe| reach(probe) > 0 || scan.key().len() == 1);
     let verb = if seeks { "Seek" } else { "Scan" };
     let backward = if direction == Direction::Backward { " Backward" } else { "" };
+    let only = if scan.is_covered { "Only " } else { "" };
     match scan.index() {
-        Some(index) => format!("Index {verb}{backward} using {} on {}", index.name, scan.table.name),
+        None if !scan.arms.is_empty() => format!("Seek{backward} on {}, by the keys of", scan.table.name),
+        Some(index) => format!("Index {only}{verb}{backward} using {} on {}", index.name, scan.table.name),
         None => format!("{verb}{backward} on {}", scan.table.name),
     }
 }

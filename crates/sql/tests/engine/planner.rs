@@ -1,0 +1,103 @@
+//! Ordinary queries read about as many rows as they must, however they are written, and whatever the size of their tables.
+
+use crate::database::Database;
+
+const BOOKINGS: usize = 20_000;
+
+/// The index on `status` is the oldest, and nearly useless. `account` has none.
+fn bookings() -> Database {
+    Database::new(&format!(
+        "CREATE TABLE customers (id int PRIMARY KEY, name text NOT NULL, country text NOT NULL, account int NOT NULL);
+         CREATE TABLE bookings (id int PRIMARY KEY, customer_id int NOT NULL, account int NOT NULL, status text NOT NULL,
+             made int NOT NULL, day date, paid bool NOT NULL, teu int);
+         CREATE INDEX ON bookings (status); CREATE INDEX ON bookings (customer_id); CREATE INDEX ON bookings (made);
+         CREATE INDEX ON bookings (day); CREATE INDEX ON bookings (paid);
+         INSERT INTO customers SELECT i, 'c' || i, 'C' || i % 50, i + 7 FROM generate_series(1, 1000) i;
+         INSERT INTO bookings SELECT i, 1 + i * 79 % 997, 8 + i * 79 % 997, CASE WHEN i % 1000 = 0 THEN 'held' ELSE 'confirmed' END,
+             i / 2, CASE WHEN i % 2000 > 0 THEN date '2000-01-01' + i / 10 END, i % 500 > 0, i % 4 FROM generate_series(1, {BOOKINGS}) i;
+         CREATE VIEW named AS SELECT b.*, c.name FROM bookings b JOIN customers c ON c.id = b.customer_id;
+         CREATE VIEW totals AS SELECT customer_id, sum(teu) AS teu FROM bookings GROUP BY 1"
+    ))
+}
+
+#[test]
+fn ordinary_queries_read_few_rows() {
+    let (mut database, mut wide) = (bookings(), Vec::new());
+    for (rows_max, query) in [
+        (50, "SELECT * FROM bookings WHERE customer_id = 5 AND status = 'confirmed'"),
+        (50, "SELECT * FROM bookings WHERE status = 'confirmed' AND made BETWEEN 100 AND 110"),
+        (50, "UPDATE bookings SET teu = 1 WHERE status = 'confirmed' AND customer_id = 5"),
+        (80, "SELECT * FROM bookings WHERE id = 7 OR customer_id = 5"),
+        (30, "SELECT * FROM bookings WHERE day IS NULL"),
+        (90, "SELECT * FROM bookings WHERE NOT paid"),
+        (50, "SELECT * FROM bookings WHERE day >= timestamptz '2005-06-22 12:00Z'"),
+        (4, "SELECT min(day), max(day) FROM bookings"),
+        (210, "SELECT count(*) FROM bookings WHERE made < 100"),
+        (BOOKINGS, "SELECT sum(teu) FROM bookings WHERE status = 'confirmed'"),
+        (50, "SELECT * FROM bookings WHERE status = 'held' ORDER BY made DESC LIMIT 10"),
+        (30, "SELECT * FROM bookings WHERE status = 'confirmed' ORDER BY made DESC LIMIT 10"),
+        (50, "SELECT * FROM bookings ORDER BY made DESC, teu LIMIT 10"),
+        (20, "SELECT * FROM customers c JOIN bookings b ON c.id = b.customer_id ORDER BY b.id DESC LIMIT 10"),
+        (40, "SELECT * FROM named ORDER BY made DESC LIMIT 10"),
+        (20, "WITH w AS (SELECT * FROM bookings WHERE teu > 0) SELECT * FROM w ORDER BY id DESC LIMIT 10"),
+        (20, "SELECT * FROM (SELECT id FROM bookings UNION ALL SELECT id FROM customers) u ORDER BY id DESC LIMIT 10"),
+        (2, "SELECT * FROM (SELECT id FROM bookings UNION SELECT id FROM customers) u WHERE id = 3"),
+        (1050, "SELECT * FROM named WHERE name = 'c7'"),
+        (1100, "SELECT * FROM totals t JOIN customers c ON c.id = t.customer_id WHERE c.name = 'c7'"),
+        (50, "SELECT * FROM customers c LEFT JOIN totals t ON c.id = t.customer_id WHERE c.id = 7"),
+        (
+            50,
+            "SELECT * FROM (SELECT customer_id, rank() OVER (PARTITION BY customer_id ORDER BY teu) FROM bookings) r WHERE customer_id = 5",
+        ),
+        (4 * BOOKINGS, "SELECT * FROM customers c WHERE NOT EXISTS (SELECT FROM bookings WHERE account = c.account)"),
+        (
+            1100,
+            "SELECT * FROM bookings b WHERE EXISTS (SELECT FROM customers c WHERE c.id = b.customer_id AND name = 'c7')",
+        ),
+        (10, "SELECT * FROM customers WHERE id < 4 AND id IN (SELECT customer_id FROM bookings)"),
+    ] {
+        database.run(query).unwrap();
+        let rows_read = database.memory.rows_read;
+        if rows_read > rows_max {
+            wide.push(format!(
+                "{query} read {rows_read} rows:\n{}",
+                database.answer(&format!("EXPLAIN {query}")).replace(';', "\n")
+            ));
+        }
+    }
+    assert!(wide.is_empty(), "{}", wide.join("\n"));
+}
+
+#[test]
+fn a_cached_plan_follows_the_data() {
+    let mut database = Database::new(
+        "CREATE TABLE t (id int PRIMARY KEY, a int, b int); CREATE INDEX ON t (a); CREATE INDEX ON t (b);
+         INSERT INTO t SELECT i, i, 1 FROM generate_series(1, 5000) i;
+         CREATE FUNCTION matching() RETURNS bigint LANGUAGE sql AS 'SELECT count(*) FROM t WHERE a = 1 AND b = 1'",
+    );
+    for query in ["SELECT count(*) FROM t WHERE a = 1 AND b = 1", "SELECT matching()"] {
+        for _ in 0..2 {
+            database.run("UPDATE t SET a = b, b = a").unwrap();
+            let rows_read = |_: &usize| database.answer(query) == "1" && database.memory.rows_read > 3;
+            assert!((0..1000).take_while(rows_read).count() < 1000, "{query} keeps its plan");
+            assert_eq!(database.answer(query), "1");
+        }
+    }
+}
+
+#[test]
+fn nothing_is_computed_that_nobody_reads() {
+    let mut database = Database::new(
+        "CREATE TABLE s (id int PRIMARY KEY, capacity int, sold int); INSERT INTO s VALUES (1, 0, 0), (2, 10, 5);
+         CREATE VIEW fill AS SELECT id, 100 * sold / capacity AS percent FROM s",
+    );
+    for (query, answer) in [
+        ("WITH f AS (SELECT capacity, 100 * sold / capacity AS p FROM s) SELECT p FROM f WHERE capacity > 0", "50"),
+        ("SELECT percent FROM fill JOIN (VALUES (2)) wanted (id) USING (id)", "50"),
+        ("SELECT count(*) FROM (SELECT id, (SELECT sold FROM s) FROM s) x", "2"),
+        ("SELECT count(*) FROM (SELECT id, sum(1 / capacity) FROM s GROUP BY id) x", "2"),
+        ("SELECT count(*) FROM (SELECT 1 / capacity FROM s UNION ALL SELECT percent FROM fill) x", "4"),
+    ] {
+        assert_eq!(database.answer(query), answer, "{query}");
+    }
+}

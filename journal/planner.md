@@ -1,0 +1,48 @@
+# Planning by cost, without widening what a booking reads
+
+**The problem.** On 500,000 bookings, seven common screen queries took 1,300 to 14,000 times as long as on PostgreSQL 15. The planner had no statistics, so of two indexes that fitted it took the older, and of two tables the one written first.
+It planned each subquery before it had seen the query around it, and then repeated a few written terms inside. A correlated `EXISTS` without an index was quadratic.
+
+Three things make this harder than in PostgreSQL:
+
+1. A block's statements run on the client's node, and again at the leader, and every answer must be the same. Two plans give unordered rows in different orders.
+2. What a statement reads decides whom it waits for and conflicts with. A hash join over a table of 100 rows is quicker than ten seeks, and makes a booking conflict with every write to that table.
+3. No site has all the rows, and a change of the catalog needs a majority of the sites.
+
+## Where statistics come from
+
+| option | why not |
+| --- | --- |
+| Rows of the catalog, written by a background `ANALYZE` | Every node would plan alike. But each refresh is a Paxos round among the sites, it stops while a majority is away, and one port's values (common names, bounds) would be copied to ports that may not hold its rows. |
+| RocksDB's estimates of sizes | They give bytes and not rows, know nothing of what is not written back yet, and the simulator's store has none. |
+| Counting the index range at each compilation, as MySQL does | About 30 seeks for a wide range, on each statement with new literals, where the whole query should take 200 µs. It says nothing of joins. |
+| **A sample for each node, by cutting ranges of keys in half** | Chosen. |
+
+The sample needs only seeks, so it works on every store and repeats in the simulator. It counts the rows too (Knuth's estimator, with a population of 80 ranges in place of one path, since a single outlying key halves a single path's chance of seeing the table).
+Terms with constants are tried on the sampled rows. For the others the sample gives the chance that two rows are equal in a column, which is what a join needs, and which a few hundred rows show far better than they show the number of distinct values.
+
+**When to sample again.** No node has a cheap count of a table's changes: the feed's numbers take a seek for each owner. So a sample wears out by the work of the plans that rest on it. That bounds sampling to a quarter of the work while a table's size moves, and to 0.4% once it has settled.
+A plan that has gone bad is slow, so it replaces itself after a run or a few. The price is that one run.
+
+## Replays
+
+| option | why not |
+| --- | --- |
+| Coarse statistics, so that nodes mostly agree | At a boundary they disagree for as long as both samples last, and every retry of the block fails. |
+| Compare answers as sets | `LIMIT` without a total order, ties, `string_agg` and sums of floats still differ. |
+| Send the plan | A plan has no encoding, and would be a large format to keep. |
+| **Send the planner's inputs** | Chosen. |
+
+Every number that the planner takes from a sample is rounded to a sixth of a doubling, and so is one byte. The bytes go with the call, and the leader plans from those. A point read has none, and a join of four has about twenty.
+This gave the test for free: random bytes lead to any plan that some data could. `random_plans.rs` runs each random query under six of them against PostgreSQL, and once more on an engine that knows nothing of the data, which must give the same order.
+
+## Handicaps
+
+Costs alone would widen reads for gains of microseconds. So a wider plan must win by a margin: 2 ms to hash what could be sought, 10 ms to scan in place of an index or to give up summaries, and 10 s to read owners that another plan names.
+A booking never comes near those. Sources with at most one row go first without any estimate, so the freight functions ask no questions and their plans never wear out.
+
+## One mechanism in place of three
+
+- The written terms that were repeated inside subqueries, and the terms that were moved in for volatile outputs, became one pass over the compiled query. A subquery now waits unplanned for the query around it.
+- The sorted rows that a correlated subquery kept became a hash join whose table outlives the run. It works for tables too, which gives semi-joins and anti-joins. It reads the source directly for as many runs as would cost what the table does, so a subquery that stops at its first row never pays for a large table in vain.
+- Summaries and decoded columns came from counting references while names were resolved, and every rewrite had to keep that count right. They now come from a walk over the finished plan.
