@@ -9,7 +9,8 @@
 //! later. That judges every read that a writer, a follower on an older view or a read-only transaction could have made.
 //!
 //! This is the model of one lane, with uncommitted entries. [`lanes`] has the second lane, summaries and reseeding,
-//! [`schema`] the deciding of changes to the schema, [`fences`] their place in the order, and [`change`] a change of placement.
+//! [`schema`] the deciding of changes to the schema, [`fences`] their place in the order, [`change`] a change of placement, and
+//! [`witnesses`] the reading of a lost site's rows.
 //!
 //! Raft is taken as given, and ranges, relays and collection are left to the simulator.
 //!
@@ -26,6 +27,7 @@ mod properties;
 mod scenario;
 pub mod schema;
 mod steps;
+pub mod witnesses;
 mod world;
 
 pub use properties::READS_ARE_EXACT;
