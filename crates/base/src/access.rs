@@ -384,4 +384,6 @@ pub struct CopyState {
     pub mode: Mode,
     pub complete_through: Position,
     pub lag_ms: u64,
+    /// The holders that would be eager peers of a write here, but are lost and have been suspended.
+    pub suspended: Vec<crate::SiteId>,
 }

@@ -35,7 +35,7 @@ pub use names::{Ids, LayoutId, NodeId, OwnerId, Rank, SiteId};
 pub use placement::{
     Copies, EarlierTenures, Holding, Lineage, Loss, Mode, Placement, PlacementSpec, Stage, StreamEnd, Withheld,
 };
-pub use plan::{FencePolicy, LanePolicy, Plan, Settings};
+pub use plan::{FencePolicy, LanePolicy, OutagePolicy, Plan, Settings};
 pub use plan_spec::PlanSpec;
 pub use position::{Lane, Position, Sequence};
 pub use scope::Scope;

@@ -170,6 +170,9 @@ pub struct Settings {
     #[cbor(n(9), default)]
     #[serde(default)]
     pub log_min_duration_statement: crate::LoggedDuration,
+    #[cbor(n(12), default)]
+    #[serde(default)]
+    pub outages: OutagePolicy,
 }
 
 impl Default for Settings {
@@ -185,6 +188,7 @@ impl Default for Settings {
             direct_connection: false,
             log_statement: Default::default(),
             log_min_duration_statement: Default::default(),
+            outages: OutagePolicy::default(),
         }
     }
 }
@@ -195,6 +199,21 @@ impl Settings {
     pub fn lane_policy(&self) -> LanePolicy {
         if self.leave_behind && self.fences == FencePolicy::Adaptive { self.lanes } else { LanePolicy::Off }
     }
+}
+
+/// What becomes of the writes at other sites while a site is lost.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
+#[serde(rename_all = "kebab-case")]
+#[cbor(index_only)]
+pub enum OutagePolicy {
+    /// Those that have it as an eager peer, or read its rows, are refused.
+    #[default]
+    #[n(0)]
+    Refuse,
+    /// Most go on. It is not the default, since a write may then commit although a holder is unreachable, and a change that other
+    /// sites could notice waits for witnesses. Choose it if sales matter more than that. See journal/carrying.md.
+    #[n(1)]
+    Carry,
 }
 
 /// Whether sites have two lanes. Which tables are late, and with which summaries, is always learned from the traffic.

@@ -183,6 +183,18 @@ impl Context {
         self.holders_of_rows(fragment).iter().copied().filter(is_user)
     }
 
+    /// Whether a holder may read `fragment` by what this site's witnesses say. A holder does so only until it hears of a change
+    /// of placement, and this site goes by the old one for longer than that.
+    pub fn is_carried(&self, fragment: Fragment) -> bool {
+        let placement = &self.base_plan.placement;
+        let is_user = |&holder: &SiteId| {
+            placement.holding(holder, fragment).is_some_and(|it| matches!(it.mode, Mode::Lazy | Mode::Eager))
+        };
+        fragment.table.layout >= tidemark_base::LayoutId::PRIVATE
+            && placement.holding(self.site, fragment).is_some_and(|holding| holding.audience.iter().any(is_user))
+            && placement.writers(fragment.owner).len() == 1
+    }
+
     pub fn rank(&self) -> Rank {
         self.placement().rank(self.site)
     }

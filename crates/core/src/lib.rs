@@ -50,7 +50,7 @@ pub use retention::Retention;
 pub use run::Budget;
 pub use status::{
     ChangeStatus, ClockOffset, CopyStatus, DetourStatus, FenceStatus, LaneStatus, LateTable, LeaderStatus,
-    PlacementStatus, Pulse, Status, StorageStatus, StreamStatus, TideStatus,
+    OutageStatus, PlacementStatus, Pulse, Status, StorageStatus, StreamStatus, TideStatus,
 };
 pub use storage::{SnapshotEvent, SnapshotId, SnapshotPoint};
 pub use tidemark_consensus::{

@@ -150,6 +150,22 @@ pub enum Mistake {
     AssuranceNeverEnds,
     /// A writer's assurances do not tell of the writes that it has answered without the holder.
     AssureWithoutFloor,
+    /// A suspended peer is not made eager again.
+    StaySuspended,
+    /// A visible change does not wait for its witnesses.
+    WriteWithoutReceipts,
+    /// It waits for them, but is made in a tick that they have vouched for.
+    WriteBelowVouch,
+    /// A fragment becomes late, or gets a narrower summary, without an intent.
+    ChangeTermsUnwitnessed,
+    /// A holder reads whole late rows by what the witnesses say.
+    CarryLateRows,
+    /// A holder reads keys that the witnesses say are in doubt.
+    IgnoreDoubts,
+    /// A holder takes an intent for settled once a witness has its closing.
+    ClosedIsSettled,
+    /// A witness forgets closed intents, and does not say so.
+    ForgetWithoutFloor,
 }
 
 thread_local! {

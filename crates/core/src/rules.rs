@@ -16,6 +16,8 @@
 //! have decided the change. Meanwhile they are *prepared*, which stops every reader, at their own site too, as a fence would.
 //! The schema itself is outside these rules: see `leader/control/schema/mod.rs`.
 //!
+//! An owner with witnesses adds a clause to each rule, so that its rows stay readable while it is lost: see [`witnessed`].
+//!
 //! # Example: a backedge
 //!
 //! Sites A and B copy each other's rows, and A comes first in the order. So B goes by A's marks, and A by B's fences.
@@ -51,6 +53,8 @@
 //!
 //! Any write that A lacks when it asks leaves the summary as it was, so A gets the answer that it would have got with it.
 
+pub(crate) mod witnessed;
+
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -82,10 +86,18 @@ pub(crate) struct Written<'a> {
     /// The holders on a backedge.
     pub eager_peers: &'a [SiteId],
     /// Of a late fragment, the keys whose summary changes. Of an early one, all the keys; they may be left out if the
-    /// transaction is early too and there are no eager peers.
+    /// transaction is early too, and there are neither eager peers nor witnesses to tell.
     pub keys: &'a [Bytes],
     /// For a large update, a range that has all of those.
     pub range: Option<&'a Span>,
+    /// Whether any holder may read the fragment by what this site's witnesses say, if it has any.
+    pub is_carried: bool,
+}
+
+impl<'a> Written<'a> {
+    pub fn keys(&self) -> impl Iterator<Item = Keys<'a>> + use<'a> {
+        self.keys.iter().map(|key| Keys::One(key)).chain(self.range.map(|it| Keys::Span(&it.start, &it.end)))
+    }
 }
 
 /// What keeps a copy from being complete at some position.
@@ -128,18 +140,22 @@ pub(crate) fn prepared_obstacle(promises: &Promises, keys: Keys, at: Position) -
 }
 
 /// **The write rule**: at each holder, the site's other lane included, a write at `at` must be above the mark that the
-/// holder goes by, or else behind a fence that has started. `own` is what the site has promised, and `granted` are fences
-/// that it has asked for and not lifted.
+/// holder goes by, or else behind a fence that has started. A visible change must also have been [`witnessed`], if the site has
+/// witnesses. `own` is what the site has promised, and `granted` are fences that it has asked for and not lifted.
 pub(crate) fn write_rule<'a>(
     own: &Promises,
     granted: &[&HeldFence],
     writes: impl IntoIterator<Item = Written<'a>>,
     at: Position,
 ) -> Option<Covered> {
-    let is_allowed = |Written { fragment, eager_peers, keys, range }: Written| {
-        let keys = || keys.iter().map(|key| Keys::One(key)).chain(range.map(|it| Keys::Span(&it.start, &it.end)));
+    let is_allowed = |written: Written| {
+        let (Written { fragment, eager_peers, is_carried, .. }, keys) = (&written, || written.keys());
+        let panel = own.panel.as_ref().filter(|_| *is_carried);
+        if panel.is_some_and(|panel| !keys().all(|keys| witnessed::is_witnessed(panel, keys, at.tick))) {
+            return false;
+        }
         let is_behind_announced = || keys().all(|keys| is_fenced(own, keys, at));
-        if let Some(late) = own.late.get(&fragment) {
+        if let Some(late) = own.late.get(fragment) {
             let has_begun = at.lane() == Lane::Late && late.missing.is_empty() && at.tick >= late.from;
             return has_begun && (at.tick > own.marks.summary || is_behind_announced());
         }
@@ -233,7 +249,12 @@ mod tests {
     fn two_lanes(fences: &[Fence]) -> Promises {
         let late = LateFragment { id: ID, from: Tick(50), missing: Sites::new(), summary: Some(room_of(1)) };
         let marks = Marks { late: Tick(100), summary: Tick(190), early: Tick(300) };
-        Promises { marks, late: Arc::new([(ROWS, late)].into()), fences: Arc::new(fences.to_vec()), prepared: None }
+        Promises {
+            marks,
+            late: Arc::new([(ROWS, late)].into()),
+            fences: Arc::new(fences.to_vec()),
+            ..Promises::default()
+        }
     }
 
     fn stop(promises: &Promises, is_lazy: bool, summary: Option<&Summary>, tick: u64) -> Option<Obstacle> {
@@ -242,8 +263,12 @@ mod tests {
 
     fn may_write(own: &Promises, granted: &[&HeldFence], eager_peers: &[SiteId], key: &[&[u8]], at: Position) -> bool {
         let keys: Vec<_> = key.iter().map(|key| ROWS.key(key)).collect();
-        write_rule(own, granted, [Written { fragment: ROWS, eager_peers, keys: &keys, range: None }], at)
-            == Some(Covered(at))
+        write_rule(
+            own,
+            granted,
+            [Written { fragment: ROWS, eager_peers, keys: &keys, range: None, is_carried: true }],
+            at,
+        ) == Some(Covered(at))
     }
 
     #[test]

@@ -24,6 +24,9 @@ pub struct Topology {
     /// Whether the file has `leave_behind = false`.
     #[serde(default)]
     pub stays_with_stalled: bool,
+    /// Whether it has `outages = "carry"`.
+    #[serde(default)]
+    pub carries: bool,
 }
 
 /// The read copies of one table's rows for one owner.
@@ -60,7 +63,8 @@ impl Topology {
             sites.iter().filter(|site| listed.is_empty() || listed.contains(site)).cloned().collect();
         ensure!(!admin_sites.is_empty(), "`admin_sites` names no site of the cluster file");
         let stays_with_stalled = file.settings.leave_behind == Some(false);
-        Ok(Self { sites, shares, groups, heirs: file.retired, copies, admin_sites, stays_with_stalled })
+        let carries = file.settings.outages.as_deref() == Some("carry");
+        Ok(Self { sites, shares, groups, heirs: file.retired, copies, admin_sites, stays_with_stalled, carries })
     }
 
     /// The groups that a site is in.
@@ -96,6 +100,7 @@ struct Settings {
     #[serde(default)]
     admin_sites: Vec<String>,
     leave_behind: Option<bool>,
+    outages: Option<String>,
 }
 
 #[derive(Deserialize)]

@@ -385,6 +385,13 @@ fn read_setting(key: &str, value: &Value, cluster: &mut Cluster) -> Result<(), S
             if let Some(table) = awaited.intersection(late).next() {
                 return Err(format!("`{table}` is under both `await_holders` and `late_tables`; remove it from one"));
             }
+            if cluster.settings.outages == tidemark_base::OutagePolicy::Carry
+                && cluster.settings.lane_policy() == tidemark_base::LanePolicy::Off
+            {
+                return Err("`outages = \"carry\"` needs two lanes; remove it, or else `lanes = \"off\"`, \
+                            `fences = \"own\"` and `leave_behind = false`"
+                    .into());
+            }
             if let Some(site) = cluster.settings.admin_sites.iter().find(|site| cluster.site(site).is_none()) {
                 return Err(format!("`admin_sites` names `{site}`, which is not under [sites]; correct the name"));
             }

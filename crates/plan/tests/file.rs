@@ -97,6 +97,8 @@ fn mistakes_in_the_other_sections_name_their_line() {
     check_added_error("[settings]\nplan = 'best'", "`short-waits`");
     check_added_error("[settings]\nfences = 'none'", "`adaptive`");
     check_added_error("[settings]\nleave_behind = 1", "boolean");
+    check_added_error("[settings]\noutages = \"ignore\"", "`refuse` or `carry`");
+    check_added_error("[settings]\noutages = \"carry\"\nlanes = \"off\"", "needs two lanes");
     check_added_error("[settings]\norder = ['A', 'A']", "every site once");
     check_added_error("[copies.t]\nA = ['B']\n[settings]\norder = ['B', 'A']", "put A before B");
 }

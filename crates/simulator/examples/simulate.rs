@@ -4,8 +4,9 @@ use std::process::ExitCode;
 
 use clap::Parser;
 use tidemark_simulator::{
-    Mix, run_even_seed, run_mixed_loss_seed, run_mixed_seed, run_mixed_unique_seed, run_reshaping_seed,
-    run_retiring_seed, run_seed, run_seeds_with, run_sql_reshaping_seed, run_sudden_loss_seed, with_trace,
+    Mix, run_carrying_seed, run_even_seed, run_mixed_loss_seed, run_mixed_seed, run_mixed_unique_seed,
+    run_reshaping_seed, run_retiring_seed, run_seed, run_seeds_with, run_sql_reshaping_seed, run_sudden_loss_seed,
+    with_trace,
 };
 
 /// Runs the core through seeded faults, and checks every answer.
@@ -44,6 +45,9 @@ struct Arguments {
     /// With --mixed: the clients make unique indexes, and the nodes build them. Even seeds lose a site as with --retire.
     #[arg(long, requires = "mixed", conflicts_with = "retire")]
     unique: bool,
+    /// Give every seed a run under `outages = "carry"`, and no other.
+    #[arg(long, conflicts_with_all = ["sql", "reshape", "retire", "even", "mixed"])]
+    carry: bool,
     /// The default is one for each core.
     #[arg(long)]
     threads: Option<usize>,
@@ -65,10 +69,12 @@ fn main() -> ExitCode {
         even,
         mixed,
         unique,
+        carry,
         threads,
         failures_max,
     } = Arguments::parse();
     let run_seed = match () {
+        () if carry => run_carrying_seed,
         () if unique => run_mixed_unique_seed,
         () if mixed && retire => run_mixed_loss_seed,
         () if reshape && retire => run_sudden_loss_seed,

@@ -43,6 +43,7 @@ paths! {
     // From here on, only runs that must be asked for by name reach them.
     LostBeforeFence, LostAtFence, LostAtSwitch, LeftoverKept,
     UniqueIndexMade, UniqueIndexRefused, DuplicateRefused, WriteRefusedByTrial, TrialExpired,
+    Suspended, Witnessed, Carried,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -72,6 +73,9 @@ impl Coverage {
     pub(crate) fn note_status(&mut self, status: &Status) {
         self.reach_if(status.updates_staged > 0, Path::UpdateStaged);
         self.reach_if(status.uninstalled_bytes > 0, Path::UpdateUninstalled);
+        self.reach_if(!status.outages.suspended.is_empty(), Path::Suspended);
+        self.reach_if(!status.outages.witnesses.is_empty(), Path::Witnessed);
+        self.reach_if(!status.outages.carried.is_empty(), Path::Carried);
         self.reach_if(status.pins > 0, Path::Pinned);
         self.reach_if(!status.leading.left_behind.is_empty(), Path::LeftBehind);
         self.reach_if(status.leading.streams.iter().any(|stream| stream.bypassing), Path::Bypassed);

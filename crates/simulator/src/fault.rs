@@ -63,6 +63,8 @@ pub enum Fault {
     ClockJump(NodeId),
     /// Sets the wall clock to this, for good.
     SetWallClock(NodeId, Tick),
+    /// An operator tells every other site's leader to go on without this eager peer.
+    Suspend(SiteId),
     /// Copies the node's disks, for a later [`Return::Old`].
     BackUp(NodeId),
     /// An operator tells the node's site, from each member's next start on, that the node is gone for good.
@@ -153,6 +155,12 @@ impl Simulation {
             Fault::Stop(node) => {
                 self.machine_mut(node).process.iter_mut().for_each(|process| process.is_leaving = true);
                 self.perform(node, Task::Input(Input::Stop))?;
+            }
+            Fault::Suspend(peer) => {
+                self.is_suspension_asked = true;
+                for leader in Vec::from_iter(self.placement().sites().filter_map(|site| self.leader(site))) {
+                    self.perform(leader, Task::Input(Input::Suspend(peer)))?;
+                }
             }
             Fault::AcceptLoss(node, term) => self.machine_mut(node).accepted_loss = Some(term),
             Fault::BackUp(node) => self.machines[self.mix.plan.placement.index(node.site)][usize::from(node.member)]
@@ -276,6 +284,7 @@ impl Simulation {
             Fault::HandOver(node) => format!("{} hands over", self.name(*node)),
             Fault::Stop(node) => format!("{} leaves Raft", self.name(*node)),
             Fault::AcceptLoss(node, term) => format!("{} accepts the loss in {term:?}", self.name(*node)),
+            Fault::Suspend(peer) => format!("{} is to be suspended", self.placement().site_name(*peer)),
             Fault::BackUp(node) => format!("{} is backed up", self.name(*node)),
         }
     }

@@ -4,7 +4,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidemark_base::{Placement, PlacementSpec, Plan, Stage};
+use tidemark_base::{FencePolicy, OutagePolicy, Placement, PlacementSpec, Plan, Stage};
 use tidemark_core::Tuning;
 use tidemark_plan::Retirement;
 
@@ -259,9 +259,38 @@ impl Mix {
 
     /// With `is_even`, every site has two nodes or four. Otherwise it has one, three or five.
     pub(crate) fn draw_sized(seed: u64, is_even: bool) -> Self {
+        Self::draw_themed(seed, is_even, None)
+    }
+
+    /// Sites have two lanes and witnesses, and are often lost. Half of the seeds also have changes of placement or a retirement.
+    pub(crate) fn draw_carrying(seed: u64) -> Self {
+        let (mut mix, dice) =
+            (Self::draw_themed(seed, false, Some(Theme::Lanes)), &mut Dice::new(seed.rotate_left(40)));
+        mix.faults.kinds.extend([Kind::SiteCut, Kind::SiteCut, Kind::Outage]);
+        (mix.faults.calm, mix.faults.length_max) = (dice.millis(1000..=2500), dice.millis(1500..=4000));
+        mix.length += Duration::from_secs(2);
+        let mut mix = match seed % 8 {
+            4 => mix.with_reshaping(seed),
+            5 => mix.with_retirement(seed),
+            6 => mix.with_everything(seed),
+            7 => mix.with_sudden_loss(seed),
+            _ => mix,
+        };
+        let carry = |plan: &mut Plan| {
+            (plan.settings.outages, plan.settings.fences) = (OutagePolicy::Carry, FencePolicy::Adaptive);
+        };
+        mix.earlier_plans.iter_mut().chain([&mut mix.plan]).map(Arc::make_mut).for_each(carry);
+        if let Some(Departure { first, last, retirement, .. }) = &mut mix.departure {
+            [Arc::make_mut(first), Arc::make_mut(last), &mut retirement.last].into_iter().for_each(carry);
+        }
+        mix
+    }
+
+    fn draw_themed(seed: u64, is_even: bool, wanted: Option<Theme>) -> Self {
         let dice = &mut Dice::new(seed);
         let others = [Theme::Anything, Theme::Anything, Theme::HotRows, Theme::Lanes, Theme::Outages, Theme::Restarts];
         let theme = Some(dice.pick(&others)).filter(|_| !Self::is_about_disks(seed)).unwrap_or(Theme::Disks);
+        let theme = wanted.unwrap_or(theme);
         let plan = topology::draw(dice, theme, is_even);
         let sites = plan.placement.site_count();
         let mut mix = Self {

@@ -57,7 +57,8 @@ impl Simulation {
                         && simulation.majority_was_at_fault.contains(&node.site);
                     let is_left = is_abandoned || kept.iter().any(|it| it.is_foreign);
                     let has_damage = machine.is_at_fault() || !kept.is_empty() && !is_left;
-                    unrest(&status).or(has_damage.then(|| "has damage left".into()))
+                    unrest(&status, simulation.mix.plan.settings.outages == tidemark_base::OutagePolicy::Carry)
+                        .or(has_damage.then(|| "has damage left".into()))
                 }
                 None => Some("is down".into()),
             };
@@ -261,7 +262,15 @@ impl Simulation {
 }
 
 /// What, if anything, is not yet as it should be on an idle and healthy node.
-fn unrest(status: &Status) -> Option<String> {
+/// Where sites `carry` each other, standing fences stay, but must keep ahead of the time.
+fn unrest(status: &Status, carry: bool) -> Option<String> {
+    let has_fences = match carry {
+        true => {
+            status.leading.fences_asked > status.leading.fences_standing
+                || status.fences.iter().any(|fence| !fence.standing || fence.age_ms > 0)
+        }
+        false => status.leading.fences_asked > 0 || !status.fences.is_empty(),
+    };
     let stream = status.leading.streams.iter().find(|stream| stream.bypassing || stream.reseeding);
     let complaints = [
         (!status.serving, "does not serve"),
@@ -270,7 +279,8 @@ fn unrest(status: &Status) -> Option<String> {
         (status.requests_open + status.leading.transactions_waiting > 0, "has open transactions"),
         (!status.leading.left_behind.is_empty(), "has not taken a site back"),
         (stream.is_some(), "has a stream that is off its planned route"),
-        (status.leading.fences_asked > 0 || !status.fences.is_empty(), "has fences left"),
+        (has_fences, "has fences left"),
+        (!status.outages.suspended.is_empty(), "has a suspended peer"),
         (status.updates_staged + status.uninstalled_bytes > 0, "has large updates left"),
         (status.pins > 0, "has pins left"),
     ];

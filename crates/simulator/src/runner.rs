@@ -86,6 +86,11 @@ pub fn run_sudden_loss_seed(seed: u64) -> Result<Report, Failure> {
     run(seed, |seed| Mix::draw(seed).with_sudden_loss(seed))
 }
 
+/// A run under `outages = "carry"`.
+pub fn run_carrying_seed(seed: u64) -> Result<Report, Failure> {
+    run(seed, Mix::draw_carrying)
+}
+
 /// A run in which every site has two nodes or four.
 pub fn run_even_seed(seed: u64) -> Result<Report, Failure> {
     run(seed, |seed| Mix::draw_sized(seed, true))

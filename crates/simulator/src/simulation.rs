@@ -45,6 +45,8 @@ pub struct Simulation {
     pub(crate) has_changed_rows: bool,
     /// The furthest that any wall clock has been from the truth.
     pub(crate) wall_error_max: Duration,
+    /// Whether an operator has asked for any site to be suspended.
+    pub(crate) is_suspension_asked: bool,
     /// The sites in which more than a minority of the disks has been at fault at once, since all were last well.
     pub(crate) majority_at_fault: BTreeSet<SiteId>,
     /// The sites in which that has ever been so.
@@ -121,6 +123,7 @@ impl Simulation {
             coverage: Coverage::default(),
             is_healed: false,
             has_changed_rows: false,
+            is_suspension_asked: false,
             wall_error_max: Duration::ZERO,
             majority_at_fault: BTreeSet::new(),
             majority_was_at_fault: BTreeSet::new(),

@@ -6,8 +6,8 @@ use tidemark_simulator::Concern::{
     self, Availability, Durability, Feed, Membership, Progress, Schema, Serializability, Versions,
 };
 use tidemark_simulator::{
-    Failure, Mix, Report, run_cursor_seed, run_mixed_loss_seed, run_mixed_seed, run_reshaping_seed, run_retiring_seed,
-    run_seed, run_sql_seed,
+    Failure, Mix, Report, run_carrying_seed, run_cursor_seed, run_mixed_loss_seed, run_mixed_seed, run_reshaping_seed,
+    run_retiring_seed, run_seed, run_sql_seed,
 };
 
 const WRONG_ANSWERS: &[Concern] = &[Serializability, Versions, Feed];
@@ -218,6 +218,40 @@ mod reshaping {
 
     fn check_reshaping(mistake: Mistake, concerns: &[Concern]) {
         check_runs(run_reshaping_seed, 0.., mistake, concerns);
+    }
+}
+
+mod carrying {
+    use super::*;
+
+    #[test]
+    fn a_change_that_does_not_wait_for_its_witnesses_is_caught() {
+        check_runs(run_carrying_seed, 0.., Mistake::WriteWithoutReceipts, WRONG_ANSWERS);
+    }
+
+    #[test]
+    fn a_change_below_a_vouch_is_caught() {
+        check_runs(run_carrying_seed, 0.., Mistake::WriteBelowVouch, WRONG_ANSWERS);
+    }
+
+    #[test]
+    fn a_change_of_terms_without_an_intent_is_caught() {
+        check_runs(run_carrying_seed, 0.., Mistake::ChangeTermsUnwitnessed, WRONG_ANSWERS);
+    }
+
+    #[test]
+    fn carrying_whole_late_rows_is_caught() {
+        check_runs(run_carrying_seed, 0.., Mistake::CarryLateRows, WRONG_ANSWERS);
+    }
+
+    #[test]
+    fn reading_keys_that_are_in_doubt_is_caught() {
+        check_runs(run_carrying_seed, 0.., Mistake::IgnoreDoubts, WRONG_ANSWERS);
+    }
+
+    #[test]
+    fn a_suspension_that_never_ends_is_caught() {
+        check_runs(run_carrying_seed, 0.., Mistake::StaySuspended, &[Progress]);
     }
 }
 

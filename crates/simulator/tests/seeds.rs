@@ -1,8 +1,8 @@
 //! Random runs. `TIDEMARK_SEEDS` sets how many.
 
 use tidemark_simulator::{
-    Failure, Path, Report, run_cursor_seed, run_even_seed, run_mixed_seed, run_mixed_unique_seed, run_seed, run_seeds,
-    run_seeds_with, run_sql_reshaping_seed, run_sudden_loss_seed,
+    Failure, Path, Report, run_carrying_seed, run_cursor_seed, run_even_seed, run_mixed_seed, run_mixed_unique_seed,
+    run_seed, run_seeds, run_seeds_with, run_sql_reshaping_seed, run_sudden_loss_seed,
 };
 
 const SEEDS: u64 = 1000;
@@ -20,6 +20,16 @@ fn each_run_is_told_the_last_change_that_it_sees() {
     let summary =
         run_seeds_with(run_cursor_seed, 0..100, std::thread::available_parallelism().map_or(1, usize::from), 3);
     assert!(summary.failures.is_empty(), "{summary}");
+}
+
+#[test]
+fn sites_that_carry_each_other_keep_every_promise() {
+    let threads = std::thread::available_parallelism().map_or(1, usize::from);
+    let summary = run_seeds_with(run_carrying_seed, 0..160, threads, 3);
+    assert!(summary.failures.is_empty(), "{summary}");
+    for path in [Path::Suspended, Path::Carried, Path::Reseeded, Path::SchemaChanged, Path::UpdateStaged] {
+        assert!(summary.coverage.count(path) > 0, "{path:?} was not reached: {summary}");
+    }
 }
 
 #[test]

@@ -13,7 +13,7 @@ use crate::OpenError;
 use crate::error::corrupt;
 
 /// Rises whenever an older program could misread the folder.
-const FORMAT: u32 = 8;
+const FORMAT: u32 = 9;
 /// Formats from this one on are read as they are.
 const FORMAT_MIN: u32 = 7;
 const DIFFERENCES_SHOWN_MAX: usize = 5;

@@ -84,12 +84,12 @@ fn no_files_of_the_core_import_each_other_in_a_circle() {
 #[test]
 fn each_room_of_the_leader_knows_only_those_before_it() {
     let floors: [&[&str]; _] = [
-        &["host", "pending", "contacts"],
+        &["host", "pending", "intents", "contacts"],
         &["time"],
         &["streams"],
         &["control"],
         &["commit"],
-        &["receive", "changing"],
+        &["receive", "changing", "outages"],
     ];
     let floor = |module: &[String]| match module {
         [leader, room, ..] if leader == "leader" => {

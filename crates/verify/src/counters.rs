@@ -85,6 +85,15 @@ pub struct LaneSample {
     pub site: String,
     pub term: u64,
     pub lanes: Lanes,
+    /// It was asked then, and had answered by `time`.
+    #[serde(default)]
+    pub asked: Time,
+    #[serde(default)]
+    pub suspended: Vec<String>,
+    #[serde(default)]
+    pub witnesses: Vec<String>,
+    #[serde(default)]
+    pub carried: Vec<String>,
 }
 
 /// As in `tidemark status --json`.

@@ -64,6 +64,9 @@ pub struct Options {
     /// The default cluster's setting `lanes`
     #[arg(long, value_parser = ["auto", "on", "off"], conflicts_with_all = ["cluster", "dir"])]
     pub lanes: Option<String>,
+    /// The default cluster's setting `outages`
+    #[arg(long, value_parser = ["refuse", "carry"], conflicts_with_all = ["cluster", "dir"])]
+    pub outages: Option<String>,
     /// Have writers read the copies that come up a backedge for only 3 s in every 45, so that fences open and close
     #[arg(long)]
     pub open_fences: bool,
@@ -104,7 +107,11 @@ pub fn run(options: Options) -> Result<()> {
     }
     let text = match &options.cluster {
         Some(file) => std::fs::read_to_string(file).with_context(|| format!("cannot read {}", file.display()))?,
-        None => format!("{DEFAULT_CLUSTER}\n[settings]\nlanes = {:?}\n", options.lanes.as_deref().unwrap_or("auto")),
+        None => format!(
+            "{DEFAULT_CLUSTER}\n[settings]\nlanes = {:?}\noutages = {:?}\n",
+            options.lanes.as_deref().unwrap_or("auto"),
+            options.outages.as_deref().unwrap_or("refuse")
+        ),
     };
     runtime.block_on(on_new_cluster(&text, &settings, &path))
 }

@@ -106,6 +106,9 @@ pub struct Layout {
     /// Whether the cluster has `leave_behind = false`, so that a lost site may hold back any other's clock.
     #[serde(default)]
     pub stays_with_stalled: bool,
+    /// Whether it has `outages = "carry"`.
+    #[serde(default)]
+    pub carries: bool,
 }
 
 #[derive(Clone, Serialize, Deserialize)]

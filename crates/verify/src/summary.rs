@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::fmt;
 
-use crate::counters::Lanes;
+use crate::counters::{LaneSample, Lanes};
 use crate::judge::{Promise, Verdict};
 use crate::record::{Outcome, Record, SECOND};
 
@@ -90,6 +90,15 @@ fn write_lanes(out: &mut fmt::Formatter<'_>, record: &Record) -> fmt::Result {
          tables {moves} times",
         samples.len()
     )?;
+    if record.layout.carries {
+        let count = |of: fn(&LaneSample) -> &Vec<String>| samples.iter().filter(|it| !of(it).is_empty()).count();
+        let (witnessed, suspending) = (count(|it| &it.witnesses), count(|it| &it.suspended));
+        let carrying = count(|it| &it.carried);
+        writeln!(
+            out,
+            "a site had witnesses in {witnessed} looks, a suspended peer in {suspending}, and carried rows in {carrying}"
+        )?;
+    }
     let by_leader: BTreeMap<_, _> = samples.iter().map(|sample| ((&sample.site, sample.term), &sample.lanes)).collect();
     let sum = |count: fn(&Lanes) -> u64| by_leader.values().map(|lanes| count(lanes)).sum::<u64>();
     let (local, early) = (sum(|it| it.local_commits), sum(|it| it.early_commits));

@@ -128,6 +128,14 @@ pub enum Event {
     },
     #[n(17)]
     Schema(#[n(0)] SchemaEvent),
+    /// Writes no longer need proof that this eager peer is within reach, or they need it again.
+    #[n(25)]
+    Suspend {
+        #[n(0)]
+        peer: SiteId,
+        #[n(1)]
+        is_suspended: bool,
+    },
     /// A leader takes office. It is in that leader's first entry.
     #[n(30)]
     Lead(#[n(0)] Tenure),

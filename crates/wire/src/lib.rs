@@ -15,3 +15,4 @@ pub mod schema;
 pub mod stream;
 pub mod survey;
 pub mod traffic;
+pub mod witness;

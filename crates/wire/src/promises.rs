@@ -10,6 +10,8 @@ use smallvec::SmallVec;
 use tidemark_base::{Fragment, Keys, Lane, Position, SiteId, Span, Summary, Tick, adapter};
 use tidemark_consensus::Term;
 
+use crate::witness::Panel;
+
 /// What one writer has promised about its future writes. A site also keeps what it has promised itself: the write rule
 /// holds it to that, and its early lane reads by it as if the late lane were another writer.
 #[derive(Clone, Debug, Default, Encode, Decode)]
@@ -24,6 +26,8 @@ pub struct Promises {
     pub fences: Arc<Vec<Fence>>,
     #[n(3)]
     pub prepared: Option<PreparedRows>,
+    #[cbor(n(4), with = "adapter", default)]
+    pub panel: Option<Arc<Panel>>,
 }
 
 /// The rows of a transaction that changes the schema, while the sites have yet to decide it. They may still be written at
@@ -178,6 +182,7 @@ impl Promises {
             late: Arc::new(late.collect()),
             fences: Arc::new(fences.cloned().collect()),
             prepared,
+            panel: self.panel.clone(),
         }
     }
 

@@ -16,6 +16,7 @@ use tidemark_consensus::Term;
 
 use crate::piece::{COUNT_MAX, FragmentSummary, Manifest, Piece, StageId};
 use crate::promises::{Fence, FenceId, FenceKind, LateFragment, Marks, PreparedRows, Promises, Sites};
+use crate::witness::Witnessing;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Encode, Decode)]
 #[cbor(transparent)]
@@ -185,6 +186,8 @@ pub enum Notice {
     /// The prepared rows have been written, or never will be.
     #[n(9)]
     Resolve,
+    #[n(10)]
+    Witnessing(#[n(0)] Witnessing),
     /// To a site with new copies of the writer's rows: where their change feeds stand at this point of the stream.
     #[n(40)]
     FeedEnds(#[n(0)] Vec<(Fragment, Sequence, FeedEnd)>),
@@ -376,6 +379,7 @@ impl Item {
     pub fn bytes(&self) -> usize {
         match self {
             Self::Update(update) => update.bytes(),
+            Self::Notice { notice: Notice::Witnessing(said), .. } => 64 + said.bytes(),
             Self::Notice { notice, .. } => {
                 64 + notice.spans().iter().map(|span| span.start.len() + span.end.len()).sum::<usize>()
             }
@@ -395,6 +399,7 @@ impl Item {
             Self::Notice { notice: Notice::FeedEnds(ends), .. } => {
                 ends.iter().all(|&(fragment, _, end)| end.count <= COUNT_MAX && placement.may_write(writer, fragment))
             }
+            Self::Notice { notice: Notice::Witnessing(said), .. } => said.is_well_formed(),
             Self::Notice { notice, .. } => {
                 notice.spans().iter().all(|span| is_writable(&span.start, writer, placement))
             }
@@ -460,6 +465,7 @@ impl ReseedChunk {
         let is_possible = |promises: &Promises| {
             let mut prepared = promises.prepared.iter().flat_map(|rows| rows.spans.iter());
             are_possible(&promises.fences)
+                && promises.panel.as_ref().is_none_or(|panel| panel.is_well_formed())
                 && prepared.all(|span| is_writable(&span.start, writer, placement))
                 && promises.late.keys().all(|&fragment| may_be_late(fragment, writer, placement))
         };

@@ -5,6 +5,7 @@ mod assurances;
 mod clock_offset;
 mod interest;
 mod pings;
+mod proof;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -33,6 +34,8 @@ pub(super) struct Contacts {
     far: Vec<SiteId>,
     interest: Interest,
     assurances: Assurances,
+    /// When this node last woke from a pause.
+    woke_at: Moment,
 }
 
 #[derive(Default)]
@@ -127,8 +130,8 @@ impl Contacts {
         let inherited_until = now + context.tuning.timeouts.assurance_at_writer();
         let given = Assurances { floor: clock, recent: VecDeque::new(), late: None, inherited_until };
         let neighbours = context.plan.neighbours(context.site);
-        let (sites, due, far, interest) = Default::default();
-        let mut contacts = Self { context, term, sites, due, far, interest, assurances: given };
+        let (sites, due, far, interest, woke_at) = Default::default();
+        let mut contacts = Self { context, term, sites, due, far, interest, assurances: given, woke_at };
         for site in neighbours {
             let answered_at = now + contacts.context.plan.round_trip(contacts.context.site, site);
             contacts.need(now, site);
@@ -229,6 +232,7 @@ impl Contacts {
 
     /// This only puts off refusals. A write still needs a grant, or [`Self::was_reachable_at`], to commit.
     pub fn excuse_silence(&mut self, now: Moment, away: Duration) {
+        self.woke_at = now;
         for contact in self.sites.values_mut() {
             contact.answered_at = contact.answered_at.max(now.min(contact.answered_at + away));
         }
@@ -304,13 +308,6 @@ impl Contacts {
     pub fn has_been_silent(&self, now: Moment, moment: Moment, site: SiteId) -> bool {
         let silence = self.context.tuning.timeouts.silence;
         self.sites.get(&site).is_some_and(|contact| contact.is_silent(now, silence) || contact.returned_at > moment)
-    }
-
-    /// Whether a ping sent to `site` shortly before `moment`, or since, has been answered for a majority.
-    pub fn was_reachable_at(&self, moment: Moment, site: SiteId) -> bool {
-        self.sites
-            .get(&site)
-            .is_some_and(|contact| moment.since(contact.reachable_at) < self.context.tuning.timeouts.silence)
     }
 
     /// Whether `site` is so far away that no hold at a tide would last until its answer. Waiting for it, or lengthening

@@ -13,6 +13,8 @@ mod commit;
 mod contacts;
 mod control;
 mod host;
+mod intents;
+mod outages;
 mod pending;
 mod receive;
 mod streams;
@@ -44,6 +46,7 @@ use self::control::change::fill::Fills;
 use self::control::change::readiness::Readiness;
 use self::control::schema::SchemaAgreement;
 pub(crate) use self::host::Host;
+use self::outages::Outages;
 use self::pending::Pending;
 use self::streams::recognition::Recognition;
 use self::streams::sender::Sender;
@@ -72,6 +75,7 @@ pub(crate) struct Leader {
     /// Only at the first site in the order does it hear anything.
     decider: Decider,
     lateness: Lateness,
+    outages: Outages,
     adopter: Adopter,
     is_adopting: bool,
     readiness: Readiness,
@@ -103,6 +107,7 @@ impl Leader {
             pending.give_notice(fenced, Notice::LiftAll);
         }
         pending.discard_abandoned_pieces();
+        pending.close_all_intents();
         let clocks = Clocks::new(context.clone(), now, time, &pending.frontier);
         // The client of a recent change may still be waiting to hear that it has spread, so the scheduler takes it as news.
         let adopted = state.frontier.changes.adopted;
@@ -120,6 +125,7 @@ impl Leader {
             clocks,
             decider: Decider::new(context.clone()),
             lateness: Lateness::default(),
+            outages: Outages::default(),
             adopter: Adopter::default(),
             is_adopting: false,
             readiness: Readiness::new(&context),
@@ -319,6 +325,7 @@ impl Leader {
         if let Some(late) = self.lateness.review(host, self.term, &frontier.choice) {
             self.contacts.set_late_tables(now, frontier.clock(Lane::Early), late.into_iter());
         }
+        self.review_outages(host);
         self.with_scheduler(host, Scheduler::begin_poll);
         if self.recognition.is_waiting() {
             let until = now + 2 * self.context.tuning.timeouts.heartbeat;

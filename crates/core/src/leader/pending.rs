@@ -5,15 +5,17 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use tidemark_base::{Fragment, Lane, Moment, Position, Rank, Reservation, Span};
+use tidemark_base::{Fragment, Lane, Moment, Position, Rank, Reservation, SiteId, Span};
 use tidemark_wire::change::Adoption;
 use tidemark_wire::event::Event;
 use tidemark_wire::piece::Manifest;
 use tidemark_wire::promises::{FenceId, Marks, PreparedRows, Sites};
 use tidemark_wire::schema::{Attested, ChangeNumber, SchemaEvent};
 use tidemark_wire::stream::{Item, Notice, StreamId, Update, Write};
+use tidemark_wire::witness::Witnessing;
 
 use super::cadence::{Cadence, Urgency};
+use super::intents::Intents;
 use crate::context::Context;
 use crate::large_update::LargeUpdate;
 use crate::rules::Covered;
@@ -27,6 +29,7 @@ pub(super) struct Pending {
     pub backed_at: Moment,
     pub overlay: Overlay,
     pub changed: Changed,
+    pub intents: Intents,
     /// What has been written since this was last taken, while any long transaction must know.
     pub written: Option<Written>,
     context: Arc<Context>,
@@ -85,6 +88,7 @@ impl Pending {
             backed_at: Moment(0),
             overlay: Overlay::default(),
             changed: Changed::new(&state.frontier),
+            intents: Intents::default(),
             written: None,
             stages: state.stages.clone(),
             next_fence: FenceId { term: state.applied.term, serial: 0 },
@@ -233,6 +237,10 @@ impl Pending {
         std::mem::replace(&mut self.next_fence, next)
     }
 
+    pub fn has_site(&self, site: SiteId) -> bool {
+        self.context.placement().has_site(site)
+    }
+
     /// The rank with which the site's fences start.
     pub fn rank(&self) -> Rank {
         self.context.rank()
@@ -353,7 +361,10 @@ impl Pending {
 /// back or let answers go, so an entry may end before any of them. All other work stops while the entry is full.
 fn may_come_in_bulk(event: &Event) -> bool {
     match event {
-        Event::Publish(Item::Notice { notice, .. }) => matches!(notice, Notice::Lift(_) | Notice::Postpone { .. }),
+        Event::Publish(Item::Notice { notice, .. }) => matches!(
+            notice,
+            Notice::Lift(_) | Notice::Postpone { .. } | Notice::Witnessing(Witnessing::Close(_) | Witnessing::Vouch(_))
+        ),
         Event::Publish(Item::Discard { .. }) | Event::Conclude { outcome: Outcome::Refused(_), .. } => true,
         Event::Spread(..) => true,
         _ => false,

@@ -123,6 +123,7 @@ impl Node {
             }
             Input::Disconnected(_) => {}
             Input::ChooseLanes(late) => drop(self.with_leader(now, |leader, host| leader.choose_lanes(host, late))),
+            Input::Suspend(peer) => drop(self.with_leader(now, |leader, host| leader.suspend(host, peer))),
             Input::ChangePlan(plan) => self.leader.iter_mut().for_each(|leader| leader.begin_change(&plan)),
             Input::Submit { ticket, .. } if self.consensus.is_disk_full => {
                 self.outbox.push(refuse(ticket, Refusal::DiskFull))
@@ -291,6 +292,7 @@ impl Node {
             storage: self.storage_status(),
             comparison: self.comparison_status(now),
             placement: self.replica.view.placement_status(),
+            outages: self.replica.outage_status(),
             leading: Default::default(),
         };
         if let Some(leader) = &self.leader {

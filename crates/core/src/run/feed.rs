@@ -41,7 +41,7 @@ impl Run<'_> {
 
     fn open_feed(&mut self, fragment: Fragment) -> Result<Box<OpenFeed>, Stop> {
         let (holding, span) = (self.readable(fragment)?, fragment.span());
-        self.note_read(holding, Read::whole(Keys::Span(&span.start, &span.end)))?;
+        self.note_read_by_marks(holding, Read::whole(Keys::Span(&span.start, &span.end)))?;
         if self.discipline != Discipline::Snapshot {
             for &writer in self.rows.placement.authors(fragment.owner) {
                 self.reads.push_feed(fragment, writer, &self.view.frontier);

@@ -106,7 +106,10 @@ impl Reads {
     /// The same, without the feeds that a reseed has changed since they were read. Waiting can end this obstacle, while
     /// only another run can end those.
     pub fn row_limit(&self, context: &Context, frontier: &Frontier, at: Position) -> Option<Limit> {
-        let limit = |(read, holding)| frontier.limit(context.placement(), holding, read, at);
+        let limit = |(read, holding)| {
+            let limit = frontier.limit(context.placement(), holding, read, at);
+            limit.filter(|_| !self.is_carried(context, frontier, (read, holding), at))
+        };
         self.to_check(context, frontier, at).find_map(limit)
     }
 
@@ -133,7 +136,7 @@ impl Reads {
         at: Position,
         lane: Lane,
     ) -> impl Iterator<Item = Limit> {
-        let reads = self.to_check(context, frontier, at);
+        let reads = self.to_check(context, frontier, at).filter(move |&it| !self.is_carried(context, frontier, it, at));
         let limits = reads.flat_map(move |(read, holding)| frontier.limits(context.placement(), holding, read, at));
         limits.filter(move |limit| limit.lane == lane)
     }
@@ -141,6 +144,17 @@ impl Reads {
     /// Whether any of these are of rows that are in a late lane, here or at another site.
     pub fn has_late_rows(&self, context: &Context, frontier: &Frontier) -> bool {
         self.limits(context, frontier, frontier.next_position(Lane::Early), Lane::Late).any(Limit::is_late_mark)
+    }
+
+    /// A change feed goes by its writer's own marks.
+    fn is_carried(
+        &self,
+        context: &Context,
+        frontier: &Frontier,
+        (read, holding): (Read, &Holding),
+        at: Position,
+    ) -> bool {
+        self.feeds.is_empty() && frontier.is_carried(context.placement(), holding, read, at)
     }
 
     /// Those that the read rule might forbid. Up to the present, a site has all of its own rows, unless some are prepared. And a long run's reads

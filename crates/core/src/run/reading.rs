@@ -14,6 +14,16 @@ use crate::site::Limit;
 impl<'a> Run<'a> {
     /// Notes a read, and keeps the read rule for it.
     pub(super) fn note_read(&mut self, holding: &Holding, read: Read) -> Result<(), Stop> {
+        let may_be_carried =
+            self.discipline == Discipline::Snapshot && holding.mode != Mode::Own && self.away.is_empty();
+        if may_be_carried && self.frontier.is_carried(self.rows.placement, holding, read, self.at) {
+            return Ok(());
+        }
+        self.note_read_by_marks(holding, read)
+    }
+
+    /// The same, but a snapshot goes only by what the rows' writers have promised themselves.
+    pub(super) fn note_read_by_marks(&mut self, holding: &Holding, read: Read) -> Result<(), Stop> {
         match self.discipline {
             Discipline::Snapshot if holding.mode == Mode::Own && self.frontier.own.prepared.is_none() => {}
             Discipline::Serial | Discipline::Optimistic => self.reads.push(read),

@@ -15,9 +15,9 @@ use tidemark_base::{
 };
 use tidemark_wire::change::Step;
 use tidemark_wire::event::Event;
-use tidemark_wire::promises::{FenceId, Marks, Promises};
+use tidemark_wire::promises::{FenceId, Marks, Promises, Sites};
 use tidemark_wire::schema::SchemaEvent;
-use tidemark_wire::stream::{Item, Notice, ReseedChunk, StreamId, Update};
+use tidemark_wire::stream::{Item, Notice, ReseedChunk, StreamId, StreamNumber, Update};
 use tidemark_wire::traffic::LaneChoice;
 
 use super::inboxes::{Inbox, Inboxes};
@@ -53,6 +53,12 @@ pub(crate) struct Frontier {
     pub new_copies: Arc<NewCopies>,
     #[cbor(n(10), with = "adapter", default)]
     pub changes: Arc<SchemaState>,
+    /// The eager peers for which writes need no proof of contact.
+    #[cbor(n(15), with = "adapter", default)]
+    pub suspended: Sites,
+    /// Whether the site has adopted a step of a change of placement, and not yet its last.
+    #[cbor(n(16), default)]
+    pub(super) is_changing: bool,
     /// The versions of every row of the schema that a read may need, oldest first. The store has them all.
     #[cbor(skip)]
     pub schema: Arc<BTreeMap<Bytes, Vec<Version>>>,
@@ -85,6 +91,8 @@ impl Frontier {
             stream_id: None,
             inboxes: Inboxes::default(),
             changes: Arc::default(),
+            suspended: Sites::new(),
+            is_changing: false,
             deleted: Arc::default(),
             new_copies: Arc::default(),
             schema: Arc::default(),
@@ -226,7 +234,7 @@ impl Frontier {
     /// Whether each row that `writer` has updated is here in that version, or in the one that the update replaced. A read of
     /// a summary relies on that. But a reseed by another of a group's `writers` leaves out its versions that were hidden by
     /// then, so it holds only once all of `writer`'s updates up to the end of that reseed's gap have come.
-    fn may_rely_on_summaries_of(&self, writer: SiteId, writers: &[SiteId]) -> bool {
+    pub(super) fn may_rely_on_summaries_of(&self, writer: SiteId, writers: &[SiteId]) -> bool {
         let has_all_through = |end: Position| end.tick <= self.promises(writer).marks.late;
         let mut others = writers.iter().filter(|&&other| other != writer).map(|&other| self.inbox(other));
         others.all(|inbox| has_all_through(inbox.gap.map_or(inbox.floor, |(_, to)| to.max(inbox.floor))))
@@ -278,7 +286,9 @@ impl Frontier {
             // It took its position when it was prepared.
             Event::Publish(Item::Update(update)) if update.position.is_prepared() => {}
             Event::Publish(Item::Update(update)) => self.note_own_commit(update.position),
-            Event::Publish(Item::Notice { notice, rank, .. }) => take_own_notice(*rank, &mut self.own, notice),
+            Event::Publish(Item::Notice { notice, rank, .. }) => self.note_own_notice(placement, *rank, notice),
+            Event::Suspend { peer, is_suspended: true } => self.suspended.push(*peer),
+            Event::Suspend { peer, is_suspended: false } => self.suspended.retain(|other| other != peer),
             Event::Schema(event) => {
                 if let SchemaEvent::Prepare { rows, .. } = event {
                     self.note_own_commit(rows.position);
@@ -292,7 +302,7 @@ impl Frontier {
             }
             Event::Receive { writer, stream_id, items, through, marks, tenure, sent } => {
                 for item in items {
-                    self.receive(placement, *writer, item, grants);
+                    self.receive(placement, (*writer, *through), item, grants);
                 }
                 let inbox = self.inboxes.get_mut(*writer);
                 inbox.stream_id = Some(*stream_id);
@@ -338,6 +348,7 @@ impl Frontier {
             Event::CollectGarbage(_) => {
                 let site = self.site;
                 self.forget_late_terms(|fragment| !placement.receives(site, fragment));
+                self.inboxes.iter_mut().for_each(Inbox::forget_old_vouches);
             }
             _ => {}
         }
@@ -351,6 +362,8 @@ impl Frontier {
         self.forget_fragments(is_gone);
         self.forget_late_terms(is_gone);
         self.keep_inheritance(next);
+        self.suspended.retain(|peer| next.has_site(*peer));
+        self.is_changing = step.stage != Stage::Settled;
         Arc::make_mut(&mut self.new_copies).adopt(next, step, site);
         self.inboxes.adopt(next, step.stage, site);
         // A writer that no longer streams any of a fence's rows to this site may never tell it of the lift.
@@ -469,6 +482,15 @@ impl Frontier {
         (marks.late, marks.summary) = (clock.previous(), summary.max(clock.previous()));
     }
 
+    fn note_own_notice(&mut self, placement: &Placement, rank: Rank, notice: &Notice) {
+        match notice {
+            Notice::Witnessing(said) => {
+                self.take_witnessing(placement, (self.site, StreamNumber(0)), said, &mut Vec::new())
+            }
+            _ => take_own_notice(rank, &mut self.own, notice),
+        }
+    }
+
     fn note_own_commit(&mut self, position: Position) {
         let lane = self.late.as_mut().filter(|_| position.lane() == Lane::Late).unwrap_or(&mut self.early);
         let next = if position.is_prepared() { lane.next().next_prepared() } else { Some(lane.next()) };
@@ -477,9 +499,18 @@ impl Frontier {
         *lane = if position.is_prepared() { position.next() } else { position };
     }
 
-    fn receive(&mut self, placement: &Placement, writer: SiteId, item: &Item, grants: &mut Vec<Item>) {
+    fn receive(
+        &mut self,
+        placement: &Placement,
+        (writer, through): (SiteId, StreamNumber),
+        item: &Item,
+        grants: &mut Vec<Item>,
+    ) {
         let inbox = self.inboxes.get_mut(writer);
         match item {
+            Item::Notice { notice: Notice::Witnessing(said), .. } => {
+                self.take_witnessing(placement, (writer, through), said, grants);
+            }
             Item::Update(update) => {
                 let last = &mut inbox.last_update[update.position.lane() as usize];
                 *last = update.position.max(*last);
@@ -527,6 +558,7 @@ impl Frontier {
         Arc::make_mut(&mut current.fences).extend(inbox.reseed_fences.take().into_iter().flatten());
         inbox.reseed = None;
         inbox.receive_through(end.through, None);
+        inbox.reseed_ledger(&current, end.through);
         inbox.last_update = [end.early_position, end.position];
         // The gap starts where this writer has been stopping reads, since only that snapshot has been kept for them.
         let stop = inbox.promises.stops(is_marked).min();

@@ -11,6 +11,8 @@ use tidemark_wire::promises::{Fence, Promises};
 use tidemark_wire::schema::SchemaChange;
 use tidemark_wire::stream::{ReseedProgress, StreamId, StreamNumber, Tenure, Update};
 
+use super::ledger::Ledger;
+
 #[derive(Clone, Debug, Default, Encode, Decode)]
 #[cbor(transparent)]
 pub(crate) struct Inboxes {
@@ -69,6 +71,8 @@ pub(crate) struct Inbox {
     /// What this site had of the writer's rows as its heir, if the writer was lost during its handover.
     #[n(20)]
     pub(super) inheritance: Option<Inheritance>,
+    #[cbor(n(25), with = "adapter", default)]
+    pub(super) ledger: Arc<Ledger>,
     /// Counts the reseed chunks that this process has seen. Only a difference between two of its frontiers means anything.
     #[cbor(skip)]
     pub reseed_chunks: u64,

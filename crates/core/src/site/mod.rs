@@ -9,6 +9,7 @@ mod frontier;
 mod history;
 mod inboxes;
 mod installs;
+mod ledger;
 mod new_copies;
 mod notices;
 mod outbox;

@@ -151,7 +151,7 @@ fn apply(writer: Rank, promises: &mut Promises, notice: &Notice) {
         Notice::MoveToEarly(fragment) => drop(Arc::make_mut(&mut promises.late).remove(fragment)),
         Notice::Prepare(rows) => promises.prepared = Some(rows.clone()),
         Notice::Resolve => promises.prepared = None,
-        Notice::Ask { .. } | Notice::Grant { .. } | Notice::FeedEnds(_) => {}
+        Notice::Ask { .. } | Notice::Grant { .. } | Notice::FeedEnds(_) | Notice::Witnessing(_) => {}
     }
 }
 

@@ -12,6 +12,9 @@ pub struct LeaderStatus {
     pub left_behind: Vec<String>,
     pub transactions_waiting: usize,
     pub fences_asked: usize,
+    /// Those of them that are standing fences.
+    #[serde(default)]
+    pub fences_standing: usize,
     /// Refused since it began to lead, because it could not have run them in time.
     pub transactions_shed: u64,
     pub tides: TideStatus,

@@ -3,6 +3,7 @@
 mod copies;
 mod leading;
 mod names;
+mod outages;
 mod placement;
 
 use std::time::Duration;
@@ -11,6 +12,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::copies::{CopyStatus, FenceStatus};
 pub use self::leading::{ClockOffset, DetourStatus, LaneStatus, LateTable, LeaderStatus, StreamStatus, TideStatus};
+pub use self::outages::OutageStatus;
 pub use self::placement::{ChangeStatus, PlacementStatus};
 use crate::{ComparisonStatus, Role};
 
@@ -51,6 +53,8 @@ pub struct Status {
     pub storage: StorageStatus,
     pub comparison: ComparisonStatus,
     pub placement: PlacementStatus,
+    #[serde(flatten)]
+    pub outages: OutageStatus,
     #[serde(flatten)]
     pub leading: LeaderStatus,
 }

@@ -104,6 +104,11 @@ impl AdminClient {
         self.request(Method::POST, "/plan", encoding::encode(plan).to_vec()).await.map(drop)
     }
 
+    /// Asks a site's leader to go on without the eager peer `site`. Its status shows whether it does.
+    pub async fn suspend(&self, site: &str) -> anyhow::Result<()> {
+        self.request(Method::POST, "/suspend", serde_json::to_vec(site)?).await.map(drop)
+    }
+
     pub async fn faults(&self) -> anyhow::Result<Faults> {
         Ok(serde_json::from_slice(&self.request(Method::GET, "/faults", Vec::new()).await?)?)
     }
@@ -117,6 +122,7 @@ impl AdminClient {
         let (token, content_type) = match (&method, path) {
             (&Method::PUT, _) => (&self.fault_token, "application/json"),
             (&Method::POST, "/plan") => (&self.placement_token, "application/cbor"),
+            (&Method::POST, "/suspend") => (&self.placement_token, "application/json"),
             _ => (&self.token, "application/json"),
         };
         let request = Request::builder()

@@ -114,6 +114,8 @@ impl Reading {
             ([("table", table), ("owner", &copy.owner[..]), ("mode", copy.mode.as_str())], seconds(copy.lag_ms))
         });
         out.gauges("tidemark_copy_lag_seconds", "How old a read of this copy would be.", lags)?;
+        let suspended = core.outages.suspended.iter().map(|site| ([("holder", &site[..])], 1.0));
+        out.gauges("tidemark_suspended", "A lost holder that is no eager peer for now.", suspended)?;
         let left_behind = core.leading.left_behind.iter().map(|site| ([("upstream", &site[..])], 1.0));
         out.gauges("tidemark_left_behind", "A stalled site that this one goes on without.", left_behind)?;
         out.gauge("tidemark_pins", "Snapshots kept for stalled copies.", core.pins as f64)?;

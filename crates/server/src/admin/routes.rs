@@ -66,6 +66,7 @@ impl Admin {
             .route("/backup", post(note_backup))
             .route("/check", post(start_check))
             .route("/plan", get(plans::get).post(plans::begin_change))
+            .route("/suspend", post(suspend))
             .route("/faults", get(faults).put(set_faults))
             .route_layer(middleware::from_fn_with_state(admin.clone(), authorize))
             .route("/health", get(async || "ok\n"))
@@ -126,7 +127,9 @@ async fn authorize(
         Method::POST if matches!(request.uri().path(), "/check" | "/backup") => {
             ("admin_token", |it| Some(&it.admin_token_sha256))
         }
-        Method::POST if request.uri().path() == "/plan" => ("placement_token", |it| it.placement_token_sha256.as_ref()),
+        Method::POST if matches!(request.uri().path(), "/plan" | "/suspend") => {
+            ("placement_token", |it| it.placement_token_sha256.as_ref())
+        }
         _ => ("fault_token", |it| it.fault_token_sha256.as_ref()),
     };
     let origin = address.ip().to_canonical();
@@ -172,6 +175,15 @@ async fn start_check(State(admin): State<Arc<Admin>>, Json(request): Json<CheckR
 
 async fn note_backup(State(admin): State<Arc<Admin>>) {
     admin.monitor.last_backup.store(UNIX_EPOCH.elapsed().unwrap_or_default().as_secs(), Ordering::Relaxed);
+}
+
+/// Only a leader acts on it, and only while that site is silent. `/status` shows whether it has.
+async fn suspend(State(admin): State<Arc<Admin>>, Json(name): Json<String>) -> Result<StatusCode, Rejection> {
+    let view = admin.views.borrow().clone().ok_or((StatusCode::SERVICE_UNAVAILABLE, "catching up\n".into()))?;
+    let site =
+        view.plan().placement.site_named(&name).ok_or((StatusCode::BAD_REQUEST, "there is no such site\n".into()))?;
+    admin.mailbox.post(Event::Input(Input::Suspend(site)));
+    Ok(StatusCode::ACCEPTED)
 }
 
 async fn faults(State(admin): State<Arc<Admin>>) -> Json<Faults> {

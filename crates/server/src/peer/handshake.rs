@@ -27,7 +27,7 @@ use crate::tls::{self, Certificates};
 const MAGIC: &[u8; 8] = b"tidemark";
 /// The versions of the peer protocol that this release speaks. A new message or variant needs a new version, and may be
 /// sent only to a peer that has agreed to it. A new field that the peer may skip needs none.
-const VERSIONS: RangeInclusive<u16> = 7..=7;
+const VERSIONS: RangeInclusive<u16> = 8..=8;
 /// Every version's greeting starts with the magic and the newest version that its sender speaks. Since version 4, one
 /// byte of length and a [`Greeting`] follow.
 const OPENING_BYTES: usize = MAGIC.len() + size_of::<u16>();

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tidemark_base::{Fragment, LayoutId, NodeId, Placement, SiteId};
+use tidemark_base::{Fragment, LayoutId, NodeId, OutagePolicy, Placement, SiteId};
 use tidemark_core::{Outcome, Queueing, Refusal};
 
 use super::{Violation, ensure};
@@ -14,6 +14,7 @@ use crate::simulation::Simulation;
 
 /// Every write that starts this long after a cut must be refused.
 const CUT_NOTICED_WITHIN: Duration = Duration::from_millis(500);
+const ROUND_TRIP_USUAL: Duration = Duration::from_millis(150);
 /// What an outcome may take beyond the request's own limit: the log, and the word to and from the leader.
 const OUTCOME_SLACK: Duration = Duration::from_secs(2);
 
@@ -22,7 +23,7 @@ impl Simulation {
     pub(crate) fn check_outcome(&self, id: u64, outcome: &Outcome) -> Result<(), Violation> {
         let submission = &self.history.submissions[&id];
         let (node, began) = (submission.node, submission.began);
-        let was_cut = |some: &[NodeId], others: &[NodeId]| {
+        let was_cut = |began, some: &[NodeId], others: &[NodeId]| {
             let is_old =
                 |from, to| self.network.cuts.since(from, to).is_some_and(|at| at + CUT_NOTICED_WITHIN <= began);
             links(some, others).all(|(from, to)| is_old(from, to))
@@ -31,7 +32,7 @@ impl Simulation {
         let members: Vec<_> = self.placement().nodes(node.site).collect();
         let others: Vec<_> = members.iter().copied().filter(|&member| member != node).collect();
         ensure!(
-            matches!(outcome, Outcome::Refused(_)) || others.is_empty() || !was_cut(&[node], &others),
+            matches!(outcome, Outcome::Refused(_)) || others.is_empty() || !was_cut(began, &[node], &others),
             Availability,
             "T{id} began long after {} was cut off from its site, but was not refused",
             self.name(node)
@@ -43,9 +44,14 @@ impl Simulation {
             let puts = transcript.iter().filter(|observation| matches!(observation, crate::Observation::Put { .. }));
             let peers = puts.flat_map(|put| self.eager_peers(submission, put.fragment()));
             for peer in peers.filter(|_| only_puts(submission)) {
-                let has_routes = self.had_route(node.site, peer, began) && self.had_route(peer, node.site, began);
+                let was_in_reach = |began| {
+                    let has_routes = self.had_route(node.site, peer, began) && self.had_route(peer, node.site, began);
+                    has_routes && !was_cut(began, &members, &self.placement().nodes(peer).collect::<Vec<_>>())
+                };
                 ensure!(
-                    has_routes && !was_cut(&members, &self.placement().nodes(peer).collect::<Vec<_>>()),
+                    was_in_reach(began)
+                        || self.has_suspended(node, peer)
+                        || was_in_reach(began.saturating_sub(self.excess_round_trip(node.site, peer))),
                     Availability,
                     "T{id} began long after its eager peer {} was cut off, but committed",
                     self.placement().site_name(peer)
@@ -54,6 +60,25 @@ impl Simulation {
         }
         self.check_own_rows_stay_usable(submission, outcome)?;
         self.check_punctuality(submission, outcome)
+    }
+
+    /// Whether the log at `node` says that `peer` is no eager peer for now, and its site was entitled to say so.
+    fn has_suspended(&self, node: NodeId, peer: SiteId) -> bool {
+        let name = self.placement().site_name(peer);
+        (self.is_suspension_asked || self.mix.plans().any(|plan| plan.settings.outages == OutagePolicy::Carry))
+            && self.status(node).is_some_and(|status| status.outages.suspended.iter().any(|it| it == name))
+    }
+
+    /// By how much the last ping that `peer` has answered took longer than usual. A cut may be noticed that much later.
+    fn excess_round_trip(&self, site: SiteId, peer: SiteId) -> Duration {
+        // What a node measures just after its own pause is no round trip.
+        let steady =
+            self.placement().nodes(site).filter(|&it| self.machine(it).was_slow_until + OUTCOME_SLACK < self.now);
+        let streams = steady.filter_map(|node| self.status(node)).flat_map(|it| it.leading.streams);
+        let measured =
+            streams.filter(|it| it.holder == self.placement().site_name(peer)).filter_map(|it| it.round_trip_ms);
+        let usual = ROUND_TRIP_USUAL.max(self.mix.plan.round_trip(site, peer));
+        Duration::from_secs_f64(measured.fold(0.0, f64::max) / 1000.0).saturating_sub(usual)
     }
 
     /// Whether some chain of links leads from one site to the other, none of which has been cut since well before `began`.

@@ -3,6 +3,7 @@
 //! A tide would have to visit them all. Unless a script says otherwise, `slots` are late and `berths` are early.
 
 mod detours;
+mod outages;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -177,7 +178,11 @@ impl Ports {
     }
 
     fn with_two_lanes(count: u16) -> Result<Self, Violation> {
-        let mut ports = Self::new(count, |_| ())?;
+        Self::new(count, |_| ())?.split_lanes()
+    }
+
+    fn split_lanes(self) -> Result<Self, Violation> {
+        let mut ports = self;
         let Place::Fixed(slots) = ports.place("slots", SiteId(0)) else { unreachable!("it always exists") };
         ports.cluster.choose_lanes(SiteId(0), [(slots.table, Some(counter_up_to(1)))].into());
         ports.send(1500, Self::booking)?;

@@ -15,12 +15,13 @@ use crate::plan::{Expr, Generator, Intrinsic, Operation, Scan, Slot, Source};
 use crate::syntax::tree::{self, Name};
 use crate::{Column, syntax, system};
 
-const COPIES: [(&str, Type); 5] = [
+const COPIES: [(&str, Type); 6] = [
     ("table_name", Type::Text),
     ("owner", Type::Text),
     ("mode", Type::Text),
     ("complete_through", Type::Text),
     ("lag_ms", Type::Int8),
+    ("suspended", Type::Text),
 ];
 const CHANGES: [(&str, Type); 6] = [
     ("seq", Type::Int8),

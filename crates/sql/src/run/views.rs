@@ -14,12 +14,14 @@ impl<'run> Machine<'run> {
         for table in Catalog::new(self.access).tables()? {
             for owner in table.owners(self.access.placement()) {
                 let Some(state) = self.access.copy_state(Fragment { table: table.id, owner }) else { continue };
+                let suspended = Vec::from_iter(state.suspended.iter().map(|&it| self.access.placement().site_name(it)));
                 rows.push(vec![
                     Value::text(&table.name),
                     Value::text(self.access.placement().owner_name(owner)),
                     Value::text(state.mode.as_str()),
                     Value::text(state.complete_through.to_string()),
                     Value::Int(i64::try_from(state.lag_ms).unwrap_or(i64::MAX)),
+                    if suspended.is_empty() { Value::Null } else { Value::text(suspended.join(", ")) },
                 ]);
             }
         }

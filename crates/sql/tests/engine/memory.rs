@@ -259,7 +259,7 @@ impl Access for Memory {
 
     fn copy_state(&self, fragment: Fragment) -> Option<CopyState> {
         let mode = self.placement.holding(self.site, fragment)?.mode;
-        Some(CopyState { mode, complete_through: self.position(), lag_ms: 0 })
+        Some(CopyState { mode, complete_through: self.position(), lag_ms: 0, suspended: Vec::new() })
     }
 
     fn spend(&mut self, units: u32) -> Result<(), Stop> {

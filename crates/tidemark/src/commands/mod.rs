@@ -15,5 +15,6 @@ pub mod page;
 pub mod plan;
 pub mod retire;
 pub mod status;
+pub mod suspend;
 pub mod top;
 pub mod up;

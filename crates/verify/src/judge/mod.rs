@@ -3,6 +3,7 @@
 //! Serializability is checked twice. `cycles` trusts nothing but the lists that clients saw. `replay` takes the
 //! store's word for the order, and in return checks every answer exactly: ranges, deletes and absent rows too.
 
+mod carrying;
 mod counters;
 mod cycles;
 mod feed;

@@ -5,7 +5,7 @@
 use std::collections::BTreeMap;
 
 use super::history::{History, seconds};
-use super::{Promise, Verdict, plans, reach};
+use super::{Promise, Verdict, carrying, plans, reach};
 use crate::record::{Attempt, MILLISECOND, Phase, Purpose, SchemaChange, Style, Time};
 
 /// For a failover, or for a lost site to be left behind.
@@ -103,13 +103,16 @@ fn duties<'a>(history: &'a History, phase: &Phase, attempt: &Attempt) -> Vec<(&'
     let is_held_back = layout.stays_with_stalled && !(0..layout.sites.len()).all(reaches);
     let (in_reach, local) = (needed.iter().copied().all(reaches), needed.iter().all(|other| *other == site));
     let (committed, mut duties) = (attempt.commit().is_some(), Vec::new());
+    let locked =
+        || request.steps.iter().filter(|step| !step.action.only_reads()).map(|it| &layout.fragments[it.fragment]);
+    let may_lack_witnesses = || carrying::may_lack_witnesses(history, phase, attempt.node, locked());
     if request.is_plain_read() {
         duties.push(("reads were answered", history.node(attempt.node), committed));
         if let Some(view) = attempt.view().filter(|_| in_reach && !is_held_back) {
             let limit_ms = if phase.faults.slow.is_some() { BEHIND_SLOW_MS } else { BEHIND_LOST_MS };
             duties.push(("reads were fresh", history.node(attempt.node), view.lag_ms <= limit_ms));
         }
-    } else if request.can_write() && in_reach && (local || !is_held_back) {
+    } else if request.can_write() && in_reach && (local || !is_held_back) && !may_lack_witnesses() {
         let kind = if local { "local writes committed" } else { "writes that involve other sites committed" };
         duties.push((kind, layout.sites[site].as_str(), committed));
     }

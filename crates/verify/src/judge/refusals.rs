@@ -3,7 +3,7 @@
 use tidemark_harness::is_passing_refusal;
 
 use super::history::{ALREADY_COMMITTED, History};
-use super::{Promise, Verdict, counters, plans, reach};
+use super::{Promise, Verdict, carrying, counters, plans, reach};
 use crate::record::{Attempt, MILLISECOND, NodeIndex, Outcome, Phase, Purpose, SECOND, SiteIndex, Time};
 
 /// How long after a cut writes may still commit.
@@ -40,25 +40,33 @@ pub fn check(history: &History, verdict: &mut Verdict) {
             if !written.is_empty() {
                 let (site, time) = (history.site_of(attempt.node), (attempt.start, attempt.end));
                 let written = written.into_iter().map(|fragment| &history.layout.fragments[fragment]);
+                if attempt.commit().is_some() {
+                    let write = (attempt.node, attempt.start, attempt.end);
+                    carrying::check_witnesses(history, write, written.clone(), || history.describe(attempt), verdict);
+                }
                 let needed = plans::needed_to_write(history.record, site, written, time);
                 let write =
                     Write { node: attempt.node, start: attempt.start, end: attempt.end, outcome: &attempt.outcome };
-                check_cut(history, &write, &needed, || history.describe(attempt), verdict);
+                check_cut(history, &write, (&needed, true), || history.describe(attempt), verdict);
             }
         }
     }
     for attempt in history.record.counter_attempts.iter().filter(|it| !it.repeat && it.added_to().next().is_some()) {
         let site = history.site_of(attempt.node);
-        let written = attempt.added_to().map(|fragment| &history.layout.counters[fragment]);
-        let needed = plans::needed_to_write(history.record, site, written, (attempt.start, attempt.end));
+        let written = || attempt.added_to().map(|fragment| &history.layout.counters[fragment]);
+        if matches!(attempt.outcome, Outcome::Committed(_)) {
+            let write = (attempt.node, attempt.start, attempt.end);
+            carrying::check_witnesses(history, write, written(), || counters::describe(history, attempt), verdict);
+        }
+        let needed = plans::needed_to_write(history.record, site, written(), (attempt.start, attempt.end));
         let write = Write { node: attempt.node, start: attempt.start, end: attempt.end, outcome: &attempt.outcome };
-        check_cut(history, &write, &needed, || counters::describe(history, attempt), verdict);
+        check_cut(history, &write, (&needed, true), || counters::describe(history, attempt), verdict);
     }
     let every_site: Vec<_> = (0..history.layout.sites.len()).collect();
     for change in &history.record.schema_changes {
         let describe = || format!("The change to table {} at {}", change.table, history.node(change.node));
         let write = Write { node: change.node, start: change.start, end: change.end, outcome: &change.outcome };
-        check_cut(history, &write, &every_site, describe, verdict);
+        check_cut(history, &write, (&every_site, false), describe, verdict);
         if let Outcome::Refused { code, message } = &change.outcome {
             verdict.require(Promise::DocumentedErrors, is_excusable(code), change.end, || {
                 format!("{} failed with {code}: {message}.", describe())
@@ -91,13 +99,17 @@ struct Write<'a> {
 fn check_cut(
     history: &History,
     write: &Write,
-    needed: &[SiteIndex],
+    (needed, are_eager_peers): (&[SiteIndex], bool),
     describe: impl Fn() -> String,
     verdict: &mut Verdict,
 ) {
     let Some(phase) = phase_around(history, write.start, write.end, CUT_NOTICE) else { return };
     let unreachable = |site: &&SiteIndex| reach::cannot_reach(history.layout, &phase.faults, write.node, **site);
-    if let Some(&lost) = needed.iter().find(unreachable) {
+    let is_waived = |peer| {
+        are_eager_peers && carrying::may_have_suspended(history, phase, history.site_of(write.node), peer, write.end)
+    };
+    let is_refused = matches!(write.outcome, Outcome::Refused { .. });
+    if let Some(&lost) = needed.iter().filter(unreachable).find(|&&site| is_refused || !is_waived(site)) {
         // Only a failure inside the write's own site excuses an unknown outcome.
         let members = history.layout.nodes_of(history.site_of(write.node));
         let together =

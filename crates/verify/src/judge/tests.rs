@@ -232,6 +232,27 @@ fn a_write_that_commits_without_its_eager_peer() {
 }
 
 #[test]
+fn under_carry_a_write_that_commits_without_a_peer_that_is_not_suspended_or_without_its_witnesses() {
+    let carry = |record: &mut Record, at: u64, suspended: &[&str], witnesses: &[&str]| {
+        let fragment = &mut record.layout.fragments[A];
+        (fragment.eager_peers, fragment.writers, fragment.copies) = ([(A, vec![B])].into(), vec![A], vec![B]);
+        record.layout.carries = true;
+        record.phases.push(Phase { end: 100 * SECOND, ..cut_off(B) });
+        (attempt(record, 5).start, attempt(record, 5).end) = (20 * SECOND, 21 * SECOND);
+        let sample = serde_json::json!({
+            "asked": at * SECOND, "time": at * SECOND, "site": "A", "term": 1, "suspended": suspended, "witnesses": witnesses,
+            "lanes": { "has_late_lane": true, "late_tables": [], "local_commits": 0, "early_commits": 0, "fenced_commits": 0, "turns_taken": 0 },
+        });
+        record.lane_samples.push(serde_json::from_value(sample).unwrap());
+    };
+    catches(Promise::RefusedAfterCut, "T5", |record| carry(record, 30, &[], &[]));
+    catches(Promise::RefusedAfterCut, "only 0 of its witnesses", |record| carry(record, 10, &["B"], &["B"]));
+    let mut record = sound();
+    carry(&mut record, 30, &["B"], &[]);
+    assert!(judge(&record).anomalies.iter().all(|anomaly| anomaly.promise != Promise::RefusedAfterCut));
+}
+
+#[test]
 fn a_write_that_commits_without_a_peer_that_every_possible_plan_needs() {
     let reshape = |record: &mut Record, first: &[usize], second: &[usize]| {
         let plan = |tried_at, peers: &[usize]| Plan {

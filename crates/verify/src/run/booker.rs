@@ -64,7 +64,8 @@ pub async fn read_feeds(run: &Run, session: &mut Session) -> Result<Result<(), F
 /// Records what the leaders say of their lanes. Never ends, unless the record cannot be written.
 pub async fn note_lanes(run: Arc<Run>, control: Control) -> Result<()> {
     loop {
-        tokio::time::sleep(SAMPLE_INTERVAL).await;
+        tokio::time::sleep(if run.layout.carries { SAMPLE_INTERVAL / 4 } else { SAMPLE_INTERVAL }).await;
+        let asked = run.now();
         let Ok(status) = control.status().await else { continue };
         for name in &run.layout.sites {
             let site = &status["sites"][name];
@@ -74,7 +75,19 @@ pub async fn note_lanes(run: Arc<Run>, control: Control) -> Result<()> {
             };
             let lanes = serde_json::from_value(leader["lanes"].clone()).context("cannot read the lanes in `status`")?;
             let term = leader["term"].as_u64().unwrap_or_default();
-            run.record(&Event::LaneSample(LaneSample { time: run.now(), site: name.clone(), term, lanes }))?;
+            let [suspended, witnesses, carried] = ["suspended", "witnesses", "carried"]
+                .map(|key| serde_json::from_value(leader[key].clone()).unwrap_or_default());
+            let (time, site) = (run.now(), name.clone());
+            run.record(&Event::LaneSample(LaneSample {
+                time,
+                site,
+                term,
+                lanes,
+                asked,
+                suspended,
+                witnesses,
+                carried,
+            }))?;
         }
     }
 }

@@ -44,6 +44,7 @@ pub fn layout(settings: &Settings, topology: &Topology, endpoints: &Endpoints, p
         is_reshaped: settings.reshapes,
         may_reseed: settings.is_beside,
         stays_with_stalled: topology.stays_with_stalled,
+        carries: topology.carries,
     };
     if settings.reshapes {
         let all = layout.fragments.iter_mut().chain(&mut layout.tags).chain(&mut layout.counters);

@@ -90,7 +90,7 @@ pub async fn record(control: &Control, settings: &Settings, path: &Path) -> Resu
     if !settings.is_beside {
         watch.spawn(note_disk_stalls(run.clone(), tempfile::tempfile_in(&control.dir)?.into()));
     }
-    if settings.bookers > 0 {
+    if settings.bookers > 0 || run.layout.carries {
         watch.spawn(booker::note_lanes(run.clone(), Control { dir: control.dir.clone() }));
     }
     let recorded = tokio::select! {

@@ -74,6 +74,9 @@ fn draw_file(run: &Run, first: &Table, is_thin: bool, random: &mut ChaCha8Rng) -
     for (key, values) in [("plan", &["paper", "short-waits"][..]), ("lanes", &["auto", "on", "off"])] {
         settings.insert(key.into(), (*values.choose(random).expect("there are some")).into());
     }
+    if settings["lanes"].as_str() == Some("off") {
+        settings.remove("outages");
+    }
     for fragment in run.layout.fragments.iter().filter(|fragment| is_thin && !fragment.passing_copies.is_empty()) {
         let is_passing = |name: &Value| fragment.passing_copies.iter().any(|&site| name.as_str() == Some(&sites[site]));
         let holders = file["copies"][&fragment.table][&fragment.owner].as_array_mut();

@@ -2,14 +2,17 @@
 
 use std::sync::Arc;
 
-use tidemark_base::{Moment, Tick};
+use tidemark_base::{Lane, Moment, Tick};
 use tidemark_wire::promises::Sites;
 
+use super::needs::Needs;
 use super::refusals::Outlook;
 use super::transaction::Transaction;
 use super::waiting::Blocker;
+use crate::context::Context;
 use crate::leader::contacts::Contacts;
 use crate::leader::control::schema::proposer::Proposer;
+use crate::leader::intents::Witnessed;
 use crate::leader::pending::Pending;
 use crate::leader::streams::sender::Sender;
 use crate::leader::time::clocks::Clocks;
@@ -47,12 +50,55 @@ impl Environment<'_> {
     pub fn outlook(&self) -> Outlook<'_> {
         let Self { now, time, sender, .. } = *self;
         let (site, tick) = (self.view.site(), self.pending.frontier.present().tick);
-        Outlook { site, now, time, tick, clocks: self.clocks, contacts: self.contacts, sender }
+        Outlook {
+            site,
+            now,
+            time,
+            tick,
+            clocks: self.clocks,
+            contacts: self.contacts,
+            sender,
+            pending: self.pending,
+            context: &self.view.context,
+        }
     }
 
     /// No write that had been answered when the transaction came is above this.
     pub fn arrival_of(&self, it: &Transaction) -> Tick {
         it.began.min(self.time - self.now.since(it.arrived))
+    }
+
+    /// Those of `peers` for which a write needs proof of contact: all but the suspended ones that it asks nothing of.
+    pub fn unsuspended(&self, mut peers: Sites, must_grant: impl Fn(tidemark_base::SiteId) -> bool) -> Sites {
+        peers.retain(|&mut peer| !self.pending.frontier.suspended.contains(&peer) || must_grant(peer));
+        peers
+    }
+
+    /// Tells the witnesses, if the site has any, of the visible changes among `needs`. Returns what these must still wait for.
+    pub fn intend(
+        &mut self,
+        context: &Context,
+        it: &mut Transaction,
+        lane: Lane,
+        needs: &Needs,
+    ) -> Result<Option<Blocker>, Decision> {
+        if self.pending.frontier.own.panel.is_none() {
+            return Ok(None);
+        }
+        let visible = Vec::from_iter(needs.writes(context).filter(|it| it.is_carried).flat_map(|it| it.keys()));
+        if !visible.is_empty()
+            && let Some(refusal) = self.outlook().lost_witnesses()
+        {
+            return Err(Decision::End(Outcome::Refused(refusal)));
+        }
+        let witnessed = self.pending.intend(self.now, &mut it.intent, &visible);
+        if it.joining().is_some() {
+            self.pending.keep_intent(self.now, &mut it.intent);
+        }
+        Ok(match witnessed {
+            Witnessed::NotYet(intent) => Some(Blocker::Grants(intent)),
+            Witnessed::From(tick) => (tick > self.pending.frontier.clock(lane)).then(|| Blocker::clock(lane, tick)),
+        })
     }
 
     /// Notes the eager peers that a run needs and the copy that it lacks, and refuses it if either is known to be lost.

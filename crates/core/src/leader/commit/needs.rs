@@ -22,6 +22,8 @@ pub(in crate::leader) struct Needs {
     pub fragments: SmallVec<[Fragment; 4]>,
     /// The holders that must grant it.
     pub peers: Sites,
+    /// The keys and ranges that need no fence, but an intent. See [`Self::add_carried`].
+    pub unfenced: (Vec<Bytes>, Vec<Span>),
 }
 
 impl Needs {
@@ -39,6 +41,13 @@ impl Needs {
         needs
     }
 
+    /// For the early lane of a site with witnesses, which must also be told of the writes that have only lazy holders.
+    pub fn add_carried<'a>(&mut self, context: &Context, keys: impl Iterator<Item = &'a Bytes>, ranges: &[Span]) {
+        let is_wanted = |fragment| !self.fragments.contains(&fragment) && context.is_carried(fragment);
+        let keys = keys.filter(|key| is_wanted(Fragment::of(key))).cloned().collect();
+        self.unfenced = (keys, ranges.iter().filter(|range| is_wanted(range.fragment())).cloned().collect());
+    }
+
     pub fn is_empty(&self) -> bool {
         self.fragments.is_empty()
     }
@@ -52,10 +61,14 @@ impl Needs {
     /// All the writes, as the write rule takes them.
     pub fn writes<'a>(&'a self, context: &'a Context) -> impl Iterator<Item = Written<'a>> {
         self.all_fragments.iter().map(|&fragment| {
-            let first = self.keys.partition_point(|key| Fragment::of(key) < fragment);
-            let end = self.keys.partition_point(|key| Fragment::of(key) <= fragment);
-            let range = self.ranges.iter().find(|range| range.fragment() == fragment);
-            Written { fragment, eager_peers: eager_peers(context, fragment), keys: &self.keys[first..end], range }
+            let is_fenced = self.fragments.contains(&fragment);
+            let (keys, ranges) =
+                if is_fenced { (&self.keys, &self.ranges) } else { (&self.unfenced.0, &self.unfenced.1) };
+            let first = keys.partition_point(|key| Fragment::of(key) < fragment);
+            let keys = &keys[first..keys.partition_point(|key| Fragment::of(key) <= fragment)];
+            let range = ranges.iter().find(|range| range.fragment() == fragment);
+            let is_carried = (!keys.is_empty() || range.is_some()) && context.is_carried(fragment);
+            Written { fragment, eager_peers: eager_peers(context, fragment), keys, range, is_carried }
         })
     }
 

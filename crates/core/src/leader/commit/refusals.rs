@@ -5,7 +5,9 @@ use tidemark_base::{Lane, Moment, SiteId, Tick};
 use super::transaction::{State, Transaction};
 use super::waiting::Blocker;
 use crate::Refusal;
+use crate::context::Context;
 use crate::leader::contacts::Contacts;
+use crate::leader::pending::Pending;
 use crate::leader::streams::sender::Sender;
 use crate::leader::time::clocks::Clocks;
 
@@ -19,6 +21,8 @@ pub(in crate::leader) struct Outlook<'a> {
     pub clocks: &'a Clocks,
     pub contacts: &'a Contacts,
     pub sender: &'a Sender,
+    pub pending: &'a Pending,
+    pub context: &'a Context,
 }
 
 impl Outlook<'_> {
@@ -31,9 +35,14 @@ impl Outlook<'_> {
         if let Some(site) = self.clocks.early.upstream.stopped_by(self.now).filter(|_| !transaction.peers.is_empty()) {
             return Some(self.behind(site));
         }
+        if let Some(refusal) = transaction.intent.intent().and_then(|_| self.lost_witnesses()) {
+            return Some(refusal);
+        }
         let limit = transaction.limit?;
-        // No clock follows a fence or a late mark, so for those it is the link that tells.
-        let is_followed = limit.fence.is_none() && limit.lane == Lane::Early;
+        // No clock follows a fence or a late mark, so for those it is the link that tells. Nor does one wait for keys in doubt.
+        let is_carried =
+            || self.pending.frontier.carried_mark(self.context.placement(), limit.writer) >= Some(self.tick);
+        let is_followed = limit.fence.is_none() && limit.lane == Lane::Early && !is_carried();
         let has_stalled = !is_followed && self.contacts.is_silent(self.now, limit.writer)
             || limit.fence.is_none() && self.clocks.has_given_up_on(self.now, self.time, limit.writer);
         has_stalled.then(|| limit.refusal(self.time_of(transaction)))
@@ -53,7 +62,8 @@ impl Outlook<'_> {
             // A peer that answers is only slow, or was asked too late because the transaction had queued.
             State::Waiting(Blocker::Grants(_) | Blocker::Ping) => {
                 let is_unheard = |&peer: &SiteId| !self.contacts.was_reachable_at(transaction.arrived, peer);
-                transaction.peers.iter().copied().find(is_unheard).map(Refusal::Unreachable)
+                let peers = transaction.peers.iter().copied();
+                peers.chain(self.awaited_witnesses(transaction)).find(is_unheard).map(Refusal::Unreachable)
             }
             // This site is so slow, and so runs so far ahead, that no other's marks could keep up with its early clock.
             State::Waiting(Blocker::Mark(_) | Blocker::Lift(..))
@@ -95,6 +105,26 @@ impl Outlook<'_> {
         let is_lost =
             |&peer: &SiteId| self.contacts.has_been_silent(self.now, since, peer) || self.sender.is_reseeding(peer);
         peers.iter().copied().find(is_lost).map(Refusal::Unreachable)
+    }
+
+    /// The refusal for a visible change, if too few of the site's witnesses are within reach.
+    pub fn lost_witnesses(&self) -> Option<Refusal> {
+        let panel = self.pending.frontier.own.panel.as_ref()?;
+        let is_lost = |&it: &SiteId| {
+            !self.pending.has_site(it) || self.contacts.is_silent(self.now, it) || self.sender.is_reseeding(it)
+        };
+        let lost = || panel.witnesses.iter().copied().filter(is_lost);
+        let blamed = || lost().find(|&it| self.pending.has_site(it)).unwrap_or(self.site);
+        (panel.witnesses.len() - lost().count() < panel.receipts_needed()).then(|| Refusal::Unreachable(blamed()))
+    }
+
+    /// The witnesses that have given no receipt for the transaction's intent, if it has too few.
+    fn awaited_witnesses(&self, transaction: &Transaction) -> Vec<SiteId> {
+        let Some(panel) = &self.pending.frontier.own.panel else { return Vec::new() };
+        let intent = transaction.intent.intent().and_then(|id| panel.intent(id));
+        let Some(intent) = intent.filter(|it| it.receipts.len() < panel.receipts_needed()) else { return Vec::new() };
+        let is_awaited = |&it: &SiteId| self.pending.has_site(it) && intent.receipts.iter().all(|&(_, by)| by != it);
+        panel.witnesses.iter().copied().filter(is_awaited).collect()
     }
 
     /// Whether each of the transaction's eager peers has answered since shortly before it arrived. A fence that stands,

@@ -122,8 +122,11 @@ impl Scheduler {
         let refusal = if env.is_disk_full {
             Some(Refusal::DiskFull)
         } else {
+            // Only a run shows whether it must ask anything of a peer that is suspended, or is about to be.
+            let is_asked = |_: &_| self.context.plan.settings.outages == tidemark_base::OutagePolicy::Refuse;
+            let peers = env.unsuspended(request.peers.iter().copied().filter(is_asked).collect(), |_| false);
             let is_shed = !self.admission.admits(env.now, open, self.transactions.queued_count() + self.prefetch.len());
-            env.outlook().lost_among(&request.peers, env.now).or(is_shed.then_some(Refusal::Overloaded))
+            env.outlook().lost_among(&peers, env.now).or(is_shed.then_some(Refusal::Overloaded))
         };
         if let Some(outcome) = refusal.map(Outcome::Refused) {
             return env.pending.record(Event::Conclude { origin, outcome, is_spreading: false });

@@ -22,6 +22,7 @@ use super::early::fences::Claim;
 use super::last_run::LastRun;
 use super::late::fences::LateClaim;
 use super::waiting::Blocker;
+use crate::leader::intents::IntentClaim;
 use crate::site::Limit;
 use crate::{LockerId, Queueing, Sender};
 
@@ -66,6 +67,7 @@ pub(in crate::leader) struct Transaction {
     pub has_shown_interest: bool,
     pub claim: Claim,
     pub late_claim: LateClaim,
+    pub intent: IntentClaim,
     /// The stop at which the late clock will wait for it.
     pub turn: Option<Tick>,
     /// The same for the early clock, while the site has two lanes.
@@ -122,6 +124,7 @@ impl Transaction {
             has_shown_interest: false,
             claim: Claim::default(),
             late_claim: LateClaim::default(),
+            intent: IntentClaim::default(),
             turn: None,
             early_turn: None,
             last_run: LastRun::default(),

@@ -93,7 +93,8 @@ impl Contacts {
         }
         let reply = ping.reply.as_ref().filter(|reply| reply.term == term && reply.echo.0 <= now)?;
         let (echo, held) = reply.echo;
-        contact.reachable_at = contact.reachable_at.max(echo - reply.doubt);
+        self.note_proof(now, from.site, reply.echo, reply.doubt);
+        let contact = self.contact(from.site);
         if let Some(assurance) = &ping.assurance {
             contact.assurances.received = Some((assurance.clone(), echo + assured_for - reply.doubt));
         }

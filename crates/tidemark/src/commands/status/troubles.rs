@@ -96,7 +96,9 @@ fn between_sites(sites: &[Site]) -> Vec<String> {
     let detoured = gather("can be reached only by a detour from", &|status| {
         status.leading.detours.iter().map(|detour| &detour.site).collect()
     });
-    [unreachable, stalled, reseeding, detoured].concat()
+    let suspended = gather("is suspended as an eager peer at", &|status| status.outages.suspended.iter().collect());
+    let carried = gather("has its rows vouched for by witnesses at", &|status| status.outages.carried.iter().collect());
+    [unreachable, suspended, carried, stalled, reseeding, detoured].concat()
 }
 
 fn is_unwell(node: &Node) -> bool {

@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use smallvec::SmallVec;
-use tidemark_base::{FencePolicy, Fragment, Lane, Moment, Position, SiteId, Span, Tick};
+use tidemark_base::{FencePolicy, Fragment, Lane, Moment, OutagePolicy, Position, SiteId, Span, Tick};
 use tidemark_wire::promises::{FenceId, FenceKind, Sites};
 use tidemark_wire::stream::Notice;
 
@@ -120,25 +120,13 @@ impl Fences {
     }
 
     pub fn describe(&self, status: &mut Status) {
-        status.leading.fences_asked = self.asked.len();
+        (status.leading.fences_asked, status.leading.fences_standing) = (self.asked.len(), self.standing.len());
         status.leading.tides.fences_open = self.standing.values().filter(|fence| self.asked[fence].is_open).count();
         (status.leading.tides.postponements, status.leading.tides.fences_closed) = (self.postponements, self.closings);
     }
 
-    /// Proof that `needs` may be written at the site's next position. Otherwise asks for the fences that are lacking, and
-    /// says what to wait for.
-    pub fn cover(
-        &mut self,
-        now: Moment,
-        claim: &mut Claim,
-        needs: &Needs,
-        contacts: &Contacts,
-        pending: &mut Pending,
-        waiting: &mut Waiting,
-    ) -> Result<Covered, Blocker> {
-        if let Some(blocker) = self.acquire(now, claim, needs, contacts, pending, waiting) {
-            return Err(blocker);
-        }
+    /// Proof that `needs` may be written at the site's next position. They must have nothing left to wait for.
+    pub fn cover(&self, claim: &Claim, needs: &Needs, pending: &Pending) -> Covered {
         let ids = claim.own.iter().chain(claim.shared.iter().map(|fragment| &self.standing[fragment]));
         let held: SmallVec<[_; 4]> = ids.map(|fence| &self.asked[fence].held).collect();
         let covered = write_rule(
@@ -147,11 +135,24 @@ impl Fences {
             needs.writes(&self.context),
             pending.frontier.next_position(Lane::Early),
         );
-        Ok(covered.expect("a claim with nothing to wait for satisfies the write rule"))
+        covered.expect("a claim with nothing to wait for satisfies the write rule")
+    }
+
+    /// Whether `needs` will be written behind standing fences that every peer has granted already.
+    pub fn has_granted_standing(&self, claim: &Claim, needs: &Needs) -> bool {
+        let is_granted = |it| self.standing.get(it).is_some_and(|fence| self.asked[fence].held.missing.is_empty());
+        claim.own.is_none() && needs.fragments.iter().all(is_granted)
+    }
+
+    /// Whether every fragment that is written gets a standing fence, and keeps it. A peer that is lost could grant no other.
+    fn asks_ahead(&self, fragment: Fragment) -> bool {
+        self.prefers_standing
+            && self.context.plan.settings.outages == OutagePolicy::Carry
+            && self.context.is_carried(fragment)
     }
 
     /// Gives the claim fences that suit `needs`, and says what keeps them from being used now.
-    fn acquire(
+    pub fn acquire(
         &mut self,
         now: Moment,
         claim: &mut Claim,
@@ -185,7 +186,8 @@ impl Fences {
         // Quiet fragments get no new standing fences: each would be lifted while the write waited for the other's.
         let is_busy = needs.fragments.iter().any(|&fragment| !self.contention.is_quiet(fragment));
         let all_stand = || needs.fragments.iter().all(|fragment| self.standing.contains_key(fragment));
-        if may_share && (is_busy && needs.fragments.iter().any(is_shared) || all_stand()) {
+        let asks_ahead = needs.fragments.iter().all(|&fragment| self.asks_ahead(fragment));
+        if may_share && (asks_ahead || is_busy && needs.fragments.iter().any(is_shared) || all_stand()) {
             claim.shared.clone_from(&needs.fragments);
             if is_busy {
                 self.wanted.extend(&needs.fragments);
@@ -300,6 +302,9 @@ impl Fences {
         self.tide = next;
         self.contention.fade(now);
         let is_useless = |this: &Self, fragment, asked: &Asked| {
+            if this.asks_ahead(fragment) && asked.held.missing.is_empty() {
+                return pending.frontier.own.late.contains_key(&fragment);
+            }
             asked.held.peers.iter().any(|&peer| contacts.is_silent(now, peer))
                 || pending.frontier.own.late.contains_key(&fragment)
                 || asked.held.missing.is_empty()

@@ -67,13 +67,17 @@ impl EarlyLane {
         waiting: &mut Waiting,
     ) -> Result<Covered, Decision> {
         let ranges = ran.ranges();
-        let needs = match it.joining() {
+        let (queued, indexes) = match it.joining() {
             Some((_, keys)) if ran.writes.is_empty() && ranges.is_empty() => {
-                let indexes = Vec::from_iter(it.leased_indexes(&ran.discarded).into_iter().map(|index| index.span()));
-                Needs::of(&self.context, keys.iter(), &indexes)
+                (keys, Vec::from_iter(it.leased_indexes(&ran.discarded).into_iter().map(|index| index.span())))
             }
-            _ => Needs::of(&self.context, ran.writes.keys(), ranges),
+            _ => (&[][..], Vec::new()),
         };
+        let (keys, ranges) = (|| ran.writes.keys().chain(queued), if indexes.is_empty() { ranges } else { &indexes });
+        let mut needs = Needs::of(&self.context, keys(), ranges);
+        if env.pending.frontier.own.panel.is_some() {
+            needs.add_carried(&self.context, keys(), ranges);
+        }
         // With one client at each site, a group's row has no queue anywhere, and yet is wanted by all.
         let (newest, clock) = (ran.newest_seen, env.pending.frontier.clock(Lane::Early));
         let is_just_changed =
@@ -88,12 +92,17 @@ impl EarlyLane {
         if !std::mem::replace(&mut it.has_shown_interest, true) || ran.limit.is_some() {
             ran.reads.fragments().for_each(|fragment| env.contacts.note_read(env.now, fragment));
         }
-        env.check_peers(it, &needs.peers, ran.limit)?;
+        let peers = env.unsuspended(needs.peers.clone(), |_| !self.fences.has_granted_standing(&it.claim, &needs));
+        env.check_peers(it, &peers, ran.limit)?;
         if let Some(limit) = ran.limit.filter(|&limit| self.must_give_way(limit)) {
             return Err(self.wait_for_copy(env, it, (limit, Some(&ran.reads)), waiting));
         }
-        let covered = self.fences.cover(env.now, &mut it.claim, &needs, env.contacts, env.pending, waiting);
-        let covered = covered.map_err(Decision::Wait)?;
+        let unwitnessed = env.intend(&self.context, it, Lane::Early, &needs)?;
+        let unfenced = self.fences.acquire(env.now, &mut it.claim, &needs, env.contacts, env.pending, waiting);
+        if let Some(blocker) = unfenced.or(unwitnessed) {
+            return Err(Decision::Wait(blocker));
+        }
+        let covered = self.fences.cover(&it.claim, &needs, env.pending);
         ran.limit.map_or(Ok(covered), |limit| Err(self.wait_for_copy(env, it, (limit, Some(&ran.reads)), waiting)))
     }
 

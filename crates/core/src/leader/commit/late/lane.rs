@@ -70,7 +70,7 @@ impl LateLane {
             written.sort_unstable();
             written.dedup();
         }
-        self.terms.note_writes(&written, env.pending);
+        self.terms.note_writes(env.now, &written, env.pending);
         let frontier = &env.pending.frontier;
         // A short run is cheaper to repeat than to take all its writes for changes of a summary that it did not know.
         if ran.memo.is_some() && written.iter().any(|&it| ran.summary_changes.within(&frontier.own, it).is_none()) {
@@ -110,11 +110,13 @@ impl LateLane {
         waiting: &mut Waiting,
     ) -> Result<Covered, Decision> {
         let at = env.pending.frontier.next_position(Lane::Late);
-        env.check_peers(it, &needs.eager_peers, ran.limit)?;
+        let must_grant = |peer| needs.fenced.peers.contains(&peer) || needs.ungranting.contains(&peer);
+        env.check_peers(it, &env.unsuspended(needs.eager_peers.clone(), must_grant), ran.limit)?;
         // A fence must not start before the fragment's own start: its holders may no longer be able to read that far back.
         if let Some(id) = needs.ungranted {
             return Err(Decision::Wait(Blocker::Grants(id)));
         }
+        let unwitnessed = env.intend(&self.context, it, Lane::Late, &needs.fenced)?;
         // Most fences are lifted before another comes. So a transaction without one of its own first just waits for that.
         let may_just_wait = |limit: &Limit| {
             let is_first_fence = limit.fence.is_some() && it.waited_for.is_empty() && needs.fenced.is_empty();
@@ -138,6 +140,9 @@ impl LateLane {
             it.note_limit(limit);
             let later_stop = turn.filter(|&stop| stop > at.tick);
             return Err(Decision::Wait(later_stop.map_or(Blocker::Mark(limit.writer), Blocker::LateClock)));
+        }
+        if let Some(blocker) = unwitnessed {
+            return Err(Decision::Wait(blocker));
         }
         self.fences.cover(&it.late_claim, &needs, at, env.pending).map_err(Decision::Wait)
     }

@@ -22,6 +22,7 @@ pub(in crate::leader) struct LateNeeds {
     /// The late fragments may be written from this tick on, once every holder has granted a start.
     pub from: Tick,
     pub ungranted: Option<FenceId>,
+    pub ungranting: Sites,
 }
 
 impl LateNeeds {
@@ -45,6 +46,7 @@ impl LateNeeds {
                 Some(late) => {
                     (needs.writes_late, needs.from) = (true, needs.from.max(late.from));
                     needs.ungranted = needs.ungranted.or((!late.missing.is_empty()).then_some(late.id));
+                    needs.ungranting.extend_from_slice(&late.missing);
                     if late.summary.is_some() { ran.summary_changes.within(own, fragment) } else { Some(&[][..]) }
                 }
                 None => {

@@ -9,13 +9,15 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use tidemark_base::{Fragment, Lane, LanePolicy, LayoutId, Moment, Position, Summary, TableId};
+use tidemark_base::{Fragment, Keys, Lane, LanePolicy, LayoutId, Moment, Position, Summary, TableId, Tick};
 use tidemark_wire::promises::LateFragment;
 use tidemark_wire::stream::{Notice, may_be_late};
 
 use crate::context::Context;
+use crate::leader::intents::{IntentClaim, Witnessed};
 use crate::leader::pending::Pending;
 use crate::rules::binds_through;
+use crate::rules::witnessed::hides_writes;
 use crate::site::Frontier;
 
 pub(in crate::leader) struct Terms {
@@ -24,38 +26,45 @@ pub(in crate::leader) struct Terms {
     repeat_at: Moment,
     /// The indexes that are late although the choice does not list them, each with the date of that choice.
     new_indexes: BTreeMap<TableId, Position>,
+    /// The fragments whose new terms wait for the witnesses, and since when.
+    intended: BTreeMap<Fragment, (IntentClaim, Moment)>,
 }
 
 impl Terms {
     pub fn new(context: Arc<Context>) -> Self {
-        Self { context, repeat_at: Moment(0), new_indexes: BTreeMap::new() }
+        Self { context, repeat_at: Moment(0), new_indexes: BTreeMap::new(), intended: BTreeMap::new() }
     }
 
     pub fn wants_late_lane(&self, frontier: &Frontier) -> bool {
-        !frontier.choice.late.is_empty() && self.context.plan.settings.lane_policy() != LanePolicy::Off
+        let is_needed = !frontier.own.late.is_empty() && !frontier.suspended.is_empty();
+        (!frontier.choice.late.is_empty() || is_needed) && self.context.plan.settings.lane_policy() != LanePolicy::Off
     }
 
     /// A transaction is about to write these fragments. Moves those to the late lane that belong there.
-    pub fn note_writes(&mut self, written: &[Fragment], pending: &mut Pending) {
+    pub fn note_writes(&mut self, now: Moment, written: &[Fragment], pending: &mut Pending) {
         let choice = &pending.frontier.choice;
         let tables = || written.iter().map(|it| it.table).filter(|table| table.layout >= LayoutId::PRIVATE);
         let unlisted = || tables().filter(|table| !choice.late.contains_key(table));
         if unlisted().all(TableId::is_index) && tables().any(|table| choice.late.contains_key(&table)) {
             self.new_indexes.extend(unlisted().map(|index| (index, choice.made)));
         }
-        written.iter().for_each(|&fragment| self.note_write(fragment, pending));
+        written.iter().for_each(|&fragment| self.note_write(now, fragment, pending));
     }
 
-    fn note_write(&self, fragment: Fragment, pending: &mut Pending) {
+    fn note_write(&mut self, now: Moment, fragment: Fragment, pending: &mut Pending) {
         let frontier = &pending.frontier;
         if frontier.own.late.contains_key(&fragment)
             || !may_be_late(fragment, self.context.site, self.context.placement())
+            || self.has_suspended_peer(frontier, fragment)
+            // The lanes may have joined while the witnesses were being asked.
+            || !frontier.has_late_lane()
         {
             return;
         }
         let Some(summary) = self.chosen(frontier, fragment) else { return };
+        let Some(witnessed) = self.witnessed_from(now, fragment, summary.as_ref(), pending) else { return };
         let missing = self.context.holding(fragment).expect("it may be late").eager_peers[..].into();
-        let (from, id) = (frontier.clock(Lane::Early), pending.new_fence_id());
+        let (from, id) = (pending.frontier.clock(Lane::Early).max(witnessed), pending.new_fence_id());
         self.tell(
             fragment,
             Notice::MoveToLate { fragment, late: LateFragment { id, from, missing, summary } },
@@ -71,15 +80,27 @@ impl Terms {
         }
         let frontier = &pending.frontier;
         self.new_indexes.retain(|&index, made| *made == frontier.choice.made && !frontier.is_dropped(index));
-        let mut has_changed = false;
+        let late_count = frontier.own.late.len();
+        for fragment in Vec::from_iter(self.intended.keys().copied()) {
+            self.note_write(now, fragment, pending);
+        }
+        let patience = self.context.tuning.timeouts.wait_max / 2;
+        for (_, (mut claim, _)) in self.intended.extract_if(.., |_, (_, since)| now.since(*since) > patience) {
+            pending.release_intent(&mut claim);
+        }
+        let mut has_changed = pending.frontier.own.late.len() > late_count;
         for (&fragment, late) in pending.frontier.own.late.clone().iter() {
             let notice = match self.chosen(&pending.frontier, fragment) {
+                _ if late.missing.is_empty() && self.has_suspended_peer(&pending.frontier, fragment) => continue,
                 // Holders have been told that nothing is written before `from`, which a grant may have put ahead.
                 None if late.from.previous() > pending.frontier.own.marks.early => continue,
                 None => Notice::MoveToEarly(fragment),
                 Some(summary) if summary != late.summary || is_repeating && !late.missing.is_empty() => {
+                    let Some(witnessed) = self.witnessed_from(now, fragment, summary.as_ref(), pending) else {
+                        continue;
+                    };
                     let mut new = LateFragment { summary, ..late.clone() };
-                    new.from = binds_through(late, &new, pending.frontier.own.marks).next();
+                    new.from = binds_through(late, &new, pending.frontier.own.marks).next().max(witnessed);
                     Notice::MoveToLate { fragment, late: new }
                 }
                 Some(_) => continue,
@@ -100,9 +121,39 @@ impl Terms {
         Some(summary.as_ref().filter(|_| has_readers).cloned())
     }
 
-    fn tell(&self, fragment: Fragment, notice: Notice, pending: &mut Pending) {
+    /// Such a fragment keeps its terms. In either lane, new ones would need that peer's grant.
+    fn has_suspended_peer(&self, frontier: &Frontier, fragment: Fragment) -> bool {
+        let holding = self.context.holding(fragment).filter(|holding| holding.is_writable());
+        holding.is_some_and(|holding| holding.eager_peers.iter().any(|peer| frontier.suspended.contains(peer)))
+    }
+
+    /// The first tick from which `fragment` may be late with this summary, unless the witnesses have yet to answer.
+    fn witnessed_from(
+        &mut self,
+        now: Moment,
+        fragment: Fragment,
+        summary: Option<&Summary>,
+        pending: &mut Pending,
+    ) -> Option<Tick> {
+        let own = &pending.frontier.own;
+        if own.panel.is_none() || !self.context.is_carried(fragment) || !hides_writes(own.late.get(&fragment), summary)
+        {
+            return Some(Tick(0));
+        }
+        let ((claim, _), span) =
+            (self.intended.entry(fragment).or_insert((IntentClaim::default(), now)), fragment.span());
+        match pending.intend(now, claim, &[Keys::Span(&span.start, &span.end)]) {
+            Witnessed::NotYet(_) => None,
+            Witnessed::From(tick) => Some(tick),
+        }
+    }
+
+    fn tell(&mut self, fragment: Fragment, notice: Notice, pending: &mut Pending) {
         let holding = self.context.holding(fragment).expect("a site holds what it writes");
         pending.give_notice(holding.audience[..].into(), notice);
+        if let Some((mut claim, _)) = self.intended.remove(&fragment) {
+            pending.release_intent(&mut claim);
+        }
     }
 }
 

@@ -36,7 +36,7 @@ impl Scheduler {
         // Staging comes before the fences, so that no other site's readers wait for it. But a run that has the site to
         // itself is lost if it must wait for them, so that one is staged last.
         if ran.packed.is_some() && ran.limit.is_none() && self.execution.long.is_prepared(id) {
-            let peers = Needs::of(&self.context, ran.writes.keys(), ran.ranges()).peers;
+            let peers = env.unsuspended(Needs::of(&self.context, ran.writes.keys(), ran.ranges()).peers, |_| false);
             if let Err(refused) = env.check_peers(it, &peers, None) {
                 return refused;
             }

@@ -2,6 +2,7 @@
 
 use tidemark_base::{SiteId, Tick};
 use tidemark_wire::stream::Notice;
+use tidemark_wire::witness::Witnessing;
 
 use super::Scheduler;
 use crate::Tuning;
@@ -29,6 +30,24 @@ impl Scheduler {
         self.spreading.note_ping();
     }
 
+    /// Every intent has gone with the last panel.
+    pub fn note_new_panel(&mut self) {
+        self.transactions.waiting.wake_all();
+    }
+
+    /// Only the next run of a transaction shows whether it must ask anything of `peer`, unless it has done so already.
+    pub fn note_suspension(&mut self, peer: SiteId) {
+        let (early, late) = (&self.early.fences, &self.late.fences);
+        let open = self
+            .transactions
+            .iter()
+            .filter(|(_, it)| !early.is_at(&it.claim, peer) && !late.is_at(&it.late_claim, peer));
+        for id in Vec::from_iter(open.map(|(id, _)| id)) {
+            self.transactions.get_mut(id).expect("it was just listed").peers.retain(|other| *other != peer);
+        }
+        self.transactions.waiting.wake_all();
+    }
+
     pub fn note_lift_all(&mut self, writer: SiteId) {
         self.transactions.waiting.wake_lifts(writer);
     }
@@ -53,6 +72,20 @@ impl Scheduler {
                 waiting.wake(Blocker::LateLift(from));
             }
             Notice::LiftAll => waiting.wake_lifts(from),
+            Notice::Witnessing(Witnessing::Receipt { intent, .. }) => {
+                // This one is not among them yet.
+                let panel = pending.frontier.own.panel.as_ref();
+                if panel.is_some_and(|panel| {
+                    panel.intent(intent).is_some_and(|it| it.receipts.len() + 1 >= panel.receipts_needed())
+                }) {
+                    waiting.wake(Blocker::Grants(intent));
+                }
+            }
+            Notice::Witnessing(Witnessing::Vouch(ref vouch)) => {
+                waiting.wake(Blocker::Mark(vouch.owner));
+                waiting.wake_lifts(vouch.owner);
+            }
+            Notice::Witnessing(_) => {}
         }
     }
 

@@ -67,6 +67,7 @@ impl Scheduler {
         let waiting = &mut self.transactions.waiting;
         self.early.fences.release(&mut transaction.claim, pending, waiting);
         self.late.fences.release(&mut transaction.late_claim, pending, waiting);
+        pending.release_intent(&mut transaction.intent);
         self.late.turns.leave(&mut transaction.turn);
         self.early.turns.leave(&mut transaction.early_turn);
         self.early.fences.pass_row_on(blocker, waiting);

@@ -24,6 +24,7 @@ impl Scheduler {
         }
         self.late.fences.release_unclaimed(pending, &mut self.transactions.waiting);
         assert_eq!(self.late.fences.len(), 0, "no late fence outlasts its transactions");
+        pending.close_all_intents();
         let new = Self::new(context, term, self.early.fences.tide, self.schema_queue.adopted());
         let old = std::mem::replace(self, new);
         self.early.fences.inherit(old.early.fences, pending);

@@ -19,6 +19,8 @@ use crate::site::Frontier;
 const FADING: f64 = 0.7;
 /// With fewer writers than this in the faded counts, nothing changes.
 const WRITERS_MIN: f64 = 100.0;
+/// The same under `outages = "carry"`, which needs two lanes however little traffic there is to speed up.
+const WRITERS_MIN_TO_CARRY: f64 = 5.0;
 /// Lanes go on if they would cut the waits to this share, and off if they do not cut them below that.
 const ON_BELOW: f64 = 0.65;
 const OFF_ABOVE: f64 = 0.9;
@@ -109,7 +111,7 @@ impl Decider {
         Arc::make_mut(&mut current.late).retain(|&table, _| !frontier.is_dropped(table));
         Arc::make_mut(&mut current.candidates).retain(|&(table, _)| !frontier.is_dropped(table));
         self.workload.forget_tables(|table| frontier.is_dropped(table));
-        if self.workload.writers() >= WRITERS_MIN
+        if self.workload.writers() >= if self.carries() { WRITERS_MIN_TO_CARRY } else { WRITERS_MIN }
             && self.context.plan.settings.lane_policy() != LanePolicy::Off
             && let Some((late, candidates)) = self.look(&current, period)
         {
@@ -123,7 +125,8 @@ impl Decider {
     fn look(&mut self, current: &LaneChoice, period: Duration) -> Option<(LateTables, Vec<(TableId, Summary)>)> {
         let plan = &self.context.plan;
         // Without a backedge no write waits, so there is nothing to gain.
-        if plan.longest_trip().is_zero() && plan.settings.lane_policy() == LanePolicy::Auto && current.late.is_empty() {
+        let is_for_speed = plan.settings.lane_policy() == LanePolicy::Auto && !self.carries();
+        if plan.longest_trip().is_zero() && is_for_speed && current.late.is_empty() {
             return None;
         }
         let turn = (plan.longest_link() + self.context.tuning.clocks.late_slack).as_secs_f64() * 1.3;
@@ -149,11 +152,15 @@ impl Decider {
         }
         let [cost_best, cost_now, cost_one] = [&best, current, &LateTables::new()].map(|it| workload.cost(it, delays));
         let most = cost_one * if current.is_empty() { ON_BELOW } else { OFF_ABOVE };
-        let pays = cost_best < most && !workload.slows_a_major_kind(&best, delays);
+        let pays = (cost_best < most || self.carries()) && !workload.slows_a_major_kind(&best, delays);
         if !pays && self.context.plan.settings.lane_policy() != LanePolicy::On {
             return (!current.is_empty()).then(LateTables::new);
         }
         (current.is_empty() || cost_best < cost_now - WORTH_MOVING * delays.period).then_some(best)
+    }
+
+    fn carries(&self) -> bool {
+        self.context.plan.settings.outages == tidemark_base::OutagePolicy::Carry
     }
 
     /// Says whether `new` may replace `old` now, and notes that it does.

@@ -49,7 +49,7 @@ impl LateClock {
         let writers: BTreeSet<_> = in_graph.flat_map(|(_, owner, _)| placement.writers(owner)).copied().collect();
         let upstream = placement.upstream(site);
         let others = writers.into_iter().filter(|&writer| writer != site);
-        let marks = others.map(|writer| (writer, mark_of(frontier, &upstream, writer)));
+        let marks = others.map(|writer| (writer, mark_of(&context, frontier, &upstream, writer)));
         let long_ago = frontier.clock(Lane::Late) - context.tuning.timeouts.stall;
         let mut writers = Following::new(context.clone(), now, long_ago, Duration::ZERO, marks);
         if is_new {
@@ -100,7 +100,7 @@ impl LateClock {
     /// Looks at the other sites' marks.
     pub fn watch(&mut self, now: Moment, time: Tick, frontier: &Frontier, contacts: &Contacts) {
         self.pace.watch(self.phases, self.phases.keeping_time(time));
-        let mark_of = |writer| mark_of(frontier, &self.upstream, writer);
+        let mark_of = |writer| mark_of(&self.context, frontier, &self.upstream, writer);
         self.writers.watch(now, time, frontier.clock(Lane::Late), contacts, mark_of);
         let free = self.phases.keeping_time(time - self.writers.drag().unwrap_or_default());
         self.target = self.writers.lowest_mark().map_or(free, |mark| mark.min(free));
@@ -169,10 +169,11 @@ impl LateClock {
     }
 }
 
-/// The latest tick at which this site can read all of `writer`'s early rows and summaries, single fences aside.
-fn mark_of(frontier: &Frontier, upstream: &BTreeSet<SiteId>, writer: SiteId) -> Tick {
+/// The latest tick at which this site can read all of `writer`'s early rows and summaries, single fences and doubts aside.
+fn mark_of(context: &Context, frontier: &Frontier, upstream: &BTreeSet<SiteId>, writer: SiteId) -> Tick {
     let summary = if has_summaries(frontier, writer) { frontier.promises(writer).marks.summary } else { Tick::MAX };
-    summary.min(early_mark_of(frontier, upstream, writer))
+    let carried = frontier.carried_mark(context.placement(), writer).unwrap_or_default();
+    summary.min(early_mark_of(frontier, upstream, writer)).max(carried)
 }
 
 fn early_mark_of(frontier: &Frontier, upstream: &BTreeSet<SiteId>, writer: SiteId) -> Tick {
