@@ -16,6 +16,7 @@ const SUCCESSOR_LAG_MAX: u64 = 64;
 impl Consensus {
     /// Runs the timers. A process that was paused does not make up for lost ticks: its peers are not at fault.
     pub fn tick(&mut self, now: Moment) -> Result<(), DiskError> {
+        self.now = now;
         self.recover(now)?;
         let may_campaign = self.may_stand() && !self.is_leaving;
         #[cfg(debug_assertions)]

@@ -24,6 +24,7 @@
 //! | `wire`, `receive`, `early_appends` | The messages, which of them may reach Raft, and those that came out of order. |
 //! | `elections` | When to stand for election, and when to hand over. |
 //! | `log`, `log_window`, `ready` | The log on disk; the part that is in memory; what must wait for a sync. |
+//! | `thrift`, `lazy_write` | Which members an entry and its commit go to at once; which writes can share a sync. |
 //! | `catching_up`, `trail` | Members that are too far behind for the log; how far behind a follower is. |
 //! | `invariants` | What is asserted before any write or message leaves. |
 
@@ -32,6 +33,7 @@ mod census;
 mod early_appends;
 mod elections;
 mod invariants;
+mod lazy_write;
 mod log;
 mod log_window;
 mod members;
@@ -43,6 +45,7 @@ mod receive;
 mod recovery;
 mod restart;
 mod seats;
+mod thrift;
 mod trail;
 mod wire;
 
@@ -72,6 +75,8 @@ use self::ready::Syncs;
 use self::recovery::Recovery;
 use self::restart::Stop;
 pub use self::seats::Seats;
+pub use self::thrift::MemberSet;
+use self::thrift::Thrift;
 use self::trail::Trail;
 use self::wire::Message;
 
@@ -90,6 +95,9 @@ pub struct Config {
     pub election: Duration,
     /// A member that has answered nothing for this long is unreachable.
     pub silence: Duration,
+    /// How long a member may go without hearing of a commit that it does not wait for. With zero, every write of the
+    /// log is made at once, too.
+    pub thrift: Duration,
     /// The size at which a message with entries is full.
     pub message_bytes: usize,
     /// How much of the applied log stays in memory. It is also how far a member may apply ahead of its own disk.
@@ -141,6 +149,9 @@ pub struct Consensus {
     /// By member: where this log ended when that member's seat last changed.
     seated_after: Vec<EntryId>,
     syncs: Syncs,
+    thrift: Thrift,
+    /// At the last call of [`Self::tick`].
+    now: Moment,
     tick_at: Moment,
     /// When to stand for election without waiting for the timeout, because the leader is known to be gone.
     campaign_at: Option<Moment>,
@@ -200,6 +211,8 @@ impl Consensus {
             seated_after: vec![EntryId::default(); size.into()],
             random,
             syncs,
+            thrift: Thrift::new(&config),
+            now,
             tick_at: now,
             campaign_at: None,
             leader_base: None,
@@ -279,7 +292,8 @@ impl Consensus {
         if self.raft.has_ready() || !self.outbox.is_empty() {
             return Moment(0);
         }
-        self.tick_at.min(self.campaign_at.unwrap_or(Moment::MAX))
+        let thrift_at = self.release_at().min(self.syncs.lazy.wake_at(self.config.thrift));
+        self.tick_at.min(self.campaign_at.unwrap_or(Moment::MAX)).min(thrift_at)
     }
 
     /// # Panics

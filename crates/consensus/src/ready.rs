@@ -7,6 +7,7 @@ use raft::eraftpb::{self, MessageType};
 use raft::{INVALID_ID, StateRole};
 use tidemark_base::Moment;
 
+use crate::lazy_write::LazyWrite;
 use crate::wire::{self, Message, RaftMessage};
 use crate::{Consensus, DiskError, EntryId, HardState, LogEntry, LogIndex, LogWrite, Output, Term, raft_id};
 
@@ -25,9 +26,10 @@ pub(crate) struct Syncs {
     hard_state: HardState,
     /// What is to go into the next write besides Raft's own entries.
     next: LogWrite,
+    pub lazy: LazyWrite,
     last_number: u64,
     waiting: VecDeque<Waiting>,
-    /// The commit index at the last drain. A leader has told its followers of it.
+    /// The commit index at the last drain.
     announced: u64,
     /// How many heartbeats have passed with writes under way and none finishing.
     stuck_heartbeats: u32,
@@ -58,6 +60,7 @@ impl Syncs {
         Self {
             hard_state,
             next,
+            lazy: LazyWrite::default(),
             last_number: 0,
             waiting: VecDeque::new(),
             announced: 0,
@@ -103,16 +106,27 @@ impl Consensus {
     /// Appends the messages to send and the writes to make.
     pub fn drain(&mut self, outputs: &mut Vec<Output>) {
         outputs.append(&mut self.outbox);
-        if !self.raft.has_ready() && self.syncs.next.trim.is_none() && !self.must_write_state() {
-            return;
+        if self.raft.has_ready() || self.syncs.next.trim.is_some() || self.must_write_state() {
+            self.take_ready(outputs);
         }
+        self.release_due(outputs);
+        if !self.may_write_lazily() || self.syncs.lazy.is_due(self.now, self.config.thrift) {
+            self.syncs.lazy.give_out(outputs);
+        }
+    }
+
+    fn take_ready(&mut self, outputs: &mut Vec<Output>) {
         // Before its first entry leaves, so that whoever has that entry knows which process leads.
         self.give_seat(self.config.member, self.incarnation());
         // The node has had its chance to take these from memory since the last call.
         let given = LogIndex(self.raft.raft.raft_log.applied);
         self.raft.mut_store().evict_through(given);
         let mut ready = self.raft.ready();
-        outputs.extend(self.address_all(ready.take_messages()));
+        let committed = self.raft.raft.raft_log.committed;
+        if self.is_leader() && self.syncs.announced < committed {
+            self.note_commit_as_leader(self.syncs.announced);
+        }
+        ready.take_messages().into_iter().for_each(|message| self.send_or_hold(message, outputs));
 
         let mut write = std::mem::take(&mut self.syncs.next);
         if !ready.snapshot().is_empty() {
@@ -133,13 +147,18 @@ impl Consensus {
         }
 
         self.note_committed();
-        let (prompt, held) = ready.take_persisted_messages().into_iter().partition(|it| self.need_not_wait(it));
+        let (prompt, held): (_, Vec<_>) =
+            ready.take_persisted_messages().into_iter().partition(|it| self.need_not_wait(it));
         outputs.extend(self.address_all(prompt));
+        let is_awaited = held.iter().any(|it| it.get_msg_type() != MessageType::MsgAppendResponse || it.reject);
         let messages = self.address_all(held);
         let synced = ready.take_committed_entries().last().map(|last| last.index);
         let number = ready.number();
         self.raft.advance_append_async(ready);
         self.write_then_send(write, number, messages, outputs);
+        if is_awaited {
+            self.syncs.lazy.give_out(outputs);
+        }
         #[cfg(debug_assertions)]
         if crate::Mistake::AcknowledgeBeforeSync.is_planted() {
             self.log_synced(u64::MAX);
@@ -148,7 +167,7 @@ impl Consensus {
         if let Some(index) = synced {
             self.raft.advance_apply_to(index);
         }
-        self.announce_commit(outputs);
+        self.syncs.announced = committed;
         self.assert_log_is_in_order();
         self.assert_role_is_allowed();
     }
@@ -381,6 +400,7 @@ impl Consensus {
         let last_entry = write.entries.last().map(|entry| entry.id).or(write.reset);
         let is_due =
             last_entry.is_some() || write.trim.is_some() || write.hard_state.is_some() || self.must_write_state();
+        let can_wait = self.may_write_lazily() && !self.must_write_state();
         let syncs = &mut self.syncs;
         if is_due {
             syncs.last_number += 1;
@@ -389,7 +409,7 @@ impl Consensus {
             }
             write.recovery = self.recovery.take_change();
             write.number = syncs.last_number;
-            outputs.push(Output::WriteLog(write));
+            syncs.lazy.push(self.now, write, can_wait, outputs);
         } else if syncs.waiting.is_empty() {
             self.raft.on_persist_ready(ready);
             return outputs.append(&mut messages);
@@ -397,22 +417,19 @@ impl Consensus {
         syncs.waiting.push_back(Waiting { write: syncs.last_number, ready, last_entry, messages });
     }
 
-    /// Followers answer their own clients, so they should not wait for the next entry to learn of a commit.
-    fn announce_commit(&mut self, outputs: &mut Vec<Output>) {
-        let committed = self.raft.raft.raft_log.committed;
-        if std::mem::replace(&mut self.syncs.announced, committed) < committed && self.is_leader() {
-            let term = Term(self.raft.raft.raft_log.term(committed).unwrap_or(0));
-            let entry = EntryId { term, index: LogIndex(committed) };
-            outputs.extend(self.members.others().filter_map(|member| self.address(member, Message::Committed(entry))));
-        }
+    /// Whether no commit, election, admission or stop could be waiting for this log.
+    fn may_write_lazily(&self) -> bool {
+        let is_following = self.leader().is_some() && !self.is_leader() && self.is_voter() && !self.is_leaving;
+        is_following && self.first_uncommitted().is_none() && self.stop.is_none()
     }
 
-    /// Messages are addressed now, so that one held for the disk cannot reach a later incarnation of its receiver.
     fn address_all(&self, messages: Vec<eraftpb::Message>) -> Vec<Output> {
-        let address = |message: eraftpb::Message| {
-            let member = message.to.checked_sub(1)? as u8;
-            self.address(member, Message::Raft(RaftMessage::from_raft(message)?))
-        };
-        messages.into_iter().filter_map(address).collect()
+        messages.into_iter().filter_map(|message| self.address_raft(message)).collect()
+    }
+
+    /// Messages are addressed now, so that one that is held cannot reach a later incarnation of its receiver.
+    pub(crate) fn address_raft(&self, message: eraftpb::Message) -> Option<Output> {
+        let member = message.to.checked_sub(1)? as u8;
+        self.address(member, Message::Raft(RaftMessage::from_raft(message)?))
     }
 }

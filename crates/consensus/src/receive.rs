@@ -191,10 +191,13 @@ impl Consensus {
     pub(crate) fn handle_raft(&mut self, member: u8, message: RaftMessage) {
         let Some(message) = message.into_raft(raft_id(member), self.raft.raft.id) else { return };
         self.withdraw_if_forgotten(member);
+        // A candidate with a worse log cannot win, so this member need not leave it its turn.
+        let last = EntryId { term: Term(message.log_term), index: LogIndex(message.index) };
+        if message.get_msg_type() == MessageType::MsgRequestPreVote && last < self.report().last {
+            self.campaign_at = self.campaign_at.map(|at| at.min(self.now));
+        }
         let is_allowed = match message.get_msg_type() {
-            MessageType::MsgRequestVote | MessageType::MsgRequestPreVote => {
-                self.recovery.may_vote_for(EntryId { term: Term(message.log_term), index: LogIndex(message.index) })
-            }
+            MessageType::MsgRequestVote | MessageType::MsgRequestPreVote => self.recovery.may_vote_for(last),
             MessageType::MsgTimeoutNow => self.is_voter() && !self.is_leaving,
             // Late messages from a leader that has said that it has stepped down would put off the election.
             MessageType::MsgAppend | MessageType::MsgHeartbeat => {

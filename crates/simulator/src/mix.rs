@@ -426,6 +426,8 @@ fn draw_tuning(dice: &mut Dice, plan: &Plan) -> Tuning {
     tuning.limits.serial_units_max =
         dice.pick(&[usual.limits.serial_units_max, usual.limits.serial_units_max, 2000, 200]);
     tuning.limits.always_prefetches = dice.chance(0.15);
+    // Few runs have clients enough for the thrifty quorum to come on by itself.
+    tuning.clocks.overlap_min = dice.pick(&[usual.clocks.overlap_min, 0.05, 0.0]);
     tuning.limits.exclusive_time_max = dice.pick(&[usual.limits.exclusive_time_max, millis(100)]);
     tuning.leases.queue_max = dice.pick(&[millis(3000), millis(500)]);
     tuning.leases.place_max = dice.pick(&[usual.leases.place_max, millis(100)]);

@@ -15,9 +15,9 @@ use std::time::Duration;
 
 use tidemark_base::Moment;
 
-/// The share of the recent entries whose clients must have overlapped, for the next to wait for company.
-const OVERLAP_MIN: f32 = 0.3;
-/// The weight of the last entry in that share.
+use crate::Tuning;
+
+/// The weight of the last entry in [`Cadence::overlap`].
 const WEIGHT: f32 = 1.0 / 16.0;
 
 /// Who waits for an event.
@@ -38,10 +38,20 @@ pub(super) struct Cadence {
     sealed_at: Moment,
     /// Whether the last entry had an answer.
     had_client: bool,
+    /// The share of the recent entries whose clients have overlapped.
     overlap: f32,
+    overlap_min: f32,
 }
 
 impl Cadence {
+    pub fn new(tuning: &Tuning) -> Self {
+        Self { overlap_min: tuning.clocks.overlap_min, ..Self::default() }
+    }
+
+    pub fn is_gathering(&self) -> bool {
+        self.overlap >= self.overlap_min
+    }
+
     pub fn note(&mut self, urgency: Urgency, is_in_flight: bool) {
         let has_company = self.urgency == Urgency::Client || is_in_flight && self.had_client;
         self.has_overlap |= urgency == Urgency::Client && has_company;
@@ -73,7 +83,7 @@ impl Cadence {
     }
 
     fn gap(&self, interval: Duration) -> Duration {
-        if self.overlap >= OVERLAP_MIN { interval / 2 } else { Duration::ZERO }
+        if self.is_gathering() { interval / 2 } else { Duration::ZERO }
     }
 }
 
@@ -95,14 +105,14 @@ mod tests {
 
     #[test]
     fn a_client_waits_for_company_only_while_there_is_some() {
-        let mut cadence = Cadence::default();
+        let mut cadence = Cadence::new(&Tuning::default());
         let mut after_many = |answers| (0..30).map(|_| next_after(&mut cadence, answers)).last().unwrap();
         assert_eq!([1, 2, 1].map(&mut after_many), [[0, 4000], [2000, 4000], [0, 4000]]);
     }
 
     #[test]
     fn an_entry_without_a_client_keeps_its_distance_unless_it_is_hurried() {
-        let mut cadence = Cadence::default();
+        let mut cadence = Cadence::new(&Tuning::default());
         assert_eq!(cadence.due_at(false, INTERVAL, IDLE), Moment(120_000));
         cadence.note(Urgency::Protocol, false);
         assert_eq!(cadence.due_at(false, INTERVAL, IDLE), Moment(4000));

@@ -370,6 +370,11 @@ impl Leader {
         self.pending.is_full(&self.context.tuning)
     }
 
+    /// Whether so many clients write that their entries wait for company. The site then saves what work it can.
+    pub fn is_gathering(&self) -> bool {
+        self.pending.cadence.is_gathering()
+    }
+
     pub fn note_proposed(&mut self, now: Moment, index: LogIndex, events: Vec<Event>) {
         self.pending.note_proposed(now, index, events);
     }

@@ -41,7 +41,7 @@ pub(super) struct Pending {
     /// The position of a commit whose outcome is still to be recorded. The two must be in one entry.
     unanswered: Option<Position>,
     bytes: usize,
-    cadence: Cadence,
+    pub cadence: Cadence,
     /// Of the last entry that was proposed, and of the last that was closed.
     last_proposed: LogIndex,
     last_index: LogIndex,
@@ -83,6 +83,7 @@ impl Standing {
 impl Pending {
     pub fn new(context: Arc<Context>, state: &SiteState) -> Self {
         Self {
+            cadence: Cadence::new(&context.tuning),
             context,
             frontier: state.frontier.clone(),
             backed_at: Moment(0),
@@ -97,7 +98,6 @@ impl Pending {
             events: Vec::new(),
             unanswered: None,
             bytes: 0,
-            cadence: Cadence::default(),
             last_proposed: state.applied.index,
             last_index: state.applied.index,
             proposed: VecDeque::new(),

@@ -4,9 +4,10 @@
 //! leaders committed.
 
 use tidemark_base::{Moment, Tick};
+use tidemark_consensus::MemberSet;
 use tidemark_wire::event::Event;
 use tidemark_wire::message::GatewayMessage;
-use tidemark_wire::stream::Tenure;
+use tidemark_wire::stream::{Item, Tenure};
 
 use super::Node;
 use crate::codec::encode;
@@ -97,8 +98,15 @@ impl Node {
             self.time.lead(now, time);
         }
         let Some(events) = self.with_leader(now, Leader::poll).transpose()?.flatten() else { return Ok(()) };
-        let index = self.consensus.propose(encode(&events));
-        self.leader.as_mut().expect("it has just been polled").note_proposed(now, index, events);
+        let leader = self.leader.as_mut().expect("it has just been polled");
+        let index = match leader.is_gathering() {
+            true => {
+                let awaited = events.iter().map(awaited_by).fold(MemberSet::default(), MemberSet::union);
+                self.consensus.propose_thriftily(encode(&events), awaited)
+            }
+            false => self.consensus.propose(encode(&events)),
+        };
+        leader.note_proposed(now, index, events);
         Ok(())
     }
 
@@ -130,5 +138,17 @@ impl Node {
                 self.send_gateway_message(now, member, GatewayMessage::Returned { sequences, queued: None });
             }
         }
+    }
+}
+
+/// The members that should apply `event` as soon as it is committed. Rows and clocks only make their reads fresher.
+fn awaited_by(event: &Event) -> MemberSet {
+    match event {
+        Event::Conclude { origin, .. } => MemberSet::of(origin.member),
+        Event::Publish(Item::Update(_) | Item::Notice { .. })
+        | Event::Receive { .. }
+        | Event::Advance(_)
+        | Event::AdvanceLate { .. } => MemberSet::default(),
+        _ => MemberSet::ALL,
     }
 }

@@ -443,6 +443,7 @@ fn consensus_config(setup: &Setup) -> tidemark_consensus::Config {
         heartbeat: tuning.timeouts.heartbeat,
         election: tuning.timeouts.election,
         silence: tuning.timeouts.silence,
+        thrift: tuning.clocks.entry_interval,
         message_bytes: tuning.sizes.packet_bytes,
         recent_bytes: tuning.sizes.recent_bytes,
         log_bytes_max: tuning.sizes.log_bytes_max,

@@ -21,6 +21,8 @@ pub struct ClockTuning {
     /// The time between two log entries, or half that between those that clients wait for (`leader/cadence.rs`).
     /// It is three times this on a crowded machine.
     pub entry_interval: Duration,
+    /// The share of entries whose clients must overlap, for entries to wait for company and to go by a thrifty quorum.
+    pub overlap_min: f32,
     /// How long a site may hold its clock at a tide for its transactions to have their turn.
     pub hold_max: Duration,
     /// How long before the last upstream mark is due a site goes to the tide, if this many transactions wait for it.
@@ -41,6 +43,7 @@ impl Default for ClockTuning {
             answer_margin: Duration::from_millis(2),
             choice_interval: Duration::from_millis(700),
             entry_interval: Duration::from_millis(4),
+            overlap_min: 0.3,
             hold_max: Duration::from_millis(600),
             head_start: Duration::from_millis(40),
             head_start_from: 48,
