@@ -12,6 +12,7 @@
 //! | any other error, or one from the node itself | drops the node, and does as [`crate::Remedy::of`] says |
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use minicbor::{Decode, Encode};
@@ -151,6 +152,10 @@ pub struct Patience {
     pub submit_by: Moment,
     /// Whether [`Input::LogSynced`] is of no use until some other input has come.
     pub sync_can_wait: bool,
+    /// No input at all is of use before this moment, or before the node's own `wake_at` if that is sooner.
+    pub rest_until: Moment,
+    /// How long messages to and from other sites can wait.
+    pub other_sites: Duration,
 }
 
 pub enum Output {

@@ -102,14 +102,18 @@ impl Driver {
                 outputs.drain(..).for_each(|output| self.carry_out(output));
             }
             let dial = |peer| self.services.switchboard.dial(peer);
-            self.services.network.flush(clock::now(), dial);
+            let patience = self.node.patience();
+            self.services.network.flush_with(clock::now(), patience, dial);
             self.services.network.keep_in_touch(now, dial);
 
             let now = clock::now();
             let wake_at = self.node.wake_at().min(self.services.network.wake_at()).min(now + SLEEP_MAX);
-            let timeout = self.services.mailbox.fall_asleep(now, wake_at, self.node.patience());
+            let timeout = self.services.mailbox.fall_asleep(now, wake_at, patience);
             self.end_turn(now, now + timeout);
-            self.services.network.sleep(timeout);
+            match now < patience.rest_until {
+                true => self.services.network.rest(timeout),
+                false => self.services.network.sleep(timeout),
+            }
             if let Some(load) = self.load.note_sleep(now, clock::now(), || self.services.recorder.usual_client_wait()) {
                 self.handle(Input::Load(load));
             }

@@ -75,7 +75,7 @@ struct State {
     announced_at: Moment,
     /// What the core said when it last fell asleep.
     patience: Patience,
-    /// When the core will wake by itself, if it is asleep and nobody has woken it.
+    /// When the core will wake by itself, if it is asleep, can be woken, and nobody has woken it.
     asleep_until: Option<Moment>,
 }
 
@@ -149,8 +149,9 @@ impl Mailbox {
     pub fn fall_asleep(&self, now: Moment, wake_at: Moment, patience: Patience) -> Duration {
         let mut state = self.state.lock();
         state.patience = patience;
-        let until = state.due().min(wake_at);
-        state.asleep_until = (until > now).then_some(until);
+        let is_resting = now < patience.rest_until;
+        let until = state.due().min(wake_at).min(if is_resting { patience.rest_until } else { Moment::MAX });
+        state.asleep_until = (until > now && !is_resting).then_some(until);
         until.since(now)
     }
 
@@ -174,7 +175,7 @@ mod tests {
     fn the_core_never_sleeps_past_an_event_that_is_due() {
         let (poller, waker) = Poller::new().unwrap();
         let mailbox = Mailbox::new(waker);
-        let patient = Patience { submit_by: Moment(500), sync_can_wait: true };
+        let patient = Patience { submit_by: Moment(500), sync_can_wait: true, ..Patience::default() };
 
         mailbox.post(Event::Input(Input::Applied(Default::default())));
         assert_eq!(mailbox.fall_asleep(Moment(100), Moment(900), patient), Duration::from_micros(800));
@@ -199,7 +200,7 @@ mod tests {
         let mailbox = Mailbox::new(waker);
         for _ in 0..2 {
             let submit_by = clock::now() + Duration::from_millis(20);
-            mailbox.fall_asleep(clock::now(), Moment::MAX, Patience { submit_by, sync_can_wait: false });
+            mailbox.fall_asleep(clock::now(), Moment::MAX, Patience { submit_by, ..Patience::default() });
             let request = Request::default();
             mailbox.post(Event::Submit { ticket: Ticket(1), request, reply: oneshot::channel().0 });
             poller.wait(Duration::MAX, &mut Vec::new()).unwrap();

@@ -5,7 +5,7 @@
 
 use std::io;
 use std::mem::MaybeUninit;
-use std::os::fd::{AsFd, OwnedFd};
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::time::Duration;
 
 use rustix::event::epoll::{self, CreateFlags, EventData, EventFlags};
@@ -46,6 +46,19 @@ impl Poller {
         Ok((poller, Waker { counter, timer }))
     }
 
+    /// Another poller, which this one reports as `token` while any of its sockets is ready.
+    pub fn nest(&self, token: Token) -> io::Result<Self> {
+        let inner = Self { epoll: epoll::create(CreateFlags::CLOEXEC)? };
+        self.add(&inner, token)?;
+        Ok(inner)
+    }
+
+    /// Whether `inner` can end a wait.
+    pub fn heed(&self, inner: &Self, token: Token, is_heeded: bool) -> io::Result<()> {
+        let flags = if is_heeded { EventFlags::IN } else { EventFlags::empty() };
+        Ok(epoll::modify(&self.epoll, inner, EventData::new_u64(token.0), flags)?)
+    }
+
     pub fn add(&self, socket: impl AsFd, token: Token) -> io::Result<()> {
         Ok(epoll::add(&self.epoll, socket, EventData::new_u64(token.0), EventFlags::IN)?)
     }
@@ -68,6 +81,12 @@ impl Poller {
             Err(error) => return Err(error.into()),
         }
         Ok(())
+    }
+}
+
+impl AsFd for Poller {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.epoll.as_fd()
     }
 }
 

@@ -113,7 +113,7 @@ impl Parts {
             mailbox: mailbox.clone(),
             directory: config.directory.clone(),
             injector: injector.clone(),
-            network: Network::new(config.clone(), poller, injector.links()),
+            network: Network::new(config.clone(), poller, injector.links())?,
             switchboard: switchboard.clone(),
             disk: disk.clone(),
             disk_status,

@@ -17,8 +17,10 @@ use tidemark_base::Moment;
 
 use crate::Tuning;
 
-/// The weight of the last entry in [`Cadence::overlap`].
+/// The weight of the last entry in [`Cadence::overlap`] and [`Cadence::hurried`].
 const WEIGHT: f32 = 1.0 / 16.0;
+/// Above this share of hurried entries, the next input may well call for one. The clocks' stops alone stay below it.
+const HURRIED_MAX: f32 = 0.2;
 
 /// Who waits for an event.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -41,6 +43,8 @@ pub(super) struct Cadence {
     /// The share of the recent entries whose clients have overlapped.
     overlap: f32,
     overlap_min: f32,
+    /// The share of the recent entries that were hurried.
+    hurried: f32,
 }
 
 impl Cadence {
@@ -50,6 +54,11 @@ impl Cadence {
 
     pub fn is_gathering(&self) -> bool {
         self.overlap >= self.overlap_min
+    }
+
+    /// When the next entry will be sealed at the earliest, unless entries are often hurried or do not wait for company.
+    pub fn gathers_until(&self, interval: Duration) -> Option<Moment> {
+        (self.is_gathering() && self.hurried <= HURRIED_MAX).then(|| self.sealed_at + self.gap(interval))
     }
 
     pub fn note(&mut self, urgency: Urgency, is_in_flight: bool) {
@@ -79,6 +88,7 @@ impl Cadence {
     }
 
     pub fn note_sealed(&mut self, now: Moment) {
+        self.hurried += WEIGHT * (f32::from(self.is_hurried) - self.hurried);
         (self.sealed_at, self.is_hurried) = (now, false);
     }
 

@@ -375,6 +375,13 @@ impl Leader {
         self.pending.cadence.is_gathering()
     }
 
+    /// The moment before which no entry will be sealed, if all that comes meanwhile may as well be handled then.
+    /// With one lane, a transaction that waits is part of a chain of sites, and each would add its delay.
+    pub fn gathers_until(&self, entry_interval: Duration) -> Option<Moment> {
+        let is_in_chain = self.clocks.late.is_none() && self.scheduler.open_count() > 0;
+        self.pending.cadence.gathers_until(entry_interval).filter(|_| !is_in_chain)
+    }
+
     pub fn note_proposed(&mut self, now: Moment, index: LogIndex, events: Vec<Event>) {
         self.pending.note_proposed(now, index, events);
     }

@@ -14,7 +14,7 @@ const IDLE_BUFFER_BYTES_MAX: usize = 2 << 20;
 
 pub struct Connection {
     pub peer: NodeId,
-    source: Source,
+    pub source: Source,
     token: Token,
     wire: Wire,
     /// Starts at the start of a frame.
@@ -56,6 +56,11 @@ impl Connection {
 
     pub fn has_unsent(&self) -> bool {
         !self.output.is_empty() || self.wire.has_unsent()
+    }
+
+    /// Whether the last write left something behind.
+    pub fn is_full(&self) -> bool {
+        self.is_watched
     }
 
     /// Reads once, so that no peer can keep the thread from the others. Returns the number of bytes.

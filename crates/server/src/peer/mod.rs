@@ -14,6 +14,7 @@ mod network;
 #[cfg(test)]
 mod network_tests;
 mod snapshot;
+mod sockets;
 mod switchboard;
 mod wire;
 

@@ -15,11 +15,13 @@ use rand_chacha::ChaCha8Rng;
 use rustc_hash::FxHashMap;
 use tidemark_base::encoding::{Decodable, Encodable};
 use tidemark_base::{Moment, NodeId, Plan, SiteId};
+use tidemark_core::Patience;
 use tracing::{debug, info, warn};
 
 use super::connection::Connection;
 use super::frame::{self, Source};
 use super::link::Link;
+use super::sockets::Sockets;
 use super::{LinkFaults, Wire};
 use crate::config::Config;
 use crate::poller::{Poller, Token};
@@ -28,6 +30,8 @@ use crate::{PeerStatus, clock};
 
 /// What a peer's queue may hold however full the others are, so that a stuck peer silences nobody else.
 const QUEUE_BYTES_ASSURED: usize = 256 << 10;
+/// A read of this much is part of a long transfer, which one read in each round would slow.
+const BULK_BYTES: usize = 16 << 10;
 const NEIGHBOURS_INTERVAL: Duration = Duration::from_secs(2);
 
 #[derive(Debug, PartialEq)]
@@ -42,7 +46,7 @@ pub enum Arrival<M> {
 
 pub struct Network {
     config: Arc<Config>,
-    poller: Poller,
+    sockets: Sockets,
     faults: Arc<LinkFaults>,
     jitter: ChaCha8Rng,
     links: FxHashMap<NodeId, Link>,
@@ -73,14 +77,14 @@ struct Activity {
 }
 
 impl Network {
-    pub fn new(config: Arc<Config>, poller: Poller, faults: Arc<LinkFaults>) -> Self {
+    pub fn new(config: Arc<Config>, poller: Poller, faults: Arc<LinkFaults>) -> io::Result<Self> {
         let plan = config.plan.clone();
         let mut network = Self {
             neighbours: Vec::new(),
             neighbours_due: Moment(0),
             removed: Vec::new(),
             config,
-            poller,
+            sockets: Sockets::new(poller)?,
             faults,
             jitter: ChaCha8Rng::from_seed(random_bytes()),
             links: FxHashMap::default(),
@@ -92,7 +96,7 @@ impl Network {
             closed: Vec::new(),
         };
         network.follow(&plan);
-        network
+        Ok(network)
     }
 
     pub fn follow(&mut self, plan: &Plan) {
@@ -153,10 +157,25 @@ impl Network {
 
     /// Writes all that is due, in one system call for each peer. Each call of `dial` must be answered by
     /// [`Network::connected`] or [`Network::dial_failed`].
-    pub fn flush(&mut self, now: Moment, mut dial: impl FnMut(NodeId)) {
+    pub fn flush(&mut self, now: Moment, dial: impl FnMut(NodeId)) {
+        self.flush_links(now, !self.sockets.has_rounds(), dial);
+    }
+
+    /// As [`Network::flush`], before a sleep. From now on, other sites are served only as often as `patience` demands.
+    pub fn flush_with(&mut self, now: Moment, patience: Patience, mut dial: impl FnMut(NodeId)) {
+        self.sockets.set_patience(patience.other_sites);
+        if self.sockets.has_rounds() {
+            self.flush_links(now, false, &mut dial);
+        }
+        if self.sockets.begin_round(now, now < patience.rest_until, &mut self.ready) || !self.sockets.has_rounds() {
+            self.flush_links(now, true, dial);
+        }
+    }
+
+    fn flush_links(&mut self, now: Moment, with_other_sites: bool, mut dial: impl FnMut(NodeId)) {
         let mut broken = Vec::new();
         self.active.retain(|&peer, activity| {
-            if now < activity.idle_until {
+            if now < activity.idle_until || !with_other_sites && peer.site != self.config.node.site {
                 return true;
             }
             let (link, delay) = (self.links.entry(peer).or_default(), self.faults.delay(peer));
@@ -173,7 +192,7 @@ impl Network {
             let (mut queued_bytes, mut is_settled) = (link.held_bytes(), link.is_settled());
             for token in link.sending.into_iter().chain(link.previous) {
                 let Some(connection) = self.connections.get_mut(&token) else { continue };
-                match connection.flush(&self.poller) {
+                match connection.flush(self.sockets.poller(connection.source)) {
                     Ok(sent) => link.bytes_sent += sent as u64,
                     Err(error) => broken.push((token, error)),
                 }
@@ -206,13 +225,22 @@ impl Network {
 
     /// When to flush again if nothing else happens.
     pub fn wake_at(&self) -> Moment {
-        self.active.values().filter_map(|activity| activity.release_at).min().unwrap_or(Moment::MAX)
+        let prompt =
+            self.active.iter().filter(|(peer, _)| !self.sockets.has_rounds() || peer.site == self.config.node.site);
+        prompt.filter_map(|(_, activity)| activity.release_at).fold(self.sockets.wake_at(), Moment::min)
     }
 
     /// Sleeps until a socket is ready, the poller is woken or the time is up.
     pub fn sleep(&mut self, timeout: Duration) {
-        let timeout = if self.closed.is_empty() && self.ready.is_empty() { timeout } else { Duration::ZERO };
-        self.poller.wait(timeout, &mut self.ready).expect("a poller that has worked once goes on working");
+        self.sockets.wait(if self.has_arrivals() { Duration::ZERO } else { timeout }, &mut self.ready);
+    }
+
+    /// As [`Network::sleep`], but nothing that comes meanwhile ends it.
+    pub fn rest(&mut self, timeout: Duration) {
+        if !self.has_arrivals() {
+            std::thread::sleep(timeout);
+        }
+        self.sleep(Duration::ZERO);
     }
 
     /// Appends what had arrived when the last sleep ended.
@@ -223,7 +251,11 @@ impl Network {
             let is_cut = self.faults.cuts_from(from);
             let deliver = |message| arrivals.extend((!is_cut).then_some(Arrival::Message { from, message }));
             let received = connection.receive(deliver);
-            if connection.has_unsent() {
+            let has_unsent = connection.has_unsent();
+            if received.as_ref().is_ok_and(|&bytes| bytes >= BULK_BYTES) || connection.is_full() {
+                self.sockets.hurry();
+            }
+            if has_unsent {
                 self.activate(from);
             }
             match received {
@@ -244,7 +276,7 @@ impl Network {
         self.next_token += 1;
         self.activate(peer);
         let source = if peer.site == self.config.node.site { Source::OwnSite } else { Source::OtherSite };
-        match Connection::new(peer, source, token, wire, &self.poller) {
+        match Connection::new(peer, source, token, wire, self.sockets.poller(source)) {
             Ok(connection) => {
                 debug!(peer = self.config.name_of(peer), "connected");
                 self.connections.insert(token, connection);
@@ -308,6 +340,10 @@ impl Network {
 
     fn trusts(&self, wire: &Wire) -> bool {
         self.config.tls.as_ref().zip(wire.certificate()).is_none_or(|(tls, shown)| tls.current().trusts(shown))
+    }
+
+    fn has_arrivals(&self) -> bool {
+        !self.closed.is_empty() || !self.ready.is_empty()
     }
 
     fn activate(&mut self, peer: NodeId) {

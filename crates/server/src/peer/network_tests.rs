@@ -24,7 +24,7 @@ struct End {
 impl End {
     fn new(name: &str) -> Self {
         let config = Arc::new(Config::example(name));
-        let network = Network::new(config.clone(), Poller::new().unwrap().0, Arc::default());
+        let network = Network::new(config.clone(), Poller::new().unwrap().0, Arc::default()).unwrap();
         Self { node: config.node, config, network }
     }
 
