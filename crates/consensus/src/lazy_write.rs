@@ -1,51 +1,49 @@
-//! Gathers a follower's writes of entries that are committed already, so that they share a sync.
+//! Lets a follower's writes of entries that are committed already share a sync.
 //!
 //! A majority has synced those, and nothing waits for this disk. The node applies them at once, and acknowledges them only
-//! when they are written. So to everything else this is a disk that takes a little longer.
-
-use std::time::Duration;
+//! when they are synced. So to everything else this is a disk that takes a little longer.
 
 use tidemark_base::Moment;
 
-use crate::{LogWrite, Output};
+use crate::{Consensus, LogWrite};
 
-/// In units of [`crate::Config::thrift`]: when the write goes if the node is awake, and when it wakes for that.
+/// In units of [`crate::Config::thrift`]: when the writes are made if the node is awake, and when it wakes for that.
 const WAITS: [u32; 2] = [4, 6];
 /// A member that is catching up fills these at once, and so is not slowed.
 const ENTRIES_MAX: usize = 32;
 const BYTES_MAX: usize = 64 << 10;
 
-/// The write, and since when it has been waiting. It has no entry that could be replaced, and neither a reset nor a trim.
-#[derive(Default)]
-pub(crate) struct LazyWrite(Option<(LogWrite, Moment)>);
+/// The writes that have been given out, and that the caller need not have begun.
+pub(crate) struct LazyWrites {
+    since: Moment,
+    entries: usize,
+    bytes: usize,
+}
 
-impl LazyWrite {
-    /// Gives out `write` together with what has been waiting, unless it `can_wait` too.
-    pub fn push(&mut self, now: Moment, mut write: LogWrite, can_wait: bool, outputs: &mut Vec<Output>) {
-        let mut since = now;
-        if let Some((mut earlier, at)) = self.0.take_if(|_| write.reset.is_none()) {
-            earlier.entries.append(&mut write.entries);
-            (write.entries, write.recovery, since) = (earlier.entries, write.recovery.or(earlier.recovery), at);
+impl Consensus {
+    /// Whether the writes that the caller has not begun can wait until after the next [`Self::drain`].
+    pub fn can_writes_wait(&self) -> bool {
+        self.lazy_writes.is_some()
+    }
+
+    pub(crate) fn note_write(&mut self, write: &LogWrite) {
+        let lazy = self.lazy_writes.get_or_insert(LazyWrites { since: self.now, entries: 0, bytes: 0 });
+        lazy.entries += write.entries.len();
+        lazy.bytes += write.entries.iter().map(|entry| entry.data.len()).sum::<usize>();
+        let has_only_entries = write.reset.is_none() && write.trim.is_none() && write.hard_state.is_none();
+        if !has_only_entries || lazy.entries >= ENTRIES_MAX || lazy.bytes >= BYTES_MAX || self.must_write_state() {
+            self.lazy_writes = None;
         }
-        self.give_out(outputs);
-        let is_small = write.entries.len() < ENTRIES_MAX
-            && write.entries.iter().map(|entry| entry.data.len()).sum::<usize>() < BYTES_MAX;
-        if can_wait && is_small && write.reset.is_none() && write.trim.is_none() && write.hard_state.is_none() {
-            self.0 = Some((write, since));
-        } else {
-            outputs.push(Output::WriteLog(write));
-        }
     }
 
-    pub fn give_out(&mut self, outputs: &mut Vec<Output>) {
-        outputs.extend(self.0.take().map(|(write, _)| Output::WriteLog(write)));
+    /// Ends the wait when its time is up, or if a commit, an election, an admission or a stop could need this log.
+    pub(crate) fn review_lazy_writes(&mut self) {
+        let is_following = self.leader().is_some() && !self.is_leader() && self.is_voter() && !self.is_leaving;
+        let can_wait = is_following && self.first_uncommitted().is_none() && self.stop.is_none();
+        self.lazy_writes.take_if(|lazy| !can_wait || self.now >= lazy.since + self.config.thrift * WAITS[0]);
     }
 
-    pub fn is_due(&self, now: Moment, unit: Duration) -> bool {
-        self.0.as_ref().is_some_and(|(_, since)| now >= *since + unit * WAITS[0])
-    }
-
-    pub fn wake_at(&self, unit: Duration) -> Moment {
-        self.0.as_ref().map_or(Moment::MAX, |(_, since)| *since + unit * WAITS[1])
+    pub(crate) fn lazy_writes_due_at(&self) -> Moment {
+        self.lazy_writes.as_ref().map_or(Moment::MAX, |lazy| lazy.since + self.config.thrift * WAITS[1])
     }
 }

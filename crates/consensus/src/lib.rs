@@ -62,6 +62,7 @@ use tidemark_base::Moment;
 
 pub use self::catching_up::StoreCondition;
 use self::early_appends::{APPENDS_IN_FLIGHT, EarlyAppends};
+use self::lazy_write::LazyWrites;
 pub use self::log::{
     DiskError, EntryId, HardState, Log, LogEntry, LogId, LogIndex, LogState, LogWrite, Loss, LostLog, RecoveryState,
     Term,
@@ -95,8 +96,7 @@ pub struct Config {
     pub election: Duration,
     /// A member that has answered nothing for this long is unreachable.
     pub silence: Duration,
-    /// How long a member may go without hearing of a commit that it does not wait for. With zero, every write of the
-    /// log is made at once, too.
+    /// How long a member may go without hearing of a commit that it does not wait for.
     pub thrift: Duration,
     /// The size at which a message with entries is full.
     pub message_bytes: usize,
@@ -150,6 +150,7 @@ pub struct Consensus {
     seated_after: Vec<EntryId>,
     syncs: Syncs,
     thrift: Thrift,
+    lazy_writes: Option<LazyWrites>,
     /// At the last call of [`Self::tick`].
     now: Moment,
     tick_at: Moment,
@@ -212,6 +213,7 @@ impl Consensus {
             random,
             syncs,
             thrift: Thrift::new(&config),
+            lazy_writes: None,
             now,
             tick_at: now,
             campaign_at: None,
@@ -292,7 +294,7 @@ impl Consensus {
         if self.raft.has_ready() || !self.outbox.is_empty() {
             return Moment(0);
         }
-        let thrift_at = self.release_at().min(self.syncs.lazy.wake_at(self.config.thrift));
+        let thrift_at = self.release_at().min(self.lazy_writes_due_at());
         self.tick_at.min(self.campaign_at.unwrap_or(Moment::MAX)).min(thrift_at)
     }
 

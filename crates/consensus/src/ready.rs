@@ -7,7 +7,6 @@ use raft::eraftpb::{self, MessageType};
 use raft::{INVALID_ID, StateRole};
 use tidemark_base::Moment;
 
-use crate::lazy_write::LazyWrite;
 use crate::wire::{self, Message, RaftMessage};
 use crate::{Consensus, DiskError, EntryId, HardState, LogEntry, LogIndex, LogWrite, Output, Term, raft_id};
 
@@ -26,7 +25,6 @@ pub(crate) struct Syncs {
     hard_state: HardState,
     /// What is to go into the next write besides Raft's own entries.
     next: LogWrite,
-    pub lazy: LazyWrite,
     last_number: u64,
     waiting: VecDeque<Waiting>,
     /// The commit index at the last drain.
@@ -60,7 +58,6 @@ impl Syncs {
         Self {
             hard_state,
             next,
-            lazy: LazyWrite::default(),
             last_number: 0,
             waiting: VecDeque::new(),
             announced: 0,
@@ -110,9 +107,7 @@ impl Consensus {
             self.take_ready(outputs);
         }
         self.release_due(outputs);
-        if !self.may_write_lazily() || self.syncs.lazy.is_due(self.now, self.config.thrift) {
-            self.syncs.lazy.give_out(outputs);
-        }
+        self.review_lazy_writes();
     }
 
     fn take_ready(&mut self, outputs: &mut Vec<Output>) {
@@ -156,9 +151,7 @@ impl Consensus {
         let number = ready.number();
         self.raft.advance_append_async(ready);
         self.write_then_send(write, number, messages, outputs);
-        if is_awaited {
-            self.syncs.lazy.give_out(outputs);
-        }
+        self.lazy_writes.take_if(|_| is_awaited);
         #[cfg(debug_assertions)]
         if crate::Mistake::AcknowledgeBeforeSync.is_planted() {
             self.log_synced(u64::MAX);
@@ -400,7 +393,9 @@ impl Consensus {
         let last_entry = write.entries.last().map(|entry| entry.id).or(write.reset);
         let is_due =
             last_entry.is_some() || write.trim.is_some() || write.hard_state.is_some() || self.must_write_state();
-        let can_wait = self.may_write_lazily() && !self.must_write_state();
+        if is_due {
+            self.note_write(&write);
+        }
         let syncs = &mut self.syncs;
         if is_due {
             syncs.last_number += 1;
@@ -409,18 +404,12 @@ impl Consensus {
             }
             write.recovery = self.recovery.take_change();
             write.number = syncs.last_number;
-            syncs.lazy.push(self.now, write, can_wait, outputs);
+            outputs.push(Output::WriteLog(write));
         } else if syncs.waiting.is_empty() {
             self.raft.on_persist_ready(ready);
             return outputs.append(&mut messages);
         }
         syncs.waiting.push_back(Waiting { write: syncs.last_number, ready, last_entry, messages });
-    }
-
-    /// Whether no commit, election, admission or stop could be waiting for this log.
-    fn may_write_lazily(&self) -> bool {
-        let is_following = self.leader().is_some() && !self.is_leader() && self.is_voter() && !self.is_leaving;
-        is_following && self.first_uncommitted().is_none() && self.stop.is_none()
     }
 
     fn address_all(&self, messages: Vec<eraftpb::Message>) -> Vec<Output> {

@@ -108,7 +108,7 @@ impl Group {
             heartbeat: HEARTBEAT,
             election: 6 * HEARTBEAT,
             silence: 10 * HEARTBEAT,
-            thrift: Duration::ZERO,
+            thrift: HEARTBEAT / 10,
             message_bytes: MESSAGE_BYTES,
             recent_bytes: self.recent_bytes,
             log_bytes_max: 1 << 30,

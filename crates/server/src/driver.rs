@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use tidemark_base::{Moment, Plan, PlanSpec};
-use tidemark_core::{Input, Message, Node, Outcome, Output, Replacement, SnapshotEvent, SnapshotId, Ticket};
+use tidemark_core::{Input, LogWrite, Message, Node, Outcome, Output, Replacement, SnapshotEvent, SnapshotId, Ticket};
 use tidemark_store::StagedSnapshot;
 use tokio::sync::{oneshot, watch};
 
@@ -42,6 +42,8 @@ pub struct Driver {
     node: Node,
     services: Services,
     replies: FxHashMap<Ticket, oneshot::Sender<Outcome>>,
+    /// Those that can wait for more.
+    log_writes: Vec<LogWrite>,
     fetch: Option<Fetch>,
     /// Whether the node has had an input since it was last polled.
     has_news: bool,
@@ -65,6 +67,7 @@ impl Driver {
             node,
             services,
             replies: FxHashMap::default(),
+            log_writes: Vec::new(),
             fetch: None,
             has_news: true,
             pulse_at: Moment(0),
@@ -100,6 +103,7 @@ impl Driver {
                 self.services.disk.expect(polled);
                 self.follow_plan();
                 outputs.drain(..).for_each(|output| self.carry_out(output));
+                self.begin_log_writes();
             }
             let dial = |peer| self.services.switchboard.dial(peer);
             let patience = self.node.patience();
@@ -201,7 +205,10 @@ impl Driver {
     fn carry_out(&mut self, output: Output) {
         match output {
             Output::Send { to, message } => self.services.network.send(clock::now(), to, &message),
-            Output::WriteLog(write) => self.services.writers.write_log(write),
+            Output::WriteLog(write) => {
+                self.log_writes.push(write);
+                self.begin_log_writes();
+            }
             Output::Apply(apply) => {
                 let answers = apply.outcomes.into_iter().map(|(ticket, outcome)| (self.reply_to(ticket), outcome));
                 let answers = answers.collect();
@@ -228,6 +235,12 @@ impl Driver {
             Output::DeleteSetAside(part) => self.services.writers.delete_set_aside(part),
             Output::Digest(job) => self.services.background.digest(job),
             Output::RunInBackground(job) => self.services.background.run(job),
+        }
+    }
+
+    fn begin_log_writes(&mut self) {
+        if !self.log_writes.is_empty() && !self.node.patience().log_can_wait {
+            self.services.writers.write_log(&mut self.log_writes);
         }
     }
 

@@ -19,7 +19,12 @@ impl<T> Default for Queue<T> {
 
 impl<T> Queue<T> {
     pub fn push(&self, item: T) {
-        self.items.lock().push_back(item);
+        self.extend([item]);
+    }
+
+    /// Wakes only one thread.
+    pub fn extend(&self, items: impl IntoIterator<Item = T>) {
+        self.items.lock().extend(items);
         self.filled.notify_one();
     }
 

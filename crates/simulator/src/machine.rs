@@ -226,7 +226,9 @@ impl Simulation {
             self.name(node)
         );
         self.wake_by(node, wake.max(now + POLL_TIME));
-        outputs.into_iter().try_for_each(|output| self.carry_out(node, output))
+        outputs.into_iter().try_for_each(|output| self.carry_out(node, output))?;
+        self.start_sync(node);
+        Ok(())
     }
 
     fn note_runs_on_own_thread(&mut self) {

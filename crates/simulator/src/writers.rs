@@ -176,8 +176,11 @@ impl Simulation {
         usual / 2 + self.dice.up_to(usual)
     }
 
-    fn start_sync(&mut self, node: NodeId) {
+    pub(crate) fn start_sync(&mut self, node: NodeId) {
         let Some(last) = self.machine(node).disk.unsynced.back().map(|write| write.number) else { return };
+        if self.process(node).node.patience().log_can_wait {
+            return;
+        }
         if !std::mem::replace(&mut self.process(node).writers.is_syncing, true) {
             let delay = self.disk_time(node);
             self.assign(node, delay, Task::Write(Write::Log(last)));

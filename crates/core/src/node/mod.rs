@@ -248,7 +248,8 @@ impl Node {
         // The leader closes its next entry half an interval after the last. With less than the usual time to spare, some
         // requests would miss it. So they gather only on a crowded machine.
         let submit_by = self.last_entry.1 + (self.entry_interval() - self.context.tuning.clocks.entry_interval) / 2;
-        let usual = Patience { submit_by, sync_can_wait: !self.consensus.is_sync_awaited(), ..Patience::default() };
+        let (sync_can_wait, log_can_wait) = (!self.consensus.is_sync_awaited(), self.consensus.can_writes_wait());
+        let usual = Patience { submit_by, sync_can_wait, log_can_wait, ..Patience::default() };
         // A busy thread has few wake-ups to save, and others are doing work for it.
         let leader = self.leader.as_ref().filter(|_| !self.load.is_thread_busy && self.consensus.can_propose());
         let Some(next_entry) = leader.and_then(|leader| leader.gathers_until(self.entry_interval())) else {

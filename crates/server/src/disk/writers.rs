@@ -66,8 +66,9 @@ impl Writers {
         Ok(writers)
     }
 
-    pub fn write_log(&self, write: LogWrite) {
-        self.log_writes.push(write);
+    /// Takes all of `writes`, which then share a sync.
+    pub fn write_log(&self, writes: &mut Vec<LogWrite>) {
+        self.log_writes.extend(writes.drain(..));
     }
 
     /// Never waits for the disk. Without `disk`, it leaves all the work to the store's thread.

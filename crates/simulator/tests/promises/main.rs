@@ -3,6 +3,7 @@
 
 mod between_sites;
 mod bugs;
+mod busy_site;
 mod clocks;
 mod cluster;
 mod comparing;
