@@ -159,11 +159,12 @@ fn large_writes_leave_no_pieces_staged_while_they_queue() -> Script {
                 .submit(leader, [Op::Get(notes, 3)].into_iter().chain(computing(millis(150))).chain(wide).collect())?,
         );
         assert!(cluster.run_until(millis(3000), |cluster| staged(cluster) > before)?);
-        cluster.submit(leader, vec![Op::put(notes, 3)])?;
+        // The head of the queue may have the site just now, and the large write has not lost until this has committed.
+        cluster.commit(leader, notes, 3)?;
         keep_note_hot(&mut cluster, &ids, millis(600))?;
+        assert_eq!(staged(&cluster), 0);
     }
     assert!(ids[6..].iter().all(|&id| cluster.outcome(id).is_none()), "they queue");
-    assert_eq!(staged(&cluster), 0);
     all_commit(cluster, &ids)
 }
 
