@@ -7,9 +7,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use tidemark_base::{FunctionUses, Lane, Moment, Position, Stop};
 
-use crate::run::{Discipline, Overlay, Ran, ReadIndex, Run};
+use crate::run::{Discipline, Memo, Overlay, Ran, ReadIndex, Run, RunAhead};
 use crate::site::Frontier;
-use crate::{Budget, DiskError, Sender, Term, Ticket, View};
+use crate::{Budget, DiskError, LogIndex, Sender, Term, Ticket, View};
 
 /// About five seconds.
 const CATALOG_UNITS_MAX: u64 = 50_000_000;
@@ -34,7 +34,7 @@ pub(crate) enum Job {
 
 pub(crate) enum Done {
     Long(Box<LongResult>),
-    Prefetched(Vec<u64>),
+    Prefetched(Vec<(u64, Box<RunAhead>)>),
     Probed(ProbeResult),
     Catalog(Option<Vec<FunctionUses>>),
 }
@@ -66,6 +66,8 @@ pub(crate) struct LongResult {
 pub(crate) struct PrefetchJob {
     pub programs: Vec<(u64, Bytes)>,
     pub view: Arc<View>,
+    /// The view has every entry up to this one.
+    pub basis: LogIndex,
 }
 
 /// Tries a request as a leader's own thread would, to see what it does to that thread. See [`crate::gateway`].
@@ -153,15 +155,15 @@ impl LongJob {
 }
 
 impl PrefetchJob {
-    fn run(self, now: Moment) -> Result<Vec<u64>, DiskError> {
+    fn run(self, now: Moment) -> Result<Vec<(u64, Box<RunAhead>)>, DiskError> {
         let budget =
             Budget { units: self.view.context.tuning.limits.serial_units_max, interrupted: &|| false, sender: None };
-        let warm = |(id, program): &(u64, Bytes)| {
-            Run::new(&self.view, &self.view.frontier, None, (Discipline::Optimistic, Position::MAX), now, budget)
-                .execute(program)?;
-            Ok(*id)
+        let run = |(id, program): &(u64, Bytes)| {
+            let run =
+                Run::new(&self.view, &self.view.frontier, None, (Discipline::Optimistic, Position::MAX), now, budget);
+            Ok((*id, Box::new(RunAhead::new(self.basis, run.with_memo(Memo::default()).execute(program)?))))
         };
-        self.programs.iter().map(warm).collect()
+        self.programs.iter().map(run).collect()
     }
 }
 

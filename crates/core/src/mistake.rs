@@ -25,6 +25,8 @@ pub enum Mistake {
     FeedInKeyOrder,
     /// A plan that has once been checked against the catalog is used under any later one.
     KeepPlanAcrossSchemas,
+    /// A run that was made ahead, on another thread, counts although its rows have been written since.
+    TrustRunAhead,
     /// A run is told where a feed ends in the store, and not at its own position.
     EndFeedPastSnapshot,
     /// A compare-and-set believes any version in the store, unless its frontier knows of a reseed.

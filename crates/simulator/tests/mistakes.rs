@@ -68,6 +68,11 @@ fn reusing_a_read_that_has_changed_is_caught() {
 }
 
 #[test]
+fn trusting_a_run_ahead_whose_rows_have_been_written_is_caught() {
+    check(Mistake::TrustRunAhead, WRONG_ANSWERS);
+}
+
+#[test]
 fn reading_the_rows_of_an_undecided_schema_change_is_caught() {
     check_among_schema_seeds(Mistake::ReadPreparedRows, WRONG_ANSWERS);
 }

@@ -289,8 +289,8 @@ impl Leader {
         }
         match result.done? {
             Done::Long(result) => self.with_scheduler(host, |scheduler, env| scheduler.finish_long_run(env, *result)),
-            Done::Prefetched(ids) => {
-                self.scheduler.note_prefetched(ids);
+            Done::Prefetched(runs) => {
+                self.scheduler.note_prefetched(runs);
                 Ok(())
             }
             Done::Catalog(functions) => {

@@ -19,7 +19,7 @@ use super::intents::Intents;
 use crate::context::Context;
 use crate::large_update::LargeUpdate;
 use crate::rules::Covered;
-use crate::run::{Changed, Overlay};
+use crate::run::{Changed, Overlay, Rewritten};
 use crate::site::{Frontier, SiteState, StageChange, Stages, is_purged};
 use crate::{LogIndex, Outcome, Retention, Tuning};
 
@@ -30,6 +30,7 @@ pub(super) struct Pending {
     pub overlay: Overlay,
     pub changed: Changed,
     pub intents: Intents,
+    pub rewritten: Rewritten,
     /// What has been written since this was last taken, while any long transaction must know.
     pub written: Option<Written>,
     context: Arc<Context>,
@@ -90,6 +91,7 @@ impl Pending {
             overlay: Overlay::default(),
             changed: Changed::new(&state.frontier),
             intents: Intents::default(),
+            rewritten: Rewritten::new(state.applied.index),
             written: None,
             stages: state.stages.clone(),
             next_fence: FenceId { term: state.applied.term, serial: 0 },
@@ -128,6 +130,7 @@ impl Pending {
             assert_eq!(told, self.unanswered.take(), "a client is told of a commit if and only if it is in the log");
         }
         self.changed.note(&event, &self.frontier);
+        self.rewritten.note(&event, self.next_index());
         // The grants that matter are those made when the entry is committed. They will be the same.
         let mut grants = Vec::new();
         self.frontier.apply(self.context.placement(), &event, &mut grants);
@@ -254,6 +257,7 @@ impl Pending {
         let (step, site) = (adoption.step, next.site);
         self.frontier.adopt(next.placement(), step);
         self.stages.adopt(next.placement(), |fragment| is_purged(next.placement(), step.stage, site, fragment));
+        self.rewritten.forget_through(self.next_index());
         self.events.push(Event::Adopt(Box::new(adoption)));
         self.close();
         self.context = next;
@@ -309,6 +313,7 @@ impl Pending {
 
     pub fn note_stored(&mut self, stored: LogIndex) {
         assert!(self.proposed.front().is_none_or(|(first, ..)| *first > stored), "only committed entries are stored");
+        self.rewritten.note_stored(stored);
         while self.shares.pop_front_if(|(index, _)| *index <= stored).is_some() {}
         while let Some((_, versions)) = self.overlaid.pop_front_if(|(index, _)| *index <= stored) {
             versions.into_iter().for_each(|(key, position)| self.overlay.remove(key, position));

@@ -36,7 +36,7 @@ pub(crate) struct Changed {
 
 /// The start of a key. It keeps the keys' order, and compares without following a pointer.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-struct Abridged(u128, u128);
+pub(super) struct Abridged(u128, u128);
 
 impl Changed {
     pub fn new(frontier: &Frontier) -> Self {
@@ -111,7 +111,7 @@ impl Changed {
 }
 
 impl Abridged {
-    fn of(key: &[u8]) -> Self {
+    pub fn of(key: &[u8]) -> Self {
         let mut halves = [[0; 16]; 2];
         let bytes = halves.as_flattened_mut();
         let length = key.len().min(bytes.len());

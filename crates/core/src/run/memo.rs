@@ -50,6 +50,15 @@ impl Memo {
         self.reads.len() == count && !changed.is_all_since(since)
     }
 
+    /// Moves reads of the newest versions back to `at`. It keeps those whose keys are still `is_unwritten`, and whose versions are
+    /// below `at`. Returns whether that is all of them.
+    pub(super) fn bring_back(&mut self, at: Position, is_unwritten: impl Fn(Keys) -> bool) -> bool {
+        let count = self.reads.len();
+        self.at = at;
+        self.reads.retain(|read| read.newest() < at && is_unwritten(read.keys()));
+        self.reads.len() == count
+    }
+
     /// Whether it has all that the last run read, and would still be small with `bytes` more.
     pub fn is_whole_with(&self, bytes: usize) -> bool {
         !self.has_gaps && self.bytes + bytes <= BYTES_MAX
@@ -131,6 +140,14 @@ impl Read {
             Self::Get { key, .. } => Keys::One(key),
             Self::Scan(scan) => Keys::Span(&scan.1.covered.start, &scan.1.covered.end),
         }
+    }
+
+    fn newest(&self) -> Position {
+        let newest = match self {
+            Self::Get { found, .. } => found.as_ref().map(|version| version.position),
+            Self::Scan(scan) => scan.1.versions.iter().map(|(_, version)| version.position).max(),
+        };
+        newest.unwrap_or(Position::MIN)
     }
 
     fn bytes(&self) -> usize {

@@ -6,6 +6,7 @@
 //! so no single call can overshoot either limit by more than one page or one row.
 
 mod access;
+mod ahead;
 mod catalog;
 mod changed;
 mod feed;
@@ -26,6 +27,7 @@ use std::collections::BTreeSet;
 use bytes::Bytes;
 use tidemark_base::{Access, Fragment, Moment, Position, SiteId, Stop, Workload, allocated};
 
+pub(crate) use self::ahead::{Rewritten, RunAhead};
 pub(crate) use self::changed::Changed;
 pub(crate) use self::footprint::{ReadIndex, Reads, WriteSet};
 pub(crate) use self::memo::Memo;
@@ -235,11 +237,8 @@ impl<'a> Run<'a> {
         let schema_change = ChangesSchema { ran_under, needs_all_sites, is_fenced: self.has_fenced_write };
         let schema_change = self.writes.changes_schema().then_some(schema_change);
         let ranges = self.held_fragments.iter().filter(|_| schema_change.is_some()).map(|held| held.span()).collect();
-        let is_serial = self.discipline == Discipline::Serial;
-        let limit = is_serial.then(|| self.reads.limit(context, self.frontier, self.at)).flatten();
-        let has_met_catalog_fence = is_serial && self.reads.catalog_limit(self.frontier, self.at).is_some();
         let Self { writes, reads, memo, newest_seen, spent, .. } = self;
-        Ok(Ran {
+        let mut ran = Ran {
             result,
             writes,
             discarded,
@@ -251,10 +250,14 @@ impl<'a> Run<'a> {
             reads,
             memo,
             newest_seen,
-            limit,
-            has_met_catalog_fence,
+            limit: None,
+            has_met_catalog_fence: false,
             spent,
-        })
+        };
+        if self.discipline == Discipline::Serial {
+            ran.check_reads(context, self.frontier, self.at);
+        }
+        Ok(ran)
     }
 
     fn find_unstored_changes(&mut self, fragment: Fragment) -> Result<UnstoredChanges, Stop> {

@@ -10,7 +10,8 @@ use tidemark_wire::schema::ChangeNumber;
 
 use super::{Memo, Reads, SummaryChanges, WriteSet};
 use crate::Tuning;
-use crate::site::Limit;
+use crate::context::Context;
+use crate::site::{Frontier, Limit};
 
 /// Writes to the schema stay in the commit record, since every node keeps them in memory from the commit on.
 const SCHEMA_BYTES_MAX: usize = 16 << 20;
@@ -61,6 +62,17 @@ pub(crate) struct Packed {
 }
 
 impl Ran {
+    /// Applies the read rule to a run at `at`.
+    pub fn check_reads(&mut self, context: &Context, frontier: &Frontier, at: Position) {
+        self.limit = self.reads.limit(context, frontier, at);
+        self.has_met_catalog_fence = self.reads.catalog_limit(frontier, at).is_some();
+    }
+
+    /// Those of its writes and its answer.
+    pub fn bytes(&self) -> usize {
+        self.writes.bytes() + self.result.as_ref().map_or(0, |verdict| verdict.answer.len())
+    }
+
     /// Whether it is too large to commit in one log entry.
     pub fn needs_packing(&self, tuning: &Tuning) -> bool {
         self.entry_bytes() > tuning.sizes.piece_bytes
@@ -68,8 +80,7 @@ impl Ran {
 
     /// About how much of a log entry it would take, unless it has been packed.
     pub fn entry_bytes(&self) -> usize {
-        let answer_bytes = self.result.as_ref().map_or(0, |verdict| verdict.answer.len());
-        self.writes.bytes() + ROW_WEIGHT * self.writes.len() + answer_bytes
+        self.bytes() + ROW_WEIGHT * self.writes.len()
     }
 
     pub fn ranges(&self) -> &[Span] {

@@ -83,10 +83,14 @@ impl Execution {
         transaction: &mut Transaction,
         limit: Option<Limit>,
     ) -> Result<Ran, DiskError> {
-        let Pending { frontier, overlay, changed, .. } = pending;
+        let Pending { frontier, overlay, changed, rewritten, .. } = pending;
         let at = frontier.next_position(transaction.lane);
-        let memo = match std::mem::take(&mut transaction.last_run).resume(at, changed) {
+        let memo = match std::mem::take(&mut transaction.last_run).resume(at, changed, rewritten) {
             Resumed::Same(ran) => return Ok(Ran { limit, ..*ran }),
+            Resumed::Ahead(mut ran) => {
+                ran.check_reads(&self.context, frontier, at);
+                return Ok(*ran);
+            }
             Resumed::Again(memo) => memo,
         };
         let budget = Budget {

@@ -1,8 +1,8 @@
-//! Keeps disk reads off the serial path.
+//! Keeps disk reads, and most of the execution, off the serial path.
 //!
 //! While the store is having to wait for its disk, or the leader's thread is busy, each new transaction first runs on
-//! another thread, for nothing but to bring its rows into the cache. Many such runs wait for the disk side by side. At
-//! other times this would only be more work, so it is not done.
+//! another thread. Many such runs wait for the disk side by side, and the leader's thread keeps [what holds](crate::run::RunAhead)
+//! of each. At other times this would only be more work and more wake-ups, so it is not done.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -11,6 +11,7 @@ use bytes::Bytes;
 
 use super::waiting::TransactionId;
 use crate::background::{Job, PrefetchJob};
+use crate::leader::pending::Pending;
 use crate::{BackgroundJob, Term, View};
 
 const JOBS_MAX: usize = 32;
@@ -46,12 +47,16 @@ impl Prefetch {
         self.jobs -= 1;
     }
 
-    pub fn start_jobs(&mut self, view: &Arc<View>) -> impl Iterator<Item = BackgroundJob> {
+    pub fn start_jobs(&mut self, view: &Arc<View>, pending: &mut Pending) -> impl Iterator<Item = BackgroundJob> {
         std::iter::from_fn(|| {
             (self.jobs < JOBS_MAX && !self.queue.is_empty()).then(|| {
                 self.jobs += 1;
                 let programs = std::iter::from_fn(|| self.queue.pop_first()).take(PROGRAMS_PER_JOB).collect();
-                BackgroundJob { term: self.term, job: Job::Prefetch(PrefetchJob { programs, view: view.clone() }) }
+                let basis = pending.rewritten.begin_run(pending.next_index());
+                BackgroundJob {
+                    term: self.term,
+                    job: Job::Prefetch(PrefetchJob { programs, view: view.clone(), basis }),
+                }
             })
         })
     }

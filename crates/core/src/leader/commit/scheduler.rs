@@ -158,7 +158,7 @@ impl Scheduler {
 
     pub fn begin_poll(&mut self, env: &mut Environment) {
         self.admission.note_poll(env.now);
-        env.outputs.extend(self.prefetch.start_jobs(env.view).map(Output::RunInBackground));
+        env.outputs.extend(self.prefetch.start_jobs(env.view, env.pending).map(Output::RunInBackground));
         self.execution.begin_poll(env.pending);
         if self.execution.long.has_site() {
             self.leases.allow_for_long_run(env.now);

@@ -85,7 +85,7 @@ pub(in crate::leader) struct Transaction {
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(in crate::leader) enum State {
-    /// Another thread is bringing its rows into the cache.
+    /// Another thread is running it ahead.
     Prefetching,
     /// It has not run yet, and is in line to.
     Queued,

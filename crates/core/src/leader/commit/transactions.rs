@@ -3,8 +3,10 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
+use super::last_run::LastRun;
 use super::transaction::{State, Transaction};
 use super::waiting::{Blocker, TransactionId, Waiting};
+use crate::run::RunAhead;
 
 #[derive(Default)]
 pub(in crate::leader) struct Transactions {
@@ -75,8 +77,13 @@ impl Transactions {
         id
     }
 
-    pub fn note_prefetched(&mut self, id: TransactionId) {
-        self.open.entry(id).and_modify(|transaction| drop(transaction.enter(State::Queued)));
+    pub fn note_prefetched(&mut self, id: TransactionId, ahead: Box<RunAhead>) {
+        let Some(transaction) = self.open.get_mut(&id) else { return };
+        transaction.enter(State::Queued);
+        // A request to queue reads its rows too, and only the leader's thread knows of those.
+        if transaction.joining().is_none() {
+            transaction.last_run = LastRun::of_run_ahead(ahead);
+        }
         self.queued.push_back(id);
     }
 

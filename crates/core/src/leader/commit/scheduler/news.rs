@@ -9,11 +9,12 @@ use crate::Tuning;
 use crate::leader::commit::environment::Environment;
 use crate::leader::commit::waiting::{Blocker, TransactionId};
 use crate::leader::pending::Pending;
+use crate::run::RunAhead;
 
 impl Scheduler {
-    pub fn note_prefetched(&mut self, ids: Vec<u64>) {
+    pub fn note_prefetched(&mut self, runs: Vec<(u64, Box<RunAhead>)>) {
         self.prefetch.note_finished();
-        ids.into_iter().for_each(|id| self.transactions.note_prefetched(TransactionId(id)));
+        runs.into_iter().for_each(|(id, ahead)| self.transactions.note_prefetched(TransactionId(id), ahead));
     }
 
     pub fn note_clock(&mut self, tick: Tick) {
