@@ -39,6 +39,8 @@ pub struct MemoryPool {
 pub struct Reservation {
     pool: Arc<MemoryPool>,
     bytes: usize,
+    /// The pool's. Most reservations stay under it, and then need not look at the pool at all.
+    grain_bytes: usize,
     /// Its key in [`Ledger::large`], while it is there.
     ticket: Option<u64>,
 }
@@ -104,7 +106,7 @@ impl MemoryPool {
 
     /// A reservation of nothing so far.
     pub fn reserve(self: &Arc<Self>) -> Reservation {
-        Reservation { pool: self.clone(), bytes: 0, ticket: None }
+        Reservation { pool: self.clone(), bytes: 0, grain_bytes: self.grain_bytes, ticket: None }
     }
 
     /// Whether `bytes` is too little to count, so that it needs no reservation.
@@ -147,11 +149,13 @@ impl Reservation {
 
     /// Holds `bytes` from now on, and returns true; or else leaves the reservation as it is. Shrinking never fails.
     #[must_use]
+    #[inline]
     pub fn try_resize(&mut self, bytes: usize) -> bool {
         self.change(bytes, false)
     }
 
     /// Records memory that is already held, even if that takes the pool beyond its size.
+    #[inline]
     pub fn force(&mut self, bytes: usize) {
         self.change(bytes, true);
     }
@@ -184,7 +188,16 @@ impl Reservation {
         fits && (rival.is_none() || others + wanted <= pool.ceiling())
     }
 
+    #[inline]
     fn change(&mut self, bytes: usize, is_forced: bool) -> bool {
+        if self.bytes.max(bytes) >= self.grain_bytes {
+            return self.change_in_pool(bytes, is_forced);
+        }
+        self.bytes = bytes;
+        true
+    }
+
+    fn change_in_pool(&mut self, bytes: usize, is_forced: bool) -> bool {
         let pool = &*self.pool;
         let (had, wanted) = (self.bytes / pool.grain_bytes, bytes / pool.grain_bytes);
         if wanted != had {
