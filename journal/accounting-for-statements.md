@@ -30,3 +30,6 @@ only its own. A function gets a label only once a call has succeeded, so made-up
 
 **Settings.** In PostgreSQL a changed `ALTER DATABASE ... SET` reaches only new logins, and terminals stay connected for weeks. So the cluster's values are read from the plan at each statement,
 beside the session's.
+
+**Cost.** `perf record` on nine nodes under 1,500 freight transactions a second, on a crowded machine: 105 of 38,456 samples, or 0.3%, were in this code. That leaves out one more reading of the clock. The share
+will be larger at peak, where a transaction costs the rest far less. A third of those samples were in a `BTreeMap` of latency buckets, which is now a vector.

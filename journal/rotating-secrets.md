@@ -17,6 +17,10 @@ a path through any, so [the bound on strangers](unauthenticated-callers.md) hold
 the farthest, and eager writes are refused after half of that. So a node whose authority has changed calls its peers again at `switch`, and the new connection takes the old one's place with
 no gap, as it always has when both ends dial at once. At `shut` a node closes what no longer verifies. It checks each new connection again as it takes it, since a thief could begin a handshake just before.
 
+**What a larger trial found.** Nine nodes at three ports up to 150 ms apart, 1,500 freight transactions a second, and all nodes reloaded at the same moment at each step: none of about 48,000 was refused.
+But one link logged a lost connection at `switch`. A node kept two connections to a peer and closed the oldest for a third, and where both ends had dialed at once, the peer was still sending on that one. Within a site
+that reads as a death. A displaced connection is now read for two to four seconds more.
+
 **A wrong first design.** Operators were to get the new tokens at `switch`. They still trust the old authority then, so `status` would have handed the new token to the thief's node. They get them at `shut`,
 with a file of authorities for admin ports that has only the new one.
 

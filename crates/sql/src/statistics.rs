@@ -1,6 +1,5 @@
 //! What `pg_stat_statements` says of one role's statements of one [outline](crate::outline). Those of several nodes add up.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 use minicbor::{Decode, Encode};
@@ -52,9 +51,9 @@ pub struct Times {
     pub min: u64,
     #[n(4)]
     pub max: u64,
-    /// By the least time in each.
+    /// By [`bucket_of`], up to the last that has any.
     #[n(5)]
-    buckets: BTreeMap<u64, u64>,
+    buckets: Vec<u64>,
 }
 
 impl Statistics {
@@ -69,7 +68,7 @@ impl Statistics {
     }
 
     pub fn footprint(&self) -> usize {
-        2 * size_of::<Self>() + self.query.len() + 32 * self.times.buckets.len()
+        2 * size_of::<Self>() + self.query.len() + size_of_val(&self.times.buckets[..])
     }
 }
 
@@ -80,7 +79,7 @@ impl Times {
         self.count += 1;
         self.sum += micros;
         self.sum_of_squares += (micros as f64).powi(2);
-        *self.buckets.entry(micros - micros % width_at(micros)).or_default() += 1;
+        *self.bucket(bucket_of(micros)) += 1;
     }
 
     pub fn mean(&self) -> f64 {
@@ -94,11 +93,11 @@ impl Times {
     /// None if there has been no call.
     pub fn percentile(&self, percent: u64) -> Option<u64> {
         let (wanted, mut passed) = ((self.count * percent).div_ceil(100), 0);
-        let (least, _) = self.buckets.iter().find(|(_, count)| {
-            passed += **count;
+        let bucket = self.buckets.iter().position(|count| {
+            passed += count;
             passed >= wanted
         })?;
-        Some((least + width_at(*least) / 2).max(self.min).min(self.max))
+        Some(middle_of(bucket).max(self.min).min(self.max))
     }
 
     fn merge(&mut self, other: &Self) {
@@ -108,7 +107,14 @@ impl Times {
         self.count += other.count;
         self.sum += other.sum;
         self.sum_of_squares += other.sum_of_squares;
-        other.buckets.iter().for_each(|(&least, count)| *self.buckets.entry(least).or_default() += count);
+        other.buckets.iter().enumerate().for_each(|(bucket, count)| *self.bucket(bucket) += count);
+    }
+
+    fn bucket(&mut self, bucket: usize) -> &mut u64 {
+        if bucket >= self.buckets.len() {
+            self.buckets.resize(bucket + 1, 0);
+        }
+        &mut self.buckets[bucket]
     }
 
     fn widen(&mut self, min: u64, max: u64) {
@@ -116,8 +122,15 @@ impl Times {
     }
 }
 
-fn width_at(micros: u64) -> u64 {
-    1 << micros.max(1).ilog2().saturating_sub(STEP_BITS)
+fn bucket_of(micros: u64) -> usize {
+    let shift = micros.max(1).ilog2().saturating_sub(STEP_BITS);
+    ((shift as usize) << STEP_BITS) + (micros >> shift) as usize
+}
+
+fn middle_of(bucket: usize) -> u64 {
+    let shift = (bucket >> STEP_BITS).saturating_sub(1);
+    let steps = (bucket - (shift << STEP_BITS)) as u64;
+    (2 * steps + 1).unbounded_shl(shift as u32) / 2
 }
 
 #[cfg(test)]

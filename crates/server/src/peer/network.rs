@@ -32,6 +32,8 @@ use crate::{PeerStatus, clock};
 const QUEUE_BYTES_ASSURED: usize = 256 << 10;
 /// A read of this much is part of a long transfer, which one read in each round would slow.
 const BULK_BYTES: usize = 16 << 10;
+/// For each peer. Both ends may call again at once, as when they get new certificates.
+const DISPLACED_MAX: usize = 2;
 const NEIGHBOURS_INTERVAL: Duration = Duration::from_secs(2);
 
 #[derive(Debug, PartialEq)]
@@ -50,8 +52,10 @@ pub struct Network {
     faults: Arc<LinkFaults>,
     jitter: ChaCha8Rng,
     links: FxHashMap<NodeId, Link>,
-    /// Each is the `sending` or the `previous` of its peer's link.
+    /// Each is the `sending` or the `previous` of its peer's link, or is `displaced`.
     connections: FxHashMap<Token, Connection>,
+    /// Those that are only read, with when to close each. The peer may send on one until it has taken the newest.
+    displaced: Vec<(NodeId, Token, Moment)>,
     /// The links that have something queued, or are not settled. A flush looks at no others.
     active: FxHashMap<NodeId, Activity>,
     next_token: u64,
@@ -89,6 +93,7 @@ impl Network {
             jitter: ChaCha8Rng::from_seed(random_bytes()),
             links: FxHashMap::default(),
             connections: FxHashMap::default(),
+            displaced: Vec::new(),
             active: FxHashMap::default(),
             next_token: 0,
             queued_bytes: 0,
@@ -215,6 +220,9 @@ impl Network {
             return;
         }
         self.neighbours_due = now + NEIGHBOURS_INTERVAL;
+        for (_, token, _) in self.displaced.extract_if(.., |(.., until)| *until <= now) {
+            self.connections.remove(&token);
+        }
         for &peer in self.neighbours.iter().filter(|&&peer| !self.faults.cuts_to(peer)) {
             self.active.entry(peer).or_default().idle_until = Moment(0);
             if self.links.entry(peer).or_default().start_dialing(now) {
@@ -283,7 +291,7 @@ impl Network {
                 // TLS may hold frames that came with the handshake, of which the poller knows nothing.
                 self.ready.push(token);
                 if let Some(oldest) = self.links.entry(peer).or_default().connected(token) {
-                    self.connections.remove(&oldest);
+                    self.displace(peer, oldest);
                 }
             }
             Err(error) => {
@@ -338,6 +346,20 @@ impl Network {
         peers
     }
 
+    /// To close it at once would lose what is on its way, and a peer that heard of that first would take this node for dead.
+    fn displace(&mut self, peer: NodeId, token: Token) {
+        let mut own = self.displaced.iter().enumerate().filter(|(_, (other, ..))| *other == peer);
+        if let Some((first, _)) = own.next().filter(|_| own.count() + 1 >= DISPLACED_MAX) {
+            self.connections.remove(&self.displaced.remove(first).1);
+        }
+        // Nothing would flush it any more.
+        if self.connections.get(&token).is_some_and(Connection::has_unsent) {
+            self.connections.remove(&token);
+        } else {
+            self.displaced.push((peer, token, clock::now() + NEIGHBOURS_INTERVAL));
+        }
+    }
+
     fn trusts(&self, wire: &Wire) -> bool {
         self.config.tls.as_ref().zip(wire.certificate()).is_none_or(|(tls, shown)| tls.current().trusts(shown))
     }
@@ -355,7 +377,7 @@ impl Network {
         self.activate(peer);
         let link = self.links.entry(peer).or_default();
         if link.sending != Some(token) {
-            link.previous = None;
+            link.previous.take_if(|previous| *previous == token);
             return;
         }
         info!(peer = self.config.name_of(peer), %error, "lost the connection");

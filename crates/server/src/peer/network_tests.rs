@@ -191,6 +191,26 @@ fn a_restarted_peer_gets_messages_on_its_new_connection() {
     restarted.expect(&near, &["hello"]);
 }
 
+/// Both ends dialed at once, so each sends on the other's older connection. Then one of them takes a third before the other.
+#[test]
+fn a_third_connection_does_not_cut_off_a_peer_that_has_yet_to_take_it() {
+    let (mut near, mut far) = (End::new("A-1"), End::new("A-2"));
+    let [(near_first, far_first), (near_second, far_second), (near_third, _far_third)] =
+        [(); 3].map(|()| socket_pair());
+    [far_second, far_first].into_iter().for_each(|socket| far.network.connected(near.node, Wire::plain(socket)));
+    for socket in [near_first, near_second, near_third] {
+        near.network.connected(far.node, Wire::plain(socket));
+    }
+    far.send(at(0), &near, "on the first");
+    far.network.sleep(Duration::ZERO);
+    far.network.receive(&mut Vec::<Arrival<ByteVec>>::new());
+    assert!(far.network.status()[0].connected);
+    near.expect(&far, &["on the first"]);
+
+    near.network.keep_in_touch(crate::clock::now() + Duration::from_secs(10), drop);
+    far.wait_for_close();
+}
+
 #[test]
 fn a_silent_call_gives_way_to_the_connection_that_the_peer_speaks_on() {
     let (mut near, mut far) = joined("A-1", "A-2");
