@@ -68,5 +68,5 @@ all copies equal. No retirement has been run at peak load, with a recorded histo
 
 ## Not built
 
-- Two ports that are lost at once, and a port that is lost while a change of placement stands at its switch. The command refuses both.
+- Two ports that are lost at once, and a port that is lost while a change of placement stands at its switch. Both came later: see [the control log](control-log.md).
 - A command that exports what a lost port committed afterwards. Its nodes can be started in isolation and read with SQL.

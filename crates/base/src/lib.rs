@@ -17,6 +17,7 @@ mod placement;
 mod plan;
 mod plan_spec;
 mod position;
+mod retirement;
 mod scope;
 mod scratch;
 mod summary;
@@ -33,11 +34,13 @@ pub use logging::{LoggedDuration, LoggedKinds};
 pub use memory::{MemoryPool, PerWorkload, Reservation, SHARE_PER_FREE, Workload};
 pub use names::{Ids, LayoutId, NodeId, OwnerId, Rank, SiteId};
 pub use placement::{
-    Copies, EarlierTenures, Holding, Lineage, Loss, Mode, Placement, PlacementSpec, Stage, StreamEnd, Withheld,
+    Copies, EarlierTenures, Heirs, Holding, Lineage, Loss, Mode, Placement, PlacementSpec, Remains, Stage, StreamEnd,
+    Survivor, Withheld,
 };
 pub use plan::{FencePolicy, LanePolicy, OutagePolicy, Plan, Settings};
 pub use plan_spec::PlanSpec;
 pub use position::{Lane, Position, Sequence};
+pub use retirement::{Retirement, RetirementRequest, RetirementStep};
 pub use scope::Scope;
 pub use scratch::Scratch;
 pub use summary::{Detail, Summary};

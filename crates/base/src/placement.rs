@@ -1,7 +1,9 @@
 //! Who writes and who holds each fragment, and which of those edges are lazy.
 
+mod bequests;
 mod changing;
 mod lineage;
+mod losing;
 mod retiring;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -9,8 +11,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 
+pub use self::bequests::Bequest;
 pub use self::changing::Stage;
 pub use self::lineage::Lineage;
+pub use self::losing::{Heirs, Remains, Survivor};
 pub use self::retiring::{Copies, EarlierTenures, Loss, StreamEnd, Withheld};
 use crate::{Fragment, Ids, LayoutId, NodeId, OwnerId, Position, Rank, SiteId, TableId};
 
@@ -49,6 +53,10 @@ pub struct PlacementSpec {
     #[n(9)]
     #[serde(skip)]
     pub restored_unaccepted: Option<BTreeSet<OwnerId>>,
+    /// Those of any further sites that are retired together with the first. See [`Self::losses`].
+    #[cbor(n(10), default)]
+    #[serde(skip)]
+    pub other_losses: Vec<Loss>,
 }
 
 /// How a site holds a fragment.
@@ -189,7 +197,7 @@ impl Placement {
             let is_sealed = |loss: &Loss| loss.ends.is_none() && loss.holders.contains_key(&(LayoutId::PRIVATE, owner));
             // An heir writes as the only member of a group would, since another site has written the rows before.
             let mode = match () {
-                () if spec.loss.as_ref().is_some_and(is_sealed) => Mode::Lazy,
+                () if spec.losses().any(is_sealed) => Mode::Lazy,
                 () if index.is_some() && !is_retired => Mode::Own,
                 () => Mode::Group,
             };
@@ -216,7 +224,7 @@ impl Placement {
             owners_by_name.push(owner);
         }
         // A group's other members go on sending to a leftover, since their own copies may be replaced by it.
-        for (key, sites) in spec.loss.iter().filter(|loss| loss.ends.is_none()).flat_map(|loss| &loss.leftovers) {
+        for (key, sites) in spec.losses().filter(|loss| loss.ends.is_none()).flat_map(|loss| &loss.leftovers) {
             let members = ids.iter().zip(&mut holdings).filter(|(site, _)| spec.is_member(**site, key.1));
             for (member, holding) in members.filter_map(|(site, held)| Some((site, held.get_mut(key)?))) {
                 let is_sent_to =

@@ -107,12 +107,6 @@ impl Context {
         self.step().map_or(Stage::Settled, |step| step.stage)
     }
 
-    /// Whether this site may name the joining sites as voters on the schema. Their joining must be beyond undoing, whichever one
-    /// site is lost. That holds once the coordinator has switched, since it is never the first.
-    pub fn admits_joining(&self) -> bool {
-        self.step().is_some_and(|step| step.stage == Stage::Switch && step.change.coordinator == self.site)
-    }
-
     /// The site that gives the cluster's advisory locks. Migration tools take one and then change the schema, so it is a site that
     /// may. Ids stay as they are when sites are added or put in another order.
     ///

@@ -87,6 +87,8 @@ pub enum Input {
     /// An operator wants the cluster to go by this plan, whose placement's number must be above that of every earlier
     /// change. Only a leader acts on it. [`crate::Status::placement`] shows how that goes.
     ChangePlan(Arc<Plan>),
+    /// The same for the next change of a retirement, which the leader works out.
+    Retire(Arc<tidemark_base::RetirementRequest>),
     /// An operator wants writes to go on without this eager peer. Only a leader acts on it, and only while the peer is silent.
     Suspend(tidemark_base::SiteId),
     /// Gets exactly one outcome, in [`Output::Answer`] or in [`Apply::outcomes`].

@@ -12,6 +12,8 @@ mod detours;
 mod disk;
 mod driver;
 mod gateway;
+#[cfg(debug_assertions)]
+mod holding_back;
 mod large_update;
 mod leader;
 mod leadership;
@@ -38,6 +40,8 @@ pub use background::{BackgroundJob, BackgroundResult};
 pub use compare::{CheckReport, CheckRequest, ComparisonStatus, DigestJob, DigestResult, Mismatch, MismatchKind};
 pub use disk::{Batch, Damage, LongValue, Part, RecordWrite, Remedy, Store, Visit, WriteKind};
 pub use driver::{Apply, Input, Load, Message, Output, Patience, Replacement, Setup};
+#[cfg(debug_assertions)]
+pub use holding_back::hold_back_steps;
 pub use leadership::Leadership;
 pub use memory::{MemoryLog, MemoryStore};
 #[cfg(debug_assertions)]
@@ -45,7 +49,7 @@ pub use mistake::Mistake;
 pub use node::Node;
 pub use notary::{Notary, Seal};
 pub use read::{Answer, Attempt, ReadRequest, RowClaim, SchemaVersion, Snapshot, Step, View};
-pub use remains::{Remains, advice_on_lost_disks};
+pub use remains::advice_on_lost_disks;
 pub use retention::Retention;
 pub use run::Budget;
 pub use status::{

@@ -134,7 +134,7 @@ pub enum Mistake {
     IgnoreCatalogFence,
     /// A change of the schema takes a position without regard to where its fences start.
     ChangeBeforeFenceStarts,
-    /// A change of the schema still needs a majority of the sites from before a removal.
+    /// The removal of a lost site needs a majority of all the voters, even if only half are left.
     CountRemovedVoter,
     /// The rows of an undecided change to the schema are read as if it had never run.
     ReadPreparedRows,

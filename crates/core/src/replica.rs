@@ -222,7 +222,8 @@ mod tests {
             let table = TableId { layout: if has_copy { &old } else { &new }.layout("berths"), serial: 1 };
             let berths = Fragment { table, owner: old.owner_of(old.site_named("B").unwrap()) };
             let (first, store) = (context_at("A", old), Arc::<MemoryStore>::default());
-            let change = Arc::new(Change { old: PlanSpec::of(&first.plan), new: PlanSpec::of(&plan_of(new)) });
+            let change =
+                Arc::new(Change { old: PlanSpec::of(&first.plan), new: PlanSpec::of(&plan_of(new)), sequel: None });
             Self { replica: load(&first, &store), first, change, berths, store, retention: Retention::default() }
         }
 
@@ -237,7 +238,7 @@ mod tests {
 
         fn adopt(&mut self, serial: u32, stage: Stage) {
             let change = ChangeId { number: 1, coordinator: self.first.site };
-            let step = Step { change, serial, stage, after: Tick(0), vote: Default::default() };
+            let step = Step { change, serial, stage, after: Tick(0) };
             let adoption = Adoption { step, change: Some(self.change.clone()), tables: vec![self.berths.table] };
             self.apply(Event::Adopt(Box::new(adoption)));
         }

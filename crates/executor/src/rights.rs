@@ -33,7 +33,7 @@ pub fn rights_of(identity: Option<&Identity>, access: &mut dyn Access) -> Result
     let refuse =
         |why| SqlError::new(sqlstate::INSUFFICIENT_PRIVILEGE, format!("permission denied: role \"{name}\" {why}"));
     let role = identity.role(access)?.ok_or_else(|| refuse("does not exist any more"))?;
-    if !role.may_work_at(access.placement().site_name(access.site())) {
+    if !role.may_work_at(access.placement(), access.site()) {
         return Err(refuse("may not work at this site").into());
     }
     Rights::of(role, access)

@@ -118,7 +118,7 @@ struct Found {
 fn find_role(name: &str, access: &mut dyn Access) -> Result<Found, tidemark_sql::Error> {
     // No role has an empty name, so even a proof for a decoy would give no rights.
     let role = Role::find(name, access)?.filter(|role| role.can_log_in).unwrap_or_default();
-    let may_work_here = role.may_work_at(access.placement().site_name(access.site()));
+    let may_work_here = role.may_work_at(access.placement(), access.site());
     Ok(Found { rights: Rights::of(role.clone(), access)?, role, may_work_here })
 }
 

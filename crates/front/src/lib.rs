@@ -25,7 +25,6 @@ mod tally;
 mod threads;
 mod unauthenticated;
 mod validation_lease;
-mod voters;
 
 pub use accounts::founder_verifier;
 pub use activity::{Inquiry, NodeReport};
@@ -40,7 +39,6 @@ pub use tidemark_session::Limits;
 use tidemark_session::{errors, memory, settings};
 pub use tokio_rustls::rustls;
 pub use unauthenticated::{ConnectionLimiter, LogThrottle, Origin, PendingConnection};
-pub use voters::RENEWAL_OF_VOTERS;
 
 /// The target of the log records that say who did what.
 pub const AUDIT: &str = "tidemark::audit";

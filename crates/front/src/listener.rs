@@ -34,7 +34,6 @@ use crate::shared::Front;
 use crate::tally::LoginOutcome;
 use crate::unauthenticated::{ConnectionLimiter, LogThrottle, Metered, Origin, PendingConnection};
 use crate::validation_lease::end_abandoned_validations;
-use crate::voters::renew_voters;
 use crate::{AUDIT, Backend, FrontConfig, SqlExecutor, errors};
 
 /// Connections beyond the limit that are still accepted, to take a cancel request or to explain the refusal.
@@ -67,7 +66,6 @@ pub async fn serve(
     let mut background = JoinSet::new();
     background.spawn(build_indexes(front.backend.clone()));
     background.spawn(clean_up_schema(front.backend.clone()));
-    background.spawn(renew_voters(front.backend.clone()));
     background.spawn(end_abandoned_validations(front.backend.clone()));
     background.spawn(close_sessions_while_not_serving(front.clone()));
     background.spawn(stop_dropped_roles(front.clone()));

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tidemark_base::{Ids, PlacementSpec, Settings};
+use tidemark_base::{Ids, PlacementSpec, Plan, Settings};
 
 use crate::NodeAddresses;
 
@@ -110,7 +110,7 @@ impl Cluster {
     pub fn retiring(&self, site: &str, heir: &str) -> Self {
         let kept: Vec<_> = (0..self.sites.len()).filter(|&index| self.sites[index].name != site).collect();
         let PlacementSpec { groups, copies, report_copies, ids, heirs, .. } =
-            self.placement_spec(&kept).handed_over(site, heir);
+            self.placement_spec(&kept).inherited(site, heir);
         let trips_from = |&from: &usize| kept.iter().map(|&to| self.round_trips[from][to]).collect();
         let mut sites: Vec<_> = kept.iter().map(|&index| self.sites[index].clone()).collect();
         let load = self.site(site).map_or(0.0, |site| site.load);
@@ -119,6 +119,49 @@ impl Cluster {
         settings.admin_sites.remove(site);
         let round_trips = kept.iter().map(trips_from).collect();
         Self { sites, round_trips, groups, copies, report_copies, ids, heirs, settings, order: None, ..self.clone() }
+    }
+
+    /// The file of `plan`, in which an idle site is still an ordinary one. What a plan does not say is taken from this file.
+    pub fn going_by(&self, plan: &Plan) -> Self {
+        let placement = &plan.placement;
+        let site = |id| {
+            let (name, nodes) = (placement.site_name(id), placement.nodes(id));
+            let count = Nodes::Count(nodes.len() as u8);
+            let listed: Option<_> = nodes.map(|node| plan.addresses.get(&node).cloned()).collect();
+            Site {
+                name: name.into(),
+                nodes: listed.map_or(count, Nodes::Listed),
+                load: self.site(name).map_or(1.0, |it| it.load),
+            }
+        };
+        let trips_from = |from| placement.sites().map(|to| plan.round_trip(from, to)).collect();
+        let PlacementSpec { sites, groups, copies, report_copies, ids, number, homes, mut heirs, .. } =
+            placement.spec().clone();
+        heirs.retain(|name, _| placement.site_named(name).is_none());
+        let mut settings = plan.settings.clone();
+        settings.admin_sites.retain(|name| placement.site_named(name).is_some());
+        let mut file = Self {
+            sites: placement.sites().map(site).collect(),
+            round_trips: placement.sites().map(trips_from).collect(),
+            order: Some(sites.into_iter().map(|(name, _)| name).collect()),
+            homes: homes.unwrap_or_default(),
+            placement_number: number,
+            groups,
+            copies,
+            report_copies,
+            heirs,
+            ids,
+            settings,
+            goal: self.goal,
+            id: self.id.clone(),
+        };
+        // Between two changes of a retirement the order may have waits that no file may ask for.
+        if Self::parse(&file.to_toml()).is_err() {
+            file.order = None;
+            let planned = crate::plan(&file).plan.placement;
+            file.order = Some(planned.spec().sites.iter().map(|(name, _)| name.clone()).collect());
+        }
+        file
     }
 
     /// The placement with the sites in this order, given as indexes into `sites`.
@@ -134,6 +177,7 @@ impl Cluster {
             homes: Some(self.homes.clone()).filter(|homes| !homes.is_empty()),
             heirs: self.heirs.clone(),
             loss: None,
+            other_losses: Vec::new(),
             restored_unaccepted: None,
         }
     }

@@ -1,6 +1,7 @@
 //! The plans through which a site is retired.
 
-use tidemark_plan::{Cluster, Retirement, RetirementStep, plan};
+use tidemark_base::{Remains, Retirement, RetirementStep};
+use tidemark_plan::{Cluster, plan};
 
 fn with_first_site_at(host: &str) -> Cluster {
     let sites = format!("sites = {{ A = [\"{host}:5000\"], B = [\"b:5000\"] }}");
@@ -10,9 +11,9 @@ fn with_first_site_at(host: &str) -> Cluster {
 #[test]
 fn a_retirement_does_not_bring_back_the_address_of_a_machine_that_has_been_replaced() {
     let (in_force, folder) = (plan(&with_first_site_at("old")).plan, with_first_site_at("new"));
-    let retirement = Retirement { site: "B".into(), heir: "A".into(), last: plan(&folder.retiring("B", "A")).plan };
-    let [handed_over, sealed] =
-        [RetirementStep::HandOver, RetirementStep::Seal].map(|step| retirement.plan_for(step, &in_force, [].into(), 1));
+    let retirement = Retirement::of("B", "A", plan(&folder.retiring("B", "A")).plan);
+    let [handed_over, sealed] = [RetirementStep::HandOver, RetirementStep::Seal]
+        .map(|step| retirement.plan_after(step, &in_force, &Remains::default(), 1));
     assert_eq!(handed_over.addresses, plan(&folder).plan.addresses);
     assert_eq!(sealed.addresses, retirement.last.addresses);
 }

@@ -1,18 +1,13 @@
-//! The loss of a site while a change of placement is under way, and the operator who then does as `tidemark retire` does.
+//! The loss of a site while a change of placement is under way.
 //!
 //! Nobody knows beforehand which plan will be in force, or whether a site that was joining will be among the survivors. So the
-//! operator goes by the leader that has got furthest, and changes to the run's last plan only when the retirement is over.
+//! operator changes to the run's last plan only when the retirement is over.
 
-use std::sync::Arc;
 use std::time::Duration;
 
-use tidemark_base::{Fragment, LayoutId, NodeId, OwnerId, Placement, PlacementSpec, Plan, SiteId, Stage};
-use tidemark_core::{Input, PlacementStatus, Remains, Status};
-use tidemark_plan::{Retirement, RetirementStep};
+use tidemark_base::{Fragment, LayoutId, OwnerId, Placement, SiteId, Stage};
 
 use crate::coverage::Path;
-use crate::machine::Task;
-use crate::retiring::Departure;
 use crate::simulation::Simulation;
 
 /// This long before the heal, any stage will do.
@@ -21,9 +16,7 @@ const LAST_CHANCE: Duration = Duration::from_secs(3);
 #[derive(Clone)]
 pub(crate) struct SuddenLoss {
     /// The placement in which the stream ends are agreed.
-    gathered: Option<Placement>,
-    /// The operator runs the command again, but not at once.
-    rests_until: Duration,
+    pub gathered: Option<Placement>,
 }
 
 impl SuddenLoss {
@@ -57,8 +50,6 @@ impl SuddenLoss {
     }
 }
 
-type Leaders = Vec<(NodeId, Status)>;
-
 impl Simulation {
     /// The stage at which a site has yet to be lost. If the heal comes first, it is lost once the changes have ended.
     pub(crate) fn awaited_stage(&self) -> Option<Stage> {
@@ -86,90 +77,12 @@ impl Simulation {
             return;
         }
         tracing::info!("{} is lost, with the sites at {stages:?}", self.placement().site_name(site));
-        let rests_until = self.now + self.dice.millis(0..=3000);
-        (self.network.lost, self.retiring.sudden) = (Some(site), Some(SuddenLoss { gathered: None, rests_until }));
+        self.retiring.rests_until = self.now + self.dice.millis(0..=3000);
+        (self.network.lost, self.retiring.sudden) = (Some(site), Some(SuddenLoss { gathered: None }));
         match furthest {
             Some(Stage::Switch) => self.coverage.reach(Path::LostAtSwitch),
             Some(Stage::Fence) => self.coverage.reach(Path::LostAtFence),
             other => self.coverage.reach_if(other.is_some(), Path::LostBeforeFence),
         }
     }
-
-    /// Asks for the next change, if it is due. Returns whether no change is left, other than one that may not be asked for.
-    pub(crate) fn pursue_sudden_loss(&mut self, may_accept: bool) -> bool {
-        let Departure { retirement, site: lost, .. } = self.mix.departure.clone().expect("the mix has one");
-        let Some((in_force, survivors, remains)) = self.standing_without(lost) else { return false };
-        let furthest = &survivors.iter().max_by_key(|(_, it)| progress(&it.placement)).expect("some serve").1.placement;
-        let is_at_rest = progress(furthest).is_none_or(|(_, stage)| stage == Stage::Settled)
-            && survivors.iter().all(|(_, it)| it.serving && progress(&it.placement) == progress(furthest));
-        if let Some(loss) = in_force.placement.spec().loss.as_ref().filter(|loss| loss.ends.is_some()) {
-            self.coverage.reach_if(self.retiring.loss.is_none() && !loss.leftovers.is_empty(), Path::LeftoverKept);
-            self.retiring.loss = Some(loss.clone());
-            self.sudden_loss().gathered = Some(in_force.placement.clone());
-        }
-        let step = retirement.next_step(&in_force, true);
-        let Some(step) = step.filter(|&step| may_accept || step != RetirementStep::Accept) else { return is_at_rest };
-        let rests_until = self.sudden_loss().rests_until;
-        if self.now < rests_until || step != RetirementStep::Seal && !is_at_rest {
-            return false;
-        }
-        self.sudden_loss().rests_until = self.now + self.dice.millis(100..=3000);
-        self.retiring.number += 1;
-        self.retiring.first_asked_at.get_or_insert(self.now);
-        let number = self.reshaping.number + self.retiring.number;
-
-        // The command has the operator undo a change that is before the fence, but one may also fall back after it has looked.
-        let undoes = progress(furthest).is_some_and(|(_, stage)| stage < Stage::Fence) && self.dice.chance(0.7);
-        let plan = if undoes {
-            let placement = Placement::new(PlacementSpec { number, ..in_force.placement.spec().clone() });
-            Plan { placement, ..in_force }
-        } else {
-            let last = match step {
-                RetirementStep::Seal => retirement.last.clone(),
-                _ => in_force.clone(),
-            };
-            Retirement { last, ..retirement }.plan_amid_change(step, &in_force, remains.ends, remains.dropped, number)
-        };
-        let is_coordinator = |leader: NodeId| {
-            furthest.change.as_ref().is_some_and(|it| it.coordinator == self.placement().site_name(leader.site))
-        };
-        let is_outdated = |it: &Status| progress(&it.placement).map(|it| it.0) < progress(furthest).map(|it| it.0);
-        let serving = survivors.iter().filter(|(_, status)| status.serving);
-        let leader =
-            serving.min_by_key(|(it, status)| (!is_coordinator(*it), is_outdated(status))).expect("some serve").0;
-        let what = if undoes { "an undoing".into() } else { format!("{step:?} {:?}", plan.placement.spec().loss) };
-        tracing::info!("{} is asked for change {number}: {what}", self.name(leader));
-        if step == RetirementStep::Gather && self.mix.has_sql {
-            self.note_gathering(&plan, &Vec::from_iter(survivors.iter().map(|&(leader, _)| leader)));
-        }
-        let plan = Arc::new(plan);
-        self.retiring.plans.push(plan.clone());
-        self.assign(leader, Duration::ZERO, Task::Input(Input::ChangePlan(plan)));
-        if !self.is_healed && self.dice.chance(0.15) {
-            self.tempt_fate(leader);
-        }
-        false
-    }
-
-    /// The plan in force by the word of the leader that has got furthest, and the leaders of all its other sites, if each has one.
-    fn standing_without(&self, lost: SiteId) -> Option<(Plan, Leaders, Remains)> {
-        let leaders = self.placement().sites().filter(|&site| site != lost).filter_map(|site| self.leader(site));
-        let mut leaders = Vec::from_iter(leaders.filter_map(|leader| Some((leader, self.status(leader)?))));
-        let (leader, status) =
-            leaders.iter().filter(|(_, it)| it.serving).max_by_key(|(_, it)| progress(&it.placement))?;
-        let in_force = Plan::clone(self.machine(*leader).process.as_ref()?.node.plan_in_force());
-        let (placement, number) = (&in_force.placement, status.placement.number);
-        leaders.retain(|(leader, _)| placement.has_site(leader.site));
-        let leader_of = |site| leaders.iter().find(|(leader, _)| leader.site == site).map(|(_, status)| status);
-        let remains = Remains::of(self.placement().site_name(lost), placement, leader_of).ok()?;
-        (placement.spec().number == number).then_some((in_force, leaders, remains))
-    }
-
-    fn sudden_loss(&mut self) -> &mut SuddenLoss {
-        self.retiring.sudden.as_mut().expect("a site has been lost during a change")
-    }
-}
-
-fn progress(status: &PlacementStatus) -> Option<(u32, Stage)> {
-    status.change.as_ref().map(|change| (change.number, change.stage))
 }

@@ -4,9 +4,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidemark_base::{FencePolicy, OutagePolicy, Placement, PlacementSpec, Plan, Stage};
+use tidemark_base::{FencePolicy, OutagePolicy, Placement, PlacementSpec, Plan, Retirement, Stage};
 use tidemark_core::Tuning;
-use tidemark_plan::Retirement;
 
 use crate::dice::Dice;
 use crate::nemesis::{Faults, Kind};
@@ -191,8 +190,17 @@ impl Mix {
         self.tuning.upkeep.window = self.tuning.upkeep.window.max(topology::healthy_lag_max(&last));
         self.tuning.sizes.entry_bytes = self.tuning.sizes.entry_bytes.max(20 * sites.len() * sites.len()).max(600);
         let (is_lost, at) = (dice.chance(0.67) || amid.is_some(), dice.up_to(self.length));
-        let (first, retirement) = (self.plan.clone(), Retirement { site, heir, last: last.clone() });
-        self.departure = Some(Departure { retirement, site: sites[0], first, last: Arc::new(last), is_lost, at, amid });
+        let (first, retirement) = (self.plan.clone(), Retirement::of(&site, &heir, last.clone()));
+        self.departure = Some(Departure {
+            retirement,
+            site: sites[0],
+            heir: sites[1],
+            first,
+            last: Arc::new(last),
+            is_lost,
+            at,
+            amid,
+        });
         self.length += Duration::from_secs(if sites.len() > 5 { 2 } else { 5 });
         (self.faults.may_exceed_minority, self.faults.has_finale) = (false, false);
         self

@@ -31,7 +31,7 @@ pub(crate) struct Reshaping {
 impl Simulation {
     /// Asks the leader of `site`, if there is one, to change the placement to that of `plan`. Returns the change's number.
     pub fn change_plan(&mut self, site: SiteId, plan: &Plan) -> u32 {
-        self.reshaping.number += 1;
+        self.next_change_number();
         let spec = PlacementSpec { number: self.reshaping.number, ..plan.placement.spec().clone() };
         tracing::info!("{} is asked for {spec:?} with {:?}", self.placement().site_name(site), plan.settings);
         let plan = Arc::new(Plan { placement: Placement::new(spec), ..plan.clone() });
@@ -39,6 +39,13 @@ impl Simulation {
         if let Some(leader) = self.leader(site) {
             self.assign(leader, Duration::ZERO, Task::Input(Input::ChangePlan(plan)));
         }
+        self.reshaping.number
+    }
+
+    /// The sites number some changes of a retirement themselves.
+    pub(crate) fn next_change_number(&mut self) -> u32 {
+        let decided = self.nodes().into_iter().filter_map(|node| Some(self.status(node)?.placement.last_decided));
+        self.reshaping.number = decided.fold(self.reshaping.number, u32::max) + 1;
         self.reshaping.number
     }
 

@@ -9,9 +9,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use tidemark_base::{Fragment, LayoutId, Loss, NodeId, OwnerId, Plan, Position, SiteId, Stage, StreamEnd};
-use tidemark_core::{Batch, Input, Outcome, PlacementStatus};
-use tidemark_plan::{Retirement, RetirementStep};
+use tidemark_base::{
+    Fragment, LayoutId, Loss, NodeId, OwnerId, Placement, PlacementSpec, Plan, Position, Retirement, RetirementRequest,
+    RetirementStep, SiteId, Stage,
+};
+use tidemark_core::{Batch, Input, Outcome, Status};
 
 use crate::check::{Violation, ensure};
 use crate::coverage::Path;
@@ -26,6 +28,7 @@ use crate::simulation::{Event, Simulation};
 pub(crate) struct Departure {
     pub retirement: Retirement,
     pub site: SiteId,
+    pub heir: SiteId,
     pub first: Arc<Plan>,
     pub last: Arc<Plan>,
     pub is_lost: bool,
@@ -36,7 +39,10 @@ pub(crate) struct Departure {
 
 #[derive(Default)]
 pub(crate) struct Retiring {
+    /// How many requests the operator has made.
     pub number: u32,
+    /// The operator runs the command again, but not at once.
+    pub rests_until: Duration,
     /// When its first step was asked for.
     pub first_asked_at: Option<Duration>,
     /// By survivor and key: the last version that has been written to its store, of the lost site's or from before its removal.
@@ -51,7 +57,7 @@ pub(crate) struct Retiring {
     pub doomed_at: Option<Duration>,
     /// If the site has been lost during a change of placement.
     pub sudden: Option<SuddenLoss>,
-    /// The plans of the steps that have been asked for.
+    /// The plans of its changes, as far as any survivor has been seen to take them.
     pub plans: Vec<Arc<Plan>>,
 }
 
@@ -240,7 +246,6 @@ impl Simulation {
             return Ok(());
         }
         // The retirement has gone on from whichever plan was in force.
-        self.reshaping.number += self.retiring.number;
         self.finish_reshaping()
     }
 
@@ -250,66 +255,97 @@ impl Simulation {
             self.lose_site_at(stage);
             return false;
         }
-        if self.retiring.sudden.is_some() {
-            return self.pursue_sudden_loss(may_accept);
-        }
         let Departure { retirement, site, is_lost, .. } = self.mix.departure.clone().expect("the mix has one");
         // The site must have been founded, since the others would otherwise wait for it to confirm that they are new.
-        if self.retiring.number == 0 && self.placement().sites().any(|site| !self.has_served(site)) {
+        let is_founded = || self.placement().sites().all(|site| self.has_served(site));
+        if !(self.has_retirement_begun() || is_founded() && self.has_reshaping_ended()) {
             return false;
         }
-        if !self.has_retirement_begun() && !self.has_reshaping_ended() {
-            return false;
-        }
-        if is_lost && self.retiring.number == 0 && self.network.lost.is_none() && self.dice.chance(0.8) {
-            tracing::info!("{} is lost", retirement.site);
+        if is_lost && !self.has_retirement_begun() && self.dice.chance(0.8) {
+            tracing::info!("{} is lost", self.placement().site_name(site));
             self.network.lost = Some(site);
             return false;
         }
-        let Some(survivors) = self.survivors() else { return false };
-        let progress = |(_, it): &(_, PlacementStatus)| it.change.as_ref().map(|change| (change.number, change.stage));
-        let is_at_rest = survivors.iter().all(|it| progress(it) == progress(&survivors[0]))
-            && progress(&survivors[0]).is_none_or(|(_, stage)| stage == Stage::Settled);
-        let (leader, status) = self.dice.pick(&survivors);
-        let in_force = Plan::clone(self.process(leader).node.plan_in_force());
-        if in_force.placement.spec().number != status.number {
-            return false;
-        }
-        let loss = in_force.placement.spec().loss.as_ref();
-        if let Some(loss) = loss.filter(|loss| loss.ends.is_some()) {
-            self.retiring.loss = Some(loss.clone());
-        }
-        let tries_to_hand_over = self.network.lost.is_some() && self.retiring.number == 0 && self.dice.chance(0.2);
+        let Some((in_force, leaders)) = self.standing_without(site) else { return false };
+        let is_at_rest = leaders.iter().all(|(_, it)| it.serving && progress(it) == progress(&leaders[0].1))
+            && progress(&leaders[0].1).is_none_or(|(_, stage)| stage == Stage::Settled)
+            && leaders.iter().all(|(_, it)| it.placement.last_decided <= it.placement.number);
+        self.note_progress_of_retirement(&in_force, &leaders);
+        let is_sudden = self.retiring.sudden.is_some();
+        let tries_to_hand_over =
+            self.network.lost.is_some() && self.retiring.number == 0 && !is_sudden && self.dice.chance(0.2);
         let step = retirement.next_step(&in_force, is_lost && !tries_to_hand_over);
         let Some(step) = step.filter(|&step| may_accept || step != RetirementStep::Accept) else { return is_at_rest };
-        let is_stuck = step == RetirementStep::Seal && status.change.is_some_and(|it| it.stage != Stage::Settled);
-        let is_impatient = !self.is_healed && self.dice.chance(0.05);
-        if !is_at_rest && !is_stuck && !is_impatient {
+        let is_impatient = !self.is_healed && !self.mix.has_sql && self.dice.chance(0.05);
+        if self.now < self.retiring.rests_until || step != RetirementStep::Seal && !is_at_rest && !is_impatient {
             return false;
         }
-        let end = |it: &PlacementStatus| it.stream_ends.get(&retirement.site).copied().unwrap_or(StreamEnd::NOTHING);
-        let ends = survivors.iter().map(|(leader, status)| (leader.site, end(status))).collect();
-        let is_sealed_at = |(leader, status): &(NodeId, PlacementStatus)| {
-            let plan = self.machine(*leader).process.as_ref().expect("it leads").node.plan_in_force();
-            plan.placement.is_removed(site) && plan.placement.spec().number == status.number
-        };
-        if step == RetirementStep::Gather && !survivors.iter().all(is_sealed_at) {
-            return false;
-        }
+        self.retiring.rests_until = self.now + self.dice.millis(100..=3000);
         self.retiring.number += 1;
         self.retiring.first_asked_at.get_or_insert(self.now);
-        let number = self.reshaping.number + self.retiring.number;
-        tracing::info!("{} is asked for change {number}: {step:?} {ends:?}", self.name(leader));
-        let plan = Arc::new(retirement.plan_for(step, &in_force, ends, number));
+        // The SQL clients' checker must see the stores before the gathering, so that waits as it does for a backup.
         if step == RetirementStep::Gather && self.mix.has_sql {
-            self.note_gathering(&plan, &Vec::from_iter(survivors.iter().map(|(leader, _)| *leader)));
+            let survivors =
+                leaders.iter().map(|(it, status)| (it.site, status.placement.survivor(&in_force.placement)));
+            let remains = tidemark_base::Remains { survivors: survivors.collect(), gathering: None };
+            let plan = retirement.plan_after(step, &in_force, &remains, 0);
+            self.note_gathering(&plan, &Vec::from_iter(leaders.iter().map(|(leader, _)| *leader)));
         }
-        self.retiring.plans.push(plan.clone());
-        self.assign(leader, Duration::ZERO, Task::Input(Input::ChangePlan(plan)));
+        let has_sequel = !(self.mix.has_sql && step == RetirementStep::Seal) && self.dice.chance(0.7);
+        let leader = self.dice.pick(&Vec::from_iter(leaders.iter().filter(|(_, it)| it.serving).map(|(it, _)| *it)));
+        let last = if is_sudden { in_force } else { retirement.last };
+        self.retire(leader.site, &Retirement { last, ..retirement }, step, has_sequel);
         if self.dice.chance(0.15) && !self.is_healed {
             self.tempt_fate(leader);
         }
         false
+    }
+
+    /// Asks the leader of `site`, if there is one, for a step of a retirement. Returns the change's number.
+    pub fn retire(&mut self, site: SiteId, retirement: &Retirement, step: RetirementStep, has_sequel: bool) -> u32 {
+        let (number, mut retirement) = (self.next_change_number(), retirement.clone());
+        tracing::info!(
+            "{} is asked for change {number}: {step:?} of {:?}",
+            self.placement().site_name(site),
+            retirement.heirs
+        );
+        let spec = PlacementSpec { number, ..retirement.last.placement.spec().clone() };
+        retirement.last.placement = Placement::new(spec);
+        if let Some(leader) = self.leader(site) {
+            let request = Arc::new(RetirementRequest { retirement, step, has_sequel });
+            self.assign(leader, Duration::ZERO, Task::Input(Input::Retire(request)));
+        }
+        number
+    }
+
+    /// The plan in force by the word of the leader that has got furthest, and the leaders of all its other sites, if each has one.
+    fn standing_without(&self, lost: SiteId) -> Option<(Plan, Vec<(NodeId, Status)>)> {
+        let leaders = self.placement().sites().filter(|&site| site != lost).filter_map(|site| self.leader(site));
+        let mut leaders = Vec::from_iter(leaders.filter_map(|leader| Some((leader, self.status(leader)?))));
+        let (leader, status) = leaders.iter().filter(|(_, it)| it.serving).max_by_key(|(_, it)| progress(it))?;
+        let (in_force, number) =
+            (self.machine(*leader).process.as_ref()?.node.plan_in_force(), status.placement.number);
+        let placement = &in_force.placement;
+        leaders.retain(|(leader, _)| placement.has_site(leader.site));
+        let is_complete = leaders.len() == placement.sites().filter(|&site| site != lost).count();
+        (is_complete && placement.spec().number == number).then(|| (Plan::clone(in_force), leaders))
+    }
+
+    /// Keeps what the checks need to know of the changes that the sites have made.
+    fn note_progress_of_retirement(&mut self, in_force: &Plan, leaders: &[(NodeId, Status)]) {
+        for (leader, status) in leaders {
+            let known = self.retiring.plans.last().map_or(0, |plan| plan.placement.spec().number);
+            for number in known + 1..=progress(status).map_or(0, |(number, _)| number) {
+                let plans = self.process(*leader).node.plans_numbered(number).unwrap_or_default();
+                let plans = plans.into_iter().filter(|it| !it.placement.heirs.is_empty());
+                self.retiring.plans.extend(plans.map(|it| Arc::new(it.to_plan())));
+            }
+        }
+        if let Some(loss) = in_force.placement.spec().loss.as_ref().filter(|loss| loss.ends.is_some()) {
+            self.coverage.reach_if(self.retiring.loss.is_none() && !loss.leftovers.is_empty(), Path::LeftoverKept);
+            self.retiring.loss = Some(loss.clone());
+            self.retiring.sudden.iter_mut().for_each(|sudden| sudden.gathered = Some(in_force.placement.clone()));
+        }
     }
 
     pub(crate) fn has_served(&self, site: SiteId) -> bool {
@@ -317,18 +353,10 @@ impl Simulation {
             || self.placement().nodes(site).any(|node| self.status(node).is_some_and(|status| status.serving))
     }
 
-    /// The leaders of the sites that stay, if each has one that serves.
-    fn survivors(&self) -> Option<Vec<(NodeId, PlacementStatus)>> {
-        let standing = |site| {
-            let leader = self.leader(site)?;
-            Some((leader, self.status(leader).filter(|status| status.serving)?.placement))
-        };
-        self.mix.departure.as_ref()?.last.placement.sites().map(standing).collect()
-    }
-
     /// A table that lacks part of a transaction must not be read by any that can write.
     fn check_unaccepted_rows_are_refused(&mut self) -> Result<(), Violation> {
-        for (leader, _) in self.survivors().unwrap_or_default() {
+        let lost = self.mix.departure.as_ref().expect("the mix has one").site;
+        for (leader, _) in self.standing_without(lost).map(|it| it.1).unwrap_or_default() {
             let plan = self.process(leader).node.plan().clone();
             let Some(loss) = &plan.placement.spec().loss else { continue };
             let held = self.workload.holdings[self.rank_of(leader.site)].clone();
@@ -344,4 +372,8 @@ impl Simulation {
         }
         Ok(())
     }
+}
+
+fn progress(status: &Status) -> Option<(u32, Stage)> {
+    status.placement.change.as_ref().map(|change| (change.number, change.stage))
 }

@@ -100,6 +100,8 @@ const WATCH_INTERVAL: Duration = Duration::from_millis(100);
 impl Simulation {
     /// Starts every node on an empty disk, and with them the mix's workload and faults, if it has any.
     pub fn new(mix: Mix, seed: u64) -> Result<Self, Violation> {
+        #[cfg(debug_assertions)]
+        tidemark_core::hold_back_steps(|_, _| false);
         Self::founded_at(mix, seed, None)
     }
 

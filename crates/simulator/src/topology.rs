@@ -68,7 +68,7 @@ pub fn draw_reordered(dice: &mut Dice, theme: Theme, last: &Plan) -> Plan {
 
 /// The plan with which the retirement of `site` from `first` ends.
 pub fn draw_without(dice: &mut Dice, theme: Theme, first: &Plan, site: &str, heir: &str) -> Plan {
-    let mut spec = first.placement.spec().handed_over(site, heir).without(site);
+    let mut spec = first.placement.spec().inherited(site, heir).without(site);
     dice.shuffle(&mut spec.sites);
     let ids: Vec<_> = spec.sites.iter().filter_map(|(name, _)| first.placement.site_named(name)).collect();
     let round_trips = ids.iter().map(|&from| ids.iter().map(|&to| first.round_trip(from, to)).collect()).collect();

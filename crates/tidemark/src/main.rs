@@ -85,7 +85,7 @@ fn main() -> ExitCode {
     local::detach_if_child();
     let outcome = match Command::parse() {
         Command::Demo(arguments) => block_on(demo::run(arguments)),
-        Command::Plan(arguments) => plan::run(arguments),
+        Command::Plan(arguments) => block_on(plan::run(arguments)),
         Command::Up(arguments) => block_on(up::run(arguments)),
         Command::Down(arguments) => down::run(arguments),
         Command::Apply(arguments) => block_on(apply::run(arguments)),

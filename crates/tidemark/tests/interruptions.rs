@@ -64,6 +64,8 @@ struct Trial {
     columns: Mutex<Vec<String>>,
     /// All that the commands have printed.
     told: Mutex<String>,
+    /// Whether B's only holder may have been lost before it had passed B's bookings on.
+    may_lack_last_copy: AtomicBool,
 }
 
 fn booking(owner: &str, number: usize) -> String {
@@ -76,7 +78,8 @@ fn booking(owner: &str, number: usize) -> String {
 
 impl Trial {
     fn new(cluster: Cluster) -> Self {
-        Self { cluster, outcomes: Mutex::default(), columns: Mutex::default(), told: Mutex::default() }
+        let (outcomes, columns, told, may_lack_last_copy) = Default::default();
+        Self { cluster, outcomes, columns, told, may_lack_last_copy }
     }
 
     /// Runs `operate` while the clients book. It returns the sites that it has lost for good, if any.
@@ -203,7 +206,8 @@ impl Trial {
             self.cluster.report(&format!("fault start {site}"));
             // Or else `retire` might take it for lost.
             let is_back = |status: &Value| status["sites"].get(site).is_none_or(|it| it["leader"].is_string());
-            eventually(|| self.cluster.status(), is_back);
+            // A site that has handed over is removed without the command, and stops when it hears of that.
+            eventually(|| self.cluster.status(), |status| is_back(status) || self.has_heard_of_removal(site));
         }
     }
 
@@ -226,11 +230,7 @@ impl Trial {
         {
             // An undo goes on waiting for the lost site, but the others have it at once.
             Err(said) if said.contains("undo it by applying") => {
-                self.attempt("apply cluster.toml --timeout 2").and(Err(said))
-            }
-            // An idle site stops when it hears of its removal, which the lost site may have told to no other.
-            Err(said) if said.contains("B is away too") && self.has_heard_of_removal("B") => {
-                self.attempt("fault start B").and(Err(said))
+                self.attempt("apply --undo --timeout 2").and(Err(said))
             }
             Err(said) if said.contains("no such site") => Ok(()),
             outcome => outcome,
@@ -272,13 +272,19 @@ impl Trial {
         let is_named = |table| {
             ["no site has", "the best copy"].iter().any(|it| told.contains(&format!("{table}, rows of {owner}: {it}")))
         };
+        let has_no_copy =
+            self.may_lack_last_copy.load(Ordering::Relaxed) && told.contains("bookings, rows of B: no site has");
+        let copied = if owner == "B" && has_no_copy { 0 } else { copied };
         let last_kept =
             |lost| acknowledged.iter().rposition(|(number, site, _)| site == lost && bookings.contains_key(number));
         for (index, (number, site, id)) in acknowledged.iter().enumerate() {
             // What a lost site had not yet sent is the end of what it acknowledged.
             let may_be_unsent = lost.contains(site) && index >= copied && Some(index) > last_kept(site);
             let is_kept = |rows: &BTreeMap<usize, String>| rows.get(number) == Some(id);
-            assert!(is_kept(&bookings) || may_be_unsent, "booking {number} of {owner}, from {site}, is lost");
+            assert!(
+                is_kept(&bookings) || may_be_unsent,
+                "booking {number} of {owner}, from {site}, is lost: {copied} had been copied of {acknowledged:?}, and these are left: {bookings:?}"
+            );
             assert!(
                 is_kept(&drafts) || !is_kept(&bookings) || is_named("drafts"),
                 "draft {number} of {owner} is lost unreported"
@@ -388,7 +394,22 @@ fn a_handover_has_a_way_out_if_a_site_is_lost_at_the_removal() {
     });
 }
 
-/// A site that is lost earlier, before the rows have been gathered, is one of two at once. `tests/defects/placement` has those cases.
+#[test]
+fn a_lost_sites_retirement_has_a_way_out_at_each_step_of_the_gathering_if_another_is_lost() {
+    for (site, heir) in [("A", "C"), ("C", "A")] {
+        for_each(&STAGES, |stage| {
+            Trial::run(|trial| {
+                trial.cluster.run("fault kill B");
+                trial.may_lack_last_copy.store(site == "C" && stage < Stage::Fence, Ordering::Relaxed);
+                trial.insist("retire B --heir A");
+                trial.interrupt("retire B --heir A --yes --lost --timeout 120", site, (2, stage));
+                trial.give_up(site, heir);
+                ["B", site]
+            });
+        });
+    }
+}
+
 #[test]
 fn a_lost_sites_retirement_has_a_way_out_at_each_step_of_the_acceptance_if_another_is_lost() {
     for (site, heir) in [("A", "C"), ("C", "A")] {
@@ -440,16 +461,24 @@ fn a_retirement_ends_although_a_site_is_restarted_at_each_step() {
     });
 }
 
-/// The coordinator cannot tell whether the only other site has taken up its proposal.
+/// The survivor may have proposed the switch, and cannot tell whether the only other site has accepted it.
 #[test]
 fn one_of_two_sites_that_is_lost_as_the_switch_is_proposed_can_be_retired() {
+    for_each(&[750, 1250, 1750], lose_one_of_two_sites_after_the_fence);
+}
+
+fn lose_one_of_two_sites_after_the_fence(after_ms: u64) {
     let old = "sites = { A = 1, B = 1 }\nlinks = { A = { B = 500 } }\ngroups = { POOL = [\"A\"] }";
     let trial = Trial::new(Cluster::start(old, NOTES));
     let Trial { cluster, .. } = &trial;
     cluster.await_rows("A", "INSERT INTO notes VALUES ('POOL', 1) ON CONFLICT DO NOTHING", "");
     cluster.write("new.toml", &(old.replace("[\"A\"]", "[\"B\"]") + "\ncopies.notes.A = [\"B\"]"));
     let mut apply = cluster.command(APPLY).stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap();
-    eventually(|| std::fs::read_to_string(cluster.path("data/logs/A-1.log")).unwrap(), |log| log.contains("Proposed"));
+    eventually(
+        || std::fs::read_to_string(cluster.path("data/logs/A-1.log")).unwrap(),
+        |log| log.contains("stage=\"fence\""),
+    );
+    std::thread::sleep(Duration::from_millis(after_ms));
     cluster.run("fault kill B");
     apply.kill().and_then(|()| apply.wait()).unwrap();
     trial.give_up("B", "A");

@@ -46,6 +46,15 @@ fn lose_coordinator_at(cluster: &Cluster, new_file: &str, step: &str) {
     apply.kill().and_then(|()| apply.wait()).unwrap();
 }
 
+/// B must be the only admin site of `next`.
+fn lose_coordinator_that_is_cut_off(cluster: &Cluster, next: &str) {
+    cluster.run("fault partition B rest");
+    cluster.write("new.toml", next);
+    cluster.check_fails("apply new.toml", "it needs a majority of the sites");
+    assert!(placement(cluster, "B")["change"].is_null());
+    cluster.run("fault kill B");
+}
+
 /// Undoes the change whenever `retire` fails. That goes on waiting for the lost site, or is refused if it comes too late.
 fn retire_or_undo(cluster: &Cluster) {
     let attempt = || {
@@ -133,8 +142,7 @@ fn the_only_admin_site_can_be_retired_at_rest_or_at_any_step_once_the_survivors_
     cluster.run("fault kill B");
     name_another_and_retire(&cluster);
     let cluster = start(&file("B", "A"));
-    cluster.run("fault partition B rest");
-    lose_coordinator_at(&cluster, &file("B", "AC"), "announce");
+    lose_coordinator_that_is_cut_off(&cluster, &file("B", "AC"));
     name_another_and_retire(&cluster);
     at_each_step(|step| {
         let cluster = start(&file("B", "A"));
@@ -146,8 +154,7 @@ fn the_only_admin_site_can_be_retired_at_rest_or_at_any_step_once_the_survivors_
 #[test]
 fn a_coordinator_can_be_retired_although_it_told_no_site_of_its_change() {
     let cluster = start(&file("AB", "A"));
-    cluster.run("fault partition B rest");
-    lose_coordinator_at(&cluster, &file("AB", "AC"), "announce");
+    lose_coordinator_that_is_cut_off(&cluster, &file("B", "AC"));
     assert!(placement(&cluster, "A")["change"].is_null());
     retire_or_undo(&cluster);
 }
@@ -185,19 +192,79 @@ fn a_retirement_completes_a_removal_that_no_admin_site_has_heard_of() {
         eventually(|| placement(&cluster, site), |it| it["change"]["number"] == number);
         command.kill().and_then(|()| command.wait()).unwrap();
     };
+    // So that A is cut off before the removal has been decided.
+    cluster.run("fault slow B 600");
     hand_over_until("B", 1);
-    for site in ["A", "B", "C"] {
-        let is_over = |it: &Value| it["change"]["stage"] == "settled" && it["voters"].as_array().unwrap().len() == 3;
-        eventually(|| placement(&cluster, site), is_over);
-    }
-    cluster.run("fault partition B A,D --no-detours");
-    hand_over_until("C", 2);
+    eventually(|| placement(&cluster, "A"), |it| it["change"]["stage"] == "settled");
+    std::thread::sleep(std::time::Duration::from_millis(200));
+    cluster.run("fault partition A rest");
+    eventually(|| placement(&cluster, "C"), |it| it["number"] == 2);
     cluster.run("fault kill B");
     assert_eq!(placement(&cluster, "A")["number"], 1);
-    // B may have told it of its removal, which ends its process.
-    cluster.report("fault start D");
+    cluster.run("fault heal");
     cluster.run(RETIRE);
     cluster.run(hand_over);
     check_heir_writes(&cluster, &[1]);
     cluster.await_notes("C", "D", &[1]);
+}
+
+const FIVE_SITES: &str = "sites = { A = 1, B = 1, C = 1, D = 1, E = 1 }
+    copies.notes = { A = ['B'], B = ['A'], C = ['D'], D = ['A'], E = ['C'] }
+    [links]
+    A = { B = 20, C = 20, D = 20, E = 20 }
+    B = { C = 20, D = 20, E = 20 }
+    C = { D = 20, E = 20 }
+    D = { E = 20 }";
+
+#[test]
+fn two_lost_ports_and_a_live_one_are_retired_by_one_command_and_their_heirs_get_their_copies() {
+    let cluster = start(FIVE_SITES);
+    for (site, holder) in [("C", "D"), ("D", "A"), ("E", "C")] {
+        cluster.save_note(site, 1);
+        cluster.await_notes(holder, site, &[1]);
+    }
+    cluster.run("fault kill B,D");
+    cluster.check_fails("retire B --heir A --yes --lost", "D is away too");
+    cluster.check_fails("retire B D C --heir A --heir E", "once for each");
+    cluster.check_fails("retire B D --heir D", "the heir must be another site");
+    cluster.check_fails("retire B D --heir A --yes", "add --lost");
+    let command = "retire B D C --heir A --heir E --heir A --yes --lost --timeout 120";
+    let said = cluster.run(command);
+    assert!(said.contains("E gets the copies that D holds:\n  notes of C"), "{said}");
+    assert!(cluster.run(command).contains("has already been retired"));
+    for (heir, owner) in [("A", "B"), ("E", "D"), ("A", "C")] {
+        cluster.await_rows(heir, &format!("INSERT INTO notes VALUES ('{owner}', 2) ON CONFLICT DO NOTHING"), "");
+        cluster.await_notes(heir, owner, &[1, 2]);
+    }
+    cluster.await_notes("E", "C", &[1, 2]);
+    cluster.await_notes("A", "E", &[1]);
+    cluster.await_rows("E", "ALTER TABLE notes ADD COLUMN IF NOT EXISTS more text", "");
+    cluster.run("check");
+}
+
+#[test]
+fn most_of_the_ports_cannot_be_retired_as_lost() {
+    let cluster = start(FIVE_SITES);
+    cluster.run("fault kill B,C,D");
+    cluster.check_fails("retire B C D --heir A --yes --lost", "at least half must be left");
+    assert!(placement(&cluster, "A")["change"].is_null());
+}
+
+#[test]
+fn a_role_that_may_log_in_only_at_a_retired_port_may_do_so_at_its_heir() {
+    let cluster = start(&file("ABC", "A"));
+    let role = "CREATE ROLE desk LOGIN PASSWORD 'a long password'; ALTER ROLE desk SET tidemark.sites = 'B'";
+    let _ = eventually(
+        || cluster.try_sql("A", role).or_else(|_| cluster.try_sql("A", "ALTER ROLE desk LOGIN")),
+        Result::is_ok,
+    );
+    let logs_in = |site| {
+        let mut config: postgres::Config = cluster.dsn(site).parse().unwrap();
+        let client = config.user("desk").password("a long password").connect(postgres::NoTls);
+        client.and_then(|mut client| client.batch_execute("SELECT 1")).is_ok()
+    };
+    eventually(|| logs_in("B"), |&is_in| is_in);
+    assert_eq!(["A", "C"].map(logs_in), [false; 2]);
+    cluster.run(RETIRE);
+    assert_eq!(["A", "C"].map(logs_in), [true, false]);
 }

@@ -5,7 +5,9 @@
 use std::sync::Arc;
 
 use minicbor::{Decode, Encode};
-use tidemark_base::{Fragment, Placement, PlanSpec, Position, Sequence, SiteId, Stage, TableId, Tick, adapter};
+use tidemark_base::{
+    Fragment, Placement, PlanSpec, Position, Sequence, SiteId, Stage, Survivor, TableId, Tick, adapter,
+};
 
 use crate::piece::{COUNT_MAX, StageId};
 use crate::schema::ChangeNumber;
@@ -16,18 +18,21 @@ use crate::stream::{FeedEnd, Item, ReseedProgress, StreamNumber, Write};
 pub struct ChangeId {
     #[n(0)]
     pub number: u32,
-    /// The site at which it was begun. That one issues its steps.
+    /// The site at which it was begun.
     #[n(1)]
     pub coordinator: SiteId,
 }
 
 /// If the two plans differ only in their numbers, it only undoes an unfinished change, and has the one step [`Stage::Settled`].
-#[derive(Clone, Debug, Encode, Decode)]
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
 pub struct Change {
     #[n(0)]
     pub old: PlanSpec,
     #[n(1)]
     pub new: PlanSpec,
+    /// If the next change of a retirement is to follow without an operator's word: the plan whose order and routes it takes.
+    #[n(2)]
+    pub sequel: Option<PlanSpec>,
 }
 
 /// One stage of one change. Later steps are greater.
@@ -43,27 +48,18 @@ pub struct Step {
     /// A site adopts the step only once it can commit nothing more at or before this tick.
     #[n(3)]
     pub after: Tick,
-    #[cbor(n(4), default)]
-    pub vote: SwitchVote,
+    // The number 4 is spent.
 }
 
-/// What a site at [`Stage::Fence`] has said of the switch. It says it by adopting the step again, so its log has its word.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Encode, Decode)]
-#[cbor(index_only)]
-pub enum SwitchVote {
-    /// Nothing yet, or the step is of another stage.
-    #[default]
+/// What an entry of the control log says besides the schema.
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+pub enum Decree {
+    /// Every site is to take this step. The change comes with the first of its steps that the log has.
     #[n(0)]
-    Open,
-    /// The coordinator has found every site ready. Any other may now be the first to switch.
+    Step(#[n(0)] Step, #[cbor(n(1), with = "adapter")] Option<Arc<Change>>),
+    /// Every site has taken the last step of the change.
     #[n(1)]
-    Proposed,
-    /// Another site has lost touch with the coordinator, and will not be the first to switch.
-    #[n(2)]
-    Refused,
-    /// As `Refused`, and it will take the switch from the coordinator alone, who may then undo the change by removing a lost site.
-    #[n(3)]
-    Deferred,
+    End,
 }
 
 /// A site goes by `step` from the next log entry on.
@@ -100,19 +96,15 @@ pub struct PlacementReport {
     /// The last chunk of that fill which it has stored.
     #[n(5)]
     pub filled: Option<ReseedProgress>,
-    /// From a site that is joining: the last change of the schema that it has adopted. From any other: the last that a joining
-    /// site must have, since it may not have been fenced for it.
-    #[cbor(n(6), default)]
-    pub schema: ChangeNumber,
-    /// At [`Stage::Switch`], once it is ready or waits for just one site.
+    /// At [`Stage::Switch`], once it waits for nothing but other sites.
     #[n(10)]
     pub switched: Option<Switched>,
-    /// Whether it is waiting to remove a lost site. With a step that proposes the switch, that asks for [`SwitchVote::Deferred`].
-    #[cbor(n(11), default)]
-    pub wants_deferral: bool,
     /// From an heir to the site that hands over to it.
     #[n(12)]
     pub feeds: Option<InheritedFeeds>,
+    /// With the ends of the sealed sites' streams alone. `None` while it is taking a step.
+    #[n(13)]
+    pub survivor: Option<Survivor>,
 }
 
 /// How much an heir has of the change feeds of the site that hands over to it.
@@ -140,12 +132,12 @@ pub struct Refill {
     pub last_chunk: Option<ReseedProgress>,
 }
 
-/// What the other sites must know of one at the switch, to end a change without a site that has been lost.
-#[derive(Clone, Copy, Debug, Encode, Decode)]
+/// What the other sites must know of one at the switch, to end a change without sites that have been lost.
+#[derive(Clone, Debug, Encode, Decode)]
 pub struct Switched {
-    /// The holder that has yet to confirm its stream.
+    /// The holders that have yet to confirm its stream.
     #[n(0)]
-    pub awaited: Option<SiteId>,
+    pub awaited: Vec<SiteId>,
     /// Its early clock, or the newest version that it has of another site's if that is later.
     #[n(1)]
     pub clock: Tick,
@@ -209,15 +201,35 @@ pub struct FillEnd {
 impl Step {
     /// The step after this one, if that needs no later tick.
     pub fn followed_by(self, stage: Stage) -> Self {
-        Self { serial: self.serial + 1, stage, vote: SwitchVote::Open, ..self }
+        Self { serial: self.serial + 1, stage, ..self }
+    }
+}
+
+impl Decree {
+    /// Roughly what it adds to an entry.
+    pub fn bytes(&self) -> usize {
+        match self {
+            Self::Step(_, Some(change)) => tidemark_base::encoding::length(&**change),
+            _ => 32,
+        }
+    }
+
+    pub fn is_well_formed(&self) -> bool {
+        !matches!(self, Self::Step(_, Some(change)) if !change.is_well_formed())
     }
 }
 
 impl Change {
+    /// The plan that reads and clocks go by at `stage`.
+    pub fn in_force_at(&self, stage: Stage) -> &PlanSpec {
+        if stage >= Stage::Switch { &self.new } else { &self.old }
+    }
+
     /// Whether a coordinator could have made this.
     pub fn is_well_formed(&self) -> bool {
         self.old.is_well_formed()
             && self.new.is_well_formed()
+            && self.sequel.iter().all(PlanSpec::is_well_formed)
             && self.old.placement.check_change_to(&self.new.placement).is_ok()
             && (self.is_undoing() || self.has_right_lineage())
     }
@@ -226,9 +238,9 @@ impl Change {
         self.new == self.old.renewed_as(&self.new)
     }
 
-    /// Whether it removes a site that is idle or lost. That takes the one step [`Stage::Settled`], and cannot be undone.
+    /// Whether it removes sites that are idle or lost. That takes the one step [`Stage::Settled`], and cannot be undone.
     pub fn is_removal(&self) -> bool {
-        self.old.placement.site_removed_by(&self.new.placement).is_some()
+        self.new.placement.sites.len() < self.old.placement.sites.len()
     }
 
     pub fn first_stage(&self) -> Stage {

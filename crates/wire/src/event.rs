@@ -153,7 +153,7 @@ pub enum Event {
         #[n(1)]
         chunk: FillChunk,
     },
-    /// At a change's coordinator: every site has adopted the last step.
+    /// Only logs of format 8 and before have it, and it has no effect.
     #[n(43)]
     EndChange,
 }

@@ -1,14 +1,13 @@
 //! What nodes say to each other.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 use std::time::Duration;
 
 use minicbor::{Decode, Encode};
-use tidemark_base::{Fragment, LayoutId, Moment, Tick, adapter};
+use tidemark_base::{Fragment, LayoutId, Moment, Tick};
 use tidemark_consensus::{Envelope, Incarnation, Term};
 
-use crate::change::{Change, FillChunk, PlacementReport, Step};
+use crate::change::{FillChunk, PlacementReport};
 use crate::client::{Request, RowRequest};
 use crate::compare::CompareMessage;
 use crate::detour::Detoured;
@@ -64,9 +63,7 @@ pub enum Body {
     /// On its way around a link that is down. Any node passes it on.
     #[n(9)]
     Detoured(#[n(0)] Detoured),
-    /// From a change's coordinator to a site that does not know of it yet. Later steps go in pings.
-    #[n(40)]
-    Change(#[n(0)] Step, #[cbor(n(1), with = "adapter")] Arc<Change>),
+    // The number 40 is spent.
     #[n(41)]
     Fill(#[n(0)] FillChunk),
 }

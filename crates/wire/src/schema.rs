@@ -1,4 +1,4 @@
-//! How sites agree on changes to the schema: one instance of Paxos for each change, in which every site is an acceptor.
+//! How sites agree on the control log, which has the schema and the placement: one instance of Paxos for each entry, in which every site is an acceptor.
 //!
 //! `core/src/leader/control/schema/mod.rs` tells the whole story. Any message may be lost, repeated or late.
 
@@ -9,15 +9,16 @@ use minicbor::{Decode, Encode};
 use tidemark_base::{Fragment, Keys, NodeId, Position, SiteId, Span, Tick, adapter};
 use tidemark_consensus::Term;
 
+use crate::change::Decree;
 use crate::piece::COUNT_MAX;
 use crate::promises::FenceId;
 pub use crate::stream::ChangeNumber;
 use crate::stream::{StreamId, Update};
 
-/// What one transaction wrote to the catalog. Its position identifies it.
+/// An entry of the control log: what one transaction wrote to the catalog. Its position identifies it.
 ///
 /// One that writes nothing is *void*. It is no transaction, and only uses up its number, so that the fences for that number are
-/// lifted. It repeats the position of the change before, and its voters too unless it is made to give joining sites a vote.
+/// lifted. It repeats the position of the change before, and may carry a decree. Only a decree changes the voters.
 #[derive(Clone, Debug, Encode, Decode)]
 pub struct SchemaChange {
     /// The transaction ran under all the changes before this number, so it is valid under no other.
@@ -35,6 +36,8 @@ pub struct SchemaChange {
     /// holder has already. A holder uses it only if the origin is lost before its stream has brought the rows.
     #[n(4)]
     pub rows: Option<Update>,
+    #[n(5)]
+    pub decree: Option<Decree>,
 }
 
 /// A change as it travels and is stored, with the word of a site that may change the schema.
@@ -176,11 +179,13 @@ impl SchemaChange {
     }
 
     pub fn bytes(&self) -> usize {
-        self.catalog.bytes() + self.rows.as_ref().map_or(0, Update::bytes)
+        self.catalog.bytes()
+            + self.rows.as_ref().map_or(0, Update::bytes)
+            + self.decree.as_ref().map_or(0, Decree::bytes)
     }
 
     /// Whether `catalog` writes the catalog and nothing else, and `rows` none of it. Nothing may be done with a peer's change
-    /// until this holds.
+    /// until this holds, and with its decree until [`Decree::is_well_formed`] does.
     pub fn is_well_formed(&self) -> bool {
         let is_catalog = |key: &[u8]| key.len() >= Fragment::BYTES && Fragment::of(key).is_catalog();
         let is_row = |key: &[u8]| key.len() >= Fragment::BYTES && !Fragment::of(key).is_schema();
@@ -194,6 +199,7 @@ impl SchemaChange {
             && (self.position().is_prepared() || self.is_void())
             && !self.voters.is_empty()
             && self.rows.iter().all(are_rows)
+            && (self.decree.is_none() || self.is_void())
     }
 }
 

@@ -27,7 +27,7 @@ def insist(site, text):
 
 def saved_ids(name):
     """None if the backup fails."""
-    if tidemark(folder, "backup", f"{folder}/../{name}", "--without", "B", "--without", "C", "--without", "E").returncode == 0:
+    if tidemark(folder, "backup", f"{folder}/../{name}", *without).returncode == 0:
         return [line.split()[1] for line in open(f"{folder}/../{name}/table-1.txt")]
 
 
@@ -38,7 +38,7 @@ with cluster(TOML, "--memory", "128") as (folder, sites):
     tidemark(folder, "fault", "kill", "B", check=True)
     tidemark(folder, "fault", "partition", "A", "D", check=True)
     insist("A", "INSERT INTO notes VALUES ('G', 2) ON CONFLICT DO NOTHING")
-    # The removal waits for E, which leaves time to stop the command while the rows are sealed.
+    # The gathering waits for E, which leaves time to lose that while the rows are sealed.
     tidemark(folder, "fault", "slow", "E", "1000", check=True)
     retire = subprocess.Popen([BIN, "retire", "B", "--heir", "A", "--yes", "--lost", "--dir", folder], stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
     try:
@@ -48,8 +48,11 @@ with cluster(TOML, "--memory", "128") as (folder, sites):
         retire.wait()
     for site in "CE":
         tidemark(folder, "fault", "kill", site, check=True)
-    if "B" in tomllib.load(open(f"{folder}/resolved-cluster.toml", "rb")).get("retired", {}):
-        not_staged("the command got past the removal")
+    change = status(folder, "A")["nodes"][0]["placement"]["change"]
+    if (change["number"], change["stage"]) not in [(1, "settled"), (2, "announce")]:
+        not_staged("the cluster got past the removal")
+    retired = tomllib.load(open(f"{folder}/resolved-cluster.toml", "rb")).get("retired", {})
+    without = [word for site in "BCE" if site not in retired for word in ("--without", site)]
     in_cut = saved_ids("cut")
     tidemark(folder, "fault", "heal", check=True)
     healed = saved_ids("first") or saved_ids("second") or saved_ids("third")

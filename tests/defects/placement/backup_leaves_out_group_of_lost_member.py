@@ -49,7 +49,7 @@ def fault_of(case):
             # B may have left a fence, but not on this row.
             note(first)
         if case.endswith("sealed"):
-            tidemark(folder, "fault", "partition", "A,D", "C", check=True)
+            tidemark(folder, "fault", "slow", "C", "1000", check=True)  # So that the gathering gets nowhere before it is lost.
             retire = subprocess.Popen([BIN, "retire", "B", "--heir", "A", "--yes", "--lost", "--dir", folder], stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
             try:
                 await_true(lambda: any(status(folder, site)["nodes"][0].get("placement", {}).get("number") for site in "AD"), "B was not removed")

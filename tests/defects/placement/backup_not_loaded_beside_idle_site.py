@@ -11,14 +11,16 @@ with cluster(TOML, "--memory", "128") as (folder, sites):
     sql(lost, "CREATE TABLE bookings (owner text, id integer, PRIMARY KEY (owner, id))")
     sql(lost, "INSERT INTO bookings VALUES ('A', 1)")
     tidemark(folder, "backup", f"{folder}/../saved").check_returncode()
+    tidemark(folder, "fault", "slow", "C", "300").check_returncode()  # So that each step takes a while.
     handover = subprocess.Popen([BIN, "retire", "B", "--heir", "C", "--yes", "--dir", folder], stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
-    next((line for line in handover.stdout if line.rstrip().endswith("announce")), None)
-    handover.kill()  # The cluster carries the handover on, but nobody removes B.
-    time.sleep(5)
+    next((line for line in handover.stdout if line.rstrip().endswith("switch")), None)
+    tidemark(folder, "fault", "kill", "A").check_returncode()  # The removal of B waits for A to settle.
+    handover.kill()
+    tidemark(folder, "fault", "slow", "C", "0").check_returncode()
+    time.sleep(3)
     change = status(folder, "C")["nodes"][0]["placement"]["change"] or {}
-    if (change.get("number"), change.get("stage")) != (1, "settled"):
+    if (change.get("number"), change.get("stage")) not in [(1, "switch"), (1, "settled")]:
         not_staged(f"B is not idle: {change}")
-    tidemark(folder, "fault", "kill", "A").check_returncode()
     retired = tidemark(folder, "retire", "A", "--heir", "C", "--yes", "--accept", "--backup", f"{folder}/../saved", "--timeout", "60")
     held = attempt(connect(sites["C"]), "SELECT id FROM bookings WHERE owner = 'A'")
     verdict(retired.returncode != 0 or held != [(1,)], f"retire ended with {retired.returncode}, and the heir reads {held}")

@@ -33,8 +33,8 @@ with cluster(TOML, "--memory", "128") as (folder, sites):
         await_true(lambda: not isinstance(attempt(connect(sites[site]), text), str), f"{text} failed")
     await_true(lambda: attempt(at_a, ROWS) == WANTED, "the rows did not arrive")
     tidemark(folder, "fault", "kill", "B", check=True)
-    # So the retirement gets no further than the removal, at the one site that coordinates it.
-    tidemark(folder, "fault", "partition", "A", "C", check=True)
+    # So that the retirement gets no further than the removal before C is lost.
+    tidemark(folder, "fault", "slow", "C", "1000", check=True)
     words = [BIN, "retire", "B", "--heir", "A", "--yes", "--lost", "--dir", folder]
     retire = subprocess.Popen(words, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
     try:

@@ -2,14 +2,13 @@
 """B has handed over. A begins its removal, which reaches D and not C, and is lost. A's own retirement then never ends.
 
 Cause: only the coordinator tells of a removal, and C refuses a change that skips it (`hear_change` in crates/core/src/leader/change/adopter.rs).
-Correct: `retire` has a survivor tell of it again. With the argument `nobody`, the removal reaches only B, which stops, and is started again.
+Correct: the removal is in the control log, which any survivor passes on.
 """
-import subprocess, sys, time
+import subprocess, time
 from common import BIN, attempt, cluster, connect, not_staged, status, tidemark, verdict
 
 TOML = """[sites]\nA = 1\nB = 1\nC = 1\nD = 1
 [links]\nA = { B = 150, C = 150, D = 150 }\nB = { C = 150, D = 150 }\nC = { D = 150 }\n"""
-TOLD, UNTOLD = ("A", "CD") if sys.argv[1:] == ["nobody"] else ("AD", "C")
 
 
 def await_true(holds, what):
@@ -44,21 +43,18 @@ def is_done(site, text):
 with cluster(TOML, "--memory", "128") as (folder, sites):
     for text in "CREATE TABLE IF NOT EXISTS notes (owner text, id integer, PRIMARY KEY (owner, id))", "INSERT INTO notes VALUES ('B', 1) ON CONFLICT DO NOTHING":
         is_done("B", text) or not_staged(f"{text} failed")
-    hand_over_until(lambda: placement("A").get("change"))
-    await_true(lambda: all(placement(site).get("voters") == ["A", "C", "D"] for site in "ACD"), "the handover did not end")
-    if placement("A").get("number") != 1:
-        not_staged("B has been removed already")
-    tidemark(folder, "fault", "partition", "A", ",".join(UNTOLD), check=True)
-    hand_over_until(lambda: all(placement(site).get("number") == 2 for site in TOLD))
-    time.sleep(1)
+    tidemark(folder, "fault", "slow", "A", "600", check=True)  # So that the removal takes a while to decide.
+    hand_over_until(lambda: (placement("C").get("change") or {}).get("stage") == "settled")
+    time.sleep(0.2)
+    tidemark(folder, "fault", "partition", "C", "rest", check=True)
+    await_true(lambda: all(placement(site).get("number") == 2 for site in "AD"), "B was not removed")
     tidemark(folder, "fault", "kill", "A", check=True)
-    if any(placement(site).get("number") != 1 for site in UNTOLD):
+    if placement("C").get("number") != 1:
         not_staged("all have heard of the removal")
+    tidemark(folder, "fault", "heal", check=True)
     for _ in range(3):
         run = tidemark(folder, "retire", "A", "--heir", "C", "--yes", "--accept", "--timeout", "40")
-        if "B is away too" in run.stderr and TOLD == "A":
-            tidemark(folder, "fault", "start", "B")
-        elif run.returncode == 0:
+        if run.returncode == 0:
             break
     if run.returncode:
         verdict(True, f"A cannot be retired: {run.stderr[-200:]}")

@@ -66,7 +66,7 @@ pub(super) struct SiteChange {
 impl SiteChange {
     /// For no change.
     pub fn at_rest(spec: &PlacementSpec, site: SiteId) -> Self {
-        let leftovers = spec.loss.iter().filter(|loss| loss.ends.is_none()).flat_map(|loss| &loss.leftovers);
+        let leftovers = spec.losses().filter(|loss| loss.ends.is_none()).flat_map(|loss| &loss.leftovers);
         let leftovers = leftovers.filter(|(_, sites)| sites.contains(&site)).map(|(&key, _)| key).collect();
         Self { leftovers, ..Self::default() }
     }
@@ -113,14 +113,14 @@ impl Placement {
             let (mut holdings, standby) = (in_current[index].clone(), in_other[index].clone());
             let (before, after) = if stage == Stage::Switch { (&standby, &holdings) } else { (&holdings, &standby) };
             let is_joining = !old.has_site(site.id);
-            let sources = |key| match old.loss_agreed_by(new).filter(|loss| loss.holders.contains_key(&key)) {
+            let sources = |key| match old.losses_agreed_by(new).find(|loss| loss.holders.contains_key(&key)) {
                 Some(loss) => (!loss.is_kept_at(site.id, key)).then(|| Vec::from_iter(loss.source(key))),
                 None => (!before.contains_key(&key)).then(|| old.sources_of(key)),
             };
             let mut new_copies = BTreeMap::from_iter(after.keys().filter_map(|&key| Some((key, sources(key)?))));
             let (SiteChange { leftovers, .. }, mut kept) = (SiteChange::at_rest(&old.spec, site.id), BTreeSet::new());
             // A leftover may be of just one of the tables that share a key in the holdings.
-            if let Some(loss) = old.loss_agreed_by(new) {
+            for loss in old.losses_agreed_by(new) {
                 for &key in loss.leftovers.keys().filter(|&&key| after.contains_key(&new.listed(key))) {
                     match loss.source(key).filter(|&source| source != site.id) {
                         Some(source) => _ = new_copies.insert(key, vec![source]),
@@ -178,6 +178,12 @@ impl Placement {
     /// All that `site` holds only in the old placement.
     pub fn dropped_copies(&self, site: SiteId) -> impl Iterator<Item = (LayoutId, OwnerId)> {
         self.site(site).change.dropped.iter().copied()
+    }
+
+    /// The same, with its leftovers.
+    pub fn copies_until_settled(&self, site: SiteId) -> impl Iterator<Item = (LayoutId, OwnerId)> {
+        let SiteChange { dropped, leftovers, .. } = &self.site(site).change;
+        dropped.union(leftovers).copied()
     }
 
     /// Whether `site` holds `fragment` only in the old placement.

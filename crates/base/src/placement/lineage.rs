@@ -75,8 +75,8 @@ impl Placement {
         for group in self.owners().filter(is_written_by_others) {
             lineage.earlier_members.entry(group).or_default().extend(self.writers(group));
         }
-        let is_new = |loss: &&Loss| self.spec().loss.as_ref().is_none_or(|earlier| earlier.site != loss.site);
-        if let Some(loss) = spec.loss.as_ref().filter(is_new) {
+        let is_new = |loss: &&Loss| self.spec().losses().all(|earlier| earlier.site != loss.site);
+        for loss in spec.losses().filter(is_new) {
             for owner in BTreeSet::from_iter(loss.holders.keys().map(|&(_, owner)| owner)) {
                 let count = lineage.losses.get_or_insert_default().entry(owner).or_default();
                 *count = count.saturating_add(1);
@@ -94,7 +94,7 @@ impl Placement {
 
     /// Each owner's floor, if any has one. There are none while some survivor may still be in touch with a lost site.
     pub fn settled_version_floors(&self) -> Option<Vec<(OwnerId, u64)>> {
-        let losses = self.lineage.losses.as_ref().filter(|_| self.sealed_site().is_none())?;
+        let losses = self.lineage.losses.as_ref().filter(|_| self.sealed_sites().next().is_none())?;
         Some(losses.iter().map(|(&owner, &count)| (owner, u64::from(count) * Lineage::VERSION_STEP)).collect())
     }
 
@@ -106,14 +106,6 @@ impl Placement {
     pub fn highest_version_floor(&self) -> u64 {
         let most = self.lineage.losses.iter().flat_map(BTreeMap::values).max();
         most.map_or(0, |&count| u64::from(count) * Lineage::VERSION_STEP)
-    }
-
-    /// This placement, when a change to `undone` is given up in which only `lost` can have switched. It may have committed
-    /// under its new rank, so all the new ranks count as its own.
-    pub fn with_ranks_spent_by(&self, lost: SiteId, undone: &Self) -> Self {
-        let mut lineage = self.lineage.clone();
-        lineage.ranks.resize(lineage.ranks.len().max(undone.lineage.ranks.len()), lost);
-        Self::with_lineage(self.spec().clone(), lineage)
     }
 }
 

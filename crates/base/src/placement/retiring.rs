@@ -10,7 +10,7 @@
 //! The removal of a site that is lost at the switch of any change completes that change. A copy that the change drops may
 //! then be the last or the furthest, so its holder keeps it as a [leftover](Loss::leftovers) until the rows have been gathered.
 //!
-//! A site that is **lost** leaves in three:
+//! A site that is **lost** leaves in three, alone or [with others](super::losing):
 //!
 //! 1. It is [removed](Placement::after_losing) at once. Each survivor stops taking its stream, drops its fences, and *seals*
 //!    the rows that it could write: nobody reads or writes them. How far the stream got at each survivor is now fixed.
@@ -25,7 +25,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 
-use super::{Holding, Mode, Placement, PlacementSpec};
+use super::{Bequest, Heirs, Holding, Mode, Placement, PlacementSpec, Remains};
 use crate::{Fragment, LayoutId, OwnerId, SiteId, TableId};
 
 /// What is unsettled about a site that has been lost.
@@ -48,6 +48,15 @@ pub struct Loss {
     /// What earlier losses had left unaccepted when this site was removed. It is accepted together with this loss.
     #[cbor(n(4), default)]
     pub earlier: BTreeSet<(LayoutId, OwnerId)>,
+    /// What it wrote or held for its writers to read, and the sealed rows of an earlier loss that it had.
+    #[cbor(n(5), default)]
+    pub held: BTreeSet<(LayoutId, OwnerId)>,
+    /// Once the ends are agreed: those of its rows that another lost site held too. That one may have had more than any survivor.
+    #[cbor(n(6), default)]
+    pub doubted: BTreeSet<(LayoutId, OwnerId)>,
+    /// Its own, and those of earlier losses that were still unaccepted.
+    #[cbor(n(7), default)]
+    pub bequests: Vec<Bequest>,
 }
 
 /// By layout and owner: the sites that have a copy.
@@ -80,7 +89,7 @@ pub struct StreamEnd {
     #[cbor(n(5), default)]
     #[serde(default)]
     pub record_of_dropped: u64,
-    /// Whether the survivor had settled its last change before the removal. It has then erased the copies that it was dropping, and
+    /// False if the survivor stood at a switch until the removal. Otherwise it has erased any copies that it was dropping, and
     /// has stopped sending to those that others were.
     #[cbor(n(6), default)]
     #[serde(default)]
@@ -145,11 +154,12 @@ impl Loss {
         };
         ends.get(&source).is_some_and(is_furthest)
             && !self.leftovers.contains_key(&key)
+            && !self.doubted.contains(&key)
             && self.fork_beside(key).is_none()
     }
 
     /// All that must wait for the acceptance, once the ends are agreed.
-    fn unaccepted(&self) -> impl Iterator<Item = (LayoutId, OwnerId)> {
+    pub(super) fn unaccepted(&self) -> impl Iterator<Item = (LayoutId, OwnerId)> {
         self.holders.keys().filter(|&&key| !self.is_whole(key)).chain(&self.earlier).copied()
     }
 
@@ -198,59 +208,21 @@ impl PlacementSpec {
         Self { sites: self.sites.iter().filter(|(name, _)| name != site).cloned().collect(), ..self.clone() }
     }
 
-    pub fn with_stream_ends(&self, ends: BTreeMap<SiteId, StreamEnd>) -> Self {
-        let Some(mut loss) = self.loss.clone() else { return self.clone() };
-        for (&heir, _) in ends.iter().filter(|(_, end)| end.is_filled) {
-            for (_, holders) in loss.holders.iter_mut().filter(|((_, owner), _)| self.is_only_writer(heir, *owner)) {
-                if let Err(place) = holders.binary_search(&heir) {
-                    holders.insert(place, heir);
-                }
-            }
-        }
-        let record_of = |site: &SiteId| ends.get(site).map_or(0, |end| end.record);
-        let record_of_dropped = |site: &SiteId| ends.get(site).map_or(0, |end| end.record_of_dropped);
-        let has_settled = |site: &SiteId| ends.get(site).is_some_and(|end| end.has_settled);
-        let was_at_switch = |site: &SiteId| record_of_dropped(site) > 0 && !has_settled(site);
-        loss.leftovers.retain(|key, sites| {
-            // A dropped copy has all that a group's other members have written only if none of them has settled.
-            let mut members = loss.holders.get(key).into_iter().flatten().filter(|&&it| self.is_member(it, key.1));
-            let has_other_writes = members.all(was_at_switch);
-            // A site may have settled after it was asked what it is dropping.
-            sites.retain(|site| has_other_writes && !has_settled(site));
-            let best = sites.iter().copied().max_by_key(|site| (record_of_dropped(site), ends.get(site)));
-            let of_holders = loss.holders.get(key).into_iter().flatten().map(record_of).max();
-            *sites = Vec::from_iter(best.filter(|site| Some(record_of_dropped(site)) > of_holders));
-            !sites.is_empty()
-        });
-        Self { loss: Some(Loss { ends: Some(ends), ..loss }), ..self.clone() }
-    }
-
-    /// Whether `owner` is a group, and `site` one of its members.
-    pub(super) fn is_member(&self, site: SiteId, owner: OwnerId) -> bool {
-        let has_id = |name: &String, id| self.ids.owners.get(name) == Some(&id);
-        self.groups.iter().any(|(name, members)| has_id(name, owner.0) && members.iter().any(|it| has_id(it, site.0)))
-    }
-
-    /// Whether `site` alone writes the rows of `owner`, which is a retired site or a group.
-    fn is_only_writer(&self, site: SiteId, owner: OwnerId) -> bool {
-        let is_site = |name: &String| self.ids.owners.get(name) == Some(&site.0);
-        let is_owner = |name: &String| self.ids.owners.get(name) == Some(&owner.0);
-        self.heirs.iter().any(|(name, heir)| is_site(heir) && is_owner(name))
-            || self.groups.iter().any(|(name, members)| members.iter().all(is_site) && is_owner(name))
-    }
-
-    pub fn with_loss_accepted(&self) -> Self {
-        Self { loss: None, ..self.clone() }
-    }
-
     /// Without all that a cluster file cannot say.
     pub fn as_in_file(&self) -> Self {
-        Self { loss: None, restored_unaccepted: None, ..self.clone() }
+        Self { restored_unaccepted: None, ..self.with_losses([]) }
     }
 
-    /// The site that this placement has and `new` has not, if `new` retires one.
-    pub fn site_removed_by<'a>(&'a self, new: &Self) -> Option<&'a String> {
-        self.sites.iter().map(|(name, _)| name).find(|&name| !new.has_site(name) && new.heirs.contains_key(name))
+    /// The sites that this placement has and `new` has retired and removed, each with its heir.
+    pub fn sites_removed_by(&self, new: &Self) -> Heirs {
+        let removed = self.sites.iter().filter(|(name, _)| !new.has_site(name));
+        removed.filter_map(|(name, _)| Some((name.clone(), new.heirs.get(name)?.clone()))).collect()
+    }
+
+    /// All but those that are idle.
+    pub fn sites_in_service(&self) -> Vec<SiteId> {
+        let names = self.sites.iter().map(|(name, _)| name).filter(|&name| !self.heirs.contains_key(name));
+        names.map(|name| SiteId(self.ids.owners[name])).collect()
     }
 
     pub(crate) fn has_site(&self, name: &str) -> bool {
@@ -270,12 +242,14 @@ impl PlacementSpec {
         let is_sound_loss = |loss: &Loss| {
             loss.holders.values().chain(loss.leftovers.values()).flatten().all(|holder| sites.contains(holder))
                 && loss.ends.as_ref().is_none_or(|ends| ends.keys().eq(sites))
+                && self.loss.as_ref().is_some_and(|first| first.ends.is_some() == loss.ends.is_some())
+                && self.heirs.keys().any(|name| self.ids.owners.get(name) == Some(&loss.site.0))
         };
         let names = || self.sites.iter().map(|(name, _)| name).chain(self.groups.keys()).chain(self.heirs.keys());
         let is_owner = |owner: &OwnerId| names().any(|name| self.ids.owners.get(name) == Some(&owner.0));
         self.heirs.iter().all(is_sound)
             && lists.chain(self.groups.values()).flatten().all(|site| !self.heirs.contains_key(site))
-            && self.loss.iter().all(is_sound_loss)
+            && self.losses().all(is_sound_loss)
             && self.restored_unaccepted.iter().flatten().all(is_owner)
     }
 
@@ -291,60 +265,48 @@ impl PlacementSpec {
         if let Some(name) = new.heirs.keys().find(|&name| !self.heirs.contains_key(name) && !self.has_site(name)) {
             return Err(format!("{name} has never been a site, and so cannot be retired"));
         }
-        // An acceptance needs every site. So the removal of another lost site may come first, and takes over what is unaccepted.
-        let is_next_loss = new.loss.is_some() && self.site_removed_by(new).is_some();
-        if let Some(loss) = self.loss.as_ref().filter(|loss| !(is_next_loss && loss.ends.is_some())) {
-            // Only the order may change, since a copy that is dropped or added now would not be among the loss's holders.
+        let removed = self.sites_removed_by(new);
+        // A gathering and an acceptance need every site. So the removal of other lost sites may come first, and takes over.
+        if self.loss.is_some() && (removed.is_empty() || new.loss.is_none()) {
             let has_same_sites = BTreeSet::from_iter(&self.sites) == BTreeSet::from_iter(&new.sites);
-            let is_next = match (&loss.ends, &new.loss) {
-                (None, Some(Loss { ends: Some(ends), .. })) => self.with_stream_ends(ends.clone()).loss == new.loss,
-                (None, Some(next)) => next == loss,
-                (None, None) => false,
-                (Some(_), next) => next.as_ref().is_none_or(|next| next == loss),
+            let is_sealed = |spec: &Self| spec.loss.as_ref().map(|loss| loss.ends.is_none());
+            let expected = match (is_sealed(self), is_sealed(new)) {
+                // A copy that is dropped or added before the acceptance would not be among the loss's holders.
+                (Some(false), None) => self.with_loss_accepted(),
+                (Some(true), Some(false)) => {
+                    let mut remains = Remains::default();
+                    for (lost, ends) in new.losses().filter_map(|loss| Some((loss.site, loss.ends.as_ref()?))) {
+                        ends.iter().for_each(|(&site, &end)| {
+                            _ = remains.survivors.entry(site).or_default().ends.insert(lost, end)
+                        });
+                    }
+                    self.with_stream_ends(&remains)
+                }
+                _ => self.clone(),
             };
-            let expected = Self { sites: new.sites.clone(), loss: new.loss.clone(), ..self.clone() };
             let reason = "the retirement of a lost site must be finished first; run `tidemark retire` again";
-            return ensure(has_same_sites && is_next && is_only(expected), reason);
+            return ensure(has_same_sites && is_only(Self { sites: new.sites.clone(), ..expected }), reason);
         }
-        let Some(name) = self.site_removed_by(new) else {
+        if removed.is_empty() {
             return ensure(new.loss.is_none(), "no site has been lost");
-        };
-        let leftovers = new.loss.as_ref().map(|loss| loss.leftovers.clone()).unwrap_or_default();
-        let expected = match self.heirs.contains_key(name) && new.loss.is_none() {
-            true => self.without(name),
-            false => Placement::new(self.clone()).after_losing(name, &new.heirs[name], leftovers),
+        }
+        let expected = match removed.keys().all(|name| self.heirs.contains_key(name)) && new.loss.is_none() {
+            true => removed.keys().fold(self.clone(), |spec, name| spec.without(name)),
+            // Which survivors have which copies is the proposer's word. All that the lost sites could write must be sealed.
+            false => {
+                let expected = Placement::new(self.clone()).after_losing(&removed, &Remains::default());
+                let outline = |it: &Loss| {
+                    (it.site, it.ends.is_some(), it.earlier.clone(), Vec::from_iter(it.holders.keys().copied()))
+                };
+                let is_alike = expected.losses().map(outline).eq(new.losses().map(outline));
+                if is_alike { expected.with_losses(new.losses().cloned()) } else { expected }
+            }
         };
         ensure(is_only(expected), "a site is removed by `tidemark retire`, in a change of its own")
     }
 }
 
 impl Placement {
-    /// This placement without the lost `site`, and with all that it could write sealed. `dropped` are the copies that survivors
-    /// have only because the change to this placement has yet to settle.
-    pub fn after_losing(&self, site: &str, heir: &str, mut dropped: Copies) -> PlacementSpec {
-        let lost = self.site_named(site).expect("only a site can be lost");
-        let holdings = self.site(lost).holdings.iter();
-        let written = holdings.filter(|((layout, _), holding)| *layout >= LayoutId::PRIVATE && holding.is_writable());
-        // By id, so that the choice among equal copies does not depend on the order.
-        let holders =
-            written.map(|(&key, holding)| (key, Vec::from_iter(BTreeSet::from_iter(holding.audience.clone()))));
-        let holders = Copies::from_iter(holders);
-        dropped.retain(|&key, sites| {
-            let Some(held_by) = holders.get(&self.listed(key)) else { return false };
-            let may_be_best = held_by.is_empty() || key == self.listed(key);
-            sites.retain(|site| !held_by.contains(site));
-            may_be_best && !sites.is_empty()
-        });
-        // A site that was handing over to the lost one still has all its rows, so its request ids hold good.
-        let handed_over =
-            dropped.iter().filter(|(key, _)| key.0 == LayoutId::PRIVATE && self.is_retired(SiteId(key.1.0)));
-        let ids = Vec::from_iter(handed_over.map(|(key, sites)| ((LayoutId::REQUESTS, key.1), sites.clone())));
-        dropped.extend(ids);
-        let earlier = self.spec.loss.iter().flat_map(Loss::unaccepted).collect();
-        let loss = Loss { site: lost, holders, ends: None, leftovers: dropped, earlier };
-        PlacementSpec { loss: Some(loss), ..self.spec.handed_over(site, heir).without(site) }
-    }
-
     /// Whether the site has handed over its rows, or has been lost. It may be idle, or have been removed.
     pub fn is_retired(&self, site: SiteId) -> bool {
         self.owners.get(usize::from(site.0)).is_some_and(|owner| owner.is_retired)
@@ -372,18 +334,25 @@ impl Placement {
 
     /// Whether a lost site could write `fragment`, and its retirement has yet to end.
     pub fn is_left_by_lost_site(&self, fragment: Fragment) -> bool {
-        self.spec.loss.as_ref().is_some_and(|loss| loss.holders.contains_key(&self.key_of(fragment)))
+        self.loss_of_rows(fragment).is_some()
     }
 
-    /// The site that has been lost, from its removal until the ends of its stream are agreed.
-    pub fn sealed_site(&self) -> Option<SiteId> {
-        self.spec.loss.as_ref().filter(|loss| loss.ends.is_none()).map(|loss| loss.site)
+    pub fn loss_of_rows(&self, fragment: Fragment) -> Option<&Loss> {
+        self.spec.loss.as_ref().and_then(|_| self.spec.loss_with(self.key_of(fragment)))
+    }
+
+    /// The sites that have been lost, from their removal until the ends of their streams are agreed.
+    pub fn sealed_sites(&self) -> impl Iterator<Item = SiteId> {
+        self.spec.losses().filter(|loss| loss.ends.is_none()).map(|loss| loss.site)
+    }
+
+    pub fn is_sealed_site(&self, site: SiteId) -> bool {
+        self.sealed_sites().any(|sealed| sealed == site)
     }
 
     /// Whether a lost site could write `fragment`, and `holder` had a copy of it then.
     pub fn held_before_loss(&self, holder: SiteId, fragment: Fragment) -> bool {
-        let holders = self.spec.loss.as_ref().and_then(|loss| loss.holders.get(&self.key_of(fragment)));
-        holders.is_some_and(|holders| holders.contains(&holder))
+        self.loss_of_rows(fragment).is_some_and(|loss| loss.holders[&self.key_of(fragment)].contains(&holder))
     }
 
     pub fn withheld(&self, fragment: Fragment) -> Option<Withheld> {
@@ -401,26 +370,26 @@ impl Placement {
     }
 
     fn withheld_by_loss(&self, fragment: Fragment) -> Option<Withheld> {
-        let (loss, key) = (self.spec.loss.as_ref()?, self.key_of(fragment));
-        let is_lost = loss.holders.contains_key(&key);
-        if is_lost && loss.ends.is_none() {
+        let (first, key) = (self.spec.loss.as_ref()?, self.key_of(fragment));
+        let loss = self.spec.loss_with(key);
+        if loss.is_some_and(|loss| loss.ends.is_none()) {
             return Some(Withheld::Sealed);
         }
-        (is_lost && !loss.is_whole(key) || loss.earlier.contains(&key)).then_some(Withheld::Unaccepted)
+        (loss.is_some_and(|loss| !loss.is_whole(key)) || first.earlier.contains(&key)).then_some(Withheld::Unaccepted)
     }
 
     /// Whether `fragment` comes from a copy that may have part of a transaction, such as a row without its index entries.
     pub fn may_be_torn(&self, fragment: Fragment) -> bool {
-        let Some(loss) = self.spec.loss.as_ref().filter(|_| self.withheld_by_loss(fragment).is_some()) else {
-            return false;
+        let is_torn = |loss: &Loss| {
+            let (key, exact) = (self.key_of(fragment), (fragment.table.layout, fragment.owner));
+            loss.ends.is_none() || loss.earlier.contains(&key) || loss.source(key).or(loss.source(exact)).is_some()
         };
-        let (key, exact) = (self.key_of(fragment), (fragment.table.layout, fragment.owner));
-        loss.ends.is_none() || loss.earlier.contains(&key) || loss.source(key).or(loss.source(exact)).is_some()
+        self.withheld_by_loss(fragment).is_some() && self.spec.losses().any(is_torn)
     }
 
     /// The owners of which some rows have been gathered, and [may be torn](Self::may_be_torn).
     pub fn torn_owners(&self) -> impl Iterator<Item = OwnerId> {
-        let gathered = self.spec.loss.iter().filter(|loss| loss.ends.is_some());
+        let gathered = self.spec.losses().filter(|loss| loss.ends.is_some());
         let keys = gathered.flat_map(|loss| loss.holders.keys().chain(loss.leftovers.keys()).chain(&loss.earlier));
         let fragments = keys.map(|&(layout, owner)| Fragment { table: TableId { layout, serial: 0 }, owner });
         fragments.filter(|&fragment| self.may_be_torn(fragment)).map(|fragment| fragment.owner)
@@ -435,9 +404,9 @@ impl Placement {
         self.withheld(fragment) == Some(Withheld::Sealed)
     }
 
-    /// The loss whose stream ends the change from this placement to `new` agrees on, if it is such a change.
-    pub(super) fn loss_agreed_by<'a>(&self, new: &'a Self) -> Option<&'a Loss> {
-        self.spec.loss.as_ref().filter(|loss| loss.ends.is_none())?;
-        new.spec.loss.as_ref().filter(|loss| loss.ends.is_some())
+    /// The losses whose stream ends the change from this placement to `new` agrees on, if it is such a change.
+    pub(super) fn losses_agreed_by<'a>(&self, new: &'a Self) -> impl Iterator<Item = &'a Loss> + use<'a> {
+        let is_sealed = self.sealed_sites().next().is_some();
+        new.spec.losses().filter(move |loss| is_sealed && loss.ends.is_some())
     }
 }

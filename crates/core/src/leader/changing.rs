@@ -12,67 +12,25 @@ use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use tidemark_base::{Fragment, Moment, OwnerId, Plan, SiteId, Span, Stage, TableId, Tick};
-use tidemark_wire::change::{Adoption, Change, FillChunk, InheritedFeeds, PlacementReport, Step, SwitchVote};
+use tidemark_base::{Fragment, Moment, OwnerId, Position, SiteId, Span, Stage, TableId};
+use tidemark_wire::change::{Adoption, Change, FillChunk, InheritedFeeds, PlacementReport, Step};
 use tidemark_wire::event::Event;
 use tidemark_wire::schema::SchemaEvent;
 use tidemark_wire::stream::ReseedProgress;
 
-use super::control::change::coordinator::{Coordinator, Verdict};
 use super::control::change::fill::Fills;
 use super::control::change::readiness::Readiness;
-use super::{Host, Leader};
+use super::{Host, Leader, Wish};
+use crate::context::Context;
 use crate::replica::Replica;
 use crate::{DiskError, PlacementStatus, Store};
 
 impl Leader {
-    pub fn begin_change(&mut self, plan: &Plan) {
-        match self.site_lost_at_switch(plan) {
-            Some(_) => self.awaited_removal = Some(Box::new(plan.clone())),
-            None => self.begin_now(plan, None),
+    pub fn begin_change(&mut self, now: Moment, wish: Wish) {
+        match self.recognition.advice().filter(|_| self.recognition.is_waiting()) {
+            Some(advice) => self.driver.refused = Some((wish.number(), advice)),
+            None => self.driver.ask(now, wish),
         }
-    }
-
-    /// The site that `plan` removes as lost, if this one has made or proposed the switch, and so must first hear from the others.
-    fn site_lost_at_switch(&self, plan: &Plan) -> Option<SiteId> {
-        let lost = plan.placement.spec().loss.as_ref()?.site;
-        let is_at_switch =
-            self.context.step().is_some_and(|it| it.stage == Stage::Switch || it.vote == SwitchVote::Proposed);
-        (is_at_switch && self.context.placement().has_site(lost)).then_some(lost)
-    }
-
-    fn begin_removal_if_due(&mut self, host: &Host) {
-        let Some(plan) = self.awaited_removal.take() else { return };
-        let Some((lost, step)) = self.site_lost_at_switch(&plan).zip(self.context.step()) else {
-            return self.begin_now(&plan, None);
-        };
-        let site = self.context.site;
-        self.coordinator.hear(site, self.readiness.report(host.now, site, host.replica, &self.sender, &self.contacts));
-        let agreed = match step.stage {
-            Stage::Switch => self.coordinator.switched_without(lost, step, host, &mut self.contacts),
-            _ => self.coordinator.is_deferred_without(lost, step, &host.replica.context).then_some(Tick(0)),
-        };
-        match agreed {
-            Some(after) => self.begin_now(&plan, Some(after)),
-            None => self.awaited_removal = Some(plan),
-        }
-    }
-
-    fn begin_now(&mut self, plan: &Plan, agreed: Option<Tick>) {
-        let begun = match self.recognition.advice().filter(|_| self.recognition.is_waiting()) {
-            Some(advice) => Err(advice),
-            None => self.adopter.begin(&self.context, plan, agreed),
-        };
-        self.refused_change = begun.err().map(|reason| (plan.placement.spec().number, reason));
-    }
-
-    pub fn handle_change(&mut self, from: SiteId, step: Step, change: Arc<Change>) {
-        // A removal may have undone its joining without it, although it had switched.
-        let is_undone = change.old.placement.sites.iter().all(|(site, _)| site != self.context.name(self.context.site));
-        let is_joining = self.context.placement().is_joining(self.context.site)
-            && (self.context.stage() < Stage::Switch || is_undone);
-        let is_new_site = is_joining || self.recognition.is_waiting() && self.context.step().is_none();
-        self.adopter.hear_change(&self.context, from, step, change, is_new_site);
     }
 
     pub fn handle_fill(&mut self, host: &Host, source: SiteId, chunk: FillChunk) {
@@ -110,17 +68,7 @@ impl Leader {
     }
 
     pub(super) fn hear_placement(&mut self, host: &Host, from: SiteId, report: &PlacementReport) {
-        if self.context.step().is_none() {
-            return;
-        }
-        match report.step {
-            Some(step) if report.wants_deferral && step.vote == SwitchVote::Proposed => {
-                self.adopter.defer(&self.context, from, step)
-            }
-            Some(step) => self.adopter.hear_step(&self.context, from, step),
-            None => {}
-        }
-        self.coordinator.hear(from, report.clone());
+        self.driver.hear(from, report.clone());
         self.readiness.hear(from, report, host.replica);
         self.fills.hear(self.term, from, report, host.replica);
     }
@@ -136,16 +84,16 @@ impl Leader {
 
     /// The first move, if a step is due.
     pub(super) fn adopt_if_due(&mut self, host: &Host) -> Result<(), DiskError> {
-        let due = match self.unheard_writer(host.now) {
-            Some(_) => None,
-            None => self.adopter.take_due(&self.context, &self.pending.frontier, &host.replica.state),
+        let next = self.next_step().cloned();
+        self.clocks.early.upstream.is_removing =
+            next.as_ref().is_some_and(|(step, change)| step.serial == 0 && change.new.placement.loss.is_some());
+        let Some((step, change)) = next.filter(|(step, change)| self.may_take(host, *step, change)) else {
+            return Ok(());
         };
-        self.clocks.early.upstream.is_removing = self.adopter.has_loss_waiting();
-        let Some((step, change)) = due else { return Ok(()) };
+        let change = Some(change).filter(|_| self.context.step().is_none_or(|own| own.change != step.change));
         tracing::info!(
             change = step.change.number,
             stage = step.stage.as_str(),
-            vote = ?step.vote,
             "adopting a step of a change of placement"
         );
         let next = self.context.at_step(step, change.clone());
@@ -169,52 +117,65 @@ impl Leader {
         Ok(())
     }
 
+    /// The step of the control log that this site has yet to take.
+    fn next_step(&self) -> Option<&(Step, Arc<Change>)> {
+        let Context { site, .. } = *self.context;
+        self.pending.frontier.changes.course.next_for(self.context.placement(), site, self.context.step())
+    }
+
+    fn may_take(&self, host: &Host, step: Step, change: &Change) -> bool {
+        let (pending, name) = (&self.pending.frontier, self.context.name(self.context.site));
+        let is_joining = change.old.placement.sites.iter().all(|(site, _)| site != name);
+        // A joining site's clock may not have started, and the site has no say in any row before the fence.
+        // `Fill` has the tick of the step before it. If that is a fence which is given up, the tick guards nothing.
+        let needs_no_tick = is_joining && step.stage < Stage::Fence || step.stage == Stage::Fill;
+        let is_past = needs_no_tick || pending.own.marks.late >= step.after;
+        #[cfg(debug_assertions)]
+        let is_past = is_past || step.stage == Stage::Settled && crate::Mistake::SettleAtOnce.is_planted();
+        #[cfg(debug_assertions)]
+        let is_past =
+            is_past && !crate::holding_back::is_held_back(self.context.site, (step.change.number, step.stage));
+        // A large update from before the change would put its rows back after they had been cleared.
+        let may_clear = || host.replica.state.installs.oldest() > Position::end_of(step.after);
+        // Those who hold prepared rows under the next placement have not been told of them.
+        is_past
+            && pending.changes.prepared.is_none()
+            && (step.stage != Stage::Clear || may_clear())
+            && self.unheard_writer(host.now).is_none()
+    }
+
     /// A site whose silence keeps this one from settling now.
     fn unheard_writer(&self, now: Moment) -> Option<SiteId> {
-        let mut writers = self.readiness.writers_of_dropped().filter(|_| self.adopter.is_about_to_settle());
+        let is_about_to_settle =
+            self.next_step().is_some_and(|(step, _)| step.stage == Stage::Settled && step.serial > 0);
+        let mut writers = self.readiness.writers_of_dropped().filter(|_| is_about_to_settle);
         writers.find(|&writer| self.contacts.heard(now).all(|site| site != writer))
     }
 
-    /// What the coordinator does at each heartbeat, and what the others do in case it is lost.
-    pub(super) fn coordinate(&mut self, host: &mut Host) {
-        self.begin_removal_if_due(host);
+    /// Works out what this site should propose about the placement.
+    pub(super) fn drive(&mut self, host: &mut Host) {
         let watched = self.readiness.droppers().chain(self.readiness.writers_of_dropped());
         watched.for_each(|site| self.contacts.need(host.now, site));
-        let (replica, site) = (host.replica, self.context.site);
-        if self.is_adopting {
+        if self.recognition.is_waiting() {
             return;
         }
-        let Some(step) = Coordinator::own_step(&replica.context, replica.state.placing.has_ended) else {
-            let fence = replica.context.step().filter(|step| step.stage == Stage::Fence);
-            return match fence.and_then(|step| self.coordinator.stand_in(step, host, &mut self.contacts)) {
-                Some(next) if next.vote == SwitchVote::Refused => self.adopter.refuse(&self.context, next),
-                Some(next) => self.adopter.issue(&self.context, next),
-                None => {}
-            };
-        };
-        if self.adopter.is_waiting() {
-            return;
-        }
-        self.coordinator.hear(site, self.readiness.report(host.now, site, replica, &self.sender, &self.contacts));
-        match self.coordinator.poll(step, host, &mut self.contacts) {
-            Some(Verdict::Issue(next)) => self.adopter.issue(&self.context, next),
-            Some(Verdict::End) => self.pending.record(Event::EndChange),
-            None => {}
+        let site = self.context.site;
+        self.driver.hear(site, self.readiness.report(host.now, site, host.replica, &self.sender, &self.contacts));
+        self.driver.poll(host, &mut self.contacts);
+        if self.driver.motion(&self.pending.frontier.changes.course).is_some() && host.can_propose {
+            self.wake_at = host.now;
         }
     }
 
     pub(super) fn describe_change(&self, now: Moment, replica: &Replica, status: &mut PlacementStatus) {
-        status.refused.clone_from(&self.refused_change);
+        status.refused.clone_from(&self.driver.refused);
         let (Some(change), context) = (&mut status.change, &replica.context) else { return };
         change.waiting_for = self.readiness.describe(replica, &self.sender);
         change.waiting_for.extend(match self.unheard_writer(now) {
             Some(writer) => Some(format!("word from {}, before a copy of its rows is dropped", context.name(writer))),
-            None => self.adopter.is_waiting().then(|| "its clock to pass the other sites' clocks".to_owned()),
+            None => self.next_step().is_some().then(|| "its clock to pass the other sites' clocks".to_owned()),
         });
-        if let Some(step) = Coordinator::own_step(context, replica.state.placing.has_ended) {
-            let awaited = self.coordinator.awaited(context, step);
-            change.sites_awaited = awaited.map(|site| context.name(site).to_owned()).collect();
-        }
+        change.sites_awaited = self.driver.awaited(context).map(|site| context.name(site).to_owned()).collect();
     }
 }
 

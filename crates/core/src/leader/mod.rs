@@ -26,11 +26,11 @@ use std::time::Duration;
 
 use tidemark_base::{Lane, Moment, NodeId, Position, SiteId, Tick};
 use tidemark_consensus::Incarnation;
-use tidemark_wire::change::{PlacementReport, Step};
+use tidemark_wire::change::Step;
 use tidemark_wire::event::{Event, GarbageCollection};
 use tidemark_wire::message::{Body, GatewayMessage, Origin, Ping};
 use tidemark_wire::promises::Sites;
-use tidemark_wire::schema::{ChangeNumber, SchemaMessage};
+use tidemark_wire::schema::{ChangeNumber, Content, SchemaMessage};
 use tidemark_wire::stream::{Notice, Record, StreamId};
 use tidemark_wire::traffic::{LaneChoice, LateTables, Traffic};
 
@@ -40,8 +40,8 @@ use self::commit::pacing::Installer;
 use self::commit::scheduler::Scheduler;
 use self::contacts::Contacts;
 pub(crate) use self::contacts::Touch;
-use self::control::change::adopter::Adopter;
-use self::control::change::coordinator::Coordinator;
+use self::control::change::driver::Driver;
+pub(crate) use self::control::change::driver::Wish;
 use self::control::change::fill::Fills;
 use self::control::change::readiness::Readiness;
 use self::control::schema::SchemaAgreement;
@@ -76,15 +76,10 @@ pub(crate) struct Leader {
     decider: Decider,
     lateness: Lateness,
     outages: Outages,
-    adopter: Adopter,
     is_adopting: bool,
     readiness: Readiness,
-    coordinator: Coordinator,
+    driver: Driver,
     fills: Fills,
-    /// The number of the last change of placement that it could not begin, and why.
-    refused_change: Option<(u32, String)>,
-    /// The removal of a site that was lost at the switch, until all the others are known to have switched.
-    awaited_removal: Option<Box<tidemark_base::Plan>>,
     /// By member: the run that this leader has proposed to admit, and the entry once it is committed.
     admissions: BTreeMap<u8, (Incarnation, Option<EntryId>)>,
     deduplicator: Deduplicator,
@@ -126,13 +121,10 @@ impl Leader {
             decider: Decider::new(context.clone()),
             lateness: Lateness::default(),
             outages: Outages::default(),
-            adopter: Adopter::default(),
             is_adopting: false,
             readiness: Readiness::new(&context),
-            coordinator: Coordinator::default(),
+            driver: Driver::default(),
             fills: Fills::default(),
-            refused_change: None,
-            awaited_removal: None,
             context,
             installer: Installer::default(),
             admissions: BTreeMap::new(),
@@ -262,10 +254,11 @@ impl Leader {
         Ok(())
     }
 
-    /// A site that may have lost its data may have lost its votes too, so it casts none.
+    /// A site that may have lost its data may have lost its votes too, so it casts none. A new site learns from the log that it joins.
     pub fn handle_schema_message(&mut self, host: &Host, from: NodeId, message: SchemaMessage) {
         let is_known = self.context.placement().has_site(from.site);
-        if is_known && !self.recognition.is_waiting() && !host.is_disk_full && !self.has_full_entry() {
+        let may_hear = !self.recognition.is_waiting() || matches!(message.content, Content::Decided(_));
+        if is_known && may_hear && !host.is_disk_full && !self.has_full_entry() {
             self.schema.handle(host.now, from, message, &mut self.pending);
         }
     }
@@ -418,7 +411,9 @@ impl Leader {
         if is_beat {
             self.beat_at = host.now + self.context.tuning.timeouts.heartbeat;
             self.contacts.need_those_with_business(host.now, &host.replica.state);
-            self.coordinate(host);
+        }
+        if is_beat || self.driver.has_news {
+            self.drive(host);
         }
         if self.schema.publish(host, &self.contacts, &self.pending)? && host.can_propose && !self.is_adopting {
             self.wake_at = host.now;
@@ -431,10 +426,7 @@ impl Leader {
         // Under load that is more recent than what the members' heartbeats show.
         host.majority_at = host.majority_at.max(self.pending.backed_at);
         let (now, replica) = (host.now, host.replica);
-        let report = |contacts: &Contacts, site| PlacementReport {
-            wants_deferral: self.awaited_removal.is_some(),
-            ..self.readiness.report(now, site, replica, &self.sender, contacts)
-        };
+        let report = |contacts: &Contacts, site| self.readiness.report(now, site, replica, &self.sender, contacts);
         self.contacts.ping(host, &self.pending.frontier, self.clocks.tides.timetable.news(), report, is_beat);
         self.wake_at =
             self.wake_at.min(self.fills.poll(host, &self.contacts, &self.sender, self.scheduler.has_work())?);
@@ -505,7 +497,8 @@ impl Leader {
     }
 
     fn agree_on_schema(&mut self, host: &mut Host) {
-        self.schema.poll(host, self.scheduler.schema_demand(), &self.sender, &mut self.contacts, &mut self.pending);
+        let wishes = (self.scheduler.schema_demand(), self.driver.motion(&self.pending.frontier.changes.course));
+        self.schema.poll(host, wishes, &self.sender, &mut self.contacts, &mut self.pending);
     }
 
     /// Reports this site's traffic to the site that chooses lanes, and there, looks at the choice.

@@ -200,7 +200,12 @@ impl Pending {
 
     /// Takes in the rows of a lost site's changes of the schema that its stream never brought, as if it had.
     pub fn complete_changes_of_lost_site(&mut self) {
-        let Some(writer) = self.context.placement().sealed_site() else { return };
+        for writer in Vec::from_iter(self.context.placement().sealed_sites()) {
+            self.complete_changes_of(writer);
+        }
+    }
+
+    fn complete_changes_of(&mut self, writer: tidemark_base::SiteId) {
         let inbox = self.frontier.inbox(writer);
         let (stream_id, through) = (inbox.stream_id.unwrap_or(StreamId(0)), inbox.received);
         for mut rows in Arc::unwrap_or_clone(inbox.rows_due.clone()) {

@@ -55,9 +55,6 @@ impl Node {
             Body::Traffic(traffic) => {
                 self.with_leader(now, |leader, host| leader.handle_traffic(host.now, from.site, traffic));
             }
-            Body::Change(step, change) => {
-                self.leader.iter_mut().for_each(|leader| leader.handle_change(from.site, step, change.clone()));
-            }
             Body::Fill(chunk) => drop(self.with_leader(now, |leader, host| leader.handle_fill(host, from.site, chunk))),
             Body::Schema(message) => {
                 self.with_leader(now, |leader, host| leader.handle_schema_message(host, from, message));

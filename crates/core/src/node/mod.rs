@@ -25,7 +25,7 @@ use crate::compare::Comparison;
 use crate::context::Context;
 use crate::detours::Detours;
 use crate::gateway::{Gateway, Reach, refuse};
-use crate::leader::Leader;
+use crate::leader::{Leader, Wish};
 use crate::link_survey::LinkSurvey;
 use crate::network_time::NetworkTime;
 use crate::read::Sight;
@@ -124,7 +124,12 @@ impl Node {
             Input::Disconnected(_) => {}
             Input::ChooseLanes(late) => drop(self.with_leader(now, |leader, host| leader.choose_lanes(host, late))),
             Input::Suspend(peer) => drop(self.with_leader(now, |leader, host| leader.suspend(host, peer))),
-            Input::ChangePlan(plan) => self.leader.iter_mut().for_each(|leader| leader.begin_change(&plan)),
+            Input::ChangePlan(plan) => {
+                self.leader.iter_mut().for_each(|it| it.begin_change(now, Wish::Plan(plan.clone())))
+            }
+            Input::Retire(request) => {
+                self.leader.iter_mut().for_each(|it| it.begin_change(now, Wish::Retirement(request.clone())))
+            }
             Input::Submit { ticket, .. } if self.consensus.is_disk_full => {
                 self.outbox.push(refuse(ticket, Refusal::DiskFull))
             }

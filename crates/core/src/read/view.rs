@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
-use tidemark_base::{CopyState, Fragment, Keys, Moment, Plan, Position, SiteId, Stage, Tick, Workload};
+use tidemark_base::{CopyState, Fragment, Keys, Moment, Plan, Position, SiteId, Tick, Workload};
 
 use super::{Pin, Readers, RowClaim, WantedRows};
 use crate::context::Context;
@@ -55,14 +55,6 @@ impl View {
     /// The schema is copied on write, and a weak reference keeps its address from being used again.
     pub fn has_schema_version(&self, version: &SchemaVersion) -> bool {
         std::ptr::addr_eq(version.0.as_ptr(), Arc::as_ptr(&self.frontier.schema))
-    }
-
-    /// Whether a site has joined or left since the last change of the schema, which names the sites that decide the next.
-    pub fn has_outdated_voters(&self) -> bool {
-        let placement = self.context.placement();
-        let due: BTreeSet<_> = placement.sites().filter(|&site| !placement.is_retired(site)).collect();
-        self.context.stage() == Stage::Settled
-            && due != self.frontier.changes.named_voters(placement).into_iter().collect()
     }
 
     pub fn plan(&self) -> &Arc<Plan> {

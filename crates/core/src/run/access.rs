@@ -153,7 +153,7 @@ impl Access for Run<'_> {
         };
         let is_held = self.view.context.holding(fragment).is_some();
         let is_member = placement.writers(fragment.owner).contains(&self.site());
-        let is_away = |&&site: &&SiteId| self.away.contains(&site) || placement.sealed_site() == Some(site);
+        let is_away = |&&site: &&SiteId| self.away.contains(&site) || placement.is_sealed_site(site);
         let away = placement.authors(fragment.owner).iter().filter(is_away).filter(|&&site| site != self.site());
         (is_readable && is_held && is_member).then(|| away.map(|&site| self.frontier.stream_end(site).record).sum())
     }

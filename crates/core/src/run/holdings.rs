@@ -49,7 +49,9 @@ impl<'a> Run<'a> {
             return false;
         }
         if context.stage() < Stage::Clear || !placement.is_new_copy(context.site, fragment) {
-            let Some(end) = placement.sealed_site().map(|lost| self.frontier.stream_end(lost)) else { return false };
+            let Some(end) = placement.loss_of_rows(fragment).map(|loss| self.frontier.stream_end(loss.site)) else {
+                return false;
+            };
             return placement.held_before_loss(context.site, fragment)
                 || placement.is_leftover(context.site, fragment) && !end.has_settled
                 || end.is_filled && placement.writers(fragment.owner) == [context.site];
@@ -62,7 +64,8 @@ impl<'a> Run<'a> {
     pub(super) fn has_kept(&self, fragment: Fragment) -> bool {
         let has_settled = |loss: &Loss| self.frontier.stream_end(loss.site).has_settled;
         let placement = self.placement();
-        placement.keeps_when_idle(self.site(), fragment) && !placement.spec().loss.iter().any(has_settled)
+        let is_about = |loss: &&Loss| loss.leftovers.keys().any(|key| key.1 == fragment.owner);
+        placement.keeps_when_idle(self.site(), fragment) && !placement.spec().losses().filter(is_about).any(has_settled)
     }
 
     pub(super) fn is_idle(&self) -> bool {

@@ -10,8 +10,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use minicbor::{Decode, Encode};
 use tidemark_base::{
-    Fragment, Holding, Keys, Lane, Operation, OwnerId, Placement, Position, Rank, SiteId, Span, Stage, TableId, Tick,
-    adapter,
+    Fragment, Holding, Keys, Lane, Loss, Operation, OwnerId, Placement, Position, Rank, SiteId, Span, Stage, TableId,
+    Tick, adapter,
 };
 use tidemark_wire::change::Step;
 use tidemark_wire::event::Event;
@@ -361,7 +361,7 @@ impl Frontier {
         let is_gone = |fragment| is_purged(next, step.stage, site, fragment);
         self.forget_fragments(is_gone);
         self.forget_late_terms(is_gone);
-        self.keep_inheritance(next);
+        next.spec().losses().for_each(|loss| self.keep_inheritance(next, loss));
         self.suspended.retain(|peer| next.has_site(*peer));
         self.is_changing = step.stage != Stage::Settled;
         Arc::make_mut(&mut self.new_copies).adopt(next, step, site);
@@ -385,11 +385,11 @@ impl Frontier {
     }
 
     /// If `next` removes a site that was handing over to this one, what that site has sent may be the only copy of its rows.
-    fn keep_inheritance(&mut self, next: &Placement) {
+    fn keep_inheritance(&mut self, next: &Placement, loss: &Loss) {
         let is_written_here = |owner| next.writers(owner) == [self.site];
-        let Some(loss) = next.spec().loss.as_ref().filter(|loss| is_written_here(next.owner_of(loss.site))) else {
+        if !is_written_here(next.owner_of(loss.site)) {
             return;
-        };
+        }
         let Some(inheritance) = self.new_copies.inheritance(loss.site, self.inbox(loss.site)) else { return };
         let filled =
             loss.holders.iter().filter(|(key, holders)| is_written_here(key.1) && !holders.contains(&self.site));
@@ -638,7 +638,7 @@ mod tests {
         let next = Placement::between(&old, &old.followed_by(with(&["berths", "slots"])), Stage::Clear);
         let [site, writer] = Vec::from_iter(old.sites())[..] else { unreachable!() };
         let change = tidemark_wire::change::ChangeId { number: 1, coordinator: writer };
-        let step = Step { change, serial: 1, stage: Stage::Clear, after: Tick(0), vote: Default::default() };
+        let step = Step { change, serial: 1, stage: Stage::Clear, after: Tick(0) };
         for (table, is_kept) in [("berths", true), ("slots", false)] {
             let table = TableId { layout: next.layout(table), serial: 1 };
             let spans = [Fragment { table, owner: old.owner_of(writer) }.span()].into();

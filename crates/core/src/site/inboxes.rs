@@ -190,7 +190,7 @@ impl Inboxes {
     /// Closes those of the sites that have been removed, and forgets those of the sites whose joining has been undone.
     pub(super) fn adopt(&mut self, next: &Placement, stage: Stage, site: SiteId) {
         for (_, inbox) in self.used.iter_mut().filter(|(writer, _)| next.has_site(**writer)) {
-            (inbox.has_settled, inbox.newest_packet) = (stage == Stage::Settled, None);
+            (inbox.has_settled, inbox.newest_packet) = (stage != Stage::Switch, None);
             // No writer can have settled yet.
             if stage == Stage::Switch {
                 inbox.received_of_dropped = inbox.received;
@@ -234,7 +234,7 @@ fn is_due(placement: &Placement, writer: SiteId, site: SiteId, fragment: Fragmen
         true => placement.receives(site, fragment),
         false => {
             let has_copy = placement.held_before_loss(site, fragment) || placement.is_leftover(site, fragment);
-            placement.sealed_site() == Some(writer) && (is_inherited || has_copy)
+            placement.is_sealed_site(writer) && (is_inherited || has_copy)
         }
     }
 }

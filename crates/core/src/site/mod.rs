@@ -3,6 +3,7 @@
 //! Applying an entry is deterministic and reads no disk, and its writes can be made twice without harm. So the state
 //! is saved in the store only now and then, usually when the site is tidied, and a restart replays the log from there.
 
+mod course;
 mod feed;
 mod feed_reader;
 mod frontier;
@@ -28,6 +29,7 @@ use tidemark_wire::event::{Event, GarbageCollection};
 use tidemark_wire::schema::SchemaEvent;
 use tidemark_wire::stream::{Item, Notice, Record};
 
+pub(crate) use self::course::Course;
 use self::feed::Feed;
 pub(crate) use self::feed::{Strand, has_feed, next_table_with_feed, read_pages_backward};
 pub(crate) use self::feed_reader::{Charge, FeedRequest, UnstoredChanges, find_feed_end, read_feed};
@@ -130,7 +132,6 @@ impl SiteState {
                 Event::ReleaseCopy(fragment) => drop(self.history.kept_copies.remove(&fragment)),
                 Event::BeginWith(first) => batch.records.push(Placing::begin_with(&first)),
                 Event::Lead(tenure) => self.outbox.begin_tenure(tenure),
-                Event::EndChange => self.placing.has_ended = true,
                 Event::Schema(SchemaEvent::Adopt(decided)) => batch.records.push(schema::record_of(&decided)),
                 Event::Found(_) => is_founded_now = true,
                 Event::CollectGarbage(limits) => collection = Some(limits),
@@ -180,13 +181,14 @@ impl SiteState {
             let end = self.frontier.stream_end(loss.site);
             old.has_site(loss.site) && !loss.holders.is_empty() && !(end.is_filled && end.is_clean)
         };
-        let loss = next.spec().loss.as_ref().filter(|loss| lacks_rows_of(loss));
+        let losses = Vec::from_iter(next.spec().losses().filter(|loss| lacks_rows_of(loss)));
         let is_void_id = |fragment: Fragment| {
+            let is_void_by = |loss: &&Loss| {
+                loss.holders.contains_key(&(LayoutId::PRIVATE, fragment.owner))
+                    && loss.leftovers.get(&(LayoutId::REQUESTS, fragment.owner)).is_none_or(|it| !it.contains(&site))
+            };
             fragment == Fragment::requests(fragment.owner)
-                && loss.is_some_and(|loss| loss.holders.contains_key(&(LayoutId::PRIVATE, fragment.owner)))
-                && loss
-                    .and_then(|it| it.leftovers.get(&(LayoutId::REQUESTS, fragment.owner)))
-                    .is_none_or(|it| !it.contains(&site))
+                && losses.iter().any(is_void_by)
                 && fragment.owner != next.owner_of(site)
         };
         let is_gone = |fragment| is_purged(next, stage, site, fragment) || is_void_id(fragment);

@@ -186,7 +186,9 @@ impl NewCopies {
             return;
         }
         let exact_from = self.filled_exact_from(next, step);
-        for copy in next.new_copies(site).filter(|_| step.stage == Stage::Switch) {
+        // The copy that is kept may itself have been filled, by a site that was then lost.
+        let doubted = next.spec().losses().flat_map(|loss| loss.doubted.iter().copied());
+        for copy in next.new_copies(site).chain(doubted).filter(|_| step.stage == Stage::Switch) {
             self.note_exact_from(copy, exact_from);
         }
     }

@@ -24,9 +24,7 @@ pub(crate) struct Placing {
     /// Where the site's stream stood when it adopted the step.
     #[n(1)]
     pub adopted_at: StreamNumber,
-    /// At the change's coordinator: whether every site has adopted its last step.
-    #[n(2)]
-    pub has_ended: bool,
+    // The number 2 is spent.
 }
 
 impl Placing {
@@ -50,9 +48,10 @@ impl Placing {
 
     pub(super) fn adopt(&mut self, adoption: &Adoption, stream_end: StreamNumber, writes: &mut Vec<RecordWrite>) {
         let Adoption { step, change, .. } = adoption;
-        assert!(self.step < Some(*step), "a site never goes back to an earlier step");
+        // A log of format 8 may have the same step twice.
+        assert!(self.step <= Some(*step), "a site never goes back to an earlier step");
         writes.extend(change.iter().map(|it| RecordWrite::Put { key: change_key(step.change), value: encode(&**it) }));
-        *self = Self { step: Some(*step), adopted_at: stream_end, has_ended: false };
+        *self = Self { step: Some(*step), adopted_at: stream_end };
     }
 }
 

@@ -1,4 +1,4 @@
-//! What a site's log has settled about the schema: the changes that it has adopted, its vote on the next, the fences that it
+//! What a site's log has settled about the control log: the changes that it has adopted, its vote on the next, the fences that it
 //! has granted for the next, and its own transaction that is waiting to become the next. `leader/control/schema/mod.rs` explains the protocol.
 //!
 //! The catalog's rows are stored like any others. Each change is also kept whole, as a record, for sites that lack it. Memory
@@ -11,10 +11,12 @@ use std::sync::Arc;
 use bytes::Bytes;
 use minicbor::{Decode, Encode};
 use tidemark_base::{Direction, Keys, Placement, Position, SiteId, Tick};
+use tidemark_wire::change::Decree;
 use tidemark_wire::promises::FenceId;
 use tidemark_wire::schema::{Attested, CatalogFence, ChangeNumber, SchemaChange, SchemaEvent, Vote};
 use tidemark_wire::stream::{Update, Write};
 
+use super::Course;
 use crate::codec::{decode, encode};
 use crate::{DiskError, RecordWrite, Store};
 
@@ -38,7 +40,8 @@ pub(crate) struct SchemaState {
     /// request which comes late cannot bring the fence back.
     #[cbor(n(4), default)]
     fences: BTreeMap<SiteId, (CatalogFence, Tick)>,
-    /// The sites that have lost the right to change the schema, and when. Each is forgotten with the first later change.
+    /// The sites that have lost the right to change the schema, and when. Each is forgotten with the first later change, or
+    /// with the first decree that shows that every site has taken that step.
     #[cbor(n(5), default)]
     demoted: BTreeMap<SiteId, Tick>,
     /// Every adopted change. Their positions rise, but for those that are void.
@@ -49,6 +52,8 @@ pub(crate) struct SchemaState {
     abridged: usize,
     #[cbor(skip)]
     whole_bytes: usize,
+    #[cbor(skip)]
+    pub course: Course,
 }
 
 impl SchemaState {
@@ -83,6 +88,9 @@ impl SchemaState {
             }
             SchemaEvent::Adopt(decided) => {
                 assert!(self.may_be_next(&decided.change), "changes are adopted in order, and none is skipped");
+                if decided.change.decree.as_ref().is_some_and(|decree| self.course.is_forward(decree)) {
+                    self.demoted.clear();
+                }
                 self.append(decided.clone());
                 (self.adopted, self.adopted_by) = (decided.change.number, reached);
                 (self.vote, self.prepared, self.fences) = (Vote::default(), None, BTreeMap::new());
@@ -127,26 +135,13 @@ impl SchemaState {
         self.demoted.contains_key(&site)
     }
 
-    /// What uses up the next number and changes nothing, but for giving the joining sites a vote if `admits_joining`.
-    pub fn void(&self, origin: SiteId, placement: &Placement, admits_joining: bool) -> SchemaChange {
+    /// What uses up the next number, and changes nothing but what `decree` says. A site votes from the switch that adds it until
+    /// the switch at which it hands over, or until its removal.
+    pub fn void(&self, origin: SiteId, placement: &Placement, decree: Option<Decree>) -> SchemaChange {
         let catalog = Update::whole(self.last_position(), Vec::new());
-        let voters = if admits_joining { self.next_voters(placement, true) } else { self.named_voters(placement) };
-        SchemaChange { number: self.adopted.next(), origin, catalog, voters, rows: None }
-    }
-
-    /// The voters for a new change to name. A joining site that has been given a vote keeps it.
-    pub fn next_voters(&self, placement: &Placement, admits_joining: bool) -> Vec<SiteId> {
-        let named = self.named_voters(placement);
-        let has_vote = |site| admits_joining || !placement.is_joining(site) || named.contains(&site);
-        placement.sites().filter(|&site| has_vote(site) && !placement.is_retired(site)).collect()
-    }
-
-    /// Whether a joining site has no vote yet, and enough voters are left to give it one.
-    pub fn owes_vote(&self, placement: &Placement) -> bool {
-        let mut joining = placement.sites().filter(|&site| placement.is_joining(site));
-        let voters = self.voters(placement);
-        joining.any(|site| !voters.contains(&site))
-            && voters.iter().filter(|&&site| placement.has_site(site)).count() > voters.len() / 2
+        let in_force = decree.as_ref().and_then(|decree| self.course.in_force_after(decree));
+        let voters = in_force.map_or_else(|| self.voters(placement), |plan| plan.placement.sites_in_service());
+        SchemaChange { number: self.adopted.next(), origin, catalog, voters, rows: None, decree }
     }
 
     pub fn last(&self) -> Option<&SchemaChange> {
@@ -164,33 +159,13 @@ impl SchemaState {
 
     pub fn may_be_next(&self, change: &SchemaChange) -> bool {
         let (position, last) = (change.position(), self.last_position());
-        change.number == self.adopted.next() && if change.is_void() { position == last } else { position > last }
+        change.number == self.adopted.next()
+            && if change.is_void() { position == last } else { position > last }
+            && change.decree.iter().all(|decree| self.course.may_be_next(decree))
     }
 
     /// The sites of which a majority decides the next change. The last change names them, so all sites agree on them.
-    ///
-    /// One that has been removed since does not count. Other sites may still count it, but every majority of the rest meets
-    /// every majority of all. That would not hold for two, so the next change must come before the next removal.
-    ///
-    /// If the only voter is lost, its heir takes its place once its rows have been gathered. `tidemark retire` gathers them only
-    /// when no survivor hears that site any more, and all have every change that any of them has.
     pub fn voters(&self, placement: &Placement) -> Vec<SiteId> {
-        let named = self.named_voters(placement);
-        #[cfg(debug_assertions)]
-        if crate::Mistake::CountRemovedVoter.is_planted() {
-            return named;
-        }
-        if let [only] = named[..]
-            && placement.is_removed(only)
-            && placement.sealed_site().is_none()
-        {
-            return placement.writers(placement.owner_of(only)).to_vec();
-        }
-        let rest: Vec<_> = named.iter().copied().filter(|&site| !placement.is_removed(site)).collect();
-        if rest.len() + 1 == named.len() && !rest.is_empty() { rest } else { named }
-    }
-
-    pub fn named_voters(&self, placement: &Placement) -> Vec<SiteId> {
         self.last().map_or_else(|| placement.founders(), |last| last.voters.clone())
     }
 
@@ -228,6 +203,9 @@ impl SchemaState {
     }
 
     fn append(&mut self, decided: Attested) {
+        if let Some(decree) = &decided.change.decree {
+            self.course.append(decided.change.origin, decree);
+        }
         let log = Arc::make_mut(&mut self.log);
         while self.whole_bytes > WHOLE_BYTES_MAX || log.len() - self.abridged > WHOLE_CHANGES_MAX {
             let oldest = &mut log[self.abridged];
@@ -236,7 +214,7 @@ impl SchemaState {
             let blank = |write: &Write| Write { key: Bytes::new(), value: Bytes::new(), ..*write };
             let writes = oldest.change.catalog.writes.iter().take(1).map(blank).collect();
             let catalog = Update::whole(oldest.change.position(), writes);
-            let change = SchemaChange { catalog, rows: None, ..SchemaChange::clone(&oldest.change) };
+            let change = SchemaChange { catalog, rows: None, decree: None, ..SchemaChange::clone(&oldest.change) };
             *oldest = Attested { change: Arc::new(change), signature: None };
         }
         self.whole_bytes += weight(&decided);
@@ -254,26 +232,4 @@ pub(super) fn record_of(decided: &Attested) -> RecordWrite {
 
 fn key(number: ChangeNumber) -> Bytes {
     [&b"d"[..], &number.0.to_be_bytes()].concat().into()
-}
-
-#[cfg(test)]
-mod tests {
-    use tidemark_base::{PlacementSpec, StreamEnd};
-
-    use super::*;
-
-    /// As in a cluster that an earlier release has grown from one site, and whose voters were never renewed.
-    #[test]
-    fn the_heir_of_the_only_voter_takes_its_place_once_its_rows_are_gathered() {
-        let with = |names: &[&str]| PlacementSpec {
-            sites: names.iter().map(|&name| (name.into(), 1)).collect(),
-            ..Default::default()
-        };
-        let grown = Placement::new(with(&["A"])).followed_by(with(&["A", "B", "C"]));
-        let sealed = grown.followed_by(grown.after_losing("A", "C", BTreeMap::new()));
-        let ends = sealed.sites().map(|site| (site, StreamEnd::NOTHING)).collect();
-        let gathered = sealed.followed_by(sealed.spec().with_stream_ends(ends));
-        let voters = [&grown, &sealed, &gathered].map(|placement| SchemaState::default().voters(placement));
-        assert_eq!(voters, ["A", "A", "C"].map(|name| Vec::from_iter(grown.site_named(name))));
-    }
 }

@@ -177,7 +177,7 @@ impl Stages {
         let mut ended: Vec<_> = std::mem::take(&mut self.filled).into_values().flatten().collect();
         let reseeded = self.reseeded.iter_mut().map(|(writer, (_, open))| (writer, open));
         for (&writer, open) in self.streamed.iter_mut().chain(reseeded) {
-            let is_removed = next.is_removed(writer) && next.sealed_site() != Some(writer);
+            let is_removed = next.is_removed(writer) && !next.is_sealed_site(writer);
             ended.extend(open.extract_if(.., |_, stage| is_removed || stage.fragments().into_iter().all(&is_gone)));
         }
         ended.into_iter().map(|(_, stage)| StageChange::Discarded(stage)).collect()

@@ -104,6 +104,13 @@ impl AdminClient {
         self.request(Method::POST, "/plan", encoding::encode(plan).to_vec()).await.map(drop)
     }
 
+    /// The same for the next change of a retirement.
+    pub async fn retire(&self, request: &tidemark_base::RetirementRequest) -> anyhow::Result<()> {
+        let (heirs, last) = (&request.retirement.heirs, PlanSpec::of(&request.retirement.last));
+        let body = encoding::encode(&(last, heirs, request.step, request.has_sequel));
+        self.request(Method::POST, "/retire", body.to_vec()).await.map(drop)
+    }
+
     /// Asks a site's leader to go on without the eager peer `site`. Its status shows whether it does.
     pub async fn suspend(&self, site: &str) -> anyhow::Result<()> {
         self.request(Method::POST, "/suspend", serde_json::to_vec(site)?).await.map(drop)
@@ -121,7 +128,7 @@ impl AdminClient {
     async fn request(&self, method: Method, path: &str, body: Vec<u8>) -> anyhow::Result<Bytes> {
         let (token, content_type) = match (&method, path) {
             (&Method::PUT, _) => (&self.fault_token, "application/json"),
-            (&Method::POST, "/plan") => (&self.placement_token, "application/cbor"),
+            (&Method::POST, "/plan" | "/retire") => (&self.placement_token, "application/cbor"),
             (&Method::POST, "/suspend") => (&self.placement_token, "application/json"),
             _ => (&self.token, "application/json"),
         };

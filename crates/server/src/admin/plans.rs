@@ -7,7 +7,7 @@ use axum::extract::State;
 use axum::http::StatusCode;
 use bytes::Bytes;
 use minicbor::{Decode, Encode};
-use tidemark_base::{Access, LayoutId, PlanSpec, encoding};
+use tidemark_base::{Access, Heirs, LayoutId, Plan, PlanSpec, Retirement, RetirementRequest, RetirementStep, encoding};
 use tidemark_core::Input;
 use tokio::sync::oneshot;
 
@@ -46,8 +46,23 @@ pub async fn get(State(admin): State<Arc<Admin>>) -> Result<Vec<u8>, Rejection> 
 
 /// Only a leader acts on it. The caller follows the change in `/status`, which also says if it was refused.
 pub async fn begin_change(State(admin): State<Arc<Admin>>, body: Bytes) -> Result<StatusCode, Rejection> {
+    let plan = checked(&admin, encoding::decode(&body).ok())?;
+    admin.mailbox.post(Event::Input(Input::ChangePlan(Arc::new(plan))));
+    Ok(StatusCode::ACCEPTED)
+}
+
+/// The same for the next change of a retirement.
+pub async fn retire(State(admin): State<Arc<Admin>>, body: Bytes) -> Result<StatusCode, Rejection> {
+    let (last, heirs, step, has_sequel) = encoding::decode::<(PlanSpec, Heirs, RetirementStep, bool)>(&body)
+        .map_err(|_| (StatusCode::BAD_REQUEST, "that is not a retirement\n".to_owned()))?;
+    let retirement = Retirement { heirs, last: checked(&admin, Some(last))? };
+    admin.mailbox.post(Event::Input(Input::Retire(Arc::new(RetirementRequest { retirement, step, has_sequel }))));
+    Ok(StatusCode::ACCEPTED)
+}
+
+fn checked(admin: &Admin, spec: Option<PlanSpec>) -> Result<Plan, Rejection> {
     let refuse = |reason: String| (StatusCode::BAD_REQUEST, format!("{reason}\n"));
-    let spec = encoding::decode(&body).ok().filter(PlanSpec::is_well_formed);
+    let spec = spec.filter(PlanSpec::is_well_formed);
     let plan = spec.ok_or_else(|| refuse("that is not a plan that a node can run by".into()))?.to_plan();
     let nodes: BTreeSet<_> = plan.placement.sites().flat_map(|site| plan.placement.nodes(site)).collect();
     if !nodes.iter().eq(plan.addresses.keys()) {
@@ -56,6 +71,5 @@ pub async fn begin_change(State(admin): State<Arc<Admin>>, body: Bytes) -> Resul
     if !admin.may_leave_loopback {
         check_peers_are_local(&plan).map_err(|error| refuse(error.to_string()))?;
     }
-    admin.mailbox.post(Event::Input(Input::ChangePlan(Arc::new(plan))));
-    Ok(StatusCode::ACCEPTED)
+    Ok(plan)
 }

@@ -67,6 +67,7 @@ impl Admin {
             .route("/check", post(start_check))
             .route("/plan", get(plans::get).post(plans::begin_change))
             .route("/suspend", post(suspend))
+            .route("/retire", post(plans::retire))
             .route("/faults", get(faults).put(set_faults))
             .route_layer(middleware::from_fn_with_state(admin.clone(), authorize))
             .route("/health", get(async || "ok\n"))
@@ -127,7 +128,7 @@ async fn authorize(
         Method::POST if matches!(request.uri().path(), "/check" | "/backup") => {
             ("admin_token", |it| Some(&it.admin_token_sha256))
         }
-        Method::POST if matches!(request.uri().path(), "/plan" | "/suspend") => {
+        Method::POST if matches!(request.uri().path(), "/plan" | "/retire" | "/suspend") => {
             ("placement_token", |it| it.placement_token_sha256.as_ref())
         }
         _ => ("fault_token", |it| it.fault_token_sha256.as_ref()),

@@ -53,7 +53,7 @@ impl Simulation {
         let (loss, departure) = (placement.spec().loss.as_ref(), self.mix.departure.as_ref());
         if let (Some(loss), Some(departure), None) = (loss, departure, it.gathered_at) {
             let leader_of = |site| self.machine(*leaders.iter().find(|it| it.site == site).expect("it survives"));
-            let heir = leader_of(placement.site_named(&departure.retirement.heir).expect("the heir stays"));
+            let heir = leader_of(departure.heir);
             it.gathered_at = heir.process.as_ref().and_then(|process| Some(process.view.as_ref()?.position()));
             for (table, owner) in TABLES.into_iter().flat_map(|table| placement.owners().map(move |it| (table, it))) {
                 // A leftover of a table that is no longer listed goes by the layout that it had.

@@ -160,7 +160,7 @@ impl Simulation {
     /// Has the clients of a site that has been retired go on at its heir.
     fn move_clients(&mut self) {
         let Some(departure) = self.mix.departure.clone() else { return };
-        let heir = self.placement().site_named(&departure.retirement.heir).expect("the heir stays");
+        let heir = departure.heir;
         self.sql().clients.iter_mut().filter(|it| it.site == departure.site).for_each(|it| it.site = heir);
     }
 
@@ -363,7 +363,7 @@ impl Simulation {
         // After the heal, the contest decides what is retried, and needs the same connection for that.
         let (is_healed, hangs_up) = (self.is_healed, hangs_up && !self.is_healed);
         let handed_over = self.mix.departure.as_ref().filter(|departure| !departure.is_lost);
-        let heir = handed_over.and_then(|departure| self.placement().site_named(&departure.retirement.heir));
+        let heir = handed_over.map(|departure| departure.heir);
         let SqlClients { clients, requests, acknowledged, habits, coming_habits, trial_drops, outlasted_drops, .. } =
             self.sql();
         let client = &mut clients[index];

@@ -4,12 +4,14 @@ use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 use std::sync::Arc;
 
+use tidemark_base::RetirementStep;
 use tidemark_base::{Fragment, NodeId, Plan, Position};
+use tidemark_core::hold_back_steps;
 use tidemark_core::{Mismatch, MismatchKind};
-use tidemark_plan::RetirementStep;
 use tidemark_simulator::{Fault, Op, Place, Return, RowChange, Simulation, Terms, Violation};
 
 use crate::cluster::*;
+use crate::retirements::ByHand;
 use crate::retirements::retirement_from;
 
 /// A cluster in which TOP has five berths, and those have reached every copy and every disk.
@@ -234,6 +236,9 @@ fn a_site_that_is_removed_while_its_question_waits_gets_no_digest() -> Script {
     simulation.commit(members(LOW)[0], slots, 0)?;
     simulation.inject(Fault::SlowSite(MIDDLE, millis(80)))?;
     simulation.run_for(millis(1000))?;
+    hold_back_steps(|_, _| true);
+    simulation.change_plan(LOW, &removal);
+    simulation.run_for(millis(1000))?;
     let (has_asked, start) = (Rc::new(Cell::new(false)), format!("start: {:?}", fragment.span().start));
     let asks = has_asked.clone();
     simulation.tap(move |from, to, message| {
@@ -244,7 +249,7 @@ fn a_site_that_is_removed_while_its_question_waits_gets_no_digest() -> Script {
     });
     assert!(simulation.run_until(millis(20_000), |_| has_asked.get())?);
     simulation.run_for(millis(76))?;
-    simulation.change_plan(LOW, &removal);
+    hold_back_steps(|_, _| false);
     let answers = Rc::new(RefCell::new(Vec::new()));
     let seen = answers.clone();
     simulation.tap(move |from, to, message| {

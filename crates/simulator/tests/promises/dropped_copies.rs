@@ -7,17 +7,23 @@ use std::rc::Rc;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use tidemark_base::{Copies, LayoutId, Loss, OwnerId, Placement, PlacementSpec, Plan, SiteId, Stage, StreamEnd};
-use tidemark_core::{Freshness, Outcome};
-use tidemark_plan::RetirementStep;
+use tidemark_base::RetirementStep;
+use tidemark_base::{Loss, Placement, PlacementSpec, Plan, Remains, SiteId, Stage};
+use tidemark_core::{Freshness, Outcome, hold_back_steps};
 use tidemark_simulator::{Fault, Mix, Observation, Op, Place, Simulation, Violation};
 
 use crate::cluster::{LOW, MIDDLE, Script, TOP, Words, everyone_but, keys, members, millis, plan, start_with};
 use crate::lost_changes::has_change;
-use crate::retirements::{hide_pings, lose, lose_top_at_the_switch, mend, retire, retirement_from};
+use crate::retirements::{let_steps_go, lose, lose_top_at_the_switch, mend, retire, retirement_from};
 
-fn settles_first_change(ping: &str) -> bool {
-    ping.contains("ChangeId { number: 1,") && ping.contains("stage: Settled")
+/// No other site takes the last step of the first change.
+fn settle_only_at(coordinator: SiteId) {
+    hold_back_steps(move |site, step| site != coordinator && step == (1, Stage::Settled));
+}
+
+fn end_staging(cluster: &mut Simulation) {
+    cluster.tap(|_, _, _| {});
+    let_steps_go();
 }
 
 /// Returns when MIDDLE and LOW have switched.
@@ -42,7 +48,7 @@ fn switch_moving_copy_with(
     let [old, new] = moving_copy(relays);
     let mut cluster = start_with(Mix::quiet(old))?;
     cluster.commit(members(TOP)[0], cluster.place("berths", "TOP"), 1)?;
-    hide_pings(&mut cluster, |_, shown| settles_first_change(shown));
+    settle_only_at(coordinator);
     cluster.change_plan(coordinator, &new);
     assert!(cluster.run_until(millis(20_000), |it| it.stage_at(LOW) == Some((1, Stage::Switch)))?);
     Ok((cluster, new))
@@ -56,7 +62,7 @@ fn a_dropped_copy_that_has_later_writes_of_a_lost_site_is_kept_rather_than_the_n
         cluster.separate(members(TOP), members(LOW))?;
         cluster.commit(members(TOP)[0], berths, 3)?;
         cluster.run_for(millis(200))?;
-        cluster.tap(|_, _, _| {});
+        end_staging(&mut cluster);
         assert_eq!(lose_top_at_the_switch(&mut cluster, &new, (MIDDLE, heir), berths)?, [1, 2, 3]);
         assert_eq!(keys(&cluster.scan(members(LOW)[0], berths)), [1, 2, 3]);
     }
@@ -75,7 +81,7 @@ fn a_dropped_copy_that_a_lost_site_had_stopped_sending_to_is_not_kept_though_its
         cluster.commit(members(TOP)[0], cluster.place("notes", "TOP"), 1)?;
         cluster.run_for(millis(200))?;
         lose(&mut cluster, TOP)?;
-        cluster.tap(|_, _, _| {});
+        end_staging(&mut cluster);
         assert_eq!(lose_top_at_the_switch(&mut cluster, &new, (MIDDLE, heir), berths)?, [1, 2, 3]);
     }
     Ok(())
@@ -105,7 +111,7 @@ fn a_dropped_copy_is_not_kept_for_rows_that_were_only_passing_through_its_site()
     cluster.write(members(TOP)[0], vec![Op::put(berths, 4), Op::put(cluster.place("notes", "TOP"), 4)])?;
     cluster.run_for(millis(100))?;
     lose(&mut cluster, TOP)?;
-    cluster.tap(|_, _, _| {});
+    end_staging(&mut cluster);
     mend(&mut cluster, MIDDLE, LOW)?;
     let kept = lose_top_at_the_switch(&mut cluster, &new, (MIDDLE, LOW), berths)?;
     assert!(kept.starts_with(&[1, 2, 3]), "{kept:?}");
@@ -122,17 +128,16 @@ fn a_dropped_copy_that_is_erased_just_before_the_removal_does_not_replace_the_ne
     cluster.commit(members(TOP)[0], berths, 3)?;
     cluster.run_for(millis(200))?;
     assert_eq!(cluster.stage_at(MIDDLE), Some((1, Stage::Switch)));
-    let dropping = new.placement.layout("berths");
-    let dropped = [((dropping, new.placement.owner_of(TOP)), vec![MIDDLE])].into();
     let retirement = retirement_from(&new, "TOP", "LOW");
-    let removal = retirement.plan_amid_change(RetirementStep::Seal, &new, BTreeMap::new(), dropped, 0);
+    let removal = retirement.plan_after(RetirementStep::Seal, &new, &remains(&cluster, &new), 0);
+    assert!(!removal.placement.spec().loss.as_ref().unwrap().leftovers.is_empty());
 
-    cluster.tap(|_, _, _| {});
+    end_staging(&mut cluster);
     assert!(cluster.run_until(millis(5000), |it| it.stage_at(MIDDLE) == Some((1, Stage::Settled)))?);
     lose(&mut cluster, TOP)?;
     let removed = Some((cluster.change_plan(LOW, &removal), Stage::Settled));
     assert!(cluster.run_until(millis(5000), |it| [MIDDLE, LOW].map(|site| it.stage_at(site)) == [removed; 2])?);
-    retire(&mut cluster, &retirement, &removal, LOW)?;
+    retire(&mut cluster, &retirement, LOW)?;
     assert_eq!(keys(&cluster.scan(members(LOW)[0], berths)), [1]);
     Ok(())
 }
@@ -159,6 +164,8 @@ fn overtake_packet(changes_leader: bool) -> Script {
     // the delayed one; 5, that one comes.
     let (phase, is_staged) = (Rc::new(Cell::new(0)), Rc::new(Cell::new(false)));
     let (seen_phase, has_come) = (phase.clone(), is_staged.clone());
+    let now = phase.clone();
+    hold_back_steps(move |site, step| step == (1, Stage::Settled) && (site == MIDDLE || site == TOP && now.get() < 3));
     let (mut last_pings, mut delayed) = (BTreeMap::new(), None);
     cluster.tap(move |from, to, message| {
         let (shown, link, phase) = (format!("{message:?}"), (from.site, to.site), seen_phase.get());
@@ -166,10 +173,7 @@ fn overtake_packet(changes_leader: bool) -> Script {
             shown.rsplit_once("through: StreamNumber(").and_then(|(_, it)| it.split_once(')')?.0.parse::<u64>().ok());
         let is_packet = shown.contains("Packet(");
         if shown.contains("Ping(") {
-            match settles_first_change(&shown) && (to.site == MIDDLE || to.site == TOP && phase < 3) {
-                true => message.clone_from(&last_pings[&link]),
-                false => drop(last_pings.insert(link, message.clone())),
-            }
+            last_pings.insert(link, message.clone());
         } else if is_packet && link == (TOP, LOW) && phase >= 2 {
             message.clone_from(&last_pings[&link]);
         } else if is_packet && link == (TOP, MIDDLE) && (1..4).contains(&phase) {
@@ -213,12 +217,8 @@ fn overtake_packet(changes_leader: bool) -> Script {
     let end_at = |site| cluster.status(cluster.leader(site).unwrap()).unwrap().placement.stream_ends["TOP"];
     assert!(end_at(MIDDLE).record > end_at(LOW).record || !changes_leader, "the late packet was not taken");
     assert!(end_at(MIDDLE).record_of_dropped <= end_at(LOW).record, "the copy with the hole counts as the best");
-    // So that no ping lets MIDDLE settle before the removal.
-    cluster.separate(members(MIDDLE), members(LOW))?;
-    cluster.run_for(millis(200))?;
-    cluster.tap(|_, _, _| {});
-    mend(&mut cluster, MIDDLE, LOW)?;
-    retire(&mut cluster, &retirement_from(&new, "TOP", "LOW"), &new, MIDDLE)?;
+    end_staging(&mut cluster);
+    retire(&mut cluster, &retirement_from(&new, "TOP", "LOW"), MIDDLE)?;
     let kept = keys(&cluster.scan(members(LOW)[0], berths));
     assert!(kept.contains(&3), "{kept:?}");
     Ok(())
@@ -241,7 +241,7 @@ fn switch_dropping_groups_copy(coordinator: SiteId) -> Result<(Simulation, Plan,
     let mut cluster = start_with(Mix::quiet(old))?;
     let pool = cluster.place("berths", "POOL");
     cluster.commit(members(LOW)[0], pool, 1)?;
-    hide_pings(&mut cluster, |_, shown| settles_first_change(shown));
+    settle_only_at(coordinator);
     cluster.change_plan(coordinator, &new);
     let have_switched =
         |it: &Simulation| [TOP, MIDDLE, LOW].map(|site| it.stage_at(site)) == [Some((1, Stage::Switch)); 3];
@@ -257,8 +257,8 @@ fn a_groups_dropped_copy_that_has_later_writes_of_a_lost_member_is_kept_with_tho
         cluster.commit(members(TOP)[0], pool, 3)?;
         cluster.run_for(millis(200))?;
         lose(&mut cluster, TOP)?;
-        cluster.tap(|_, _, _| {});
-        retire(&mut cluster, &retirement_from(&new, "TOP", new.placement.site_name(heir)), &new, heir)?;
+        end_staging(&mut cluster);
+        retire(&mut cluster, &retirement_from(&new, "TOP", new.placement.site_name(heir)), heir)?;
         assert_eq!(keys(&cluster.scan(members(LOW)[0], pool)), [1, 3]);
     }
     Ok(())
@@ -273,7 +273,7 @@ fn a_groups_dropped_copy_is_not_kept_if_another_member_had_stopped_sending_to_it
     cluster.commit(members(TOP)[0], pool, 3)?;
     cluster.run_for(millis(200))?;
     lose(&mut cluster, TOP)?;
-    retire(&mut cluster, &retirement_from(&new, "TOP", "LOW"), &new, LOW)?;
+    retire(&mut cluster, &retirement_from(&new, "TOP", "LOW"), LOW)?;
     assert!(keys(&cluster.scan(members(LOW)[0], pool)).contains(&5));
     Ok(())
 }
@@ -303,7 +303,7 @@ fn a_surviving_member_keeps_its_writes_that_had_yet_to_reach_a_groups_dropped_co
         lose(&mut cluster, TOP)?;
         mend(&mut cluster, MIDDLE, LOW)?;
         cluster.run_for(millis(1000))?;
-        let loss = retire(&mut cluster, &retirement_from(&new, "TOP", "LOW"), &new, LOW)?;
+        let loss = retire(&mut cluster, &retirement_from(&new, "TOP", "LOW"), LOW)?;
         outcomes.insert(loss.leftovers.is_empty());
         let kept = keys(&cluster.scan(members(LOW)[0], pool));
         for (key, id) in writes {
@@ -320,7 +320,7 @@ fn a_dropped_copy_that_is_kept_gets_the_rows_of_a_change_of_the_schema_that_outl
     for after_ms in (300..1100).step_by(40) {
         let [old, new] = moving_copy(BTreeMap::new());
         let mut cluster = start_with(Mix::quiet(old))?;
-        hide_pings(&mut cluster, |_, shown| settles_first_change(shown));
+        settle_only_at(LOW);
         cluster.change_plan(LOW, &new);
         assert!(cluster.run_until(millis(20_000), |it| it.stage_at(MIDDLE) == Some((1, Stage::Switch)))?);
         // So the change stays at the switch.
@@ -335,7 +335,7 @@ fn a_dropped_copy_that_is_kept_gets_the_rows_of_a_change_of_the_schema_that_outl
         cluster.run_for(millis(30))?;
         mend(&mut cluster, MIDDLE, LOW)?;
         lose(&mut cluster, TOP)?;
-        let loss = retire(&mut cluster, &retirement_from(&new, "TOP", "LOW"), &new, LOW)?;
+        let loss = retire(&mut cluster, &retirement_from(&new, "TOP", "LOW"), LOW)?;
         let is_made = has_change(&mut cluster, LOW);
         assert_eq!(keys(&cluster.scan(members(LOW)[0], berths)).contains(&5), is_made, "after {after_ms} ms");
         outcomes.insert((is_made, !loss.leftovers.is_empty()));
@@ -344,7 +344,7 @@ fn a_dropped_copy_that_is_kept_gets_the_rows_of_a_change_of_the_schema_that_outl
     Ok(())
 }
 
-/// TOP has switched, and MIDDLE has yet to hear of that. It reads a row that LOW lacks, and then gets every chance to settle.
+/// TOP has switched, and MIDDLE has yet to. It reads a row that LOW lacks, and then gets every chance to settle.
 #[test]
 fn settled_site_drops_write_that_it_has_read() -> Script {
     // Whether TOP gets a new leader, and whether LOW gets the row before TOP is lost.
@@ -352,11 +352,7 @@ fn settled_site_drops_write_that_it_has_read() -> Script {
         let [old, new] = moving_copy(BTreeMap::new());
         let mut cluster = start_with(Mix::quiet(old))?;
         let berths = cluster.place("berths", "TOP");
-        let is_news = |shown: &str| shown.contains("vote: Proposed") || shown.contains("stage: Switch");
-        hide_pings(&mut cluster, move |to, shown| to == MIDDLE && is_news(shown));
-        // So that LOW has a ping for MIDDLE that can stand in for its later ones.
-        let layout = new.placement.layout("notes");
-        cluster.write(members(LOW)[0], vec![Op::CreateOrDrop { name: 1, layout }])?;
+        hold_back_steps(|site, step| (site, step) == (MIDDLE, (1, Stage::Switch)));
         cluster.change_plan(TOP, &new);
         assert!(cluster.run_until(millis(20_000), |it| it.stage_at(TOP) == Some((1, Stage::Switch)))?);
         cluster.run_for(millis(300))?;
@@ -364,7 +360,7 @@ fn settled_site_drops_write_that_it_has_read() -> Script {
         cluster.commit(members(TOP)[0], berths, 3)?;
         cluster.run_for(millis(200))?;
         assert_eq!(keys(&cluster.scan(members(MIDDLE)[0], berths)), [3]);
-        cluster.tap(|_, _, _| {});
+        end_staging(&mut cluster);
         cluster.run_for(millis(5000))?;
         if is_restarted {
             let leader = cluster.leader(TOP).unwrap();
@@ -376,24 +372,34 @@ fn settled_site_drops_write_that_it_has_read() -> Script {
             assert!(cluster.run_until(millis(20_000), |it| it.stage_at(MIDDLE) == Some((1, Stage::Settled)))?);
         }
         lose(&mut cluster, TOP)?;
-        retire(&mut cluster, &retirement_from(&new, "TOP", "LOW"), &new, LOW)?;
+        retire(&mut cluster, &retirement_from(&new, "TOP", "LOW"), LOW)?;
         assert_eq!(keys(&cluster.scan(members(LOW)[0], berths)), [3], "a row that MIDDLE has read is lost");
     }
     Ok(())
 }
 
+fn remains(cluster: &Simulation, in_force: &Plan) -> Remains {
+    let status = |site| cluster.status(cluster.leader(site).unwrap()).unwrap().placement;
+    Remains {
+        survivors: [MIDDLE, LOW].map(|site| (site, status(site).survivor(&in_force.placement))).into(),
+        gathering: None,
+    }
+}
+
 /// What `tidemark retire` would now say of TOP's rows, with LOW as the heir.
 fn preview(cluster: &Simulation, in_force: &Plan) -> Loss {
-    let (mut ends, mut dropped) = (BTreeMap::new(), Copies::new());
     for site in [MIDDLE, LOW] {
-        let status = cluster.status(cluster.leader(site).unwrap()).unwrap().placement;
-        assert!(!status.sites_heard.contains(&"TOP".to_owned()));
-        ends.insert(site, status.stream_ends.get("TOP").copied().unwrap_or(StreamEnd::NOTHING));
-        for (layout, owner) in status.change.into_iter().flat_map(|change| change.dropping) {
-            dropped.entry((LayoutId(layout), OwnerId(owner))).or_default().push(site);
-        }
+        assert!(
+            !cluster.status(cluster.leader(site).unwrap()).unwrap().placement.sites_heard.contains(&"TOP".to_owned())
+        );
     }
-    in_force.placement.after_losing("TOP", "LOW", dropped).with_stream_ends(ends).loss.unwrap()
+    let remains = remains(cluster, in_force);
+    in_force
+        .placement
+        .after_losing(&[("TOP".into(), "LOW".into())].into(), &remains)
+        .with_stream_ends(&remains)
+        .loss
+        .unwrap()
 }
 
 /// The step `settled` is on its way to the only copy of TOP's berths when `retire` names that copy.
@@ -409,18 +415,18 @@ fn preview_names_copy_that_is_then_dropped() -> Script {
         let mut cluster = start_with(Mix::quiet(old))?;
         let berths = cluster.place("berths", "TOP");
         cluster.commit(members(TOP)[0], berths, 1)?;
-        hide_pings(&mut cluster, |_, shown| settles_first_change(shown));
+        settle_only_at(LOW);
         cluster.change_plan(LOW, &new);
         assert!(cluster.run_until(millis(20_000), |it| it.stage_at(LOW) == Some((1, Stage::Settled)))?);
         lose(&mut cluster, TOP)?;
         let key = (new.placement.layout("berths"), new.placement.owner_of(TOP));
         assert_eq!(preview(&cluster, &new).source(key), Some(MIDDLE));
-        cluster.tap(|_, _, _| {});
+        end_staging(&mut cluster);
         if is_restarted {
             cluster.inject(Fault::Crash(cluster.leader(MIDDLE).unwrap()))?;
         }
         cluster.run_for(millis(10_000))?;
-        let kept = retire(&mut cluster, &retirement_from(&new, "TOP", "LOW"), &new, LOW)?.source(key);
+        let kept = retire(&mut cluster, &retirement_from(&new, "TOP", "LOW"), LOW)?.source(key);
         assert_eq!(kept, Some(MIDDLE), "the copy that was shown is gone");
         assert_eq!(keys(&cluster.scan(members(LOW)[0], berths)), [1]);
     }
@@ -449,10 +455,10 @@ fn a_member_does_not_settle_away_a_groups_dropped_copy_that_was_shown() -> Scrip
     lose(&mut cluster, TOP)?;
     let key = (new.placement.layout("berths"), new.placement.owner_named("POOL").unwrap());
     assert_eq!(preview(&cluster, &new).source(key), Some(MIDDLE));
-    cluster.tap(|_, _, _| {});
+    end_staging(&mut cluster);
     cluster.run_for(millis(10_000))?;
     let waits = cluster.status(cluster.leader(LOW).unwrap()).unwrap().placement.change.unwrap().waiting_for;
-    retire(&mut cluster, &retirement_from(&new, "TOP", "LOW"), &new, LOW)?;
+    retire(&mut cluster, &retirement_from(&new, "TOP", "LOW"), LOW)?;
     assert_eq!(keys(&cluster.scan(members(LOW)[0], pool)), [1, 3]);
     assert!(waits.iter().any(|wait| wait.starts_with("word from TOP")), "{waits:?}");
     Ok(())
@@ -464,7 +470,7 @@ fn a_site_that_has_kept_a_dropped_copy_for_a_silent_writer_settles_when_that_is_
     assert!(cluster.run_until(millis(5000), |it| it.stage_at(LOW) == Some((1, Stage::Settled)))?);
     cluster.separate(members(TOP), members(MIDDLE))?;
     cluster.run_for(millis(1000))?;
-    cluster.tap(|_, _, _| {});
+    end_staging(&mut cluster);
     cluster.run_for(millis(5000))?;
     assert_eq!(cluster.stage_at(MIDDLE), Some((1, Stage::Switch)));
     mend(&mut cluster, TOP, MIDDLE)?;
@@ -479,11 +485,11 @@ fn a_site_that_waits_for_a_lost_writer_can_write_and_can_retire_it() -> Script {
         let (mut cluster, new) = switch_moving_copy_with(LOW, BTreeMap::new())?;
         assert!(cluster.run_until(millis(5000), |it| it.stage_at(LOW) == Some((1, Stage::Settled)))?);
         lose(&mut cluster, TOP)?;
-        cluster.tap(|_, _, _| {});
+        end_staging(&mut cluster);
         cluster.run_for(millis(5000))?;
         cluster.commit(members(MIDDLE)[0], cluster.place("berths", "MIDDLE"), 1)?;
         assert_eq!(cluster.stage_at(MIDDLE), Some((1, Stage::Switch)));
-        retire(&mut cluster, &retirement_from(&new, "TOP", name), &new, MIDDLE)?;
+        retire(&mut cluster, &retirement_from(&new, "TOP", name), MIDDLE)?;
         assert!(keys(&cluster.scan(members(heir)[0], cluster.place("berths", "TOP"))).starts_with(&[1]));
     }
     Ok(())
@@ -508,10 +514,10 @@ fn a_write_that_reaches_a_dropped_copy_after_its_switch_is_never_read_there_and_
         if !settles_first {
             lose(&mut cluster, TOP)?;
         }
-        cluster.tap(|_, _, _| {});
+        end_staging(&mut cluster);
         cluster.run_for(millis(5000))?;
         lose(&mut cluster, TOP)?;
-        let loss = retire(&mut cluster, &retirement_from(&new, "TOP", "LOW"), &new, LOW)?;
+        let loss = retire(&mut cluster, &retirement_from(&new, "TOP", "LOW"), LOW)?;
         assert!(!loss.is_whole((new.placement.layout("berths"), new.placement.owner_of(TOP))));
         assert_eq!(keys(&cluster.scan(members(LOW)[0], berths)), if settles_first { &[1][..] } else { &[1, 3] });
     }
@@ -526,8 +532,7 @@ fn a_groups_write_that_only_a_dropped_copy_has_read_is_kept() -> Script {
         let [old, new] = dropping_groups_copy();
         let mut cluster = start_with(Mix::quiet(old))?;
         let pool = cluster.place("berths", "POOL");
-        let is_news = |shown: &str| shown.contains("vote: Proposed") || shown.contains("stage: Switch");
-        hide_pings(&mut cluster, move |to, shown| to == MIDDLE && is_news(shown));
+        hold_back_steps(|site, step| (site, step) == (MIDDLE, (1, Stage::Switch)));
         cluster.commit(members(TOP)[0], pool, 1)?;
         cluster.change_plan(TOP, &new);
         assert!(cluster.run_until(millis(20_000), |it| it.stage_at(TOP) == Some((1, Stage::Switch)))?);
@@ -537,13 +542,13 @@ fn a_groups_write_that_only_a_dropped_copy_has_read_is_kept() -> Script {
         cluster.run_for(millis(200))?;
         assert_eq!(keys(&cluster.scan(members(MIDDLE)[0], pool)), [1, 3]);
         assert_eq!(cluster.stage_at(MIDDLE), Some((1, Stage::Fence)));
-        cluster.tap(|_, _, _| {});
+        end_staging(&mut cluster);
         cluster.run_for(millis(5000))?;
         lose(&mut cluster, lost)?;
         mend(&mut cluster, TOP, LOW)?;
         let heir = if lost == LOW { TOP } else { LOW };
         let [lost, name] = [lost, heir].map(|site| new.placement.site_name(site));
-        retire(&mut cluster, &retirement_from(&new, lost, name), &new, heir)?;
+        retire(&mut cluster, &retirement_from(&new, lost, name), heir)?;
         assert_eq!(keys(&cluster.scan(members(heir)[0], pool)), [1, 3]);
     }
     Ok(())
@@ -563,14 +568,15 @@ fn the_copy_that_is_kept_has_no_hole_however_packets_are_reordered_at_the_switch
         let [settles_at, cut_at, crash_at] = [(); 3].map(|()| random.random_range(1..24));
         let crashed = [TOP, MIDDLE, LOW][random.random_range(0..3)];
         let now = Rc::new(Cell::new(0));
+        let key = now.clone();
+        hold_back_steps(move |site, step| {
+            step == (1, Stage::Settled) && (site == MIDDLE || site == TOP && key.get() < settles_at)
+        });
         let (seen_now, mut last_pings, mut earlier) = (now.clone(), BTreeMap::new(), Vec::new());
         cluster.tap(move |from, to, message| {
             let (shown, link, now) = (format!("{message:?}"), (from.site, to.site), seen_now.get());
             if shown.contains("Ping(") {
-                match settles_first_change(&shown) && (to.site == MIDDLE || to.site == TOP && now < settles_at) {
-                    true => message.clone_from(&last_pings[&link]),
-                    false => drop(last_pings.insert(link, message.clone())),
-                }
+                last_pings.insert(link, message.clone());
             } else if shown.contains("Packet(") && link == (TOP, LOW) && now >= cut_at {
                 message.clone_from(&last_pings[&link]);
             } else if shown.contains("Packet(") && link == (TOP, MIDDLE) && now > 0 && random.random_bool(0.7) {
@@ -595,8 +601,8 @@ fn the_copy_that_is_kept_has_no_hole_however_packets_are_reordered_at_the_switch
         cluster.run_for(millis(500))?;
         let read = keys(&cluster.scan(cluster.leader(LOW).unwrap(), berths));
         lose(&mut cluster, TOP)?;
-        cluster.tap(|_, _, _| {});
-        let loss = retire(&mut cluster, &retirement_from(&new, "TOP", "LOW"), &new, LOW)?;
+        end_staging(&mut cluster);
+        let loss = retire(&mut cluster, &retirement_from(&new, "TOP", "LOW"), LOW)?;
         let kept = keys(&cluster.scan(cluster.leader(LOW).unwrap(), berths));
         assert!(kept.starts_with(&read) && written.starts_with(&kept), "seed {seed}: read {read:?}, kept {kept:?}");
         outcomes.insert(loss.leftovers.is_empty());
@@ -623,7 +629,7 @@ fn changes_that_only_an_undone_copy_had_are_not_counted_when_they_grow_old() -> 
     (2..6).try_for_each(|key| cluster.commit(members(TOP)[0], berths, key).map(drop))?;
     cluster.run_for(millis(5000))?;
     lose(&mut cluster, TOP)?;
-    retire(&mut cluster, &retirement_from(&old, "TOP", "LOW"), &old, LOW)?;
+    retire(&mut cluster, &retirement_from(&old, "TOP", "LOW"), LOW)?;
     cluster.run_for(millis(30_000))?;
     cluster.commit(members(LOW)[0], berths, 9)?;
     cluster.run_for(millis(1000))?;

@@ -3,10 +3,11 @@
 use std::collections::BTreeMap;
 
 use tidemark_base::{Placement, Plan, Stage};
-use tidemark_plan::{Retirement, RetirementStep};
+use tidemark_base::{Retirement, RetirementStep};
 use tidemark_simulator::{Fault, Mix, Observation, Op, Simulation, Violation};
 
 use crate::cluster::{LOW, MIDDLE, Script, TOP, Words, everyone_but, keys, members, millis, plan, start_with};
+use crate::retirements::ByHand;
 use crate::retirements::{lose, retire};
 
 /// TOP has handed over to MIDDLE, and has not been removed. MIDDLE hands over to LOW, and has sent it all its rows.
@@ -20,7 +21,7 @@ fn fill_heir_beside_idle_site() -> Result<(Simulation, Retirement, Plan), Violat
     cluster.change_plan(LOW, &old);
     cluster.run_for(millis(5000))?;
     let last = Placement::new(old.placement.spec().handed_over("MIDDLE", "LOW").without("MIDDLE"));
-    let retirement = Retirement { site: "MIDDLE".into(), heir: "LOW".into(), last: old.with_placement(last, &old) };
+    let retirement = Retirement::of("MIDDLE", "LOW", old.with_placement(last, &old));
     cluster.inject(Fault::SlowSite(TOP, millis(2000)))?;
     cluster.change_plan(LOW, &retirement.plan_for(RetirementStep::HandOver, &old, BTreeMap::new(), 2));
     assert!(cluster.run_until(millis(20_000), |it| it.stage_at(LOW) == Some((2, Stage::Fill)))?);
@@ -30,12 +31,12 @@ fn fill_heir_beside_idle_site() -> Result<(Simulation, Retirement, Plan), Violat
 
 #[test]
 fn an_heir_keeps_the_rows_of_a_port_that_is_lost_beside_an_idle_site() -> Script {
-    let (mut cluster, retirement, old) = fill_heir_beside_idle_site()?;
+    let (mut cluster, retirement, _) = fill_heir_beside_idle_site()?;
     let notes = cluster.place("notes", "MIDDLE");
     lose(&mut cluster, MIDDLE)?;
     cluster.inject(Fault::SlowSite(TOP, millis(0)))?;
     cluster.run_for(millis(3000))?;
-    retire(&mut cluster, &retirement, &old, LOW)?;
+    retire(&mut cluster, &retirement, LOW)?;
     cluster.run_for(millis(1000))?;
     assert_eq!(keys(&cluster.scan(members(LOW)[0], notes)), [1]);
     Ok(())

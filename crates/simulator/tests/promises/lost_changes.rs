@@ -3,11 +3,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use tidemark_base::{Placement, Plan, SiteId, Stage, StreamEnd};
+use tidemark_base::{Retirement, RetirementStep};
 use tidemark_core::{Freshness, Outcome, Refusal};
-use tidemark_plan::{Retirement, RetirementStep};
 use tidemark_simulator::{Fault, Mix, Observation, Op, Place, Simulation};
 
 use crate::cluster::*;
+use crate::retirements::ByHand;
 use crate::retirements::retirement_from;
 
 #[test]
@@ -269,7 +270,7 @@ fn retire_top(cluster: &mut Simulation, first: &Plan) -> Script {
 fn retire_top_with(cluster: &mut Simulation, first: &Plan, while_sealed: impl Fn(&mut Simulation) -> Script) -> Script {
     let rest = Placement::new(first.placement.spec().handed_over("TOP", "MIDDLE").without("TOP"));
     let last = first.with_placement(rest, first);
-    let retirement = Retirement { site: "TOP".into(), heir: "MIDDLE".into(), last };
+    let retirement = Retirement::of("TOP", "MIDDLE", last);
     let sealed = retirement.plan_for(RetirementStep::Seal, first, Default::default(), 1);
     change_to(cluster, &sealed)?;
     while_sealed(cluster)?;

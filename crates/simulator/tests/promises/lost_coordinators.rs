@@ -1,11 +1,11 @@
-//! The coordinator of a change is lost when one survivor has missed its last steps, or even whole changes. Nobody else tells of those.
+//! The coordinator of a change is lost when one survivor has missed its last steps, or even whole changes.
 
 use tidemark_base::{Placement, Plan, SiteId, Stage};
-use tidemark_core::Remains;
+use tidemark_core::hold_back_steps;
 use tidemark_simulator::{Fault, Mix, Simulation};
 
 use crate::cluster::{LOW, MIDDLE, Script, TOP, Words, keys, members, millis, plan};
-use crate::retirements::{lose, retire, retirement_from};
+use crate::retirements::{let_steps_go, lose, retire, retirement_from};
 
 /// What MIDDLE begins once it has settled the change.
 #[derive(Clone, Copy, Debug)]
@@ -48,6 +48,8 @@ fn check(case: Case) -> Script {
     cluster.change_plan(MIDDLE, &new);
     assert!(cluster.run_until(millis(20_000), |it| it.stage_at(MIDDLE) == Some((1, case.missed)))?);
     cluster.inject(Fault::Cut(members(MIDDLE), members(case.deaf)))?;
+    // Nor from the third site, which would pass the log on.
+    hold_back_steps(move |site, step| site == case.deaf && step >= (1, case.missed));
     cluster.run_for(millis(300))?;
     let mut next = new.clone();
     next.settings.leave_behind ^= matches!(case.sequel, Sequel::OtherSettings);
@@ -57,16 +59,14 @@ fn check(case: Case) -> Script {
         assert_eq!(cluster.stage_at(case.deaf), Some((1, Stage::Switch)));
     }
     lose(&mut cluster, MIDDLE)?;
+    let_steps_go();
 
     let in_force = cluster.plan_in_force(TOP);
-    let statuses = [TOP, LOW].map(|site| (site, cluster.status(cluster.roles(site)[0]).expect("it leads")));
-    let leader_of = |site| statuses.iter().find(|it| it.0 == site).map(|it| &it.1);
-    Remains::of("MIDDLE", &in_force.placement, leader_of).expect("every survivor's word counts");
-    retire(&mut cluster, &retirement_from(&in_force, "MIDDLE", "TOP"), &in_force, TOP)?;
+    retire(&mut cluster, &retirement_from(&in_force, "MIDDLE", "TOP"), TOP)?;
     cluster.commit(members(TOP)[0], notes, 2)?;
     cluster.run_for(millis(1000))?;
     assert_eq!(keys(&cluster.scan(members(TOP)[0], notes)), [1, 2]);
-    if in_force.placement.has_site(LOW) {
+    if cluster.plan_in_force(TOP).placement.has_site(LOW) {
         let own = cluster.place("notes", "LOW");
         cluster.commit(members(LOW)[0], own, 1)?;
     }

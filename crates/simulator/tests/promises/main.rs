@@ -1,5 +1,7 @@
 //! One script for each promise, with the real timers, in simulated time. Each ends as a random run does: it is healed,
 //! must get well, and has its whole history judged.
+// Scripts hold steps back and plant mistakes, which only a debug build can.
+#![cfg(debug_assertions)]
 
 mod between_sites;
 mod bugs;
@@ -29,6 +31,7 @@ mod restarts;
 mod retirements;
 mod schema_changes;
 mod settling;
+mod several_losses;
 mod slow_copies;
 mod stalls;
 mod tides;

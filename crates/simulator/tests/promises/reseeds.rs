@@ -4,11 +4,12 @@ use std::cell::Cell;
 use std::rc::Rc;
 
 use tidemark_base::{Placement, PlacementSpec, Plan, SiteId, Stage, encoding};
+use tidemark_base::{Retirement, RetirementStep};
 use tidemark_core::Outcome;
-use tidemark_plan::{Retirement, RetirementStep};
 use tidemark_simulator::{Fault, Mix, Observation, Op, Path, Simulation, Terms, Violation};
 
 use crate::cluster::{LOW, MIDDLE, Script, TOP, Words, everyone_but, keys, members, millis, mix, plan, start_with};
+use crate::retirements::ByHand;
 
 #[test]
 fn a_reseed_ends_although_its_writer_fills_the_stream_many_times_meanwhile() -> Script {
@@ -124,7 +125,7 @@ fn reseed_heir(stage: Stage, cuts: usize, crash: Option<(SiteId, u64)>) -> Scrip
     let (old, mut cluster) = (plan(), start_with(mix)?);
     let notes = cluster.place("notes", "MIDDLE");
     let last = Placement::new(old.placement.spec().handed_over("MIDDLE", "LOW").without("MIDDLE"));
-    let retirement = Retirement { site: "MIDDLE".into(), heir: "LOW".into(), last: old.with_placement(last, &old) };
+    let retirement = Retirement::of("MIDDLE", "LOW", old.with_placement(last, &old));
     let mut written = 0;
     let mut write = |cluster: &mut Simulation| {
         let leader = cluster.leader(MIDDLE).unwrap_or(members(MIDDLE)[0]);

@@ -1,13 +1,10 @@
 //! A site is lost in the middle of a change of placement. Its retirement must end, and keep what the survivors have.
 
-use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
-use std::rc::Rc;
 
-use tidemark_base::{
-    Copies, Fragment, LayoutId, Loss, OwnerId, Placement, PlacementSpec, Plan, SiteId, Stage, StreamEnd,
-};
-use tidemark_plan::{Retirement, RetirementStep};
+use tidemark_base::{Fragment, Loss, Placement, PlacementSpec, Plan, Remains, SiteId, Stage, StreamEnd, Survivor};
+use tidemark_base::{Retirement, RetirementStep};
+use tidemark_core::hold_back_steps;
 use tidemark_simulator::{Fault, Mix, Observation, Op, Place, Return, RowChange, Simulation, Violation};
 
 use crate::cluster::{LOW, MIDDLE, Script, TOP, Words, everyone_but, keys, members, millis, plan, start_with};
@@ -18,7 +15,6 @@ const BEFORE_SETTLED: [Stage; 5] = [Stage::Announce, Stage::Clear, Stage::Fill, 
 struct Handover {
     cluster: Simulation,
     retirement: Retirement,
-    old: Plan,
     new: Plan,
 }
 
@@ -35,12 +31,12 @@ impl Handover {
         let notes = cluster.place("notes", "MIDDLE");
         cluster.commit(members(MIDDLE)[0], notes, 1)?;
         let last = Placement::new(old.placement.spec().handed_over("MIDDLE", "TOP").without("MIDDLE"));
-        let retirement = Retirement { site: "MIDDLE".into(), heir: "TOP".into(), last: old.with_placement(last, &old) };
+        let retirement = Retirement::of("MIDDLE", "TOP", old.with_placement(last, &old));
         let new = retirement.plan_for(RetirementStep::HandOver, &old, BTreeMap::new(), 1);
         // So that the others are ready for each step well before LOW.
         cluster.inject(Fault::SlowSite(LOW, millis(200)))?;
         cluster.change_plan(TOP, &new);
-        Ok(Self { cluster, retirement, old, new })
+        Ok(Self { cluster, retirement, new })
     }
 
     /// Runs until TOP has been at `stage` for a while.
@@ -53,8 +49,7 @@ impl Handover {
     fn lose_and_retire(&mut self) -> Result<Loss, Violation> {
         lose(&mut self.cluster, MIDDLE)?;
         self.cluster.inject(Fault::SlowSite(LOW, millis(0)))?;
-        let has_switched = self.cluster.stage_at(TOP) >= Some((1, Stage::Switch));
-        retire(&mut self.cluster, &self.retirement, if has_switched { &self.new } else { &self.old }, TOP)
+        retire(&mut self.cluster, &self.retirement, TOP)
     }
 
     fn notes_at_heir(&mut self) -> Result<Vec<u8>, Violation> {
@@ -70,31 +65,39 @@ pub fn lose(cluster: &mut Simulation, site: SiteId) -> Script {
     cluster.run_for(millis(3000))
 }
 
-/// As `tidemark retire` does it for a lost site.
-pub fn retire(cluster: &mut Simulation, retirement: &Retirement, from: &Plan, at: SiteId) -> Result<Loss, Violation> {
-    let (mut in_force, mut agreed) = (from.clone(), None);
-    let survivors = || retirement.last.placement.sites();
-    while let Some(step) = retirement.next_step(&in_force, true) {
-        let end_at = |site| {
-            let status = cluster.status(cluster.leader(site).unwrap()).unwrap();
-            (site, status.placement.stream_ends.get(&retirement.site).copied().unwrap_or(StreamEnd::NOTHING))
+/// Asks `at` to remove the lost sites, leaves the gathering to the cluster, and accepts the outcome. Returns the first site's loss.
+pub fn retire(cluster: &mut Simulation, retirement: &Retirement, at: SiteId) -> Result<Loss, Violation> {
+    Ok(retire_all(cluster, retirement, at)?.loss.expect("a site was lost"))
+}
+
+/// The same, and returns the placement in which the rows were gathered.
+pub fn retire_all(cluster: &mut Simulation, retirement: &Retirement, at: SiteId) -> Result<PlacementSpec, Violation> {
+    let mut gathered = PlacementSpec::default();
+    while let Some(step) = retirement.next_step(&cluster.plan_in_force(at), true) {
+        gathered = cluster.plan_in_force(at).placement.spec().clone();
+        let number = cluster.retire(at, retirement, step, true);
+        let standing = |it: &Simulation| it.status(it.leader(at)?).map(|it| it.placement);
+        let is_over = |it: &Simulation| {
+            standing(it).and_then(|it| it.change).is_some_and(|it| it.number >= number && it.has_ended)
         };
-        let mut dropped = Copies::new();
-        for site in survivors() {
-            let change = cluster.status(cluster.leader(site).unwrap()).unwrap().placement.change;
-            for (layout, owner) in change.into_iter().flat_map(|change| change.dropping) {
-                dropped.entry((LayoutId(layout), OwnerId(owner))).or_default().push(site);
-            }
-        }
-        in_force = retirement.plan_amid_change(step, &in_force, survivors().map(end_at).collect(), dropped, 0);
-        agreed = in_force.placement.spec().loss.clone().or(agreed);
-        let number = cluster.change_plan(at, &in_force);
-        let is_over = |it: &Simulation| survivors().all(|site| it.stage_at(site) == Some((number, Stage::Settled)));
-        let has_ended = cluster.run_until(millis(30_000), is_over)?;
-        assert!(has_ended, "{step:?}: {:?}", cluster.status(cluster.leader(at).unwrap()).unwrap().placement);
+        assert!(cluster.run_until(millis(30_000), is_over)?, "{step:?}: {:?}", standing(cluster));
     }
     cluster.run_for(millis(1000))?;
-    Ok(agreed.expect("the site was lost"))
+    Ok(gathered)
+}
+
+/// For scripts that must stop between the changes of a retirement, or make one of stale knowledge.
+pub trait ByHand {
+    fn plan_for(&self, step: RetirementStep, in_force: &Plan, ends: BTreeMap<SiteId, StreamEnd>, number: u32) -> Plan;
+}
+
+impl ByHand for Retirement {
+    fn plan_for(&self, step: RetirementStep, in_force: &Plan, ends: BTreeMap<SiteId, StreamEnd>, number: u32) -> Plan {
+        let lost = || self.heirs.keys().filter_map(|site| in_force.placement.site_ever_named(site));
+        let survivor = |end| Survivor { ends: lost().map(|site| (site, end)).collect(), ..Survivor::default() };
+        let survivors = ends.into_iter().map(|(site, end)| (site, survivor(end))).collect();
+        self.plan_after(step, in_force, &Remains { survivors, gathering: None }, number)
+    }
 }
 
 #[test]
@@ -162,8 +165,8 @@ fn a_coordinator_that_is_lost_at_the_switch_can_be_retired_from_another_site() -
     lose(&mut cluster, LOW)?;
 
     let last = Placement::new(new.placement.spec().handed_over("LOW", "TOP").without("LOW"));
-    let retirement = Retirement { site: "LOW".into(), heir: "TOP".into(), last: new.with_placement(last, &new) };
-    retire(&mut cluster, &retirement, &new, TOP)?;
+    let retirement = Retirement::of("LOW", "TOP", new.with_placement(last, &new));
+    retire(&mut cluster, &retirement, TOP)?;
     cluster.commit(members(TOP)[0], slots, 2)?;
     cluster.run_for(millis(1000))?;
     assert_eq!(keys(&cluster.scan(members(MIDDLE)[0], slots)), [1, 2]);
@@ -183,8 +186,8 @@ pub fn lose_top_at_the_switch(
     assert_eq!(cluster.stage_at(holder), Some((1, Stage::Switch)));
     let name = new.placement.site_name(heir);
     let last = Placement::new(new.placement.spec().handed_over("TOP", name).without("TOP"));
-    let retirement = Retirement { site: "TOP".into(), heir: name.into(), last: new.with_placement(last, new) };
-    let loss = retire(cluster, &retirement, new, heir)?;
+    let retirement = Retirement::of("TOP", name, new.with_placement(last, new));
+    let loss = retire(cluster, &retirement, heir)?;
     assert!(loss.leftovers.keys().all(|&key| !loss.is_whole(key)), "{loss:?}");
     cluster.commit(members(heir)[0], place, 2)?;
     cluster.run_for(millis(1000))?;
@@ -230,8 +233,8 @@ fn a_site_that_others_follow_can_be_retired_at_the_switch_though_none_may_be_lef
     assert!(cluster.run_until(millis(20_000), |it| it.stage_at(TOP) == Some((1, Stage::Switch)))?);
     lose(&mut cluster, MIDDLE)?;
     let last = Placement::new(new.placement.spec().handed_over("MIDDLE", "TOP").without("MIDDLE"));
-    let retirement = Retirement { site: "MIDDLE".into(), heir: "TOP".into(), last: new.with_placement(last, &new) };
-    retire(&mut cluster, &retirement, &new, TOP)?;
+    let retirement = Retirement::of("MIDDLE", "TOP", new.with_placement(last, &new));
+    retire(&mut cluster, &retirement, TOP)?;
     cluster.commit(members(TOP)[0], cluster.place("berths", "MIDDLE"), 1).map(drop)
 }
 
@@ -274,7 +277,7 @@ fn fence_moving_group(leave_behind: bool, after_ms: u64) -> Result<(Simulation, 
 #[test]
 fn sites_that_lose_the_coordinator_at_the_fence_agree_on_a_way_out_and_it_follows_them() -> Script {
     let mut outcomes = BTreeSet::new();
-    for after_ms in (0..500).step_by(25) {
+    for after_ms in (0..900).step_by(30) {
         println!("{after_ms} ms after the fence");
         let (mut cluster, pool) = fence_moving_group(true, after_ms)?;
         cluster.separate(members(TOP), everyone_but(TOP))?;
@@ -299,7 +302,7 @@ fn sites_that_lose_the_coordinator_at_the_fence_agree_on_a_way_out_and_it_follow
 fn a_groups_feed_passes_whole_to_its_next_member_although_the_change_falls_back() -> Script {
     let (mut cluster, pool) = fence_moving_group(true, 0)?;
     cluster.separate(members(TOP), everyone_but(TOP))?;
-    assert!(cluster.run_until(millis(5000), |it| it.stage_at(TOP) == Some((1, Stage::Fill)))?);
+    assert!(cluster.run_until(millis(5000), |it| it.stage_at(MIDDLE) == Some((1, Stage::Fill)))?);
     cluster.commit(members(MIDDLE)[0], pool, 2)?;
     cluster.heal()?;
     assert!(cluster.run_until(millis(20_000), |it| it.stage_at(LOW) == Some((1, Stage::Settled)))?);
@@ -351,11 +354,12 @@ fn a_site_that_has_switched_does_not_yet_write_the_group_that_it_joins() {
 }
 
 #[test]
-fn a_site_that_never_heard_of_the_fence_lets_the_others_fall_back() -> Script {
+fn a_site_that_never_reached_the_fence_lets_the_others_fall_back() -> Script {
     for leave_behind in [true, false] {
         let (mut cluster, _) = fence_moving_group(leave_behind, 0)?;
-        cluster.separate(members(TOP), members(LOW))?;
+        hold_back_steps(|site, step| (site, step) == (LOW, (1, Stage::Fence)));
         assert!(cluster.run_until(millis(400), |it| it.stage_at(MIDDLE) == Some((1, Stage::Fence)))?);
+        assert_eq!(cluster.stage_at(LOW), Some((1, Stage::Fill)));
         lose(&mut cluster, TOP)?;
         assert_eq!([MIDDLE, LOW].map(|site| cluster.stage_at(site)), [Some((1, Stage::Fill)); 2]);
     }
@@ -385,7 +389,7 @@ fn a_site_leaves_the_fence_of_a_change_that_another_knows_to_have_been_replaced(
     cluster.commit(members(MIDDLE)[0], pool, 1)?;
     let mut retirement = retirement_from(&old, "TOP", "LOW");
     retirement.last.settings.admin_sites.remove("TOP");
-    retire(&mut cluster, &retirement, &old, MIDDLE)?;
+    retire(&mut cluster, &retirement, MIDDLE)?;
     cluster.commit(members(MIDDLE)[0], pool, 2)?;
     assert_eq!(keys(&cluster.scan(members(MIDDLE)[0], pool)), [1, 2]);
     Ok(())
@@ -427,39 +431,47 @@ fn a_block_that_read_a_lost_sites_rows_before_they_were_accepted_is_told_to_try_
     Ok(())
 }
 
-/// MIDDLE does not hear the proposal, so only LOW can have taken it up.
-#[test]
-fn a_site_that_alone_may_have_switched_holds_the_others_at_the_fence_until_it_is_retired() -> Script {
+/// Runs until TOP has decided the switch of `fence_moving_group` with the vote of `voter` alone, and has told nobody.
+fn decide_switch_unheard(voter: SiteId) -> Result<(Simulation, Place), Violation> {
     let (mut cluster, pool) = fence_moving_group(true, 0)?;
-    let (old, is_proposed) = (with_pool_at("MIDDLE"), Rc::new(Cell::new(false)));
-    let (noted, mut last_pings) = (is_proposed.clone(), BTreeMap::new());
-    cluster.tap(move |from, to, message| match format!("{message:?}") {
-        shown if shown.contains("vote: Proposed") => {
-            noted.set(true);
-            *message = last_pings.get(&(from.site, to.site)).cloned().expect("it has pinged that site before");
-        }
-        shown if shown.contains("Ping(") => drop(last_pings.insert((from.site, to.site), message.clone())),
-        _ => {}
+    hide(&mut cluster, move |to, shown| {
+        shown.contains("stage: Switch") && (shown.contains("Decided(") || shown.contains("Propose(") && to != voter)
     });
-    assert!(cluster.run_until(millis(2000), |_| is_proposed.get())?);
+    assert!(cluster.run_until(millis(2000), |it| it.stage_at(TOP) == Some((1, Stage::Switch)))?);
     cluster.separate(members(TOP), everyone_but(TOP))?;
-    lose(&mut cluster, LOW)?;
     cluster.tap(|_, _, _| {});
-    cluster.inject(Fault::Mend(members(TOP), everyone_but(TOP)))?;
-    cluster.inject(Fault::Mend(everyone_but(TOP), members(TOP)))?;
-    cluster.change_plan(TOP, &old);
-    cluster.run_for(millis(3000))?;
-    assert_eq!([TOP, MIDDLE].map(|site| cluster.stage_at(site)), [Some((1, Stage::Fence)); 2]);
+    assert_eq!([MIDDLE, LOW].map(|site| cluster.stage_at(site)), [Some((1, Stage::Fence)); 2]);
+    Ok((cluster, pool))
+}
 
-    let last = Placement::new(old.placement.spec().handed_over("LOW", "TOP").without("LOW"));
-    let retirement = Retirement { site: "LOW".into(), heir: "TOP".into(), last: old.with_placement(last, &old) };
-    retire(&mut cluster, &retirement, &old, TOP)?;
-    cluster.commit(members(MIDDLE)[0], pool, 2).map(drop)
+#[test]
+fn the_others_neither_fall_back_from_nor_undo_a_switch_that_only_a_lost_site_has_made() -> Script {
+    for (voter, undoes) in [(MIDDLE, false), (MIDDLE, true), (LOW, false), (LOW, true)] {
+        let (mut cluster, pool) = decide_switch_unheard(voter)?;
+        let old = with_pool_at("MIDDLE");
+        if undoes {
+            cluster.change_plan(MIDDLE, &old);
+        }
+        lose(&mut cluster, TOP)?;
+        assert_eq!([MIDDLE, LOW].map(|site| cluster.stage_at(site)), [Some((1, Stage::Switch)); 2]);
+        retire(&mut cluster, &retirement_from(&old, "TOP", "MIDDLE"), MIDDLE)?;
+        cluster.commit(members(LOW)[0], pool, 2)?;
+        assert_eq!(keys(&cluster.scan(members(LOW)[0], pool)), [1, 2]);
+    }
+    Ok(())
+}
+
+#[test]
+#[cfg(debug_assertions)]
+fn falling_back_from_a_switch_that_has_been_accepted_is_caught() {
+    let script = the_others_neither_fall_back_from_nor_undo_a_switch_that_only_a_lost_site_has_made;
+    let outcome = std::panic::catch_unwind(|| tidemark_core::Mistake::IgnoreAcceptedChange.plant(script));
+    assert!(!matches!(outcome, Ok(Ok(()))));
 }
 
 /// With two sites, the survivor's change of the schema cannot be decided until the other has been removed.
 #[test]
-fn a_prepared_change_of_the_schema_keeps_no_site_from_undoing_a_change_and_retiring_its_coordinator() -> Script {
+fn a_prepared_change_of_the_schema_keeps_no_site_from_retiring_the_coordinator_of_a_change() -> Script {
     let with_copies = |copies| {
         let mut spec = PlacementSpec { copies, ..plan().placement.spec().clone() };
         spec.sites.pop();
@@ -467,7 +479,7 @@ fn a_prepared_change_of_the_schema_keeps_no_site_from_undoing_a_change_and_retir
     };
     let old = with_copies(BTreeMap::new());
     let new = with_copies([("notes".into(), [("MIDDLE".into(), ["TOP".into()].into())].into())].into());
-    for (ddl_at, lost_after) in (0..900).step_by(60).flat_map(|at| [120, 180, 240].map(|after| (at, after))) {
+    for (ddl_at, lost_after) in (0..1800).step_by(90).flat_map(|at| [120, 180, 240].map(|after| (at, after))) {
         println!("DDL after {ddl_at} ms, and the loss {lost_after} ms later");
         let mut cluster = start_with(Mix::quiet(old.clone()))?;
         cluster.change_plan(TOP, &new);
@@ -476,19 +488,10 @@ fn a_prepared_change_of_the_schema_keeps_no_site_from_undoing_a_change_and_retir
         cluster.submit(members(MIDDLE)[0], vec![Op::CreateOrDrop { name: 1, layout }])?;
         cluster.run_for(millis(lost_after))?;
         lose(&mut cluster, TOP)?;
-        if cluster.stage_at(MIDDLE).is_some_and(|(_, stage)| stage < Stage::Switch) {
-            let undone = Some((cluster.change_plan(MIDDLE, &old), Stage::Settled));
-            assert!(
-                cluster.run_until(millis(5000), |it| it.stage_at(MIDDLE) == undone)?,
-                "{:?}",
-                cluster.stage_at(MIDDLE)
-            );
-        }
         let from = cluster.plan_in_force(MIDDLE);
         let last = Placement::new(from.placement.spec().handed_over("TOP", "MIDDLE").without("TOP"));
-        let retirement =
-            Retirement { site: "TOP".into(), heir: "MIDDLE".into(), last: from.with_placement(last, &from) };
-        retire(&mut cluster, &retirement, &from, MIDDLE)?;
+        let retirement = Retirement::of("TOP", "MIDDLE", from.with_placement(last, &from));
+        retire(&mut cluster, &retirement, MIDDLE)?;
     }
     Ok(())
 }
@@ -514,7 +517,7 @@ fn a_lone_founder_gets_rid_of_a_joining_site_that_is_lost_around_the_switch() ->
         let has_switched = cluster.stage_at(TOP) >= Some((1, Stage::Switch));
         if has_switched {
             let from = cluster.plan_in_force(TOP);
-            retire(&mut cluster, &retirement_from(&from, "MIDDLE", "TOP"), &from, TOP)?;
+            retire(&mut cluster, &retirement_from(&from, "MIDDLE", "TOP"), TOP)?;
         } else {
             let undone = Some((cluster.change_plan(TOP, &old), Stage::Settled));
             assert!(cluster.run_until(millis(5000), |it| it.stage_at(TOP) == undone)?, "it is never undone");
@@ -525,9 +528,9 @@ fn a_lone_founder_gets_rid_of_a_joining_site_that_is_lost_around_the_switch() ->
     Ok(())
 }
 
-/// The new order gives TOP a new rank. It switches and writes, and MIDDLE gets the row but never the news of the switch.
+/// The new order gives TOP a new rank. It switches and writes, and MIDDLE gets the row before it has switched itself.
 #[test]
-fn a_removal_that_undoes_a_switch_keeps_what_the_lost_site_wrote_under_its_new_rank() -> Script {
+fn a_removal_keeps_what_the_lost_site_wrote_under_its_new_rank() -> Script {
     let mut spec = PlacementSpec { copies: BTreeMap::new(), ..plan().placement.spec().clone() };
     spec.sites.pop();
     spec.copies.insert("notes".into(), [("TOP".into(), ["MIDDLE".into()].into())].into());
@@ -535,14 +538,7 @@ fn a_removal_that_undoes_a_switch_keeps_what_the_lost_site_wrote_under_its_new_r
     spec.sites.reverse();
     let mut cluster = start_with(Mix::quiet(old.clone()))?;
     let notes = cluster.place("notes", "TOP");
-    let mut last_pings = BTreeMap::new();
-    cluster.tap(move |from, to, message| match format!("{message:?}") {
-        shown if shown.contains("Ping(") && shown.contains("stage: Switch") => {
-            *message = last_pings.get(&(from.site, to.site)).cloned().expect("it has pinged that site before");
-        }
-        shown if shown.contains("Ping(") => drop(last_pings.insert((from.site, to.site), message.clone())),
-        _ => {}
-    });
+    hold_back_steps(|site, step| (site, step) == (MIDDLE, (1, Stage::Switch)));
     cluster.change_plan(MIDDLE, &old.with_placement(Placement::new(spec), &old));
     assert!(cluster.run_until(millis(20_000), |it| it.stage_at(TOP) == Some((1, Stage::Switch)))?);
     let position = cluster.commit(cluster.roles(TOP)[0], notes, 1)?;
@@ -551,7 +547,8 @@ fn a_removal_that_undoes_a_switch_keeps_what_the_lost_site_wrote_under_its_new_r
     lose(&mut cluster, TOP)?;
     assert_eq!(cluster.stage_at(MIDDLE), Some((1, Stage::Fence)));
 
-    retire(&mut cluster, &retirement_from(&old, "TOP", "MIDDLE"), &old, MIDDLE)?;
+    let_steps_go();
+    retire(&mut cluster, &retirement_from(&old, "TOP", "MIDDLE"), MIDDLE)?;
     assert_eq!(keys(&cluster.scan(members(MIDDLE)[0], notes)), [1]);
     assert_eq!(cluster.plan_in_force(MIDDLE).placement.committer(position), TOP);
     Ok(())
@@ -571,21 +568,25 @@ fn a_removal_at_the_switch_does_not_wait_for_a_clock_that_only_it_can_release() 
         assert!(cluster.run_until(millis(20_000), |it| it.stage_at(MIDDLE) == Some((1, Stage::Switch)))?);
         cluster.run_for(millis(after_ms))?;
         lose(&mut cluster, LOW)?;
-        retire(&mut cluster, &retirement_from(&new, "LOW", "MIDDLE"), &new, MIDDLE)?;
+        retire(&mut cluster, &retirement_from(&new, "LOW", "MIDDLE"), MIDDLE)?;
     }
     Ok(())
 }
 
-/// Until the next tap, each ping for which `is_hidden` holds is swapped for the last one that was let through.
-pub fn hide_pings(cluster: &mut Simulation, is_hidden: impl Fn(SiteId, &str) -> bool + 'static) {
+/// Until the next tap, each message for which `is_hidden` holds is swapped for the last ping that was let through.
+pub fn hide(cluster: &mut Simulation, is_hidden: impl Fn(SiteId, &str) -> bool + 'static) {
     let mut last_pings = BTreeMap::new();
     cluster.tap(move |from, to, message| match format!("{message:?}") {
-        shown if !shown.contains("Ping(") => {}
         shown if is_hidden(to.site, &shown) => {
             *message = last_pings.get(&(from.site, to.site)).cloned().expect("it has pinged that site before");
         }
-        _ => drop(last_pings.insert((from.site, to.site), message.clone())),
+        shown if shown.contains("Ping(") => drop(last_pings.insert((from.site, to.site), message.clone())),
+        _ => {}
     });
+}
+
+pub fn let_steps_go() {
+    hold_back_steps(|_, _| false);
 }
 
 pub fn mend(cluster: &mut Simulation, one: SiteId, other: SiteId) -> Script {
@@ -593,50 +594,33 @@ pub fn mend(cluster: &mut Simulation, one: SiteId, other: SiteId) -> Script {
     cluster.inject(Fault::Mend(members(other), members(one)))
 }
 
-/// Only LOW has switched. MIDDLE, which has refused to be the first, hears of that just as TOP sets about removing LOW.
+/// TOP is cut off at some moment after the fence, and is heard again around the time at which MIDDLE is asked to remove it.
 #[test]
 fn no_survivor_switches_beside_a_removal_that_undoes_the_change() -> Script {
     let mut outcomes = BTreeSet::new();
-    for (news_at, removal_at) in (0..900).step_by(50).map(|news_at| (news_at, 450)) {
-        println!("the news gets through after {news_at} ms");
-        let (mut cluster, pool) = fence_moving_group(true, 0)?;
-        hide_pings(&mut cluster, |to, shown| to == MIDDLE && shown.contains("vote: Proposed"));
-        assert!(cluster.run_until(millis(2000), |it| it.stage_at(LOW) == Some((1, Stage::Switch)))?);
-        cluster.separate(members(LOW), everyone_but(LOW))?;
-        cluster.separate(members(TOP), members(MIDDLE))?;
-        cluster.run_for(millis(3000))?;
-        cluster.tap(|_, _, _| {});
-        mend(&mut cluster, TOP, MIDDLE)?;
-        cluster.run_for(millis(1000))?;
-        assert_eq!([TOP, MIDDLE].map(|site| cluster.stage_at(site)), [Some((1, Stage::Fence)); 2]);
-
-        let old = with_pool_at("MIDDLE");
-        let removal = retirement_from(&old, "LOW", "TOP").plan_for(RetirementStep::Seal, &old, BTreeMap::new(), 0);
-        for now in (0..1500).step_by(50) {
-            if now == news_at {
-                mend(&mut cluster, LOW, MIDDLE)?;
-            }
-            if now == removal_at {
-                cluster.change_plan(TOP, &removal);
-            }
-            cluster.run_for(millis(50))?;
-        }
-        lose(&mut cluster, LOW)?;
-        let stage = cluster.stage_at(TOP).expect("it has a change");
-        assert_eq!(cluster.stage_at(MIDDLE), Some(stage));
-        outcomes.insert(stage.1);
-        let from = cluster.plan_in_force(TOP);
-        let last = Placement::new(from.placement.spec().handed_over("LOW", "TOP").without("LOW").with_loss_accepted());
-        let retirement = Retirement { site: "LOW".into(), heir: "TOP".into(), last: from.with_placement(last, &from) };
-        retire(&mut cluster, &retirement, &from, TOP)?;
-        let writer = if stage.1 == Stage::Switch { TOP } else { MIDDLE };
-        assert_eq!(keys(&cluster.scan(members(writer)[0], pool)), [1]);
+    for (cut_at, news_at) in (0..600).step_by(75).flat_map(|cut_at| [0, 100, 300].map(|news_at| (cut_at, news_at))) {
+        println!("the cut comes after {cut_at} ms, and the news gets through after {news_at} ms");
+        let (mut cluster, pool) = fence_moving_group(true, cut_at)?;
+        cluster.separate(members(TOP), everyone_but(TOP))?;
+        let retirement = retirement_from(&with_pool_at("MIDDLE"), "TOP", "MIDDLE");
+        cluster.retire(MIDDLE, &retirement, RetirementStep::Seal, false);
+        cluster.run_for(millis(news_at))?;
+        mend(&mut cluster, TOP, LOW)?;
+        cluster.run_for(millis(1500))?;
+        lose(&mut cluster, TOP)?;
+        let [middle, low] = [MIDDLE, LOW].map(|site| cluster.plan_in_force(site).placement.spec().clone());
+        assert_eq!(middle, low);
+        let writer = if middle.groups["POOL"].contains("LOW") { LOW } else { MIDDLE };
+        outcomes.insert(writer);
+        retire(&mut cluster, &retirement, MIDDLE)?;
+        cluster.commit(members(writer)[0], pool, 2)?;
+        assert_eq!(keys(&cluster.scan(members(writer)[0], pool)), [1, 2]);
     }
-    assert_eq!(outcomes, [Stage::Switch, Stage::Settled].into());
+    assert_eq!(outcomes.len(), 2);
     Ok(())
 }
 
-/// TOP never hears that MIDDLE has switched. LOW is only joining, and is down when MIDDLE is retired.
+/// LOW is only joining, and is down when MIDDLE is retired.
 #[test]
 fn a_removal_that_undoes_a_change_needs_no_joining_site_and_that_site_can_join_later() -> Script {
     let with_sites = |count| {
@@ -649,19 +633,17 @@ fn a_removal_that_undoes_a_change_needs_no_joining_site_and_that_site_can_join_l
         plan().with_placement(Placement::new(spec), &plan())
     };
     let (old, new) = (with_sites(2), with_sites(3));
-    for switched in [MIDDLE, LOW] {
+    for stage in [Stage::Fill, Stage::Fence] {
         let mut cluster = Simulation::new(Mix::quiet(new.clone()).founded_with(old.clone()), 0)?;
         cluster.run_for(millis(3000))?;
         let notes = cluster.place("notes", "MIDDLE");
         cluster.commit(members(MIDDLE)[0], notes, 1)?;
-        hide_pings(&mut cluster, |to, shown| to == TOP && shown.contains("stage: Switch"));
         cluster.change_plan(TOP, &new);
-        assert!(cluster.run_until(millis(20_000), |it| it.stage_at(switched) == Some((1, Stage::Switch)))?);
+        assert!(cluster.run_until(millis(20_000), |it| it.stage_at(LOW) == Some((1, stage)))?);
         members(LOW).into_iter().try_for_each(|node| cluster.inject(Fault::Kill(node)))?;
         lose(&mut cluster, MIDDLE)?;
-        cluster.tap(|_, _, _| {});
-        assert_eq!(cluster.stage_at(TOP), Some((1, Stage::Fence)));
-        retire(&mut cluster, &retirement_from(&old, "MIDDLE", "TOP"), &old, TOP)?;
+        assert_eq!(cluster.stage_at(TOP), Some((1, stage)));
+        retire(&mut cluster, &retirement_from(&old, "MIDDLE", "TOP"), TOP)?;
         cluster.commit(members(TOP)[0], notes, 2)?;
 
         let mut spec = new.placement.spec().handed_over("MIDDLE", "TOP").without("MIDDLE");
@@ -748,7 +730,7 @@ fn comparisons_all_through_a_busy_handover_raise_no_alarm_and_find_a_wrong_copy_
 
 pub fn retirement_from(from: &Plan, site: &str, heir: &str) -> Retirement {
     let last = Placement::new(from.placement.spec().handed_over(site, heir).without(site));
-    Retirement { site: site.into(), heir: heir.into(), last: from.with_placement(last, from) }
+    Retirement::of(site, heir, from.with_placement(last, from))
 }
 
 fn with_one_more_copy(old: &Plan) -> Plan {

@@ -2,7 +2,7 @@
 #![cfg(debug_assertions)]
 
 use tidemark_base::{Placement, Plan, Stage};
-use tidemark_core::Mistake;
+use tidemark_core::{Mistake, hold_back_steps};
 use tidemark_simulator::{Concern, Fault, Mix, Op};
 
 use crate::cluster::*;
@@ -24,15 +24,15 @@ fn turn_a_backedge_under_a_standing_clock() -> Script {
     let mut cluster = start_with(Mix::quiet(first.clone()))?;
     let slots = cluster.place("slots", "LOW");
     let number = cluster.change_plan(LOW, &first.with_placement(Placement::new(spec), &first));
+    hold_back_steps(|site, (_, stage)| (site, stage) == (TOP, Stage::Switch));
     assert!(cluster.run_until(millis(30_000), |it| it.stage_at(MIDDLE) == Some((number, Stage::Switch)))?);
 
-    // TOP hears late of the switch. Meanwhile LOW's clock stops for want of MIDDLE's marks, and TOP reads beyond it.
-    cluster.inject(Fault::Cut(everyone_but(TOP), members(TOP)))?;
+    // TOP switches late. Meanwhile LOW's clock stops for want of MIDDLE's marks, and TOP reads beyond it.
     cluster.run_for(millis(250))?;
     cluster.inject(Fault::Cut(members(MIDDLE), members(LOW)))?;
     cluster.run_for(millis(50))?;
     cluster.scan(cluster.roles(TOP)[0], slots);
-    cluster.inject(Fault::Mend(everyone_but(TOP), members(TOP)))?;
+    hold_back_steps(|_, _| false);
     cluster.run_until(millis(1000), |it| it.stage_at(LOW) == Some((number, Stage::Settled)))?;
     cluster.submit(members(LOW)[0], vec![Op::put(slots, 1)])?;
     cluster.run_for(millis(100))?;

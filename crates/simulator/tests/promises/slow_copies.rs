@@ -3,6 +3,7 @@
 use tidemark_base::{
     Access, CopyState, NodeId, Placement, PlacementSpec, Plan, Position, SiteId, Stage, Stop, Workload,
 };
+use tidemark_core::hold_back_steps;
 use tidemark_core::{Attempt, Budget, Freshness, Outcome, ReadRequest, WriteKind};
 use tidemark_simulator::{Fault, Mix, Op, Place, Return, Simulation, Violation};
 
@@ -95,13 +96,11 @@ fn a_reseed_just_before_the_switch_leaves_a_new_copy_readable_beside_a_slow_one(
     let mut cluster = start_with(mix)?;
     let (reader, old, new) = (members(MIDDLE)[0], cluster.place("berths", "TOP"), cluster.place("berths", "LOW"));
     let number = cluster.change_plan(LOW, &next);
-    assert!(cluster.run_until(millis(20_000), |it| it.stage_at(LOW) == Some((number, Stage::Fence)))?);
-    cluster.run_for(millis(150))?;
-    cluster.inject(Fault::Cut(members(LOW), members(MIDDLE)))?;
+    // The others are ready, but have yet to switch.
+    hold_back_steps(|site, (_, stage)| site != TOP && stage == Stage::Switch);
     assert!(cluster.run_until(millis(20_000), |it| it.stage_at(TOP) == Some((number, Stage::Switch)))?);
-    // The others are ready, but do not hear of the switch.
     cluster.separate(members(TOP), everyone_but(TOP))?;
-    cluster.inject(Fault::Cut(members(MIDDLE), members(LOW)))?;
+    cluster.separate(members(MIDDLE), members(LOW))?;
     for key in 0..100 {
         let outcome = cluster.write(members(LOW)[0], vec![Op::Put { place: new, key, padding: 100 }])?;
         assert!(matches!(outcome, Outcome::Finished(_)), "{outcome:?}");
@@ -122,7 +121,8 @@ fn a_reseed_just_before_the_switch_leaves_a_new_copy_readable_beside_a_slow_one(
     );
     cluster.run_for(millis(3000))?;
     assert_eq!(cluster.stage_at(MIDDLE), Some((number, Stage::Fence)));
-    // MIDDLE hears of it through LOW, while its copy of TOP's rows is still stalled.
+    // MIDDLE switches while its copy of TOP's rows is still stalled.
+    hold_back_steps(|_, _| false);
     cluster.inject(Fault::Mend(members(TOP), members(LOW)))?;
     cluster.inject(Fault::Mend(members(LOW), members(TOP)))?;
     assert!(cluster.run_until(millis(10_000), |it| it.status(reader).unwrap().placement.number == number)?);

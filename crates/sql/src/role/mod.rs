@@ -90,8 +90,12 @@ impl Role {
         Ok(access.get(&key(ROLE, name))?.map(|row| Self::decode(&row.value)).transpose()?)
     }
 
-    pub fn may_work_at(&self, site: &str) -> bool {
-        self.sites.as_ref().is_none_or(|sites| sites.iter().any(|allowed| allowed == site))
+    /// The heir of a retired site stands in for it.
+    pub fn may_work_at(&self, placement: &tidemark_base::Placement, site: tidemark_base::SiteId) -> bool {
+        let name = placement.site_name(site);
+        let is_meant =
+            |allowed: &String| allowed == name || placement.spec().heirs.get(allowed).is_some_and(|it| it == name);
+        self.sites.as_ref().is_none_or(|sites| sites.iter().any(is_meant))
     }
 
     /// The highest group that it is in directly.

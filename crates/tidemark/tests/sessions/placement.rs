@@ -103,6 +103,39 @@ fn a_change_that_is_cut_short_holds_nothing_up_and_is_resumed_or_undone() {
 }
 
 #[test]
+fn undo_needs_no_file_and_plan_shows_the_file_in_force() {
+    let cluster = Cluster::start(&chain().replace("A = 3", "A = 1"), NOTES);
+    let (in_force, folder) = (
+        || cluster.run("plan --dir data"),
+        || std::fs::read_to_string(cluster.path("data/resolved-cluster.toml")).unwrap(),
+    );
+    let copies = |file: &str| tidemark_plan::Cluster::parse(file).unwrap().copies;
+    let before = in_force();
+    assert_eq!(copies(&before), copies(&chain()));
+    cluster.check_fails("apply --undo", "no change is under way");
+    cluster.run("fault kill C");
+    cluster.write("next.toml", &with_fourth_site(&THREE_SITES.replace("A = 3", "A = 1")));
+    cluster.check_fails("apply next.toml --timeout 2", "has not ended");
+    assert_eq!(in_force(), before);
+    assert_ne!(copies(&folder()), copies(&before));
+    cluster.check_fails("apply --undo --timeout 2", "has not ended");
+    cluster.run("fault start C");
+    for _ in 0..2 {
+        cluster.run("apply --undo --timeout 120");
+        assert_eq!(cluster.node_status("C-1")["placement"]["number"], 2);
+    }
+    assert!(cluster.endpoints()["sites"]["D"].is_null());
+    assert_eq!([copies(&in_force()), copies(&folder())], [(); 2].map(|()| copies(&before)));
+    check_not_held(&cluster, "A", "C");
+
+    cluster.write("same.toml", &in_force());
+    assert!(cluster.run("apply same.toml").contains("already goes by this file"));
+    apply(&cluster, &THREE_SITES.replace("A = 3", "A = 1"));
+    assert_eq!(copies(&in_force()), copies(THREE_SITES));
+    cluster.check_fails("apply --undo", "no change is under way");
+}
+
+#[test]
 fn a_mistake_in_the_file_changes_nothing() {
     let file = format!("{}admin_sites = [\"B\"]\n", chain().replace("A = 3", "A = 1"));
     let cluster = Cluster::start(&file, NOTES);

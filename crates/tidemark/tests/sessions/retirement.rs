@@ -160,8 +160,8 @@ fn the_last_survivor_can_be_backed_up_if_a_second_site_is_lost_while_rows_are_se
     let cluster = start_with_single_nodes();
     ["A", "B", "C"].into_iter().for_each(|site| cluster.save_note(site, 1));
     cluster.run("fault kill B");
-    // So the retirement gets no further than the removal.
-    cluster.run("fault partition A C --no-detours");
+    // So that the retirement gets no further than the removal before C is lost.
+    cluster.run("fault slow C 1000");
     let mut retire =
         cluster.command("retire B --heir A --yes --lost").stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap();
     eventually(|| cluster.node_status("A-1")["placement"]["number"].as_u64(), |&number| number >= Some(1));

@@ -198,8 +198,9 @@ impl SchemaQueue {
             number: env.pending.frontier.changes.adopted.next(),
             origin: self.context.site,
             catalog: Update::whole(rows.position, rows.writes.drain(..count).collect()),
-            voters: env.pending.frontier.changes.next_voters(placement, self.context.admits_joining()),
+            voters: env.pending.frontier.changes.voters(placement),
             rows: rows.part_in(|fragment| !self.context.holders_of_rows(fragment).is_empty()),
+            decree: None,
         };
         let (position, change) = (rows.position, Arc::new(change));
         env.pending.prepare(self.trust.attest(change.clone(), Claim::Proposed), rows, held);

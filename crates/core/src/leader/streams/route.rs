@@ -43,8 +43,8 @@ impl Route {
         // Across the switch to another placement, the relays of one plan may be going by the other.
         let is_switching = matches!(context.stage(), Stage::Fence | Stage::Switch);
         // A relay that has settled such a change would leave out the rows for a leftover.
-        let loss = context.placement().spec().loss.as_ref();
-        let has_leftovers = loss.is_some_and(|loss| loss.ends.is_none() && !loss.leftovers.is_empty());
+        let mut losses = context.placement().spec().losses();
+        let has_leftovers = losses.any(|loss| loss.ends.is_none() && !loss.leftovers.is_empty());
         let relays = if is_switching || has_leftovers { &[] } else { context.plan.relays(context.site, holder) };
         let circuit: Vec<_> =
             [context.site].into_iter().chain(relays.iter().copied()).chain([holder, context.site]).collect();

@@ -9,13 +9,12 @@ pub(super) mod progress;
 pub(super) mod standing;
 mod tables;
 mod target;
-pub(super) mod voters;
 
 use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
-use tidemark_base::{Placement, PlanSpec, Stage};
+use tidemark_base::{Placement, Stage};
 use tidemark_plan::Cluster;
 
 use self::standing::Standing;
@@ -27,8 +26,13 @@ use crate::survey::Roster;
 
 #[derive(clap::Args)]
 pub struct Arguments {
-    /// The cluster file as it should be. The one from before undoes a change that is under way
-    cluster: PathBuf,
+    /// The cluster file as it should be
+    #[arg(required_unless_present = "undo")]
+    cluster: Option<PathBuf>,
+
+    /// Undo the change that is under way. That needs only a majority of the sites, and works until the step `switch`
+    #[arg(long, conflicts_with = "cluster")]
+    undo: bool,
 
     #[command(flatten)]
     folder: FolderArgument,
@@ -52,11 +56,22 @@ The steps, which need every site, and during which transactions go on:
   settled   The old fences and the dropped copies go.";
 
 pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
-    let (source, folder) = (Source::read(&arguments.cluster)?, arguments.folder.open()?);
-    let (cluster, roster) = (source.cluster()?, folder.roster()?);
-    let standing = Standing::ask(&folder, &with_admin_sites_of(&cluster, folder.roster()?)).await?;
-    let target = Target::new(cluster, &folder, &roster, &standing, arguments.dry_run);
-    let mut target = target.with_context(|| format!("cannot apply {}; nothing has been changed", source.name))?;
+    let source = arguments.cluster.as_deref().map(Source::read).transpose()?;
+    let (cluster, folder) = (source.as_ref().map(Source::cluster).transpose()?, arguments.folder.open()?);
+    let roster = folder.roster()?;
+    let (standing, mut target) = match source.zip(cluster) {
+        Some((source, cluster)) => {
+            let standing = Standing::ask(&folder, &with_admin_sites_of(&cluster, folder.roster()?)).await?;
+            let target = Target::new(cluster, &folder, &roster, &standing, arguments.dry_run);
+            let target = target.with_context(|| format!("cannot apply {}; nothing has been changed", source.name))?;
+            (standing, target)
+        }
+        None => {
+            let standing = Standing::ask(&folder, &roster).await?;
+            let target = Target::undoing(&folder, &roster, &standing).context("nothing has been undone")?;
+            (standing, target)
+        }
+    };
     if !target.is_new && standing.unfinished.is_none() && !standing::is_in_force_everywhere(&roster, &target.plan).await
     {
         say!("Not every node is known to go by this file, so it has to be put in force.");
@@ -72,9 +87,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let patience = Duration::from_secs(arguments.timeout.unwrap_or(u32::MAX.into()));
     let outcome = tokio::time::timeout(patience, carry_out(&folder, &standing, target)).await;
     outcome.ok().with_context(|| {
-        format!(
-            "the change has not ended within {patience:?}. Run this again to follow it, or with the old file to undo it"
-        )
+        format!("the change has not ended within {patience:?}. Run this again to follow it, or with --undo to undo it")
     })?
 }
 
@@ -99,7 +112,14 @@ fn describe(standing: &Standing, target: &Target) {
         None => {}
     }
     lines.iter().for_each(|line| say!("{line}"));
-    if target.is_new && standing.unfinished.as_ref().is_some_and(|change| change.stage < Stage::Switch) {
+    if target.is_new {
+        warn_of_dropped_fills(standing);
+    }
+}
+
+/// For a change that replaces the one that is under way.
+pub(super) fn warn_of_dropped_fills(standing: &Standing) {
+    if standing.unfinished.as_ref().is_some_and(|change| change.stage < Stage::Switch) {
         let filling = Placement::between(&standing.in_force.placement, &standing.aim.placement, Stage::Fill);
         let sources = filling.sites().filter(|&site| filling.filled_by(site).next().is_some());
         for site in sources.map(|site| filling.site_name(site)).filter(|&site| !standing.reached.contains(site)) {
@@ -109,52 +129,24 @@ fn describe(standing: &Standing, target: &Target) {
 }
 
 async fn carry_out(folder: &Folder, standing: &Standing, target: Target) -> anyhow::Result<()> {
-    let coordinator = match target.is_new {
-        true => Some(begin(folder, standing, &target).await?),
-        false => standing.last_coordinator.clone(),
+    let begun_at = match target.is_new {
+        true => Some(progress::begin_plan(&folder.roster()?, standing, &target.plan).await?),
+        false => None,
     };
     let (roster, mut started) = nodes::adopt_cluster(folder, standing, &target.cluster)?;
-    if let Some(coordinator) = coordinator {
-        if target.is_new {
-            note!("Change {} has begun at {coordinator}. It goes on even if this command is stopped.", target.number());
-        }
-        progress::follow(&roster, &coordinator, target.number(), &mut started).await?;
+    if let Some(site) = begun_at {
+        note!("Change {} has begun at {site}. It goes on even if this command is stopped.", target.number());
+    }
+    if target.is_new || standing.unfinished.is_some() {
+        progress::follow(&roster, target.number(), &mut started).await?;
     }
     nodes::stop_strays(folder, &roster)?;
     let now = Standing::ask(folder, &roster).await?;
     ensure!(now.unfinished.is_none() || now.number() == target.number(), "another change has begun meanwhile");
     tables::check(&target.plan.placement, &standing.in_force.placement, &now)
         .context("a table was made during the change")?;
-    let named = voters::named(&roster).await;
-    if !named.is_empty() && roster.cluster.sites.iter().any(|site| !named.contains(&site.name)) {
-        voters::renew(&roster, &target.plan)
-            .await
-            .context("the new sites have no vote on the schema; run this again")?;
-    }
-    // Each site believes one that it has taken off the list until the next change of the schema. Their lists may have differed,
-    // and an earlier run may have been cut short, so this does not ask whether the list has changed.
-    if target.plan.placement.sites().any(|site| !target.plan.may_administer(site)) {
-        let doubt = "a site that has left the admin_sites may still be believed; run this again";
-        voters::renew(&roster, &target.plan).await.context(doubt)?;
-        voters::await_adoption(&roster).await.context(doubt)?;
-    }
     if target.is_new || standing.unfinished.is_some() {
         say!("Placement {} is in force at every site.", target.number());
     }
     Ok(())
-}
-
-/// Returns the coordinator.
-async fn begin(folder: &Folder, standing: &Standing, target: &Target) -> anyhow::Result<String> {
-    let begun = progress::begin_plan(&folder.roster()?, standing, &target.plan).await;
-    let old = &standing.in_force;
-    let undoes_fence = standing.unfinished.as_ref().is_some_and(|change| change.stage == Stage::Fence)
-        && PlanSpec::of(&target.plan).is_same_as(&PlanSpec::of(old));
-    let away = old.placement.spec().sites.iter().find(|(site, _)| !standing.reached.contains(site));
-    let Some((away, _)) = away.filter(|_| begun.is_err() && undoes_fence) else { return begun };
-    // Only that site's retirement can undo the change now, and `retire` starts from the folder's file.
-    nodes::adopt_cluster(folder, standing, &target.cluster)?;
-    begun.with_context(|| {
-        format!("{away} is away, and may have switched. Bring it back and run this again, or retire it if it is lost")
-    })
 }

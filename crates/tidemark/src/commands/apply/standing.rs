@@ -7,8 +7,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
-use tidemark_base::{LayoutId, Plan, PlanSpec, Stage};
+use tidemark_base::{LayoutId, Plan, PlanSpec, Settings};
 use tidemark_core::ChangeStatus;
+use tidemark_plan::Cluster;
 use tidemark_server::{NodeStatus, Plans};
 
 use crate::local::Folder;
@@ -16,8 +17,6 @@ use crate::survey::{Member, Roster, ask_each, leader};
 
 /// Long enough for an election.
 const PATIENCE: Duration = Duration::from_secs(5);
-/// A site that is not believed could use up all the numbers of changes, by claiming to have heard of the last.
-const UNCONFIRMED_CHANGES_MAX: u32 = 1000;
 pub const IF_ADMIN_SITES_ARE_LOST: &str = "If no admin site will come back, add a survivor to the admin_sites in the folder's \
     resolved-cluster.toml, and restart every surviving node with that file";
 
@@ -26,20 +25,16 @@ pub struct Standing {
     /// The plan that an unfinished change leads to, or else the one in force.
     pub aim: Plan,
     pub unfinished: Option<ChangeStatus>,
-    /// Of the last change, if there has been any.
-    pub last_coordinator: Option<String>,
+    pub last_was_undoing: bool,
     /// Of the tables that exist.
     pub layouts: BTreeMap<String, LayoutId>,
     /// Of those that have one.
     pub homes: BTreeMap<String, String>,
     /// The sites that have a leader.
     pub reached: BTreeSet<String>,
-    /// Those of them that serve clients, which one that is joining or idle does not.
-    pub serving: BTreeSet<String>,
-    /// Those of these that have not heard of the last change.
-    pub outdated: BTreeSet<String>,
-    /// The highest number of a change that any site has heard of. A lost coordinator may have told no admin site of its last, and
-    /// those that it has told ignore any other with that number.
+    /// Those of them that serve clients, which one that is joining or idle does not. Each with how many sites it has left behind.
+    pub serving: BTreeMap<String, usize>,
+    /// Of the last change in the control log. The sites may have yet to take its first step.
     pub highest_number: u32,
 }
 
@@ -54,6 +49,21 @@ impl Standing {
         }
     }
 
+    /// The cluster file of `plan`. `folder` is the one that the operator has, whose addresses are newer if it has missed no change.
+    /// So are its settings, if it is of the placement in force: nodes may have been restarted with an edited file.
+    pub fn file_of(&self, plan: &Plan, folder: &Cluster) -> Cluster {
+        let (mut file, number) = (folder.going_by(plan), self.in_force.placement.spec().number);
+        for site in file.sites.iter_mut().filter(|_| folder.placement_number >= number) {
+            let known = folder.site(&site.name).filter(|known| known.nodes.count() == site.nodes.count());
+            site.nodes = known.unwrap_or(site).nodes.clone();
+        }
+        if folder.placement_number == number {
+            let admin_sites = folder.settings.admin_sites.iter().filter(|name| file.site(name).is_some()).cloned();
+            file.settings = Settings { admin_sites: admin_sites.collect(), ..folder.settings.clone() };
+        }
+        file
+    }
+
     /// Of the last change that has been begun.
     pub fn number(&self) -> u32 {
         self.aim.placement.spec().number
@@ -62,8 +72,8 @@ impl Standing {
     async fn ask_once(roster: &Roster) -> anyhow::Result<Self> {
         let mut leaders = leaders(roster.members.iter()).await;
         let reached = leaders.iter().map(|(member, _)| member.site.clone()).collect();
-        let progress = |status: &NodeStatus| status.core.placement.change.as_ref().map(|it| (it.number, it.stage));
-        let heard_of = Vec::from_iter(leaders.iter().filter_map(|(_, status)| Some(progress(status)?.0)));
+        let progress =
+            |status: &NodeStatus| status.core.placement.change.as_ref().map(|it| (it.number, it.stage, it.has_ended));
         leaders.retain(|(_, status)| status.core.serving);
         anyhow::ensure!(!leaders.is_empty(), "no site of the cluster serves");
         let believed = ask_admin_sites(roster, &leaders).await?.into_iter().max_by_key(|(it, _)| progress(it));
@@ -76,22 +86,21 @@ impl Standing {
             change.map(|it| it.number) == aim.as_ref().map(|it| it.placement.number),
             "a change has just begun"
         );
-        let is_behind = |(_, other): &(Member, NodeStatus)| progress(other) < progress(status);
-        let unfinished = change.filter(|it| it.stage != Stage::Settled || leaders.iter().any(is_behind)).cloned();
-        let is_outdated = |it: &NodeStatus| progress(it).map(|it| it.0) < change.map(|it| it.number);
+        let unfinished = change.filter(|it| !it.has_ended).cloned();
         let number = change.map_or(in_force.placement.number, |it| it.number);
-        let plausible = heard_of.into_iter().filter(|it| it.saturating_sub(number) <= UNCONFIRMED_CHANGES_MAX);
         Ok(Self {
-            highest_number: plausible.fold(number, u32::max),
+            highest_number: number.max(status.core.placement.last_decided),
             aim: aim.as_ref().filter(|_| unfinished.is_some()).unwrap_or(&in_force).to_plan(),
             in_force: in_force.to_plan(),
-            last_coordinator: change.map(|change| change.coordinator.clone()),
             unfinished,
             layouts,
             homes,
             reached,
-            outdated: leaders.iter().filter(|(_, it)| is_outdated(it)).map(|(it, _)| it.site.clone()).collect(),
-            serving: leaders.iter().map(|(member, _)| member.site.clone()).collect(),
+            serving: leaders
+                .iter()
+                .map(|(it, status)| (it.site.clone(), status.core.leading.left_behind.len()))
+                .collect(),
+            last_was_undoing: change.is_some_and(|it| it.is_undoing),
         })
     }
 }

@@ -1,7 +1,7 @@
 //! Turns the user's file into the next plan of this cluster: with its ids, its addresses and a number.
 
 use anyhow::{anyhow, bail, ensure};
-use tidemark_base::{Ids, Plan, PlanSpec};
+use tidemark_base::{Ids, Plan, PlanSpec, Stage};
 use tidemark_plan::{Cluster, Nodes, Site};
 
 use super::standing::Standing;
@@ -63,6 +63,28 @@ impl Target {
         let is_new = !is_aimed_at || last > standing.number();
         cluster.placement_number = if is_new { last.max(standing.highest_number) + 1 } else { last };
         Ok(Self { plan: tidemark_plan::plan(&cluster).plan, cluster, is_new, _ports })
+    }
+
+    /// The way back from the change that is under way, or the rest of that way.
+    pub fn undoing(folder: &Folder, roster: &Roster, standing: &Standing) -> anyhow::Result<Self> {
+        let (in_force, number) = (&standing.in_force, standing.number());
+        ensure!(
+            standing.last_was_undoing || standing.unfinished.as_ref().is_some_and(|it| it.stage < Stage::Switch),
+            "{}",
+            match &standing.unfinished {
+                Some(_) =>
+                    format!("change {number} is past its switch. Let it end, and then apply the file from before"),
+                None => "no change is under way. To go back, apply the file from before".into(),
+            }
+        );
+        let mut target = Self::new(roster.cluster.going_by(in_force), folder, roster, standing, false)?;
+        // The folder may have the loads and the goal of the change, and so give other routes than those in force.
+        target.is_new = !standing.last_was_undoing || roster.cluster.placement_number > number;
+        target.cluster.placement_number =
+            if target.is_new { standing.highest_number.max(roster.cluster.placement_number) + 1 } else { number };
+        let Plan { placement, addresses, .. } = tidemark_plan::plan(&target.cluster).plan;
+        target.plan = Plan { placement, addresses, ..in_force.clone() };
+        Ok(target)
     }
 
     /// Makes a change of a target that seemed to be in force.

@@ -158,7 +158,9 @@ async fn copy_all(
         manifest.add_site(&site.name, &state, blocks)?;
         states.push((site.name.as_str(), state));
     }
-    let owners = Owners::of(&states, without, &in_folder.sites)?;
+    // A site that is away may have been removed already, with its rows still sealed.
+    let known = Vec::from_iter(in_folder.sites.iter().chain(in_folder.heirs.keys()).cloned());
+    let owners = Owners::of(&states, without, &known)?;
     manifest.lacking.clone_from(&owners.lacking);
     manifest.untorn = &owners.untorn - &manifest.incomplete;
     manifest.incomplete.extend(owners.incomplete.iter().cloned());

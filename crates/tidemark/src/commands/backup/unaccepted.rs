@@ -42,17 +42,18 @@ pub async fn close_only(folder: &Folder, owners: &[String]) -> anyhow::Result<()
     let ids = owners.iter().map(id_of).collect::<anyhow::Result<BTreeSet<_>>>()?;
     let wanted = PlacementSpec { restored_unaccepted: Some(ids).filter(|it| !it.is_empty()), ..spec.clone() };
     ensure!(spec.loss.is_none(), "a retirement is unfinished; run `tidemark retire` again first");
-    let (coordinator, number) = match &standing.unfinished {
+    let number = match &standing.unfinished {
         Some(change) => {
             let is_ours = standing.aim.placement.spec().renewed_as(&wanted) == wanted;
             ensure!(is_ours, "a change of placement is unfinished; see `tidemark status`");
-            (change.coordinator.clone(), change.number)
+            change.number
         }
         None if *spec == wanted => return Ok(()),
         None => {
             let number = standing.highest_number.max(roster.cluster.placement_number) + 1;
             let plan = in_force.with_placement(Placement::new(PlacementSpec { number, ..wanted }), in_force);
-            (progress::begin_plan(&roster, &standing, &plan).await?, number)
+            progress::begin_plan(&roster, &standing, &plan).await?;
+            number
         }
     };
     // A folder that has missed a change must not pass for a current one.
@@ -60,5 +61,5 @@ pub async fn close_only(folder: &Folder, owners: &[String]) -> anyhow::Result<()
         let cluster = Cluster { placement_number: number, ids: spec.ids.clone(), ..roster.cluster.clone() };
         nodes::adopt_cluster(folder, &standing, &cluster)?;
     }
-    progress::follow(&roster, &coordinator, number, &mut []).await
+    progress::follow(&roster, number, &mut []).await
 }

@@ -26,10 +26,12 @@ pub struct Backup {
 }
 
 impl Backup {
-    pub fn open(path: &Path, site: &str, trusts_names: bool) -> anyhow::Result<Self> {
+    pub fn open<'a>(path: &Path, sites: impl Iterator<Item = &'a String>, trusts_names: bool) -> anyhow::Result<Self> {
         let manifest =
             Manifest::verify(path).with_context(|| format!("{} is damaged or unfinished", path.display()))?;
-        ensure!(!manifest.lacking.contains(site), "{} was made without the rows of {site}", path.display());
+        for site in sites {
+            ensure!(!manifest.lacking.contains(site), "{} was made without the rows of {site}", path.display());
+        }
         Ok(Self { path: path.into(), manifest, trusts_names })
     }
 

@@ -23,20 +23,21 @@ impl Losses {
     /// It is empty unless `spec` has a loss whose stream ends are agreed. `standing` has the tables that exist.
     pub fn of(spec: &PlacementSpec, standing: &Standing, backup: Option<&Backup>) -> Self {
         let (placement, mut losses) = (Placement::new(spec.clone()), Self::default());
-        let Some(loss) = spec.loss.as_ref().filter(|loss| loss.ends.is_some()) else { return losses };
-        let owners: BTreeSet<OwnerId> = loss.holders.keys().map(|&(_, owner)| owner).collect();
+        let gathered = || spec.losses().filter(|loss| loss.ends.is_some());
+        let Some(first) = gathered().next() else { return losses };
+        let owners: BTreeSet<OwnerId> = gathered().flat_map(|loss| loss.holders.keys()).map(|key| key.1).collect();
         for (table, &own) in &standing.layouts {
             let layout = if placement.layout_name(own).is_some() { own } else { own.unless_named() };
-            let earlier = loss.earlier.iter().filter(|key| key.0 == layout);
+            let earlier = first.earlier.iter().filter(|key| key.0 == layout);
             losses.older.extend(earlier.map(|key| (table.clone(), placement.owner_name(key.1).to_owned())));
-            for &owner in owners.iter().filter(|&&owner| loss.holders.contains_key(&(layout, owner))) {
+            for (owner, loss) in owners.iter().filter_map(|&owner| Some((owner, spec.loss_with((layout, owner))?))) {
                 let key = if loss.leftovers.contains_key(&(own, owner)) { (own, owner) } else { (layout, owner) };
                 let name = placement.owner_name(owner);
                 if standing.homes.get(table).is_some_and(|home| home != name) {
                     continue;
                 }
                 let rows = format!("  {table}, rows of {name}");
-                if !loss.is_whole(key) && !loss.earlier.contains(&(layout, owner)) {
+                if !loss.is_whole(key) && !first.earlier.contains(&(layout, owner)) {
                     losses.older.push((table.clone(), name.to_owned()));
                 }
                 if loss.source(key).is_none() {
@@ -54,6 +55,9 @@ impl Losses {
                     Some(source) if loss.leftovers.contains_key(&key) => losses
                         .incomplete
                         .push(format!("{rows}: the best copy, at {source}, was being dropped, and may be older")),
+                    Some(source) if loss.doubted.contains(&key) => losses
+                        .incomplete
+                        .push(format!("{rows}: the best copy, at {source}, may be older than that of another lost site")),
                     Some(source) => losses.incomplete.push(format!("{rows}: the best copy, at {source}, is older")),
                     None if let Some(position) = backup.and_then(|backup| backup.position_of(table, name)) => {
                         losses.incomplete.push(format!("{rows}: from the backup, so all since {position} is lost"));

@@ -48,8 +48,6 @@ enum Wait {
     Lane,
     /// The change misstates how far a lost site's stream got here, and so might keep the wrong copy.
     StreamEnd,
-    /// It has yet to adopt a change of the schema that makes the joining sites voters. They count toward a majority once they serve.
-    Voters,
 }
 
 impl Readiness {
@@ -108,19 +106,21 @@ impl Readiness {
         let (context, stored) = (&replica.view.context, &replica.view.frontier);
         let (number, step) = (context.placement().spec().number, context.step());
         let feeds = stored.new_copies.feeds_from(site, stored.inbox(site));
-        if step.is_none() || step != replica.context.step() {
-            return PlacementReport { number, step, feeds, ..PlacementReport::default() };
+        let survivor =
+            (step == replica.context.step()).then(|| replica.view.survivor(context.placement().sealed_sites()));
+        if step.is_none() || survivor.is_none() {
+            return PlacementReport { number, step, feeds, survivor, ..PlacementReport::default() };
         }
         let is_silent = |site: &SiteId| contacts.is_silent(now, *site);
         let unfinished =
             self.sources.iter().filter(|&source| !stored.new_copies.fill_from(*source).is_over() && !is_silent(source));
         let wants_fill = context.stage() == Stage::Fill && unfinished.take(SOURCES_AT_ONCE).any(|&it| it == site);
         // The heir must write above every version of a lost site's, and that site's clock may have been ahead of all others.
-        let loss = context.placement().spec().loss.as_ref();
-        let last_of_lost = loss.map_or(Tick(0), |loss| stored.inbox(loss.site).newest_version().tick);
-        // A change that has a fence here may yet be decided, and its site may have prepared it before it knew of the new site.
-        let is_fenced = stored.changes.fences().next().is_some() && !context.placement().is_joining(context.site);
+        let of_lost = context.placement().spec().losses().map(|loss| stored.inbox(loss.site).newest_version().tick);
+        let last_of_lost = of_lost.max().unwrap_or_default();
         let waits = self.waits(replica, sender);
+        let holders = waits.iter().map(|wait| if let Wait::Stream(holder) = wait { Some(*holder) } else { None });
+        let holders: Option<Vec<_>> = holders.collect();
         let switched = |awaited| {
             let newest = stored.inboxes.iter().map(|inbox| inbox.newest_version().tick);
             Switched { awaited, clock: newest.fold(stored.clock(Lane::Early), Tick::max) }
@@ -128,17 +128,11 @@ impl Readiness {
         PlacementReport {
             number,
             step,
-            switched: match waits[..] {
-                _ if context.stage() != Stage::Switch => None,
-                [] | [Wait::Voters] => Some(switched(None)),
-                [Wait::Stream(holder)] | [Wait::Stream(holder), Wait::Voters] => Some(switched(Some(holder))),
-                _ => None,
-            },
+            switched: holders.filter(|_| context.stage() == Stage::Switch).map(switched),
             ready_at: waits.is_empty().then(|| stored.clock(Lane::Early).max(last_of_lost)),
-            schema: if is_fenced { stored.changes.adopted.next() } else { stored.changes.adopted },
             is_hindered: self.holders.iter().chain(&self.sources).any(is_silent),
             wants_fill,
-            wants_deferral: false,
+            survivor,
             feeds,
             filled: stored.new_copies.fill_from(site).last_chunk.filter(|_| wants_fill),
         }
@@ -155,7 +149,6 @@ impl Readiness {
             Wait::SlowCopy => "its slowest copy to catch up".to_owned(),
             Wait::Lane => "its late lane to let go of a group's rows".to_owned(),
             Wait::StreamEnd => "a change that is right about how much it has of the lost site's stream".to_owned(),
-            Wait::Voters => "the new sites to get a vote on the schema".to_owned(),
         };
         self.waits(replica, sender).into_iter().map(words).collect()
     }
@@ -189,11 +182,9 @@ impl Readiness {
             let own = state.frontier.stream_end(loss.site);
             loss.ends.as_ref().is_some_and(|ends| ends.get(&context.site) != Some(&own))
         };
-        let loss = context.change.as_ref().and_then(|(change, _)| change.new.placement.loss.as_ref());
-        let end = loss.is_some_and(is_misstated).then_some(Wait::StreamEnd);
-        let owes_vote = context.stage() == Stage::Switch && state.frontier.changes.owes_vote(context.placement());
-        let own =
-            [lane, end, self.unfed_heir.map(Wait::Feeds), owes_vote.then_some(Wait::Voters)].into_iter().flatten();
+        let mut losses = context.change.iter().flat_map(|(change, _)| change.new.placement.losses());
+        let end = losses.any(is_misstated).then_some(Wait::StreamEnd);
+        let own = [lane, end, self.unfed_heir.map(Wait::Feeds)].into_iter().flatten();
         behind.into_iter().map(Wait::Stream).chain(of_sources).chain(own).collect()
     }
 }

@@ -31,6 +31,8 @@ impl Acceptor {
     ) {
         let state = &pending.frontier.changes;
         let accepted = state.vote.accepted.as_ref().map(|(ballot, _)| *ballot);
+        // What a site proposed after its retirement could come after its rows had been counted.
+        let request = request.filter(|_| !state.course.has_retired(from));
         let event = match request.filter(|(ballot, _)| adopted == state.adopted && Some(*ballot) >= state.vote.promised)
         {
             Some((ballot, None)) if Some(ballot) != state.vote.promised => Some(SchemaEvent::Promise(ballot)),

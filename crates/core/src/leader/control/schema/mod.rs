@@ -1,7 +1,8 @@
-//! Gives a change of the schema its place in the serial order, at every site.
+//! Decides the control log, and gives a change of the schema its place in the serial order, at every site.
 //!
-//! The catalog is a log of numbered changes, which a majority of the sites decides one at a time, by Paxos. Every site is an
-//! acceptor, and its votes are events in its own log. Every site is also an eager peer of the catalog's keys.
+//! The log's numbered entries are decided one at a time, by Paxos, among the voters that the last one names ([`quorum`]). Every site is
+//! an acceptor, and its votes are events in its own log. An entry is a change of the catalog, or a decree about the placement, which
+//! [`super::change`] proposes and follows. Every site is an eager peer of the catalog's keys, so a change of those goes like this:
 //!
 //! 1. A run that writes the catalog waits until its site has a **ballot** that a majority has promised ([`proposer`],
 //!    `commit/schema_queue.rs`), and until every site has granted a **fence** on the keys that it writes ([`fencer`]). If a site is out of
@@ -33,12 +34,14 @@ mod delivery;
 pub(in crate::leader) mod demand;
 pub(in crate::leader) mod fencer;
 pub(in crate::leader) mod proposer;
+pub(in crate::leader) mod quorum;
 pub(in crate::leader) mod trust;
 mod watch;
 
 use std::sync::Arc;
 
 use tidemark_base::{Moment, NodeId, SiteId};
+use tidemark_wire::change::Decree;
 use tidemark_wire::event::Event;
 use tidemark_wire::message::Body;
 use tidemark_wire::promises::Marks;
@@ -50,6 +53,7 @@ use self::catch_up::CatchUp;
 use self::delivery::{Clearance, Delivery};
 use self::demand::Demand;
 use self::proposer::Proposer;
+use self::quorum::Motion;
 use self::trust::{Claim, Trust};
 use self::watch::Watch;
 use crate::context::Context;
@@ -93,7 +97,7 @@ impl SchemaAgreement {
     }
 
     pub fn handle(&mut self, now: Moment, from: NodeId, message: SchemaMessage, pending: &mut Pending) {
-        let SchemaMessage { stream_id, adopted, content } = message;
+        let SchemaMessage { stream_id, adopted, mut content } = message;
         match pending.frontier.inbox(from.site).stream_id {
             Some(known) if known != stream_id => return,
             // A site that votes must be remembered, so that it cannot lose its disks and vote again as if it were new.
@@ -112,6 +116,14 @@ impl SchemaAgreement {
             _ => {}
         }
         self.catch_up.note(from.site, adopted);
+        // An early one may be what lets this site believe a later one.
+        if let Content::Decided(changes) = &mut content {
+            let state = &pending.frontier.changes;
+            changes.retain(|it| it.change.number > state.adopted);
+            let believed = changes.iter().take_while(|it| self.trust.believes(from.site, it, Claim::Decided, state));
+            changes.truncate(believed.count());
+            return self.take_in(now, from.site, adopted, content, pending);
+        }
         if self.trust.admits(from.site, &content, &pending.frontier.changes) {
             self.take_in(now, from.site, adopted, content, pending);
         }
@@ -121,7 +133,7 @@ impl SchemaAgreement {
     pub fn poll(
         &mut self,
         host: &mut Host,
-        demand: Demand,
+        (demand, motion): (Demand, Option<&Motion>),
         sender: &Sender,
         contacts: &mut Contacts,
         pending: &mut Pending,
@@ -135,11 +147,16 @@ impl SchemaAgreement {
         let findings = self.watch.poll(&self.context, host.now, state);
         findings.to_remind.into_iter().for_each(|site| self.acceptor.owe_report(site));
         let placement = self.context.placement();
-        let gives_vote = self.context.admits_joining() && state.owes_vote(placement);
+        self.proposer.lost = motion.map(|it| it.lost.clone()).unwrap_or_default();
+        // A decree would take the number for which a change of the schema has been fenced. One that goes forward can wait for that.
+        let may_go = |decree: &&Decree| {
+            state.course.may_be_next(decree) && !(state.course.is_forward(decree) && state.fences().next().is_some())
+        };
+        let decree = motion.map(|it| &it.decree).filter(may_go);
         let void =
-            || self.trust.attest(Arc::new(state.void(self.context.site, placement, gives_vote)), Claim::Proposed);
+            || self.trust.attest(Arc::new(state.void(self.context.site, placement, decree.cloned())), Claim::Proposed);
         self.proposer.clearance = self.delivery.clear(host.now, demand.timeout_at, host.replica, sender, contacts);
-        let must_settle = findings.must_settle || gives_vote || self.proposer.clearance == Clearance::GiveUp;
+        let must_settle = findings.must_settle || decree.is_some() || self.proposer.clearance == Clearance::GiveUp;
         let void = must_settle.then_some(&void as &dyn Fn() -> Attested);
         let mut messages = self.proposer.poll(host.now, (&demand, void), committed, state, contacts);
         messages.extend(findings.to_plead_with.into_iter().map(|site| (site, Content::Plead)));

@@ -14,6 +14,7 @@ use tidemark_wire::schema::{Attested, Ballot, ChangeNumber, Content, Report};
 use super::delivery::Clearance;
 use super::demand::Demand;
 use super::fencer::Fencer;
+use super::quorum::Quorum;
 use crate::Term;
 use crate::context::Context;
 use crate::leader::contacts::Contacts;
@@ -31,6 +32,8 @@ pub(in crate::leader) struct Proposer {
     pub fencer: Fencer,
     /// See [`super::delivery`].
     pub(super) clearance: Clearance,
+    /// See [`super::quorum::Motion::lost`].
+    pub(super) lost: Vec<SiteId>,
 }
 
 /// All that is known about deciding the change after `adopted`.
@@ -48,7 +51,7 @@ struct Slot {
 
 struct Attempt {
     ballot: Ballot,
-    voters: Vec<SiteId>,
+    quorum: Quorum,
     promised: BTreeSet<SiteId>,
     /// Of what those had accepted, the proposal with the highest ballot.
     found: Option<(Ballot, Attested)>,
@@ -65,6 +68,7 @@ impl Proposer {
             slot: Slot { adopted, ..Slot::default() },
             fencer: Fencer::new(term, adopted),
             clearance: Clearance::Propose,
+            lost: Vec::new(),
         }
     }
 
@@ -107,7 +111,7 @@ impl Proposer {
         self.slot.census.insert(site, report.adopted_by);
         self.slot.note_ballot(now, report.promised);
         let Some(attempt) = self.slot.attempt.as_mut().filter(|it| report.promised == Some(it.ballot)) else { return };
-        if !attempt.voters.contains(&site) {
+        if !attempt.quorum.has_voter(site) {
             return;
         }
         match (report.accepted, report.proposal) {
@@ -143,9 +147,9 @@ impl Proposer {
             return Vec::new();
         }
         self.slot.note_ballot(now, pending.vote.promised);
-        // A voter that has been removed meanwhile would never answer.
-        let placement = self.context.placement();
-        self.slot.attempt.take_if(|attempt| attempt.voters != committed.voters(placement));
+        if let Some(attempt) = &mut self.slot.attempt {
+            attempt.quorum = Quorum::new(committed, self.context.placement(), &self.lost);
+        }
         if !is_wanted {
             self.slot.attempt = None;
             return self.fencer.poll(&self.context, now, (demand, false), pending, contacts);
@@ -208,7 +212,7 @@ impl Proposer {
         self.slot.repeat_at.clear();
         self.slot.attempt = Some(Attempt {
             ballot,
-            voters: committed.voters(self.context.placement()),
+            quorum: Quorum::new(committed, self.context.placement(), &self.lost),
             promised: BTreeSet::new(),
             found: None,
             proposal: None,
@@ -227,7 +231,7 @@ impl Proposer {
             let mut wait = 3 * tuning.timeouts.heartbeat;
             let content = match attempt {
                 Some(Attempt { ballot, proposal: Some(proposal), accepted, .. }) if !accepted.contains(&site) => {
-                    let transfer = proposal.change.catalog.bytes() / BYTES_PER_MICROSECOND;
+                    let transfer = proposal.change.bytes() / BYTES_PER_MICROSECOND;
                     wait += plan.round_trip(*own, site) + Duration::from_micros(transfer as u64);
                     Content::Propose(*ballot, proposal.clone())
                 }
@@ -255,6 +259,6 @@ impl Slot {
 
 impl Attempt {
     fn is_majority(&self, sites: &BTreeSet<SiteId>) -> bool {
-        sites.len() > self.voters.len() / 2
+        self.quorum.is_met_by(|site| sites.contains(&site))
     }
 }

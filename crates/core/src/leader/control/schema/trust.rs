@@ -62,7 +62,7 @@ impl Trust {
         }
     }
 
-    fn believes(
+    pub(super) fn believes(
         &self,
         from: SiteId,
         Attested { change, signature }: &Attested,
@@ -85,7 +85,11 @@ impl Trust {
             }
             (Some(_), None) => false,
         };
-        change.is_well_formed() && (plan.may_administer(from) || is_vouched_for())
+        // Checking a large plan takes long, and a proposal comes several times.
+        let is_checked = own.vote.accepted.as_ref().is_some_and(|(_, it)| it.change.decree == change.decree);
+        change.is_well_formed()
+            && (plan.may_administer(from) || is_vouched_for())
+            && change.decree.iter().all(|decree| is_checked || change.number <= own.adopted || decree.is_well_formed())
     }
 }
 

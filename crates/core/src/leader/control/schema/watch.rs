@@ -3,13 +3,15 @@
 //! Its holder cannot just drop it, since the change may have been decided. But deciding *any* change under that number lifts it.
 //! So when the renewals stop, a site that may change the schema bids for the number, and either finds the change among the votes
 //! and finishes it, or makes the number void. A holder that cannot do that asks those that can. None of this bears on safety.
+//!
+//! A decree that a site has accepted and heard no more of is settled in the same way. It may have been decided, and been followed.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tidemark_base::{Moment, SiteId};
 use tidemark_wire::promises::FenceId;
-use tidemark_wire::schema::ChangeNumber;
+use tidemark_wire::schema::{Ballot, ChangeNumber};
 
 use crate::context::Context;
 use crate::site::SchemaState;
@@ -21,6 +23,8 @@ pub(super) struct Watch {
     /// When another site last pleaded, and the last change that it had adopted.
     plea: Option<(Moment, ChangeNumber)>,
     speak_at: Moment,
+    /// The ballot under which this site has accepted a decree, and when that was first seen.
+    accepted: Option<(ChangeNumber, Ballot, Moment)>,
 }
 
 #[derive(Default)]
@@ -53,9 +57,15 @@ impl Watch {
         let quiet_for = |span: Duration| {
             self.renewed.iter().filter(move |(_, (_, at))| now.since(*at) >= span).map(|(&origin, _)| origin)
         };
-        let may_settle = |site| context.plan.may_administer(site) && !context.placement().is_retired(site);
+        let may_settle = |site| context.plan.may_administer(site) && !pending.course.has_retired(site);
         let is_asked = self.plea.is_some_and(|(at, adopted)| adopted == pending.adopted && now.since(at) < patience);
-        let must_settle = may_settle(context.site) && (is_asked || quiet_for(patience).next().is_some());
+        let decree = pending.vote.accepted.as_ref().filter(|(_, it)| it.change.decree.is_some());
+        self.accepted = decree.map(|(ballot, it)| {
+            let known = self.accepted.filter(|known| (known.0, known.1) == (it.change.number, *ballot));
+            known.unwrap_or((it.change.number, *ballot, now))
+        });
+        let is_in_doubt = self.accepted.is_some_and(|(.., since)| now.since(since) >= 2 * patience);
+        let must_settle = may_settle(context.site) && (is_asked || is_in_doubt || quiet_for(patience).next().is_some());
         let mut findings = Findings { must_settle, ..Findings::default() };
         if now >= self.speak_at && quiet_for(3 * heartbeat).next().is_some() {
             self.speak_at = now + 3 * heartbeat;

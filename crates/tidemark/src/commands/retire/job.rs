@@ -1,0 +1,378 @@
+//! Takes one retirement to its end: that of some lost sites, or of one that hands over.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, bail, ensure};
+use tidemark_base::{
+    Heirs, Lineage, Placement, PlacementSpec, Plan, Retirement, RetirementRequest, RetirementStep, Stage,
+};
+use tidemark_harness::Topology;
+use tidemark_plan::Cluster;
+
+use super::from_backup::Backup;
+use super::losses::Losses;
+use super::{Arguments, POLL_INTERVAL, find_silent, indexes, list, moved_rows};
+use crate::commands::apply::standing::{IF_ADMIN_SITES_ARE_LOST, Standing};
+use crate::commands::apply::{nodes, progress};
+use crate::local::Folder;
+use crate::output::{note, say};
+use crate::survey::Roster;
+
+/// A handover is given up on when its site has been silent for this long.
+const HANDOVER_PATIENCE: Duration = Duration::from_secs(15);
+/// How long the other sites may take until all of them serve.
+const PATIENCE: Duration = Duration::from_secs(15);
+
+pub struct Job {
+    pub folder: Folder,
+    pub heirs: Heirs,
+    pub is_lost: bool,
+    /// Whether they are lost and have not handed over, so that their removal gives up their last writes.
+    pub gives_up_writes: bool,
+    pub backup: Option<Arc<Backup>>,
+    /// What the operator has been told will be kept and lost. `--accept` covers no more than this.
+    pub shown: Losses,
+}
+
+/// Where the cluster stands, and what the retirement makes of that.
+pub struct Outlook {
+    pub standing: Standing,
+    pub retirement: Retirement,
+    pub step: Option<RetirementStep>,
+    /// The cluster as the retirement leaves it, but without any site that is idle.
+    survivors: Roster,
+    /// All the other sites of the plan in force.
+    pub present: Roster,
+}
+
+impl Job {
+    /// Checks that the sites can be retired, and says what that would do.
+    pub async fn prepare(
+        folder: Folder,
+        heirs: Heirs,
+        is_lost: bool,
+        backup: Option<Arc<Backup>>,
+        arguments: &Arguments,
+    ) -> anyhow::Result<Self> {
+        let mut job = Self { folder, heirs, is_lost, gives_up_writes: false, backup, shown: Losses::default() };
+        let outlook = job.look().await?;
+        job.check_earlier_loss(&outlook, arguments)?;
+        job.preview(&outlook).await?;
+        Ok(job)
+    }
+
+    /// Returns whether nothing is left to accept.
+    pub async fn carry_out(&self, may_accept: bool) -> anyhow::Result<bool> {
+        let mut has_request_ids = false;
+        let (outlook, unaccepted) = loop {
+            let outlook = self.look().await?;
+            let Outlook { standing, step, survivors, .. } = &outlook;
+            let placement = &standing.in_force.placement;
+            if placement.sites().all(|site| survivors.cluster.site(placement.site_name(site)).is_some()) {
+                self.record(standing)?;
+            }
+            // A removal replaces whatever was waiting for the lost sites.
+            if let Some(change) = standing.unfinished.as_ref().filter(|_| *step != Some(RetirementStep::Seal)) {
+                self.follow(&outlook, change.number).await?;
+                continue;
+            }
+            // An earlier run may have gathered the rows without the backup.
+            if *step == Some(RetirementStep::Accept) && !has_request_ids {
+                self.load_request_ids(&outlook).await?;
+            }
+            has_request_ids |= matches!(step, Some(RetirementStep::Gather | RetirementStep::Accept));
+            let losses = Losses::of(placement.spec(), standing, self.backup.as_deref());
+            if *step == Some(RetirementStep::Accept) {
+                self.mend(&outlook, &losses, may_accept).await?;
+            }
+            match *step {
+                Some(RetirementStep::Accept) if !may_accept && !losses.is_empty() => break (outlook, Some(losses)),
+                Some(RetirementStep::Accept) if !losses.is_within(&self.shown) => {
+                    losses.show();
+                    bail!("that is not what was shown at the start, so nothing has been accepted");
+                }
+                Some(step) => self.ask_for(step, &outlook).await?,
+                None => break (outlook, None),
+            }
+        };
+        self.heirs.iter().for_each(|(site, heir)| say!("{site} has been retired, and {heir} writes its rows."));
+        if let Some(losses) = &unaccepted {
+            losses.show();
+            let sites = Vec::from_iter(self.heirs.keys().cloned()).join(" ");
+            let heirs = String::from_iter(self.heirs.values().map(|heir| format!(" --heir {heir}")));
+            let command = self.folder.command(&format!("retire {sites}{heirs} --yes --accept"));
+            say!("Look at those rows, and then open them to writers with `{command}`.");
+        }
+        let placement = &outlook.standing.in_force.placement;
+        for (idle, heir) in placement.spec().heirs.iter().filter(|(site, _)| placement.site_named(site).is_some()) {
+            let command = self.folder.command(&format!("retire {idle} --heir {heir} --yes"));
+            say!("{idle} has handed over its rows, and has yet to be removed with `{command}`.");
+        }
+        Ok(unaccepted.is_none())
+    }
+
+    /// Waits until all the other sites have leaders, and makes sure that the retirement can go on from where they stand.
+    async fn look(&self) -> anyhow::Result<Outlook> {
+        let start = Instant::now();
+        let (listed, standing) = loop {
+            let (listed, standing) = ask_others(&self.folder, &self.heirs).await?;
+            let mut sites = standing.in_force.placement.spec().sites.iter().map(|(name, _)| name);
+            let Some(away) = sites.find(|&it| !self.heirs.contains_key(it) && !standing.reached.contains(it)) else {
+                break (listed, standing);
+            };
+            ensure!(
+                listed.cluster.site(away).is_some() || standing.in_force.placement.spec().heirs.contains_key(away),
+                "the cluster has the site {away}, from a later change than this folder. Use the folder from which that was made"
+            );
+            ensure!(
+                start.elapsed() < PATIENCE,
+                "{away} is away too, and may have rows that no other site has. A retirement needs all the other sites: \
+                 bring it back, or name it too if it is lost"
+            );
+            tokio::time::sleep(POLL_INTERVAL).await;
+        };
+        let in_force = &standing.in_force;
+        self.check_is_next(&standing)?;
+        self.check_folder_is_current(&standing, &listed.cluster)?;
+        let file_of =
+            |spec| standing.file_of(&in_force.with_placement(Placement::new(spec), in_force), &listed.cluster);
+        let roster_of = |cluster| Roster::new(cluster, listed.secrets.clone(), listed.authority_file.clone());
+        let named = self.heirs.iter().filter(|(site, _)| in_force.placement.site_named(site).is_some());
+        let (spec, is_gathered) = (in_force.placement.spec(), in_force.placement.sealed_sites().next().is_none());
+        // A lost site's copies come only with the acceptance, and the order must suit the placement without them until then.
+        let present = match self.is_lost && (!is_gathered || named.clone().next().is_some()) {
+            true => named.fold(spec.as_in_file(), |spec, (site, heir)| spec.handed_over(site, heir).without(site)),
+            false => {
+                named.fold(spec.with_loss_accepted(), |spec, (site, heir)| spec.inherited(site, heir).without(site))
+            }
+        };
+        let mut survivors = file_of(present.heirs.keys().fold(present.clone(), |spec, idle| spec.without(idle)));
+        ensure!(
+            !survivors.settings.admin_sites.is_empty()
+                || in_force.settings.admin_sites.is_empty()
+                || listed.cluster.settings.admin_sites.is_empty(),
+            "{}",
+            only_admin_site()
+        );
+        (survivors.order, survivors.placement_number) =
+            (None, standing.highest_number.max(listed.cluster.placement_number) + 1);
+        let retirement = Retirement { heirs: self.heirs.clone(), last: tidemark_plan::plan(&survivors).plan };
+        let step = retirement.next_step(in_force, self.is_lost);
+        step.map_or(Ok(()), |step| retirement.check(step, in_force)).map_err(anyhow::Error::msg)?;
+        Ok(Outlook {
+            retirement,
+            step,
+            survivors: roster_of(survivors)?,
+            present: roster_of(file_of(present))?,
+            standing,
+        })
+    }
+
+    fn check_is_next(&self, standing: &Standing) -> anyhow::Result<()> {
+        let [in_force, aim] = [&standing.in_force, &standing.aim].map(|plan| &plan.placement);
+        let undo = "Finish it with `tidemark apply`, or undo it by applying the file from before, or with `tidemark apply --undo`";
+        for (site, heir) in &self.heirs {
+            let is_joining = |name| in_force.site_ever_named(name).is_none() && aim.site_named(name).is_some();
+            ensure!(!is_joining(site) && !is_joining(heir), "a change of placement is unfinished. {undo}");
+            ensure!(in_force.site_ever_named(site).is_some(), "there is no such site");
+            ensure!(!in_force.spec().heirs.contains_key(heir), "{heir} has been retired itself");
+            ensure!(in_force.site_named(heir).is_some(), "the heir must be another site of the cluster");
+            for chosen in [in_force, aim].iter().filter_map(|it| it.spec().heirs.get(site)) {
+                ensure!(self.heirs.get(chosen).unwrap_or(chosen) == heir, "its heir is {chosen}");
+            }
+        }
+        let is_ours = self.heirs.keys().all(|site| aim.spec().heirs.contains_key(site));
+        let is_foreign = standing.unfinished.as_ref().is_some_and(|change| change.stage < Stage::Switch && !is_ours);
+        ensure!(self.is_lost || !is_foreign, "a change of placement is unfinished. {undo}");
+        Ok(())
+    }
+
+    /// The retirement writes the folder's file, which must not hide that it has missed an `apply`.
+    fn check_folder_is_current(&self, standing: &Standing, folder: &Cluster) -> anyhow::Result<()> {
+        let (in_force, spec) = (folder.going_by(&standing.in_force), standing.in_force.placement.spec());
+        let mut settings = in_force.settings.clone();
+        settings.admin_sites.retain(|site| !self.heirs.contains_key(site));
+        let is_alike = settings == folder.settings
+            && folder.sites.iter().all(|site| in_force.site(&site.name).is_some_and(|it| it.nodes == site.nodes));
+        let is_begun = standing
+            .aim
+            .placement
+            .spec()
+            .heirs
+            .keys()
+            .any(|site| self.heirs.contains_key(site) || folder.site(site).is_some());
+        ensure!(
+            is_alike || is_begun || spec.loss.is_some() || folder.placement_number >= spec.number,
+            "the cluster has other settings or addresses than this folder, from a later change. Use the folder from which \
+             that was made, or apply the present file from this one"
+        );
+        Ok(())
+    }
+
+    /// The rows of an earlier loss cannot be accepted while another site is away. So that one's retirement accepts them at its end,
+    /// if the operator agrees. Rows that have yet to be gathered are simply among its own.
+    fn check_earlier_loss(&self, outlook: &Outlook, arguments: &Arguments) -> anyhow::Result<()> {
+        let (placement, sites) = (&outlook.standing.in_force.placement, list(self.heirs.keys()));
+        let mut earlier = placement.spec().losses().map(|loss| placement.site_name(loss.site));
+        let is_named = |name: &str| self.heirs.contains_key(name);
+        let is_ours = outlook.step != Some(RetirementStep::Seal) && earlier.clone().any(is_named);
+        let Some(earlier) = earlier.next().filter(|_| !is_ours) else { return Ok(()) };
+        ensure!(outlook.step == Some(RetirementStep::Seal), "the retirement of {earlier} must be finished first");
+        let losses = Losses::of(placement.spec(), &outlook.standing, None);
+        if !losses.is_empty() {
+            say!(
+                "The rows that {earlier} has left have yet to be accepted. Retiring {sites} accepts them as they are."
+            );
+            losses.show();
+            ensure!(arguments.accept || !arguments.yes, "that needs --accept, which also covers the rows of {sites}");
+        }
+        Ok(())
+    }
+
+    fn announce(&self, step: RetirementStep) {
+        let sites = list(self.heirs.keys());
+        note!(
+            "{}",
+            match step {
+                RetirementStep::HandOver =>
+                    format!("Handing the rows of {sites} over to {}.", list(self.heirs.values())),
+                RetirementStep::Remove | RetirementStep::Seal => format!("Removing {sites}."),
+                RetirementStep::Gather => format!("Gathering the rows of {sites} from their furthest copies."),
+                RetirementStep::Accept => format!("Opening the rows of {sites} to writers."),
+            }
+        );
+    }
+
+    async fn ask_for(&self, step: RetirementStep, outlook: &Outlook) -> anyhow::Result<()> {
+        self.announce(step);
+        // The backup's request ids must be back first, since whole rows are open to writers as soon as they have been gathered.
+        if step == RetirementStep::Gather {
+            self.load_request_ids(outlook).await?;
+        }
+        let has_sequel = step == RetirementStep::HandOver || step == RetirementStep::Seal && self.backup.is_none();
+        let request = RetirementRequest { retirement: outlook.retirement.clone(), step, has_sequel };
+        let Err(error) = progress::begin_retirement(&outlook.survivors, &outlook.standing, &request).await else {
+            return Ok(());
+        };
+        // The site that was asked may have learned only now that the log had gone on.
+        let (_, now) = ask_others(&self.folder, &self.heirs).await?;
+        if now.highest_number > outlook.standing.highest_number { Ok(()) } else { Err(error) }
+    }
+
+    /// Waits until a change has ended, or the next has begun. A handover never turns into a loss by itself, since the operator was
+    /// promised none.
+    async fn follow(&self, outlook: &Outlook, number: u32) -> anyhow::Result<()> {
+        let silence = async {
+            while find_silent(&outlook.survivors, self.heirs.keys().cloned().collect(), HANDOVER_PATIENCE)
+                .await
+                .is_empty()
+            {}
+        };
+        let needs_site = matches!(outlook.step, Some(RetirementStep::HandOver | RetirementStep::Remove));
+        let (site, mut no_nodes) = (list(self.heirs.keys()), []);
+        tokio::select! {
+            ended = progress::follow_unless_replaced(&outlook.survivors, number, &mut no_nodes) => {
+                match ended?.and(outlook.step) {
+                    Some(RetirementStep::HandOver | RetirementStep::Remove) => self.announce(RetirementStep::Remove),
+                    Some(RetirementStep::Gather) => self.announce(RetirementStep::Gather),
+                    _ => {}
+                }
+                Ok(())
+            }
+            () = silence, if needs_site => {
+                bail!("{site} has fallen silent. Bring it back; or, if it is gone, see without --yes what would be lost")
+            }
+        }
+    }
+
+    /// Loads the rows that no site had a copy of, and makes sure that those which may be incomplete break no constraint.
+    async fn mend(&self, outlook: &Outlook, losses: &Losses, may_accept: bool) -> anyhow::Result<()> {
+        if !losses.uncopied.is_empty() {
+            let wanted = losses.uncopied.clone();
+            let rise = outlook.standing.in_force.placement.highest_version_floor().max(Lineage::VERSION_STEP);
+            self.with_backup(outlook, move |it, folder, survivors, site| {
+                it.load(folder, survivors, site, &wanted, rise)
+            })
+            .await?;
+        }
+        if !losses.older.is_empty() {
+            let survivors = self.topology(outlook)?;
+            let duplicates = indexes::mend(&self.folder.endpoints()?, &survivors).await?;
+            if may_accept || losses.is_empty() {
+                indexes::require_none(&duplicates)?;
+                moved_rows::require_none(&self.folder.endpoints()?, &survivors, &losses.older).await?;
+            }
+        }
+        Ok(())
+    }
+
+    async fn load_request_ids(&self, outlook: &Outlook) -> anyhow::Result<()> {
+        let placement = &outlook.standing.in_force.placement;
+        let owners_of = |loss: &tidemark_base::Loss| {
+            Vec::from_iter(loss.holders.keys().map(|key| key.1).chain([placement.owner_of(loss.site)]))
+        };
+        let owners =
+            placement.spec().losses().flat_map(owners_of).map(|owner| placement.owner_name(owner).to_owned()).collect();
+        self.with_backup(outlook, |it, folder, survivors, site| it.load_request_ids(folder, survivors, site, owners))
+            .await
+    }
+
+    /// Does `work`, which blocks, if there is a backup. It is given the survivors, and the name of the first lost site.
+    async fn with_backup(
+        &self,
+        outlook: &Outlook,
+        work: impl FnOnce(&Backup, &Folder, Topology, &str) -> anyhow::Result<()> + Send + 'static,
+    ) -> anyhow::Result<()> {
+        let placement = &outlook.standing.in_force.placement;
+        let Some((backup, loss)) = self.backup.clone().zip(placement.spec().loss.as_ref()) else { return Ok(()) };
+        let (folder, survivors, site) =
+            (self.folder.clone(), self.topology(outlook)?, placement.site_name(loss.site).to_owned());
+        // The runtime would wait for a blocking task of its own, even after `--timeout`. The work may be cut short at any point.
+        let (done, outcome) = tokio::sync::oneshot::channel();
+        std::thread::spawn(move || done.send(work(&backup, &folder, survivors, &site)));
+        outcome.await.context("the loading of the backup has broken off")?
+    }
+
+    /// Of the placement in force, once that has a loss. The folder still lists the lost sites if another is idle.
+    fn topology(&self, Outlook { standing, survivors, .. }: &Outlook) -> anyhow::Result<Topology> {
+        let (in_force, spec) = (&standing.in_force, standing.in_force.placement.spec());
+        let serving: PlacementSpec = spec.heirs.keys().fold(spec.as_in_file(), |spec, idle| spec.without(idle));
+        let plan: Plan = in_force.with_placement(Placement::new(serving), in_force);
+        Topology::parse(&survivors.cluster.going_by(&plan).to_toml())
+    }
+
+    /// Takes the sites out of the folder, and stops their nodes if they are on this machine.
+    fn record(&self, standing: &Standing) -> anyhow::Result<()> {
+        let mut cluster = standing.file_of(&standing.in_force, &without(&self.folder.roster()?.cluster, &self.heirs)?);
+        (cluster.ids, cluster.placement_number) = (standing.aim.placement.spec().ids.clone(), standing.number());
+        let (roster, _) = nodes::adopt_cluster(&self.folder, standing, &cluster)?;
+        nodes::stop_strays(&self.folder, &roster)
+    }
+}
+
+/// The folder's sites but those of `heirs`, and where the cluster stands by their word.
+pub async fn ask_others(folder: &Folder, heirs: &Heirs) -> anyhow::Result<(Roster, Standing)> {
+    let roster = folder.roster()?;
+    let others = Roster::new(without(&roster.cluster, heirs)?, roster.secrets, roster.authority_file)?;
+    let standing = Standing::ask(folder, &others).await?;
+    Ok((others, standing))
+}
+
+/// The folder may lack them already.
+fn without(cluster: &Cluster, heirs: &Heirs) -> anyhow::Result<Cluster> {
+    let mut rest = cluster.clone();
+    for (site, heir) in heirs.iter().filter(|(site, _)| cluster.site(site).is_some()) {
+        ensure!(cluster.site(heir).is_some(), "the heir must be another site of the cluster");
+        rest = rest.retiring(site, heir);
+    }
+    ensure!(rest.settings.admin_sites.is_empty() == cluster.settings.admin_sites.is_empty(), "{}", only_admin_site());
+    Ok(rest)
+}
+
+fn only_admin_site() -> String {
+    format!(
+        "it is the only one of the admin_sites; add another with `tidemark apply` first, or undo the change that has made it so. \
+         {IF_ADMIN_SITES_ARE_LOST}"
+    )
+}
