@@ -61,7 +61,7 @@ One file for each key decision: the problem, the options with their numbers, wha
 - [Whose rows a statement means](scope.md)
 - [Real SQL in the simulator](simulated-sql.md)
 - [Indexes, joins and added columns](indexes.md)
-- [Planning by cost, without widening what a booking reads](planner.md)
+- [Planning by cost, without widening what a booking reads](planner.md), and [spilling](spilling.md)
 - [The SQL of somebody else's application](application-sql.md)
 - [What an ORM needs, at many sites](relations.md), and [an example application that spreads over them](booking-desk.md)
 - [A cursor that names its history](feed-cursors.md)

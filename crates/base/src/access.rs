@@ -5,6 +5,7 @@
 //! [`Access::spend`] in every loop.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use bytes::Bytes;
 use minicbor::{Decode, Encode};
@@ -202,6 +203,29 @@ pub trait Access {
     fn hold(&mut self, _bytes: usize) -> Result<(), Stop> {
         Ok(())
     }
+
+    /// A statement that holds more memory than this should [spill](Self::spill) what it can.
+    fn spill_above(&self) -> usize {
+        32 << 20
+    }
+
+    /// A new file, if there is one to be had. No answer may depend on that, but for an error that memory has run out.
+    fn spill(&self) -> Option<Box<dyn Spill>> {
+        None
+    }
+
+    /// The real time since some moment, where there is a clock. It serves only to explain.
+    fn elapsed(&self) -> Duration {
+        Duration::ZERO
+    }
+}
+
+/// Room on a disk for what a statement cannot keep in memory. It is given back when this is dropped. An error is its cause, in words.
+pub trait Spill: Send + Sync {
+    fn append(&mut self, bytes: &[u8]) -> Result<(), String>;
+
+    /// Reads just what one call has appended at `offset`.
+    fn read(&self, offset: u64, bytes: &mut [u8]) -> Result<(), String>;
 }
 
 /// Whose transactions under older schemas a run must follow. See [`Access::follow_older_schemas`].

@@ -25,7 +25,7 @@ mod time;
 
 pub use access::{
     Access, Change, Changes, CopyState, Direction, Executor, FunctionUses, LaneTerms, Operation, Page, Row,
-    SchemaBarrier, Stop, Verdict,
+    SchemaBarrier, Spill, Stop, Verdict,
 };
 pub use address::{Address, NodeAddresses};
 pub use catalog_reads::{CatalogKeys, CatalogMark};

@@ -84,6 +84,11 @@ pub trait Store: Send + Sync {
         false
     }
 
+    /// See [`tidemark_base::Access::spill`].
+    fn spill(&self) -> Option<Box<dyn tidemark_base::Spill>> {
+        None
+    }
+
     fn record(&self, key: &[u8]) -> Result<Option<Bytes>, DiskError>;
 
     /// Visits the records from `start` up to but not including `end`.

@@ -39,7 +39,7 @@ impl SqlExecutor {
     /// For running the programs of a role with these `rights`, on any [`Access`].
     pub fn runs(&self, rights: Rights, answer_bytes_max: usize) -> Run<'_> {
         let has_stopwatch = !self.is_without_stopwatch;
-        Run { engine: &self.engine, rights, answer_bytes_max, is_on_snapshot: false, has_stopwatch }
+        Run { engine: &self.engine, rights, answer_bytes_max, is_on_snapshot: false, has_stopwatch, may_spool: false }
     }
 
     fn run_once(&self, program: &Program, access: &mut dyn Access) -> Result<Report, Stop> {

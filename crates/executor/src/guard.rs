@@ -3,13 +3,14 @@
 //!
 //! The notes only serve to queue for rows, and to name the row in a `40001`. Whether a transaction commits never depends on them.
 
-use std::time::Instant;
+use std::sync::LazyLock;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use minicbor::{Decode, Encode};
 use tidemark_base::{
     Access, CatalogKeys, CatalogMark, Changes, CopyState, Direction, Fragment, LaneTerms, Page, Placement, Position,
-    Row, SchemaBarrier, Scratch, SiteId, Span, Stop, Summary, TableId, adapter,
+    Row, SchemaBarrier, Scratch, SiteId, Span, Spill, Stop, Summary, TableId, adapter,
 };
 use tidemark_sql::{Group, Rights};
 use tidemark_value::SqlError;
@@ -288,6 +289,15 @@ impl Access for Guard<'_> {
     fn spend(&mut self, units: u32) -> Result<(), Stop> {
         let units = self.stopwatch.as_mut().map_or(units, |stopwatch| stopwatch.charge(units, Instant::now));
         in_storage(|| self.inner.spend(units))
+    }
+
+    fn spill(&self) -> Option<Box<dyn Spill>> {
+        in_storage(|| self.inner.spill())
+    }
+
+    fn elapsed(&self) -> Duration {
+        static FIRST: LazyLock<Instant> = LazyLock::new(Instant::now);
+        if self.stopwatch.is_some() { FIRST.elapsed() } else { Duration::ZERO }
     }
 
     fn hold(&mut self, bytes: usize) -> Result<(), Stop> {

@@ -15,7 +15,7 @@ use tidemark_base::{Position, adapter};
 use tidemark_sql::advisory::{Claim, ClaimResult, Lock, LockCall};
 use tidemark_sql::{
     Column, CopyOptions, CountersSeen, Demand, Guesses, LastValues, Notice, Reserved, RowVersion, SetCounters,
-    Shortfall, Supply, Tag, Validation, ValidationStep,
+    Shortfall, Spool, Supply, Tag, Validation, ValidationStep,
 };
 use tidemark_value::{ChangedSettings, SqlError, Timestamp, Type, Value};
 
@@ -274,6 +274,9 @@ pub struct Answer {
     // The rest is not sent: only the session, which runs on snapshots itself, has any use for it.
     #[cbor(skip)]
     pub locks_rows: bool,
+    /// If it is set, it has all the rows. See [`crate::Run::may_spool`].
+    #[cbor(skip)]
+    pub spool: Option<Arc<Spool>>,
     /// Whether its statement can write or draw from a sequence, whatever it did.
     #[cbor(skip)]
     pub can_write: bool,
@@ -487,7 +490,10 @@ impl Answer {
         // Their origins are left out. A table that the transaction makes has another OID if anything else has taken one meanwhile.
         let columns =
             self.columns.as_ref().map(|all| Vec::from_iter(all.iter().map(|it| (&it.name, it.of, it.modifier))));
-        let shown = digest(&(columns, &self.rows, &self.tag, &self.notices, last_values, &self.unused_locks));
+        let large = Spool::digest(&self.rows, self.spool.as_deref());
+        let rows = if self.tag == Tag::ExplainAnalyze || large.is_some() { &[][..] } else { &self.rows };
+        let shown = digest(&(columns, rows, &self.tag, &self.notices, last_values, &self.unused_locks));
+        let shown = large.map_or(shown, |large| digest(&(shown, large)));
         self.changed_rows.as_ref().map_or(shown, |changed| digest(&(shown, changed)))
     }
 }

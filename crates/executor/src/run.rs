@@ -27,6 +27,8 @@ pub struct Run<'a> {
     /// Whether it runs on the snapshot of an open block. New answers then say which rows they came from.
     pub is_on_snapshot: bool,
     pub has_stopwatch: bool,
+    /// Whether its answers stay on this node, so that a large one may be left on the disk.
+    pub may_spool: bool,
 }
 
 impl Run<'_> {
@@ -53,7 +55,7 @@ impl Run<'_> {
             access.fence_catalog_writes(true);
             let mut guard = self.guard(call, access);
             let mut guesses = call.guesses.clone();
-            let caller = Caller { grantee: grantee.as_ref(), guesses: Some(&mut guesses), ..Caller::default() };
+            let caller = self.caller(program, call, grantee.as_ref(), &mut guesses);
             let result = catch_panic(|| self.call(call, index, caller, &mut draws, &mut context, &mut guard));
             has_written_rows |= guard.has_written_rows;
             shortfalls.extend(draws.take_shortfall().map(|shortfall| (index, shortfall)));
@@ -117,6 +119,18 @@ impl Run<'_> {
         Ok(Report::new(answers, End::Done))
     }
 
+    fn caller<'call>(
+        self,
+        program: &Program,
+        call: &Call,
+        grantee: Option<&'call tidemark_sql::Grantee>,
+        guesses: &'call mut Option<Box<tidemark_sql::Guesses>>,
+    ) -> Caller<'call> {
+        // An answer that has been seen is only compared. One under a request id may have to be kept.
+        let may_spool = call.seen.is_some() || self.may_spool && program.request_id.is_none();
+        Caller { grantee, guesses: Some(guesses), may_spool, ..Caller::default() }
+    }
+
     fn guard<'access>(self, call: &Call, access: &'access mut dyn Access) -> Guard<'access> {
         let mut guard = Guard::new(access, call, self.rights, self.has_stopwatch);
         if self.is_on_snapshot || call.seen.is_some() {
@@ -167,7 +181,7 @@ impl Run<'_> {
         {
             return Err(errors::parameter_types_changed().into());
         }
-        let tidemark_sql::Answer { description, rows, tag, notices, won, unvalidated } =
+        let tidemark_sql::Answer { description, rows, spool, tag, notices, won, unvalidated } =
             self.execute(call, caller, context, access)?;
         let last_values = draws.end_statement(access).map(Box::new);
         if let Some(clock) = context.clock_reached {
@@ -188,6 +202,7 @@ impl Run<'_> {
         Ok(Answer {
             columns,
             rows,
+            spool,
             tag,
             notices,
             last_values,
@@ -303,7 +318,7 @@ fn fence_change(access: &mut dyn Access) -> Result<(), Stop> {
 /// For a call whose answer no client sees.
 fn empty_answer() -> tidemark_sql::Answer {
     let (description, rows, notices, unvalidated) = Default::default();
-    tidemark_sql::Answer { description, rows, tag: Tag::CreateIndex, notices, won: None, unvalidated }
+    tidemark_sql::Answer { description, rows, spool: None, tag: Tag::CreateIndex, notices, won: None, unvalidated }
 }
 
 /// Carries out any ROLLBACK TO that follows the last of `calls`. Doing so twice does no harm, so a run may begin anywhere.

@@ -206,8 +206,7 @@ impl Declared {
     /// Refuses a motion that could have shown a [`Change`]. A loop that has had all its rows may still ask for more, and gets none.
     /// If it `is_moving`, earlier motions have yet to be made.
     pub fn check_changes(&self, motion: &Motion, is_moving: bool) -> Result<()> {
-        let is_past_end =
-            || self.answer.lock().as_ref().is_some_and(|it| *self.position.lock() > it.rows().len() as i128);
+        let is_past_end = || self.answer.lock().as_ref().is_some_and(|it| *self.position.lock() > it.count() as i128);
         let stays = || !is_moving && matches!(motion.way, Way::Over(1..)) && is_past_end();
         if *self.is_outdated.lock() && !stays() { Err(errors::fetch_after_change()) } else { Ok(()) }
     }
@@ -249,8 +248,8 @@ impl Declared {
     /// The same without moving it. Also returns where it would be.
     pub fn check(&self, motion: &Motion) -> Result<(i128, Passed)> {
         let answer = self.answer.lock();
-        let rows = answer.as_ref().ok_or_else(|| missing(&motion.cursor))?.rows();
-        let (from, count) = (*self.position.lock(), rows.len() as i128);
+        let count = answer.as_ref().ok_or_else(|| missing(&motion.cursor))?.count();
+        let (from, count) = (*self.position.lock(), count as i128);
         // The numbers of the first and the last row that it passes, which may lie beyond the ends.
         let (first, last) = match motion.way {
             Way::Over(distance) => (from + i128::from(distance.signum()), from + i128::from(distance)),
@@ -272,12 +271,17 @@ impl Declared {
 }
 
 impl Passed {
-    /// Copies the next rows, up to `count`.
-    pub fn take(&mut self, count: usize) -> Vec<Vec<Value>> {
-        let answer = self.answer.lock();
-        let rows = answer.as_ref().expect("its query has run").rows();
-        let next = || if self.is_backward { self.places.next_back() } else { self.places.next() };
-        std::iter::from_fn(next).take(count).map(|at| rows[at].clone()).collect()
+    /// Copies some of the next rows, up to `count`. There are none only at the end.
+    pub fn take(&mut self, count: usize) -> Result<Vec<Vec<Value>>> {
+        let (Range { start, end }, answer) = (self.places.clone(), self.answer.lock());
+        let count = count.min(self.places.len());
+        let places = if self.is_backward { end - count..end } else { start..start + count };
+        let mut rows = answer.as_ref().expect("its query has run").rows_at(places, self.is_backward)?;
+        if self.is_backward {
+            rows.reverse();
+        }
+        self.places = if self.is_backward { start..end - rows.len() } else { start + rows.len()..end };
+        Ok(rows)
     }
 }
 

@@ -66,7 +66,7 @@ pub(crate) use done;
 impl Attempt<'_> {
     /// For running programs with these `rights`.
     pub fn run(&self, rights: Rights) -> Run<'_> {
-        self.shared.executor.runs(rights, self.shared.limits.answer_bytes_max)
+        Run { may_spool: true, ..self.shared.executor.runs(rights, self.shared.limits.answer_bytes_max) }
     }
 
     /// Runs a read-only transaction on the view. If that takes too long for the session's thread, it moves to `pool`.

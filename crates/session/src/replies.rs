@@ -11,11 +11,12 @@
 //! server that ran each statement at once would have sent. Nothing is sent while there are gaps.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
 use tidemark_executor::{Answer, footprint};
-use tidemark_sql::{Column, CopyFormat, CopyOptions, Description, Motion, Tag};
+use tidemark_sql::{Column, CopyFormat, CopyOptions, Description, Motion, Spool, Tag};
 use tidemark_value::{SqlError, Type, Value};
 
 use crate::Host;
@@ -31,6 +32,8 @@ use tidemark_base::{MemoryPool, Reservation};
 
 /// Output beyond this is sent without waiting for a Sync.
 const UNSENT_BYTES_MAX: usize = 64 << 10;
+/// The most rows that are copied out of a kept answer at once.
+const PART_ROWS: usize = 8192;
 
 pub struct Replies {
     /// Append whole messages only.
@@ -112,12 +115,37 @@ pub struct Unfetched {
     columns: Option<Vec<Column>>,
     /// None is a FETCH.
     tag: Option<Tag>,
-    rows: std::vec::IntoIter<Vec<Value>>,
-    /// A FETCH has no rows of its own, but those of its cursor. The flag is `has_iso_intervals`.
-    passed: Option<(Passed, bool)>,
+    rows: Rows,
+    /// A FETCH has no rows of its own, but those of its cursor.
+    passed: Option<Passed>,
+    has_iso_intervals: bool,
     /// The number of the last row that its query has locked and a later call has changed, or 0.
     last_changed: Arc<Mutex<u64>>,
     _memory: Kept,
+}
+
+/// Those of an answer that are still to be sent.
+enum Rows {
+    InMemory(std::vec::IntoIter<Vec<Value>>),
+    /// With how many have been taken.
+    Spooled(Arc<Spool>, usize),
+}
+
+impl Rows {
+    fn of(rows: Vec<Vec<Value>>, spool: Option<Arc<Spool>>) -> Self {
+        spool.map_or_else(|| Self::InMemory(rows.into_iter()), |spool| Self::Spooled(spool, 0))
+    }
+
+    /// Some of the next rows, up to `count`. There are none only at the end.
+    fn take(&mut self, count: usize) -> Result<Vec<Vec<Value>>, SqlError> {
+        match self {
+            Self::InMemory(rows) => Ok(rows.take(count).collect()),
+            Self::Spooled(spool, taken) if count == 0 || *taken == spool.count() => Ok(Vec::new()),
+            Self::Spooled(spool, taken) => {
+                spool.rows_at(*taken..taken.saturating_add(count), false).inspect(|rows| *taken += rows.len())
+            }
+        }
+    }
 }
 
 /// One answer's part of [`Replies::kept`].
@@ -139,13 +167,26 @@ impl Unfetched {
         self.columns.as_deref()
     }
 
-    pub fn rows(&self) -> &[Vec<Value>] {
-        self.rows.as_slice()
+    /// How many rows are left.
+    pub fn count(&self) -> usize {
+        match &self.rows {
+            Rows::InMemory(rows) => rows.len(),
+            Rows::Spooled(spool, taken) => spool.count() - taken,
+        }
+    }
+
+    /// For a cursor, none of whose rows are taken. See [`Spool::rows_at`].
+    pub fn rows_at(&self, places: Range<usize>, from_end: bool) -> Result<Vec<Vec<Value>>, SqlError> {
+        match &self.rows {
+            Rows::InMemory(rows) => Ok(rows.as_slice()[places].to_vec()),
+            Rows::Spooled(..) if places.is_empty() => Ok(Vec::new()),
+            Rows::Spooled(spool, _) => spool.rows_at(places, from_end),
+        }
     }
 
     /// Whether PostgreSQL would skip a row that follows the first `passed` of those that are left.
     pub fn has_changed_row_after(&self, passed: u64) -> bool {
-        matches!(self.tag, Some(Tag::Select(count)) if *self.last_changed.lock() > count - self.rows.len() as u64 + passed)
+        matches!(self.tag, Some(Tag::Select(count)) if *self.last_changed.lock() > count - self.count() as u64 + passed)
     }
 }
 
@@ -178,7 +219,13 @@ impl Replies {
         if self.memory.is_negligible(kept.bytes()) { Ok(()) } else { kept.check_available(GRAIN_BYTES) }
     }
 
-    fn keep(&self, columns: Option<Vec<Column>>, tag: Option<Tag>, rows: Vec<Vec<Value>>) -> Unfetched {
+    fn keep(
+        &self,
+        columns: Option<Vec<Column>>,
+        tag: Option<Tag>,
+        rows: Vec<Vec<Value>>,
+        spool: Option<Arc<Spool>>,
+    ) -> Unfetched {
         let bytes = footprint(&rows) + columns.iter().flatten().map(Column::footprint).sum::<usize>();
         let mut total = self.kept.lock();
         let grown = total.bytes() + bytes;
@@ -186,8 +233,9 @@ impl Replies {
         Unfetched {
             columns,
             tag,
-            rows: rows.into_iter(),
+            rows: Rows::of(rows, spool),
             passed: None,
+            has_iso_intervals: false,
             last_changed: Arc::default(),
             _memory: Kept { total: self.kept.clone(), bytes },
         }
@@ -237,15 +285,13 @@ impl Replies {
         let mut passed = cursor.advance(motion)?;
         let count = passed.places.len();
         if let Some(columns) = cursor.columns().filter(|_| motion.returns_rows) {
-            let mut rows = passed.take(count);
             if formats.is_none() {
                 reply::row_description(&mut self.output, &columns, &Formats::Text);
             }
             let formats = formats.unwrap_or(&Formats::Text);
-            if has_iso_intervals {
-                show_rows_in_iso_8601(&mut rows, |column| !formats.is_binary(column));
-            }
-            self.write_rows(&rows, |out, row| reply::data_row(out, row, &columns, formats), host).await;
+            let is_iso = |column| has_iso_intervals && !formats.is_binary(column);
+            let write = |out: &mut _, row: &_| reply::data_row(out, row, &columns, formats);
+            self.write_in_parts(count, |count| passed.take(count), is_iso, write, host).await;
         }
         let verb = if motion.returns_rows { "FETCH" } else { "MOVE" };
         reply::command_complete(&mut self.output, format_args!("{verb} {count}"));
@@ -272,7 +318,7 @@ impl Replies {
     }
 
     fn keep_passed(&self, cursor: &Declared, passed: Passed, has_iso_intervals: bool) -> Unfetched {
-        Unfetched { passed: Some((passed, has_iso_intervals)), ..self.keep(cursor.columns(), None, Vec::new()) }
+        Unfetched { passed: Some(passed), has_iso_intervals, ..self.keep(cursor.columns(), None, Vec::new(), None) }
     }
 
     /// Writes more rows of a portal, or leaves a gap for them.
@@ -403,9 +449,10 @@ impl Replies {
                 *last = (*last).max(*row);
             }
         }
-        if gap.has_iso_intervals {
+        if gap.has_iso_intervals && !matches!(gap.style, Style::Fetch(_)) {
             show_rows_in_iso_8601(&mut answer.rows, |column| gap.style.is_text(column));
         }
+        let has_iso_intervals = gap.has_iso_intervals;
         let columns = answer.columns.as_deref().unwrap_or_default();
         if let Style::DescribedPortal(formats, _) = &gap.style {
             reply::row_description(&mut self.output, columns, formats);
@@ -424,11 +471,14 @@ impl Replies {
             Style::CopyOut(options) => {
                 let mut writer = CopyWriter::begin(&mut self.output, &options, columns);
                 self.write_rows(&answer.rows, |out, row| writer.row(out, row), host).await;
+                let is_iso = |_| has_iso_intervals && options.format != CopyFormat::Binary;
+                let spooled = self.write_spool(answer.spool, is_iso, |out, row| writer.row(out, row), host).await;
                 writer.end(&mut self.output);
-                return reply::command_complete(&mut self.output, Tag::Copy(answer.rows.len() as u64));
+                return reply::command_complete(&mut self.output, Tag::Copy((answer.rows.len() + spooled) as u64));
             }
             Style::Keep(ref cursor) | Style::Fetch(Fetch { ref cursor, .. }) => {
-                let kept = self.keep(answer.columns, Some(answer.tag), answer.rows);
+                let kept = self.keep(answer.columns, Some(answer.tag), answer.rows, answer.spool);
+                let kept = Unfetched { has_iso_intervals, ..kept };
                 self.watched.extend(answer.watched_as.map(|call| (call, kept.last_changed.clone())));
                 *cursor.lock() = Some(kept);
                 if let Style::Fetch(fetch) = &gap.style {
@@ -438,6 +488,10 @@ impl Replies {
             }
         };
         self.write_rows(&answer.rows, |out, row| reply::data_row(out, row, columns, &formats), host).await;
+        if answer.spool.is_some() {
+            let is_iso = |column| has_iso_intervals && !formats.is_binary(column);
+            self.write_spool(answer.spool, is_iso, |out, row| reply::data_row(out, row, columns, &formats), host).await;
+        }
         if has_tag {
             reply::command_complete(&mut self.output, answer.tag);
         }
@@ -445,19 +499,15 @@ impl Replies {
 
     async fn write_fetch(&mut self, fetch: &Fetch, host: &mut impl Host) {
         let mut unfetched = fetch.cursor.lock().take().expect("a portal's call is answered before its later fetches");
-        let mut rows: Vec<_> = unfetched.rows.by_ref().take(fetch.rows_max).collect();
-        if let Some((passed, has_iso_intervals)) = &mut unfetched.passed {
-            rows = passed.take(fetch.rows_max);
-            if *has_iso_intervals {
-                show_rows_in_iso_8601(&mut rows, |column| !fetch.formats.is_binary(column));
-            }
-        }
-        let columns = unfetched.columns.as_deref().unwrap_or_default();
-        self.write_rows(&rows, |out, row| reply::data_row(out, row, columns, &fetch.formats), host).await;
+        let Unfetched { columns, rows, passed, has_iso_intervals, .. } = &mut unfetched;
+        let take = |count| passed.as_mut().map_or_else(|| rows.take(count), |passed| passed.take(count));
+        let is_iso = |column| *has_iso_intervals && !fetch.formats.is_binary(column);
+        let write =
+            |out: &mut _, row: &_| reply::data_row(out, row, columns.as_deref().unwrap_or_default(), &fetch.formats);
         // As in PostgreSQL, a tag counts only the last part.
-        let count = rows.len() as u64;
+        let count = self.write_in_parts(fetch.rows_max, take, is_iso, write, host).await as u64;
         match unfetched.tag {
-            _ if rows.len() == fetch.rows_max => reply::bare(&mut self.output, reply::PORTAL_SUSPENDED),
+            _ if count == fetch.rows_max as u64 => reply::bare(&mut self.output, reply::PORTAL_SUSPENDED),
             Some(Tag::Select(_)) => reply::command_complete(&mut self.output, Tag::Select(count)),
             Some(Tag::Insert(_)) => reply::command_complete(&mut self.output, Tag::Insert(count)),
             Some(Tag::Update(_)) => reply::command_complete(&mut self.output, Tag::Update(count)),
@@ -468,23 +518,60 @@ impl Replies {
         *fetch.cursor.lock() = Some(unfetched);
     }
 
-    /// Sends a large answer in parts, so that it is never held twice and a slow reader holds up only itself.
+    /// Returns how many rows it has.
+    async fn write_spool(
+        &mut self,
+        spool: Option<Arc<Spool>>,
+        is_iso: impl Fn(usize) -> bool,
+        write: impl FnMut(&mut Vec<u8>, &[Value]),
+        host: &mut impl Host,
+    ) -> usize {
+        let mut rows = Rows::of(Vec::new(), spool);
+        Box::pin(self.write_in_parts(usize::MAX, |count| rows.take(count), is_iso, write, host)).await
+    }
+
+    /// Writes the rows that `take` gives, up to `count`, and returns how many there were. `is_iso` says in which columns intervals are
+    /// shown that way. If the disk fails, the replies that follow would be wrong, so the client is told that its connection has ended.
+    async fn write_in_parts(
+        &mut self,
+        count: usize,
+        mut take: impl FnMut(usize) -> Result<Vec<Vec<Value>>, SqlError>,
+        is_iso: impl Fn(usize) -> bool,
+        mut write: impl FnMut(&mut Vec<u8>, &[Value]),
+        host: &mut impl Host,
+    ) -> usize {
+        let mut written = 0;
+        loop {
+            let mut rows = take((count - written).min(PART_ROWS)).unwrap_or_else(|error| {
+                reply::report(&mut self.output, Severity::Fatal, &error);
+                Vec::new()
+            });
+            show_rows_in_iso_8601(&mut rows, &is_iso);
+            written += rows.len();
+            if rows.is_empty() || !self.write_rows(&rows, &mut write, host).await {
+                return written;
+            }
+        }
+    }
+
+    /// Sends a large answer in parts, so that it is never held twice and a slow reader holds up only itself. False if it has gone.
     pub async fn write_rows(
         &mut self,
         rows: &[Vec<Value>],
         mut write: impl FnMut(&mut Vec<u8>, &[Value]),
         host: &mut impl Host,
-    ) {
+    ) -> bool {
         for row in rows {
             write(&mut self.output, row);
             let unsent = self.output.len();
             if self.flush_if_large(host).await.is_err() {
-                return;
+                return false;
             }
             if self.output.len() < unsent {
                 Box::pin(host.yield_now()).await;
             }
         }
+        true
     }
 }
 

@@ -60,6 +60,8 @@ pub struct Answer {
     /// Of the plan that ran, which DDL may have changed since the statement was described.
     pub description: Arc<Description>,
     pub rows: Vec<Vec<Value>>,
+    /// If it is set, it has all the rows. See [`crate::Caller::may_spool`].
+    pub spool: Option<Arc<crate::Spool>>,
     pub tag: Tag,
     pub notices: Vec<Notice>,
     /// Set if it was a compare-and-set that matched, and can give this answer only while that key has that version.
@@ -108,6 +110,9 @@ pub enum Tag {
     DropIndex,
     #[n(13)]
     Explain,
+    /// Its rows have times, and so differ in each run.
+    #[n(90)]
+    ExplainAnalyze,
     #[n(40)]
     Vacuum,
     #[n(41)]
@@ -225,7 +230,7 @@ impl fmt::Display for Tag {
             Self::Analyze => formatter.write_str("ANALYZE"),
             Self::AlterFunction => formatter.write_str("ALTER FUNCTION"),
             Self::AlterSchema => formatter.write_str("ALTER SCHEMA"),
-            Self::Explain => formatter.write_str("EXPLAIN"),
+            Self::Explain | Self::ExplainAnalyze => formatter.write_str("EXPLAIN"),
             Self::Do => formatter.write_str("DO"),
             Self::CreateRole => formatter.write_str("CREATE ROLE"),
             Self::AlterRole => formatter.write_str("ALTER ROLE"),

@@ -52,6 +52,8 @@ pub struct Caller<'run> {
     pub grantee: Option<&'run Grantee>,
     /// The most that its role may do. None is the node itself, which may do anything.
     pub level: Option<Group>,
+    /// Whether a query's rows may be left on this node's disk, if they are many.
+    pub may_spool: bool,
     /// If they are set, the statement is planned by these. Otherwise they are set to what it was planned by, if that is anything.
     pub guesses: Option<&'run mut Option<Box<Guesses>>>,
 }

@@ -37,6 +37,7 @@ mod run;
 mod sampling;
 mod scope;
 pub mod setting;
+mod spool;
 mod stack;
 pub mod statistics;
 mod syntax;
@@ -60,6 +61,7 @@ pub use naming::{describe_key, describe_key_to, table_homes, table_layouts, tabl
 pub use role::{Grantee, Group, Rights, Role, Verifier};
 pub use run::take_changed_rows;
 pub use sampling::Guesses;
+pub use spool::Spool;
 pub use syntax::request_id::request_id_in;
 pub use syntax::{NAME_BYTES_MAX, barred_from_blocks, split, split_paying};
 pub use system::DATABASE_NAME;

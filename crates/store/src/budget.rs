@@ -21,6 +21,8 @@ pub(crate) struct Budget {
     pub dirty_bytes: usize,
     /// A thirty-second, for deletions that wait to be swept.
     pub sweep_bytes: usize,
+    /// Sixteen times the whole, on the disk: for the rows that statements spill.
+    pub spill_bytes: u64,
     pub background_jobs: i32,
     pub open_files_max: i32,
     pub segment_bytes: u64,
@@ -37,6 +39,7 @@ impl Budget {
             row_cache_bytes: bytes / 32 * 3,
             dirty_bytes: bytes / 16 * 3,
             sweep_bytes: bytes / 32,
+            spill_bytes: 16 * bytes as u64,
             background_jobs: (bytes >> 28).clamp(2, 8) as i32,
             open_files_max: open_files_max(bytes) as i32,
             segment_bytes: (bytes.next_power_of_two() / 64).min(8 << 20) as u64,

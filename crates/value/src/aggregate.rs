@@ -32,10 +32,16 @@ pub struct Accumulator {
     count: i64,
     /// The sum or extreme of those, unless they are integers being summed.
     so_far: Value,
-    /// For a variance: the sum of the squares of numerics, or of the squared deviations of floats.
-    squares: Value,
     /// No table has enough rows to overflow this.
     integer_sum: i128,
+    /// Apart, since there may be millions of groups, and most aggregates need none of it.
+    more: Option<Box<More>>,
+}
+
+#[derive(Clone, Debug, Default)]
+struct More {
+    /// For a variance: the sum of the squares of numerics, or of the squared deviations of floats.
+    squares: Value,
     collected: Vec<Value>,
     collected_bytes: usize,
 }
@@ -52,8 +58,8 @@ enum Kind {
     BitAnd,
     BitOr,
     BitXor,
-    /// With what comes between the elements, which for rows includes a line break.
-    JsonArray(&'static str),
+    /// With whether the elements are rows, which get a line each.
+    JsonArray(bool),
     JsonObject,
     Spread {
         of_sample: bool,
@@ -79,17 +85,18 @@ impl Aggregate {
         matches!(self.kind, Kind::Collect | Kind::Join | Kind::JsonArray(_) | Kind::JsonObject)
     }
 
-    pub fn start(&self) -> Accumulator {
-        Accumulator {
-            kind: self.kind,
-            result: self.result,
-            count: 0,
-            so_far: Value::Null,
-            squares: Value::Null,
-            integer_sum: 0,
-            collected: Vec::new(),
-            collected_bytes: 0,
+    /// Whether [`Accumulator::merge`] gives just what adding the rows one by one would. With floats the order of the sums matters.
+    pub fn may_merge(&self) -> bool {
+        match self.kind {
+            Kind::Sum | Kind::Average => self.arguments[0].is_integer() || self.arguments[0] == Type::Numeric,
+            kind => {
+                matches!(kind, Kind::Count | Kind::Least | Kind::Greatest | Kind::BitAnd | Kind::BitOr | Kind::BitXor)
+            }
         }
+    }
+
+    pub fn start(&self) -> Accumulator {
+        Accumulator { kind: self.kind, result: self.result, count: 0, so_far: Value::Null, integer_sum: 0, more: None }
     }
 }
 
@@ -97,7 +104,8 @@ impl Accumulator {
     /// The memory of the sums or the extreme that it has so far, beyond its own size.
     #[inline]
     pub fn running_bytes(&self) -> usize {
-        self.so_far.footprint() + self.squares.footprint() - 2 * size_of::<Value>()
+        self.so_far.footprint() - size_of::<Value>()
+            + self.more.as_ref().map_or(0, |more| size_of::<More>() + more.squares.footprint())
     }
 
     /// Takes one row's arguments, NULL or not; none for `count(*)`.
@@ -138,19 +146,28 @@ impl Accumulator {
         Ok(())
     }
 
-    pub fn finish(self) -> Result<Value> {
-        let parts = self.collected.iter();
+    /// Takes in the rows of a `later` one. See [`Aggregate::may_merge`].
+    pub fn merge(&mut self, later: &Self) -> Result<()> {
+        let count = self.count + later.count;
+        self.add(std::slice::from_ref(&later.so_far))?;
+        (self.count, self.integer_sum) = (count, self.integer_sum + later.integer_sum);
+        Ok(())
+    }
+
+    pub fn finish(mut self) -> Result<Value> {
+        let More { squares, collected, .. } = self.more.take().map(|more| *more).unwrap_or_default();
+        let parts = collected.iter();
         Ok(match self.kind {
             Kind::Count => Value::Int(self.count),
             _ if self.count == 0 => Value::Null,
             Kind::Least | Kind::Greatest | Kind::BitAnd | Kind::BitOr | Kind::BitXor => self.so_far,
-            Kind::JsonArray(comma) => {
-                let has_arrays = self.collected.iter().any(|element| element.as_array().is_some());
-                json::array_of(self.result, if has_arrays { ", \n " } else { comma }, &self.collected)?
+            Kind::JsonArray(has_rows) => {
+                let has_arrays = collected.iter().any(|element| element.as_array().is_some());
+                json::array_of(self.result, if has_arrays || has_rows { ", \n " } else { ", " }, &collected)?
             }
-            Kind::JsonObject => json::object_of(self.result, Layout::AGGREGATED, &self.collected)?,
-            Kind::Spread { of_sample, is_root } => self.spread(self.count - i64::from(of_sample), is_root)?,
-            Kind::Collect => self.collected.into(),
+            Kind::JsonObject => json::object_of(self.result, Layout::AGGREGATED, &collected)?,
+            Kind::Spread { of_sample, is_root } => self.spread(&squares, self.count - i64::from(of_sample), is_root)?,
+            Kind::Collect => collected.into(),
             Kind::Join if self.result == Type::Text => parts.map(Value::str).collect::<Result<String>>()?.into(),
             Kind::Join => parts.map(Value::bytes).collect::<Result<Vec<_>>>()?.concat().into(),
             Kind::Sum => self.sum()?,
@@ -172,35 +189,36 @@ impl Accumulator {
 
     /// Floats are summed as Youngs and Cramer do, which loses fewer digits than summing squares, and is PostgreSQL's way.
     fn add_to_spread(&mut self, value: &Value) -> Result<()> {
-        (self.so_far, self.squares) = match value {
+        let More { squares, .. } = &mut **self.more.get_or_insert_default();
+        (self.so_far, *squares) = match value {
             Value::Float(number) if self.count == 1 => (value.clone(), (number * 0.0).abs().into()),
             Value::Float(number) => {
                 let (sum, count) = (add_floats(self.so_far.float()?, *number)?, self.count as f64);
                 let deviation = number * count - sum.float()?;
-                (sum, add_floats(self.squares.float()?, deviation * deviation / (count * (count - 1.0)))?)
+                (sum, add_floats(squares.float()?, deviation * deviation / (count * (count - 1.0)))?)
             }
             _ => {
                 let number = value.as_int().map_or_else(|| value.numeric().cloned(), |number| Ok(number.into()))?;
                 let square = number.multiply(&number)?;
                 match self.count {
                     1 => (number.into(), square.into()),
-                    _ => (self.so_far.numeric()?.add(&number)?.into(), self.squares.numeric()?.add(&square)?.into()),
+                    _ => (self.so_far.numeric()?.add(&number)?.into(), squares.numeric()?.add(&square)?.into()),
                 }
             }
         };
         Ok(())
     }
 
-    fn spread(&self, degrees_of_freedom: i64, is_root: bool) -> Result<Value> {
+    fn spread(&self, squares: &Value, degrees_of_freedom: i64, is_root: bool) -> Result<Value> {
         if degrees_of_freedom == 0 {
             return Ok(Value::Null);
         }
-        if let Value::Float(squares) = self.squares {
+        if let Value::Float(squares) = *squares {
             let variance = squares / degrees_of_freedom as f64;
             return Ok(if is_root { variance.sqrt() } else { variance }.into());
         }
         let (count, sum) = (Numeric::from(self.count), self.so_far.numeric()?);
-        let excess = count.multiply(self.squares.numeric()?)?.subtract(&sum.multiply(sum)?)?;
+        let excess = count.multiply(squares.numeric()?)?.subtract(&sum.multiply(sum)?)?;
         if excess.outline() <= 0.0 {
             return Ok(Numeric::from(0).into());
         }
@@ -209,9 +227,10 @@ impl Accumulator {
     }
 
     fn collect(&mut self, value: &Value) -> Result<()> {
-        self.collected_bytes += value.footprint();
-        check_size(self.collected_bytes)?;
-        self.collected.push(value.clone());
+        let more = self.more.get_or_insert_default();
+        more.collected_bytes += value.footprint();
+        check_size(more.collected_bytes)?;
+        more.collected.push(value.clone());
         Ok(())
     }
 }
@@ -265,9 +284,9 @@ fn signatures(name: &str) -> Vec<Signature<Kind>> {
         "bit_and" => alike(Kind::BitAnd, &[INT2, INT4, INT8]),
         "bit_or" => alike(Kind::BitOr, &[INT2, INT4, INT8]),
         "bit_xor" => alike(Kind::BitXor, &[INT2, INT4, INT8]),
-        "json_agg" => vec![Signature::new(&[Slot::Any], JSON, Kind::JsonArray(", "))],
-        "tidemark_json_agg_of_rows" => vec![Signature::new(&[JSON], JSON, Kind::JsonArray(", \n "))],
-        "jsonb_agg" => vec![Signature::new(&[Slot::Any], JSONB, Kind::JsonArray(", "))],
+        "json_agg" => vec![Signature::new(&[Slot::Any], JSON, Kind::JsonArray(false))],
+        "tidemark_json_agg_of_rows" => vec![Signature::new(&[JSON], JSON, Kind::JsonArray(true))],
+        "jsonb_agg" => vec![Signature::new(&[Slot::Any], JSONB, Kind::JsonArray(false))],
         "json_object_agg" => vec![Signature::new(&[Slot::Any, Slot::Any], JSON, Kind::JsonObject)],
         "jsonb_object_agg" => vec![Signature::new(&[Slot::Any, Slot::Any], JSONB, Kind::JsonObject)],
         _ => {

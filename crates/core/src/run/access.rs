@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use tidemark_base::{
     Access, CatalogKeys, CatalogMark, Changes, CopyState, Direction, Fragment, LaneTerms, Mode, Page, Placement,
-    Position, Row, SchemaBarrier, Scratch, SiteId, Span, Stop, Summary,
+    Position, Row, SchemaBarrier, Scratch, SiteId, Span, Spill, Stop, Summary,
 };
 
 use super::memo::Scan;
@@ -226,6 +226,10 @@ impl Access for Run<'_> {
             self.reserve_memory()?;
         }
         Ok(())
+    }
+
+    fn spill(&self) -> Option<Box<dyn Spill>> {
+        self.rows.store.spill()
     }
 
     fn hold(&mut self, bytes: usize) -> Result<(), Stop> {

@@ -40,6 +40,10 @@ impl Store for WatchedStore {
         self.store.is_waiting_for_disk()
     }
 
+    fn spill(&self) -> Option<Box<dyn tidemark_base::Spill>> {
+        self.store.spill()
+    }
+
     fn record(&self, key: &[u8]) -> Result<Option<Bytes>, DiskError> {
         self.store.record(key).inspect_err(|error| self.report(error))
     }

@@ -606,15 +606,19 @@ impl<H: Host> Session<H> {
 
     /// Fills the gaps. If there is an `error`, the session goes back to where it was at the first call without an answer.
     async fn reply(&mut self, results: Option<Results>, error: Option<&mut SqlError>, ending: Ending) {
-        let answers = results.map_or_else(Vec::new, |Results { answers, last_values, receipt, warning, .. }| {
-            self.history.note_seen(receipt.position);
-            let drawn = answers.iter().flat_map(|answer| &answer.last_values).chain(&last_values);
-            for values in drawn {
-                self.runner.last_values.update(values);
-            }
-            warning.inspect(|warning| self.replies.warn_before_answers(warning, self.settings.notice_level));
-            answers
-        });
+        let answers =
+            results.map_or_else(Vec::new, |Results { mut answers, last_values, receipt, warning, .. }| {
+                for answer in answers.iter_mut().filter(|answer| answer.tag == tidemark_sql::Tag::ExplainAnalyze) {
+                    answer.rows.extend(receipt.in_words(&self.runner.location.plan.placement));
+                }
+                self.history.note_seen(receipt.position);
+                let drawn = answers.iter().flat_map(|answer| &answer.last_values).chain(&last_values);
+                for values in drawn {
+                    self.runner.last_values.update(values);
+                }
+                warning.inspect(|warning| self.replies.warn_before_answers(warning, self.settings.notice_level));
+                answers
+            });
         let (mut undone_to, has_failed) = (None, error.is_some());
         if let Some(error) = error {
             let checkpoint = self.replies.discard_from(answers.len(), error);

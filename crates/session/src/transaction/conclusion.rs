@@ -112,6 +112,13 @@ impl Receipt {
         }
     }
 
+    /// The last lines of `EXPLAIN ANALYZE`.
+    pub fn in_words(&self, placement: &tidemark_base::Placement) -> [Vec<tidemark_value::Value>; 2] {
+        let sites = Vec::from_iter(self.waited_for.iter().map(|&site| placement.site_name(site)));
+        let sites = if sites.is_empty() { "no other port".to_owned() } else { sites.join(", ") };
+        [format!("Waited For: {sites}"), format!("Lag: {} ms", self.lag.as_millis())].map(|line| vec![line.into()])
+    }
+
     pub fn of_leader(Finished { position, lag, waited_for, absent, .. }: Finished) -> Self {
         Self { position, lag, waited_for, went_back_for: None, absent }
     }

@@ -195,15 +195,16 @@ pub fn compile_statement<'run>(
     let statement = syntax::parse_statement(text)?;
     let mut compiler = Compiler::new(access);
     compiler.planning.oracle = oracle;
-    if let Statement::Data(_) | Statement::Explain(_) = statement {
+    if let Statement::Data(_) | Statement::Explain(..) = statement {
         let mut types = declared.to_vec();
         types.resize(declared.len().max(parameter_count(text)), Type::Unknown);
         compiler.request_id = crate::request_id_in(text);
         compiler.parameters = types.into_iter().map(|of| (compiler.allocate(1), of)).collect();
     }
     let (action, columns) = match statement {
-        Statement::Explain(data) => {
-            (Action::Explain(compiler.statement(&data, &[])?.0), Some(vec![Column::new("QUERY PLAN", Type::Text)]))
+        Statement::Explain(data, is_run) => {
+            let action = if is_run { Action::Analyze } else { Action::Explain };
+            (action(compiler.statement(&data, &[])?.0), Some(vec![Column::new("QUERY PLAN", Type::Text)]))
         }
         Statement::Data(data) => {
             let (plan, columns) = compiler.statement(&data, &[])?;

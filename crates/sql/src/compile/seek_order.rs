@@ -15,6 +15,7 @@ pub enum Freedom {
 }
 
 /// One key of an order that a query wants.
+#[derive(Clone, Copy)]
 pub struct Ordered<'expr> {
     pub expr: &'expr Expr,
     pub descending: bool,

@@ -74,6 +74,8 @@ pub enum Action {
     /// An insert of one row of parameters.
     Copy(Data),
     Explain(Data),
+    /// `EXPLAIN ANALYZE`, which runs it too.
+    Analyze(Data),
     Schema(Schema),
     Do(Vec<Step>),
     /// No names means all.

@@ -44,6 +44,8 @@ pub struct Select {
     pub sort: Vec<SortKey>,
     /// By how many of those keys, if not by all, each range of the source is in order already.
     pub presorted: usize,
+    /// For groups or distinct rows: a key that the source is sorted by, and that the result is sorted by first.
+    pub leading: Option<Box<Expr>>,
     pub direction: Direction,
     /// Whether the first rows of the result are among the first rows of the source, so that a limit can stop it.
     pub stops_early: bool,
@@ -77,6 +79,7 @@ impl Select {
             distinct_on: vec![],
             sort: vec![],
             presorted: 0,
+            leading: None,
             direction: Direction::Forward,
             stops_early: true,
             limit: None,
@@ -93,6 +96,7 @@ impl Select {
         let sets = grouping.clone().flat_map(|it| &it.sets).chain(expansion.clone().flat_map(|it| &it.sets));
         let calls = grouping.clone().flat_map(|it| &it.aggregates);
         (self.outputs.iter().chain(&self.filter).chain(self.guard.as_deref()).chain(&self.limit).chain(&self.offset))
+            .chain(self.leading.as_deref())
             .chain(self.late.iter().flat_map(|late| &late.outputs).map(|(_, output)| output))
             .chain(grouping.flat_map(|it| it.keys.iter().map(|(key, _)| key).chain(&it.having)))
             .chain(calls.flat_map(|call| call.arguments.iter().chain(&call.filter)))

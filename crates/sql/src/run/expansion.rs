@@ -18,7 +18,7 @@ impl<'run> Machine<'run> {
             visit(machine).map(|()| left > 0)
         };
         let source = |machine: &mut Self, visit: Visit<'_, 'run>| match &select.grouping {
-            Some(grouping) => machine.groups(select, grouping, visit),
+            Some(grouping) => machine.groups(select, grouping, ALL, visit),
             None => machine.rows(select, Direction::Forward, ALL, visit),
         };
         self.while_wanted(&mut offer, |machine, sink| {

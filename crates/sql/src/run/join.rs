@@ -49,7 +49,13 @@ impl<'run> Machine<'run> {
     #[inline(never)]
     pub fn follow_join(&mut self, inputs: &[Input], wanted: u64, visit: Follow<'_, 'run>) -> Result {
         let mut hashed: Vec<_> = inputs.iter().map(|_| Hashed::new(self.memory)).collect();
-        self.combine(inputs, &mut hashed, wanted, visit).map(drop)
+        if self.profile.is_none() {
+            return self.combine(inputs, &mut hashed, wanted, visit).map(drop);
+        }
+        self.profiled(&inputs[0], |machine, pause| {
+            let mut visit = |machine: &mut Self, left| pause(machine, &mut |machine| visit(machine, left));
+            machine.combine(inputs, &mut hashed, wanted, &mut visit).map(drop)
+        })
     }
 
     /// Extends the rows that are in their slots by each of `inputs`, and returns how many combinations it visited.

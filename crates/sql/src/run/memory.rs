@@ -56,8 +56,12 @@ impl<'run> Held<'run> {
         Ok(())
     }
 
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
     pub fn add_row(&mut self, row: &[Value]) -> Checked<()> {
-        self.add(size_of::<Vec<Value>>() + row.iter().map(Value::footprint).sum::<usize>())
+        self.add(crate::spool::row_bytes(row))
     }
 }
 
@@ -77,6 +81,10 @@ impl<'run> Buffer<'run> {
         self.held.add_row(row)?;
         self.rows.push(row.iter_mut().map(std::mem::take).collect());
         Ok(())
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.held.bytes
     }
 
     pub fn truncate(&mut self, length: usize) -> Checked<()> {

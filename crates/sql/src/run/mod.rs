@@ -9,7 +9,7 @@
 //! - `reach` first settles whose rows each table stands for, or refuses the statement.
 //! - Sources: `scan` reads the keys that `seek` works out, or goes through an `index`; `join` with `hashed`, `combination`, `with`,
 //!   `generator`, `views` and `system` make the other rows.
-//! - Queries: `select` filters, sorts and limits them, `group` aggregates them, and `expansion` adds sets and `window` functions.
+//! - Queries: `select` filters and limits them, `sorted` puts them in order, `group` aggregates them, `sorter` spills them, and `expansion` adds sets and `window` functions.
 //! - Writes: `write` and `joined_write`, with `constraints`, `references` and `index_upkeep`.
 //! - `snapshot` stands between all of these and the store, and hides from a statement what was written since it began.
 //!   `locked_rows` notices writes to the rows that a `FOR UPDATE` has yet to hand out.
@@ -33,6 +33,7 @@ mod join;
 mod joined_write;
 mod locked_rows;
 mod memory;
+mod profile;
 mod reach;
 mod references;
 mod routine;
@@ -42,6 +43,8 @@ mod scan;
 mod seek;
 mod select;
 mod snapshot;
+mod sorted;
+mod sorter;
 mod system;
 mod views;
 mod window;
@@ -68,6 +71,7 @@ pub use write::ROW_FOOTPRINT_MAX;
 
 use crate::error::{Checked, Error, Result, SqlError, fail, sqlstate, unsupported};
 use crate::plan::{Action, Data, Expr, Plan, Select, Slot, WriteKind};
+use crate::spool::{ANSWER_BYTES_MAX, Spool};
 use crate::stack;
 use crate::system::Inspector;
 use crate::{
@@ -130,6 +134,14 @@ struct Machine<'run> {
     /// The hash tables that are [kept](crate::plan::Kept), by the places of their memos among the slots.
     kept: BTreeMap<usize, hashed::Hashed<'run>>,
     memory: &'run Cell<usize>,
+    /// See [`Access::spill_above`].
+    spill_above: usize,
+    /// Set under `EXPLAIN ANALYZE`, which also shows how many rows and entries have been read.
+    profile: Option<Box<profile::Profile>>,
+    rows_read: u64,
+    /// See [`Caller::may_spool`]. Once there is a spool, it has the rows of the answer.
+    may_spool: bool,
+    spool: Option<Box<Spool>>,
     large_values: LargeValues,
     /// For encoding keys and rows. Whoever uses it must not evaluate anything meanwhile.
     scratch: Vec<u8>,
@@ -158,7 +170,7 @@ pub fn run(
     plan: &Plan,
     engine: &Engine,
     parameter_sets: impl IntoIterator<Item = impl AsRef<[Value]>>,
-    Caller { rows_max, call_number, draws, grantee, level, .. }: Caller,
+    Caller { rows_max, call_number, draws, grantee, level, may_spool, .. }: Caller,
     context: &mut Context,
     access: &mut dyn Access,
 ) -> Result<Answer> {
@@ -180,6 +192,7 @@ pub fn run(
         machine.enter_scope()?;
     }
     let mut result = Buffer::new(&memory);
+    machine.may_spool = may_spool && matches!(plan.action, Action::Data(Data::Select(_)));
     let (mut count, mut tag) = (0, Tag::Copy(0));
     let run_all = |machine: &mut Machine<'_>| {
         for parameters in parameter_sets {
@@ -213,7 +226,7 @@ pub fn run(
         .for_each(|wear| wear.add(RUN_UNITS + ROW_UNITS_PER_UNIT * (machine.spent + machine.owed as u64 / 8)));
     if let Err(Error::Sql(error)) = &mut ran
         && machine.rows_left == Some(0)
-        && !result.rows.is_empty()
+        && (!result.rows.is_empty() || machine.spool.is_some())
     {
         blame_unfetched_row(error);
     }
@@ -227,8 +240,9 @@ pub fn run(
     ran?;
     machine.settle()?;
     let won = machine.compared.filter(|_| matches!(tag, Tag::Update(1) | Tag::Delete(1)));
-    let Machine { notices, unvalidated, .. } = machine;
-    Ok(Answer { description: plan.description.clone(), rows: result.rows, tag, notices, won, unvalidated })
+    let Machine { notices, unvalidated, spool, .. } = machine;
+    let spool = spool.map(|mut spool| spool.flush().map(|_| Arc::from(spool))).transpose()?;
+    Ok(Answer { description: plan.description.clone(), rows: result.rows, spool, tag, notices, won, unvalidated })
 }
 
 /// PostgreSQL would have given the earlier rows, and this `error` only to a client that fetches more. Limits keep their codes.
@@ -306,7 +320,12 @@ impl<'run> Machine<'run> {
             is_in_definer: false,
             scope: Scope::All,
             share: None,
-            key_changes: KeyChanges { notes: Vec::new(), held: Held::new(memory) },
+            key_changes: KeyChanges::new(memory),
+            spill_above: access.spill_above(),
+            profile: None,
+            rows_read: 0,
+            may_spool: false,
+            spool: None,
             access,
             context,
             slots,
@@ -343,7 +362,15 @@ impl<'run> Machine<'run> {
                 self.rows_left = self.rows_left.filter(|_| matches!(data, Data::Select(_)));
                 *count += self.data_unchecked(data, ALL, &mut |machine, row| {
                     machine.rows_left = machine.rows_left.map(|left| left.saturating_sub(1));
-                    result.push(row)
+                    if machine.spool.is_none() {
+                        result.push(row)?;
+                        return if result.bytes() > ANSWER_BYTES_MAX && machine.may_spool {
+                            machine.begin_spool(result)
+                        } else {
+                            Ok(())
+                        };
+                    }
+                    machine.spool_row(row)
                 })?;
                 if let Data::Select(Select { locks: Some(locks), .. }) = data
                     && self.rows_left == Some(0)
@@ -361,6 +388,7 @@ impl<'run> Machine<'run> {
                 })
             }
             Action::Explain(data) => self.explain(data, result).map(|()| Tag::Explain),
+            Action::Analyze(data) => self.analyze(data, result).map(|()| Tag::ExplainAnalyze),
             Action::Schema(statement) => {
                 let (engine, Self { context, notices, unvalidated, access, .. }) = (self.engine(), &mut *self);
                 let tag = ddl::run(statement, &mut ddl::Statement { engine, context, notices, unvalidated }, *access)?;

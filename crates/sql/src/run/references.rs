@@ -6,8 +6,10 @@
 //! Checks are ordinary reads, so the protocol orders an insert of a child and a delete of its parent like any two
 //! transactions that read what the other writes. A deferred check is tried at once all the same. If it passes, only a later
 //! write can break it, and that makes its own check. If not, it waits in the transaction's scratch until COMMIT.
+//! For the same reason, a statement that has many notes checks its further children as it goes, and notes only those that fail.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::cell::Cell;
+use std::collections::{BTreeMap, HashSet, VecDeque};
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -29,10 +31,33 @@ const COPIED: &[u8] = b"copied";
 /// Likewise, before the first serial of a table in which the type of a column has changed.
 const RETYPED: &[u8] = b"retyped";
 
+/// From this many notes on, children are checked at once.
+const NOTES_MAX: usize = 256;
+const FOUND_MAX: usize = 1 << 15;
+const FOUND_BYTES_MAX: usize = 64;
+
 /// The notes of the statements under way, the innermost last.
 pub struct KeyChanges<'run> {
     pub notes: Vec<KeyChange>,
-    pub held: Held<'run>,
+    held: Held<'run>,
+    /// Some of the values that have been found to have a parent, each after the address of its key and its child's owner.
+    found: Option<HashSet<(usize, OwnerId, Vec<Value>)>>,
+    /// Those keys, so that their addresses are not used again.
+    found_for: Vec<Arc<Reference>>,
+    /// Once a parent has been written, nothing is taken to be found still.
+    has_written_parent: bool,
+}
+
+impl<'run> KeyChanges<'run> {
+    pub fn new(memory: &'run Cell<usize>) -> Self {
+        Self {
+            notes: Vec::new(),
+            held: Held::new(memory),
+            found: None,
+            found_for: Vec::new(),
+            has_written_parent: false,
+        }
+    }
 }
 
 pub struct KeyChange {
@@ -132,11 +157,37 @@ impl<'run> Machine<'run> {
 
     pub fn add_key_changes(&mut self, changes: Vec<KeyChange>) -> Result {
         for change in changes {
+            self.key_changes.has_written_parent |= matches!(change.kind, Kind::ParentDeleted | Kind::ParentUpdated(_));
+            let is_early = self.key_changes.notes.len() >= NOTES_MAX && !self.key_changes.has_written_parent;
+            if is_early && matches!(change.kind, Kind::ChildWritten) && self.has_parent_already(&change)? {
+                continue;
+            }
             let values = change.values.iter().map(Value::footprint).sum::<usize>();
             self.key_changes.held.add(size_of::<KeyChange>() + 2 * values)?;
             self.key_changes.notes.push(change);
         }
         Ok(())
+    }
+
+    /// Many children often have one parent, which is then looked for once.
+    fn has_parent_already(&mut self, KeyChange { reference, owner, values, .. }: &KeyChange) -> Result<bool> {
+        let sought = (Arc::as_ptr(reference).addr(), *owner, values.clone());
+        self.spend(16)?;
+        if self.key_changes.found.as_ref().is_some_and(|found| found.contains(&sought)) {
+            return Ok(true);
+        }
+        let has_parent = self.has_parent(reference, *owner, values)?;
+        let found = self.key_changes.found.get_or_insert_default();
+        if has_parent
+            && found.len() < FOUND_MAX
+            && values.iter().map(Value::footprint).sum::<usize>() <= FOUND_BYTES_MAX
+        {
+            found.insert(sought);
+            if !self.key_changes.found_for.iter().any(|known| Arc::ptr_eq(known, reference)) {
+                self.key_changes.found_for.push(reference.clone());
+            }
+        }
+        Ok(has_parent)
     }
 
     /// Deals with the notes from number `first` on.

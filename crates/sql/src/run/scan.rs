@@ -30,6 +30,22 @@ impl<'run> Machine<'run> {
     /// Visits the first `wanted` rows that pass the filter.
     #[inline]
     pub fn scan(&mut self, reading: &Reading, wanted: u64, visit: VisitKey<'_, 'run>) -> Result {
+        if self.profile.is_some() {
+            self.profiled_scan(reading, wanted, visit)
+        } else {
+            self.plain_scan(reading, wanted, visit)
+        }
+    }
+
+    #[cold]
+    fn profiled_scan(&mut self, reading: &Reading, wanted: u64, visit: VisitKey<'_, 'run>) -> Result {
+        self.profiled(reading.scan, |machine, pause| {
+            machine.plain_scan(reading, wanted, &mut |machine, key| pause(machine, &mut |machine| visit(machine, key)))
+        })
+    }
+
+    #[inline]
+    fn plain_scan(&mut self, reading: &Reading, wanted: u64, visit: VisitKey<'_, 'run>) -> Result {
         let scan = reading.scan;
         if !self.passes(scan.guard.as_ref())? {
             return Ok(());
@@ -127,6 +143,7 @@ impl<'run> Machine<'run> {
         key: &[u8],
         visit: VisitKey<'_, 'run>,
     ) -> Result<u64> {
+        self.rows_read += 1;
         match self.visible_row(key, summary).map_err(|error| refused(error, reading.writes_named_owners()))? {
             Some(row) => self.offer(reading, key, &row, visit),
             None => Ok(0),
@@ -151,7 +168,7 @@ impl<'run> Machine<'run> {
             let page = self
                 .visible_page(&span, reading.direction, limit, summary)
                 .map_err(|error| refused(error, reading.writes_named_owners()))?;
-            read += page.rows.len() as u64;
+            (read, self.rows_read) = (read + page.rows.len() as u64, self.rows_read + page.rows.len() as u64);
             // Each scan that is under way has a page, and recursion can nest a thousand of them.
             let mut held = Held::new(self.memory);
             held.add(page.rows.iter().map(|(key, row)| key.len() + row.value.len()).sum())?;

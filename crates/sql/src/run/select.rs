@@ -4,7 +4,6 @@
 //! fences and stalled copies whether or not it was used.
 
 use std::cmp::Ordering;
-use std::collections::BTreeSet;
 use std::ops::Range;
 
 use tidemark_base::{Direction, Stop};
@@ -13,13 +12,31 @@ use tidemark_value::{SqlState, Value};
 use super::expr::Values;
 use super::generator::Offer;
 use super::scan::Reading;
-use super::{ALL, Buffer, Follow, Held, Machine, Sink, Visit, effort};
+use super::{ALL, Follow, Machine, Sink, Visit, effort};
 use crate::error::{Error, Result, fail, sqlstate};
 use crate::plan::{Expr, LateOutputs, Select, Slot, SortKey, Source};
 
 impl<'run> Machine<'run> {
     /// Gives `sink` the first `wanted` rows, and returns how many there were.
+    #[inline]
     pub fn select(&mut self, select: &Select, wanted: u64, sink: Sink<'_, 'run>) -> Result<u64> {
+        if self.profile.is_some() {
+            self.profiled_select(select, wanted, sink)
+        } else {
+            self.plain_select(select, wanted, sink)
+        }
+    }
+
+    #[cold]
+    fn profiled_select(&mut self, select: &Select, wanted: u64, sink: Sink<'_, 'run>) -> Result<u64> {
+        self.profiled(select, |machine, pause| {
+            machine.plain_select(select, wanted, &mut |machine, row| {
+                pause(machine, &mut |machine| sink(machine, row).map(|()| 1)).map(drop)
+            })
+        })
+    }
+
+    fn plain_select(&mut self, select: &Select, wanted: u64, sink: Sink<'_, 'run>) -> Result<u64> {
         select.memos.iter().for_each(|&memo| self.set(memo, Value::Null));
         self.settle_owners(&select.reaches)?;
         let offset = self.row_count(&select.offset, "OFFSET", sqlstate::INVALID_ROW_COUNT_IN_RESULT_OFFSET_CLAUSE)?;
@@ -82,7 +99,7 @@ impl<'run> Machine<'run> {
 
     /// Gives `sink` the outputs of enough rows or groups for the first `wanted` of the result.
     #[inline]
-    fn project(
+    pub fn project(
         &mut self,
         select: &Select,
         wanted: u64,
@@ -94,65 +111,27 @@ impl<'run> Machine<'run> {
             machine.values(&select.outputs, &mut row)?;
             sink(machine, &mut row)
         };
-        let wanted = if select.stops_early { wanted } else { ALL };
+        let early = if select.stops_early { wanted } else { ALL };
         match (&select.expansion, &select.grouping) {
-            (None, None) => self.rows(select, select.direction, wanted, &mut visit),
-            (None, Some(grouping)) => self.groups(select, grouping, &mut visit),
-            (Some(expansion), _) => self.expanded(select, expansion, wanted, &mut visit),
+            (None, None) if select.leading.is_some() => self.leading_rows(select, wanted, &mut visit),
+            (None, None) => self.rows(select, select.direction, early, &mut visit),
+            (None, Some(grouping)) => self.groups(select, grouping, wanted, &mut visit),
+            (Some(expansion), _) => self.expanded(select, expansion, early, &mut visit),
         }
     }
 
-    #[inline(never)]
-    fn sorted(&mut self, select: &Select, wanted: u64, sink: Sink<'_, 'run>) -> Result {
-        let keep = usize::try_from(wanted).unwrap_or(usize::MAX);
-        let (mut buffer, mut distinct, mut held) = (Buffer::new(self.memory), BTreeSet::new(), Held::new(self.memory));
-        // The last of the rows that are wanted, as of the latest sort. No row that comes after it need be kept.
-        let mut last: Option<Vec<Value>> = None;
-        let mut take = |machine: &mut Self, row: &mut [Value]| {
-            if let Some(last) = &last {
-                let (presorted, others) = select.sort.split_at(select.presorted);
-                match compare_rows(row, last, presorted) {
-                    Ordering::Greater => return Ok(ALL),
-                    ordering if ordering.then_with(|| compare_rows(row, last, others)).is_ge() => return Ok(0),
-                    _ => {}
-                }
-            }
-            if select.distinct && select.distinct_on.is_empty() {
-                machine.spend(16)?;
-                if distinct.contains(row) {
-                    return Ok(0);
-                }
-                held.add_row(row)?;
-                distinct.insert(row.to_vec());
-            }
-            buffer.push(row)?;
-            // With a limit, memory stays in proportion to it.
-            let is_due = if last.is_none() { buffer.rows.len() >= keep } else { buffer.rows.len() / 2 >= keep.max(16) };
-            if is_due && select.distinct_on.is_empty() {
-                machine.sort(&mut buffer.rows, &select.sort)?;
-                buffer.truncate(keep)?;
-                last = buffer.rows.last().cloned();
-            }
-            Ok(0)
+    /// Visits the rows with the first `wanted` values of the [leading key](Select::leading), or all if there is none.
+    pub fn leading_rows(&mut self, select: &Select, wanted: u64, visit: Visit<'_, 'run>) -> Result {
+        let Some(key) = select.leading.as_ref().filter(|_| wanted < ALL) else {
+            return self.rows(select, select.direction, ALL, visit);
         };
-        if select.presorted > 0 {
-            // A row that is past `last` ends its range. The others count for nothing, so `wanted` only sizes the pages.
-            let mut row = Values::new();
-            self.followed_rows(select, select.direction, wanted.saturating_add(1), &mut |machine| {
-                row.clear();
-                machine.values(&select.outputs, &mut row)?;
-                take(machine, &mut row)
-            })?;
-        } else {
-            self.project(select, wanted, &mut |machine, row| take(machine, row).map(drop))?;
-        }
-        self.sort(&mut buffer.rows, &select.sort)?;
-        if !select.distinct_on.is_empty() {
-            let keys = buffer.rows.iter().flat_map(|row| select.distinct_on.iter().map(|&at| &row[at]));
-            self.pay_for_sort(buffer.rows.len(), keys)?;
-            buffer.rows.retain(|row| distinct.insert(select.distinct_on.iter().map(|&at| row[at].clone()).collect()));
-        }
-        buffer.rows.iter_mut().take(keep).try_for_each(|row| sink(self, row))
+        let (mut last, mut seen) = (None, 0);
+        self.followed_rows(select, select.direction, wanted + 1, &mut |machine| {
+            let value = Some(machine.value(key)?);
+            let is_new = u64::from(value != last);
+            (last, seen) = (value, seen + is_new);
+            if seen <= wanted { visit(machine).map(|()| is_new) } else { Ok(ALL) }
+        })
     }
 
     /// Visits the rows of the source that pass the filter: at least the first `wanted`.
@@ -162,7 +141,7 @@ impl<'run> Machine<'run> {
 
     /// The same, but `visit` says how many of the rows wanted each accounts for.
     #[inline]
-    fn followed_rows(
+    pub fn followed_rows(
         &mut self,
         select: &Select,
         direction: Direction,
@@ -183,7 +162,8 @@ impl<'run> Machine<'run> {
             Source::Nothing if self.passes(filter)? => visit(self).map(drop),
             Source::Nothing => Ok(()),
             Source::Join(inputs) => self.follow_join(inputs, wanted, &mut |machine, _| visit(machine)),
-            Source::Select(inner) if filter.is_none() => {
+            // Each of its rows then counts as one.
+            Source::Select(inner) if filter.is_none() && !select.distinct => {
                 let mut offer = |machine: &mut Self, row: &mut [Value]| {
                     machine.set_row(select.row.start, row);
                     visit(machine).map(drop)

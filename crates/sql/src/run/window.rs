@@ -1,8 +1,9 @@
-//! Runs window functions. All the rows are collected, and sorted once for each pass. Each call's result is appended to
-//! its row.
+//! Runs window functions. The rows are sorted once for each pass, and then held a partition at a time. Each call's result is appended
+//! to its row.
 //!
-//! An aggregate goes on from the last row's frame if this one starts at the same row, as a running total does.
-//! Otherwise it starts again, so a sliding frame costs its width for each row.
+//! An aggregate goes on from the last row's frame if this one starts at the same row, as a running total does. For a sliding frame it
+//! keeps a total for each tail of an earlier frame, and merges one of those with the rows since. An aggregate that cannot be merged
+//! starts again, and costs the frame's width for each row.
 
 use std::cmp::Ordering;
 use std::ops::Range;
@@ -10,7 +11,9 @@ use std::ops::Range;
 use tidemark_value::{Accumulator, Aggregate, Interval, Numeric, Value};
 
 use super::expr::Values;
+use super::generator::Offer;
 use super::select::compare;
+use super::sorter::Sorter;
 use super::{Buffer, Held, Machine, Visit};
 use crate::error::{Checked, Result, fail, sqlstate, unsupported};
 use crate::plan::{SortKey, WindowCall, WindowFunction, WindowPass, Windows};
@@ -34,7 +37,11 @@ struct Current {
 /// An aggregate over the last frame.
 struct Running {
     frame: Range<usize>,
+    /// For the rows from `middle` on.
     accumulator: Accumulator,
+    middle: usize,
+    /// For the last one, two and so on of the rows before `middle`.
+    tails: Vec<Accumulator>,
     result: Value,
 }
 
@@ -46,52 +53,74 @@ impl<'run> Machine<'run> {
         source: impl FnOnce(&mut Self, Visit<'_, 'run>) -> Result,
         visit: Visit<'_, 'run>,
     ) -> Result {
-        let (mut buffer, mut held, mut row) = (Buffer::new(self.memory), Held::new(self.memory), Values::new());
-        let mut effects_at_first_row = None;
+        let (mut sorter, mut row) = (Sorter::new(&windows.passes[0].sort, self.memory), Values::new());
+        let (mut effects_at_first_row, mut unread) = (None, 0u64);
         source(self, &mut |machine| {
             row.clear();
             machine.values(&windows.inputs, &mut row)?;
             effects_at_first_row.get_or_insert_with(|| machine.effects_and_draws());
-            buffer.push(&mut row)
+            unread += 1;
+            machine.add_to_sort(&mut sorter, &mut row)
         })?;
-        windows.passes.iter().try_for_each(|pass| self.window_pass(pass, &mut buffer.rows, &mut held))?;
+        for (pass, next) in windows.passes.iter().zip(&windows.passes[1..]) {
+            let unsorted = std::mem::replace(&mut sorter, Sorter::new(&next.sort, self.memory));
+            self.window_pass(pass, unsorted, &mut |machine, row| machine.add_to_sort(&mut sorter, row).map(|()| true))?;
+        }
         let results = windows.passes.iter().flat_map(|pass| &pass.calls).map(|call| call.result);
         let slots: Vec<_> = windows.carried.iter().copied().chain(results).collect();
         // With nothing to sort, PostgreSQL computes rows only as the windows come to need them.
         let needs_all_rows = windows.passes.iter().all(|pass| pass.sort.is_empty())
             && effects_at_first_row.is_some_and(|then| self.effects_and_draws() > then);
-        for (unread, row) in (0..buffer.rows.len()).rev().zip(&mut buffer.rows) {
-            self.spend(slots.len())?;
-            let values = row.drain(windows.inputs.len() - windows.carried.len()..);
-            slots.iter().zip(values).for_each(|(&slot, value)| self.set(slot, value));
-            let outcome = visit(self);
-            if needs_all_rows && unread > 0 && (self.is_ending_query || self.rows_left == Some(0)) {
+        self.window_pass(&windows.passes[windows.passes.len() - 1], sorter, &mut |machine, row| {
+            machine.spend(slots.len())?;
+            let values = &mut row[windows.inputs.len() - windows.carried.len()..];
+            slots.iter().zip(values).for_each(|(&slot, value)| machine.set(slot, std::mem::take(value)));
+            let outcome = visit(machine);
+            unread -= 1;
+            if needs_all_rows && unread > 0 && (machine.is_ending_query || machine.rows_left == Some(0)) {
                 let what = "stopping early in a window function over a query that writes, locks or draws";
                 return Err(unsupported(what, "Nothing was written. Put the LIMIT inside that query.").into());
             }
-            outcome?;
-        }
-        Ok(())
+            outcome.map(|()| true)
+        })
     }
 
-    fn window_pass(&mut self, pass: &WindowPass, rows: &mut [Vec<Value>], held: &mut Held) -> Result {
-        self.sort(rows, &pass.sort)?;
+    /// Offers each row with the results of the pass's calls.
+    fn window_pass(&mut self, pass: &WindowPass, sorter: Sorter<'_, 'run>, offer: Offer<'_, 'run>) -> Result {
         let (partition_keys, order) = pass.sort.split_at(pass.partition_keys);
         let agree = |keys: &[SortKey], one: &[Value], other: &[Value]| {
             keys.iter().all(|key| one[key.index] == other[key.index])
         };
-        for rows in rows.chunk_by_mut(|one, other| agree(partition_keys, one, other)) {
-            let mut peers = vec![0];
+        let mut finish = |machine: &mut Self, rows: &mut [Vec<Value>]| -> Result {
+            let (mut peers, mut held) = (vec![0], Held::new(machine.memory));
             for group in rows.chunk_by(|one, other| agree(order, one, other)) {
                 peers.push(peers[peers.len() - 1] + group.len());
             }
-            rows.iter_mut().for_each(|row| row.reserve_exact(pass.calls.len()));
-            for call in &pass.calls {
-                let results = self.window_results(call, &Partition { rows, peers: &peers, order }, held)?;
-                rows.iter_mut().zip(results).for_each(|(row, result)| row.push(result));
+            let results = |call| machine.window_results(call, &Partition { rows, peers: &peers, order }, &mut held);
+            let (mut results, mut whole) = (pass.calls.iter().map(results).collect::<Result<Vec<_>>>()?, Vec::new());
+            for (at, row) in rows.iter_mut().enumerate() {
+                whole.clear();
+                whole.append(row);
+                whole.extend(results.iter_mut().map(|results| std::mem::take(&mut results[at])));
+                offer(machine, &mut whole)?;
             }
+            Ok(())
+        };
+        if !sorter.has_spilled() {
+            let mut buffer = sorter.buffer;
+            self.sort(&mut buffer.rows, &pass.sort)?;
+            let mut partitions = buffer.rows.chunk_by_mut(|one, other| agree(partition_keys, one, other));
+            return partitions.try_for_each(|rows| finish(self, rows));
         }
-        Ok(())
+        let mut partition = Buffer::new(self.memory);
+        self.finish_sort(sorter, &mut |machine, row| {
+            if partition.rows.first().is_some_and(|first| !agree(partition_keys, first, row)) {
+                finish(machine, &mut partition.rows)?;
+                partition = Buffer::new(machine.memory);
+            }
+            partition.push(row).map(|()| true)
+        })?;
+        finish(self, &mut partition.rows)
     }
 
     fn window_results(&mut self, call: &WindowCall, partition: &Partition, held: &mut Held) -> Result<Vec<Value>> {
@@ -122,23 +151,39 @@ impl<'run> Machine<'run> {
         frame: Range<usize>,
         running: &mut Option<Running>,
     ) -> Result<Value> {
-        let (added, mut accumulator) = match running.take() {
-            Some(last) if last.frame == frame => return Ok(running.insert(last).result.clone()),
-            Some(last) if last.frame.start == frame.start && last.frame.end < frame.end => {
-                (last.frame.end..frame.end, last.accumulator)
-            }
-            _ => (frame.clone(), aggregate.start()),
+        let add = |machine: &mut Self, accumulator: &mut Accumulator, row: &[Value]| -> Result {
+            machine.spend(4)?;
+            let passes = call.filter.is_none_or(|filter| row[filter].as_bool() == Some(true));
+            if passes { Ok(accumulator.add(&row[call.arguments.clone()])?) } else { Ok(()) }
         };
-        for row in &rows[added] {
-            self.spend(4)?;
-            if call.filter.is_none_or(|filter| row[filter].as_bool() == Some(true)) {
-                accumulator.add(&row[call.arguments.clone()])?;
+        let afresh = |middle, tails| (middle, aggregate.start(), middle, tails);
+        let (added_from, mut accumulator, middle, mut tails) = match running.take() {
+            Some(last) if last.frame == frame => return Ok(running.insert(last).result.clone()),
+            Some(last) if (last.frame.start..=last.middle).contains(&frame.start) && last.frame.end <= frame.end => {
+                (last.frame.end, last.accumulator, last.middle, last.tails)
             }
-        }
+            Some(last) if aggregate.may_merge() && frame.start < last.frame.end => {
+                let mut tails = Vec::<Accumulator>::with_capacity(frame.len());
+                for row in rows[frame.clone()].iter().rev() {
+                    let mut tail = aggregate.start();
+                    add(self, &mut tail, row)?;
+                    tails.last().map_or(Ok(()), |later| tail.merge(later))?;
+                    tails.push(tail);
+                }
+                afresh(frame.end, tails)
+            }
+            _ => afresh(frame.start, vec![]),
+        };
+        rows[added_from..frame.end].iter().try_for_each(|row| add(self, &mut accumulator, row))?;
+        tails.truncate(middle - frame.start);
+        let whole = match tails.last().cloned() {
+            Some(mut tail) => tail.merge(&accumulator).map(|()| tail)?,
+            None => accumulator.clone(),
+        };
         // Such an accumulator is copied with all that it holds.
         self.spend(if aggregate.keeps_its_input() { frame.len() } else { 0 })?;
-        let result = self.made(accumulator.clone().finish()?)?;
-        Ok(running.insert(Running { frame, accumulator, result }).result.clone())
+        let result = self.made(whole.finish()?)?;
+        Ok(running.insert(Running { frame, accumulator, middle, tails, result }).result.clone())
     }
 }
 

@@ -9,7 +9,8 @@ use super::schema_tree::Schema;
 pub enum Statement {
     Data(Data),
     Schema(Schema),
-    Explain(Data),
+    /// With whether it is to be run too.
+    Explain(Data, bool),
     /// A `DO` block's source.
     Do(String),
     /// No names means `ALL`.

@@ -104,7 +104,7 @@ fn endless_work_is_stopped() {
         "SELECT wide(60)",
         "WITH RECURSIVE t (n) AS (SELECT 1 UNION ALL SELECT n FROM t) SELECT count(*) FROM t",
         "SELECT count(*) FROM (SELECT generate_series(1, 1000000000000)) s",
-        "SELECT sum(i) OVER (ROWS BETWEEN CURRENT ROW AND UNBOUNDED FOLLOWING) FROM generate_series(1, 5000) i",
+        "SELECT sum(i::float8) OVER (ROWS BETWEEN CURRENT ROW AND UNBOUNDED FOLLOWING) FROM generate_series(1, 5000) i",
         "SELECT count(*) FROM generate_series(1, 5000) i FULL JOIN generate_series(1, 5000) j ON i * 0 = j * 0 AND i < -j",
         "SELECT (i + 0, NULL::int) IN (SELECT -j, j FROM generate_series(1, 2000) j) FROM generate_series(1, 2000) i",
     ] {

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use tidemark_base::{
     Access, Change, Changes, CopyState, Direction, Fragment, Ids, LaneTerms, Operation, OwnerId, Page, Placement,
-    PlacementSpec, Position, Row, SchemaBarrier, Scratch, SiteId, Span, Stop, Summary, Tick,
+    PlacementSpec, Position, Row, SchemaBarrier, Scratch, SiteId, Span, Spill, Stop, Summary, Tick,
 };
 
 /// The site that the tests run at. It is in group AE1, and copies some tables of BEANR and NLRTM, but none of USLAX.
@@ -32,6 +32,8 @@ pub struct Memory {
     pub bytes_held: usize,
     pub last_summary: Option<Summary>,
     pub hides_rows_from_peeks: bool,
+    /// Unless it is set, there is no disk to spill to.
+    pub spill_above: Option<usize>,
     /// By the serial number of the table. If there are none, the site has one lane.
     pub lanes: BTreeMap<u32, LaneTerms>,
 }
@@ -73,6 +75,7 @@ impl Memory {
             bytes_held: 0,
             last_summary: None,
             hides_rows_from_peeks: false,
+            spill_above: None,
             lanes: BTreeMap::new(),
         }
     }
@@ -232,6 +235,14 @@ impl Access for Memory {
         Ok(())
     }
 
+    fn spill_above(&self) -> usize {
+        self.spill_above.unwrap_or(usize::MAX)
+    }
+
+    fn spill(&self) -> Option<Box<dyn Spill>> {
+        self.spill_above.map(|_| Box::new(File(Vec::new())) as _)
+    }
+
     fn hold(&mut self, bytes: usize) -> Result<(), Stop> {
         self.bytes_held = self.bytes_held.max(bytes);
         Ok(())
@@ -277,4 +288,18 @@ fn first_page<T>(rows: impl Iterator<Item = T>, limit: usize) -> Page<T> {
 
 fn cut_down(row: &Row, summary: &Summary) -> Row {
     Row { value: tidemark_sql::summarize(&row.value, summary), version: 0, position: row.position }
+}
+
+struct File(Vec<u8>);
+
+impl Spill for File {
+    fn append(&mut self, bytes: &[u8]) -> Result<(), String> {
+        self.0.extend_from_slice(bytes);
+        Ok(())
+    }
+
+    fn read(&self, offset: u64, bytes: &mut [u8]) -> Result<(), String> {
+        bytes.copy_from_slice(&self.0[offset as usize..][..bytes.len()]);
+        Ok(())
+    }
 }

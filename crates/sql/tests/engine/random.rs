@@ -34,6 +34,7 @@ fn the_engine_and_postgres_agree_on_random_statements() {
         if number % (STATEMENTS / 5) == 0 {
             database.build_indexes(1);
         }
+        database.memory.spill_above = (number % 2 == 0).then_some(number);
         let statement = statements.new_tree(&mut runner).unwrap().current();
         let expected = match postgres.simple_query(&statement) {
             Ok(messages) => messages.iter().filter_map(brief).collect::<Vec<_>>().join(";"),
@@ -174,6 +175,9 @@ fn window() -> impl Strategy<Value = String> {
             "last_value(u)",
             "nth_value(u, 2)",
             "sum(a)",
+            "min(b)",
+            "avg(u / 3.0)",
+            "count(b) FILTER (WHERE a > 1)",
         ]),
         of(&["port, id", "a DESC, id, port"]),
         of(&["ROWS", "GROUPS"]),

@@ -60,15 +60,17 @@ fn every_plan_gives_the_answer_of_postgres() {
             let highest = [40, 80, 160][plan % 3];
             let guesses = Vec::from_iter((0..400).map(|_| queries.below(highest) as u8));
             database.guesses = Some((plan > 0).then(|| Box::new(Guesses(vec![guesses.into()]))));
+            database.memory.spill_above = (plan % 2 == 1).then(|| queries.below(3000));
             let answer = undone(&mut database, &query);
             if plan == 0 {
                 // Then every plan must be refused.
                 if answer == OUT_OF_SCOPE {
                     (expected, refused) = (answer.clone(), refused + 1);
                 }
-                // Another node gives the very same rows in the same order, whatever it knows of the data.
+                // Another node gives the very same rows in the same order, whatever it knows of the data, and whatever it spills.
                 let engine = std::mem::replace(&mut database.engine, Engine::new());
-                database.memory.hides_rows_from_peeks = true;
+                (database.memory.hides_rows_from_peeks, database.memory.spill_above) =
+                    (true, Some(queries.below(3000)));
                 assert_eq!(undone(&mut database, &query), answer, "{query}");
                 (database.engine, database.memory.hides_rows_from_peeks) = (engine, false);
             }
@@ -113,7 +115,7 @@ impl Queries {
         let filter = self.filter(&names, &names, 2);
         let (one, other) = (self.any_column(&names), self.any_column(&names));
         let limit = format!("LIMIT {} OFFSET {}", self.of(&[1, 3, 10]), self.of(&[0, 0, 2]));
-        match self.below(10) {
+        match self.below(13) {
             0 => (format!("SELECT count(*), sum({}) FROM {from} {filter}", self.column(&names)), true),
             1 => (format!("SELECT min({0}), max({0}) FROM {from} {filter}", self.column(&names)), true),
             2 => (
@@ -128,6 +130,23 @@ impl Queries {
                 format!("SELECT DISTINCT {one}, {other} FROM {from} {filter} ORDER BY 1 {}, 2 {limit}", self.way()),
                 true,
             ),
+            8 => (
+                format!(
+                    "SELECT DISTINCT ON (1) {one}, {other} FROM {from} {filter} ORDER BY 1 {}, 2 {limit}",
+                    self.way()
+                ),
+                true,
+            ),
+            9 => (format!("SELECT count(*) FROM (SELECT DISTINCT {one} FROM {from} {filter} {limit}) q"), true),
+            10 => {
+                let value = self.column(&names);
+                (
+                    format!(
+                        "SELECT {one}, {other}, count(DISTINCT {value}), sum({value}) FILTER (WHERE {value} > 2) FROM {from} {filter} GROUP BY 1, 2"
+                    ),
+                    false,
+                )
+            }
             4..=6 => {
                 let (last, ways) = (self.column(&names), [self.way(), self.way()]);
                 (

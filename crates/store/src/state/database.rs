@@ -15,6 +15,7 @@ use super::generation::Generations;
 use super::iterators::Iterators;
 use super::manifest;
 use super::options::{self, RECORDS, ROWS};
+use super::spill::Spills;
 use super::waits::Waits;
 use super::write::WriteBack;
 use crate::budget::Budget;
@@ -31,6 +32,7 @@ pub struct Database {
     pub dirty: Mutex<Generations>,
     pub write_back: WriteBack,
     pub waits: Waits,
+    pub spills: Arc<Spills>,
     pub collector: Arc<Collector>,
     /// Held for the whole of a write.
     pub written: Mutex<Written>,
@@ -91,6 +93,7 @@ impl Database {
             dirty: Mutex::new(Generations::new()),
             write_back: WriteBack::new(budget.dirty_bytes),
             waits: Waits::new(),
+            spills: Arc::new(Spills::new(budget)),
             collector,
             written: Mutex::default(),
             retention: Mutex::default(),

@@ -19,6 +19,7 @@ mod read;
 mod scrub;
 mod sizes;
 mod small_bytes;
+mod spill;
 mod stored;
 mod sweep;
 mod upkeep;

@@ -88,6 +88,10 @@ impl Store for DiskStore {
         self.database.waits.is_waiting()
     }
 
+    fn spill(&self) -> Option<Box<dyn tidemark_base::Spill>> {
+        self.database.spills.open(self.path())
+    }
+
     fn record(&self, key: &[u8]) -> Result<Option<Bytes>, DiskError> {
         if let Some(dirty) = self.dirty_records().record(key) {
             return Ok(dirty);

@@ -19,6 +19,13 @@ fn check_refused(wire: &mut Wire, sql: &str) {
     assert!(["!54000", "!54001", "!53200"].iter().any(|code| replies.contains(code)), "{replies}");
 }
 
+/// Its groups alone would fit in memory, but not with what they keep.
+#[track_caller]
+fn check_spills(wire: &mut Wire, sql: &str) {
+    let replies = wire.query(&format!("EXPLAIN ANALYZE {sql}")).replies();
+    assert!(replies.contains("Spilled to Disk"), "{replies}");
+}
+
 #[test]
 fn pushing_a_condition_down_makes_it_no_deeper_than_the_stack_allows() {
     let (_cluster, mut wire) = start_patient();
@@ -69,7 +76,7 @@ fn a_row_of_a_copy_is_counted_as_it_is_converted() {
 fn the_values_that_aggregates_keep_are_counted() {
     let (_cluster, mut wire) = start_patient();
     let maxima = list("max(repeat('a', 490) || i || #)", ", ", 100);
-    check_refused(&mut wire, &format!("SELECT {maxima} FROM generate_series(1, 6000) i GROUP BY i LIMIT 1"));
+    check_spills(&mut wire, &format!("SELECT {maxima} FROM generate_series(1, 3000) i GROUP BY i LIMIT 1"));
 }
 
 #[test]
@@ -171,5 +178,5 @@ fn an_error_comes_with_only_the_last_of_many_notices() {
 fn the_sets_of_distinct_aggregates_are_counted() {
     let (_cluster, mut wire) = start_patient();
     let counts = list("count(DISTINCT i + #)", ", ", 100);
-    check_refused(&mut wire, &format!("SELECT {counts} FROM generate_series(1, 6000) i GROUP BY i LIMIT 1"));
+    check_spills(&mut wire, &format!("SELECT {counts} FROM generate_series(1, 3000) i GROUP BY i LIMIT 1"));
 }

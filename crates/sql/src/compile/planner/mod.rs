@@ -28,7 +28,7 @@ pub use push::move_having;
 use ways::Goal;
 
 use super::Compiler;
-use super::seek_order::{Following, wanted_orders};
+use super::seek_order::{Following, Ordered, wanted_orders};
 use super::terms::conjunction;
 use crate::catalog::Table;
 use crate::error::Result;
@@ -104,9 +104,16 @@ impl Compiler<'_> {
         select.exprs().for_each(|expr| expr.add_slots_read(&mut read));
         add_slots_read_by_joins(&mut sources, &mut read);
         let filter = conjunction(select.filter.take().into_iter().chain(self.extremes_exist(select)).collect());
-        let is_alone = sources.count() == 1;
-        let orders = if is_alone || select.grouping.is_none() { wanted_orders(select) } else { vec![] };
+        let (is_alone, stops_early) =
+            (sources.count() == 1, stops_at_distinct_rows(select) && !filter.iter().any(Expr::is_volatile));
+        let leading = self.leading_key(select, wanted)?.filter(|_| !filter.iter().any(Expr::is_volatile));
+        let mut orders = if is_alone || select.grouping.is_none() { wanted_orders(select) } else { vec![] };
         let wanted = match &select.grouping {
+            _ if let Some((key, rows)) = leading => {
+                orders = vec![vec![key]];
+                rows
+            }
+            None if stops_early => rows_needed(select, wanted),
             None if !select.distinct && select.expansion.is_none() => rows_needed(select, wanted),
             Some(_) if !orders.is_empty() => 1.0,
             _ => f64::INFINITY,
@@ -114,8 +121,13 @@ impl Compiler<'_> {
         let (read, limit) = ((!select.for_update).then_some(&read), push::total_limit(select));
         let goal = Goal { read, orders: &orders, wanted, limit: limit.as_ref(), is_alone, must_follow: false };
         let (mut inputs, followings) = self.plan_join(*sources, filter, goal)?;
+        let mut leading = leading.map(|(key, _)| Box::new(key.expr.clone()));
+        select.stops_early |= stops_early;
         for Following { direction, only_by_range, keys } in followings {
             match &mut select.grouping {
+                _ if leading.is_some() => {
+                    (select.direction, select.leading) = (direction, leading.take().filter(|_| !only_by_range))
+                }
                 None if keys < select.sort.len() => (select.direction, select.presorted) = (direction, keys),
                 None => {
                     (select.direction, select.stops_early) = (direction, true);
@@ -132,6 +144,35 @@ impl Compiler<'_> {
             None => select.source = Source::Join(inputs),
         }
         Ok(())
+    }
+
+    /// For the first groups or distinct rows in some order: its first key, and how many rows of the source have those.
+    fn leading_key<'select>(
+        &mut self,
+        select: &'select Select,
+        wanted: f64,
+    ) -> Result<Option<(Ordered<'select>, f64)>> {
+        let (wanted, first) = (rows_needed(select, wanted), select.sort.first());
+        let sorted_by = first.map(|key| &select.outputs[key.index]);
+        let expr = match &select.grouping {
+            _ if wanted.is_infinite() || select.expansion.is_some() || select.exprs().any(Expr::is_volatile) => None,
+            Some(grouping) if grouping.having.is_none() && grouping.sets.is_empty() && !select.distinct => {
+                // Groups come in the order of their keys.
+                let is_first = |(_, slot): &&(Expr, Slot)| sorted_by.is_none_or(|it| it.as_slot() == Some(*slot));
+                grouping.keys.iter().find(is_first).map(|(key, _)| key)
+            }
+            None if select.distinct => sorted_by,
+            _ => None,
+        };
+        let Some((expr, (table, column))) = expr.and_then(|it| Some((it, self.column_at(it.as_slot()?)?))) else {
+            return Ok(None);
+        };
+        if !table.key.contains(&column) && !table.indexes.iter().any(|index| index.columns.contains(&column)) {
+            return Ok(None);
+        }
+        let each = self.rows_in(&table)? * self.chance_of_equality(expr)?.unwrap_or(1.0);
+        let (descending, nulls_first) = first.map_or((false, false), |key| (key.descending, key.nulls_first));
+        Ok(Some((Ordered { expr, descending, nulls_first }, wanted * each.max(1.0))))
     }
 
     /// If a query has only the `min` and `max` of one column, the condition that this is not NULL. An index then skips the NULLs.
@@ -164,6 +205,16 @@ fn rows_needed(select: &Select, wanted: f64) -> f64 {
         None => Some(UNKNOWN_LIMIT),
     };
     count(&select.limit).map_or(wanted, |limit| limit.min(wanted)) + count(&select.offset).unwrap_or(0.0)
+}
+
+/// Whether it is a `DISTINCT` in no order, of which nothing could tell whether all the rows were read.
+fn stops_at_distinct_rows(select: &Select) -> bool {
+    let is_plain = select.grouping.is_none() && select.expansion.is_none() && select.sort.is_empty();
+    select.distinct
+        && select.distinct_on.is_empty()
+        && is_plain
+        && select.limit.is_some()
+        && !select.exprs().any(Expr::is_volatile)
 }
 
 fn add_slots_read_by_joins(sources: &mut Sources, read: &mut BTreeSet<Slot>) {

@@ -1,6 +1,6 @@
 //! `EXPLAIN`: a plan in words, down into the functions that it calls, since that is where a booking's work is.
 //!
-//! It reads no row. Besides seek or scan, it shows what decides whom a transaction waits for: see [`owners`] and [`lanes`].
+//! It reads no row, unless `ANALYZE` runs the statement first. Besides seek or scan, it shows what decides whom a transaction waits for: see [`owners`] and [`lanes`].
 
 mod lanes;
 mod owners;
@@ -8,7 +8,8 @@ mod owners;
 use tidemark_base::Direction;
 use tidemark_value::Value;
 
-use super::{Buffer, Machine};
+use super::profile::{Profile, describe};
+use super::{ALL, Buffer, Machine};
 use crate::error::Result;
 use crate::plan::{Change, Choice, Conflict, Data, Expr, Generator, Head, Input, Probe, Scan, Select, Source, Step};
 use crate::plan::{Write, WriteKind};
@@ -25,6 +26,7 @@ struct Explainer<'explain, 'run, 'rows> {
     /// For each of the plan's routines, whether it has been shown.
     shown: Vec<bool>,
     findings: lanes::Findings,
+    profile: Option<Box<Profile>>,
 }
 
 impl Machine<'_> {
@@ -32,10 +34,28 @@ impl Machine<'_> {
     pub fn explain(&mut self, data: &Data, lines: &mut Buffer) -> Result {
         let (links, known_slots, shown) =
             (self.links, self.plan.description.parameters.len(), vec![false; self.plan.routines.len()]);
-        let findings = lanes::Findings::default();
-        let mut explainer = Explainer { machine: self, lines, depth: 0, links, known_slots, shown, findings };
+        let (findings, profile) = (lanes::Findings::default(), self.profile.take());
+        let mut explainer = Explainer { machine: self, lines, depth: 0, links, known_slots, shown, findings, profile };
         explainer.data(data)?;
         explainer.show_lane()
+    }
+
+    /// The session adds what the statement has waited for, since that is known only afterwards.
+    #[cold]
+    pub fn analyze(&mut self, data: &Data, lines: &mut Buffer) -> Result {
+        let (began, limit) = (self.access.elapsed(), self.rows_left.take());
+        self.profile = Some(Box::default());
+        self.data(data, ALL, &mut |_, _| Ok(()))?;
+        let (took, read) = (self.access.elapsed().saturating_sub(began), self.rows_read);
+        let spilled = self.profile.as_ref().map_or(0, |profile| profile.spilled_bytes.div_ceil(1 << 20));
+        (self.rows_left, self.compared) = (limit, None);
+        self.explain(data, lines)?;
+        let totals = [
+            Some(format!("Rows Read: {read}")),
+            (spilled > 0).then(|| format!("Spilled to Disk: {spilled} MiB")),
+            Some(format!("Execution Time: {:.3} ms", took.as_secs_f64() * 1e3)),
+        ];
+        totals.into_iter().flatten().try_for_each(|line| lines.push(&mut [Value::text(line)]))
     }
 }
 
@@ -67,7 +87,9 @@ impl Explainer<'_, '_, '_> {
             (windows.is_some(), "Window"),
             (select.grouping.is_some(), "Aggregate"),
         ];
-        let stages: Vec<_> = stages.iter().filter(|(applies, _)| *applies).map(|(_, stage)| *stage).collect();
+        let mut stages: Vec<_> = stages.iter().filter(|(applies, _)| *applies).map(|(_, stage)| *stage).collect();
+        let first = stages.first().map(|stage| format!("{stage}{}", self.actual(select)));
+        stages.iter_mut().zip(&first).for_each(|(stage, first)| *stage = first);
         self.nodes(&stages, |this| {
             this.source(&select.source, select.direction, select.filter.as_ref(), "")?;
             if let Some(grouping) = &select.grouping {
@@ -88,11 +110,11 @@ impl Explainer<'_, '_, '_> {
     fn source(&mut self, source: &Source, direction: Direction, filter: Option<&Expr>, role: &str) -> Result {
         let title = match source {
             Source::Nothing | Source::Unplanned(_) => return self.exprs(filter),
-            Source::Table(scan) => scan_title(scan, direction),
-            Source::Select(_) => "Subquery".to_owned(),
+            Source::Table(scan) => self.title(scan, direction),
+            Source::Select(select) => format!("Subquery{}", self.actual(&**select)),
             Source::Values(_) => "Values".to_owned(),
             Source::Function { .. } => "Function Scan".to_owned(),
-            Source::Join(_) => "Join".to_owned(),
+            Source::Join(inputs) => format!("Join{}", self.actual(&inputs[0])),
             Source::FullJoin(_) => "Full Join".to_owned(),
             Source::Stored(stored) => format!("Rows of {}, computed once", stored.name),
             Source::Recursive(_) => "Recursive UNION".to_owned(),
@@ -158,8 +180,11 @@ impl Explainer<'_, '_, '_> {
             self.detail(format!("By: {columns}"))?;
         }
         self.reads(scan)?;
+        if let Some(tally) = self.profile.as_ref().and_then(|profile| profile.of(scan)).filter(|it| it.read > it.rows) {
+            self.detail(format!("Rows Read: {}", tally.read))?;
+        }
         for arm in &scan.arms {
-            self.node(&scan_title(arm, Direction::Forward), |this| this.scan(arm, None))?;
+            self.node(&self.title(arm, Direction::Forward), |this| this.scan(arm, None))?;
         }
         if filter.is_some() {
             self.detail("Filter: tests each row".to_owned())?;
@@ -187,7 +212,7 @@ impl Explainer<'_, '_, '_> {
                 this.detail(format!("Maintains: {}", names.join(", ")))?;
             }
             let mut rows = |scan: &Scan, filter: Option<&Expr>| {
-                this.node(&scan_title(scan, Direction::Forward), |this| {
+                this.node(&this.title(scan, Direction::Forward), |this| {
                     this.scan(scan, filter).and_then(|()| this.exprs(filter))
                 })
             };
@@ -197,7 +222,7 @@ impl Explainer<'_, '_, '_> {
                     rows(scan, change.filter.as_ref()).and_then(|()| this.exprs(assigned(change)))?
                 }
                 WriteKind::Joined(joined) => {
-                    this.node("Join", |this| this.inputs(&joined.inputs))?;
+                    this.node(&format!("Join{}", this.actual(&joined.inputs[0])), |this| this.inputs(&joined.inputs))?;
                     this.exprs(joined.change.iter().flat_map(assigned))?
                 }
                 WriteKind::Insert(insert) => {
@@ -268,6 +293,15 @@ impl Explainer<'_, '_, '_> {
             Step::Raise(raise) => self.exprs(&raise.arguments),
             Step::Exit(_) | Step::Continue(_) | Step::Return | Step::Emit(_) | Step::Fail(_) => Ok(()),
         })
+    }
+
+    fn title(&self, scan: &Scan, direction: Direction) -> String {
+        scan_title(scan, direction) + &self.actual(scan)
+    }
+
+    /// What a part of the plan has done, under `ANALYZE`.
+    fn actual<T>(&self, part: &T) -> String {
+        self.profile.as_ref().map_or_else(String::new, |profile| describe(profile.of(part)))
     }
 
     fn node(&mut self, title: &str, inside: impl FnOnce(&mut Self) -> Result) -> Result {

@@ -48,7 +48,7 @@ impl Lowering<'_> {
             NodeEnum::GrantRoleStmt(grant) => Statement::Role(role::grant(grant)?),
             NodeEnum::GrantStmt(grant) => Statement::Schema(Schema::Grant(super::grant::grant(grant)?)),
             NodeEnum::AlterFunctionStmt(alter) => Statement::Schema(self.alter_function(alter)?),
-            NodeEnum::ExplainStmt(explain) => Statement::Explain(self.explain(explain)?),
+            NodeEnum::ExplainStmt(explain) => self.explain(explain)?,
             NodeEnum::DoStmt(block) => Statement::Do(self.anonymous_block(block)?),
             NodeEnum::CopyStmt(copy) => Statement::Data(Data::Insert(Box::new(self.copy_insert(copy)?))),
             other => Statement::Data(self.data(other)?),
@@ -80,17 +80,21 @@ impl Lowering<'_> {
     }
 
     /// There are no costs, and nothing more for `VERBOSE` to add.
-    fn explain(self, pg::ExplainStmt { query, options }: &pg::ExplainStmt) -> Checked<Data> {
+    fn explain(self, pg::ExplainStmt { query, options }: &pg::ExplainStmt) -> Checked<Statement> {
+        let mut is_run = false;
         for option in each!(options, DefElem) {
             let option = option?;
             match (option.defname.as_str(), self.plain_value(option.arg.as_deref())?.as_str()) {
-                ("costs" | "verbose", _) | ("format", "text") | (_, "off" | "false") => {}
+                ("analyze", value) => is_run = !matches!(value, "off" | "false" | "0"),
+                ("costs" | "verbose" | "timing" | "summary" | "buffers", _)
+                | ("format", "text")
+                | (_, "off" | "false") => {}
                 (name, _) => {
-                    let hint = "EXPLAIN shows the plan as text, without running it.";
+                    let hint = "EXPLAIN shows the plan as text. It takes ANALYZE.";
                     return Err(unsupported(format!("EXPLAIN {}", name.to_uppercase()), hint));
                 }
             }
         }
-        self.data(inner(required(query)?)?)
+        Ok(Statement::Explain(self.data(inner(required(query)?)?)?, is_run))
     }
 }
