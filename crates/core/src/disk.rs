@@ -79,6 +79,22 @@ pub trait Store: Send + Sync {
     /// this span may cross fragments.
     fn versions(&self, span: &Span, visit: Visit<Version>) -> Result<(), DiskError>;
 
+    /// As [`Store::get`], for a key that is not likely to be read again soon.
+    fn get_once(&self, key: &[u8], at: Position) -> Result<Option<Version>, DiskError> {
+        self.get(key, at)
+    }
+
+    /// The part of `span` that a scan in `direction` would come to first, if it is known that no key there has a row. The newest version
+    /// of each is then a deletion, at or before the position that comes with it.
+    fn gap(&self, _span: &Span, _direction: Direction) -> Option<(Span, Position)> {
+        None
+    }
+
+    /// Tells that a scan has found only deletions in `span`, so that it may be a [gap](Store::gap).
+    fn look_for_gap(&self, _span: &Span) -> Result<(), DiskError> {
+        Ok(())
+    }
+
     /// Whether many reads have lately had to wait for the disk.
     fn is_waiting_for_disk(&self) -> bool {
         false

@@ -4,7 +4,9 @@
 This also runs EXPLAIN ANALYZE, whose times must not keep a block from committing.
 """
 
-import hashlib, io
+import hashlib
+import io
+
 from common import attempt, cluster, connect, sql, verdict
 
 N = 400_000

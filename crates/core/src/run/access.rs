@@ -88,8 +88,10 @@ impl Access for Run<'_> {
     fn peek_page(&mut self, span: &Span, direction: Direction, limit: usize) -> Result<Page<(Bytes, Bytes)>, Stop> {
         let (mut rest, mut rows, mut bytes) = (span.clone(), Vec::new(), 0);
         while !rest.is_empty() && rows.len() < limit && (rows.is_empty() || bytes < self.rows.tuning.sizes.page_bytes) {
-            let step =
-                self.rows.scan(&rest, self.at, direction, limit - rows.len()).map_err(|error| self.fail(error))?;
+            let step = self
+                .rows
+                .scan_past_gaps(&rest, self.at, direction, limit - rows.len())
+                .map_err(|error| self.fail(error))?;
             self.spend(GET_UNITS + SCANNED_ROW_UNITS * step.versions.len() as u32 + units_to_read(step.bytes))?;
             rows.extend(step.versions.into_iter().filter_map(|(key, version)| Some((key, version.value?))));
             bytes += step.bytes;

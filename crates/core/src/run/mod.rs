@@ -48,6 +48,7 @@ const BYTES_PER_UNIT: usize = 100;
 const UNITS_BETWEEN_CHECKS: u64 = 10_000;
 /// A snapshot that gets this far may outlast the window of history. Shorter ones are spared the search for what to keep.
 const UNITS_BEFORE_PINNING_LIMITS: u64 = 100_000;
+const BULK_WRITES_MIN: usize = 512;
 const SEEN_MAX: usize = 512;
 const DISCARDED_MAX: usize = 64;
 
@@ -176,6 +177,7 @@ impl<'a> Run<'a> {
                 overlay,
                 large_updates: &view.large_updates,
                 tuning: &view.context.tuning,
+                is_bulk: false,
             },
             discipline,
             workload: Workload::Write,
@@ -292,6 +294,7 @@ impl<'a> Run<'a> {
         self.spend(SCANNED_ROW_UNITS + (value.as_ref().map_or(0, Bytes::len) / 256) as u32)?;
         let number = before.map_or_else(|| self.frontier.first_version_number(fragment), |number| number + 1);
         self.writes.insert(key, before, number, value);
+        self.rows.is_bulk = self.writes.len() >= BULK_WRITES_MIN;
         let tuning = &self.view.context.tuning;
         let is_restored_row = self.writes.is_restoring && self.writes.table_rows() <= RESTORED_ROW_WRITES_MAX;
         let bytes_max = tuning.limits.transaction_bytes_max

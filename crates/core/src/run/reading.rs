@@ -172,12 +172,15 @@ impl<'a> Run<'a> {
     }
 
     pub(super) fn committed_page(&mut self, scan: &Scan) -> Result<rows::Page, Stop> {
-        let read = || self.rows.scan(&scan.span, self.at, scan.direction, scan.limit);
+        // What lies beneath a reseed's deletions is found from those.
+        let scan_rows = if self.away.is_empty() { rows::Rows::scan_past_gaps } else { rows::Rows::scan };
+        let read = || scan_rows(&self.rows, &scan.span, self.at, scan.direction, scan.limit);
         let page = match &mut self.memo {
             Some(memo) if !scan.span.fragment().is_schema() => memo.scan(scan, read),
             _ => read(),
         };
         let page = page.and_then(|it| self.page_beneath_reseed(it, scan.direction)).map_err(|it| self.fail(it))?;
+        self.newest_seen = self.newest_seen.max(page.newest_left_out);
         self.check_still_held(scan.span.fragment()).map(|()| page)
     }
 }

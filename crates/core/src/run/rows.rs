@@ -14,6 +14,9 @@ use crate::large_update::LargeUpdate;
 use crate::memory::{newest, range};
 use crate::{DiskError, Store, Tuning, Version};
 
+/// A scan that begins with this many deletions tells the store.
+const GAP_VERSIONS_MIN: usize = 32;
+
 pub(super) struct Rows<'a> {
     pub placement: &'a Placement,
     pub store: &'a dyn Store,
@@ -22,6 +25,8 @@ pub(super) struct Rows<'a> {
     /// Those of the view. The overlay has the later ones.
     pub large_updates: &'a [Arc<LargeUpdate>],
     pub tuning: &'a Tuning,
+    /// Set once the run has written so much that what it reads would only push other rows out of the store's cache.
+    pub is_bulk: bool,
 }
 
 #[derive(Clone)]
@@ -32,6 +37,8 @@ pub(super) struct Page {
     pub covered: Span,
     /// The size of the keys and values.
     pub bytes: usize,
+    /// If deletions have been left out after all, none is later than this.
+    pub newest_left_out: Position,
 }
 
 impl Rows<'_> {
@@ -41,6 +48,7 @@ impl Rows<'_> {
             return Ok(self.schema.get(key).and_then(|versions| newest(versions, at)));
         }
         let found = match self.overlay.and_then(|overlay| overlay.get(key, at)) {
+            None if self.is_bulk => self.store.get_once(key, at)?,
             None => self.store.get(key, at)?,
             // One writer's versions arrive in order. Several writers' do not, and a reseed may repeat old ones.
             Some(ahead) if self.placement.writers(fragment.owner).len() == 1 && ahead.position.rank == at.rank => {
@@ -49,6 +57,43 @@ impl Rows<'_> {
             Some(ahead) => Some(self.store.get(key, at)?.into_iter().fold(ahead, newer)),
         };
         Ok(found.into_iter().chain(self.large_updates_through(at).filter_map(|update| update.get(key))).reduce(newer))
+    }
+
+    /// As [`Self::scan`], but a long run of deletions is gone through only once. After that it is one empty page.
+    pub fn scan_past_gaps(
+        &self,
+        span: &Span,
+        at: Position,
+        direction: Direction,
+        limit: usize,
+    ) -> Result<Page, DiskError> {
+        // A version in memory may be older than the deletion that hides it.
+        let is_only_stored = |gap: &Span| {
+            self.overlay.is_none_or(|overlay| overlay.scan(&gap.start, &gap.end, at, direction).next().is_none())
+                && self.large_updates_through(at).all(|update| update.scan(gap, direction).next().is_none())
+        };
+        if span.fragment().is_schema() {
+            return self.scan(span, at, direction, limit);
+        }
+        if let Some((covered, newest)) =
+            self.store.gap(span, direction).filter(|(gap, newest)| *newest <= at && is_only_stored(gap))
+        {
+            return Ok(Page { versions: Vec::new(), covered, bytes: 0, newest_left_out: newest });
+        }
+        let page = self.scan(span, at, direction, limit)?;
+        let deletions = page.versions.iter().take_while(|(_, version)| version.value.is_none()).count();
+        if deletions >= GAP_VERSIONS_MIN {
+            let mut gap = page.covered.clone();
+            match (page.versions.get(deletions), direction) {
+                (Some((row, _)), Direction::Forward) => gap.end = row.clone(),
+                (Some((row, _)), Direction::Backward) => gap.start = [row, &[0][..]].concat().into(),
+                (None, _) => {}
+            }
+            if is_only_stored(&gap) {
+                self.store.look_for_gap(&gap)?;
+            }
+        }
+        Ok(page)
     }
 
     /// Scans from one end of `span` until it has `limit` rows that exist, or as many versions or bytes as a page may have.
@@ -134,7 +179,7 @@ impl PageBuilder {
             (Some((last, _)), Direction::Backward) => covered.start = last.clone(),
             (None, _) => {}
         }
-        Page { versions: self.versions, covered, bytes: self.bytes }
+        Page { versions: self.versions, covered, bytes: self.bytes, newest_left_out: Position::MIN }
     }
 }
 

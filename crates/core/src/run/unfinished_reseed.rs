@@ -25,7 +25,7 @@ impl Run<'_> {
         if self.away.is_empty() {
             return Ok(page);
         }
-        let mut kept = Page { versions: Vec::new(), covered: page.covered, bytes: 0 };
+        let mut kept = Page { versions: Vec::new(), bytes: 0, ..page };
         for (key, version) in page.versions {
             if kept.bytes >= self.rows.tuning.sizes.page_bytes {
                 match direction {

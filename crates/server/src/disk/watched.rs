@@ -36,6 +36,18 @@ impl Store for WatchedStore {
         self.store.versions(span, visit).inspect_err(|error| self.report(error))
     }
 
+    fn get_once(&self, key: &[u8], at: Position) -> Result<Option<Version>, DiskError> {
+        self.store.get_once(key, at).inspect_err(|error| self.report(error))
+    }
+
+    fn gap(&self, span: &Span, direction: Direction) -> Option<(Span, Position)> {
+        self.store.gap(span, direction)
+    }
+
+    fn look_for_gap(&self, span: &Span) -> Result<(), DiskError> {
+        self.store.look_for_gap(span).inspect_err(|error| self.report(error))
+    }
+
     fn is_waiting_for_disk(&self) -> bool {
         self.store.is_waiting_for_disk()
     }

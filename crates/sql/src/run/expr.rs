@@ -249,11 +249,19 @@ impl Machine<'_> {
                 Ok(value)
             }
             SubqueryKind::Array | SubqueryKind::SortedArray => {
-                let (mut elements, mut held) = (Vec::new(), Held::new(self.memory));
+                let (mut elements, mut held, mut merge_at) = (Vec::new(), Held::new(self.memory), 1 << 16);
                 self.select(select, ALL, &mut |machine, row| {
                     machine.cast_row(casts, row)?;
                     held.add(row[0].footprint())?;
                     elements.push(std::mem::take(&mut row[0]));
+                    // Only its different values matter, and those may be few.
+                    if *kind == SubqueryKind::SortedArray && elements.len() >= merge_at {
+                        machine.pay_for_sort(elements.len(), elements.iter())?;
+                        elements.sort();
+                        elements.dedup();
+                        (merge_at, held) = (merge_at.max(2 * elements.len()), Held::new(machine.memory));
+                        held.add_row(&elements)?;
+                    }
                     Ok(())
                 })?;
                 if *kind == SubqueryKind::SortedArray {

@@ -11,6 +11,8 @@ use crate::error::{Error, Result};
 use crate::plan::{Expr, Needs, Scan};
 
 const PAGE_ROWS_MAX: u64 = 512;
+/// The fewest entries of one page whose rows may be looked for as a range.
+const NEIGHBOURS_MIN: usize = 256;
 /// The columns of a larger row count as large values.
 pub const LARGE_ROW_BYTES: usize = 16 << 10;
 
@@ -160,6 +162,7 @@ impl<'run> Machine<'run> {
         visit: VisitKey<'_, 'run>,
     ) -> Result<u64> {
         let (mut visited, mut read) = (0u64, 0);
+        let mut may_be_dense = reading.scan.index.is_some() && !reading.scan.is_covered && !reading.writing;
         let mut rest = Some(span).filter(|span| !span.is_empty());
         while let Some(span) = rest.filter(|_| visited < wanted) {
             // Asking only for the rows still wanted never reads too far, but is slow if the filter passes few. So
@@ -172,11 +175,23 @@ impl<'run> Machine<'run> {
             // Each scan that is under way has a page, and recursion can nest a thousand of them.
             let mut held = Held::new(self.memory);
             held.add(page.rows.iter().map(|(key, row)| key.len() + row.value.len()).sum())?;
+            let mut near = Vec::new();
+            if may_be_dense && page.rows.len() >= NEIGHBOURS_MIN {
+                near = self.neighbours(reading.scan, &page.rows)?;
+                held.add(near.iter().map(|(key, row)| key.len() + row.value.len()).sum())?;
+                may_be_dense = near.len() >= page.rows.len() / 2;
+            }
             for (key, row) in &page.rows {
                 let count = match reading.scan.index {
                     None => self.offer(reading, key, row, visit)?,
                     Some(_) if reading.scan.is_covered => self.offer_entry(reading, key, &row.value, visit)?,
-                    Some(_) => self.read_key(reading, None, &indexed_row(reading.scan, key, &row.value), visit)?,
+                    Some(_) => {
+                        let key = indexed_row(reading.scan, key, &row.value);
+                        match near.binary_search_by(|(other, _)| other[..].cmp(&key)) {
+                            Ok(at) => self.offer(reading, &key, &near[at].1, visit)?,
+                            Err(_) => self.read_key(reading, None, &key, visit)?,
+                        }
+                    }
                 };
                 visited = count.saturating_add(visited);
                 if visited >= wanted {
@@ -186,6 +201,25 @@ impl<'run> Machine<'run> {
             rest = page.rest;
         }
         Ok(visited)
+    }
+
+    /// Those rows of some `entries` that one page of the table has, if the entries are in the order of their rows. An index on the time
+    /// of making often is, and a scan reads a row in a tenth of the time of a `get`.
+    #[inline(never)]
+    fn neighbours(&mut self, scan: &Scan, entries: &[(Bytes, Row)]) -> Result<Vec<(Bytes, Row)>> {
+        let mut keys = Vec::from_iter(entries.iter().map(|(_, entry)| &entry.value[..]));
+        if keys[0] > keys[keys.len() - 1] {
+            keys.reverse();
+        }
+        if !keys.is_sorted() {
+            return Ok(Vec::new());
+        }
+        let [first, last] = [keys[0], keys[keys.len() - 1]].map(|key| indexed_row(scan, &entries[0].0, key));
+        let span = Span { start: Bytes::copy_from_slice(&first), end: Span::after(&last) };
+        let mut rows = self.visible_page(&span, Direction::Forward, keys.len() + keys.len() / 4, None)?.rows;
+        self.rows_read += rows.len() as u64;
+        rows.retain(|(key, _)| keys.binary_search(&&key[Fragment::BYTES..]).is_ok());
+        Ok(rows)
     }
 
     /// The same as [`Self::offer`], with only the columns that an entry of the scan's index has.

@@ -339,10 +339,15 @@ impl<'run> Machine<'run> {
             machine.returning(write, sink).map(|()| 1)
         })?;
         let count = rows.len() as u64;
+        let mut all = Entries::new();
         for (key, entries) in rows {
             self.delete_key(key)?;
-            self.remove_entries(entries)?;
+            all.extend(entries);
         }
+        // The store finds each key sooner beside the last.
+        self.spend(all.len() * all.len().max(1).ilog2() as usize * 4)?;
+        all.sort_unstable_by(|(_, one), (_, other)| one.key.cmp(&other.key));
+        self.remove_entries(all)?;
         Ok(count)
     }
 

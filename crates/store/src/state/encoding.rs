@@ -77,6 +77,9 @@ pub fn after_row(row: &[u8]) -> Key {
 /// Undoes [`row`].
 pub fn key_of(row: &[u8]) -> Key {
     let (fragment, rest) = row[..row.len() - TERMINATOR.len()].split_at(Fragment::BYTES);
+    if !rest.contains(&0) {
+        return Key::from_slice(&row[..row.len() - TERMINATOR.len()]);
+    }
     let (mut key, mut rest) = (Key::from_slice(fragment), rest.iter());
     while let Some(&byte) = rest.next() {
         key.push(byte);

@@ -10,6 +10,7 @@ mod cache;
 mod collection;
 mod database;
 mod encoding;
+mod gaps;
 mod generation;
 mod iterators;
 mod manifest;
@@ -46,6 +47,7 @@ pub struct DiskStore {
     upkeep: Option<Upkeep>,
     database: Arc<Database>,
     quota: Quota,
+    gaps: gaps::Gaps,
     /// Why it could be opened only for reading, if that was for lack of room.
     no_room: Option<String>,
     /// Set once a snapshot has replaced this store.
@@ -59,12 +61,16 @@ impl DiskStore {
     /// After `Full`, make the same call again. Some seconds after there is room, it succeeds or gives `NeedsReopen`.
     pub fn write(&self, batch: &Batch) -> Result<(), DiskError> {
         self.check_room()?;
-        self.database.write(batch).map_err(|error| self.quota.reconsider(error))
+        let written = self.database.write(batch);
+        self.gaps.note_written(batch.versions.iter().map(|(key, _)| key));
+        written.map_err(|error| self.quota.reconsider(error))
     }
 
     /// Does the same if it can be done in memory, without waiting for anything. Says whether it was.
     pub fn try_write(&self, batch: &Batch) -> bool {
-        self.no_room.is_none() && self.database.try_write(batch)
+        let is_written = self.no_room.is_none() && self.database.try_write(batch);
+        self.gaps.note_written(batch.versions.iter().map(|(key, _)| key));
+        is_written
     }
 
     /// Call this after writing the batch that carried the retention, with the open snapshots pinned.
@@ -110,6 +116,7 @@ impl DiskStore {
             upkeep: Some(upkeep),
             database,
             quota: Quota::new(path, budget),
+            gaps: gaps::Gaps::default(),
             no_room: None,
             retired: OnceLock::new(),
             _lock: lock,
@@ -122,6 +129,7 @@ impl DiskStore {
             upkeep: None,
             database,
             quota: Quota::new(path, budget),
+            gaps: gaps::Gaps::default(),
             no_room: None,
             retired: OnceLock::new(),
             _lock: lock,

@@ -25,22 +25,19 @@ use crate::error::from_rocks;
 
 impl Store for DiskStore {
     fn get(&self, key: &[u8], at: Position) -> Result<Option<Version>, DiskError> {
-        let (cached, miss) = match self.database.cache.get(key, at) {
-            Lookup::Exact(version) => return Ok(version),
-            Lookup::Partial(cached, miss) => (cached, miss),
-        };
-        let stored = self.database.iterators.with(Kind::Row, |iterator| {
-            let mut newest_through = |position| {
-                self.database.waits.time(|| iterator.seek(encoding::version_key(encoding::row(key), position)));
-                current(iterator)?.map(|(key, value)| encoding::decode_version(key, value)).transpose()
-            };
-            let stored = newest_through(if miss.is_some() { Position::MAX } else { at })?;
-            if let Some(miss) = miss {
-                allocated::apart(|| self.database.cache.fill(key, miss, stored.as_ref()));
-            }
-            if stored.as_ref().is_some_and(|version| version.position > at) { newest_through(at) } else { Ok(stored) }
-        })?;
-        Ok(stored.into_iter().chain(cached).reduce(newer))
+        self.find(key, at, true)
+    }
+
+    fn get_once(&self, key: &[u8], at: Position) -> Result<Option<Version>, DiskError> {
+        self.find(key, at, false)
+    }
+
+    fn gap(&self, span: &Span, direction: Direction) -> Option<(Span, Position)> {
+        self.gaps.at_end_of(span, direction)
+    }
+
+    fn look_for_gap(&self, span: &Span) -> Result<(), DiskError> {
+        allocated::apart(|| self.gaps.look_for(span, self))
     }
 
     fn scan(&self, span: &Span, at: Position, direction: Direction, visit: Visit<Version>) -> Result<(), DiskError> {
@@ -113,6 +110,26 @@ impl Store for DiskStore {
 }
 
 impl DiskStore {
+    #[inline]
+    fn find(&self, key: &[u8], at: Position, fills_cache: bool) -> Result<Option<Version>, DiskError> {
+        let (cached, miss) = match self.database.cache.get(key, at) {
+            Lookup::Exact(version) => return Ok(version),
+            Lookup::Partial(cached, miss) => (cached, miss.filter(|_| fills_cache)),
+        };
+        let stored = self.database.iterators.with(Kind::Row, |iterator| {
+            let mut newest_through = |position| {
+                self.database.waits.time(|| iterator.seek(encoding::version_key(encoding::row(key), position)));
+                current(iterator)?.map(|(key, value)| encoding::decode_version(key, value)).transpose()
+            };
+            let stored = newest_through(if miss.is_some() { Position::MAX } else { at })?;
+            if let Some(miss) = miss {
+                allocated::apart(|| self.database.cache.fill(key, miss, stored.as_ref()));
+            }
+            if stored.as_ref().is_some_and(|version| version.position > at) { newest_through(at) } else { Ok(stored) }
+        })?;
+        Ok(stored.into_iter().chain(cached).reduce(newer))
+    }
+
     /// The last generation that has been written back, and those after it.
     fn dirty_rows(&self, span: &Span) -> (u32, Generations) {
         let (written_back, generations) = (self.database.cache.written_back(), self.database.dirty.lock().clone());

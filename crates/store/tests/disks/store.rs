@@ -112,6 +112,23 @@ impl Model {
                         self.read(&self.store, &span, position, limit)
                     );
                 }
+                // Earlier reads have left gaps too, and the writes since must have cut them.
+                store.look_for_gap(&span).unwrap();
+                let spans = FRAGMENTS
+                    .map(|fragment| fragment.span())
+                    .into_iter()
+                    .chain([span.clone()])
+                    .filter(|it| !it.is_empty());
+                for (gap, newest) in spans
+                    .flat_map(|it| [Direction::Forward, Direction::Backward].map(|way| store.gap(&it, way)))
+                    .flatten()
+                {
+                    let check = &mut |_: &[u8], version: Version| {
+                        assert!(version.value.is_none() && version.position <= newest, "{version:?} is in {gap:?}");
+                        std::ops::ControlFlow::Continue(())
+                    };
+                    store.scan(&gap, Position::MAX, Direction::Forward, check).unwrap();
+                }
                 let is_needed = |(key, it): &(Bytes, Version)| {
                     it.position >= self.retention.horizon && !self.retention.is_deletion_obsolete(key, it.position)
                 };
@@ -332,4 +349,28 @@ fn readers_of_hot_rows_see_every_version_that_is_kept() {
         });
         (WINDOW + 1..=40_000).take_while(|_| !reader.is_finished()).for_each(write);
     });
+}
+
+#[test]
+fn a_gap_grows_with_its_neighbours_and_is_cut_by_a_write() {
+    let parent = tempfile::tempdir().unwrap();
+    let folder = open(parent.path());
+    let (store, key) = (folder.store(), |number: u8| TABLE.key(&[number]));
+    let span = |start, end| Span { start: key(start), end: key(end) };
+    let write = |number, tick, keys: std::ops::Range<u8>, value| {
+        let versions = keys.map(|number| (key(number), version(tick, value))).collect();
+        store.write(&Batch { versions, ..numbered_batch(number) }).unwrap();
+    };
+    write(1, 1, 1..100, Some("row"));
+    write(2, 2, 1..60, None);
+    for (start, end) in [(1, 30), (30, 60), (60, 70)] {
+        store.look_for_gap(&span(start, end)).unwrap();
+    }
+    assert_eq!(store.gap(&span(5, 99), Direction::Forward), Some((span(5, 60), at(2))));
+    assert_eq!(store.gap(&span(0, 50), Direction::Backward), Some((span(1, 50), at(2))));
+    assert_eq!(store.gap(&span(0, 99), Direction::Forward), None);
+    write(3, 3, 20..21, Some("again"));
+    assert_eq!(store.gap(&span(5, 99), Direction::Forward), Some((span(5, 20), at(2))));
+    assert_eq!(store.gap(&span(20, 99), Direction::Forward), None);
+    assert_eq!(store.gap(&span(21, 99), Direction::Forward), Some((span(21, 60), at(2))));
 }

@@ -7,7 +7,7 @@ use crate::plan::{Bound, Choice, Comparison, Data, Expr, Generator, Input, Probe
 use crate::stack;
 
 const SCANNED_ROW: f64 = 0.35;
-const FETCHED_ROW: f64 = 2.5;
+const FETCHED_ROW: f64 = 3.0;
 const SOUGHT_RANGE: f64 = 6.0;
 const HASHED_ROW: f64 = 0.35;
 const PROBED_ROW: f64 = 0.08;
