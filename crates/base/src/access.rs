@@ -279,6 +279,8 @@ pub struct FunctionUses {
 pub struct Verdict {
     /// False if the program failed: its writes are dropped, and its answer tells why.
     pub commit: bool,
+    /// Whether it failed because an answer that its client has seen no longer holds.
+    pub has_lost: bool,
     pub answer: Bytes,
 }
 

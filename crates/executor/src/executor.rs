@@ -87,11 +87,12 @@ impl Executor for SqlExecutor {
         access.spend(u32::try_from(program.len() / DECODED_BYTES_PER_UNIT).unwrap_or(u32::MAX))?;
         let Some(program) = Program::from_bytes(program) else {
             let report = Report::failed(errors::internal("the leader cannot read this node's program"));
-            return Ok(Verdict { commit: false, answer: encode(&report) });
+            return Ok(Verdict { commit: false, has_lost: false, answer: encode(&report) });
         };
         let report = self.run_once(&program, access)?;
         Ok(Verdict {
             commit: program.commit && matches!(report.end, End::Done | End::Reserved(_) | End::Claimed(_)),
+            has_lost: matches!(report.end, End::Changed { .. }),
             answer: encode(&report),
         })
     }

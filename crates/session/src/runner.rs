@@ -524,8 +524,8 @@ impl<H: Host> Runner<H> {
         are_free
     }
 
-    /// Waits at the leader to be first in the queues for its rows. Gives the position at which it was, if it came to be.
-    async fn queue(&mut self, queueing: &transaction::Queueing, limit: &mut TimeLimit) -> Result<Option<Position>> {
+    /// Waits at the leader to be first in the queues for its rows. Gives the leader's word, if it came to be.
+    async fn queue(&mut self, queueing: &transaction::Queueing, limit: &mut TimeLimit) -> Result<Option<Finished>> {
         let id = *self.queue_id.get_or_insert_with(|| LockerId(self.host.random()));
         let request = Request { queueing: Some(Queueing::Join(id, queueing.rows())), ..queueing.request() };
         // A read has its answer already, and must not fail for want of a turn.
@@ -536,7 +536,7 @@ impl<H: Host> Runner<H> {
         limit.restart_defaults(self.host.now());
         match outcome {
             _ if was_cancelled => Err(errors::cancelled()),
-            Outcome::Finished(finished) => Ok(Some(finished.position)),
+            Outcome::Finished(finished) => Ok(Some(finished)),
             _ if limit.has_timed_out(self.host.now()) && !is_read => Err(errors::timed_out()),
             _ => Ok(None),
         }

@@ -94,7 +94,7 @@ impl Simulation {
             queueing: queueing.clone(),
             is_retry,
             lease: is_last_try.then_some(Duration::MAX),
-            peers: Vec::new(),
+            ..Request::default()
         };
         let site_had_acknowledged = self.history.acknowledged.get(&node.site).copied().unwrap_or(Position::MIN);
         let mut submission = Submission {

@@ -35,10 +35,28 @@ pub struct Request {
     /// With [`Queueing::Leave`]: how soon the client is expected to ask for the same rows again.
     #[n(6)]
     pub lease: Option<Duration>,
+    /// For a retry that need not have all its rows to itself from the start.
+    #[n(7)]
+    pub uses: Option<Box<RowUses>>,
     /// Whose share of the leader's threads a long run counts against. None is the founder, or the node itself.
     #[n(20)]
     pub sender: Option<Sender>,
 }
+
+/// What a failed block did with some of the rows that it wrote. It only bears on who waits for whom.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Encode, Decode)]
+pub struct RowUses {
+    /// No answer showed these to its client.
+    #[cbor(n(0), with = "adapter")]
+    pub blind: Vec<Bytes>,
+    /// These were first shown by one of its later statements. The retry can ask for them again when it gets there.
+    #[cbor(n(1), with = "adapter")]
+    pub deferrable: Vec<Bytes>,
+}
+
+/// The rows that a retry has not been given with its lease. See [`RowUses::deferrable`].
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct Deferred(#[cbor(n(0), with = "adapter")] pub Vec<Bytes>);
 
 /// A role, as far as sharing goes. It has no bearing on what the transaction may do.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
@@ -128,6 +146,8 @@ pub struct Finished {
     /// If it wrote the schema or a table under `await_holders`, the sites that have not confirmed that.
     #[cbor(n(4), default)]
     pub absent: Vec<SiteId>,
+    #[n(5)]
+    pub deferred: Option<Box<Deferred>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]

@@ -5,7 +5,7 @@
 
 use bytes::Bytes;
 use tidemark_base::{Access, Position, SiteId, Stop, Workload};
-use tidemark_core::{ReadRequest, Refusal, Snapshot, Step};
+use tidemark_core::{ReadRequest, Refusal, RowUses, Snapshot, Step};
 use tidemark_executor::{Answer, Program, Read, Report, Run, culprit};
 
 use super::{Demands, Receipt};
@@ -14,6 +14,8 @@ use crate::job::{Attempt, Progress};
 
 /// How many calls keep a note of the rows that they read.
 const CALLS_WITH_READS_MAX: usize = 64;
+/// Asking for a row later costs a trip to the leader, which is worth about this many calls.
+const DEFERRABLE_FROM_CALL: usize = 3;
 /// How many statements of one block may leave more writes than it can keep. Each costs the next one a replay.
 const DROPS_MAX: u8 = 16;
 
@@ -33,10 +35,22 @@ pub struct Interactive {
     pub queued_rows: Vec<Bytes>,
     /// How many of those are for calls that have been answered. The rest may change when a call runs again.
     pub answered_rows: usize,
+    /// Those that its lease has left out. It queues for them when an answer is about to show one.
+    pub deferred_rows: Vec<Bytes>,
     /// Whether it has waited for its turn at the leader. The site's clock may be standing still for it.
     pub has_had_turn: bool,
-    /// By answered call, for the first few. They serve to name the row in a `40001`.
-    reads: Vec<Vec<Read>>,
+    /// By answered call, for the first few. They serve to name the row in a `40001`, and to plan the retry.
+    reads: Vec<CallReads>,
+}
+
+struct CallReads {
+    rows: Vec<Read>,
+    are_shown: bool,
+}
+
+/// Whether the client can learn from `answer` what the rows that were read for it hold. A count of written rows seldom tells.
+pub fn shows_rows(answer: &Answer) -> bool {
+    answer.columns.is_some() || answer.won.is_some()
 }
 
 /// The calls for one run on the snapshot.
@@ -61,6 +75,7 @@ impl Interactive {
             has_written: false,
             queued_rows: Vec::new(),
             answered_rows: 0,
+            deferred_rows: Vec::new(),
             has_had_turn: false,
             reads: Vec::new(),
         }
@@ -112,7 +127,29 @@ impl Interactive {
 
     /// The rows that it has queued for or written, each once.
     pub fn wanted_rows(&self) -> impl Iterator<Item = &Bytes> {
-        self.queued_rows.iter().chain(self.snapshot.written_keys().filter(|key| !self.queued_rows.contains(key)))
+        let asked_for = || self.queued_rows.iter().chain(&self.deferred_rows);
+        asked_for().chain(self.snapshot.written_keys().filter(move |key| !asked_for().any(|other| other == *key)))
+    }
+
+    /// How it has used `rows`, which it wanted, if it has lost after `answered` calls, most likely for the `culprit`.
+    pub fn uses_of(&self, rows: &[Bytes], answered: usize, culprit: Option<&Bytes>) -> RowUses {
+        let mut uses = RowUses::default();
+        for key in rows.iter().filter(|_| self.reads.len() == answered) {
+            let first_shown = self.reads.iter().position(|it| it.are_shown && it.rows.iter().any(|it| it.key == *key));
+            match first_shown.or(self.queued_rows.contains(key).then_some(answered)) {
+                Some(DEFERRABLE_FROM_CALL..) => uses.deferrable.push(key.clone()),
+                None if culprit != Some(key) => uses.blind.push(key.clone()),
+                _ => {}
+            }
+        }
+        uses
+    }
+
+    /// It has its turn, but for the `deferred` rows.
+    pub fn note_turn(&mut self, deferred: Vec<Bytes>) {
+        self.queued_rows.retain(|key| !deferred.contains(key));
+        self.answered_rows = self.answered_rows.min(self.queued_rows.len());
+        (self.has_had_turn, self.deferred_rows) = (true, deferred);
     }
 
     /// The eager peers of what it has written.
@@ -161,13 +198,13 @@ impl Interactive {
     /// Keeps what will be needed if this answer, which the client is about to be given, turns out to have changed.
     pub fn note_answered(&mut self, answer: &mut Answer) {
         if self.reads.len() < CALLS_WITH_READS_MAX {
-            self.reads.push(std::mem::take(&mut answer.notes.reads));
+            self.reads.push(CallReads { are_shown: shows_rows(answer), rows: std::mem::take(&mut answer.notes.reads) });
         }
     }
 
     /// The row most likely to have changed the answer to `call`, given the `reads` of its replay.
     pub fn changed_row(&self, call: usize, reads: &[Read]) -> Option<Bytes> {
-        culprit(self.reads.get(call).map_or(&[], Vec::as_slice), reads, self.position()).cloned()
+        culprit(self.reads.get(call).map_or(&[], |it| &it.rows), reads, self.position()).cloned()
     }
 
     fn run_once(&mut self, calls: &Calls, hint: Option<&Program>, run: Run, attempt: &Attempt) -> Step<Report> {

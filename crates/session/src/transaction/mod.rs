@@ -378,12 +378,12 @@ impl Transaction {
         assert_eq!(answers.len(), self.unanswered().len(), "a run that is done has answered every call");
         let interactive = self.interactive.as_mut().expect("answers before the end come from a snapshot");
         for (call, answer) in self.program.calls[self.answered..].iter_mut().zip(answers) {
+            interactive.note_answered(answer);
             (call.seen, call.won) = (Some(answer.digest()), answer.won.take().map(Box::new));
             call.guesses = answer.guesses.take();
             if let Some(seen) = answer.counters_seen.take() {
                 call.supply.get_or_insert_default().counters_seen = Some(seen);
             }
-            interactive.note_answered(answer);
         }
         interactive.answered_rows = interactive.queued_rows.len();
         self.pass_unanswered();
@@ -446,7 +446,10 @@ impl Transaction {
         } else if self.client_time > LEASED_CLIENT_TIME_MAX {
             None
         } else {
-            let rows = self.interactive.iter().flat_map(|it| it.wanted_rows()).take(QUEUED_ROWS_MAX).cloned().collect();
+            let wanted = self.interactive.iter().flat_map(|it| it.wanted_rows());
+            let rows: Vec<_> = wanted.take(QUEUED_ROWS_MAX).cloned().collect();
+            let uses = self.interactive.as_ref().map(|it| it.uses_of(&rows, self.answered, row.as_ref()));
+            let rows = (rows, uses.unwrap_or_default());
             let earlier = self.leased_retry().or(self.refused_lease.as_deref());
             self.rehearsal().and_then(|calls| RetryHint::for_write(calls, rows, self.client_time, earlier))
         };

@@ -17,6 +17,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tidemark_base::{Position, encoding};
+use tidemark_core::RowUses;
 use tidemark_executor::{Call, Program, Statement};
 
 /// A lease allows this many times what the client took for the block that failed. The retry may have more statements.
@@ -46,6 +47,8 @@ pub struct Rehearsal {
     /// The rows that it wrote or selected FOR UPDATE. A rehearsal has the old parameters, so it may not get as far.
     pub rows: Vec<Bytes>,
     pub lease: Duration,
+    /// A last try has none: it gets all its rows from the start.
+    pub uses: Option<Box<RowUses>>,
 }
 
 impl RetryHint {
@@ -53,15 +56,16 @@ impl RetryHint {
     /// its lease. If it failed sooner than the try before it, that one's calls say more. `rows` includes the earlier ones.
     pub(super) fn for_write(
         program: Program,
-        rows: Vec<Bytes>,
+        (rows, uses): (Vec<Bytes>, RowUses),
         client_time: Duration,
         earlier: Option<&Rehearsal>,
     ) -> Option<Box<Self>> {
         let first = program.calls.first()?.statement.clone();
         let lease = if earlier.is_some() { Duration::MAX } else { LEASE_PER_CLIENT_TIME * client_time };
+        let uses = (earlier.is_none() && uses != RowUses::default()).then(|| Box::new(uses));
         let rehearsal = match earlier.filter(|earlier| continues(&earlier.program, &program)) {
-            Some(earlier) => Rehearsal { program: earlier.program.clone(), rows, lease },
-            None => Rehearsal { program, rows, lease },
+            Some(earlier) => Rehearsal { program: earlier.program.clone(), rows, lease, uses },
+            None => Rehearsal { program, rows, lease, uses },
         };
         Some(Box::new(Self { first, remedy: Remedy::Lease(Arc::new(rehearsal)) }))
     }

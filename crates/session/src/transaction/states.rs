@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tidemark_base::{Fragment, Moment, Position, encoding};
-use tidemark_core::{Freshness, Outcome, ReadRequest, Refusal, Request, Wait};
+use tidemark_core::{Finished, Freshness, Outcome, ReadRequest, Refusal, Request, RowUses, Wait};
 use tidemark_executor::{Answer, End, Program, Report, RequestId, Statement, errors::is_accidental};
 use tidemark_sql::activity::{Errand, ErrandsDone};
 use tidemark_sql::advisory::{Lock, LockCall};
@@ -13,7 +13,7 @@ use tidemark_sql::{Demand, LastValues, Rights, Tag, Validation};
 use tidemark_value::{Result, SqlError, sqlstate};
 
 use super::drawing::Shortfalls;
-use super::interactive::Interactive;
+use super::interactive::{Interactive, shows_rows};
 use super::local::{Classify, LocalResult};
 use super::refresh::{Refresh, Refreshed};
 use super::retry_hint::Remedy;
@@ -296,7 +296,9 @@ impl Queueing {
 
     /// Where it has read the rows, if it may keep those answers should the rows be free. A retry needs a lease all the same.
     pub fn read_at(&self) -> Option<Position> {
-        self.run.as_ref().filter(|_| !self.is_for_next_transaction()).map(|run| run.receipt.position)
+        let has_deferred =
+            self.execution.transaction.interactive.as_ref().is_some_and(|it| !it.deferred_rows.is_empty());
+        self.run.as_ref().filter(|_| !self.is_for_next_transaction() && !has_deferred).map(|run| run.receipt.position)
     }
 
     /// Whether it is the read of a compare-and-set, whose write will use the place.
@@ -308,9 +310,19 @@ impl Queueing {
     pub fn request(&self) -> Request {
         let transaction = &self.execution.transaction;
         match transaction.leased_retry() {
-            Some(it) => Request { is_retry: true, lease: Some(it.lease), ..request_for(&it.program) },
+            Some(it) => {
+                let uses = match (&it.uses, &self.run) {
+                    (Some(uses), Some(_)) => {
+                        Some(Box::new(RowUses { blind: uses.blind.clone(), deferrable: Vec::new() }))
+                    }
+                    (uses, _) => uses.clone(),
+                };
+                Request { is_retry: true, lease: Some(it.lease), uses, ..request_for(&it.program) }
+            }
             None => {
-                let program = transaction.rehearsal().unwrap_or_else(Program::empty);
+                // With what the client has seen, so that the leader can tell if the block has lost already.
+                let calls = transaction.is_short().then(|| transaction.program.calls.clone());
+                let program = calls.map_or_else(Program::empty, |calls| transaction.program.with_calls(calls));
                 Request { is_retry: self.is_for_next_transaction(), ..request_for(&program) }
             }
         }
@@ -321,15 +333,23 @@ impl Queueing {
         self.execution.refresh_or_conclude(self.run.expect("only rows that have been read are found free"))
     }
 
-    /// `turn` is the position at which the transaction came to the front of the queue, if it did.
-    pub fn resume(mut self, turn: Option<Position>, now: Moment) -> State {
+    /// `turn` is what the leader said when the transaction came to the front of the queue, if it did.
+    pub fn resume(mut self, turn: Option<Finished>, now: Moment) -> State {
         let transaction = &mut *self.execution.transaction;
         match (turn, self.run) {
-            (Some(position), _) => {
+            (Some(turn), Some(_))
+                if transaction.leased_retry().is_none()
+                    && let Ok(report @ Report { end: End::Changed { .. }, .. }) = encoding::decode(&turn.answer) =>
+            {
+                return self.execution.conclude(FinishedRun { report, receipt: Receipt::of_leader(turn) });
+            }
+            (Some(Finished { position, deferred, .. }), _) => {
                 let (ended, answered) = (transaction.wall_clock_at(now), transaction.answered);
                 transaction.program.calls[answered..].iter_mut().for_each(|call| call.waited_until = Some(ended));
                 transaction.restart_from(position);
-                transaction.interactive.iter_mut().for_each(|interactive| interactive.has_had_turn = true);
+                if let Some(interactive) = &mut transaction.interactive {
+                    interactive.note_turn(deferred.map(|it| it.0).unwrap_or_default());
+                }
             }
             (None, Some(run)) => return self.execution.conclude(run),
             (None, None) => {
@@ -608,7 +628,13 @@ impl Execution {
             location.plan.placement.holding(location.site, Fragment::of(key)).is_some_and(|held| held.is_writable())
         };
         let mut rows = interactive.queued_rows[..interactive.answered_rows].to_vec();
-        for key in wanted.into_iter().filter(is_writable) {
+        let shown = run.report.answers.iter().filter(|it| shows_rows(it)).flat_map(|it| &it.notes.reads);
+        let is_due = self.ending == Ending::StayOpen
+            && shown
+                .map(|read| &read.key)
+                .chain(wanted.iter().copied())
+                .any(|key| interactive.deferred_rows.contains(key));
+        for key in wanted.into_iter().filter(is_writable).chain(interactive.deferred_rows.iter().filter(|_| is_due)) {
             if rows.len() < QUEUED_ROWS_MAX && !rows.contains(key) {
                 rows.push(key.clone());
             }

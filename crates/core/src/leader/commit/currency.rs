@@ -57,7 +57,7 @@ impl Currency {
         let consults = |table| written().next().is_some() && written().all(|other| other != table);
         // A block whose lease stops the clock counts from when it asked for that. The request will have waited here, unless
         // it rehearsed other reads. The write of a compare-and-set, which asks to linger, has its lease from an earlier transaction.
-        let began = clock_stopped_at.filter(|_| it.lease.is_zero()).unwrap_or(arrival);
+        let began = clock_stopped_at.filter(|_| it.lease.is_zero() || it.joining().is_some()).unwrap_or(arrival);
         let (mut awaited, mut unassured) = (at, None);
         for fragment in ran.reads.fragments().filter(|it| it.table.layout >= LayoutId::PRIVATE) {
             let table = fragment.table.layout;

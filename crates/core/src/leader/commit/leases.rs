@@ -7,6 +7,7 @@
 //! - The clock of its lane stands still, if a step would bring other sites' writes into view or make a copy incomplete.
 //!   The site's other transactions go on meanwhile, at that same tick.
 //! - This site's transactions wait if they would change a row that it has queued for or, if it is a retry, any that it has read.
+//!   Rows that it writes blind or has deferred are left open to them.
 //!
 //! Leases only save retries, and every wait for one ends by time alone. A clock that leases have held for
 //! [`crate::Tuning::lease_hold_max`] must move before another is granted.
@@ -50,6 +51,9 @@ struct Lease {
     /// The rows that it has queued for, which it is expected to write.
     rows: Vec<Bytes>,
     reads: Reads,
+    /// The rows that others may change all the same. Those that it has deferred are not among its `rows` yet.
+    open_rows: Vec<Bytes>,
+    has_deferred: bool,
     is_retry: bool,
     /// When the request for it came, if there was one.
     asked_at: Option<Tick>,
@@ -72,10 +76,12 @@ impl Leases {
     /// request's fences, and leaves it those of any earlier lease to lift.
     pub fn grant(&mut self, env: &Environment, join: &mut Transaction, mut reads: Reads) {
         let (now, frontier) = (env.now, &env.pending.frontier);
-        let (locker, rows) =
+        let (locker, mut rows) =
             join.joining().map(|(locker, rows)| (locker, rows.to_vec())).expect("it asked for a place");
         // Only a short run lists these among its reads.
         rows.iter().for_each(|key| reads.push(Read::whole(Keys::One(key))));
+        let open_rows = rows.iter().filter(|key| !join.wants_alone(key)).cloned().collect();
+        rows.retain(|key| !join.deferred.contains(key));
         let tuning = &self.context.tuning;
         let depends_on_clock = reads.iter().any(|read| self.changes_with_clock(frontier, join.lane, read));
         // A COMMIT that has missed its turn keeps its rows until the next, which costs the queue far more than a long lease.
@@ -88,7 +94,7 @@ impl Leases {
             has_standing_fence: join.claim.is_sharing(),
             claims: (std::mem::take(&mut join.claim), std::mem::take(&mut join.late_claim)),
             is_retry: join.is_retry,
-            asked_at: Some(env.arrival_of(join)),
+            asked_at: Some(self.clock_stopped_at(join).unwrap_or(env.arrival_of(join))),
             is_last_try: join.is_last_try(),
             has_commit_arrived: false,
             stops_clock: join.is_retry && depends_on_clock || needs_open_fence,
@@ -96,6 +102,8 @@ impl Leases {
             until: now + if is_long { tuning.leases.retry_lease_max.max(asked) } else { tuning.leases.lease_max },
             rows,
             reads,
+            open_rows,
+            has_deferred: !join.deferred.is_empty(),
         };
         tracing::debug!(?locker, ?lease.lane, lease.is_retry, lease.stops_clock, "a lease begins");
         (join.claim, join.late_claim) = self.leases.insert(locker, lease).map(|it| it.claims).unwrap_or_default();
@@ -115,6 +123,8 @@ impl Leases {
             has_standing_fence: false,
             rows: Vec::new(),
             reads: Reads::default(),
+            open_rows: Vec::new(),
+            has_deferred: false,
             is_retry: false,
             asked_at: None,
             is_last_try: false,
@@ -142,6 +152,17 @@ impl Leases {
         }
     }
 
+    /// `locker` has come back for the rows that it deferred. Its request takes over the fences, and the rest of the lease goes on.
+    pub fn resume(&mut self, locker: LockerId, join: &mut Transaction) {
+        if let Some(lease) = self.leases.get_mut(&locker) {
+            (join.claim, join.late_claim) = std::mem::take(&mut lease.claims);
+        }
+    }
+
+    pub fn has_deferred(&self, locker: LockerId) -> bool {
+        self.leases.get(&locker).is_some_and(|lease| lease.has_deferred)
+    }
+
     /// While a long run has the site to itself, no COMMIT has a chance. The clocks stand then in any case.
     pub fn allow_for_long_run(&mut self, now: Moment) {
         let until = now + self.context.tuning.leases.lease_hold_max;
@@ -158,9 +179,10 @@ impl Leases {
         self.leases.get(&it.locker()?).filter(|lease| lease.is_retry && lease.has_commit_arrived)?.asked_at
     }
 
-    /// The same, if that lease stops the clock.
+    /// The same, if that lease stops the clock. A request for deferred rows counts as a COMMIT does.
     pub fn clock_stopped_at(&self, it: &Transaction) -> Option<Tick> {
-        self.leases.get(&it.locker()?).filter(|lease| lease.stops_clock).and(self.retry_asked_at(it))
+        let lease = self.leases.get(&it.locker()?).filter(|lease| lease.stops_clock)?;
+        if it.joining().is_some() && lease.has_deferred { lease.asked_at } else { self.retry_asked_at(it) }
     }
 
     /// Ends the lease of `locker`, and returns its fences to be lifted.
@@ -197,11 +219,14 @@ impl Leases {
     pub fn blocker(&mut self, now: Moment, it: &mut Transaction, ran: &Ran) -> Option<Blocker> {
         let own = it.locker().and_then(|locker| self.leases.get(&locker));
         let conflicts = |lease: &Lease| match it.joining() {
+            Some((_, rows)) if own.is_none_or(|own| own.has_deferred) => {
+                !own.is_some_and(|own| std::ptr::eq(own, lease)) && lease.is_at_odds_with(it, rows, &ran.reads)
+            }
             _ if let Some(own) = own.filter(|own| own.is_retry) => {
                 it.joining().is_none() && lease.is_respected_by(now, it) && own.spoils(lease, ran)
             }
             _ if own.is_some() && !lease.is_retry => false,
-            Some((_, rows)) => lease.protects(rows.iter()) || it.is_retry && has_any(&ran.reads, lease.rows.iter()),
+            Some((_, rows)) => lease.is_at_odds_with(it, rows, &ran.reads),
             None => {
                 lease.is_respected_by(now, it)
                     && (lease.protects(ran.writes.keys())
@@ -326,8 +351,17 @@ impl Lease {
             && written.any(|span| other.protects_part_of(&span) && !is_foreseen(&span))
     }
 
+    /// Whether either block would write what the other needs unchanged, if `join` had a lease for `rows` and `reads` as well.
+    fn is_at_odds_with(&self, join: &Transaction, rows: &[Bytes], reads: &Reads) -> bool {
+        let mut needed = self.rows.iter().filter(|key| join.wants_alone(key));
+        self.protects(rows.iter().filter(|key| !join.deferred.contains(key)))
+            || needed.clone().any(|key| rows.contains(key))
+            || join.is_retry && has_any(reads, &mut needed)
+    }
+
     /// A block that has not lost yet may well have read other columns than writers change, so only its own rows count.
-    fn protects<'a>(&self, mut keys: impl Iterator<Item = &'a Bytes>) -> bool {
+    fn protects<'a>(&self, keys: impl Iterator<Item = &'a Bytes>) -> bool {
+        let mut keys = keys.filter(|key| !self.open_rows.contains(key));
         if self.is_retry { has_any(&self.reads, keys) } else { keys.any(|key| self.rows.contains(key)) }
     }
 

@@ -11,6 +11,7 @@ mod execution;
 mod last_run;
 mod late;
 mod leases;
+mod lines;
 mod long;
 mod needs;
 pub(super) mod pacing;

@@ -10,49 +10,44 @@
 //! A locker that read its rows a round trip before its COMMIT would nearly always lose to other sites. So it gets its place
 //! only when it could commit, and a [lease](super::leases) with it. While it waits for a turn of the late clock, those
 //! behind it may pass: they may need the opposite phase, and a row would otherwise serve about one locker in each.
+//!
+//! A row serves one locker at a time, so each should have it as briefly as can be. A retry says how it [uses](RowUses) its rows:
+//!
+//! - It does not queue for a row that it writes *blind*, as in `free = free - 1`. No change to that can change its answers.
+//! - If a crowded row is first shown to its client by a later statement, that row is *deferred*. The retry gets a lease on all else,
+//!   *approaches* the row beside a few others, and asks again when it has come to that statement.
 
-use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use tidemark_base::{Fragment, Moment};
 
+use super::lines::Lines;
 use super::transaction::Transaction;
 use super::waiting::{Blocker, Waiting};
 use crate::context::Context;
-use crate::{LeaseTuning, LockerId, Queueing};
+use crate::{LeaseTuning, LockerId, Queueing, RowUses};
 
 /// A locker that wants more rows queues for the first of them.
 const ROWS_MAX: usize = 64;
-/// Only this many at the front of a queue take part in its turns. Each runs again at every turn, and a long queue that did so
-/// would keep the leader too busy to serve it.
-const PASSING_MAX: usize = 12;
 /// A longer circle of lockers that wait for each other ends when one of their places expires.
 const CIRCLE_LENGTH_MAX: usize = 4;
+/// Deferring a row costs one more request, which pays if this many others are in line for it.
+const CROWDED_FROM: usize = 2;
+/// Enough for one to be ready whenever the row comes free. More would only keep the clock standing while they wait.
+const APPROACHING_MAX: usize = 4;
 
 pub(in crate::leader) struct RowQueues {
     context: Arc<Context>,
-    /// None is empty.
-    queues: BTreeMap<Bytes, VecDeque<LockerId>>,
-    places: BTreeMap<LockerId, Place>,
-}
-
-struct Place {
-    keys: Vec<Bytes>,
-    /// A place does not expire before it has been granted. Until then its locker has a request waiting here, and that has
-    /// a deadline of its own.
-    expires: Moment,
-    /// Whether those behind it may pass.
-    has_stepped_aside: bool,
-    /// Whether the leader has granted it, and to a retry. Neither holds if its node has found the rows free.
-    has_had_turn: bool,
-    is_retry: bool,
+    holders: Lines,
+    /// For rows that are deferred. A locker keeps its place here until its COMMIT.
+    approaches: Lines,
 }
 
 impl RowQueues {
     pub fn new(context: Arc<Context>) -> Self {
-        Self { context, queues: BTreeMap::new(), places: BTreeMap::new() }
+        Self { context, holders: Lines::new(1), approaches: Lines::new(APPROACHING_MAX) }
     }
 
     /// Takes note of a request as it arrives.
@@ -66,7 +61,7 @@ impl RowQueues {
                 let extra = if transaction.has_timeout { Duration::ZERO } else { queue_max.saturating_sub(wait_max) };
                 transaction.deadline = (transaction.deadline + extra).min(now + queue_max);
             }
-            Some(Queueing::Leave(locker)) if let Some(place) = self.places.get_mut(&locker) => {
+            Some(Queueing::Leave(locker)) if let Some(place) = self.holders.place_mut(locker) => {
                 place.expires = now + place_max;
             }
             _ => {}
@@ -89,8 +84,8 @@ impl RowQueues {
         waiting: &mut Waiting,
     ) -> Option<Vec<Bytes>> {
         self.keep_queueable(&mut keys);
-        let is_first = self.enqueue(locker, &keys, waiting);
-        self.places.get_mut(&locker).expect("it has just joined").expires = now + self.context.tuning.leases.place_max;
+        let is_first = self.holders.enqueue(locker, &keys, false, waiting);
+        self.holders.place_mut(locker).expect("it has just joined").expires = self.end_of_place(now);
         // If the message was late, the locker may be waiting here for other rows by now.
         waiting.wake(Blocker::RowQueue(locker));
         is_first.then_some(keys)
@@ -99,13 +94,15 @@ impl RowQueues {
     /// If the transaction is a request to queue for rows, and others are ahead of it: what it must wait for.
     pub fn join(&mut self, now: Moment, it: &mut Transaction, waiting: &mut Waiting) -> Option<Blocker> {
         let (locker, keys) = it.joining()?;
-        let mut is_first = self.enqueue(locker, keys, waiting);
-        if !is_first && self.places[&locker].expires != Moment::MAX && self.waits_for(locker, locker, CIRCLE_LENGTH_MAX)
-        {
-            self.leave(locker, waiting);
-            is_first = self.enqueue(locker, keys, waiting);
+        let keys: Vec<_> = keys.iter().filter(|key| !it.uses.blind.contains(key)).cloned().collect();
+        if self.holders.place(locker).is_none() && self.approaches.place(locker).is_none() {
+            it.deferred = self.worth_deferring(&keys, &it.uses);
         }
-        if !is_first {
+        let is_through = match it.deferred.is_empty() {
+            true => self.enqueue(locker, &keys, waiting),
+            false => self.approaches.enqueue(locker, &it.deferred, false, waiting),
+        };
+        if !is_through {
             // The time in the queue is no sign that fences are starving it.
             it.arrived = Moment::MAX;
             return Some(Blocker::RowQueue(locker));
@@ -117,54 +114,72 @@ impl RowQueues {
 
     /// Lets others pass `locker` until it next tries to join, unless its client has been given rows already.
     pub fn step_aside(&mut self, locker: LockerId, waiting: &mut Waiting) {
-        let Some(place) = self.places.get_mut(&locker).filter(|place| place.expires == Moment::MAX) else { return };
-        place.has_stepped_aside = true;
-        self.places[&locker].keys.iter().for_each(|key| self.wake_first(key, waiting));
+        self.both().into_iter().for_each(|lines| lines.step_aside(locker, waiting));
+    }
+
+    /// Whether any of the rows that the transaction asks for has a locker approaching it, whose lease may be holding the clock.
+    pub fn is_approached(&self, it: &Transaction) -> bool {
+        it.joining().is_some_and(|(_, keys)| keys.iter().any(|key| self.approaches.length(key) > 0))
     }
 
     /// The COMMIT of `locker` must wait for a turn. If it is a retry, it has outlasted its lease and will most likely lose
     /// again, so the queue does not wait with it. On a busy node that would leave a hot row idle most of the time.
     pub fn note_missed_lease(&mut self, locker: LockerId, waiting: &mut Waiting) {
-        if self.places.get(&locker).is_some_and(|place| place.is_retry) {
+        if self.both().into_iter().any(|lines| lines.place(locker).is_some_and(|place| place.is_retry)) {
             self.leave(locker, waiting);
         }
     }
 
-    /// `locker` keeps its place for a while, ahead of any that it has passed. Returns false if it has lost it meanwhile.
-    pub fn grant(&mut self, now: Moment, locker: LockerId, is_retry: bool) -> bool {
-        let Some(place) = self.places.get_mut(&locker) else { return false };
-        (place.has_had_turn, place.is_retry) = (true, is_retry);
-        (place.expires, place.has_stepped_aside) = (now + self.context.tuning.leases.place_max, false);
-        for key in &place.keys {
-            let (queue, index) = find(&mut self.queues, locker, key);
-            queue.make_contiguous()[..=index].rotate_right(1);
-        }
-        true
+    /// The block that `join` speaks for keeps its place for a while. Returns false if it has lost it meanwhile.
+    pub fn grant(&mut self, now: Moment, locker: LockerId, join: &Transaction) -> bool {
+        let until = self.end_of_place(now);
+        let lines = if join.deferred.is_empty() { &mut self.holders } else { &mut self.approaches };
+        lines.grant(locker, until, join.is_retry)
     }
 
     /// One that will be first for a row once `locker` has left.
     pub fn next_after(&self, locker: LockerId) -> Option<LockerId> {
-        let queues = self.places.get(&locker)?.keys.iter().map(|key| &self.queues[key]);
-        let mut others = queues.flat_map(|queue| queue.iter().take(PASSING_MAX).copied());
-        others.find(|&other| other != locker && !self.places[&other].has_stepped_aside)
+        self.holders.next_after(locker)
     }
 
     pub fn has_had_turn(&self, locker: LockerId) -> bool {
-        self.places.get(&locker).is_some_and(|place| place.has_had_turn)
+        [&self.holders, &self.approaches].iter().any(|lines| lines.place(locker).is_some_and(|it| it.has_had_turn))
     }
 
     pub fn leave(&mut self, locker: LockerId, waiting: &mut Waiting) {
-        let keys = self.places.get(&locker).map(|place| place.keys.clone());
-        keys.iter().flatten().for_each(|key| self.step_out(locker, key, waiting));
-        self.places.remove(&locker);
+        self.both().into_iter().for_each(|lines| lines.leave(locker, waiting));
     }
 
     pub fn expire(&mut self, now: Moment, waiting: &mut Waiting) {
-        let expired = self.places.iter().filter(|(_, place)| now >= place.expires).map(|(&locker, _)| locker);
-        for locker in expired.collect::<Vec<_>>() {
-            self.leave(locker, waiting);
-            // If it is waiting for more rows, it must join again.
-            waiting.wake(Blocker::RowQueue(locker));
+        self.both().into_iter().for_each(|lines| lines.expire(now, waiting));
+    }
+
+    fn both(&mut self) -> [&mut Lines; 2] {
+        [&mut self.holders, &mut self.approaches]
+    }
+
+    fn end_of_place(&self, now: Moment) -> Moment {
+        now + self.context.tuning.leases.place_max
+    }
+
+    /// The crowded ones among `keys`, if they can all be deferred.
+    fn worth_deferring(&self, keys: &[Bytes], uses: &RowUses) -> Vec<Bytes> {
+        let crowded =
+            || keys.iter().filter(|key| self.holders.length(key) + self.approaches.length(key) >= CROWDED_FROM);
+        if crowded().all(|key| uses.deferrable.contains(key)) { crowded().cloned().collect() } else { Vec::new() }
+    }
+
+    /// Says whether `locker` is first for all its rows.
+    fn enqueue(&mut self, locker: LockerId, keys: &[Bytes], waiting: &mut Waiting) -> bool {
+        // The clock is standing for one that has approached its rows.
+        let is_hasty = self.approaches.place(locker).is_some();
+        if self.holders.enqueue(locker, keys, is_hasty, waiting) {
+            return true;
+        }
+        let has_rows = self.holders.place(locker).is_some_and(|place| place.is_given());
+        has_rows && self.holders.waits_for(locker, locker, CIRCLE_LENGTH_MAX) && {
+            self.holders.leave(locker, waiting);
+            self.holders.enqueue(locker, keys, is_hasty, waiting)
         }
     }
 
@@ -175,65 +190,4 @@ impl RowQueues {
         keys.dedup();
         keys.truncate(ROWS_MAX);
     }
-
-    /// Puts `locker` in the queues for `keys` and no others, and says whether it is first in them all.
-    fn enqueue(&mut self, locker: LockerId, keys: &[Bytes], waiting: &mut Waiting) -> bool {
-        let new = Place {
-            keys: Vec::new(),
-            expires: Moment::MAX,
-            has_stepped_aside: false,
-            has_had_turn: false,
-            is_retry: false,
-        };
-        let place = self.places.entry(locker).or_insert(new);
-        place.has_stepped_aside = false;
-        if place.keys != keys {
-            let before = std::mem::replace(&mut place.keys, keys.to_vec());
-            before.iter().filter(|key| !keys.contains(key)).for_each(|key| self.step_out(locker, key, waiting));
-            for key in keys.iter().filter(|key| !before.contains(key)) {
-                self.queues.entry(key.clone()).or_default().push_back(locker);
-            }
-        }
-        keys.iter().all(|key| self.first(key) == Some(locker))
-    }
-
-    /// The first in the queue for `key` that has not stepped aside.
-    fn first(&self, key: &Bytes) -> Option<LockerId> {
-        self.queues.get(key)?.iter().take(PASSING_MAX).copied().find(|locker| !self.places[locker].has_stepped_aside)
-    }
-
-    /// Whether `locker` is behind `other`, directly or through fewer than `steps` others.
-    fn waits_for(&self, locker: LockerId, other: LockerId, steps: usize) -> bool {
-        let mut ahead: Vec<_> = self.places[&locker].keys.iter().filter_map(|key| self.first(key)).collect();
-        ahead.sort_unstable();
-        ahead.dedup();
-        ahead.retain(|&first| first != locker);
-        ahead.into_iter().any(|first| first == other || steps > 1 && self.waits_for(first, other, steps - 1))
-    }
-
-    fn wake_first(&self, key: &Bytes, waiting: &mut Waiting) {
-        self.first(key).into_iter().for_each(|locker| waiting.wake(Blocker::RowQueue(locker)));
-    }
-
-    fn step_out(&mut self, locker: LockerId, key: &Bytes, waiting: &mut Waiting) {
-        let first_before = self.first(key);
-        let (queue, index) = find(&mut self.queues, locker, key);
-        queue.remove(index);
-        if queue.is_empty() {
-            self.queues.remove(key);
-        } else if self.first(key) != first_before {
-            self.wake_first(key, waiting);
-        }
-    }
-}
-
-/// The queue for `key`, and where `locker` is in it.
-fn find<'a>(
-    queues: &'a mut BTreeMap<Bytes, VecDeque<LockerId>>,
-    locker: LockerId,
-    key: &Bytes,
-) -> (&'a mut VecDeque<LockerId>, usize) {
-    let queue = queues.get_mut(key).expect("a locker is in the queue for each of its rows");
-    let index = queue.iter().position(|&other| other == locker).expect("a locker is in the queue for each of its rows");
-    (queue, index)
 }

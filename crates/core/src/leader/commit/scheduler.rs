@@ -139,6 +139,9 @@ impl Scheduler {
         let mut transaction = Transaction::new(env.now, origin, forwarded, is_prefetched);
         self.row_queues.receive(env.now, &mut transaction);
         match transaction.queueing {
+            Some(Queueing::Join(locker, _)) if self.leases.has_deferred(locker) => {
+                self.leases.resume(locker, &mut transaction)
+            }
             // A locker that goes back to a queue must hold no fence while it waits there.
             Some(Queueing::Join(locker, _)) => self.end_lease(locker, env.pending),
             Some(Queueing::Leave(locker)) => self.leases.hand_over(env.now, locker, &mut transaction),

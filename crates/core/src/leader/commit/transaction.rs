@@ -24,7 +24,7 @@ use super::late::fences::LateClaim;
 use super::waiting::Blocker;
 use crate::leader::intents::IntentClaim;
 use crate::site::Limit;
-use crate::{LockerId, Queueing, Sender};
+use crate::{LockerId, Queueing, RowUses, Sender};
 
 const LAST_TRIES_AWAITED_MAX: u8 = 3;
 
@@ -51,6 +51,10 @@ pub(in crate::leader) struct Transaction {
     pub is_retry: bool,
     /// See [`crate::Request::lease`].
     pub lease: Duration,
+    /// See [`crate::Request::uses`].
+    pub uses: RowUses,
+    /// Those of its rows that it only [approaches](super::row_queues).
+    pub deferred: Vec<Bytes>,
     /// Whether it must run once before it queues, to learn which rows it would write.
     pub must_find_rows: bool,
     /// It waits for no further lease from this moment on.
@@ -114,6 +118,8 @@ impl Transaction {
             may_wait_for_room_until: now,
             is_retry: request.is_retry,
             lease: request.lease.unwrap_or_default(),
+            uses: request.uses.map(|uses| *uses).unwrap_or_default(),
+            deferred: Vec::new(),
             must_find_rows: request.is_retry,
             gives_way_until: Moment::MAX,
             last_tries_to_await: LAST_TRIES_AWAITED_MAX,
@@ -187,6 +193,11 @@ impl Transaction {
     /// The block and its rows, if this is a request to queue for rows that were selected `FOR UPDATE`.
     pub fn joining(&self) -> Option<(LockerId, &[Bytes])> {
         if let Some(Queueing::Join(locker, keys)) = &self.queueing { Some((*locker, keys)) } else { None }
+    }
+
+    /// Whether it asks for a lease that keeps others off `key`, one of its rows.
+    pub fn wants_alone(&self, key: &Bytes) -> bool {
+        !self.uses.blind.contains(key) && !self.deferred.contains(key)
     }
 
     /// If it asks for the lease of a last try: the indexes that it must fence whole. The keys of their entries depend on

@@ -119,7 +119,8 @@ impl Scheduler {
         let (locker, _) = it.joining().filter(|_| !it.must_find_rows)?;
         let waiting = &mut self.transactions.waiting;
         let Some(blocker) = self.row_queues.join(env.now, it, waiting) else {
-            let is_too_late = self.leases.has_held_for_long(env.now, it.lane, clock);
+            let is_too_late =
+                self.leases.has_held_for_long(env.now, it.lane, clock) && !self.leases.has_deferred(locker);
             if !is_too_late && it.lane == Lane::Late {
                 self.late.fences.take_over(locker, &mut it.late_claim);
             }

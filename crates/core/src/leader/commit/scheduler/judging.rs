@@ -13,7 +13,7 @@ use crate::leader::commit::transaction::Transaction;
 use crate::leader::commit::waiting::{Blocker, TransactionId};
 use crate::rules::Covered;
 use crate::run::Ran;
-use crate::{Finished, Outcome, Refusal};
+use crate::{Deferred, Finished, Outcome, Refusal};
 
 impl Scheduler {
     /// Commits a run made at the next position of its lane, if both rules allow it.
@@ -127,8 +127,8 @@ impl Scheduler {
             let holds_rows = it.locker().is_some_and(|locker| self.row_queues.has_had_turn(locker));
             self.sampler.note(&ran, holds_rows, &env.pending.frontier.choice);
         }
-        let answer = match &mut ran.result {
-            Ok(verdict) => std::mem::take(&mut verdict.answer),
+        let (answer, has_lost) = match &mut ran.result {
+            Ok(verdict) => (std::mem::take(&mut verdict.answer), verdict.has_lost),
             Err(stop) => return Decision::End(Outcome::Refused(Refusal::Stopped(stop.clone()))),
         };
         assert!(ran.newest_seen < position, "a run commits only above every version that it read");
@@ -150,12 +150,15 @@ impl Scheduler {
                 position = self.schema_queue.prepare(env, it, covered, Update { position, writes, manifest }, held)
             }
         }
-        if let Some((locker, _)) = it.joining() {
+        let mut deferred = None;
+        // A block whose answers no longer hold is about to be told so, and a turn would be wasted on it.
+        if let Some((locker, _)) = it.joining().filter(|_| !has_lost) {
             // An early answer waits for the present, and a lease would be over before its client had heard of it.
             let is_at_present = it.lane == Lane::Late || env.clocks.late.is_none();
-            if self.row_queues.grant(env.now, locker, it.is_retry) && is_at_present {
+            if self.row_queues.grant(env.now, locker, it) && is_at_present {
                 self.leases.grant(env, it, ran.reads);
             }
+            deferred = (!it.deferred.is_empty()).then(|| Box::new(Deferred(std::mem::take(&mut it.deferred))));
             it.queueing = None;
             // The whole queue waits for this entry.
             env.pending.hurry();
@@ -177,6 +180,7 @@ impl Scheduler {
             lag: it.began.since(position.tick),
             waited_for,
             absent: absent.unwrap_or_default(),
+            deferred,
         };
         if is_spreading { Decision::Spread(finished) } else { Decision::End(Outcome::Finished(finished)) }
     }

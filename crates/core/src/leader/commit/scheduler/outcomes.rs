@@ -15,6 +15,7 @@ impl Scheduler {
     pub(super) fn carry_out(&mut self, env: &mut Environment, mut taken: Taken, decision: Decision) {
         let is_again = matches!(decision, Decision::Again);
         let has_missed_chance = decision.may_need_clock();
+        let is_in_line = matches!(decision, Decision::Wait(Blocker::RowQueue(_) | Blocker::Lease(_)));
         let state = match decision {
             Decision::Again => State::Waiting(Blocker::Clock(Tick(0))),
             Decision::Wait(blocker) => State::Waiting(blocker),
@@ -31,8 +32,12 @@ impl Scheduler {
             self.early.turns.leave(&mut taken.transaction.early_turn);
         }
         match taken.transaction.queueing {
-            Some(Queueing::Join(locker, _)) if taken.transaction.turn.is_some() => {
-                self.row_queues.step_aside(locker, &mut self.transactions.waiting);
+            Some(Queueing::Join(locker, _)) if has_missed_chance && !is_in_line => {
+                self.end_lease(locker, env.pending);
+                // Those that approach its rows hold the clock that it waits for.
+                if taken.transaction.turn.is_some() || self.row_queues.is_approached(&taken.transaction) {
+                    self.row_queues.step_aside(locker, &mut self.transactions.waiting);
+                }
             }
             // A COMMIT that must wait has missed its chance, and may now need the clock to move.
             Some(Queueing::Leave(locker)) if has_missed_chance => {
