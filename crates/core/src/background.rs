@@ -49,6 +49,8 @@ pub(crate) struct LongJob {
     pub frontier: Frontier,
     /// With the overlay, it has the site to itself and runs at the next position of `lane`. Without, it runs optimistically.
     pub overlay: Option<Overlay>,
+    /// Whether any other writes may be waiting for it.
+    pub holds_writes: bool,
     pub lane: Lane,
     pub deadline: Moment,
     pub is_cancelled: Arc<AtomicBool>,
@@ -100,9 +102,9 @@ impl BackgroundJob {
         matches!(&self.job, Job::Long(job) if job.is_spare)
     }
 
-    /// Whether all the site's writes wait for it.
+    /// Whether the site's writes wait for it: all of them, or those to the keys that it holds.
     pub fn has_site(&self) -> bool {
-        matches!(&self.job, Job::Long(job) if job.overlay.is_some())
+        matches!(&self.job, Job::Long(job) if job.holds_writes)
     }
 
     /// Runs it to its end or its deadline. `clock` gives the time on the clock that drives the node.

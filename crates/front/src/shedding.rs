@@ -2,8 +2,9 @@
 //!
 //! The sign is how long a task that is ready waits for its turn. Now and then a transaction sends a probe to the back
 //! of the queue. That also shows a machine that is short of cores, since the client threads have the lowest priority of
-//! those that a transaction needs. But a probe counts as late only if many transactions went ahead of it. If it waited
-//! for other programs, refusing this node's few clients would help nobody.
+//! those that a transaction needs. But a probe counts as late only if many statements went ahead of it. If it waited
+//! for other programs, refusing this node's few clients would help nobody. Each statement of a block counts, but only its first
+//! can be refused.
 //!
 //! Shedding begins only once probes have been late for over a second, because many clients give up for good at their first
 //! error. From then on the share that is refused rises and falls so as to keep the queue much shorter than that.
@@ -19,10 +20,10 @@ use tidemark_base::Moment;
 const PROBE_INTERVAL: Duration = Duration::from_millis(10);
 const CALM_PROBE_INTERVAL: Duration = Duration::from_millis(40);
 /// Probes that are this late for so long are more than a burst, such as a crowd logging in.
-const LATE: Wait = Wait { time: Duration::from_millis(25), transactions: 200 };
+const LATE: Wait = Wait { time: Duration::from_millis(25), statements: 200 };
 const BURST: Duration = Duration::from_millis(1300);
 /// What a probe may wait while the node is shedding.
-const TARGET: Wait = Wait { time: Duration::from_millis(5), transactions: 20 };
+const TARGET: Wait = Wait { time: Duration::from_millis(5), statements: 20 };
 /// Shedding is over once nothing has had to be refused for this long.
 const CALM: Duration = Duration::from_millis(500);
 /// Shares are in parts of this. Some transactions are always taken on.
@@ -39,11 +40,11 @@ pub struct Shedding {
     controller: Mutex<Controller>,
 }
 
-/// How long a probe waited, and how many transactions began meanwhile.
+/// How long a probe waited, and how many statements began meanwhile.
 #[derive(Clone, Copy, Default)]
 struct Wait {
     time: Duration,
-    transactions: u32,
+    statements: u32,
 }
 
 #[derive(Default)]
@@ -72,7 +73,7 @@ impl Shedding {
     }
 
     async fn probe(self: Arc<Self>, now: Moment, sent: Instant, arrival: u32) {
-        let waited = Wait { time: sent.elapsed(), transactions: self.arrivals.load(Relaxed).wrapping_sub(arrival) };
+        let waited = Wait { time: sent.elapsed(), statements: self.arrivals.load(Relaxed).wrapping_sub(arrival) };
         let (mut controller, back_at) = (self.controller.lock(), now + waited.time);
         self.share.store(controller.note_probe(back_at, waited), Relaxed);
         self.is_shedding.store(back_at < controller.shedding_until, Relaxed);
@@ -81,7 +82,7 @@ impl Shedding {
 
 impl Wait {
     fn reaches(self, limit: Self) -> bool {
-        self.time >= limit.time && self.transactions >= limit.transactions
+        self.time >= limit.time && self.statements >= limit.statements
     }
 }
 
@@ -121,7 +122,7 @@ mod tests {
             probes.fold(0, |_, share| share)
         };
         assert_eq!(share_after(10 * BURST, TARGET), 0, "a queue that is not long starts nothing");
-        assert_eq!(share_after(10 * BURST, Wait { transactions: 5, ..LATE }), 0, "nor does a wait for other programs");
+        assert_eq!(share_after(10 * BURST, Wait { statements: 5, ..LATE }), 0, "nor does a wait for other programs");
         assert_eq!(share_after(BURST - PROBE_INTERVAL, LATE), 0);
         assert_eq!(share_after(10 * PROBE_INTERVAL, LATE), 60);
         assert_eq!(share_after(BURST, TARGET), SHARE_MAX);

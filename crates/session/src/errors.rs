@@ -47,10 +47,19 @@ pub fn refused(refusal: &Refusal, placement: &Placement, here: SiteId, table: im
                 .with_hint("A node keeps a few seconds, and the position of any open block. Name a newer one.")
         }
         Refusal::Overloaded => SqlError::new(sqlstate::OVERLOADED, format!("site {} is overloaded", name(&here)))
-            .with_hint("The transaction did not run. Retry later."),
+            .with_hint("Nothing was written. Retry later."),
         Refusal::DiskFull => SqlError::new(sqlstate::DISK_FULL, format!("a disk at site {} is full", name(&here)))
             .with_hint("Nothing was written. Writes resume when space is freed."),
         Refusal::TimedOut => timed_out(),
+        Refusal::InTheWay => SqlError::new(
+            sqlstate::QUERY_CANCELED,
+            "canceling a long write, because it would hold up many others",
+        )
+        .with_detail("Rows that it reads keep changing, so it could commit only while their writers wait.")
+        .with_hint(
+            "Nothing was written. Give it narrow ranges of keys, or find the rows in a read-only transaction and \
+                     write in another. To make the others wait, for up to a second, SET tidemark.hold_writes = on.",
+        ),
         Refusal::Stopped(stop) => stopped(stop, placement, name(&here), table),
     }
 }

@@ -90,7 +90,8 @@ pub trait Host {
     ) -> Result<T, Interruption>;
 
     /// Whether the node can take on a new transaction. If not, the transaction is refused as overload.
-    fn admits(&mut self, now: Moment) -> bool;
+    /// One that `is_under_way` is only counted.
+    fn admits(&mut self, now: Moment, is_under_way: bool) -> bool;
 
     /// Sends a request to the site's leader, and waits for its outcome.
     ///

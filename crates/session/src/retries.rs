@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidemark_base::{Moment, Position};
+use tidemark_core::Refusal;
 use tidemark_executor::{Answer, Statement};
 use tidemark_sql::Tag;
 
@@ -24,6 +25,8 @@ const NEXT_COMPARE_AND_SET_WITHIN: Duration = Duration::from_millis(5);
 pub struct Retries {
     /// For the next transaction, with the time at which the last one ended.
     hint: Option<(Box<RetryHint>, Moment)>,
+    /// The kind of the last block if that was a retry and was shed. Its hint is kept, but only for a block that begins just the same.
+    shed_kind: Option<BlockKind>,
     /// The last transaction, if it only read: the first half of a compare-and-set, perhaps.
     last_read: Option<Read>,
     open: Option<Open>,
@@ -46,6 +49,8 @@ struct Open {
     lost_at: Option<Position>,
     /// For the first try of a block: its kind, and whether it has been spared.
     first_try: Option<(BlockKind, bool)>,
+    /// For a retry that asks for a lease: its kind, and how it asks.
+    retry: Option<(BlockKind, Remedy)>,
     /// Its first statement that read a group's rows.
     group_read: Option<StatementShape>,
     /// See [`Transaction::reader_kind`].
@@ -53,6 +58,13 @@ struct Open {
 }
 
 impl Retries {
+    /// Whether the transaction retries a block that has lost to a conflict.
+    pub fn awaits(&self, transaction: &Transaction, now: Moment) -> bool {
+        let hint = self.hint.as_ref().filter(|(hint, _)| matches!(hint.remedy, Remedy::Lease(_)));
+        let both = hint.filter(|_| self.shed_kind.is_none()).zip(transaction.first_call());
+        both.is_some_and(|((hint, ended), first)| is_retry(hint, *ended, &first.statement, now))
+    }
+
     /// Gives a transaction that is about to run for the first time whatever help it is due.
     pub fn begin(&mut self, transaction: &mut Transaction, ending: Ending, forecast: &Forecast, now: Moment) {
         self.open = transaction.first_call().map(|call| Open {
@@ -60,12 +72,17 @@ impl Retries {
             first: call.statement.clone(),
             lost_at: None,
             first_try: None,
+            retry: None,
             group_read: None,
             reader_kind: transaction.reader_kind().filter(|_| ending == Ending::StayOpen),
         });
         let Some(open) = &mut self.open else { return };
         let hint = self.hint.take().filter(|(hint, ended)| is_retry(hint, *ended, &open.first, now));
-        let mut remedy = hint.map(|(hint, _)| hint.remedy);
+        let is_same_block = self.shed_kind.take().is_none_or(|kind| transaction.kind() == Some(kind));
+        let mut remedy = hint.filter(|_| is_same_block).map(|(hint, _)| hint.remedy);
+        if let Some(lease @ Remedy::Lease(_)) = &remedy {
+            open.retry = transaction.kind().map(|kind| (kind, lease.clone()));
+        }
         // It is taken even if the connection has its own, so that it is not left for a block that needs none.
         let connection = transaction.process_id();
         let older_prefix = open.reader_kind.and_then(|kind| forecast.take_stall(kind, connection, self.went_on, now));
@@ -116,6 +133,10 @@ impl Retries {
                 }
                 retry_hint.take()
             }
+            Conclusion::Failed(_, Cause::Refused(Refusal::Overloaded)) => open.retry.map(|(kind, remedy)| {
+                self.shed_kind = Some(kind);
+                Box::new(RetryHint { first: open.first, remedy })
+            }),
             Conclusion::Committed(results) if !is_write => {
                 let Open { began, first, lost_at, first_try, .. } = open;
                 if let Some((kind, true)) = first_try {

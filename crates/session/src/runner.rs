@@ -92,6 +92,11 @@ impl<H: Host> Runner<H> {
         }
     }
 
+    /// Whether the node takes on the transaction's next calls. However busy it is, it sees a block through, and its retry too.
+    pub fn admits(&mut self, transaction: &Transaction, now: Moment) -> bool {
+        self.host.admits(now, transaction.has_answered() || self.retries.awaits(transaction, now))
+    }
+
     /// Runs a transaction's unanswered calls, as [`Transaction::execute`]. Also says whether it was sent to the leader.
     pub async fn execute(
         &mut self,
@@ -158,7 +163,7 @@ impl<H: Host> Runner<H> {
                 }
                 State::Queueing(queueing) if self.take_free_rows(&queueing) => queueing.resume_without_queue(),
                 State::Queueing(queueing) => match Box::pin(self.queue(&queueing, &mut limit)).await {
-                    Ok(turn) => queueing.resume(turn, self.host.now()),
+                    Ok(outcome) => queueing.resume(outcome, self.host.now()),
                     Err(error) => State::failed(error),
                 },
                 // No COMMIT may come to check its answer, so it waits as any write does, and is refused if that is in vain.
@@ -524,8 +529,8 @@ impl<H: Host> Runner<H> {
         are_free
     }
 
-    /// Waits at the leader to be first in the queues for its rows. Gives the leader's word, if it came to be.
-    async fn queue(&mut self, queueing: &transaction::Queueing, limit: &mut TimeLimit) -> Result<Option<Finished>> {
+    /// Waits at the leader to be first in the queues for its rows. Gives the outcome of that request.
+    async fn queue(&mut self, queueing: &transaction::Queueing, limit: &mut TimeLimit) -> Result<Outcome> {
         let id = *self.queue_id.get_or_insert_with(|| LockerId(self.host.random()));
         let request = Request { queueing: Some(Queueing::Join(id, queueing.rows())), ..queueing.request() };
         // A read has its answer already, and must not fail for want of a turn.
@@ -536,9 +541,9 @@ impl<H: Host> Runner<H> {
         limit.restart_defaults(self.host.now());
         match outcome {
             _ if was_cancelled => Err(errors::cancelled()),
-            Outcome::Finished(finished) => Ok(Some(finished)),
+            Outcome::Finished(_) => Ok(outcome),
             _ if limit.has_timed_out(self.host.now()) && !is_read => Err(errors::timed_out()),
-            _ => Ok(None),
+            _ => Ok(outcome),
         }
     }
 

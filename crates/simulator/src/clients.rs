@@ -4,7 +4,7 @@ use std::collections::btree_map::Entry;
 use std::time::Duration;
 
 use tidemark_base::{NodeId, Position, SiteId, Stop};
-use tidemark_core::{Batch, Freshness, Input, Outcome, Queueing, Refusal, Request, Ticket};
+use tidemark_core::{Batch, Freshness, Input, Outcome, Queueing, Refusal, Request, RowUses, Ticket};
 
 use crate::check::{Concern, Violation, ensure};
 use crate::coverage::Path;
@@ -25,6 +25,8 @@ pub struct Terms {
     pub is_retry: bool,
     /// Whether it asks for the lease of a block that has lost twice.
     pub is_last_try: bool,
+    pub uses: Option<RowUses>,
+    pub yields: bool,
 }
 
 impl Terms {
@@ -82,7 +84,7 @@ impl Simulation {
         if self.mix.departure.as_ref().is_some_and(|it| it.is_lost && it.site == node.site) {
             ops.retain(|op| !op.is_part_of_schema_change());
         }
-        let Terms { freshness, timeout, queueing, is_retry, is_last_try } = terms;
+        let Terms { freshness, timeout, queueing, is_retry, is_last_try, uses, yields } = terms;
         let id = self.workload.next_id();
         let program = Program { id, ops };
         tracing::debug!("T{id} goes to {}: {:?} {freshness:?} {timeout:?} {queueing:?}", self.name(node), program.ops);
@@ -94,6 +96,8 @@ impl Simulation {
             queueing: queueing.clone(),
             is_retry,
             lease: is_last_try.then_some(Duration::MAX),
+            uses: uses.map(Box::new),
+            yields,
             ..Request::default()
         };
         let site_had_acknowledged = self.history.acknowledged.get(&node.site).copied().unwrap_or(Position::MIN);
@@ -103,6 +107,7 @@ impl Simulation {
             freshness,
             timeout,
             queueing,
+            is_retry,
             began: self.now,
             site_had_acknowledged,
             ended: None,
@@ -195,7 +200,7 @@ impl Simulation {
             Refusal::Behind { .. } | Refusal::Expired(_) => Path::RefusedBehind,
             Refusal::Overloaded => Path::RefusedOverloaded,
             Refusal::DiskFull => Path::RefusedDiskFull,
-            Refusal::TimedOut => Path::RefusedTimedOut,
+            Refusal::TimedOut | Refusal::InTheWay => Path::RefusedTimedOut,
             Refusal::Stopped(
                 Stop::NotHeld(_) | Stop::NotOwned(_) | Stop::Withheld(_) | Stop::Retired | Stop::TooLarge,
             ) => Path::RefusedStopped,

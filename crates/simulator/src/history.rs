@@ -39,6 +39,7 @@ pub struct Submission {
     pub freshness: Freshness,
     pub timeout: Option<Duration>,
     pub queueing: Option<Queueing>,
+    pub is_retry: bool,
     pub began: Duration,
     /// The highest position that its site had acknowledged when it began.
     pub site_had_acknowledged: Position,

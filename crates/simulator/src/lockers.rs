@@ -3,7 +3,7 @@
 
 use bytes::Bytes;
 use tidemark_base::{Fragment, Mode, NodeId};
-use tidemark_core::{LockerId, Queueing};
+use tidemark_core::{LockerId, Queueing, RowUses};
 
 use crate::check::Violation;
 use crate::clients::Terms;
@@ -12,7 +12,8 @@ use crate::program::{Op, Place};
 use crate::simulation::{Event, Simulation};
 
 impl Simulation {
-    /// Queues for `keys` and one row more. Some lockers say that they are retries, and show what they will read.
+    /// Queues for `keys` and one row more. Some lockers say that they are retries, and show what they will read
+    /// and how they use their rows.
     pub(crate) fn join(&mut self, node: NodeId, locker: LockerId, mut keys: Vec<Bytes>) -> Result<(), Violation> {
         if let Place::Fixed(fragment) = self.draw_place(node.site, Mode::is_writable) {
             keys.push(fragment.key(&[self.draw_key()]));
@@ -23,7 +24,12 @@ impl Simulation {
         } else {
             Vec::new()
         };
-        let terms = Terms { queueing: Some(Queueing::Join(locker, keys)), is_retry, ..Terms::default() };
+        let uses = match locker.0 % 8 {
+            0 => Some(RowUses { blind: keys.iter().take(1).cloned().collect(), deferrable: Vec::new() }),
+            2 | 4 => Some(RowUses { blind: Vec::new(), deferrable: keys.clone() }),
+            _ => None,
+        };
+        let terms = Terms { queueing: Some(Queueing::Join(locker, keys)), is_retry, uses, ..Terms::default() };
         self.submit_with(node, reads, terms).map(drop)
     }
 

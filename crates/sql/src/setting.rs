@@ -87,6 +87,9 @@ pub const DIRECT_CONNECTION: &str = "tidemark.direct_connection";
 /// Given at login, it has a node send the client on to its next host if another node leads the site.
 pub const PREFER_LEADER: &str = "tidemark.prefer_leader";
 
+/// While it is on, a long write whose rows keep changing may make any number of other writes wait, instead of being refused.
+pub const HOLD_WRITES: &str = "tidemark.hold_writes";
+
 /// See [`Scope`].
 pub const SCOPE: &str = "tidemark.scope";
 
@@ -222,6 +225,7 @@ pub const KNOWN: &[Known] = &[
     quiet("tidemark.site", Kind::Session),
     quiet(TEXT_KEYS_NAME_OWNERS, Kind::Free("")),
     quiet(TRUST_EXISTING_ROWS, Kind::Free("")),
+    quiet(HOLD_WRITES, Kind::Field("off")),
     quiet(USE_UNACCEPTED_ROWS, Kind::Free("")),
     quiet("tidemark.waited_for", Kind::Session),
     quiet(WITHOUT_SITES, Kind::Free("")),

@@ -38,6 +38,12 @@ pub struct Request {
     /// For a retry that need not have all its rows to itself from the start.
     #[n(7)]
     pub uses: Option<Box<RowUses>>,
+    /// Its client has had answers from this transaction, so under overload others are shed first.
+    #[cbor(n(8), default)]
+    pub is_under_way: bool,
+    /// If it is long and meets conflicts, it would rather be refused than hold up many other writes.
+    #[cbor(n(9), default)]
+    pub yields: bool,
     /// Whose share of the leader's threads a long run counts against. None is the founder, or the node itself.
     #[n(20)]
     pub sender: Option<Sender>,
@@ -183,4 +189,7 @@ pub enum Refusal {
     /// These sites are out of reach, and too few are left to decide a change of the schema (`55T01`).
     #[n(7)]
     SitesAway(#[n(0)] Vec<SiteId>),
+    /// It is long, and could commit only by holding up many other writes (`57014`). See [`Request::yields`].
+    #[n(12)]
+    InTheWay,
 }

@@ -224,7 +224,7 @@ impl Node {
         &self.context.base_plan
     }
 
-    /// Whether a long transaction has the site to itself.
+    /// Whether a long transaction has the site to itself, or holds keys.
     pub fn is_held_by_long_run(&self) -> bool {
         self.leader.as_ref().is_some_and(Leader::is_held_by_long_run)
     }

@@ -227,6 +227,7 @@ impl Reads {
 }
 
 /// Reads arranged to tell quickly whether a key is among them: disjoint spans, rising.
+#[derive(Default)]
 pub(crate) struct ReadIndex {
     bytes: Vec<u8>,
     /// Where in `bytes` each span's start and end are.

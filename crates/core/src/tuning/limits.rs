@@ -14,6 +14,10 @@ pub struct Limits {
     pub background_time_max: Duration,
     /// How long a long transaction that keeps meeting conflicts may have the site to itself.
     pub exclusive_time_max: Duration,
+    /// One that [yields](crate::Request::yields) is refused if this many writes are waiting for it...
+    pub held_writes_max: usize,
+    /// ...once it has held them up for this long.
+    pub held_writes_grace: Duration,
     /// Index entries count too.
     pub transaction_rows_max: usize,
     pub transaction_bytes_max: usize,
@@ -45,6 +49,8 @@ impl Default for Limits {
             always_prefetches: false,
             background_time_max: Duration::from_secs(30),
             exclusive_time_max: Duration::from_secs(1),
+            held_writes_max: 16,
+            held_writes_grace: Duration::from_millis(25),
             transaction_rows_max: 2_000_000,
             transaction_bytes_max: 64 << 20,
             transaction_memory_max: 576 << 20,

@@ -551,8 +551,7 @@ impl<H: Host> Session<H> {
         let request = (!self.block.has_begun()).then(|| transaction.request()).flatten();
         let is_replayed = ending == Ending::Commit && transaction.has_written();
         self.runner.host.note_running(transaction.unanswered(), &self.settings, &self.runner.location.plan);
-        // A transaction that has had an answer is seen through, however busy the node is.
-        let (conclusion, is_write) = if transaction.has_answered() || self.host().admits(limit.began) {
+        let (conclusion, is_write) = if self.runner.admits(&transaction, limit.began) {
             self.runner.execute(transaction, ending, self.block.has_begun(), self.history.newest_seen(), limit).await
         } else {
             (Conclusion::Failed(None, Cause::Refused(Refusal::Overloaded)), false)

@@ -127,6 +127,8 @@ struct Demands {
     timeout: Option<Duration>,
     /// `tidemark.max_lag` at the latest call.
     latest_max_lag: Option<Duration>,
+    /// `tidemark.hold_writes`.
+    may_hold_writes: bool,
 }
 
 /// What follows the unanswered calls.
@@ -177,7 +179,7 @@ impl Transaction {
             answered: 0,
             unanswered_bytes: 0,
             schema_changes: Vec::new(),
-            demands: Demands { read, exactly_at, timeout: None, latest_max_lag: None },
+            demands: Demands { read, exactly_at, timeout: None, latest_max_lag: None, may_hold_writes: false },
             interactive: None,
             known: None,
             remedy: None,
@@ -213,6 +215,7 @@ impl Transaction {
         }
         demands.read.freshness = demands.read.freshness.and(settings.freshness);
         demands.timeout = demands.timeout.into_iter().chain(settings.statement_timeout).min();
+        demands.may_hold_writes |= settings.may_hold_writes;
         call.delay_micros = arrived.since(self.began).as_micros() as u64;
         call.read_only |= demands.exactly_at.is_some();
         self.awaits_request_id |= settings.request_id.is_some();

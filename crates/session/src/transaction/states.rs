@@ -228,7 +228,7 @@ impl CatchingUp {
 
 impl Confirming {
     pub fn request(&self) -> Request {
-        request_for(&Program::empty())
+        Request { is_under_way: self.0.transaction.has_answered(), ..request_for(&Program::empty()) }
     }
 
     pub fn resume(mut self, submission: Submission) -> State {
@@ -333,8 +333,16 @@ impl Queueing {
         self.execution.refresh_or_conclude(self.run.expect("only rows that have been read are found free"))
     }
 
-    /// `turn` is what the leader said when the transaction came to the front of the queue, if it did.
-    pub fn resume(mut self, turn: Option<Finished>, now: Moment) -> State {
+    /// Takes the outcome of its request for a turn.
+    pub fn resume(mut self, outcome: Outcome, now: Moment) -> State {
+        let turn = match outcome {
+            Outcome::Finished(finished) => Some(finished),
+            // Without a turn it would most likely lose, and be sent again.
+            Outcome::Refused(refusal @ Refusal::Overloaded) if !self.is_for_next_transaction() => {
+                return State::refused(refusal);
+            }
+            _ => None,
+        };
         let transaction = &mut *self.execution.transaction;
         match (turn, self.run) {
             (Some(turn), Some(_))
@@ -529,7 +537,9 @@ impl Execution {
             let what = "committing writes after a change of the schema has failed on the rows of some site";
             return State::failed(SqlError::unsupported(what, "Try that change in a transaction of its own."));
         }
-        let request_id = self.request_id();
+        let (request_id, is_under_way) = (self.request_id(), self.transaction.has_answered());
+        // A migration cannot be sent in smaller parts, and its fence stops its tables' writers in any case.
+        let yields = !self.transaction.demands.may_hold_writes && !self.transaction.has_schema_changes();
         let Transaction { program, interactive, location, demands, early_answers, .. } = &mut *self.transaction;
         let request_id = request_id.map(|it| it.after(early_answers.clone()));
         (program.commit, program.request_id) = (self.ending == Ending::Commit, request_id.map(Box::new));
@@ -541,6 +551,8 @@ impl Execution {
             program: program.encode_and_share(),
             freshness: demands.read.freshness,
             peers,
+            is_under_way,
+            yields,
             ..Request::default()
         };
         if request.program.len() > PROGRAM_BYTES_MAX {

@@ -197,9 +197,9 @@ impl Host for SimulatedHost {
         Ok(work(self.view(), self.now(), Budget { units: u64::MAX, interrupted: &|| false, sender: None }))
     }
 
-    fn admits(&mut self, _: Moment) -> bool {
+    fn admits(&mut self, _: Moment, is_under_way: bool) -> bool {
         let Port { dice, shedding, .. } = &mut *self.0.borrow_mut();
-        !dice.chance(*shedding)
+        is_under_way || !dice.chance(*shedding)
     }
 
     async fn submit(&mut self, request: Request) -> Submission {

@@ -9,6 +9,8 @@ use tidemark_simulator::{Fault, Mix, ScriptedSession, Simulation};
 
 use crate::cluster::{millis, start_with};
 
+mod crowds;
+
 const ONE_SITE: &str = "sites = { A = 1 }";
 const TWO_IN_A_GROUP: &str = r#"
 sites = { A = 1, B = 1 }

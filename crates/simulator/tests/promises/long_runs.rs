@@ -1,27 +1,34 @@
 //! A transaction that computes on a background thread cannot hold up the site, even if it cannot be interrupted.
 
+use std::time::Duration;
+
 use tidemark_core::{Outcome, Refusal};
 use tidemark_simulator::{Fault, Op, Place, Simulation, Terms, Violation};
 
 use crate::cluster::{LOW, Script, TOP, Words, keys, members, millis, mix, start, start_with};
 
+/// One that has read another site's rows gets the whole site, and holds up a write to any row.
 #[test]
-fn a_run_that_has_the_site_to_itself_loses_it_when_its_time_is_up() -> Script {
-    let mut cluster = start()?;
-    let (notes, [leader, ..]) = (cluster.place("notes", "TOP"), cluster.roles(TOP));
-    // Its first run is quick, and misses row 1. Its second finds that row, and then takes ten seconds in one step.
-    let stall = Op::StallIfFound(notes, 1, millis(10_000));
-    let ops = vec![Op::Compute(50_000), stall, Op::Stall(millis(300)), Op::put(notes, 0)];
-    let long = cluster.submit_with(leader, ops, Terms::within(millis(30_000)))?;
-    cluster.run_for(millis(100))?;
-    cluster.commit(leader, notes, 1)?;
-    cluster.run_for(millis(500))?;
-    assert!(cluster.outcome(long).is_none());
-    cluster.commit(leader, notes, 2)?;
-    assert_eq!(cluster.outcome(long), Some(&Outcome::Refused(Refusal::TimedOut)));
-    cluster.run_for(millis(11_000))?;
-    assert_eq!(keys(&cluster.scan(leader, notes)), [1, 2]);
-    cluster.finish().map(drop)
+fn a_run_that_has_the_site_to_itself_or_holds_keys_loses_them_when_its_time_is_up() -> Script {
+    for (reads_copy, held_key, keys_written) in [(true, 2, &[1, 2][..]), (false, 1, &[1])] {
+        let mut cluster = start()?;
+        let (notes, [leader, ..]) = (cluster.place("notes", "TOP"), cluster.roles(TOP));
+        // Its first run is quick, and misses row 1. Its second finds that row, and then takes ten seconds in one step.
+        let stall = Op::StallIfFound(notes, 1, millis(10_000));
+        let mut ops = vec![Op::Compute(50_000), stall, Op::Stall(millis(300)), Op::put(notes, 0)];
+        ops.extend(reads_copy.then(|| Op::Get(cluster.place("slots", "LOW"), 0)));
+        let long = cluster.submit_with(leader, ops, Terms::within(millis(30_000)))?;
+        cluster.run_for(millis(100))?;
+        cluster.commit(leader, notes, 1)?;
+        cluster.run_for(millis(500))?;
+        assert!(cluster.outcome(long).is_none());
+        cluster.commit(leader, notes, held_key)?;
+        assert_eq!(cluster.outcome(long), Some(&Outcome::Refused(Refusal::TimedOut)));
+        cluster.run_for(millis(11_000))?;
+        assert_eq!(keys(&cluster.scan(leader, notes)), keys_written);
+        cluster.finish()?;
+    }
+    Ok(())
 }
 
 #[test]
@@ -186,4 +193,57 @@ fn a_brief_run_from_a_hot_row_does_not_wait_out_the_rest_after_a_lengthy_one() -
         assert!(matches!(cluster.outcome(brief), Some(Outcome::Finished(_))) && cluster.now() - began < millis(2000));
     }
     cluster.finish().map(drop)
+}
+
+/// A long write reads row 1 of `notes`, which is written every `interval`, and so is row 2. Gives its outcome, and the longest
+/// that a write to each row took.
+fn beside_writers(cluster: &mut Simulation, place: Place, yields: bool, interval: u64) -> Result<Beside, Violation> {
+    let (notes, leader) = (cluster.place("notes", "LOW"), cluster.roles(LOW)[0]);
+    let ops = vec![Op::Get(notes, 1), Op::Compute(50_000), Op::Stall(millis(400)), Op::put(place, 0)];
+    let long = cluster.submit_with(leader, ops, Terms { yields, ..Terms::default() })?;
+    let mut writes = Vec::new();
+    while cluster.outcome(long).is_none() {
+        for key in [1, 2] {
+            writes.push((key, cluster.now(), cluster.submit(leader, vec![Op::put(notes, key)])?));
+        }
+        cluster.run_for(millis(interval))?;
+    }
+    let mut longest = [Duration::ZERO; 2];
+    for (key, began, id) in writes {
+        assert!(matches!(cluster.await_outcome(id)?, Outcome::Finished(_)));
+        let longest = &mut longest[usize::from(key) - 1];
+        *longest = (cluster.ended_at(id).unwrap() - began).max(*longest);
+    }
+    Ok((cluster.await_outcome(long)?, longest))
+}
+
+type Beside = (Outcome, [Duration; 2]);
+
+#[test]
+fn a_long_write_that_meets_a_conflict_holds_up_only_the_writers_of_what_it_reads() -> Script {
+    for (yields, interval) in [(true, 50), (false, 2)] {
+        let mut cluster = start()?;
+        let notes = cluster.place("notes", "LOW");
+        let (outcome, [of_read, of_other]) = beside_writers(&mut cluster, notes, yields, interval)?;
+        assert!(matches!(outcome, Outcome::Finished(_)), "{outcome:?}");
+        assert!(of_read > millis(300) && of_other < millis(30), "{of_read:?} {of_other:?}");
+        cluster.finish()?;
+    }
+    Ok(())
+}
+
+/// A write to `slots` needs a fence, and so the whole site.
+#[test]
+fn a_long_write_that_would_hold_up_many_is_refused_and_the_next_is_not_even_tried() -> Script {
+    for table in ["notes", "slots"] {
+        let mut cluster = start()?;
+        let place = cluster.place(table, "LOW");
+        for wait_max in [70, 20] {
+            let (outcome, longest) = beside_writers(&mut cluster, place, true, 2)?;
+            assert_eq!(outcome, Outcome::Refused(Refusal::InTheWay));
+            assert!(longest.iter().all(|&wait| wait < millis(wait_max)), "{table}: {longest:?}");
+        }
+        cluster.finish()?;
+    }
+    Ok(())
 }

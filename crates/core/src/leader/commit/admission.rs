@@ -6,7 +6,8 @@
 //! give up for good at their first error.
 //!
 //! Once an excess has lasted, a queue of that length would only make every accepted transaction slow. So the leader then
-//! keeps just enough waiting to stay busy, until it has had to refuse nothing for a while.
+//! keeps just enough waiting to stay busy, until it has had to refuse nothing for a while. That limit spares the
+//! blocks that are under way: each has had a dozen answers, whose work would be lost with it.
 
 use std::time::Duration;
 
@@ -94,6 +95,13 @@ impl Admission {
         !is_excess
     }
 
+    /// The same for a request of a block that is under way.
+    pub fn admits_block(&mut self, now: Moment, open: usize) -> bool {
+        let is_excess = open >= self.open_max || self.has_lasting_backlog(now, open.saturating_sub(self.dormant));
+        self.shed += u64::from(is_excess);
+        !is_excess
+    }
+
     /// Those `waiting` for a tide all run at it, so their work comes and goes with the tides.
     fn has_lasting_backlog(&mut self, now: Moment, waiting: usize) -> bool {
         if !self.takes_longer(waiting, self.shed_from, self.work_max) {
@@ -151,5 +159,14 @@ mod tests {
         assert!(admits(3000, 1000) && !admits(3400, 1000));
         assert!(admits(3500, 100) && !admits(3900, 200) && !admits(4400, 200));
         assert!(admits(5100, 200));
+    }
+
+    #[test]
+    fn blocks_under_way_are_shed_last() {
+        let mut admission = busy();
+        assert!(admission.admits(at(300), 1000, 1000) && !admission.admits(at(1900), 1000, 1000));
+        assert!([1900, 3500].into_iter().all(|millis| admission.admits_block(at(millis), 1000)));
+        assert!([3600, 4100, 4600].into_iter().all(|millis| admission.admits_block(at(millis), 8000)));
+        assert!(!admission.admits_block(at(5100), 8000));
     }
 }

@@ -7,6 +7,7 @@ use bytes::Bytes;
 use smallvec::SmallVec;
 use tidemark_base::Moment;
 
+use super::line_limit::LineLimit;
 use super::waiting::{Blocker, Waiting};
 use crate::LockerId;
 
@@ -21,6 +22,8 @@ pub(super) struct Lines {
     width: usize,
     /// None is empty.
     lines: BTreeMap<Bytes, VecDeque<LockerId>>,
+    /// For the lines that somebody has asked to join since they formed.
+    limits: BTreeMap<Bytes, LineLimit>,
     places: BTreeMap<LockerId, Place>,
 }
 
@@ -45,7 +48,7 @@ impl Place {
 
 impl Lines {
     pub fn new(width: usize) -> Self {
-        Self { width, lines: BTreeMap::new(), places: BTreeMap::new() }
+        Self { width, lines: BTreeMap::new(), limits: BTreeMap::new(), places: BTreeMap::new() }
     }
 
     pub fn place(&self, locker: LockerId) -> Option<&Place> {
@@ -58,6 +61,12 @@ impl Lines {
 
     pub fn length(&self, key: &Bytes) -> usize {
         self.lines.get(key).map_or(0, VecDeque::len)
+    }
+
+    /// Whether a newcomer may join the line for `key`.
+    pub fn admits(&mut self, now: Moment, key: &Bytes) -> bool {
+        let Some((key, line)) = self.lines.get_key_value(key) else { return true };
+        self.limits.entry(key.clone()).or_default().admits(now, line.len())
     }
 
     /// Puts `locker` in the lines for `keys` and no others, and says whether it is through.
@@ -152,6 +161,9 @@ impl Lines {
         line.remove(index);
         if line.is_empty() {
             self.lines.remove(key);
+            self.limits.remove(key);
+        } else if let Some(limit) = self.limits.get_mut(key) {
+            limit.note_departure();
         }
         let moved_up = self.front(key).filter(|other| !front_before.contains(other));
         moved_up.for_each(|other| waiting.wake(Blocker::RowQueue(other)));

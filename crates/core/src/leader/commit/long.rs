@@ -1,8 +1,9 @@
 //! Transactions that are too long for the leader's own thread: a bulk load, or a function that never ends.
 //!
 //! One first runs optimistically on another thread, on the newest rows, while the site goes on. Its result counts if
-//! nothing that it read has been written since. If something has, it runs once more with the site to itself, for a
-//! limited time, so that a transaction sent in one piece never fails for a conflict. One that has shown that it cannot
+//! nothing that it read has been written since. If something has, it runs once more with a [hold](super::key_hold) on the
+//! keys that it read. If that would not do, or has not, it gets the site to itself. Either lasts a limited time, and is followed by a rest. One
+//! that [yields](crate::Request::yields) is refused as soon as it holds up many writes. One that has shown that it cannot
 //! finish in that time does not get the site, since it would hold up every other write only to fail. It is refused, unless
 //! its client's own timeout leaves time for more optimistic runs. Runs that were slow only for sharing a processor show no such thing.
 //!
@@ -36,6 +37,7 @@ use std::time::Duration;
 
 use tidemark_base::{Lane, Moment, Position, Stop, Workload};
 
+use super::key_hold::KeyHold;
 use super::last_run::LastRun;
 use super::transaction::Transaction;
 use super::waiting::TransactionId;
@@ -59,6 +61,9 @@ const ORDINARY_BYTES_MAX: usize = 256 << 10;
 const PAUSE_PER_INTERRUPTION: u32 = 9;
 /// The first may have been slow only because its rows were not in memory.
 const OVERLONG_RUNS_MAX: u32 = 2;
+/// After one has had to yield, those that would do the same are refused without a try for this long. So even a statement
+/// that is sent in a loop holds up under one write in a hundred.
+const WARY_FOR: Duration = Duration::from_secs(5);
 /// A run during which more keys than this are written is taken to conflict.
 const WATCHED_KEYS_MAX: usize = 2_000_000;
 
@@ -83,6 +88,10 @@ pub(in crate::leader) struct LongRuns {
     alone_oldest: Position,
     /// Its run, if that has ended and is being staged.
     alone_staging: Option<Ran>,
+    key_hold: Option<KeyHold>,
+    /// Whether one has ended, and those that waited for it have yet to be woken.
+    has_released_keys: bool,
+    wary_until: Moment,
 }
 
 struct Running {
@@ -127,6 +136,24 @@ struct Long {
     rerun: Rerun,
     /// While a rerun is due: the run before it, but for its reads, which the transaction has.
     spoilt_run: Option<Box<Ran>>,
+    /// Whether a hold on keys is worth a try, and what its last optimistic run read, once that has met a conflict.
+    may_hold_keys: bool,
+    has_held_keys: bool,
+    keys_to_hold: Option<ReadIndex>,
+    /// How long that run took, and about how many writes it met.
+    took: Duration,
+    conflicts: usize,
+}
+
+/// The terms on which a run starts.
+struct Launch {
+    /// Whether other writes are to wait for it: those to its keys if that may do, and otherwise all.
+    is_alone: bool,
+    goes_first: bool,
+    interrupts: bool,
+    /// If it is a [`Rerun`], how long the run before it took.
+    first_run: Option<Duration>,
+    is_spare: bool,
 }
 
 /// Whether a transaction may have the site to itself again before `alone_from`.
@@ -185,6 +212,9 @@ impl LongRuns {
             alone_since: Moment(0),
             alone_oldest: Position::MAX,
             alone_staging: None,
+            key_hold: None,
+            has_released_keys: false,
+            wary_until: Moment(0),
         }
     }
 
@@ -196,6 +226,40 @@ impl LongRuns {
     /// Whether a run has the site to itself, so that no other may run and the clock must stand.
     pub fn has_site(&self) -> bool {
         self.alone.is_some()
+    }
+
+    /// The transaction that has the site to itself or holds keys, and since when.
+    pub fn holder(&self) -> Option<(TransactionId, Moment)> {
+        self.alone.map(|id| (id, self.alone_since)).or(self.key_hold.as_ref().map(|hold| (hold.id, hold.since)))
+    }
+
+    /// Whether another transaction holds keys that `ran` needs.
+    pub fn holds_keys_of(&self, id: TransactionId, it: &Transaction, ran: &Ran) -> bool {
+        self.key_hold.as_ref().is_some_and(|hold| hold.id != id && hold.is_in_way(it, ran))
+    }
+
+    /// Whether one holds keys, and has yet to run.
+    pub fn awaits_store(&self) -> bool {
+        self.key_hold.as_ref().is_some_and(|hold| !hold.has_run)
+    }
+
+    /// Ends the transaction's hold on keys, if it has one. It may then have the site without waiting for the rest that it has caused.
+    pub fn release_keys(&mut self, now: Moment, id: TransactionId) {
+        if self.key_hold.as_ref().is_some_and(|hold| hold.id == id) {
+            self.note_time(now);
+            let held = self.key_hold.take().map_or(Duration::ZERO, |hold| now.since(hold.since));
+            self.transactions.entry(id).and_modify(|long| long.rerun = Rerun::Due(held));
+            self.has_released_keys = true;
+        }
+    }
+
+    pub fn take_release(&mut self) -> bool {
+        std::mem::take(&mut self.has_released_keys)
+    }
+
+    /// The holder is about to be refused for holding up too many writes.
+    pub fn note_yield(&mut self, now: Moment) {
+        self.wary_until = now + WARY_FOR;
     }
 
     pub fn contains(&self, id: TransactionId) -> bool {
@@ -232,6 +296,7 @@ impl LongRuns {
             if self.alone.take_if(|alone| *alone == id).is_some() {
                 self.alone_staging = None;
             }
+            self.has_released_keys |= self.key_hold.take_if(|hold| hold.id == id).is_some();
             // Only so many are older than any one, so every wait in the queue has an end.
             let behind = self.transactions.range_mut(id..).map(|(_, it)| it).filter(|it| it.is_queued);
             behind.for_each(|it| it.time_waited = Duration::ZERO);
@@ -252,6 +317,12 @@ impl LongRuns {
 
     /// Counts the time for which a run has had the site so far, in case it is cancelled or abandoned and never finishes.
     pub fn note_time(&mut self, now: Moment) {
+        if let Some(KeyHold { since, rest_owed, .. }) = self.key_hold {
+            self.alone_from = self.alone_from.max(now + rest_owed + 4 * now.since(since));
+            if !rest_owed.is_zero() {
+                self.interrupts_from = now + PAUSE_PER_INTERRUPTION * now.since(since);
+            }
+        }
         if self.has_site() && self.alone_staging.is_none() {
             self.alone_from = self.alone_from.max(now + self.rest_owed + 4 * now.since(self.alone_since));
             if self.is_interrupting {
@@ -270,7 +341,10 @@ impl LongRuns {
                     missed.take_if(|missed| missed.key_count() > WATCHED_KEYS_MAX);
                     missed.iter_mut().for_each(|missed| missed.extend(&written));
                 }
-                Stage::Prepared(_, reads) if written.overlaps(reads) => long.stage = Stage::Conflicted,
+                Stage::Prepared(_, reads) if written.overlaps(reads) => {
+                    long.keys_to_hold = Some(std::mem::take(reads)).filter(|_| long.may_hold_keys);
+                    long.stage = Stage::Conflicted;
+                }
                 _ => {}
             }
         }
@@ -286,6 +360,15 @@ impl LongRuns {
         limit: Option<Limit>,
     ) -> Next {
         self.follow_writes(pending);
+        let is_prepared = matches!(self.transactions[&id].stage, Stage::Prepared(Some(_), _));
+        match self.key_hold.as_ref().map(|hold| (hold.id, hold.has_run)) {
+            Some((holder, true)) if holder == id && !is_prepared => self.release_keys(now, id),
+            Some((holder, _)) if holder != id && transaction.retry_lease_asked_at.is_some() => {
+                self.release_keys(now, holder)
+            }
+            _ => {}
+        }
+        let holds_keys = self.key_hold.as_ref().is_some_and(|hold| hold.id == id && !hold.has_run);
         let (long, tuning) = (self.transactions.get_mut(&id).expect("it has been adopted"), &self.context.tuning);
         let at = pending.frontier.next_position(transaction.lane);
         let spoilt_run = long.spoilt_run.take();
@@ -302,8 +385,14 @@ impl LongRuns {
         let is_site_far_off = self.alone_from.since(now) > 4 * tuning.limits.exclusive_time_max;
         let does_without_site = may_try_on && (is_site_far_off || long.has_failed_alone);
         let goes_first = transaction.retry_lease_asked_at.is_some() && !is_site_far_off && !long.has_failed_alone;
-        let is_alone =
-            goes_first || matches!(long.stage, Stage::Conflicted) && long.overlong_runs == 0 && !does_without_site;
+        let is_alone = goes_first
+            || holds_keys
+            || matches!(long.stage, Stage::Conflicted) && long.overlong_runs == 0 && !does_without_site;
+        let would_hold_many = long.keys_to_hold.is_none() || long.conflicts >= tuning.limits.held_writes_max;
+        let is_in_vain = now < self.wary_until && would_hold_many && long.took > tuning.limits.held_writes_grace;
+        if is_alone && !holds_keys && transaction.yields && is_in_vain {
+            return Next::Refuse(Refusal::InTheWay);
+        }
         if let Some(mut ran) = spoilt_run.filter(|_| is_alone && limit.is_some()) {
             (ran.reads, ran.limit) = (std::mem::take(&mut transaction.last_run.reads), limit);
             return Next::Judge(ran);
@@ -313,7 +402,7 @@ impl LongRuns {
         let first_run = if let Rerun::Due(took) = long.rerun { Some(took) } else { None };
         let first_run = first_run.filter(|_| is_alone && limit.is_none());
         let asks_for_lease = transaction.is_retry && transaction.joining().is_some();
-        let is_resting = now < self.alone_from && first_run.is_none();
+        let is_resting = now < self.alone_from && first_run.is_none() && !holds_keys;
         let needs_new_turn = is_alone && !goes_first && is_resting;
         let is_pressed = self.alone_from > now + tuning.timeouts.wait_max / 2
             && self.alone_from + tuning.timeouts.wait_max / 4 > transaction.deadline;
@@ -322,7 +411,8 @@ impl LongRuns {
         let has_place = has_place(&self.running, transaction.sender);
         // Another may have been given the place of its first run, and a rerun would lose its turn by waiting.
         let is_spare = !has_place && (first_run.is_some() || has_spare_place(&self.running, transaction.sender, now));
-        if lacks_memory || !goes_first && (is_too_soon || !has_place && !is_spare) || self.alone.is_some() {
+        let is_taken = self.alone.is_some() || is_alone && self.key_hold.as_ref().is_some_and(|hold| hold.id != id);
+        if lacks_memory || !goes_first && (is_too_soon || !has_place && !is_spare) || is_taken {
             // One that has fenced the catalog keeps writers off its tables, so it gets no more time.
             let may_queue = long.computes && transaction.time_for_fencing.is_zero() && !lacks_memory;
             let do_places_move =
@@ -331,10 +421,40 @@ impl LongRuns {
             if long.is_crowded_out || long.is_queued {
                 (long.waiting_since, transaction.may_wait_for_room_until) = (Some(now), now + allowance);
             }
-            return if lacks_memory || long.is_queued { Next::WaitWithoutFences } else { Next::WaitForCapacity };
+            let next = if lacks_memory || long.is_queued { Next::WaitWithoutFences } else { Next::WaitForCapacity };
+            self.release_keys(now, id);
+            return next;
         }
+        self.start(
+            now,
+            view,
+            pending,
+            (id, transaction),
+            Launch { is_alone, goes_first, interrupts, first_run, is_spare },
+        )
+    }
+
+    fn start(
+        &mut self,
+        now: Moment,
+        view: &Arc<View>,
+        pending: &Pending,
+        (id, transaction): (TransactionId, &Transaction),
+        Launch { is_alone, goes_first, interrupts, first_run, is_spare }: Launch,
+    ) -> Next {
+        let (long, tuning) = (self.transactions.get_mut(&id).expect("it has been adopted"), &self.context.tuning);
+        if let Some(keys) = long.keys_to_hold.take().filter(|_| is_alone && !goes_first && first_run.is_none()) {
+            self.key_hold = Some(KeyHold::new(id, keys, now, self.alone_from.since(now)));
+            long.has_held_keys = true;
+        }
+        let hold = self.key_hold.as_mut().filter(|hold| hold.id == id);
+        if hold.as_ref().is_some_and(|hold| hold.awaits_store(pending)) {
+            return Next::WaitForCapacity;
+        }
+        let holds_writes = is_alone;
+        let is_alone = is_alone && hold.map(|hold| hold.has_run = true).is_none();
         let (sender, client_deadline) = (transaction.sender, transaction.has_timeout.then_some(transaction.deadline));
-        let deadline = if is_alone {
+        if is_alone {
             (self.alone, self.alone_since, self.alone_oldest) = (Some(id), now, pending.overlay.oldest());
             self.is_interrupting = interrupts || first_run.is_some() && long.has_interrupted;
             long.has_interrupted = self.is_interrupting;
@@ -345,14 +465,16 @@ impl LongRuns {
                 _ => Duration::ZERO,
             };
             long.rerun = first_run.map_or(Rerun::NotDue, Rerun::Running);
-            client_deadline.unwrap_or(Moment::MAX).min(now + tuning.limits.exclusive_time_max)
         } else {
             let (keys, large_updates) =
                 (pending.overlay.keys().cloned().collect(), pending.overlay.large_updates.clone());
             long.stage = Stage::Optimistic(Some(Written { keys, large_updates }));
-            client_deadline.unwrap_or(now + tuning.limits.background_time_max)
+        }
+        let deadline = match holds_writes {
+            true => client_deadline.unwrap_or(Moment::MAX).min(now + tuning.limits.exclusive_time_max),
+            false => client_deadline.unwrap_or(now + tuning.limits.background_time_max),
         };
-        take_place(&mut self.running, Running { id, sender, since: now, is_spare, has_site: is_alone, crowd: 0 });
+        take_place(&mut self.running, Running { id, sender, since: now, is_spare, has_site: holds_writes, crowd: 0 });
         (long.started_at, long.has_gone_first) = (now, goes_first);
         // A run that has noticed its deadline may still take a while to come back, on a busy machine.
         long.abandon_at = Some(deadline + tuning.limits.exclusive_time_max);
@@ -364,6 +486,7 @@ impl LongRuns {
             view: view.clone(),
             frontier: pending.frontier.clone(),
             overlay: is_alone.then(|| pending.overlay.clone()),
+            holds_writes,
             lane: transaction.lane,
             deadline,
             is_cancelled: long.is_cancelled.clone(),
@@ -387,6 +510,9 @@ impl LongRuns {
         let (millis, computed_millis) = (now.since(since).as_millis(), computed.as_millis());
         tracing::debug!(millis, computed_millis, crowd, has_site, "a long run has ended");
         self.follow_writes(pending);
+        if self.key_hold.is_some() {
+            self.note_time(now);
+        }
         let (transaction, long) = transaction.zip(self.transactions.get_mut(&id))?;
         long.abandon_at = None;
         let is_crowded_out = ran.result == Err(Stop::OutOfMemory);
@@ -417,8 +543,11 @@ impl LongRuns {
             return None;
         }
         let may_try_on = transaction.has_timeout || long.has_gone_first;
-        if was_alone && ran.result == Err(Stop::OutOfTime) && may_try_on && !long.has_failed_alone {
+        if has_site && ran.result == Err(Stop::OutOfTime) && may_try_on && !long.has_failed_alone {
             long.has_failed_alone = true;
+            if !was_alone {
+                long.stage = Stage::Conflicted;
+            }
             return None;
         }
         if was_alone || ran.result == Err(Stop::OutOfTime) {
@@ -430,7 +559,18 @@ impl LongRuns {
         let is_excused = is_last_chance && computed <= time_max && took <= crowd * time_max;
         long.overlong_runs = if took > time_max && !is_excused { long.overlong_runs + 1 } else { 0 };
         let holds = matches!(&long.stage, Stage::Optimistic(Some(missed)) if !missed.overlaps(&reads));
-        long.stage = if holds { Stage::Prepared(Some(Box::new(ran)), reads) } else { Stage::Conflicted };
+        let enough = self.context.tuning.limits.held_writes_max;
+        (long.took, long.conflicts) = match &long.stage {
+            Stage::Optimistic(Some(missed)) if !holds => {
+                (took, missed.keys.iter().filter(|key| reads.contains(key)).take(enough).count())
+            }
+            _ => (took, 0),
+        };
+        long.may_hold_keys = !long.has_held_keys && KeyHold::would_do(&self.context, &pending.frontier, &ran);
+        (long.stage, long.keys_to_hold) = match holds {
+            true => (Stage::Prepared(Some(Box::new(ran)), reads), None),
+            false => (Stage::Conflicted, long.may_hold_keys.then_some(reads)),
+        };
         None
     }
 

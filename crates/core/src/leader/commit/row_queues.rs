@@ -27,7 +27,7 @@ use super::lines::Lines;
 use super::transaction::Transaction;
 use super::waiting::{Blocker, Waiting};
 use crate::context::Context;
-use crate::{LeaseTuning, LockerId, Queueing, RowUses};
+use crate::{LeaseTuning, LockerId, Queueing, Request, RowUses};
 
 /// A locker that wants more rows queues for the first of them.
 const ROWS_MAX: usize = 64;
@@ -48,6 +48,14 @@ pub(in crate::leader) struct RowQueues {
 impl RowQueues {
     pub fn new(context: Arc<Context>) -> Self {
         Self { context, holders: Lines::new(1), approaches: Lines::new(APPROACHING_MAX) }
+    }
+
+    /// False for a request to join a line that is too long, unless its block has a place already.
+    pub fn admits(&mut self, now: Moment, request: &Request) -> bool {
+        let Some(Queueing::Join(locker, keys)) = &request.queueing else { return true };
+        let is_blind = |key: &&Bytes| request.uses.as_ref().is_some_and(|uses| uses.blind.contains(key));
+        let mut keys = keys.iter().take(ROWS_MAX).filter(|key| !is_blind(key));
+        self.has_place(*locker) || keys.all(|key| self.holders.admits(now, key) && self.approaches.admits(now, key))
     }
 
     /// Takes note of a request as it arrives.
@@ -95,7 +103,7 @@ impl RowQueues {
     pub fn join(&mut self, now: Moment, it: &mut Transaction, waiting: &mut Waiting) -> Option<Blocker> {
         let (locker, keys) = it.joining()?;
         let keys: Vec<_> = keys.iter().filter(|key| !it.uses.blind.contains(key)).cloned().collect();
-        if self.holders.place(locker).is_none() && self.approaches.place(locker).is_none() {
+        if !self.has_place(locker) {
             it.deferred = self.worth_deferring(&keys, &it.uses);
         }
         let is_through = match it.deferred.is_empty() {
@@ -152,6 +160,10 @@ impl RowQueues {
 
     pub fn expire(&mut self, now: Moment, waiting: &mut Waiting) {
         self.both().into_iter().for_each(|lines| lines.expire(now, waiting));
+    }
+
+    fn has_place(&self, locker: LockerId) -> bool {
+        self.holders.place(locker).is_some() || self.approaches.place(locker).is_some()
     }
 
     fn both(&mut self) -> [&mut Lines; 2] {

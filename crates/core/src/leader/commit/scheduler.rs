@@ -7,6 +7,7 @@
 
 mod attempt;
 mod clocks;
+mod hostages;
 mod judging;
 mod news;
 mod outcomes;
@@ -37,11 +38,11 @@ use super::spreading::Spreading;
 use super::tally::Tally;
 use super::transaction::Transaction;
 use super::transactions::{Order, Transactions};
-use super::waiting::TransactionId;
+use super::waiting::{Blocker, TransactionId};
 use crate::context::Context;
 use crate::leader::control::schema::demand::Demand;
 use crate::leader::time::chooser::sampler::Sampler;
-use crate::{DiskError, Outcome, Output, Queueing, Refusal, RowRequest, Status, Term};
+use crate::{DiskError, Outcome, Output, Queueing, Refusal, Request, RowRequest, Status, Term};
 
 pub(in crate::leader) struct Scheduler {
     context: Arc<Context>,
@@ -125,7 +126,7 @@ impl Scheduler {
             // Only a run shows whether it must ask anything of a peer that is suspended, or is about to be.
             let is_asked = |_: &_| self.context.plan.settings.outages == tidemark_base::OutagePolicy::Refuse;
             let peers = env.unsuspended(request.peers.iter().copied().filter(is_asked).collect(), |_| false);
-            let is_shed = !self.admission.admits(env.now, open, self.transactions.queued_count() + self.prefetch.len());
+            let is_shed = !self.admits(env.now, request);
             env.outlook().lost_among(&peers, env.now).or(is_shed.then_some(Refusal::Overloaded))
         };
         if let Some(outcome) = refusal.map(Outcome::Refused) {
@@ -152,6 +153,18 @@ impl Scheduler {
         program.into_iter().for_each(|program| self.prefetch.push(id, program));
     }
 
+    fn admits(&mut self, now: Moment, request: &Request) -> bool {
+        let (open, queued) = (self.transactions.len(), self.transactions.queued_count() + self.prefetch.len());
+        if !self.row_queues.admits(now, request) {
+            self.admission.shed += 1;
+            return false;
+        }
+        match request.is_under_way || request.queueing.is_some() {
+            true => self.admission.admits_block(now, open),
+            false => self.admission.admits(now, open, queued),
+        }
+    }
+
     /// If a node has given rows to a block without asking, others must queue behind it, and writers give way for a moment.
     pub fn note_row_request(&mut self, env: &mut Environment, RowRequest { locker, keys, is_granted }: RowRequest) {
         if is_granted && let Some(rows) = self.row_queues.adopt(env.now, locker, keys, &mut self.transactions.waiting) {
@@ -166,6 +179,7 @@ impl Scheduler {
         if self.execution.long.has_site() {
             self.leases.allow_for_long_run(env.now);
         }
+        self.free_hostages(env);
         self.end_leases(env.now, env.pending);
         self.follow_choice(env);
         self.follow_schema(env);
@@ -181,6 +195,10 @@ impl Scheduler {
         if !self.execution.long.has_site() && !self.leases.holds_standing_fences() {
             self.early.fences.postpone_standing(env.contacts, env.pending);
         }
+        if self.execution.long.awaits_store() {
+            self.transactions.waiting.wake(Blocker::Capacity);
+        }
+        self.note_released_keys();
         let is_in_batch = self.transactions.waiting.has_woken();
         let order = match env.pending.frontier.has_late_lane() {
             true => Order::Alternate,
@@ -192,6 +210,7 @@ impl Scheduler {
         {
             let decision = self.attempt(env, taken.id, &mut taken.transaction)?;
             self.carry_out(env, taken, decision);
+            self.note_released_keys();
         }
         if !self.transactions.waiting.has_woken() {
             self.late.fences.release_unclaimed(env.pending, &mut self.transactions.waiting);

@@ -51,6 +51,8 @@ pub(in crate::leader) struct Transaction {
     pub is_retry: bool,
     /// See [`crate::Request::lease`].
     pub lease: Duration,
+    /// See [`crate::Request::yields`].
+    pub yields: bool,
     /// See [`crate::Request::uses`].
     pub uses: RowUses,
     /// Those of its rows that it only [approaches](super::row_queues).
@@ -120,6 +122,7 @@ impl Transaction {
             lease: request.lease.unwrap_or_default(),
             uses: request.uses.map(|uses| *uses).unwrap_or_default(),
             deferred: Vec::new(),
+            yields: request.yields,
             must_find_rows: request.is_retry,
             gives_way_until: Moment::MAX,
             last_tries_to_await: LAST_TRIES_AWAITED_MAX,

@@ -44,6 +44,8 @@ pub(in crate::leader) enum Blocker {
     LeasedRow(LockerId),
     /// A thread, memory, or the site to itself, for a long run.
     Capacity,
+    /// The end of a long transaction's hold on a key that it would write.
+    HeldKeys,
     /// The last of this transaction's pieces entering the log.
     Staging(TransactionId),
     /// A majority of the sites letting this one propose the next change of the schema, and all of them granting its fence.
@@ -95,6 +97,10 @@ impl Waiting {
 
     pub fn wake_clock(&mut self, tick: Tick) {
         self.wake_range(..=(Blocker::Clock(tick), TransactionId::MAX), usize::MAX);
+    }
+
+    pub fn count_up_to(&self, blocker: Blocker, most: usize) -> usize {
+        self.blocked.range((blocker.clone(), TransactionId(0))..=(blocker, TransactionId::MAX)).take(most).count()
     }
 
     /// Whether at least `count` are waiting for the early clock to reach `tick`.

@@ -58,6 +58,17 @@ fn form_queue(cluster: &mut Simulation, count: u8, work: Duration) -> Result<Vec
     (0..count).map(|key| cluster.submit(leader, from_hot_note(cluster, computing(work), "notes", 10 + key))).collect()
 }
 
+/// These read a copy too, so each takes the whole site. While one merely held the note, a shorter write could commit without queueing.
+fn form_queue_for_site(
+    cluster: &mut Simulation,
+    count: u8,
+    work: Duration,
+) -> Result<Vec<u64>, tidemark_simulator::Violation> {
+    let (leader, copy) = (cluster.roles(LOW)[0], Op::Get(place(cluster, "berths", TOP), 0));
+    let work = || computing(work).into_iter().chain([copy.clone()]);
+    (0..count).map(|key| cluster.submit(leader, from_hot_note(cluster, work(), "notes", 10 + key))).collect()
+}
+
 /// For `span`, or until all of `awaited` have ended.
 fn keep_note_hot(cluster: &mut Simulation, awaited: &[u64], span: Duration) -> Script {
     let (until, hot) = (cluster.now() + span, place(cluster, "notes", LOW));
@@ -102,9 +113,10 @@ fn a_large_request_is_not_given_up_as_unknown_after_minutes_in_the_queue() -> Sc
 #[test]
 fn a_queued_write_is_cancelled_although_the_first_word_of_that_is_lost() -> Script {
     let mut cluster = start()?;
-    let (ahead, [leader, follower, _]) = (form_queue(&mut cluster, 4, millis(900))?, cluster.roles(LOW));
+    let (ahead, [leader, follower, _]) = (form_queue_for_site(&mut cluster, 4, millis(900))?, cluster.roles(LOW));
     let id = cluster.submit(follower, from_hot_note(&cluster, computing(millis(300)), "notes", 9))?;
     keep_note_hot(&mut cluster, &[id], millis(3000))?;
+    assert_eq!(cluster.outcome(id), None);
     cluster.inject(Fault::Cut(vec![follower], vec![leader]))?;
     cluster.cancel(id)?;
     cluster.run_for(millis(10))?;
@@ -194,7 +206,7 @@ fn start_with_long_feed() -> Result<(Simulation, Op), tidemark_simulator::Violat
 #[test]
 fn a_write_that_is_long_only_by_the_feed_that_it_reads_queues_like_those_that_compute() -> Script {
     let (mut cluster, feed) = start_with_long_feed()?;
-    let (mut ids, began) = (form_queue(&mut cluster, 30, millis(200))?, cluster.now());
+    let (mut ids, began) = (form_queue_for_site(&mut cluster, 30, millis(200))?, cluster.now());
     let id = cluster.submit(cluster.roles(LOW)[0], from_hot_note(&cluster, [feed], "notes", 9))?;
     ids.push(id);
     keep_note_hot(&mut cluster, &[id], millis(60_000))?;

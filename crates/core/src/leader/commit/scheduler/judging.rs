@@ -100,6 +100,7 @@ impl Scheduler {
             {
                 Decision::Wait(lease)
             }
+            Ok(_) if self.execution.long.holds_keys_of(id, it, &ran) => self.wait_for_keys(env, it),
             Ok(_) if !self.is_staged(env.now, id, it, &mut ran) => return self.wait_for_staging(id, ran),
             Ok(covered) => return self.commit(env, (id, it), ran, covered),
             Err(decision) => decision,

@@ -16,6 +16,9 @@ impl Scheduler {
         let is_again = matches!(decision, Decision::Again);
         let has_missed_chance = decision.may_need_clock();
         let is_in_line = matches!(decision, Decision::Wait(Blocker::RowQueue(_) | Blocker::Lease(_)));
+        if has_missed_chance {
+            self.execution.long.release_keys(env.now, taken.id);
+        }
         let state = match decision {
             Decision::Again => State::Waiting(Blocker::Clock(Tick(0))),
             Decision::Wait(blocker) => State::Waiting(blocker),

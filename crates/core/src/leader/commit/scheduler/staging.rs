@@ -43,9 +43,9 @@ impl Scheduler {
         self.stager.has_work()
     }
 
-    /// Whether a run has the site to itself, or keeps it while it is staged.
+    /// Whether a run has the site to itself or holds keys, as it does while it is staged too.
     pub fn is_held_by_long_run(&self) -> bool {
-        self.execution.long.has_site()
+        self.execution.long.holder().is_some()
     }
 
     /// Whether all that the run has in pieces is in the log. If not, staging begins or goes on.

@@ -22,6 +22,9 @@ impl Scheduler {
         let here = |wait| (wait, Vec::new());
         let blocker = match (transaction.state(), self.execution.long.alone()) {
             (_, Some(alone)) if alone == id => return here(Wait::LongWriteAlone),
+            _ if self.execution.long.holder().is_some_and(|(holder, _)| holder == id) => {
+                return here(Wait::LongWriteAlone);
+            }
             (State::InBackground, _) => return here(Wait::LongWrite),
             (State::Waiting(blocker), _) => blocker,
             (_, Some(_)) => return here(Wait::BehindLongWrite),
@@ -37,6 +40,7 @@ impl Scheduler {
             Blocker::Ping | Blocker::Grants(_) => (Wait::Grant, transaction.peers.to_vec()),
             Blocker::Row(_) | Blocker::RowQueue(_) | Blocker::Lease(_) | Blocker::LeasedRow(_) => here(Wait::Row),
             Blocker::Capacity => here(Wait::LongWriteQueue),
+            Blocker::HeldKeys => here(Wait::BehindLongWrite),
             Blocker::Staging(_) => here(Wait::Staging),
             Blocker::Ballot | Blocker::Adoption => here(Wait::SchemaChange),
             Blocker::CatalogFence(site, _) => (Wait::SchemaChange, vec![site]),
