@@ -2,16 +2,19 @@
 //!
 //! Clients cannot tell which tables the sites take to be late. So this judges what is promised for every table: the reads of a
 //! transaction that writes only other tables.
+//!
+//! A block begins before its COMMIT is sent. That is allowed for only where a lease has held the clock for it ever since.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound::{Excluded, Included};
 use std::time::Duration;
 
-use tidemark_base::{LayoutId, Plan};
+use tidemark_base::{LayoutId, Mode, Plan, Position};
+use tidemark_core::{Outcome, Queueing};
 
 use super::{Violation, ensure};
-use crate::history::History;
-use crate::program::Observation;
+use crate::history::{History, Submission};
+use crate::program::{Observation, transcript_of};
 use crate::retiring::Remains;
 
 /// The cluster has had any of `plans`. The writes of a lost site may have been lost with it.
@@ -47,6 +50,7 @@ pub fn check(
         // No write waits for a site that has been given up, and whatever that commits from then on is discarded.
         let promised_until =
             remains.filter(|it| it.site == submission.node.site).map_or(Duration::MAX, |it| it.given_up_at);
+        let began = lease_asked_at(history, plans, submission, receipt.position).unwrap_or(submission.began);
         let is_consulted = |table| !written.contains(&table) && !plans.iter().any(|plan| plan.declares_late(table));
         for seen in transcript.iter().filter(|seen| layout(seen).is_some_and(is_consulted)) {
             let keys = match seen {
@@ -60,17 +64,39 @@ pub fn check(
             for (writer, ended, position) in acknowledged.range::<&bytes::Bytes, _>(keys).flat_map(|(_, writes)| writes)
             {
                 ensure!(
-                    *position <= receipt.position
-                        || *ended + clock_error > submission.began
-                        || *ended >= promised_until,
+                    *position <= receipt.position || *ended + clock_error > began || *ended >= promised_until,
                     Freshness,
                     "T{id} began on {} at {:?} and ran at {}, on a row that T{writer} had replaced at {position} by {ended:?}: {seen:?}",
                     plans[0].placement.node_name(submission.node),
-                    submission.began,
+                    began,
                     receipt.position
                 );
             }
         }
     }
     Ok(())
+}
+
+/// If `commit` ends a retry whose lease stopped the clock, and ran at that very tick: when the retry asked for the lease.
+/// Such a lease is one for a block that has read rows which other sites write.
+fn lease_asked_at(history: &History, plans: &[&Plan], commit: &Submission, at: Position) -> Option<Duration> {
+    let Some(Queueing::Leave(locker)) = commit.queueing else { return None };
+    let is_its_own = |it: &&Submission| matches!(it.queueing, Some(Queueing::Join(other, _)) if other == locker);
+    let site = commit.node.site;
+    let is_written_elsewhere = |seen: &Observation| {
+        let placements = plans.iter().map(|plan| &plan.placement).filter(|placement| placement.has_site(site));
+        let mut holdings = placements.filter_map(|placement| placement.holding(site, seen.fragment()));
+        !seen.fragment().is_schema() && holdings.any(|holding| holding.mode != Mode::Own)
+    };
+    let mut asked_at = None;
+    for join in history.submissions.range(..commit.program.id).rev().map(|(_, it)| it).filter(is_its_own) {
+        let Some((_, Outcome::Finished(granted))) = &join.ended else { break };
+        let stops_clock = join.is_retry && transcript_of(granted).iter().any(is_written_elsewhere);
+        // Only a lease with deferred rows goes on through the block's next request.
+        if !stops_clock || granted.position.tick != at.tick || asked_at.is_some() && granted.deferred.is_none() {
+            break;
+        }
+        asked_at = Some(join.began);
+    }
+    asked_at
 }
