@@ -65,7 +65,7 @@ pub struct Options {
     /// `last` the node that it last named, e.g. '10:kill leader@CNSHA' and '20:start last'
     #[arg(long, value_name = "AT:ARGS", value_parser = fault, allow_hyphen_values = true)]
     pub fault: Vec<TimedFault>,
-    /// The weights of the kinds to run [default: quote=45,book=28,cancel=20,replan=4,lease=3]
+    /// The weights of the kinds to run, of which bulk writes 10 to 2,000 copied rows [default: quote=45,book=28,cancel=20,replan=4,lease=3]
     #[arg(long, value_name = "KIND=WEIGHT", value_delimiter = ',', value_parser = weight)]
     pub mix: Vec<(Kind, f64)>,
     /// How bookings are sent
@@ -128,6 +128,6 @@ fn fault(text: &str) -> Result<TimedFault> {
 fn weight(text: &str) -> Result<(Kind, f64)> {
     let (kind, weight) = text.split_once('=').context("expected KIND=WEIGHT, such as book=28")?;
     let kind =
-        Kind::from_str(kind, true).map_err(|_| anyhow!("the kinds are quote, book, cancel, replan and lease"))?;
+        Kind::from_str(kind, true).map_err(|_| anyhow!("the kinds are quote, book, cancel, replan, lease and bulk"))?;
     Ok((kind, amount(weight)?))
 }

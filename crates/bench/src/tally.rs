@@ -166,7 +166,7 @@ impl Ledger {
         match kind {
             Kind::Book | Kind::Exact | Kind::Span => self.books_unknown += count,
             Kind::Cancel => self.cancels_unknown += count,
-            Kind::Quote | Kind::Replan | Kind::Lease => {}
+            Kind::Quote | Kind::Replan | Kind::Lease | Kind::Bulk => {}
         }
     }
 

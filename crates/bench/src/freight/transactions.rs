@@ -11,6 +11,8 @@ use super::{Freight, POOL_KINDS, VOYAGES};
 /// Zipf exponents. The busiest voyage gets about an eighth of its port's traffic.
 const VOYAGE_SKEW: f64 = 1.01;
 const POOL_SKEW: f64 = 1.5;
+/// The sizes of wide writes are spread evenly on a logarithmic scale, from this to all the voyages.
+const BULK_ROWS_MIN: f64 = 10.0;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ValueEnum)]
 #[serde(rename_all = "lowercase")]
@@ -26,6 +28,8 @@ pub enum Kind {
     Cancel,
     Replan,
     Lease,
+    /// A wide write, which moves from ten to two thousand voyages to other berths. The standard mix has none.
+    Bulk,
 }
 
 /// How an application sends its bookings. The rest of the mix is the same in every style.
@@ -89,8 +93,8 @@ pub struct Route {
 }
 
 impl Kind {
-    pub const ALL: [Self; 7] =
-        [Self::Quote, Self::Book, Self::Exact, Self::Span, Self::Cancel, Self::Replan, Self::Lease];
+    pub const ALL: [Self; 8] =
+        [Self::Quote, Self::Book, Self::Exact, Self::Span, Self::Cancel, Self::Replan, Self::Lease, Self::Bulk];
 
     pub fn name(self) -> &'static str {
         match self {
@@ -101,6 +105,7 @@ impl Kind {
             Self::Cancel => "cancel",
             Self::Replan => "replan",
             Self::Lease => "lease",
+            Self::Bulk => "bulk",
         }
     }
 
@@ -116,7 +121,7 @@ impl Kind {
         match self {
             Self::Quote => 45.0,
             Self::Book => 28.0,
-            Self::Exact | Self::Span => 0.0,
+            Self::Exact | Self::Span | Self::Bulk => 0.0,
             Self::Cancel => 20.0,
             Self::Replan => 4.0,
             Self::Lease => 3.0,
@@ -182,6 +187,11 @@ impl Generator {
             }
             Kind::Cancel => vec![voyage, slot],
             Kind::Replan => vec![voyage, first, random.random_range(1..=100)],
+            Kind::Bulk => {
+                let count = (BULK_ROWS_MIN * (VOYAGES as f64 / BULK_ROWS_MIN).powf(random.random())) as i64;
+                let first = random.random_range(1..=VOYAGES - count + 1);
+                vec![first, first + count - 1]
+            }
             Kind::Lease => {
                 let kind = random.sample(&self.pool_kinds) as i64 + 1;
                 vec![random.random_range(1..=self.groups), kind, random.random_range(0..=1) * 2 - 1]
@@ -206,6 +216,11 @@ fn text(kind: Kind, style: Style, site: &str, partners: &[String], groups: &[Str
         Kind::Span => format!("{book}, replan('{site}', $1, {onward}, true);"),
         Kind::Cancel => format!("SELECT cancel('{site}', $1, $2);"),
         Kind::Replan => format!("SELECT replan('{site}', $1, {}, $3 > 1);", pick(partners, 2)),
+        Kind::Bulk => {
+            format!(
+                "UPDATE berth_plans SET berth = (berth + 1) % 24 WHERE port = '{site}' AND voyage BETWEEN $1 AND $2;"
+            )
+        }
         Kind::Lease => format!("SELECT lease('{site}', {}, $2, $3);", pick(groups, 1)),
     }
 }
@@ -252,6 +267,17 @@ mod tests {
             assert!((share(&mixed, |kind, _| kind == wanted) / expected - 1.0).abs() < 0.1, "{wanted:?}");
         }
         assert_eq!(share(&Traffic::default(), |kind, _| matches!(kind, Kind::Exact | Kind::Span)), 0.0);
+    }
+
+    #[test]
+    fn wide_writes_are_of_tens_to_thousands_of_voyages() {
+        let bulk = Traffic { mix: vec![(Kind::Bulk, 1.0)], ..Traffic::default() };
+        let of_size = |sizes: std::ops::Range<i64>| {
+            share(&bulk, |_, range| range[0] >= 1 && range[1] <= VOYAGES && sizes.contains(&(range[1] - range[0] + 1)))
+        };
+        assert_eq!(of_size(10..2001), 1.0);
+        assert!(of_size(10..100) > 0.4 && of_size(1000..2001) > 0.1);
+        assert_eq!(share(&Traffic::default(), |kind, _| kind == Kind::Bulk), 0.0);
     }
 
     #[test]
