@@ -41,6 +41,11 @@ This gave the test for free: random bytes lead to any plan that some data could.
 Costs alone would widen reads for gains of microseconds. So a wider plan must win by a margin: 2 ms to hash what could be sought, 10 ms to scan in place of an index or to give up summaries, and 10 s to read owners that another plan names.
 A booking never comes near those. Sources with at most one row go first without any estimate, so the freight functions ask no questions and their plans never wear out.
 
+## Views that hide rows
+
+The first version flattened every simple view, as PostgreSQL does unless it is a `security_barrier`. That was a leak: a role that is granted a view and not its table could write `WHERE secret::int = 0`, have that tested before the view's join, and read a hidden value in the error.
+Until then every view had been a barrier by accident. So a view that filters or joins stays one, for every condition that can fail or call something. Plans are shared between roles, so this holds for all of them. It costs speed only where such a condition meets `ORDER BY ... LIMIT`.
+
 ## One mechanism in place of three
 
 - The written terms that were repeated inside subqueries, and the terms that were moved in for volatile outputs, became one pass over the compiled query. A subquery now waits unplanned for the query around it.

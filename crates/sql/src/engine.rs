@@ -34,7 +34,7 @@ pub struct Engine {
     routines: Cache<Callee, Arc<Routine>, Size>,
     /// The plans that other nodes have chosen, for replays. Each text comes after a hash of its guesses.
     replayed: Cache<OwnedPlanKey, Arc<Plan>, Size>,
-    statistics: Statistics,
+    pub(crate) statistics: Statistics,
     founder: String,
 }
 

@@ -2,7 +2,7 @@
 
 use tidemark_base::Direction;
 
-use crate::plan::{AggregateCall, Expr, Scan, Select, SortKey};
+use crate::plan::{AggregateCall, Bound, Choice, Comparison, Expr, Scan, Select, SortKey};
 
 /// How many values the condition leaves a key column.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -69,6 +69,24 @@ pub fn follow_all(scan: &Scan, freedom: &[Freedom], orders: &[Vec<Ordered>], is_
         Some(if by_range.keys > whole.keys { by_range } else { whole }).filter(|following| following.keys > 0)
     };
     orders.iter().map(follow).collect::<Option<_>>().unwrap_or_default()
+}
+
+/// An index has its NULLs last. For an order that wants them at the other end, this makes them a range of their own. Returns whether it has.
+pub fn set_nulls_apart(scan: &mut Scan, freedom: &mut [Freedom], orders: &[Vec<Ordered>]) -> bool {
+    let ([order], [probe]) = (orders, &scan.probes[..]) else { return false };
+    let (first, known) = (order[0], probe.columns.len());
+    let is_next =
+        scan.index.is_some() && scan.key_position(first.expr) == Some(known + 1) && known < u32::BITS as usize;
+    let has_nulls = || freedom[known + 1] == Freedom::Many && !scan.table.columns[scan.key()[known + 1]].not_null;
+    if !is_next || first.nulls_first == first.descending || !probe.bounds.is_empty() || !has_nulls() {
+        return false;
+    }
+    let (mut values, mut nulls) = (probe.clone(), probe.clone());
+    values.bounds.push(Bound::Compare(Comparison::NotEqual, Expr::Constant(true.into())));
+    nulls.columns.push(Choice::One(Expr::NULL));
+    nulls.nulls |= 1 << known;
+    (scan.probes, freedom[known + 1]) = (vec![values, nulls], Freedom::ManyButNull);
+    true
 }
 
 /// The order whose first row is all that a `min` or a `max` needs.

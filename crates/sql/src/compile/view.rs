@@ -51,6 +51,7 @@ impl Compiler<'_> {
                 let (mut select, _) = self.unbound(|compiler| compiler.view_query(&view, &outside))?;
                 // It may have gained columns since the view that reads it was made.
                 select.width = view.columns.len();
+                select.hides_rows = super::planner::hides_rows(&select);
                 let (source, relation) = self.subquery_source(&name.name, select, view.columns);
                 return Ok(Some((source, Relation { schema, ..relation })));
             }

@@ -27,6 +27,8 @@ pub struct Select {
     pub filter: Option<Expr>,
     /// Only if it is a whole statement: see [`super::Data::keeps_snapshot`].
     pub keeps_snapshot: bool,
+    /// Whether it is, or has taken in, a view whose reader must not see the rows that it leaves out.
+    pub hides_rows: bool,
     pub for_update: bool,
     /// Set if it has `FOR UPDATE` or is a whole statement with one inside, unless that statement is a write.
     pub locks: Option<Box<Locks>>,
@@ -70,6 +72,7 @@ impl Select {
             guard: None,
             filter: None,
             keeps_snapshot: false,
+            hides_rows: false,
             for_update: false,
             locks: None,
             grouping: None,

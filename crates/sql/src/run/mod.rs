@@ -95,9 +95,9 @@ const BYTES_PER_EIGHTH: usize = 8;
 const NANOSECONDS_PER_EIGHTH: usize = 12;
 /// Work is reported to [`Access`] in batches of this much, which is about 12 microseconds.
 const OWED_EIGHTHS_MAX: usize = 1024;
-/// For [`crate::sampling::Wear`]: what any run costs, and what the store does for each unit of a machine's own work.
+/// For [`crate::sampling::Wear`]: what any run costs, and what the store does for each row that is read.
 const RUN_UNITS: u64 = 50;
-const ROW_UNITS_PER_UNIT: u64 = 4;
+const ROW_UNITS: u64 = 16;
 const ERROR_NOTICES_BYTES_MAX: usize = 64 << 10;
 
 struct Machine<'run> {
@@ -221,9 +221,7 @@ pub fn run(
     if ran.is_ok() && !machine.key_changes.notes.is_empty() {
         ran = stack::with_stack(|| machine.enforce_references(0));
     }
-    plan.wear
-        .iter()
-        .for_each(|wear| wear.add(RUN_UNITS + ROW_UNITS_PER_UNIT * (machine.spent + machine.owed as u64 / 8)));
+    plan.wear.iter().for_each(|wear| wear.add(RUN_UNITS + ROW_UNITS * machine.rows_read + machine.spent));
     if let Err(Error::Sql(error)) = &mut ran
         && machine.rows_left == Some(0)
         && (!result.rows.is_empty() || machine.spool.is_some())
@@ -400,7 +398,12 @@ impl<'run> Machine<'run> {
             Action::Role(statement) => crate::unfenced(self.access, |access| {
                 role::run(statement, self.founder, self.context, access, &mut self.notices)
             }),
-            Action::Nothing(tag) => Ok(*tag),
+            Action::Nothing(tag) => {
+                if matches!(tag, Tag::Analyze | Tag::Vacuum) {
+                    self.engine().statistics.wear_out();
+                }
+                Ok(*tag)
+            }
             Action::Do(steps) => match self.steps(steps, &mut Buffer::new(self.memory)) {
                 // The context is also how a session tells a code that was raised from one of its own.
                 Err(Error::Sql(error)) => Err(error.with_context("PL/pgSQL function inline_code_block").into()),

@@ -78,6 +78,11 @@ impl Statistics {
         Self(Cache::with_options(options, Size, Default::default(), Default::default()))
     }
 
+    /// Has each table sampled again when it is next needed.
+    pub fn wear_out(&self) {
+        self.0.iter().for_each(|(_, entry)| entry.wear.0.store(0, Relaxed));
+    }
+
     fn entry(&self, table: &Table, access: &mut dyn Access) -> Result<Arc<Entry>> {
         let old = self.0.get(&table.id).unwrap_or_else(|| {
             let empty = Arc::<Entry>::default();

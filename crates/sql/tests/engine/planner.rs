@@ -31,6 +31,7 @@ fn ordinary_queries_read_few_rows() {
         (30, "SELECT * FROM bookings WHERE day IS NULL"),
         (90, "SELECT * FROM bookings WHERE NOT paid"),
         (50, "SELECT * FROM bookings WHERE day >= timestamptz '2005-06-22 12:00Z'"),
+        (50, "SELECT * FROM bookings ORDER BY day DESC NULLS LAST LIMIT 10"),
         (4, "SELECT min(day), max(day) FROM bookings"),
         (210, "SELECT count(*) FROM bookings WHERE made < 100"),
         (BOOKINGS, "SELECT sum(teu) FROM bookings WHERE status = 'confirmed'"),
@@ -85,6 +86,10 @@ fn a_cached_plan_follows_the_data() {
             assert!((0..1000).take_while(rows_read).count() < 1000, "{query} keeps its plan");
             assert_eq!(database.answer(query), "1");
         }
+        for _ in 0..2 {
+            database.run("UPDATE t SET a = b, b = a; ANALYZE").unwrap();
+            assert_eq!((database.answer(query).as_str(), database.memory.rows_read), ("1", 3), "{query}");
+        }
     }
 }
 
@@ -102,5 +107,34 @@ fn nothing_is_computed_that_nobody_reads() {
         ("SELECT count(*) FROM (SELECT 1 / capacity FROM s UNION ALL SELECT percent FROM fill) x", "4"),
     ] {
         assert_eq!(database.answer(query), answer, "{query}");
+    }
+}
+
+/// Each of these would fail on the row of `other`, and show its secret in the error.
+#[test]
+fn no_expression_of_a_reader_sees_a_row_that_a_view_hides() {
+    let mut database = Database::new(
+        "CREATE TABLE t (id int PRIMARY KEY, tenant text, secret text); CREATE TABLE mine (tenant text);
+         INSERT INTO t VALUES (1, 'other', 'hidden'), (2, 'me', '7'); INSERT INTO mine VALUES ('me');
+         CREATE VIEW joined AS SELECT t.* FROM t JOIN mine USING (tenant);
+         CREATE VIEW asked AS SELECT * FROM t WHERE (SELECT count(*) FROM mine WHERE mine.tenant = t.tenant) > 0;
+         CREATE VIEW united AS SELECT t.* FROM t JOIN mine USING (tenant) UNION SELECT * FROM t WHERE false;
+         CREATE VIEW grouped AS SELECT id, secret FROM t GROUP BY id HAVING max(tenant) = 'me'",
+    );
+    for view in ["joined", "asked", "united", "grouped"] {
+        for query in [
+            "SELECT count(*) FROM # WHERE secret::int = 7",
+            "SELECT 1 - count(*) FROM # WHERE id = 1 AND secret::int = 7",
+            "SELECT count(*) FROM (SELECT * FROM #) s WHERE secret::int = 7",
+            "SELECT count(*) FROM (SELECT secret::int AS n FROM #) s WHERE n = 7",
+            "SELECT count(*) FROM (SELECT secret::int AS n FROM # GROUP BY 1) s WHERE n = 7",
+            "SELECT count(*) FROM (VALUES (7)) v (n) JOIN # ON secret::int = n",
+            "SELECT count(*) FROM t WHERE id = 2 AND id IN (SELECT secret::int - 5 FROM #)",
+        ] {
+            for guess in [0, 60, 120] {
+                database.guesses = Some(Some(Box::new(tidemark_sql::Guesses(vec![vec![guess; 50].into()]))));
+                assert_eq!(database.answer(&query.replace('#', view)), "1", "{query} on {view}");
+            }
+        }
     }
 }

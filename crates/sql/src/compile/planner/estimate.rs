@@ -162,7 +162,7 @@ impl Compiler<'_> {
                 _ => (SOUGHT_RANGE, SCANNED_ROW + FETCHED_ROW),
             };
             (estimate.rows, estimate.run) = (estimate.rows + read, estimate.run + count * each_range + read * each_row);
-            (ranges, passing) = (ranges + count, passing + passed);
+            (ranges, passing) = (ranges + count, passing + passed.min(read));
         }
         if scan.owner_filter.is_none() && probes.iter().any(|(_, probe)| probe.owner.is_none()) {
             estimate.once += UNNAMED_OWNERS_HANDICAP;

@@ -5,6 +5,7 @@
 use std::collections::BTreeSet;
 use std::ops::Range;
 
+use super::barrier::is_discreet;
 use crate::compile::Compiler;
 use crate::compile::join::SOURCES_MAX;
 use crate::compile::terms::conjunction;
@@ -23,14 +24,19 @@ impl Compiler<'_> {
         if select.for_update || self.keys.are_wanted || select.expansion.is_some() || has_sets {
             return Ok(());
         }
-        let Select { source: Source::Unplanned(sources), filter, grouping, outputs, first_slot, .. } = select else {
+        let Select { source: Source::Unplanned(sources), filter, grouping, outputs, first_slot, hides_rows, .. } =
+            select
+        else {
             return Ok(());
         };
         for at in (0..sources.list.len()).rev() {
             let Some(inner) = simple_query(sources, at, *first_slot) else { continue };
-            let (row, columns) = (sources.list[at].row.clone(), inner.outputs.clone());
+            let (row, columns, hides) = (sources.list[at].row.clone(), inner.outputs.clone(), inner.hides_rows);
             let mut readers = sources.all_conditions();
             readers.extend(filter.as_mut());
+            if hides && !readers.iter().all(|condition| is_discreet(condition, &row, &columns)) {
+                continue;
+            }
             match grouping {
                 // What follows the grouping reads only its keys, which stay in their slots.
                 Some(grouping) => {
@@ -44,6 +50,7 @@ impl Compiler<'_> {
             self.make_effort(readers.iter().map(|reader| reader.nodes()).sum())?;
             let Some(added) = nodes_added(readers.iter().map(|it| &**it), &row, &columns) else { continue };
             self.count_nodes(added)?;
+            *hides_rows |= hides;
             readers.into_iter().for_each(|reader| substitute(reader, &row, &columns));
             let Part::Source(Source::Select(inner)) = sources.list.remove(at).part else {
                 unreachable!("it is simple")

@@ -2,7 +2,8 @@
 //!
 //! A query is planned together with the views, subqueries and named queries in its `FROM`, which wait for it:
 //!
-//! 1. `flatten` puts the tables of the simple ones in their place, and `push` hands conditions and limits to the others.
+//! 1. `flatten` puts the tables of the simple ones in their place, and `push` hands conditions and limits to the others, as far as
+//!    `barrier` allows.
 //! 2. `join_order` chooses the order of the sources, `input` how each is matched, and `ways` which keys of a table are read.
 //!    `semi_join` tries `EXISTS` and `IN` from the other side. All go by what `estimate` and `selectivity` expect of a plan.
 //! 3. `trim` takes out whatever nobody reads.
@@ -11,6 +12,7 @@
 //! owners, or more of each row, has a handicap, and wins only where the statement is slow anyway. Where the keys leave no choice,
 //! as in a booking, no statistics are asked for.
 
+mod barrier;
 mod estimate;
 mod flatten;
 mod input;
@@ -24,6 +26,7 @@ mod ways;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+pub use barrier::hides_rows;
 pub use push::move_having;
 use ways::Goal;
 

@@ -6,6 +6,7 @@ use std::ops::Range;
 use tidemark_value::Value;
 
 use super::Goal;
+use super::barrier::{is_discreet, never_fails};
 use super::flatten::{nodes_added, substitute};
 use crate::compile::Compiler;
 use crate::compile::terms::{conjunction, having_to_where};
@@ -43,6 +44,7 @@ impl Compiler<'_> {
                 // A volatile term would be tested more often below what removes duplicates.
                 let fits = !term.is_volatile() || is_bag && !query.distinct && query.expansion.is_none();
                 let fits = fits && read.iter().all(|&at| may_test_early(query, at)) && !picks_rows(query);
+                let fits = fits && (!query.hides_rows || is_discreet(&term, row, columns));
                 nodes_added([&term].into_iter(), row, columns).filter(|_| fits)
             });
             let Some(added) = nodes.sum::<Option<usize>>() else {
@@ -151,6 +153,7 @@ pub fn add_term(query: &mut Select, mut term: Expr) {
     let key_nodes =
         |(key, slot): &(Expr, Slot)| nodes_added([&term].into_iter(), &(*slot..slot + 1), std::slice::from_ref(key));
     let may_copy_keys = grouping.keys.iter().map(key_nodes).sum::<Option<usize>>().is_some();
+    let may_copy_keys = may_copy_keys && (!query.hides_rows || grouping.keys.iter().all(|(key, _)| never_fails(key)));
     if grouping.keys.is_empty() || reads_aggregate || reads_sets || !may_copy_keys {
         grouping.having = conjunction(grouping.having.take().into_iter().chain([term]).collect());
         return;

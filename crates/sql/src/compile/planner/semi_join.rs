@@ -24,6 +24,8 @@ impl Compiler<'_> {
         let is_plain = select.grouping.is_none() && select.expansion.is_none() && select.distinct_on.is_empty();
         let is_whole =
             select.limit.is_none() && select.offset.is_none() && !select.for_update && select.memos.is_empty();
+        // Its output would become a condition.
+        let is_plain = is_plain && (!select.hides_rows || select.outputs.iter().all(super::barrier::never_fails));
         let has_sources = matches!(&select.source, Source::Unplanned(sources) if !sources.list.is_empty());
         if matches!(kind, SubqueryKind::Exists | SubqueryKind::SortedArray) && is_plain && is_whole && has_sources {
             let plain = Select { distinct: false, sort: vec![], stops_early: true, ..select.clone() };

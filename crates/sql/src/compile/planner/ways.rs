@@ -7,7 +7,7 @@ use tidemark_value::key::round_trips;
 use super::estimate::{SORTED_ROW, share_of};
 use crate::compile::Compiler;
 use crate::compile::seek::{Precision, plan_keys, ways};
-use crate::compile::seek_order::{Following, Ordered, follow_all};
+use crate::compile::seek_order::{Following, Ordered, follow_all, set_nulls_apart};
 use crate::compile::terms::{conjunction, terms_of};
 use crate::error::Result;
 use crate::plan::{Expr, Scan, Slot};
@@ -79,9 +79,11 @@ impl Compiler<'_> {
             if is_of_use || goal.wanted.is_finite() && goal.orders.iter().any(|order| Ordered::may_follow(order, &scan))
             {
                 let mut filter = filter.clone();
-                let freedom = plan_keys(&mut scan, &mut filter);
+                let mut freedom = plan_keys(&mut scan, &mut filter);
+                let is_split = goal.wanted.is_finite() && set_nulls_apart(&mut scan, &mut freedom, goal.orders);
                 scan.is_covered = goal.read.is_some_and(|read| covers(&scan, |slot| read.contains(&slot)));
-                let followings = followings(&scan, &freedom, goal);
+                let mut followings = followings(&scan, &freedom, goal);
+                followings.iter_mut().for_each(|following| following.only_by_range |= is_split);
                 candidates.extend((is_of_use || !followings.is_empty()).then_some(Way {
                     scan,
                     filter,

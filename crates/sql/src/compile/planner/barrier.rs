@@ -1,0 +1,45 @@
+//! Keeps the rows that a view leaves out from its reader's expressions.
+//!
+//! A role may be granted a view and not its tables. A condition such as `secret::int = 0` would show it a hidden row in an error, if that
+//! were tested before the view's own. So only conditions that cannot fail, and call nothing, get into a view that hides rows.
+
+use std::ops::Range;
+
+use tidemark_value::Type;
+
+use crate::plan::{Expr, Joined, Part, Select, Slot, Source};
+
+/// Whether a view's query may leave out some rows of its tables.
+pub fn hides_rows(query: &Select) -> bool {
+    let is_table = |joined: &Joined| matches!(joined.part, Part::Source(Source::Table(_)));
+    let is_one_table =
+        matches!(&query.source, Source::Unplanned(sources) if matches!(&sources.list[..], [only] if is_table(only)));
+    !is_one_table || query.filter.is_some() || query.grouping.as_ref().is_some_and(|grouping| grouping.having.is_some())
+}
+
+/// Whether `expr` tells nothing of the values in `row` but its result, once those are computed by `columns`.
+pub fn is_discreet(expr: &Expr, row: &Range<Slot>, columns: &[Expr]) -> bool {
+    let is_total = match expr {
+        Expr::Slot(slot) if row.contains(slot) => return columns.get(slot - row.start).is_none_or(never_fails),
+        Expr::Compare(..) | Expr::Same(_) | Expr::Member { .. } | Expr::RowMember(_) => true,
+        Expr::And(_) | Expr::Or(_) | Expr::Not(_) | Expr::Coalesce(_) | Expr::Case(_) => true,
+        Expr::Cast(cast, _) => {
+            matches!((cast.from, cast.to), (Type::Date | Type::Timestamp, Type::Timestamp | Type::Timestamptz))
+        }
+        Expr::Builtin(builtin) if builtin.name == "~~" => {
+            builtin.arguments[1].as_constant().and_then(|it| it.as_str()).is_some_and(|pattern| !pattern.contains('\\'))
+        }
+        _ => false,
+    };
+    if is_total {
+        return expr.children().iter().all(|child| is_discreet(child, row, columns));
+    }
+    let mut slots = std::collections::BTreeSet::new();
+    expr.add_slots_read(&mut slots);
+    slots.range(row.clone()).next().is_none()
+}
+
+/// The same for all the slots that it reads.
+pub fn never_fails(expr: &Expr) -> bool {
+    is_discreet(expr, &(0..Slot::MAX), &[])
+}
