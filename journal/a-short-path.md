@@ -33,6 +33,21 @@ No line of that is one function. The same code takes a tenth of the time in a lo
 - **`tidemark.prefer_leader`** refuses a login with `57P03`, before the password, since only then does libpq try its next host. We could not use
   `target_session_attrs=primary`: libpq decides it by `in_hot_standby`, which `read-write` needs to stay as it is.
 
+## What each gains
+
+On a crowded machine, from profiles before and after, in which a quote's SQL took the same 33 to 34 µs:
+
+| part of a client thread | before | after |
+| --- | --- | --- |
+| finding out that a quote only reads, by the kept class | 7.3 | under 1 |
+| the messages, up to the Sync, by the short path | 21.2 | 13.4 |
+| the whole thread | 151 | 130 |
+
+We also switched the first four changes off in turn, every half second within one run of the slice. With all off, client threads took 121 µs against 113, and core threads
+210 against 206. Each alone was lost in that machine's noise. Callgrind cannot run a node, since it lacks `epoll_pwait2`.
+
+**The price of separate runtimes:** a connection whose thread waits for the disk is no longer taken over by an idle one.
+
 ## Not built
 
 | idea | why not |

@@ -21,6 +21,11 @@ then runs again, but reads only its sailing, and a cancellation seldom repeats i
 Keys are noted only while runs are being made ahead, so a leader that is not busy pays nothing. An event that is not known to be harmless
 ends all runs ahead, so a new kind of event is safe until someone lists it.
 
+## What it gains
+
+One site of three nodes, writes only, on a crowded machine, with every write prefetched and the results kept in every other half second:
+the leader's thread took 32.9 µs a write against 39.4.
+
 ## Checks
 
 The simulator prefetches every transaction in 15% of its seeds. The planted mistake `TrustRunAhead` is caught by the second seed.
