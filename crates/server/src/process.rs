@@ -108,6 +108,10 @@ pub fn spawn_background(name: &str, work: impl FnOnce() + Send + 'static) -> std
 
 /// Ends the process without running exit handlers: the storage engine's would race with its own threads.
 pub fn exit(code: i32) -> ! {
+    if cfg!(counting) {
+        // The first half of a profile-guided build writes its counts in such a handler.
+        std::process::exit(code)
+    }
     signal_hook::low_level::exit(code)
 }
 
