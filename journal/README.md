@@ -80,6 +80,7 @@ One file for each key decision: the problem, the options with their numbers, wha
 - [A site that wakes must not trust its copies](woken-site.md)
 - [A leader that has lost its links](leaders-links.md)
 - [Detours round a cut link](detours.md)
+- [A standby](standby.md)
 - [A clock that is wrong by years](wrong-clocks.md)
 - [The simulator](simulator.md), and [the bugs that only a seed guarded](bugs-that-only-seeds-guarded.md)
 - [A gate of five minutes, and scripts that must stage their faults](the-gate.md)

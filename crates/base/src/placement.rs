@@ -5,6 +5,7 @@ mod changing;
 mod lineage;
 mod losing;
 mod retiring;
+mod standby;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -57,6 +58,10 @@ pub struct PlacementSpec {
     #[cbor(n(10), default)]
     #[serde(skip)]
     pub other_losses: Vec<Loss>,
+    /// By owner, the site that is under `[standby]` for it.
+    #[cbor(n(11), default)]
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub standbys: BTreeMap<String, String>,
 }
 
 /// How a site holds a fragment.
@@ -201,18 +206,24 @@ impl Placement {
                 () if index.is_some() && !is_retired => Mode::Own,
                 () => Mode::Group,
             };
-            let mut place = |layout, copies, reports| {
-                for (index, holding) in hold(&ids, mode, writers, &indexed(copies), &indexed(reports)) {
+            let mut place = |layout, copies, reports, standbys: Vec<&String>| {
+                let mut reports: BTreeSet<_> = indexed(reports);
+                reports.extend(standbys.into_iter().map(|name| indexes[name]));
+                for (index, holding) in hold(&ids, mode, writers, &indexed(copies), &reports) {
                     holdings[index].insert((layout, owner), holding);
                 }
             };
-            place(LayoutId::PRIVATE, None, None);
+            let standby = Vec::from_iter(spec.standby_of(name));
+            place(LayoutId::PRIVATE, None, None, standby.clone());
+            if index.is_some() && !is_retired {
+                place(LayoutId::REQUESTS, None, None, standby.clone());
+            }
             // A group is no table's home. Its members hold this layout all the same, so that whichever layout a table
             // has, naming it or ceasing to never takes rows from their writers.
-            place(LayoutId::HOME, None, Some(&everywhere).filter(|_| index.is_some() || is_retired));
+            place(LayoutId::HOME, None, Some(&everywhere).filter(|_| index.is_some() || is_retired), standby);
             for (table, &layout) in &tables {
                 let [copies, reports] = [&spec.copies, &spec.report_copies].map(|copies| copies.get(table)?.get(name));
-                place(layout, copies, reports);
+                place(layout, copies, reports, spec.standbys_holding(table, name).collect());
             }
             let slot = usize::from(owner.0);
             owners.resize_with(owners.len().max(slot + 1), Owner::default);
@@ -242,7 +253,7 @@ impl Placement {
             for owner in inherited.filter(|owner| owners[usize::from(owner.0)].writers == [*site]) {
                 held.insert((LayoutId::REQUESTS, owner), requests.clone());
             }
-            held.insert((LayoutId::REQUESTS, OwnerId(site.0)), requests);
+            held.entry((LayoutId::REQUESTS, OwnerId(site.0))).or_insert(requests);
         }
 
         let ranks = lineage.ranks_for(&ids);

@@ -105,6 +105,7 @@ impl PlanSpec {
         };
         let ever_known = || known.iter().copied().chain(heirs.keys().map(|name| SiteId(ids.owners[name]))).collect();
         self.placement.has_sound_retirements(&known)
+            && self.placement.has_sound_standbys()
             && self.round_trips.len() == sites.len()
             && self.round_trips.iter().chain([&self.lags]).all(are_times)
             && self.relays.iter().all(is_route)

@@ -25,6 +25,8 @@ pub struct Cluster {
     pub homes: BTreeMap<String, String>,
     /// Each site under `[retired]`, with its heir. Those names are still owners of rows, but no longer sites.
     pub heirs: BTreeMap<String, String>,
+    /// Each owner under `[standby]`, with the site that stands by for it.
+    pub standbys: BTreeMap<String, String>,
     pub goal: Goal,
     /// An order that the file fixes, in place of the one that the planner would look for.
     pub order: Option<Vec<String>>,
@@ -109,8 +111,8 @@ impl Cluster {
     /// This cluster once `site` has been retired. The planner is free to choose its order.
     pub fn retiring(&self, site: &str, heir: &str) -> Self {
         let kept: Vec<_> = (0..self.sites.len()).filter(|&index| self.sites[index].name != site).collect();
-        let PlacementSpec { groups, copies, report_copies, ids, heirs, .. } =
-            self.placement_spec(&kept).inherited(site, heir);
+        let PlacementSpec { groups, copies, report_copies, ids, heirs, standbys, .. } =
+            self.placement_spec(&Vec::from_iter(0..self.sites.len())).inherited(site, heir);
         let trips_from = |&from: &usize| kept.iter().map(|&to| self.round_trips[from][to]).collect();
         let mut sites: Vec<_> = kept.iter().map(|&index| self.sites[index].clone()).collect();
         let load = self.site(site).map_or(0.0, |site| site.load);
@@ -118,7 +120,8 @@ impl Cluster {
         let mut settings = self.settings.clone();
         settings.admin_sites.remove(site);
         let round_trips = kept.iter().map(trips_from).collect();
-        Self { sites, round_trips, groups, copies, report_copies, ids, heirs, settings, order: None, ..self.clone() }
+        let rest = Self { sites, round_trips, settings, order: None, ..self.clone() };
+        Self { groups, copies, report_copies, ids, heirs, standbys, ..rest }
     }
 
     /// The file of `plan`, in which an idle site is still an ordinary one. What a plan does not say is taken from this file.
@@ -135,7 +138,7 @@ impl Cluster {
             }
         };
         let trips_from = |from| placement.sites().map(|to| plan.round_trip(from, to)).collect();
-        let PlacementSpec { sites, groups, copies, report_copies, ids, number, homes, mut heirs, .. } =
+        let PlacementSpec { sites, groups, copies, report_copies, ids, number, homes, mut heirs, standbys, .. } =
             placement.spec().clone();
         heirs.retain(|name, _| placement.site_named(name).is_none());
         let mut settings = plan.settings.clone();
@@ -150,6 +153,7 @@ impl Cluster {
             copies,
             report_copies,
             heirs,
+            standbys,
             ids,
             settings,
             goal: self.goal,
@@ -179,6 +183,7 @@ impl Cluster {
             loss: None,
             other_losses: Vec::new(),
             restored_unaccepted: None,
+            standbys: self.standbys.clone(),
         }
     }
 }

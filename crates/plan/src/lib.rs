@@ -20,6 +20,7 @@ mod random;
 mod report;
 mod routes;
 mod score;
+mod uncopied;
 mod write;
 
 pub use cluster::{Cluster, Copies, Goal, Nodes, Site};

@@ -51,6 +51,7 @@ struct File {
     links: Section<Section<f64>>,
     groups: Section<Vec<Name>>,
     retired: Section<Name>,
+    standby: Section<Name>,
     copies: Section<Section<Vec<Name>>>,
     report_copies: Section<Section<Vec<Name>>>,
     home_copies: Section<Section<Vec<Name>>>,
@@ -93,6 +94,7 @@ fn read(text: &str) -> Result<Cluster, Mistake> {
     cluster.round_trips = read_links(&file, &sites)?;
     cluster.groups = read_groups(&file, &sites)?;
     cluster.heirs = read_retired(&file, &sites, &cluster)?;
+    cluster.standbys = read_standbys(&file, &sites, &cluster)?;
     cluster.copies = read_copies(&file.copies, &sites, &cluster)?;
     cluster.report_copies = read_copies(&file.report_copies, &sites, &cluster)?;
     read_home_copies(&file, &sites, &mut cluster)?;
@@ -290,6 +292,19 @@ fn read_copies(tables: &Section<Section<Vec<Name>>>, sites: &SiteNames, cluster:
         }
     }
     Ok(copies)
+}
+
+fn read_standbys(file: &File, sites: &SiteNames, cluster: &Cluster) -> Result<BTreeMap<String, String>, Mistake> {
+    for (owner, standby) in in_file_order(&file.standby) {
+        if !cluster.groups.contains_key(owner.get_ref()) && !cluster.heirs.contains_key(owner.get_ref()) {
+            sites.index(owner)?;
+        }
+        sites.index(standby)?;
+        if cluster.writers(owner.get_ref()).contains(&standby.get_ref()) {
+            return mistake(standby.span(), format!("{standby} writes {owner}'s rows; let another site stand by"));
+        }
+    }
+    Ok(file.standby.iter().map(|(owner, standby)| (owner.get_ref().clone(), standby.get_ref().clone())).collect())
 }
 
 /// A group stands for its members, and [`ALL`] for every site. Those that already hold the rows are left out, unless the

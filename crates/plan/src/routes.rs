@@ -53,7 +53,9 @@ pub(crate) fn route(placement: &Placement, round_trips: &[Vec<Duration>], goal: 
     for writer in 0..placement.site_count() {
         for holder in indexed(placement.audience(id(writer))) {
             let mut between: Vec<_> = tree.upward(holder).skip(1).take_while(|&site| site >= writer).collect();
-            if between.pop() != Some(writer) || between.is_empty() {
+            // What is on its way when a site is destroyed should reach its standby first.
+            let is_standby = placement.standby_of(placement.owner_of(id(writer))) == Some(id(holder));
+            if between.pop() != Some(writer) || between.is_empty() || is_standby {
                 continue;
             }
             let arrival = lags[writer] + tree.path(writer, holder) + RELAY_SLACK;

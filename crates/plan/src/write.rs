@@ -26,10 +26,12 @@ impl fmt::Display for AsToml<'_> {
         for (name, members) in &cluster.groups {
             writeln!(out, "{name} = {}", list(members))?;
         }
-        if !cluster.heirs.is_empty() {
-            writeln!(out, "\n[retired]")?;
+        for (section, lines) in [("retired", &cluster.heirs), ("standby", &cluster.standbys)] {
+            if !lines.is_empty() {
+                writeln!(out, "\n[{section}]")?;
+            }
+            lines.iter().try_for_each(|(owner, site)| writeln!(out, "{owner} = \"{site}\""))?;
         }
-        cluster.heirs.iter().try_for_each(|(name, heir)| writeln!(out, "{name} = \"{heir}\""))?;
         let part = |copies: &Copies, has_home| {
             Copies::from_iter(
                 copies.clone().into_iter().filter(|(table, _)| cluster.homes.contains_key(table) == has_home),

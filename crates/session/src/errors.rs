@@ -72,6 +72,20 @@ pub fn not_yet_everywhere(absent: &[SiteId], placement: &Placement) -> SqlError 
     )
 }
 
+/// In place of that warning, for a transaction that has asked for the standby.
+pub fn not_at_standby(absent: &[SiteId], placement: &Placement) -> SqlError {
+    let message = format!("the transaction is committed here, but {} not known to have it", are(absent, placement));
+    SqlError::new(sqlstate::STATEMENT_COMPLETION_UNKNOWN, message)
+        .with_detail("It would be lost if this site were destroyed now.")
+        .with_hint("If it had a tidemark.request_id, repeat it with the same one: that waits for the standby again.")
+}
+
+pub fn no_standby(site: &str) -> SqlError {
+    let message = format!("tidemark.await_standby is on, but site {site} has no standby");
+    SqlError::new(sqlstate::OBJECT_NOT_IN_PREREQUISITE_STATE, message)
+        .with_hint("Nothing was written. Name one under [standby] in the cluster file, and run `tidemark apply`.")
+}
+
 /// `site A is`, or `sites A, B are`.
 fn are(sites: &[SiteId], placement: &Placement) -> String {
     match &sites.iter().map(|&site| placement.site_name(site)).collect::<Vec<_>>()[..] {

@@ -8,9 +8,10 @@ use std::time::Duration;
 use tidemark_base::{LoggedDuration, LoggedKinds, Position};
 use tidemark_core::Freshness;
 use tidemark_sql::setting::{
-    AT, DIRECT_CONNECTION, HOLD_WRITES, INHERITED, KNOWN_DUMP_EDITION, Kind, Known, LOG_MIN_DURATION, LOG_STATEMENT,
-    LOGIN_TIME_ZONE, PREFER_LEADER, RESTORING, TEXT_KEYS_NAME_OWNERS, TRUST_EXISTING_ROWS, USE_UNACCEPTED_ROWS,
-    WITHOUT_SITES, WRITE_OWNERS, changed, check_free, inherited, known, logged_duration, parse_duration, show_duration,
+    AT, AWAIT_STANDBY, DIRECT_CONNECTION, HOLD_WRITES, INHERITED, KNOWN_DUMP_EDITION, Kind, Known, LOG_MIN_DURATION,
+    LOG_STATEMENT, LOGIN_TIME_ZONE, PREFER_LEADER, RESTORING, TEXT_KEYS_NAME_OWNERS, TRUST_EXISTING_ROWS,
+    USE_UNACCEPTED_ROWS, WITHOUT_SITES, WRITE_OWNERS, changed, check_free, inherited, known, logged_duration,
+    parse_duration, show_duration,
 };
 pub use tidemark_sql::setting::{KNOWN, parse_bool, unrecognized};
 use tidemark_sql::{Column, SettingCall};
@@ -31,6 +32,7 @@ pub struct Settings {
     /// Whether the client has said that no pooler shares its connection.
     pub is_direct_connection: bool,
     pub may_hold_writes: bool,
+    pub awaits_standby: bool,
     pub statement_timeout: Option<Duration>,
     /// The role's limit, to which a longer `statement_timeout`, or none, is cut.
     statement_time_max: Option<Duration>,
@@ -144,6 +146,7 @@ impl Settings {
             "tidemark.at" => self.at = given.map(|at| parse_position(name, at)).transpose()?,
             "tidemark.request_id" => self.request_id = given.map(str::to_owned),
             HOLD_WRITES => self.may_hold_writes = parse_bool(name, value)?,
+            AWAIT_STANDBY => self.awaits_standby = parse_bool(name, value)?,
             DIRECT_CONNECTION => self.is_direct_connection = parse_bool(name, value)?,
             "statement_timeout" => self.statement_timeout = timeout()?.into_iter().chain(self.statement_time_max).min(),
             "idle_in_transaction_session_timeout" => self.idle_in_transaction_timeout = timeout()?,
@@ -186,7 +189,7 @@ impl Settings {
         }
         if !name.starts_with("tidemark.")
             || [AT, KNOWN_DUMP_EDITION].contains(&name)
-            || inherited(name).is_some() && name != DIRECT_CONNECTION
+            || inherited(name).is_some() && ![AWAIT_STANDBY, DIRECT_CONNECTION].contains(&name)
             || [RESTORING, TEXT_KEYS_NAME_OWNERS, TRUST_EXISTING_ROWS, USE_UNACCEPTED_ROWS, WITHOUT_SITES, WRITE_OWNERS]
                 .contains(&name)
         {
@@ -243,6 +246,7 @@ impl Settings {
             "tidemark.at" => self.at.map(|at| at.to_string()).unwrap_or_default(),
             "tidemark.request_id" => self.request_id.clone().unwrap_or_default(),
             HOLD_WRITES => show_bool(self.may_hold_writes),
+            AWAIT_STANDBY => show_bool(self.awaits_standby),
             DIRECT_CONNECTION => show_bool(self.is_direct_connection),
             "statement_timeout" => show_duration(self.statement_timeout.unwrap_or_default()),
             "idle_in_transaction_session_timeout" => {

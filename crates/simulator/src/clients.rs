@@ -89,6 +89,7 @@ impl Simulation {
         let program = Program { id, ops };
         tracing::debug!("T{id} goes to {}: {:?} {freshness:?} {timeout:?} {queueing:?}", self.name(node), program.ops);
         let request = Request {
+            awaits_standby: false,
             sender: None,
             program: encode(&program),
             freshness,

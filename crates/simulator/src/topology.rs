@@ -32,6 +32,7 @@ pub fn draw_earlier(dice: &mut Dice, theme: Theme, last: &Plan, lacks_site: bool
         *members = sites.iter().filter(|&site| members.contains(site) != dice.chance(share / 2.0)).cloned().collect();
     }
     spec.groups.retain(|_, members| !members.is_empty());
+    spec.standbys = draw_standbys(&mut dice.clone(), &spec);
     let (copies, report_copies) = (std::mem::take(&mut spec.copies), std::mem::take(&mut spec.report_copies));
     for table in spec.ids.tables.keys() {
         if dice.chance(0.1) {
@@ -87,12 +88,11 @@ fn plan(dice: &mut Dice, theme: Theme, spec: PlacementSpec, round_trips: Vec<Vec
     if dice.chance(0.4) {
         return arbitrary_plan(dice, spec, round_trips, settings);
     }
-    let PlacementSpec { sites, groups, copies, report_copies, ids, heirs, .. } = spec;
+    let PlacementSpec { sites, groups, copies, report_copies, ids, heirs, standbys, .. } = spec;
     let sites = sites.into_iter().map(|(name, nodes)| Site { name, nodes: Nodes::Count(nodes), load: 1.0 }).collect();
     let goal = dice.pick(&[Goal::Paper, Goal::ShortWaits]);
-    let file =
-        Cluster { sites, round_trips, groups, copies, report_copies, ids, heirs, goal, settings, ..Cluster::default() }
-            .to_toml();
+    let rest = Cluster { sites, round_trips, goal, settings, ..Cluster::default() };
+    let file = Cluster { groups, copies, report_copies, ids, heirs, standbys, ..rest }.to_toml();
     plan_with(&Cluster::parse(&file).expect("the file is well formed"), Effort::Low).plan
 }
 
@@ -151,7 +151,21 @@ fn draw_spec(dice: &mut Dice, theme: Theme, is_even: bool) -> PlacementSpec {
     }
     spec.sites = sites.into_iter().map(|site| (site, dice.pick(sizes))).collect();
     spec.ids = draw_ids(&mut dice.clone(), &spec);
+    spec.standbys = draw_standbys(&mut dice.clone(), &spec);
     spec
+}
+
+/// One cluster in four has some. They come from a copy of the dice too.
+fn draw_standbys(dice: &mut Dice, spec: &PlacementSpec) -> BTreeMap<String, String> {
+    let share = dice.pick(&[0.0, 0.0, 0.0, 0.8]);
+    let mut sites = Vec::from_iter(spec.sites.iter().map(|(name, _)| name.clone()));
+    let mut standbys = BTreeMap::new();
+    for site in sites.clone() {
+        dice.shuffle(&mut sites);
+        standbys
+            .extend(sites.iter().find(|&it| *it != site).filter(|_| dice.chance(share)).map(|it| (site, it.clone())));
+    }
+    standbys
 }
 
 /// Ids with gaps, in no order, as after years of changes. Whatever takes one for a rank, or for a place among the names,

@@ -53,6 +53,11 @@ pub const INHERITED: &[Inherited] = &[
         parse: |value| parse_bool(DIRECT_CONNECTION, value).map(|is_on| if is_on { "on" } else { "off" }.into()),
         of_cluster: |cluster| if cluster.direct_connection { "on" } else { "off" },
     },
+    Inherited {
+        name: AWAIT_STANDBY,
+        parse: |value| parse_bool(AWAIT_STANDBY, value).map(|is_on| if is_on { "on" } else { "off" }.into()),
+        of_cluster: |_| "off",
+    },
     // The cluster's own values of these two are not a session's to change.
     Inherited {
         name: LOG_STATEMENT,
@@ -80,6 +85,9 @@ pub fn logged_duration(value: &str) -> LoggedDuration {
 pub fn only_for_administrators(name: &str) -> SqlError {
     fail(sqlstate::INSUFFICIENT_PRIVILEGE, format!("permission denied to set parameter \"{name}\""))
 }
+
+/// Holds the answer to a write until the site's standby has it. Its value at the commit counts.
+pub const AWAIT_STANDBY: &str = "tidemark.await_standby";
 
 /// Says that no pooler shares the connection, so that a request id may be set for the next transaction.
 pub const DIRECT_CONNECTION: &str = "tidemark.direct_connection";
@@ -213,6 +221,7 @@ pub const KNOWN: &[Known] = &[
     quiet("tcp_keepalives_interval", Kind::Free("0")),
     quiet("tidemark.after", Kind::Field("")),
     quiet(AT, Kind::Field("")),
+    quiet(AWAIT_STANDBY, Kind::Field("off")),
     quiet(DIRECT_CONNECTION, Kind::Field("off")),
     quiet(KNOWN_DUMP_EDITION, Kind::Free("")),
     quiet("tidemark.lag_ms", Kind::Session),

@@ -145,6 +145,7 @@ fn facts(spec: &PlacementSpec) -> BTreeMap<String, String> {
     let mut facts = BTreeMap::from([("the order of sites".to_owned(), format!("{order:?}"))]);
     facts.extend(spec.sites.iter().map(|(name, nodes)| (format!("site {name}"), format!("{nodes} nodes"))));
     facts.extend(spec.groups.iter().map(|(name, members)| (format!("groups.{name}"), format!("{members:?}"))));
+    facts.extend(spec.standbys.iter().map(|(name, standby)| (format!("standby.{name}"), standby.clone())));
     facts.insert("the placement's number".into(), spec.number.to_string());
     for (section, ids) in [("owners", &spec.ids.owners), ("tables", &spec.ids.tables)] {
         facts.extend(ids.iter().map(|(name, id)| (format!("the id of {name} in ids.{section}"), id.to_string())));

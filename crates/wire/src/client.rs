@@ -47,6 +47,9 @@ pub struct Request {
     /// Whose share of the leader's threads a long run counts against. None is the founder, or the node itself.
     #[n(20)]
     pub sender: Option<Sender>,
+    /// Whether the answer waits for the standby. If that has not confirmed it, [`Finished::absent`] is not empty.
+    #[cbor(n(21), default)]
+    pub awaits_standby: bool,
 }
 
 /// What a failed block did with some of the rows that it wrote. It only bears on who waits for whom.

@@ -186,6 +186,7 @@ impl PlacementSpec {
     /// was the only member of.
     pub fn handed_over(&self, site: &str, heir: &str) -> Self {
         let mut next = self.clone();
+        next.keep_standbys_copies(site, heir);
         next.heirs.values_mut().filter(|earlier| *earlier == site).for_each(|earlier| *earlier = heir.into());
         next.heirs.insert(site.into(), heir.into());
         for members in next.groups.values_mut() {

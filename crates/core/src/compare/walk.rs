@@ -100,7 +100,8 @@ impl Walk {
         let mut walks = vec![Self::new(Fragment::SCHEMA.owner, None, [LayoutId::SCHEMA].into())];
         // Request ids are under no read rule, so those that an heir inherits must have ceased to arrive.
         let is_at_rest = context.stage() == Stage::Settled && placement.spec().loss.is_none();
-        let inherits = |owner| is_at_rest && placement.holding(site, Fragment::requests(owner)).is_some();
+        let inherits =
+            |owner| is_at_rest && context.holding(Fragment::requests(owner)).is_some_and(|it| it.is_writable());
         for owner in placement.owners().filter(|&owner| owner == placement.owner_of(site) || inherits(owner)) {
             match writer(owner) {
                 Some(_heir) => walks.push(Self::new(owner, None, [LayoutId::REQUESTS].into())),

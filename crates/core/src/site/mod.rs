@@ -179,7 +179,8 @@ impl SiteState {
         // A request id says that its transaction's rows are there. So an heir keeps a lost site's ids only with all its rows.
         let lacks_rows_of = |loss: &Loss| {
             let end = self.frontier.stream_end(loss.site);
-            old.has_site(loss.site) && !loss.holders.is_empty() && !(end.is_filled && end.is_clean)
+            let had_all = || end.is_filled || old.standby_of(old.owner_of(loss.site)) == Some(site);
+            old.has_site(loss.site) && !loss.holders.is_empty() && !(had_all() && end.is_clean)
         };
         let losses = Vec::from_iter(next.spec().losses().filter(|loss| lacks_rows_of(loss)));
         let is_void_id = |fragment: Fragment| {

@@ -542,7 +542,8 @@ impl<H: Host> Session<H> {
     /// Runs the calls that have no answer yet, and fills their gaps. After an error the caller must [`Self::fail`].
     async fn execute_calls(&mut self, ending: Ending) -> Result<()> {
         let is_due = |transaction: &mut Box<Transaction>| transaction.has_unanswered() || ending == Ending::Commit;
-        let Some(transaction) = self.block.transaction.take_if(is_due) else { return Ok(()) };
+        let Some(mut transaction) = self.block.transaction.take_if(is_due) else { return Ok(()) };
+        transaction.await_standby(self.settings.awaits_standby);
         if self.block.savepoints.are_used() {
             let memory = || self.memory.reserve();
             self.block.spare = Some(transaction.update_spare(self.block.spare.take(), memory));
@@ -562,6 +563,9 @@ impl<H: Host> Session<H> {
             self.statements.note_outdated(statement);
         }
         let (results, mut error) = match conclusion {
+            _ if self.settings.awaits_standby && !conclusion.absent().is_empty() => {
+                (None, Some(errors::not_at_standby(conclusion.absent(), &self.runner.location.plan.placement)))
+            }
             Conclusion::Open(mut transaction, results) => {
                 transaction.await_client(self.host().now());
                 self.block.transaction = Some(transaction);

@@ -83,6 +83,15 @@ impl Conclusion {
         }
     }
 
+    /// The sites that have not confirmed a commit which it reports, its own or an earlier attempt's.
+    pub fn absent(&self) -> &[SiteId] {
+        match self {
+            Self::Open(_, results) | Self::Committed(results) | Self::RolledBack(results) => &results.receipt.absent,
+            Self::Failed(Some(results), _) | Self::CallFailed(_, results, _) => &results.receipt.absent,
+            Self::Failed(None, _) | Self::InDoubt => &[],
+        }
+    }
+
     /// How many of the unanswered calls have run, as far as their client is told. One that failed on its own counts, as it may
     /// have got some way, but not one that was refused.
     pub fn calls_run(&self) -> usize {

@@ -129,6 +129,7 @@ struct Demands {
     latest_max_lag: Option<Duration>,
     /// `tidemark.hold_writes`.
     may_hold_writes: bool,
+    awaits_standby: bool,
 }
 
 /// What follows the unanswered calls.
@@ -179,7 +180,14 @@ impl Transaction {
             answered: 0,
             unanswered_bytes: 0,
             schema_changes: Vec::new(),
-            demands: Demands { read, exactly_at, timeout: None, latest_max_lag: None, may_hold_writes: false },
+            demands: Demands {
+                read,
+                exactly_at,
+                timeout: None,
+                latest_max_lag: None,
+                may_hold_writes: false,
+                awaits_standby: false,
+            },
             interactive: None,
             known: None,
             remedy: None,
@@ -253,6 +261,11 @@ impl Transaction {
     pub fn request(&self) -> Option<(String, Arc<Statement>)> {
         let request_id = self.request_id.clone()?;
         Some((request_id, self.program.calls.iter().find(|call| !call.is_lookup)?.statement.clone()))
+    }
+
+    /// For the calls that it is about to run, and its commit.
+    pub fn await_standby(&mut self, is_wanted: bool) {
+        self.demands.awaits_standby = is_wanted;
     }
 
     /// That of its connection.

@@ -537,6 +537,11 @@ impl Execution {
             let what = "committing writes after a change of the schema has failed on the rows of some site";
             return State::failed(SqlError::unsupported(what, "Try that change in a transaction of its own."));
         }
+        let Transaction { demands, location, .. } = &*self.transaction;
+        let placement = &location.plan.placement;
+        if demands.awaits_standby && placement.standby_of(placement.owner_of(location.site)).is_none() {
+            return State::failed(errors::no_standby(placement.site_name(location.site)));
+        }
         let (request_id, is_under_way) = (self.request_id(), self.transaction.has_answered());
         // A migration cannot be sent in smaller parts, and its fence stops its tables' writers in any case.
         let yields = !self.transaction.demands.may_hold_writes && !self.transaction.has_schema_changes();
@@ -553,6 +558,7 @@ impl Execution {
             peers,
             is_under_way,
             yields,
+            awaits_standby: demands.awaits_standby,
             ..Request::default()
         };
         if request.program.len() > PROGRAM_BYTES_MAX {
@@ -582,18 +588,19 @@ impl Execution {
             true => request_id.after(early.clone()).for_read(run.receipt.position, run.receipt.lag, answers),
             false => request_id,
         }));
-        State::CheckingRequestId(
-            Box::new(CheckingRequestId { execution: self, run: Some(Ok(run)) }),
-            Box::new(request_for(&program)),
-        )
+        self.ask_about_request_id(Some(Ok(run)), &program)
     }
 
     /// For a transaction that cannot run. The program has no calls, and does not commit.
     fn ask_if_repeat(self, cause: Option<Cause>) -> State {
         let mut program = self.transaction.program.with_calls(Vec::new());
         program.request_id = self.request_id().map(Box::new);
-        let checking = CheckingRequestId { execution: self, run: cause.map(Err) };
-        State::CheckingRequestId(Box::new(checking), Box::new(request_for(&program)))
+        self.ask_about_request_id(cause.map(Err), &program)
+    }
+
+    fn ask_about_request_id(self, run: Option<Result<FinishedRun, Cause>>, program: &Program) -> State {
+        let request = Request { awaits_standby: self.transaction.demands.awaits_standby, ..request_for(program) };
+        State::CheckingRequestId(Box::new(CheckingRequestId { execution: self, run }), Box::new(request))
     }
 
     fn draw(self, shortfalls: Shortfalls) -> State {

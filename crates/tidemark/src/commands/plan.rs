@@ -41,7 +41,10 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     match arguments.json {
         true => say!("{:#}", planned.to_json()),
         false if arguments.dir.is_some() => say!("{}", cluster.to_toml().trim_end()),
-        false => say!("{}", planned.to_string().trim_end()),
+        false => {
+            say!("{}", planned.to_string().trim_end());
+            cluster.describe_uncopied_rows().inspect(|sentence| say!("\n{sentence}"));
+        }
     }
     planned.explanation.warnings.iter().for_each(|warning| note!("warning: {warning}"));
     Ok(())

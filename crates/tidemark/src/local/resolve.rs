@@ -106,6 +106,7 @@ impl Wanted {
             (sorted(old) != sorted(new), "sites or node counts"),
             (old.groups != new.groups, "groups"),
             (old.heirs != new.heirs, "retired sites"),
+            (old.standbys != new.standbys, "standbys"),
             (old.copies != new.copies || old.report_copies != new.report_copies, "copies"),
             (old != new, "order of sites, which follows from the links, the load and the plan setting"),
         ];

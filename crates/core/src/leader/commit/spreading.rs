@@ -7,6 +7,8 @@
 //! out of reach is not waited for, one that is merely slow gets as long as any other wait may take, and the answer names each that
 //! was given up on.
 //!
+//! A transaction that asks for it waits for the standby in that second way.
+//!
 //! A repeat under a request id may be the only answer that its client gets, so it waits in the same ways.
 
 use std::collections::BTreeSet;
@@ -32,6 +34,14 @@ pub(in crate::leader) struct Spreading {
     look_at: Moment,
 }
 
+/// What is known of a transaction that commits.
+#[derive(Clone, Copy, Default)]
+pub(in crate::leader) struct Committer {
+    pub position: Position,
+    pub waited: Duration,
+    pub awaits_standby: bool,
+}
+
 #[derive(Default)]
 struct Commit {
     /// Of the transaction whose answer waits.
@@ -46,7 +56,8 @@ struct Commit {
     holders: Sites,
     /// Those that hold its rows under `await_holders`, which every node must show. The schema concerns only the sites' leaders.
     of_rows: Sites,
-    /// Those of them that can see it, but for a node or a copy that is too far behind to be waited for.
+    /// Those of them that can see it, but for a node or a copy that is too far behind to be waited for. It has this site
+    /// if the standby was asked for, and there is none.
     straggling: Sites,
     /// Set if it is a change of the schema, which does not travel in the stream.
     change: Option<ChangeNumber>,
@@ -71,39 +82,37 @@ impl Spreading {
         }
     }
 
-    /// A transaction has written to `fragments` at `position`. If its answer must wait, returns the sites to name as absent
+    /// A transaction has written to `fragments`. If its answer must wait, returns the sites to name as absent
     /// until more is known, which they stay if this leader is lost.
     pub fn note_commit(
         &mut self,
         env: &mut Environment,
-        position: Position,
-        waited: Duration,
+        committer: Committer,
         fragments: impl Iterator<Item = Fragment>,
     ) -> Option<Vec<SiteId>> {
-        self.begin(env, Commit { position, tick: position.tick, ..Commit::default() }, waited, fragments)
+        self.begin(env, committer, Commit { tick: committer.position.tick, ..Commit::default() }, fragments)
     }
 
-    /// The same for a transaction at `position` that repeats the one at `first`.
-    pub fn note_repeat(
-        &mut self,
-        env: &mut Environment,
-        position: Position,
-        first: Position,
-        waited: Duration,
-    ) -> Option<Vec<SiteId>> {
+    /// The same for a transaction that repeats the one at `first`.
+    pub fn note_repeat(&mut self, env: &mut Environment, committer: Committer, first: Position) -> Option<Vec<SiteId>> {
         let change = first.is_prepared().then(|| env.pending.frontier.changes.in_force_at(first));
         // Nothing says what the first try wrote, so it may have been any table.
         let context = self.context.clone();
         let writable = context.placement().holdings(context.site).filter(|(.., holding)| holding.is_writable());
         let fragments = writable.map(|(layout, owner, _)| Fragment { table: TableId { layout, serial: 0 }, owner });
-        self.begin(env, Commit { position, tick: first.tick, change, ..Commit::default() }, waited, fragments)
+        self.begin(env, committer, Commit { tick: first.tick, change, ..Commit::default() }, fragments)
     }
 
     /// A change of the schema that this site ran has been decided.
     pub fn note_change(&mut self, env: &mut Environment, change: &SchemaChange) {
         let position = change.position();
-        let commit = Commit { position, tick: position.tick, change: Some(change.number), ..Commit::default() };
-        self.begin(env, commit, Duration::ZERO, change.rows.iter().flat_map(Update::fragments));
+        let commit = Commit { tick: position.tick, change: Some(change.number), ..Commit::default() };
+        self.begin(
+            env,
+            Committer { position, ..Committer::default() },
+            commit,
+            change.rows.iter().flat_map(Update::fragments),
+        );
     }
 
     pub fn note_ping(&mut self) {
@@ -147,8 +156,8 @@ impl Spreading {
     fn begin(
         &mut self,
         env: &mut Environment,
+        Committer { position, waited, awaits_standby }: Committer,
         mut commit: Commit,
-        waited: Duration,
         fragments: impl Iterator<Item = Fragment>,
     ) -> Option<Vec<SiteId>> {
         let context = &*self.context;
@@ -161,6 +170,15 @@ impl Spreading {
                 commit.holders.extend(context.holding(fragment).iter().flat_map(|it| it.audience.iter().copied()));
                 commit.of_rows.extend_from_slice(context.holders_of_rows(fragment));
             }
+            if awaits_standby {
+                let placement = context.placement();
+                // The rows of a group of several go with the site's stream, as far as they go anywhere.
+                let is_shared = placement.writers(fragment.owner).len() != 1;
+                match placement.standby_of(if is_shared { placement.owner_of(context.site) } else { fragment.owner }) {
+                    Some(standby) => commit.holders.push(standby),
+                    None => commit.straggling.push(context.site),
+                }
+            }
             let may_miss =
                 |&user: &_| env.contacts.counts_on(env.now, user, table) && !env.contacts.can_see(user, commit.tick);
             commit.users.extend(context.users_of_rows(fragment).filter(may_miss));
@@ -169,18 +187,20 @@ impl Spreading {
         if crate::Mistake::AnswerBeforeHolders.is_planted() {
             commit.users.clear();
         }
-        if commit.users.is_empty() && commit.holders.is_empty() && commit.change.is_none() {
+        if [&commit.users, &commit.holders, &commit.straggling].iter().all(|it| it.is_empty())
+            && commit.change.is_none()
+        {
             return None;
         }
-        for sites in [&mut commit.users, &mut commit.holders, &mut commit.of_rows] {
+        for sites in [&mut commit.users, &mut commit.holders, &mut commit.of_rows, &mut commit.straggling] {
             sites.sort_unstable();
             sites.dedup();
         }
         if !commit.users.is_empty() {
             commit.users_until = env.contacts.note_awaited(env.now, commit.tick, waited);
         }
-        let absent = commit.holders.to_vec();
-        self.commits.push(Commit { began: env.now, ..commit });
+        let absent = [&commit.holders[..], &commit.straggling].concat();
+        self.commits.push(Commit { position, began: env.now, ..commit });
         self.look_at = env.now;
         Some(absent)
     }

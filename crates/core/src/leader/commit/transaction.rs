@@ -49,6 +49,7 @@ pub(in crate::leader) struct Transaction {
     pub queueing: Option<Queueing>,
     /// See [`crate::Request::is_retry`].
     pub is_retry: bool,
+    pub awaits_standby: bool,
     /// See [`crate::Request::lease`].
     pub lease: Duration,
     /// See [`crate::Request::yields`].
@@ -119,6 +120,7 @@ impl Transaction {
             has_timeout: request.timeout.is_some(),
             may_wait_for_room_until: now,
             is_retry: request.is_retry,
+            awaits_standby: request.awaits_standby,
             lease: request.lease.unwrap_or_default(),
             uses: request.uses.map(|uses| *uses).unwrap_or_default(),
             deferred: Vec::new(),

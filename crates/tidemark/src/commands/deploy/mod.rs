@@ -179,6 +179,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     );
     say!("  roles       The SQL that makes those roles. Run it once, at an admin site.");
     say!("  authority   Signs certificates. Keep it safe, and off the nodes.");
+    roster.cluster.describe_uncopied_rows().inspect(|sentence| note!("warning: {sentence}"));
     if let Some(step) = keys.step {
         let next = Step::after(keys.step).name();
         say!(

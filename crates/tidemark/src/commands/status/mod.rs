@@ -75,6 +75,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
             false => show_table(&sites),
         }
         show_totals(&sites);
+        roster.cluster.describe_uncopied_rows().inspect(|sentence| say!("{sentence}"));
         show_releases(&sites, is_detailed);
     }
     let down: Vec<_> = sites.iter().filter(|site| site.is_down()).map(|site| site.name.as_str()).collect();

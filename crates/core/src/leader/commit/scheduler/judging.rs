@@ -9,6 +9,7 @@ use crate::leader::commit::environment::{Decision, Environment};
 use crate::leader::commit::last_run::LastRun;
 use crate::leader::commit::needs::Needs;
 use crate::leader::commit::schema_queue::SchemaQueue;
+use crate::leader::commit::spreading::Committer;
 use crate::leader::commit::transaction::Transaction;
 use crate::leader::commit::waiting::{Blocker, TransactionId};
 use crate::rules::Covered;
@@ -135,8 +136,9 @@ impl Scheduler {
         assert!(ran.newest_seen < position, "a run commits only above every version that it read");
         let written = || ran.writes.fragments().chain(ran.ranges().iter().map(Span::fragment));
         let waited = env.time.since(env.arrival_of(it));
-        let absent = match ran.repeats.and_then(|first| self.spreading.note_repeat(env, position, first, waited)) {
-            None if ran.schema_change.is_none() => self.spreading.note_commit(env, position, waited, written()),
+        let committer = Committer { position, waited, awaits_standby: it.awaits_standby };
+        let absent = match ran.repeats.and_then(|first| self.spreading.note_repeat(env, committer, first)) {
+            None if ran.schema_change.is_none() => self.spreading.note_commit(env, committer, written()),
             absent => absent,
         };
         let is_spreading = absent.is_some() || ran.schema_change.is_some();
