@@ -32,8 +32,8 @@ pub trait Access {
     }
 
     /// The one site whose advisory locks count for the whole cluster. There is none while a change of placement moves that role.
-    fn keeper_of_locks(&self) -> Option<SiteId> {
-        Some(self.site())
+    fn keeper_of_locks(&self) -> Option<Keeper> {
+        Some(Keeper { site: self.site(), turn: 0 })
     }
 
     fn get(&mut self, key: &[u8]) -> Result<Option<Row>, Stop>;
@@ -412,4 +412,12 @@ pub struct CopyState {
     pub lag_ms: u64,
     /// The holders that would be eager peers of a write here, but are lost and have been suspended.
     pub suspended: Vec<crate::SiteId>,
+}
+
+/// See [`Access::keeper_of_locks`].
+#[derive(Clone, Copy, Debug)]
+pub struct Keeper {
+    pub site: SiteId,
+    /// Tells this time that it has the role from an earlier one.
+    pub turn: u32,
 }

@@ -24,7 +24,7 @@ mod summary;
 mod time;
 
 pub use access::{
-    Access, Change, Changes, CopyState, Direction, Executor, FunctionUses, LaneTerms, Operation, Page, Row,
+    Access, Change, Changes, CopyState, Direction, Executor, FunctionUses, Keeper, LaneTerms, Operation, Page, Row,
     SchemaBarrier, Spill, Stop, Verdict,
 };
 pub use address::{Address, NodeAddresses};

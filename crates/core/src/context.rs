@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
 
 use tidemark_base::{
-    Executor, Fragment, Holding, MemoryPool, Mode, NodeId, PerWorkload, Placement, PlacementSpec, Plan, Rank, Settings,
-    SiteId, Stage, Workload,
+    Executor, Fragment, Holding, MemoryPool, Mode, NodeId, PerWorkload, Placement, PlacementSpec, Plan, Rank, SiteId,
+    Stage, Workload,
 };
 use tidemark_wire::change::{Change, Step};
 
@@ -105,27 +105,6 @@ impl Context {
 
     pub fn stage(&self) -> Stage {
         self.step().map_or(Stage::Settled, |step| step.stage)
-    }
-
-    /// The site that gives the cluster's advisory locks. Migration tools take one and then change the schema, so it is a site that
-    /// may. Ids stay as they are when sites are added or put in another order.
-    ///
-    /// No site switches before all have reached the fence. So one that loses the role gives it up there, before another has it.
-    pub fn keeper_of_locks(&self) -> Option<SiteId> {
-        let keeper = |spec: &PlacementSpec, settings: &Settings| {
-            self.placement().sites().min_by_key(|&site| {
-                let name = self.name(site);
-                let is_absent = spec.heirs.contains_key(name) || spec.sites.iter().all(|(other, _)| other != name);
-                (is_absent, !settings.admin_sites.contains(name), site.0)
-            })
-        };
-        let current = keeper(self.base_plan.placement.spec(), &self.base_plan.settings);
-        match &self.change {
-            Some((change, step)) if step.stage == Stage::Fence => {
-                current.filter(|_| current == keeper(&change.new.placement, change.new.settings()))
-            }
-            _ => current,
-        }
     }
 
     /// Only the placement bears on safety. So a node whose file has the placement in force takes all else from the file,

@@ -98,6 +98,7 @@ impl Replica {
 
     fn adopt(&mut self, id: EntryId, adoption: &Adoption, batch: &mut Batch) -> Option<Record> {
         let next = self.context.at_step(adoption.step, adoption.change.clone());
+        self.state.frontier.keeping.adopt(&next);
         let (record, purged) = self.state.adopt(self.context.placement(), next.placement(), id, adoption, batch);
         self.view.readers.note_purged(purged);
         // A node that gets a snapshot of this store serves while it replays the log from the saved state. That state must not be

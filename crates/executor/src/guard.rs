@@ -9,8 +9,8 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use minicbor::{Decode, Encode};
 use tidemark_base::{
-    Access, CatalogKeys, CatalogMark, Changes, CopyState, Direction, Fragment, LaneTerms, Page, Placement, Position,
-    Row, SchemaBarrier, Scratch, SiteId, Span, Spill, Stop, Summary, TableId, adapter,
+    Access, CatalogKeys, CatalogMark, Changes, CopyState, Direction, Fragment, Keeper, LaneTerms, Page, Placement,
+    Position, Row, SchemaBarrier, Scratch, SiteId, Span, Spill, Stop, Summary, TableId, adapter,
 };
 use tidemark_sql::{Group, Rights};
 use tidemark_value::SqlError;
@@ -136,7 +136,7 @@ impl Access for Guard<'_> {
         self.inner.site()
     }
 
-    fn keeper_of_locks(&self) -> Option<SiteId> {
+    fn keeper_of_locks(&self) -> Option<Keeper> {
         self.inner.keeper_of_locks()
     }
 

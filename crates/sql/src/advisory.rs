@@ -63,9 +63,10 @@ pub struct Holding {
     /// Hashes of the request ids under which it took the locks that it holds.
     #[cbor(n(3), default)]
     pub requests: BTreeSet<u64>,
-    /// Whether its site gave the whole cluster's locks at any of its claims. They are void once it no longer does.
-    #[cbor(n(4), default)]
-    pub is_from_keeper: bool,
+    // The number 4 is spent.
+    /// The turn in which its site gave the whole cluster's locks, if it did at any of its claims. They are void once that has ended.
+    #[n(5)]
+    pub keepers_turn: Option<u32>,
 }
 
 /// Sets a session's row, and adds `wanted` to it if that is free. Making it twice does no harm.
@@ -139,7 +140,7 @@ impl Claim {
         let (key, mut holding) = (holder_key(self.holder, access), self.holding.clone());
         let lease_key = lease_key(&key);
         let stored = valid_holding(&key, access)?;
-        holding.is_from_keeper = is_at_keeper(access);
+        holding.keepers_turn = turn_as_keeper(access);
         let lease = access.get(&lease_key)?.map(|row| decode(&row.value)).transpose()?;
         match lease.as_ref().or(stored.as_ref()).filter(|_| stored.is_some()) {
             None if !holding.held.is_empty() => return Ok(ClaimResult::Lost),
@@ -237,11 +238,11 @@ pub fn require_holder(holder: u64, locks: &[Lock], access: &mut dyn Access) -> R
 /// A void row is left to run out, like that of a session that has gone.
 fn valid_holding(key: &[u8], access: &mut dyn Access) -> Result<Option<Holding>> {
     let holding = access.get(key)?.map(|row| decode(&row.value)).transpose()?;
-    Ok(holding.filter(|holding| !holding.is_from_keeper || is_at_keeper(access)))
+    Ok(holding.filter(|holding| holding.keepers_turn.is_none() || holding.keepers_turn == turn_as_keeper(access)))
 }
 
-fn is_at_keeper(access: &dyn Access) -> bool {
-    access.keeper_of_locks() == Some(access.site())
+fn turn_as_keeper(access: &dyn Access) -> Option<u32> {
+    access.keeper_of_locks().filter(|keeper| keeper.site == access.site()).map(|keeper| keeper.turn)
 }
 
 pub fn locks_lost() -> SqlError {

@@ -41,10 +41,11 @@ pub fn require_whole(scope: Scope, table: &Table, what: &str, access: &dyn Acces
 
 /// Under `all` a lock excludes the whole cluster. A shared one must keep an exclusive one out, so it is taken in the same place.
 pub fn require_keeper_of_locks(scope: Scope, access: &dyn Access) -> Checked<()> {
-    if scope != Scope::All || access.keeper_of_locks() == Some(access.site()) {
+    let keeper = access.keeper_of_locks().map(|keeper| keeper.site);
+    if scope != Scope::All || keeper == Some(access.site()) {
         return Ok(());
     }
-    let Some(keeper) = access.keeper_of_locks() else {
+    let Some(keeper) = keeper else {
         let message = "a change of the cluster is moving the advisory locks for the whole cluster to another site";
         return Err(fail(sqlstate::NO_COPY_HELD, message).with_hint("Try again when it has ended."));
     };

@@ -156,6 +156,9 @@ pub enum Event {
     /// Only logs of format 8 and before have it, and it has no effect.
     #[n(43)]
     EndChange,
+    /// The site that gives the cluster's advisory locks, until a change of placement names another. Only the first counts.
+    #[n(50)]
+    NameKeeper(#[n(0)] SiteId),
 }
 
 /// Lets go of what is no longer needed. The limits travel with it, so that all members do the same.

@@ -24,7 +24,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidemark_base::{Lane, Moment, NodeId, Position, SiteId, Tick};
+use tidemark_base::{Lane, Moment, NodeId, Position, SiteId, Stage, Tick};
 use tidemark_consensus::Incarnation;
 use tidemark_wire::change::Step;
 use tidemark_wire::event::{Event, GarbageCollection};
@@ -95,6 +95,13 @@ impl Leader {
         if state.frontier.stream_id.is_none() {
             pending.record(Event::BeginWith(Box::new(context.placement().spec().clone())));
             pending.record(Event::Found(stream_id));
+        }
+        let keeper = crate::site::choose_keeper(context.base_plan.placement.spec(), &context.base_plan.settings);
+        // Amid a change, its next step names one.
+        if let Some(keeper) =
+            keeper.filter(|_| !state.frontier.keeping.has_begun() && context.stage() == Stage::Settled)
+        {
+            pending.record(Event::NameKeeper(keeper));
         }
         let fenced: Sites =
             state.outbox.holders.iter().filter(|(_, it)| it.has_fences).map(|(&site, _)| site).collect();

@@ -261,6 +261,7 @@ impl Pending {
         }
         let (step, site) = (adoption.step, next.site);
         self.frontier.adopt(next.placement(), step);
+        self.frontier.keeping.adopt(&next);
         self.stages.adopt(next.placement(), |fragment| is_purged(next.placement(), step.stage, site, fragment));
         self.rewritten.forget_through(self.next_index());
         self.events.push(Event::Adopt(Box::new(adoption)));

@@ -2,8 +2,8 @@
 
 use bytes::Bytes;
 use tidemark_base::{
-    Access, CatalogKeys, CatalogMark, Changes, CopyState, Direction, Fragment, LaneTerms, Mode, Page, Placement,
-    Position, Row, SchemaBarrier, Scratch, SiteId, Span, Spill, Stop, Summary,
+    Access, CatalogKeys, CatalogMark, Changes, CopyState, Direction, Fragment, Keeper, LaneTerms, Mode, Page,
+    Placement, Position, Row, SchemaBarrier, Scratch, SiteId, Span, Spill, Stop, Summary,
 };
 
 use super::memo::Scan;
@@ -19,8 +19,8 @@ impl Access for Run<'_> {
         self.view.site()
     }
 
-    fn keeper_of_locks(&self) -> Option<SiteId> {
-        self.view.context.keeper_of_locks()
+    fn keeper_of_locks(&self) -> Option<Keeper> {
+        self.frontier.keeping.keeper()
     }
 
     fn holds(&self, fragment: Fragment) -> bool {

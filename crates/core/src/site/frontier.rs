@@ -21,6 +21,7 @@ use tidemark_wire::stream::{Item, Notice, ReseedChunk, StreamId, StreamNumber, U
 use tidemark_wire::traffic::LaneChoice;
 
 use super::inboxes::{Inbox, Inboxes};
+use super::keeping::Keeping;
 use super::new_copies::NewCopies;
 use super::notices::{Holder, take_grant, take_own_notice};
 use super::placing::{is_purged, starts_joining};
@@ -59,6 +60,8 @@ pub(crate) struct Frontier {
     /// Whether the site has adopted a step of a change of placement, and not yet its last.
     #[cbor(n(16), default)]
     pub(super) is_changing: bool,
+    #[cbor(n(17), default)]
+    pub keeping: Keeping,
     /// The versions of every row of the schema that a read may need, oldest first. The store has them all.
     #[cbor(skip)]
     pub schema: Arc<BTreeMap<Bytes, Vec<Version>>>,
@@ -93,6 +96,7 @@ impl Frontier {
             changes: Arc::default(),
             suspended: Sites::new(),
             is_changing: false,
+            keeping: Keeping::default(),
             deleted: Arc::default(),
             new_copies: Arc::default(),
             schema: Arc::default(),
@@ -271,6 +275,7 @@ impl Frontier {
         match event {
             Event::Found(stream_id) => self.stream_id = self.stream_id.or(Some(*stream_id)),
             Event::BeginWith(_) => self.early.rank = placement.rank(self.site),
+            Event::NameKeeper(keeper) => self.keeping.begin(*keeper),
             Event::Advance(tick) => self.advance(*tick, placement.rank(self.site)),
             Event::AdvanceLate { clock, summary } => self.advance_late(*clock, *summary, placement.rank(self.site)),
             Event::SplitLanes(tick) => {
@@ -327,14 +332,12 @@ impl Frontier {
             }
             Event::Reseed { writer, chunk, is_marked, keeps_fill } => {
                 self.reseed(placement, *writer, chunk, (*is_marked, *keeps_fill), grants);
-                if let Some(end) = &chunk.end
-                    && !keeps_fill
-                    && placement.sources(self.site).contains(writer)
-                {
-                    Arc::make_mut(&mut self.new_copies).note_reseed(*writer, end.exact_from);
-                }
                 if let Some(end) = &chunk.end {
-                    Arc::make_mut(&mut self.new_copies).note_dropped_feeds(*writer, end.through);
+                    let new_copies = Arc::make_mut(&mut self.new_copies);
+                    if !keeps_fill && placement.sources(self.site).contains(writer) {
+                        new_copies.note_reseed(*writer, end.exact_from);
+                    }
+                    new_copies.note_dropped_feeds(*writer, end.through);
                 }
             }
             Event::Fill { source, chunk } => {
