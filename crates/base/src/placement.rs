@@ -243,18 +243,7 @@ impl Placement {
                 holding.audience = ids.iter().copied().filter(is_sent_to).collect();
             }
         }
-        for (site, held) in ids.iter().zip(&mut holdings) {
-            let others: Vec<_> = ids.iter().copied().filter(|other| other != site).collect();
-            let schema = Holding { mode: Mode::Group, marked_writers: vec![], eager_peers: vec![], audience: others };
-            held.insert((LayoutId::SCHEMA, Fragment::SCHEMA.owner), schema);
-            let requests = Holding { mode: Mode::Own, marked_writers: vec![], eager_peers: vec![], audience: vec![] };
-            // An heir answers for the request ids of the sites whose rows it writes.
-            let inherited = spec.heirs.keys().map(|name| OwnerId(spec.ids.owners[name]));
-            for owner in inherited.filter(|owner| owners[usize::from(owner.0)].writers == [*site]) {
-                held.insert((LayoutId::REQUESTS, owner), requests.clone());
-            }
-            held.entry((LayoutId::REQUESTS, OwnerId(site.0))).or_insert(requests);
-        }
+        hold_schema_and_requests(&spec, &ids, &owners, &mut holdings);
 
         let ranks = lineage.ranks_for(&ids);
         let site = |(index, holdings): (usize, _)| Site {
@@ -458,6 +447,22 @@ impl Placement {
     fn listed(&self, (layout, owner): (LayoutId, OwnerId)) -> (LayoutId, OwnerId) {
         let is_listed = layout <= LayoutId::PRIVATE || self.layouts.contains_key(&layout);
         (if is_listed { layout } else { layout.unless_named() }, owner)
+    }
+}
+
+/// Adds what every site has.
+fn hold_schema_and_requests(spec: &PlacementSpec, ids: &[SiteId], owners: &[Owner], holdings: &mut [Holdings]) {
+    for (site, held) in ids.iter().zip(holdings) {
+        let others: Vec<_> = ids.iter().copied().filter(|other| other != site).collect();
+        let schema = Holding { mode: Mode::Group, marked_writers: vec![], eager_peers: vec![], audience: others };
+        held.insert((LayoutId::SCHEMA, Fragment::SCHEMA.owner), schema);
+        let requests = Holding { mode: Mode::Own, marked_writers: vec![], eager_peers: vec![], audience: vec![] };
+        // An heir answers for the request ids of the sites whose rows it writes.
+        let inherited = spec.heirs.keys().map(|name| OwnerId(spec.ids.owners[name]));
+        for owner in inherited.filter(|owner| owners[usize::from(owner.0)].writers == [*site]) {
+            held.insert((LayoutId::REQUESTS, owner), requests.clone());
+        }
+        held.entry((LayoutId::REQUESTS, OwnerId(site.0))).or_insert(requests);
     }
 }
 
