@@ -152,6 +152,8 @@ pub enum Mistake {
     AssuranceNeverEnds,
     /// A writer's assurances do not tell of the writes that it has answered without the holder.
     AssureWithoutFloor,
+    /// A follower answers pings for its site whether or not it has a leader or a majority.
+    StandInWithoutMajority,
     /// A suspended peer is not made eager again.
     StaySuspended,
     /// A visible change does not wait for its witnesses.

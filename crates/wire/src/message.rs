@@ -63,6 +63,16 @@ pub enum Body {
     /// On its way around a link that is down. Any node passes it on.
     #[n(9)]
     Detoured(#[n(0)] Detoured),
+    /// The answer to a ping from a member whose leader has just fallen silent. The fields are as in a [`Reply`].
+    #[n(10)]
+    StandIn {
+        #[n(0)]
+        term: Term,
+        #[n(1)]
+        echo: Moment,
+        #[n(2)]
+        doubt: Duration,
+    },
     // The number 40 is spent.
     #[n(41)]
     Fill(#[n(0)] FillChunk),

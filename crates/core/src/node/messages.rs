@@ -47,7 +47,13 @@ impl Node {
             Body::Compare(message) => self.handle_compare(now, from, message)?,
             Body::Ping(ping) => {
                 self.time.hear(now, ping.time, self.context.plan.round_trip(from.site, self.id.site) / 2);
-                self.with_leader(now, |leader, host| leader.handle_ping(host, from, &ping)).transpose()?;
+                if self.with_leader(now, |leader, host| leader.handle_ping(host, from, &ping)).transpose()?.is_none() {
+                    self.stand_in_for_leader(now, from, &ping);
+                }
+            }
+            Body::StandIn { term, echo, doubt } => {
+                let leader = self.leader.as_mut().filter(|leader| leader.term() == term);
+                leader.into_iter().for_each(|leader| leader.handle_stand_in(now, from.site, echo, doubt));
             }
             Body::Packet(packet) => {
                 self.with_leader(now, |leader, host| leader.handle_packet(host, from.site, packet));

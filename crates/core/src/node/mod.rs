@@ -5,6 +5,7 @@ mod disks;
 mod leading;
 mod messages;
 mod pulse;
+mod standing_in;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -64,6 +65,8 @@ pub struct Node {
     /// When the node last ran, and until when it excuses its peers' silence because it was itself paused.
     ran_at: Moment,
     grace_until: Moment,
+    /// See [`standing_in`].
+    led_at: Option<Moment>,
     /// The last index in the log, and when it came.
     last_entry: (u64, Moment),
     load: Load,
@@ -103,6 +106,7 @@ impl Node {
             early_messages: Vec::new(),
             ran_at: setup.now,
             grace_until: Moment(0),
+            led_at: None,
             last_entry: (0, Moment(0)),
             load: Load::default(),
             outbox: Vec::new(),
@@ -187,6 +191,7 @@ impl Node {
         let first_output = outputs.len();
         self.note_running(now);
         self.tend_disks(now)?;
+        self.note_leader();
         self.consensus.tick(now)?;
         self.resign_if_deposed(now);
         self.start_leading(now);

@@ -162,8 +162,8 @@ impl Contacts {
                 assurance,
                 is_hurried: contact.is_busy(now),
             };
-            // A site that has gone quiet may have a new leader.
-            let current = contact.heard.as_ref().filter(|heard| now.since(heard.at) < 4 * heartbeat);
+            // A site that has gone quiet may have a new leader, or followers that stand in for the old.
+            let current = contact.heard.as_ref().filter(|heard| now.since(heard.at) < 3 * heartbeat);
             let nodes =
                 self.context.placement().nodes(site).filter(|&node| current.is_none_or(|heard| heard.leader == node));
             host.outputs.extend(nodes.map(|node| Output::send(node, Body::Ping(Box::new(ping.clone())))));

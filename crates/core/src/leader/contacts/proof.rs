@@ -21,6 +21,17 @@ impl Contacts {
             .is_some_and(|contact| moment.since(contact.reachable_at) < self.context.tuning.timeouts.silence)
     }
 
+    /// A member of `site` has answered the ping that was `sent` then, in place of its leader.
+    pub fn note_stand_in(&mut self, now: Moment, site: SiteId, sent: Moment, doubt: Duration) {
+        let silence = self.context.tuning.timeouts.silence;
+        let Some(contact) = self.sites.get_mut(&site).filter(|_| sent <= now) else { return };
+        contact.reachable_at = contact.reachable_at.max(sent - doubt);
+        // It keeps a silence from beginning, if it is of any use as a proof. Only a leader ends one.
+        if !contact.is_silent(now, silence) && now.since(sent - doubt) < silence {
+            contact.answered_at = contact.answered_at.max(now - doubt);
+        }
+    }
+
     /// `site` has answered the ping that was `sent` then, after holding it for so long. See [`tidemark_wire::message::Reply::doubt`].
     pub(super) fn note_proof(&mut self, now: Moment, site: SiteId, (sent, held): (Moment, Duration), doubt: Duration) {
         let usual = ROUND_TRIP_ALLOWED.max(self.context.plan.round_trip(self.context.site, site));

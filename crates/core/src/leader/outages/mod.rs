@@ -7,7 +7,9 @@ mod panel;
 mod suspensions;
 mod vouching;
 
-use tidemark_base::Moment;
+use std::time::Duration;
+
+use tidemark_base::{Moment, SiteId};
 
 use self::vouching::Vouching;
 use super::intents::IntentClaim;
@@ -22,6 +24,11 @@ pub(super) struct Outages {
 }
 
 impl Leader {
+    pub fn handle_stand_in(&mut self, now: Moment, from: SiteId, echo: Moment, doubt: Duration) {
+        self.contacts.note_stand_in(now, from, echo, doubt);
+        self.scheduler.note_ping(from);
+    }
+
     pub(super) fn review_outages(&mut self, host: &mut Host) {
         // At every poll, so that no write is refused for a silence that ends in a suspension.
         self.suspend_lost_peers(host);
