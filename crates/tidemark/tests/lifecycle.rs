@@ -104,10 +104,10 @@ fn clusters_that_start_together_or_are_down_share_no_port() {
 fn the_demo_leaves_a_cluster_to_try() {
     let cluster = Cluster::new("", "");
     let tour = cluster.run("demo --dir data");
-    for words in ["booked", "slot taken", "ERROR 55T0", &format!("psql {}", cluster.dsn("SGSIN"))] {
+    for words in ["booked", "slot taken", "ERROR 55T0", "its witnesses: ", &format!("psql {}", cluster.dsn("SGSIN"))] {
         assert!(tour.contains(words), "no `{words}` in:\n{tour}");
     }
-    cluster.await_rows("CNSZX", "SELECT count(*) FROM bookings WHERE port = 'SGSIN' AND voyage = 1", "2");
+    cluster.await_rows("CNSZX", "SELECT count(*) FROM bookings WHERE port = 'SGSIN' AND voyage = 1", "3");
     let screen = support::eventually(|| cluster.report("status"), |screen| screen.contains("s were local."));
     assert!(screen.lines().count() <= 24, "{screen}");
     // The demo's own light load goes on.

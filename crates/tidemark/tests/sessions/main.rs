@@ -9,6 +9,7 @@ mod limits;
 mod locks;
 mod messages;
 mod new_storage;
+mod outages;
 mod outcomes;
 mod placed_tables;
 mod placement;

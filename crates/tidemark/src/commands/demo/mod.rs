@@ -1,6 +1,7 @@
 //! `tidemark demo`: a tour of the freight cluster. Every answer that it shows comes from the running nodes, and it
 //! fails if one is not what the text says.
 
+mod outages;
 mod traffic;
 
 use std::collections::BTreeSet;
@@ -53,6 +54,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
         tour.sell_it_twice().await?;
         tour.cut_a_port_off().await?;
         tour.heal().await?;
+        tour.carry().await?;
         if arguments.stop {
             say!("\nThat was the tour. Stopping the cluster.");
             return Ok(());
@@ -151,15 +153,11 @@ impl<'a> Tour<'a> {
     }
 
     async fn cut_a_port_off(&self) -> anyhow::Result<()> {
-        let (Running { folder, roster, .. }, lost) = (self.running, CALLS[0]);
+        let (roster, lost) = (&self.running.roster, CALLS[0]);
         say!(
             "\n4. Rotterdam is cut off. It may have closed the berth since, so a booking that calls there is refused.\n"
         );
-        say!("   $ tidemark fault partition {lost} rest");
-        let (inside, outside): (BTreeSet<_>, _) =
-            roster.cluster.sites.iter().map(|site| site.name.clone()).partition(|site| site == lost);
-        change_faults(folder, roster, |faults| faults.cut(&[inside, outside], false, false)).await?;
-        tokio::time::sleep(Duration::from_secs(2)).await;
+        self.cut_off(lost).await?;
 
         let booking = self.booking(2, 1003);
         say!("   {HOME}=> {booking};");
@@ -188,10 +186,36 @@ impl<'a> Tour<'a> {
         expect(HOME, &self.home, &free, &(SLOTS - 2).to_string()).await
     }
 
+    async fn carry(&self) -> anyhow::Result<()> {
+        let Running { folder, roster, .. } = self.running;
+        say!("\n6. A cluster can choose to sell on instead. We set `outages = \"carry\"`, while the bookings run.\n");
+        say!("   $ tidemark apply {}", outages::FILE);
+        outages::apply_carry(folder).await?;
+        let witnesses = outages::await_witnesses(roster, CALLS[0]).await?;
+        say!("\n   Before Rotterdam changes a plan, it now tells its witnesses: {}.", witnesses.join(", "));
+        say!(
+            "   It is cut off again. They vouch that it was not changing this berth, so the same booking goes through.\n"
+        );
+        self.cut_off(CALLS[0]).await?;
+        expect(HOME, &self.home, &self.booking(3, 1004), "booked").await?;
+        say!("\n   $ tidemark fault heal");
+        change_faults(folder, roster, |faults| faults.cuts.clear()).await
+    }
+
+    async fn cut_off(&self, lost: &str) -> anyhow::Result<()> {
+        let Running { folder, roster, .. } = self.running;
+        say!("   $ tidemark fault partition {lost} rest");
+        let (inside, outside): (BTreeSet<_>, _) =
+            roster.cluster.sites.iter().map(|site| site.name.clone()).partition(|site| site == lost);
+        change_faults(folder, roster, |faults| faults.cut(&[inside, outside], false, false)).await?;
+        tokio::time::sleep(Duration::from_secs(2)).await;
+        Ok(())
+    }
+
     fn hand_over(&self, page: &str) {
         let Running { folder, roster, .. } = self.running;
-        say!("\nYour turn. The cluster is still running, with a light load for the next hour. Book slot 3:\n");
-        say!("   psql {} \\\n        -c \"{}\"\n", roster.dsn(HOME), self.booking(3, 1004));
+        say!("\nYour turn. The cluster is still running, with a light load for the next hour. Book slot 4:\n");
+        say!("   psql {} \\\n        -c \"{}\"\n", roster.dsn(HOME), self.booking(4, 1005));
         say!("   {}", folder.command("status"));
         say!("   {}", folder.command(&format!("fault kill {HOME}-1")));
         say!("   {}    # when you are done", folder.command("down"));
