@@ -84,7 +84,7 @@ fn no_files_of_the_core_import_each_other_in_a_circle() {
 #[test]
 fn each_room_of_the_leader_knows_only_those_before_it() {
     let floors: [&[&str]; _] = [
-        &["host", "pending", "intents", "contacts"],
+        &["host", "cadence", "pending", "intents", "intending", "contacts"],
         &["time"],
         &["streams"],
         &["control"],

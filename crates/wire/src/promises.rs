@@ -10,8 +10,6 @@ use smallvec::SmallVec;
 use tidemark_base::{Fragment, Keys, Lane, Position, SiteId, Span, Summary, Tick, adapter};
 use tidemark_consensus::Term;
 
-use crate::witness::Panel;
-
 /// What one writer has promised about its future writes. A site also keeps what it has promised itself: the write rule
 /// holds it to that, and its early lane reads by it as if the late lane were another writer.
 #[derive(Clone, Debug, Default, Encode, Decode)]
@@ -53,6 +51,33 @@ pub struct Fence {
     pub spans: Arc<[Span]>,
     #[n(3)]
     pub kind: FenceKind,
+}
+
+/// An owner's promise to tell these witnesses before it makes any change that other sites' writers could notice.
+#[derive(Clone, Debug, Encode, Decode)]
+pub struct Panel {
+    #[n(0)]
+    pub id: FenceId,
+    /// The number of the only placement under which its word is taken.
+    #[n(1)]
+    pub placement: u32,
+    #[cbor(n(2), with = "adapter")]
+    pub witnesses: Sites,
+    /// Those that are open. Only the owner and the witnesses hear of them.
+    #[n(3)]
+    pub intents: Vec<Intent>,
+}
+
+/// Says that these keys may be about to change. It stops no reader.
+#[derive(Clone, Debug, Encode, Decode)]
+pub struct Intent {
+    #[n(0)]
+    pub id: FenceId,
+    #[cbor(n(1), with = "adapter")]
+    pub spans: Arc<[Span]>,
+    /// At the owner: each witness that has it, after how far that witness had vouched by then. Rising.
+    #[n(2)]
+    pub receipts: Vec<(Tick, SiteId)>,
 }
 
 pub type Sites = SmallVec<[SiteId; 8]>;
@@ -119,6 +144,27 @@ pub struct FenceId {
 impl FenceId {
     /// Stands for [`PreparedRows`] where a fence is named. No leader has this term.
     pub const PREPARED: Self = Self { term: Term(0), serial: u64::MAX };
+}
+
+impl Panel {
+    /// How many receipts a change needs. With an even number of witnesses it is the smaller half, so that the owner
+    /// outlasts the loss of one of two.
+    pub fn receipts_needed(&self) -> usize {
+        self.witnesses.len().div_ceil(2).max(1)
+    }
+
+    /// How many vouches a read needs. Any so many share a witness with any that have given enough receipts.
+    pub fn vouches_needed(&self) -> usize {
+        self.witnesses.len() / 2 + 1
+    }
+
+    pub fn intent(&self, id: FenceId) -> Option<&Intent> {
+        self.intents.iter().find(|intent| intent.id == id)
+    }
+
+    pub fn is_well_formed(&self) -> bool {
+        self.intents.iter().flat_map(|intent| intent.spans.iter()).all(has_fragment)
+    }
 }
 
 impl PreparedRows {
@@ -189,4 +235,8 @@ impl Promises {
     pub fn fence(&self, id: FenceId) -> Option<&Fence> {
         self.fences.iter().find(|fence| fence.id == id)
     }
+}
+
+pub(crate) fn has_fragment(span: &Span) -> bool {
+    span.start.len() >= Fragment::BYTES
 }

@@ -16,11 +16,8 @@ use tidemark_consensus::Term;
 
 use crate::piece::{COUNT_MAX, FragmentSummary, Manifest, Piece, StageId};
 use crate::promises::{Fence, FenceId, FenceKind, LateFragment, Marks, PreparedRows, Promises, Sites};
+pub use crate::witness::StreamNumber;
 use crate::witness::Witnessing;
-
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Encode, Decode)]
-#[cbor(transparent)]
-pub struct StreamNumber(pub u64);
 
 /// Changes of the schema are numbered from 1, without gaps. As a site's state, 0 means that it has adopted none.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Encode, Decode)]

@@ -4,37 +4,14 @@
 use std::sync::Arc;
 
 use minicbor::{Decode, Encode};
-use tidemark_base::{Fragment, SiteId, Span, Tick, adapter};
+use tidemark_base::{SiteId, Span, Tick, adapter};
 
-use crate::promises::{FenceId, Sites};
-use crate::stream::StreamNumber;
+use crate::promises::{FenceId, Panel, has_fragment};
 
-/// An owner's promise to tell these witnesses before it makes any change that other sites' writers could notice.
-#[derive(Clone, Debug, Encode, Decode)]
-pub struct Panel {
-    #[n(0)]
-    pub id: FenceId,
-    /// The number of the only placement under which its word is taken.
-    #[n(1)]
-    pub placement: u32,
-    #[cbor(n(2), with = "adapter")]
-    pub witnesses: Sites,
-    /// Those that are open. Only the owner and the witnesses hear of them.
-    #[n(3)]
-    pub intents: Vec<Intent>,
-}
-
-/// Says that these keys may be about to change. It stops no reader.
-#[derive(Clone, Debug, Encode, Decode)]
-pub struct Intent {
-    #[n(0)]
-    pub id: FenceId,
-    #[cbor(n(1), with = "adapter")]
-    pub spans: Arc<[Span]>,
-    /// At the owner: each witness that has it, after how far that witness had vouched by then. Rising.
-    #[n(2)]
-    pub receipts: Vec<(Tick, SiteId)>,
-}
+/// Numbers the records of one stream. It is defined here because those records carry vouches, which name others.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Encode, Decode)]
+#[cbor(transparent)]
+pub struct StreamNumber(pub u64);
 
 /// A witness's word that, of the intents under which `owner` can make a change at or before `through`, it has given a
 /// receipt only for the `doubts`, and for others that were closed at or before the record `floor`.
@@ -92,27 +69,6 @@ pub enum Witnessing {
     Vouch(#[n(0)] Box<Vouch>),
 }
 
-impl Panel {
-    /// How many receipts a change needs. With an even number of witnesses it is the smaller half, so that the owner
-    /// outlasts the loss of one of two.
-    pub fn receipts_needed(&self) -> usize {
-        self.witnesses.len().div_ceil(2).max(1)
-    }
-
-    /// How many vouches a read needs. Any so many share a witness with any that have given enough receipts.
-    pub fn vouches_needed(&self) -> usize {
-        self.witnesses.len() / 2 + 1
-    }
-
-    pub fn intent(&self, id: FenceId) -> Option<&Intent> {
-        self.intents.iter().find(|intent| intent.id == id)
-    }
-
-    pub fn is_well_formed(&self) -> bool {
-        self.intents.iter().flat_map(|intent| intent.spans.iter()).all(has_fragment)
-    }
-}
-
 impl Witnessing {
     pub fn bytes(&self) -> usize {
         let of = |spans: &[Span]| spans.iter().map(|span| span.start.len() + span.end.len()).sum::<usize>();
@@ -130,8 +86,4 @@ impl Witnessing {
             _ => true,
         }
     }
-}
-
-fn has_fragment(span: &Span) -> bool {
-    span.start.len() >= Fragment::BYTES
 }

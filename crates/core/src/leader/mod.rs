@@ -13,6 +13,7 @@ mod commit;
 mod contacts;
 mod control;
 mod host;
+mod intending;
 mod intents;
 mod outages;
 mod pending;

@@ -19,11 +19,9 @@
 use std::collections::BTreeMap;
 
 use tidemark_base::{Keys, SiteId, Summary, Tick};
-use tidemark_wire::promises::{LateFragment, Promises};
+use tidemark_wire::promises::{Intent, LateFragment, Panel, Promises};
 use tidemark_wire::stream::StreamNumber;
-use tidemark_wire::witness::{Doubt, Intent, Panel, Vouch};
-
-use super::Read;
+use tidemark_wire::witness::{Doubt, Vouch};
 
 /// What a holder knows of one owner.
 #[derive(Clone, Copy)]
@@ -67,16 +65,19 @@ pub(crate) fn hides_writes(old: Option<&LateFragment>, summary: Option<&Summary>
 }
 
 impl Testimony<'_> {
-    /// The read rule's part: whether every visible change in or before `tick` that could alter what `read` finds has arrived.
-    pub fn allows(self, read: Read, tick: Tick) -> bool {
+    /// The read rule's part: whether every visible change in or before `tick` that could alter these `keys`, or the `needed` summary of them,
+    /// has arrived.
+    pub fn allows(self, keys: Keys, needed: Option<&Summary>, tick: Tick) -> bool {
         let Some(panel) = &self.promises.panel else { return false };
-        let sees_only_visible = self.promises.late.get(&read.keys.fragment()).is_none_or(|late| {
-            late.summary.as_ref().zip(read.summary).is_some_and(|(kept, needed)| kept.covers(needed))
-        });
+        let sees_only_visible = self
+            .promises
+            .late
+            .get(&keys.fragment())
+            .is_none_or(|late| late.summary.as_ref().zip(needed).is_some_and(|(kept, needed)| kept.covers(needed)));
         #[cfg(debug_assertions)]
         let sees_only_visible = sees_only_visible || crate::Mistake::CarryLateRows.is_planted();
         let is_in_the_way =
-            |doubt: &Doubt| doubt.spans.iter().any(|span| read.keys.overlaps(span)) && !self.has_closing_of(doubt);
+            |doubt: &Doubt| doubt.spans.iter().any(|span| keys.overlaps(span)) && !self.has_closing_of(doubt);
         #[cfg(debug_assertions)]
         let is_in_the_way = |doubt: &Doubt| is_in_the_way(doubt) && !crate::Mistake::IgnoreDoubts.is_planted();
         let is_clear = |vouch: &&Vouch| vouch.through >= tick && !vouch.doubts.iter().any(is_in_the_way);

@@ -18,6 +18,7 @@ mod outbox;
 mod placing;
 mod schema;
 mod stages;
+mod witnessing;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;

@@ -35,7 +35,7 @@ impl Outlook<'_> {
         if let Some(site) = self.clocks.early.upstream.stopped_by(self.now).filter(|_| !transaction.peers.is_empty()) {
             return Some(self.behind(site));
         }
-        if let Some(refusal) = transaction.intent.intent().and_then(|_| self.lost_witnesses()) {
+        if let Some(refusal) = transaction.intent.intent.and_then(|_| self.lost_witnesses()) {
             return Some(refusal);
         }
         let limit = transaction.limit?;
@@ -121,7 +121,7 @@ impl Outlook<'_> {
     /// The witnesses that have given no receipt for the transaction's intent, if it has too few.
     fn awaited_witnesses(&self, transaction: &Transaction) -> Vec<SiteId> {
         let Some(panel) = &self.pending.frontier.own.panel else { return Vec::new() };
-        let intent = transaction.intent.intent().and_then(|id| panel.intent(id));
+        let intent = transaction.intent.intent.and_then(|id| panel.intent(id));
         let Some(intent) = intent.filter(|it| it.receipts.len() < panel.receipts_needed()) else { return Vec::new() };
         let is_awaited = |&it: &SiteId| self.pending.has_site(it) && intent.receipts.iter().all(|&(_, by)| by != it);
         panel.witnesses.iter().copied().filter(is_awaited).collect()

@@ -3,9 +3,9 @@
 //! A site has them only with two lanes. With one, every write to a copied row would be a visible change, and wait for them.
 
 use tidemark_base::{Fragment, Keys, Lane, OutagePolicy, SiteId, Stage, Tick};
-use tidemark_wire::promises::Sites;
+use tidemark_wire::promises::{Panel, Sites};
 use tidemark_wire::stream::Notice;
-use tidemark_wire::witness::{Panel, Witnessing};
+use tidemark_wire::witness::Witnessing;
 
 use crate::context::Context;
 use crate::leader::intents::Witnessed;

@@ -1,25 +1,13 @@
 //! Vouches for the owners whose witness this site is, while their own marks are overdue.
 
-use std::collections::BTreeMap;
-
-use tidemark_base::{Lane, Moment, SiteId, Stage, Tick};
-use tidemark_wire::promises::{Marks, Sites};
+use tidemark_base::{Lane, Moment, Stage, Tick};
+use tidemark_wire::promises::Sites;
 use tidemark_wire::stream::Notice;
 use tidemark_wire::witness::Witnessing;
 
+use super::Watched;
 use crate::leader::time::lanes::phases::Phases;
 use crate::leader::{Host, Leader};
-
-#[derive(Default)]
-pub(super) struct Vouching {
-    owners: BTreeMap<SiteId, Watched>,
-}
-
-struct Watched {
-    marks: Marks,
-    moved_at: Moment,
-    vouched_at: Moment,
-}
 
 impl Leader {
     pub(super) fn vouch_for_silent_owners(&mut self, host: &Host) {
@@ -33,14 +21,14 @@ impl Leader {
         });
         let owners: Vec<_> = owners.map(|(owner, inbox)| (owner, inbox.promises.marks)).collect();
         if owners.is_empty() {
-            return self.outages.vouching.owners.clear();
+            return self.outages.watched.clear();
         }
         // An early mark moves once in each phase, and a holder's early clock is up to a phase ahead of this site's.
         let (phase, time) = (Phases::new(&context).length(), host.time.at(now));
         let through: Tick = frontier.clock(Lane::Early).max(time) + 2 * phase + 3 * heartbeat;
         for (owner, marks) in owners {
             let fresh = Watched { marks, moved_at: now, vouched_at: Moment(0) };
-            let watched = self.outages.vouching.owners.entry(owner).or_insert(fresh);
+            let watched = self.outages.watched.entry(owner).or_insert(fresh);
             if std::mem::replace(&mut watched.marks, marks) != marks {
                 watched.moved_at = now;
             }
