@@ -31,6 +31,7 @@ use crate::admin::Admin;
 use crate::fleet::Fleet;
 use crate::freight::Freight;
 use crate::freight::invariants::Account;
+pub use crate::freight::network::Network;
 pub use crate::options::Options;
 use crate::report::Report;
 use crate::tally::Ledger;
@@ -203,6 +204,7 @@ fn cluster_text(path: Option<&Path>) -> Result<String> {
     let Some(path) = path else { return Ok(freight::CLUSTERS[0].1.to_owned()) };
     match freight::CLUSTERS.iter().find(|(name, _)| path.with_extension("") == Path::new(name)) {
         Some((_, text)) if !path.is_file() => Ok((*text).to_owned()),
+        None if path.with_extension("") == Path::new("world") && !path.is_file() => Ok(Network::WORLD.to_toml()),
         _ => std::fs::read_to_string(path).with_context(|| format!("cannot read the cluster file {}", path.display())),
     }
 }

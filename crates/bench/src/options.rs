@@ -10,7 +10,7 @@ use crate::freight::transactions::{Kind, Style};
 
 #[derive(Args, Serialize)]
 pub struct Options {
-    /// A cluster file, or one that is built in: cluster, acyclic, mutual or dense [default: the one that --endpoints
+    /// A cluster file, or one that is built in: cluster, acyclic, mutual, dense or world [default: the one that --endpoints
     /// belongs to, or else cluster]
     pub cluster: Option<PathBuf>,
     /// Drive the running Tidemark or PostgreSQL servers in this endpoints.json, instead of starting a cluster

@@ -1,6 +1,7 @@
 //! The freight workload (`workloads/freight`), for any cluster file of its shape.
 
 pub mod invariants;
+pub mod network;
 pub mod plans;
 pub mod rows;
 pub mod stepwise;
