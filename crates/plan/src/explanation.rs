@@ -30,7 +30,18 @@ pub struct Explanation {
     pub local_percent: u64,
     /// The wait of a write to copied rows, averaged over the load, without contention.
     pub wait_mean: Duration,
+    /// By index.
+    pub outages: Vec<Outage>,
     pub warnings: Vec<String>,
+}
+
+/// What the loss of one site does to the others. Each is a part of the whole load, in percent.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct Outage {
+    /// At the sites whose copied rows it holds as an eager peer. None of those rows can be written.
+    pub stopped: f64,
+    /// At the rest of the sites that hold its rows. The writes that read those are refused.
+    pub exposed: f64,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -104,6 +115,7 @@ impl Explanation {
             copy_edge_count: graph.holders.iter().flatten().filter(|edge| edge.is_copy).count(),
             local_percent: (100 - (100 * eager_load + LOAD_WHOLE / 2) / LOAD_WHOLE) as u64,
             wait_mean: Duration::from_micros((waits / LOAD_WHOLE) as u64),
+            outages: outages(graph, order),
             warnings: Vec::new(),
         };
         explanation.warnings.extend(explanation.waiting_on_everyone(plan));
@@ -129,6 +141,20 @@ impl Explanation {
             plan.placement.site_name(site),
         ))
     }
+}
+
+fn outages(graph: &Graph, order: &[usize]) -> Vec<Outage> {
+    let percent = |load: i64| 100.0 * load as f64 / LOAD_WHOLE as f64;
+    let outage = |(index, &lost): (usize, &usize)| {
+        let is_stopped = |site| order[index..].contains(&site) && graph.edge(site, lost).is_some_and(|it| it.is_copy);
+        let stopped = graph.writers[lost].iter().filter(|edge| is_stopped(edge.site));
+        let exposed = graph.holders[lost].iter().filter(|edge| edge.is_copy && !is_stopped(edge.site));
+        Outage {
+            stopped: percent(stopped.map(|edge| graph.loads[edge.site]).sum()),
+            exposed: percent(exposed.map(|edge| graph.loads[edge.site]).sum()),
+        }
+    };
+    order.iter().enumerate().map(outage).collect()
 }
 
 fn waits_on(plan: &Plan, backedges: &[Backedge]) -> Vec<Vec<SiteId>> {

@@ -4,7 +4,8 @@
 //! searches use integers, their own generator and a budget of steps, never of time.
 //!
 //! `parse` makes a [`Cluster`], and `graph` its copy graph. `fewest` orders the sites for the fewest backedges, and
-//! `anneal` improves that order by its `score`. `routes` then lays the tree. The rest is for people: an
+//! `anneal` improves that order by its `score`. For a running cluster, `revise` prefers the order in force.
+//! `routes` then lays the tree. The rest is for people: an
 //! [`Explanation`] of who waits for whom, as a `report` or a `picture`, and the `difference` between two plans.
 
 mod anneal;
@@ -18,6 +19,7 @@ mod picture;
 mod planner;
 mod random;
 mod report;
+mod revise;
 mod routes;
 mod score;
 mod uncopied;
@@ -25,7 +27,7 @@ mod write;
 
 pub use cluster::{Cluster, Copies, Goal, Nodes, Site};
 pub use difference::describe_change;
-pub use explanation::{Backedge, Explanation};
+pub use explanation::{Backedge, Explanation, Outage};
 pub use parse::FileError;
-pub use planner::{Effort, Planned, plan, plan_with};
+pub use planner::{Effort, Planned, plan, plan_with, revised_order};
 pub use tidemark_base::{Address, NodeAddresses};

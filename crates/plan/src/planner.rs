@@ -7,6 +7,7 @@ use tidemark_base::{NodeId, Placement, Plan};
 use crate::anneal::anneal;
 use crate::fewest::fewest_backedges;
 use crate::graph::Graph;
+use crate::revise::revise;
 use crate::routes::route;
 use crate::{Cluster, Explanation};
 
@@ -43,6 +44,18 @@ pub fn plan_with(cluster: &Cluster, effort: Effort) -> Planned {
     let plan = Plan { placement, round_trips, relays: routes.relays, lags, settings, addresses };
     let explanation = Explanation::new(cluster, &graph, &order, &plan, routes.parents);
     Planned { plan, explanation }
+}
+
+/// The order that a cluster which runs by `in_force` should change to. A file that fixes one has its way.
+pub fn revised_order(cluster: &Cluster, in_force: &Placement) -> Vec<String> {
+    cluster.order.clone().unwrap_or_else(|| {
+        let graph = Graph::new(cluster);
+        let name = |site: usize| &cluster.sites[graph.file_indexes[site]].name;
+        let number = |site| (0..graph.site_count()).find(|&number| name(number) == in_force.site_name(site));
+        let in_force: Vec<_> = in_force.sites().filter_map(number).collect();
+        let order = revise(&graph, cluster.goal, &in_force, choose_order(cluster, &graph, Effort::Full));
+        order.into_iter().map(|site| name(site).clone()).collect()
+    })
 }
 
 fn choose_order(cluster: &Cluster, graph: &Graph, effort: Effort) -> Vec<usize> {

@@ -6,10 +6,14 @@ use std::time::Duration;
 use serde_json::{Map, Value, json};
 use tidemark_base::SiteId;
 
-use crate::{Backedge, Goal, Planned};
+use crate::{Backedge, Goal, Outage, Planned};
 
 /// Stands for every table that the cluster file does not name.
 const OTHER_TABLES: &str = "*";
+/// A longer list of sites is cut short. The JSON has them all.
+const LISTED_MAX: usize = 6;
+/// With more sites than this, the streams that go direct are only counted.
+const ROUTES_SHOWN_MAX: usize = 20;
 
 impl Planned {
     pub fn to_json(&self) -> Value {
@@ -43,6 +47,10 @@ impl Planned {
             "wait_ms_mean": ms(explanation.wait_mean),
             "waits_on": by_site(&|site| json!(self.names(explanation.waits_on[self.plan.placement.index(site)].iter().copied()))),
             "clock_lag_ms": by_site(&|site| json!(ms(plan.lag(site)))),
+            "outages": by_site(&|site| {
+                let Outage { stopped, exposed } = explanation.outages[plan.placement.index(site)];
+                json!({ "stopped_percent": stopped, "exposed_percent": exposed })
+            }),
             "warnings": explanation.warnings,
         })
     }
@@ -91,7 +99,19 @@ impl Planned {
             false => writeln!(out, "one round trip.")?,
         }
         let (mean, local) = (ms(explanation.wait_mean), explanation.local_percent);
-        writeln!(out, "Writes to copied rows wait {mean:.0} ms on average, and {local}% of them need no other site.")
+        writeln!(out, "Writes to copied rows wait {mean:.0} ms on average, and {local}% of them need no other site.")?;
+        let stopped = self.plan.placement.sites().zip(explanation.outages.iter().map(|outage| outage.stopped));
+        let mean = explanation.outages.iter().map(|outage| outage.stopped).sum::<f64>() / sites as f64;
+        match stopped.max_by(|one, other| one.1.total_cmp(&other.1)).filter(|&(_, most)| most > 0.0) {
+            Some((site, most)) => {
+                let site = self.name(site);
+                writeln!(
+                    out,
+                    "Losing one site stops {mean:.1}% of them elsewhere on average, and {most:.0}% if it is {site}."
+                )
+            }
+            None => Ok(()),
+        }
     }
 
     fn write_sites(&self, out: &mut Formatter<'_>) -> fmt::Result {
@@ -99,7 +119,7 @@ impl Planned {
         let width = placement.sites().map(|site| self.name(site).len()).fold("parent".len(), usize::max);
         writeln!(
             out,
-            "order  {:width$}  {:width$}  clock lag  waits on  eager peers, and the wait in ms",
+            "order  {:width$}  {:width$}  clock lag  waits on  stops  exposes  eager peers, and the wait in ms",
             "site", "parent"
         )?;
         for site in placement.sites() {
@@ -107,10 +127,17 @@ impl Planned {
                 let mark = if backedge.is_copy { "" } else { "*" };
                 format!("{}{mark} {:.0}", self.name(backedge.holder), ms(backedge.wait))
             };
-            let peers: Vec<_> = explanation.backedges_from(site).iter().map(describe).collect();
+            let mut backedges = explanation.backedges_from(site).to_vec();
+            let left_out = backedges.len().saturating_sub(LISTED_MAX);
+            if left_out > 0 {
+                backedges.sort_by_key(|backedge| std::cmp::Reverse(backedge.wait));
+            }
+            let mut peers: Vec<_> = backedges.iter().take(LISTED_MAX).map(describe).collect();
+            peers.extend((left_out > 0).then(|| format!("and {left_out} more")));
+            let Outage { stopped, exposed } = explanation.outages[placement.index(site)];
             writeln!(
                 out,
-                "{:5}  {:width$}  {:width$}  {:6.0} ms  {:8}  {}",
+                "{:5}  {:width$}  {:width$}  {:6.0} ms  {:8}  {stopped:4.0}%  {exposed:6.0}%  {}",
                 self.plan.placement.index(site) + 1,
                 self.name(site),
                 explanation.tree[self.plan.placement.index(site)].map_or("-", |parent| self.name(parent)),
@@ -123,6 +150,11 @@ impl Planned {
             out,
             "\"Waits on\" counts a site's eager peers, and the sites that its clock follows while a write waits."
         )?;
+        writeln!(
+            out,
+            "Losing a site \"stops\" that part of the load from writing copied rows, since the site is its eager peer.\n\
+             It \"exposes\" another part, whose writes are refused only if they read its rows."
+        )?;
         if explanation.backedges.iter().any(|backedge| !backedge.is_copy) {
             writeln!(out, "* Only for the rows of a group.")?;
         }
@@ -134,6 +166,9 @@ impl Planned {
         let lazy = explanation.edge_count - explanation.backedges.len();
         let on_tree = lazy - explanation.shortcuts.len();
         write!(out, "The tree, given by the parents above, carries {on_tree} of the {lazy} lazy streams.")?;
+        if !explanation.shortcuts.is_empty() && self.plan.placement.site_count() > ROUTES_SHOWN_MAX {
+            return writeln!(out, " The others go direct, so as to delay no clock, and --json lists them.");
+        }
         if !explanation.shortcuts.is_empty() {
             write!(out, " These go direct, so as to delay no clock:")?;
         }

@@ -31,6 +31,10 @@ pub(crate) struct Scorer<'a> {
 /// So far below zero that an edge from such a site never sets a lag, and one to it never sets a trip.
 const UNPLACED: i64 = i64::MIN / 4;
 
+/// With fewer than twice [`FEW_SITES`]. It rises with their cube. See journal/an-order-for-many-ports.md.
+const OUTAGE_COST: i64 = 20_000;
+const FEW_SITES: i64 = 14;
+
 /// How long a write on a backedge waits, when nothing else is in its way.
 pub(crate) fn trip(delay: i64, writer_lag: i64, holder_lag: i64) -> i64 {
     delay + delay.max(writer_lag - holder_lag)
@@ -76,7 +80,8 @@ impl<'a> Scorer<'a> {
         let slope = squares / count * 100 / (worst / 100).max(1);
         // If all edges pointed up, or any lost site refused all writes, either would cost as much as 20 ms.
         let upward = 20_000 * backedges / graph.edge_count().max(1) as i64;
-        let outage = 20_000 * eager_peers / (LOAD_WHOLE * count);
+        // Among many sites one is usually lost, and their bookings have two lanes, which no trip holds up.
+        let outage = OUTAGE_COST * (count / FEW_SITES).max(1).pow(3) * eager_peers / (LOAD_WHOLE * count);
         Score {
             backedges: if self.goal == Goal::Paper { weights } else { 0 },
             waits_on_everyone: self.last_waits_on_everyone(order),

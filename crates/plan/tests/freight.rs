@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use serde_json::json;
-use tidemark_plan::{Cluster, Goal, Planned, plan};
+use tidemark_plan::{Cluster, Goal, Planned, plan, revised_order};
 
 fn freight(name: &str, goal: Goal) -> Cluster {
     let path = format!("{}/../../workloads/freight/{name}.toml", env!("CARGO_MANIFEST_DIR"));
@@ -54,4 +54,42 @@ fn the_json_gives_eager_peers_and_waits_by_table_owner_and_writer() {
     assert_eq!(json["eager_peers"], json!({ "plans": peers(json!(["A"])), "*": peers(json!([])) }));
     // 20 ms to A, and then C's clock has (10 + 2) + (50 + 2) ms to make up.
     assert_eq!(json["waits_ms"]["plans"]["C"]["C"], json!(84.0));
+}
+
+#[test]
+fn an_outage_stops_the_sites_below_that_it_copies_and_exposes_those_that_copy_it() {
+    let text = "[sites]\nA = 1\nB = 1\nC = 1\n[load]\nA = 10\nB = 30\nC = 60\n[links]\nA = { B = 20, C = 40 }\nB = { C = 100 }\n\
+                [copies.plans]\nA = ['B', 'C']\nC = ['A']\n[settings]\norder = ['A', 'B', 'C']";
+    let planned = plan(&Cluster::parse(text).unwrap());
+    let outage = |stopped: f64, exposed: f64| json!({ "stopped_percent": stopped, "exposed_percent": exposed });
+    let expected = json!({ "A": outage(60.0, 30.0), "B": outage(0.0, 0.0), "C": outage(0.0, 10.0) });
+    assert_eq!(planned.to_json()["outages"], expected);
+    assert!(planned.to_string().contains("20.0% of them elsewhere on average, and 60% if it is A"), "{planned}");
+}
+
+#[test]
+fn a_running_cluster_keeps_its_order_unless_an_edge_on_no_cycle_would_point_up_or_another_is_far_better() {
+    let names = |cluster: &Cluster| -> Vec<String> {
+        serde_json::from_value(plan(cluster).to_json()["order"].clone()).unwrap()
+    };
+    let mut cluster = freight("mutual", Goal::ShortWaits);
+    let (old, in_force) = (names(&cluster), plan(&cluster).plan.placement);
+    cluster.sites[3].load *= 3.0;
+    cluster.copies.get_mut("berth_plans").unwrap().get_mut(&old[0]).unwrap().extend(old[1..].iter().cloned());
+    assert_ne!(names(&cluster), old, "a search from nothing moves sites");
+    assert_eq!(revised_order(&cluster, &in_force), old);
+
+    let mut by_name = old.clone();
+    by_name.sort();
+    let poor = plan(&Cluster { order: Some(by_name), ..cluster.clone() }).plan.placement;
+    assert_eq!(revised_order(&cluster, &poor), names(&cluster));
+
+    let file = |more: &str| {
+        let links = "A = { B = 9, C = 9, D = 9 }\nB = { C = 9, D = 9 }\nC = { D = 9 }";
+        Cluster::parse(&format!("[sites]\nA = 1\nB = 1\nC = 1\nD = 1\n[links]\n{links}\n{more}")).unwrap()
+    };
+    let in_force = plan(&file("[settings]\norder = ['A', 'B', 'C', 'D']").retiring("D", "A")).plan.placement;
+    let order = revised_order(&file("[copies.plans]\nC = ['A']\nD = ['B']"), &in_force);
+    let place = |name: &str| order.iter().position(|it| it == name).unwrap();
+    assert!(place("C") < place("A") && place("D") < place("B"), "{order:?}");
 }

@@ -48,13 +48,13 @@ impl Target {
         for site in &mut cluster.sites {
             keep_addresses(site, is_deployed, roster, &standing.aim)?;
         }
+        cluster.order = Some(tidemark_plan::revised_order(&cluster, &standing.aim.placement));
         let planned = tidemark_plan::plan(&cluster);
         planned.explanation.warnings.iter().for_each(|warning| note!("warning: {warning}"));
         let placement = &planned.plan.placement;
         in_force.placement.spec().check_change_to(placement.spec()).map_err(|reason| anyhow!(reason))?;
         tables::check(placement, &in_force.placement, standing)?;
         check_moves(&roster.cluster, &cluster)?;
-        cluster.order = Some(placement.sites().map(|site| placement.site_name(site).to_owned()).collect());
 
         let _ports = (!is_deployed && !is_dry_run).then(|| fill_in_ports(&mut cluster, folder)).transpose()?;
         // The folder may know of a change that only sites which are now out of reach have heard of.
