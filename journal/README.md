@@ -11,7 +11,7 @@ One file for each key decision: the problem, the options with their numbers, wha
 - [Rooms for the leader](rooms.md)
 - [The rules as pure functions, and the scheduler in parts](rules-and-scheduler.md)
 - [The baseline, and why it convoys](baseline.md)
-- [Choosing the order of sites](site-order.md)
+- [Choosing the order of sites](site-order.md), and [one for many ports](an-order-for-many-ports.md)
 - [Hot rows: standing fences, tides, and a period that sets itself](tides.md)
 - [A booking's second run, taken off the critical path](second-runs.md)
 - [Leaving a fence open while nobody upstream needs a turn](open-fences.md)
