@@ -17,7 +17,7 @@ use tidemark_wire::message::{Body, Progress};
 use tidemark_wire::promises::Marks;
 use tidemark_wire::stream::{Destination, Item, Packet, Record, StreamNumber};
 
-use self::cursor::Cursor;
+use self::cursor::{Cursor, Milestone};
 pub(in crate::leader) use self::recent::Recent;
 use super::reseed::Reseed;
 use crate::context::Context;
@@ -41,17 +41,6 @@ pub(in crate::leader) struct Sender {
     doubt: Option<(SiteId, Option<LogIndex>)>,
     /// The next tide, to announce.
     tide: Tick,
-}
-
-/// As much of the site's marks as any holder waits for.
-#[derive(Clone, Copy, Default, PartialEq, Eq)]
-struct Milestone {
-    early: Tick,
-    last_tide: Tick,
-    /// Where the step that the late mark is in began.
-    last_step: Tick,
-    /// Zero unless it is ahead of the late mark.
-    summary: Tick,
 }
 
 impl Sender {

@@ -2,12 +2,11 @@
 
 use std::collections::VecDeque;
 
-use tidemark_base::{Moment, Position, SiteId};
+use tidemark_base::{Moment, Position, SiteId, Tick};
 use tidemark_wire::message::Progress;
 use tidemark_wire::promises::Marks;
 use tidemark_wire::stream::{Packet, StreamNumber};
 
-use super::Milestone;
 use crate::Tuning;
 use crate::context::Context;
 use crate::leader::streams::reseed::Reseed;
@@ -36,6 +35,17 @@ pub(super) struct Cursor {
     pub reseed: Option<Reseed>,
     /// An earlier reseed has brought the holder all that this site committed before this position.
     pub complete_before: Position,
+}
+
+/// As much of the site's marks as any holder waits for.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(super) struct Milestone {
+    pub early: Tick,
+    pub last_tide: Tick,
+    /// Where the step that the late mark is in began.
+    pub last_step: Tick,
+    /// Zero unless it is ahead of the late mark.
+    pub summary: Tick,
 }
 
 impl Cursor {
