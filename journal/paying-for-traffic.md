@@ -22,6 +22,27 @@ real nodes had counted 11,600 and 3,600, so the counts below are the simulator's
 - **A ping goes in the same write as a packet.** That needs no new message: both leave in one poll. Alone, pings go every 100 ms.
 - **A poll looks only at holders with news.** A queue of due times was the first idea. But all holders fall due together, at a step or a beat, so a set is enough.
 
+## Measured
+
+In the simulator, one run each. A burst is what a server writes to one socket at once. Times are in ms, as p50/p99.
+
+| | bursts a second | packets | pings | booking | replan | age of `sailings` copies: mean, most |
+| --- | --- | --- | --- | --- | --- | --- |
+| dense, 6,000 writers a second: before | 15,127 | 11,518 | 3,640 | 3/6 | 413/530 | not taken |
+| with pings every 100 ms | 8,219 | 7,535 | 2,031 | 3/6 | 434/552 | |
+| as it is | 10,487 | 7,522 | 4,411 | 2/4 | 418/529 | 55, 128 |
+| 100 ports of one node, 2,750 writers: before | about 127,000 | | | | | not taken |
+| as it is | 49,305 | 37,569 | 34,628 | 1/2 | 768/1,081 | 146, 385 |
+
+The quicker bookings come from the new cadence of entries. By calculation, a busy port's copies are 2 ms older on average, and a quiet port's 38 ms on dense and
+90 among 100 ports. **The CPU that this saves on real nodes has not been measured.**
+
+The floor is two packets a phase on each edge: 3,800 a second on dense, and about 13,000 among 100 ports. What stands between:
+
+- On dense, quotes' need of fine steps.
+- Among 100 ports, pings. A write's proof lasts 450 ms whatever the planned round trip, so a link of 350 ms needs 40 a second each way.
+- At each poll `Following::watch` still looks at every writer that the site follows, and each entry's view copies every inbox. They were 7% and 9% of the simulator's time at 100 ports.
+
 ## Options that were left
 
 | option | why not |
