@@ -33,6 +33,8 @@ const RETYPED: &[u8] = b"retyped";
 
 /// From this many notes on, children are checked at once.
 const NOTES_MAX: usize = 256;
+/// A child that fails such a check is checked again at the end, and both reads count. So a key that fails this often is left until then.
+const MISSES_MAX: usize = 16;
 const FOUND_MAX: usize = 1 << 15;
 const FOUND_BYTES_MAX: usize = 64;
 
@@ -42,8 +44,8 @@ pub struct KeyChanges<'run> {
     held: Held<'run>,
     /// Some of the values that have been found to have a parent, each after the address of its key and its child's owner.
     found: Option<HashSet<(usize, OwnerId, Vec<Value>)>>,
-    /// Those keys, so that their addresses are not used again.
-    found_for: Vec<Arc<Reference>>,
+    /// Those keys, so that their addresses are not used again, each with how often it has found no parent.
+    found_for: Vec<(Arc<Reference>, usize)>,
     /// Once a parent has been written, nothing is taken to be found still.
     has_written_parent: bool,
 }
@@ -171,6 +173,14 @@ impl<'run> Machine<'run> {
 
     /// Many children often have one parent, which is then looked for once.
     fn has_parent_already(&mut self, KeyChange { reference, owner, values, .. }: &KeyChange) -> Result<bool> {
+        let keys = &mut self.key_changes.found_for;
+        let at = keys.iter().position(|(known, _)| Arc::ptr_eq(known, reference)).unwrap_or_else(|| {
+            keys.push((reference.clone(), 0));
+            keys.len() - 1
+        });
+        if keys[at].1 >= MISSES_MAX {
+            return Ok(false);
+        }
         let sought = (Arc::as_ptr(reference).addr(), *owner, values.clone());
         self.spend(16)?;
         if self.key_changes.found.as_ref().is_some_and(|found| found.contains(&sought)) {
@@ -183,10 +193,8 @@ impl<'run> Machine<'run> {
             && values.iter().map(Value::footprint).sum::<usize>() <= FOUND_BYTES_MAX
         {
             found.insert(sought);
-            if !self.key_changes.found_for.iter().any(|known| Arc::ptr_eq(known, reference)) {
-                self.key_changes.found_for.push(reference.clone());
-            }
         }
+        self.key_changes.found_for[at].1 += usize::from(!has_parent);
         Ok(has_parent)
     }
 
