@@ -51,3 +51,32 @@ Until then every view had been a barrier by accident. So a view that filters or 
 - The written terms that were repeated inside subqueries, and the terms that were moved in for volatile outputs, became one pass over the compiled query. A subquery now waits unplanned for the query around it.
 - The sorted rows that a correlated subquery kept became a hash join whose table outlives the run. It works for tables too, which gives semi-joins and anti-joins. It reads the source directly for as many runs as would cost what the table does, so a subquery that stops at its first row never pays for a large table in vain.
 - Summaries and decoded columns came from counting references while names were resolved, and every rewrite had to keep that count right. They now come from a walk over the finished plan.
+
+## What it gained
+
+500,000 bookings on one node beside PostgreSQL 15, in ms. "Before" is a release build on four nearly idle cores. "After" is the slower development build (no LTO, assertions on) on a machine with three runnable threads for each core, and PostgreSQL's column is from that same run. So only the orders of magnitude count, and the constant factors have not been measured fairly.
+
+| case | before | after | PostgreSQL | what did it |
+| --- | --- | --- | --- | --- |
+| customer AND status | 3,762 | 0.43 | 0.18 | statistics |
+| an hour AND status | 697 | 0.11 | 0.05 | statistics, and entries without their rows |
+| newest 50 of a status | 747 | 0.26 | 0.18 | costs under a limit |
+| newest 50, joined | 1,119 | 0.10 | 0.19 | an order through a join |
+| a WITH narrowed outside | 512 | 0.12 | 0.05 | flattening |
+| key OR customer | 416 | 0.43 | 0.15 | a way for each arm |
+| join by name, written the unlucky way | 823 | 19 | 2.4 | the order of the join |
+| NOT EXISTS without an index | over 15,000 | 541 | 90 | a kept hash table |
+| EXISTS where two indexes fit | 9,724 | 33 | 33 | statistics |
+| a month's sum, by an index on the time | 180 | 49 | 9.1 | reading neighbouring rows as a range |
+| a moving sum of 1,000 rows | 931 | 100 | 46 | merging accumulators |
+| GROUP BY with 500,000 groups | refused | 3,104 | 1,110 | [spilling](spilling.md) |
+| COPY TO of 2 million rows | refused | 2,969 | 1,139 | spilling |
+
+**What it did not gain.** A scan still costs about 0.4 µs a row against PostgreSQL's 0.05, which keeps most reports at 3 to 8 times its time. The profile is flat: two allocations a row, and a page that is copied at each of three layers.
+`DELETE` (29 times) and `CREATE INDEX` (38 times) look each key up before they write it, and an index is built in paced transactions. Sorting a delete's entries and passing the row cache by were not timed by themselves.
+
+## A queue's head
+
+The store remembers ranges whose rows have all been deleted (`store/src/state/gaps.rs`), and a write cuts them. A scan then passes such a range in one step, and still counts it as read, up to its newest deletion.
+Behind 10,000 deletions the head takes 0.04 ms, as on PostgreSQL, where it took 7. Behind 100,000, the first query still took 342 ms: it has to find the range, and no range is used while the large update that made it is being installed.
+Hiding the deletions inside the store's scan was rejected, since a version in memory may be older than the deletion that hides it. The simulator's store has no gaps, so they are tested only against the store's own versions.
