@@ -409,8 +409,9 @@ impl LongRuns {
         let interrupts = needs_new_turn && !long.is_lengthy && is_pressed && now >= self.interrupts_from;
         let is_too_soon = (is_alone || asks_for_lease) && is_resting && !interrupts;
         let has_place = has_place(&self.running, transaction.sender);
-        // Another may have been given the place of its first run, and a rerun would lose its turn by waiting.
-        let is_spare = !has_place && (first_run.is_some() || has_spare_place(&self.running, transaction.sender, now));
+        // Another may have been given the place of its first run, and a rerun would lose its turn or its keys by waiting.
+        let is_spare = !has_place
+            && (first_run.is_some() || holds_keys || has_spare_place(&self.running, transaction.sender, now));
         let is_taken = self.alone.is_some() || is_alone && self.key_hold.as_ref().is_some_and(|hold| hold.id != id);
         if lacks_memory || !goes_first && (is_too_soon || !has_place && !is_spare) || is_taken {
             // One that has fenced the catalog keeps writers off its tables, so it gets no more time.

@@ -150,6 +150,12 @@ impl RowQueues {
         self.holders.next_after(locker)
     }
 
+    /// Whether another is ready to have a row that `locker` has.
+    pub fn is_awaited(&self, locker: LockerId) -> bool {
+        self.holders.next_after(locker).is_some()
+            || self.holders.place(locker).is_some() && self.approaches.next_after(locker).is_some()
+    }
+
     pub fn has_had_turn(&self, locker: LockerId) -> bool {
         [&self.holders, &self.approaches].iter().any(|lines| lines.place(locker).is_some_and(|it| it.has_had_turn))
     }

@@ -163,8 +163,10 @@ impl Scheduler {
             }
             deferred = (!it.deferred.is_empty()).then(|| Box::new(Deferred(std::mem::take(&mut it.deferred))));
             it.queueing = None;
-            // The whole queue waits for this entry.
-            env.pending.hurry();
+            // The whole queue waits for this entry, and in the early lane other sites may. A hurried entry costs many transactions' CPU.
+            if it.lane == Lane::Early || self.row_queues.is_awaited(locker) {
+                env.pending.hurry();
+            }
         }
         if let Some(next) = it.locker().and_then(|locker| self.row_queues.next_after(locker)) {
             self.late.fences.hand_on(env.now, &mut it.late_claim, next);
