@@ -17,6 +17,8 @@ One file for each key decision: the problem, the options with their numbers, wha
 - [Leaving a fence open while nobody upstream needs a turn](open-fences.md)
 - [One group row, written from four ports](hot-group-rows.md)
 - [Making the retry of a block win](retries.md)
+- [Why bookings in blocks collapse at peak](blocks-at-peak.md)
+- [A long write holds only its keys, or gives way](long-writes-and-hostages.md)
 - [FOR UPDATE on a free row, and fair compare-and-set](free-rows.md)
 - [TPC-C against PostgreSQL](tpcc.md)
 - [Two lanes make bookings local](lanes.md)

@@ -73,4 +73,5 @@ Of the 4,000 seeds from 930000000, four fail. Neither the store nor the checker 
 
 - **930001365, 930001797 and 930002405** fail `Freshness`. Each is the COMMIT of a block that had asked for its lease 0.2 to 0.7 s before the other write was answered. So the
   block began first, and the promise holds. The checker dates it from its COMMIT. It should date it from the request, but only where that lease stops the clock, or it would miss what seed 911 showed.
+  It now does so, if the request was a retry's that read another writer's rows, and the COMMIT ran at the tick of its grant. With only that change to `18214c43`, the three pass.
 - **930000728** fails `Availability`. A write with a timeout of 0.4 s commits, and is answered 1.96 s later, beside a holder that is being crashed. That is 32 ms over the checker's limit. It was not traced further.

@@ -1,0 +1,83 @@
+# Why bookings in blocks collapse at peak
+
+**The problem.** On `dense` at 25,000 a second, `bench --style careful`, `orm` and `locking` had booking p99s of seconds, or never finished.
+The suspect was the hot row, for which all blocks queue. That is half of it. The other half is CPU, and the two feed each other.
+**The targets of 25 and 250 ms are not met.**
+
+## The limits
+
+The busiest port has 16% of the traffic, and its busiest voyage 12.3% of that: 138 bookings and 98 cancellations a second on one row.
+The four plans that such a booking reads change about 44 times a second, and the partner's `free` about 100 times.
+
+| | `careful` | `orm`, `locking` |
+| --- | --- | --- |
+| round trips of a try that books | 11 | 12 |
+| retries for each booking, measured | 0.1 | 0.4 at 18,000 a second |
+| round trips a second in the whole mix, against 25,000 with functions | about 95,000 | about 125,000 |
+| a retry had the row for | a sync and 10 round trips | a sync and 11 |
+| it needs the row for | nothing: `free = free - 1` shows it no value | a sync and 5, from the read of `free` |
+| the share of the time in which the row can serve | all | about half, at the first or last port of the order |
+| so a turn may take | 7 ms | 3.5 ms |
+
+A block that reads a partner's exact row can commit only at its site's turn, and a port at an end of the order has one in every other phase.
+
+An idle machine makes a round trip in 0.15 ms and a sync in 2, so the row would just keep up. But the round trips themselves fill the
+machine: the servers took 960 to 1,570 µs a transaction, which is 24 to 27 of the 32 cores, and the driver 3 more. A cancellation, which is one
+round trip and one sync, then had a median of 22 to 33 ms. At that speed we estimate a tenth of a second for a turn, so the row serves about ten blocks a second.
+Its line takes up the port's terminals, leases run out, and the retries add load. Running SQL was under a tenth of the samples in a
+profile of a slice, though many of its stacks were cut short. A slice of four ports with the busiest at its real rate, and cores to spare,
+did not collapse at all: `careful` had a p99 of 12 to 14 ms in each of its last five seconds, and `orm` 157 to 206. Over the whole window they had 61 and 403.
+
+So the row's limit can be raised, but the targets need the machine to stay well below saturation. For `orm` that means about 200 µs for a round
+trip with everything else included, and it was over 300.
+
+## What was changed
+
+| change | what it saves | shown by |
+| --- | --- | --- |
+| A retry does not queue for a row that it writes **blind**, and leaves it open to other writers. | `careful` has no line at all. | `retries_that_write_a_row_blind_...` |
+| A crowded row is **deferred**. Up to four retries get leases on all else, and each asks for the row at the statement that shows it. | 6 of 11 round trips of each turn, for one more request. Blocks that find their slot taken never have the row. | `retries_begin_while_another_has_...` |
+| `FOR UPDATE` sends what its client has seen, and gets no turn if that has changed. | The sync and the message that a doomed block spent with the row. On a hot voyage most first tries are doomed. | `a_block_that_has_lost_already_...` |
+| A line that has outgrown its row refuses newcomers. | The terminals that waited 5 s and then lost. | `a_row_with_too_many_lockers_...` |
+| New work is shed before blocks under way and their retries, and every statement counts toward a late probe. | A refused COMMIT wasted a dozen round trips. | `blocks_under_way_are_shed_last` |
+| A lease's entry is hurried only if a block waits behind it. | Up to one log entry for each retry, and the site can gather again. | Not measured. |
+
+None touches what COMMIT checks. A last try still gets all its rows from the start, so the bound of three tries rests on what it did before.
+A second try can now lose if a blind write's count changes.
+
+The first five together, on a quiet machine with 32 cores. Each figure is one run of 8 s after 7, and they were not measured one by one.
+"Before" is `207bfcf5`, which has self-clocked entries but neither the thrifty quorum nor the short path for calls.
+
+| style, offered a second | | done a second | bookings done | booking median, ms | refused in 8 s | cancellation median |
+| --- | --- | --- | --- | --- | --- | --- |
+| `careful`, 25,000 | before | 24,622 | 6,704 | 96 | 2,353 | 31 |
+| | after | 25,373 | 7,307 | 111 | 613 | 33 |
+| `careful`, 60,000 | after | 20,810 | 5,283 | never | 230,671 | 12,837 |
+| `orm`, 18,000 | after | 17,528 | 4,618 | 228 | 4,324 | 22 |
+| `orm`, 25,000 | before | 17,353 | 3,070 | 6,574 | 24,264 | 758 |
+| | after | 18,686 | 3,125 | 8,839 | 39,973 | 181 |
+| `orm`, 45,000 | after | 15,917 | 2,730 | never | 169,294 | never |
+| `locking`, 18,000 | after | 17,182 | 4,332 | 334 | 3,695 | 27 |
+| `locking`, 25,000 | before | 17,307 | 3,076 | 7,291 | 23,158 | 791 |
+| | after | 18,626 | 3,059 | 7,836 | 32,840 | 135 |
+
+A refusal counts as an endless wait, so `careful`'s p90 shows its gain best: 3,242 ms before and 537 after. For the others the gain is in the rest of the
+mix, which no longer waits for terminals. Their bookings are no better off while the machine is saturated. At 2.4 times its best, the cluster did 82%
+(`careful`) and 85% (`orm`) of that, and 59 to 72% of its best in bookings. Answers took seconds there, counted from when they were due.
+So the mark for overload is missed too.
+
+## Not built
+
+- **Starting on the predecessor's proposed writes.** It takes the sync out of a turn: 2 of about 3 ms on an idle machine, but only one step in six on a full
+  one. The leader can answer the statement that reads the row, since the request has the block's calls. The trouble is the statements after it, whose
+  node has no such snapshot. Sending each to the leader costs about as much as the sync. Running them on the old snapshot would show a client two states.
+  It needs the leader to send the keys written since the node's view, with the values of the block's rows, as an overlay. It is the next step once CPU is not the limit.
+- **Shedding new blocks when leased retries lose.** That is the best sign of wasted work: `orm` had 1.3 retries for each booking at 25,000. But a client that
+  goes on to other rows after `40001`, or that pauses in a block, gives the same sign on an idle node, and pgbench leaves at its first `53T01`.
+- **Waiting at the statement that reads a partner's row**, to save the doomed first try. Every booking would then need one more request.
+
+## Left
+
+A node with a small share of the traffic hardly sheds, since 200 statements seldom begin while its probe waits. A leader that is itself the limit
+has no way to tell the client threads to refuse new blocks. `wide`, `mixed`, and the one lane that tips over were not looked at. `bench` has wide
+writes (`--mix ...,bulk=0.05`), but they have not been run at peak.
