@@ -28,25 +28,43 @@ No line of that is one function. The same code takes a tenth of the time in a lo
   within a benchmark, and "it only reads" was never kept. That is safe only under the same search path, role and schema.
 - **Bind, Execute and Sync in one piece make no portal,** and an answer that the socket takes at once needs no timer. The short path only recognizes;
   whatever is unusual goes to the usual handlers, and a test compares the two.
-- **Each client thread has its own runtime.** With three threads that shared their tasks, a transaction woke them 2.35 times and cost them 268 µs. With one it was 1.38 times and 217 µs.
+- **Each client thread has its own runtime.** Three threads that shared their tasks were woken 2.35 times for a transaction, and one thread 1.38 times.
   A request now makes three system calls there, and a write five.
 - **`tidemark.prefer_leader`** refuses a login with `57P03`, before the password, since only then does libpq try its next host. We could not use
   `target_session_attrs=primary`: libpq decides it by `in_hot_standby`, which `read-write` needs to stay as it is.
 
 ## What each gains
 
-On a crowded machine, from profiles before and after, in which a quote's SQL took the same 33 to 34 µs:
+On a quiet machine with 32 cores: dense at 25,000 a second, in one run of 28 s, with another change switched off every half second. The figures are µs a transaction.
+The two rows with nothing off show the noise.
 
-| part of a client thread | before | after |
-| --- | --- | --- |
-| finding out that a quote only reads, by the kept class | 7.3 | under 1 |
-| the messages, up to the Sync, by the short path | 21.2 | 13.4 |
-| the whole thread | 151 | 130 |
+| switched off | client threads | core threads | so it gains |
+| --- | --- | --- | --- |
+| nothing, twice | 183.3, 181.4 | 381.2, 381.5 | |
+| kept iterators, and rows from a scan | 188.1 | 389.8 | 14 |
+| the catalog's marks | 188.1 | 385.2 | 10 |
+| the kept class of a read | 187.4 | 385.0 | 9 |
+| the short path, and sending without a timer | 191.5 | 384.8 | 13 |
+| all four | 202.9 | 390.8 | **30, or 4% of 745** |
 
-We also switched the first four changes off in turn, every half second within one run of the slice. With all off, client threads took 121 µs against 113, and core threads
-210 against 206. Each alone was lost in that machine's noise. Callgrind cannot run a node, since it lacks `epoll_pwait2`.
+They do not add up: marks make classifying cheap, and the core's 4 µs in the rows that do not touch it are probably noise. We had guessed 70 to 90.
+What is left on a client thread is about a third kernel, a quarter quotes' SQL, and the rest the transaction's states, the codecs and tokio, with no part over 5 µs.
 
-**The price of separate runtimes:** a connection whose thread waits for the disk is no longer taken over by an idle one.
+**Separate runtimes save wake-ups, but no CPU that we could measure.** On the slice with three threads a node, side by side on a crowded machine, a transaction woke them 1.95 times against 3.05,
+for 240 µs against 224, while the core threads differed by 4% in the same direction. At one quiet site with eight threads and only writes it was 2.26 against 2.34 times, and 108.7 µs against 108.5.
+The price is that a connection whose thread waits for the disk is no longer taken over by an idle one. If that shows, go back to one runtime.
+
+Single runs of 8 s on the quiet machine, at `0fb8007b`. The skeleton beside them took 1.32 ms, 2.96 at p99, and 147 µs.
+
+| dense at 25,000 a second | booking p50 | p99 | CPU, µs |
+| --- | --- | --- | --- |
+| as it is | 4.2 | 19.6 | 748 |
+| with an id on every write | 4.5 | 22.9 | 755 |
+| with terminals at the leader | 3.7 | 45.8 | 616 |
+
+So an id costs 1% of the CPU there (12% on the slice, on a crowded machine), and 17% of a p99 that itself was 26.0 in another run. **All are far from the targets of 5 ms and 370 µs,**
+and the p99 is above the 9 to 12 of `d723344f`, which we did not run beside it. At the leader, each of dense's nodes has one client thread, since 42 share the machine.
+That may be what its p99 shows, and we did not try two.
 
 ## Not built
 

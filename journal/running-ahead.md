@@ -23,8 +23,17 @@ ends all runs ahead, so a new kind of event is safe until someone lists it.
 
 ## What it gains
 
-One site of three nodes, writes only, on a crowded machine, with every write prefetched and the results kept in every other half second:
-the leader's thread took 32.9 µs a write against 39.4.
+One site of three nodes, writes only, on a quiet machine with 32 cores, for 4 s at each rate:
+
+| offered a second | done, results thrown away | done, results kept | booking p99, kept |
+| --- | --- | --- | --- |
+| 30,000 | 23,300 | **29,800** | 86 ms |
+| 40,000 | 21,700 | **31,600** | the rest were refused |
+| 50,000 | | 30,200 | the same |
+
+That is 1.3 to 1.5 times as many, and **still far from 50,000 with a p99 under 25 ms.** We did not find the highest rate that keeps that p99. The leader's thread takes 31 to 33 µs a write, against 42 to 45.
+By the Zipf law over half of the bookings meet a later write of their voyage and run again, and more as the queue grows. The thread also decodes, orders and logs every write, and
+answers a third of them. Next we would run a voyage's writes in a row on one thread, each on the last one's result, and move the gateway off the leader's thread.
 
 ## Checks
 
