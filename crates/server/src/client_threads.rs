@@ -1,6 +1,6 @@
 //! The threads that serve clients. Each has a runtime of its own, and keeps the connections that it is given.
 //!
-//! Threads that share their tasks wake each other to look for work, which doubled the wake-ups of a request. A task here runs for
+//! Threads that share their tasks wake each other to look for work, which made up to half as many wake-ups again. A task here runs for
 //! two milliseconds at most, so there is little to gain from that.
 
 use std::time::Duration;
