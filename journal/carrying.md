@@ -1,0 +1,93 @@
+# Selling on while a port is lost
+
+**The problem.** On `dense`, with Shanghai cut off, 76% of the other ports' bookings were refused and their sales fell to 4%. Only 21% read
+its rows. The rest needed proof of contact with it as an eager peer, which the serial order does not need. A slow port made them wait for
+that proof, and a paused leader withheld it.
+
+## What was built
+
+| part | what it waives or adds | where |
+| --- | --- | --- |
+| Suspension | A logged event ends the need for proof of contact. The write rule is untouched. | `leader/outages/suspensions.rs` |
+| Witnesses | A clause in each rule, so that a lost owner's early rows and summaries stay readable. | `rules/witnessed.rs`, `site/witnessing.rs` |
+| A longer proof | By as much as the last two round trips exceed 150 ms, or the plan's. | `leader/contacts/proof.rs` |
+| Standing in | Followers answer pings for up to 1.2 s after their leader falls silent. | `node/standing_in.rs` |
+
+## Choices
+
+Only the chosen options were built. The others were rejected by argument.
+
+| question | chosen | rejected, and why |
+| --- | --- | --- |
+| How do receipts and vouches travel? | As notices in the witness's own stream, like grants. They are then logged before they leave, reach followers' views, and do not depend on the rate of pings. | In pings. A site confirms records that were not addressed to it, so its progress is no receipt. An earlier trial read stale rows for that reason. |
+| Who are the witnesses? | Those that the owner names in its stream. | A function of the plan. Round trips and settings may differ between nodes, and only the placement may bear on safety. |
+| How many? | Up to seven, evenly spaced by distance. Half of them are then as near as half of all ports, and a region has few. | All ports: every replan would cost 100 receipts among 100. The nearest: they are lost together with the owner. |
+| How does a panel end? | As a change to every key, under its own rule. | A timeout, which would bring clocks into the proof. |
+| What of a change of placement? | A panel counts only under the placement that it was named in, and not once a change has begun. An heir already writes above the clocks that the sites report during the change. | Two quorums for each stage. |
+| What of fences? | A carried read ignores them all, but not prepared rows. Every write behind a fence needs an intent too. | Treating only standing fences as marks. It would refuse more for no gain. |
+| Which vouches does a read need? | Any majority that does not doubt its key. | One majority for all keys. An intent that only one witness had got would then block its key. |
+
+A late booking makes no visible change, so it has no intent. A sell-out's intent is sent with its fence, which takes about as long to start.
+
+Under `"carry"` a granted standing fence is kept however quiet its fragment is, since a lost peer could grant no other. While a peer is
+suspended, its fragments keep their terms for the same reason. And the chooser takes two lanes whenever they slow no common kind of
+transaction, because nothing here works with one.
+
+## Figures
+
+The freight mix at 1,000 transactions a second, with 42 nodes, 600 terminals and 200,000 records. Each fault lasted 10 s, and each case ran once.
+The machine had 32 cores and a load of 35 to 100, so the shares of refusals mean something and the times do not. The invariants held after every run.
+
+| graph, fault | the others' bookings refused: `"refuse"` | `"carry"` | their sales under `"carry"` |
+| --- | --- | --- | --- |
+| dense, CNSHA cut off | 75.6% | 1.4% | 98% |
+| dense, NLRTM killed | | 3.2% | 96% |
+| dense, Asia's four split off | | 3.7% | 94% |
+| cluster, NLRTM cut off | | 0.0% | 101% |
+| cluster, ESVLC killed | | 0.0% | 102% |
+| cluster, Asia's four split off | | 2.0% | 96% |
+| cluster, Europe's four split off | | 0.4% | 99% |
+
+Suspension alone was not measured. In the first row's run under `"refuse"`, 54.6 points of the 75.6 were bookings that read nothing of CNSHA's. That is the most that it
+could gain, and the witnesses account for the rest.
+
+Under `"refuse"` on dense, in the same way and before followers stood in:
+
+| fault | all bookings refused | aim |
+| --- | --- | --- |
+| the link between CNSHA and SGSIN: both ways; one way; flapping each second | 0.6%; 0.0%; 0.5% | under 0.5% |
+| all 16 links between Asia and Europe | **2.3%** | under 0.5% |
+| CNSHA 500 ms slower | 4.7%, and 8.1% of the others' took over 100 ms | under 2% over 100 ms |
+| CNSHA's leader paused | 2.3% | none at the others |
+
+The load generator itself ran up to 450 ms late in the first row's runs that refused any, and about 5% of bookings took over 100 ms even in the run that refused none.
+So these do not show whether the aims are met. The second row had no such excuse, and was not traced. In the simulator, no booking waits beside a port that
+is 500 ms slower, and none is refused in six pauses of its eager peer's leader.
+
+In the simulator, with 12 ports 100 ms apart, a booking waits for nobody, and a replan stays within 120 ms of its bound without witnesses.
+**Not measured:** the peak rate, where more keys are in doubt; the CPU that intents cost; and replans' times on a quiet machine.
+
+## Checks
+
+- `crates/model/src/witnesses.rs` has 2.0 million states with two witnesses and two intents, and 0.44 million with three and one. It finds all ten planted mistakes.
+- `simulate --carry` has two lanes and frequent cuts. Half of its seeds also change the placement or retire a site. Six planted mistakes were each caught
+  within 19 seeds. Seeds did not find two more in the few minutes that they were given: trusting a closing that has not come, and forgetting without a floor. They
+  need a holder that is behind all witnesses, so a script stages that.
+- `verify --counters 4 --lanes on --outages carry` kept all 17 promises under all 20 kinds of fault, in one run.
+
+## What went wrong
+
+- During a change of placement, every fragment with any holder at first needed an intent. A site that was handing over then refused writes to its private
+  rows for want of witnesses. The writer now goes by the placement that its holders could still be reading by.
+- A fragment's move to the late lane waits for its witnesses, and the lanes could join meanwhile. The move was then made with no late lane, and the leader spun.
+- A planted mistake that lengthened the proof of contact was never caught. A peer is silent 450 ms after its last answer whatever the proof says, so the
+  simulator could not see it. A unit test pins the proof's length instead.
+
+## What is left
+
+- **A new leader lifts its standing fences**, so its replans are refused until a lost peer is back. They could be kept in the log, as late terms are.
+- **A table's first write needs a grant**, so it is refused during an outage.
+- **Under `"refuse"`, `suspend` frees only late tables.** The standing fences were lifted when the peer fell silent.
+- **A port that gets 500 ms slower at once is silent for longer than 450 ms**, and writes are refused for that moment.
+- Of the 1,500 seeds from 1000, at about `de9fcf27`, `simulate --carry --seed 1766` fails `Progress`: with no fault, a block loses three times. Its COMMIT waits
+  for the late clock to reach its own arrival, which ends its lease, and not for any intent. Whether that needs `"carry"` or only two lanes is not known.
