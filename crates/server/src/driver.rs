@@ -96,9 +96,10 @@ impl Driver {
                 });
             }
 
-            // A wake-up that only releases a delayed message is none of the node's business.
+            // A wake-up that only releases a delayed message is none of the node's business. News can wait while it rests.
             let now = clock::now();
-            if std::mem::take(&mut self.has_news) || now >= self.node.wake_at() {
+            if now >= self.poll_at() {
+                self.has_news = false;
                 let polled = self.node.poll(now, &mut outputs);
                 self.services.disk.expect(polled);
                 self.follow_plan();
@@ -111,7 +112,7 @@ impl Driver {
             self.services.network.keep_in_touch(now, dial);
 
             let now = clock::now();
-            let wake_at = self.node.wake_at().min(self.services.network.wake_at()).min(now + SLEEP_MAX);
+            let wake_at = self.poll_at().min(self.services.network.wake_at()).min(now + SLEEP_MAX);
             let timeout = self.services.mailbox.fall_asleep(now, wake_at, patience);
             self.end_turn(now, now + timeout);
             match now < patience.rest_until {
@@ -124,6 +125,10 @@ impl Driver {
             self.services.network.receive(&mut arrivals);
             self.services.recorder.turn.start(clock::now().min(now + timeout));
         }
+    }
+
+    fn poll_at(&self) -> Moment {
+        self.node.wake_at().min(if self.has_news { self.node.patience().rest_until } else { Moment::MAX })
     }
 
     /// The next turn counts from `wake_at` at the latest, so that a thread that is woken late shows as well.

@@ -260,17 +260,17 @@ impl Node {
         let submit_by = self.last_entry.1 + (self.entry_interval() - self.context.tuning.clocks.entry_interval) / 2;
         let (sync_can_wait, log_can_wait) = (!self.consensus.is_sync_awaited(), self.consensus.can_writes_wait());
         let usual = Patience { submit_by, sync_can_wait, log_can_wait, ..Patience::default() };
-        // A busy thread has few wake-ups to save, and others are doing work for it.
-        let leader = self.leader.as_ref().filter(|_| !self.load.is_thread_busy && self.consensus.can_propose());
+        let leader = self.leader.as_ref().filter(|_| self.consensus.can_propose());
         let Some(next_entry) = leader.and_then(|leader| leader.gathers_until(self.entry_interval())) else {
             return usual;
         };
-        Patience {
-            submit_by: next_entry,
-            rest_until: if self.consensus.first_uncommitted().is_none() { next_entry } else { Moment(0) },
-            other_sites: self.context.tuning.clocks.entry_interval,
-            ..usual
+        let usual = Patience { other_sites: self.context.tuning.clocks.entry_interval, ..usual };
+        // A busy thread has no time to rest, and others are doing work for it.
+        if self.load.is_thread_busy {
+            return usual;
         }
+        let rest_until = if self.consensus.first_uncommitted().is_none() { next_entry } else { Moment(0) };
+        Patience { submit_by: next_entry, rest_until, ..usual }
     }
 
     /// Whether `store` has pieces of any large update. They go soon after it is installed or discarded.
