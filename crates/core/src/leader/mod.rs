@@ -7,7 +7,6 @@
 //! It has four jobs, each in a room that knows only of those before it: [`time`], [`streams`], [`control`] and [`commit`].
 //! All of them work on [`pending`] and ask [`contacts`]. This file, [`receive`] and [`changing`] join them.
 
-mod cadence;
 mod changing;
 mod commit;
 mod contacts;

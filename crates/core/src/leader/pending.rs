@@ -1,5 +1,7 @@
 //! The site as it will be once all that the leader has decided is committed, and the log entry being filled.
 
+mod cadence;
+
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
@@ -14,7 +16,7 @@ use tidemark_wire::schema::{Attested, ChangeNumber, SchemaEvent};
 use tidemark_wire::stream::{Item, Notice, StreamId, Update, Write};
 use tidemark_wire::witness::Witnessing;
 
-use super::cadence::{Cadence, Urgency};
+use self::cadence::{Cadence, Urgency};
 use super::intents::Intents;
 use crate::context::Context;
 use crate::large_update::LargeUpdate;

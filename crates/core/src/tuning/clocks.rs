@@ -18,7 +18,7 @@ pub struct ClockTuning {
     pub answer_margin: Duration,
     /// How often sites report their traffic, and the choice of lanes is looked at.
     pub choice_interval: Duration,
-    /// The time between two log entries, or half that between those that clients wait for (`leader/cadence.rs`).
+    /// The time between two log entries, or half that between those that clients wait for (`leader/pending/cadence.rs`).
     /// It is three times this on a crowded machine.
     pub entry_interval: Duration,
     /// The share of entries whose clients must overlap, for entries to wait for company and to go by a thrifty quorum.

@@ -24,7 +24,7 @@ const HURRIED_MAX: f32 = 0.2;
 
 /// Who waits for an event.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum Urgency {
+pub(in crate::leader) enum Urgency {
     #[default]
     Nobody,
     Protocol,
@@ -32,7 +32,7 @@ pub(super) enum Urgency {
 }
 
 #[derive(Default)]
-pub(super) struct Cadence {
+pub(in crate::leader) struct Cadence {
     /// Of the entry that is being filled.
     urgency: Urgency,
     has_overlap: bool,
