@@ -26,7 +26,7 @@ One file for each key decision: the problem, the options with their numbers, wha
 - [How far ahead the early lane runs](lead.md), and what replaced that: [a replan no longer waits for every port](alternating-early-lane.md)
 - [One sick port must not slow the rest](sick-port.md)
 - [A head start at the tide](head-start.md)
-- [Learning the lanes from the traffic](choosing-lanes.md)
+- [Learning the lanes from the traffic](choosing-lanes.md), and [having them from the first booking](lanes-from-the-start.md) (not merged)
 - [The lanes on a real cluster](lanes-measured.md)
 - [Bookings that use a replaced berth plan](stale-plans.md)
 - [Waiting for holders by default](waiting-for-holders.md)
