@@ -238,9 +238,9 @@ impl LongRuns {
         self.key_hold.as_ref().is_some_and(|hold| hold.id != id && hold.is_in_way(it, ran))
     }
 
-    /// Whether one holds keys, and has yet to run.
-    pub fn awaits_store(&self) -> bool {
-        self.key_hold.as_ref().is_some_and(|hold| !hold.has_run)
+    /// Whether one holds keys, has yet to run, and need wait for the store no longer.
+    pub fn may_run_on_held_keys(&self, pending: &Pending) -> bool {
+        self.key_hold.as_ref().is_some_and(|hold| !hold.has_run && !hold.awaits_store(pending))
     }
 
     /// Ends the transaction's hold on keys, if it has one. It may then have the site without waiting for the rest that it has caused.

@@ -195,7 +195,8 @@ impl Scheduler {
         if !self.execution.long.has_site() && !self.leases.holds_standing_fences() {
             self.early.fences.postpone_standing(env.contacts, env.pending);
         }
-        if self.execution.long.awaits_store() {
+        // Not at every poll while it waits: that would look like a batch, and keep latecomers from running.
+        if self.execution.long.may_run_on_held_keys(env.pending) {
             self.transactions.waiting.wake(Blocker::Capacity);
         }
         self.note_released_keys();
