@@ -51,17 +51,17 @@ The machine had 32 cores and a load of 35 to 100, so the shares of refusals mean
 Suspension alone was not measured. In the first row's run under `"refuse"`, 54.6 points of the 75.6 were bookings that read nothing of CNSHA's. That is the most that it
 could gain, and the witnesses account for the rest.
 
-Under `"refuse"` on dense, in the same way and before followers stood in:
+Under `"refuse"` on dense, in the same way. The first figures are from before followers stood in, and before pings and log entries got their present pace:
 
-| fault | all bookings refused | aim |
-| --- | --- | --- |
-| the link between CNSHA and SGSIN: both ways; one way; flapping each second | 0.6%; 0.0%; 0.5% | under 0.5% |
-| all 16 links between Asia and Europe | **2.3%** | under 0.5% |
-| CNSHA 500 ms slower | 4.7%, and 8.1% of the others' took over 100 ms | under 2% over 100 ms |
-| CNSHA's leader paused | 2.3% | none at the others |
+| fault | all bookings refused | at `fdd8fbff` | aim |
+| --- | --- | --- | --- |
+| the link between CNSHA and SGSIN: both ways; one way; flapping each second | 0.6%; 0.0%; 0.5% | 0.0%, both ways | under 0.5% |
+| all 16 links between Asia and Europe | **2.3%** | 0.0% | under 0.5% |
+| CNSHA 500 ms slower | 4.7%, and 8.1% of the others' took over 100 ms | not run | under 2% over 100 ms |
+| CNSHA's leader paused | 2.3% | 0.1%, and none at the others | none at the others |
 
 The load generator itself ran up to 450 ms late in the first row's runs that refused any, and about 5% of bookings took over 100 ms even in the run that refused none.
-So these do not show whether the aims are met. The second row had no such excuse, and was not traced. In the simulator, no booking waits beside a port that
+So the slow port's row does not show whether its aim is met. The second row's first figure had no such excuse, and was not traced. In the simulator, no booking waits beside a port that
 is 500 ms slower, and none is refused in six pauses of its eager peer's leader.
 
 In the simulator, with 12 ports 100 ms apart, a booking waits for nobody, and a replan stays within 120 ms of its bound without witnesses.
