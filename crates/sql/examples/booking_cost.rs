@@ -87,7 +87,9 @@ impl Access for Rows {
     }
 
     fn scan(&mut self, _: &Span, _: Direction, _: usize) -> Result<Page<(Bytes, Row)>, Stop> {
-        unreachable!("bookings and quotes read whole keys")
+        // CREATE TABLE looks for rules about text keys, and this schema has none.
+        assert!(self.keeps_writes, "bookings and quotes read whole keys");
+        Ok(Page { rows: Vec::new(), is_full: false })
     }
 
     fn put(&mut self, key: Bytes, value: Bytes) -> Result<u64, Stop> {
