@@ -48,6 +48,9 @@ The machine had 32 cores and a load of 35 to 100, so the shares of refusals mean
 | cluster, Asia's four split off | | 2.0% | 96% |
 | cluster, Europe's four split off | | 0.4% | 99% |
 
+At `fdd8fbff` on dense, CNSHA cut off cost the others 0.1%, and Europe's four split off 0.0%. Beside CNSHA 500 ms slower, none of theirs was refused, and 4.9% took
+over 100 ms, against 4.5% and 4.7% in those two runs.
+
 Suspension alone was not measured. In the first row's run under `"refuse"`, 54.6 points of the 75.6 were bookings that read nothing of CNSHA's. That is the most that it
 could gain, and the witnesses account for the rest.
 
@@ -73,7 +76,7 @@ In the simulator, with 12 ports 100 ms apart, a booking waits for nobody, and a 
 - `simulate --carry` has two lanes and frequent cuts. Half of its seeds also change the placement or retire a site. Six planted mistakes were each caught
   within 19 seeds. Seeds did not find two more in the few minutes that they were given: trusting a closing that has not come, and forgetting without a floor. They
   need a holder that is behind all witnesses, so a script stages that.
-- `verify --counters 4 --lanes on --outages carry` kept all 17 promises under all 20 kinds of fault, in one run.
+- `verify --counters 4 --lanes on --outages carry` kept all 17 promises under all 20 kinds of fault, with each of two seeds.
 
 ## What went wrong
 
