@@ -36,6 +36,10 @@ leader is lost meanwhile, the log's list of sites that have not confirmed stands
 
 Any site on that list gives `40003`, not only the standby. The session's idea of which site that is can be older than the leader's.
 
+An independent check found two holes in the first build. The value at the commit counted, so a block could turn it on after its INSERT, and the repeat of such a block
+was told at that INSERT that it had committed, with no wait. And the session refused a site with no standby before the leader had looked at the id, so an heir said "nothing
+was written" of a request that had committed. Now it must be on before the first answer, and the leader refuses, once it knows that the run is no repeat.
+
 The wait is for the standby's mark and views, which is more than it needs: its log's confirmation would do, and for an early write would come one lead sooner.
 That is not built.
 

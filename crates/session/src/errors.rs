@@ -50,6 +50,7 @@ pub fn refused(refusal: &Refusal, placement: &Placement, here: SiteId, table: im
             .with_hint("Nothing was written. Retry later."),
         Refusal::DiskFull => SqlError::new(sqlstate::DISK_FULL, format!("a disk at site {} is full", name(&here)))
             .with_hint("Nothing was written. Writes resume when space is freed."),
+        Refusal::NoStandby => no_standby(name(&here)),
         Refusal::TimedOut => timed_out(),
         Refusal::InTheWay => SqlError::new(
             sqlstate::QUERY_CANCELED,
@@ -80,7 +81,7 @@ pub fn not_at_standby(absent: &[SiteId], placement: &Placement) -> SqlError {
         .with_hint("If it had a tidemark.request_id, repeat it with the same one: that waits for the standby again.")
 }
 
-pub fn no_standby(site: &str) -> SqlError {
+fn no_standby(site: &str) -> SqlError {
     let message = format!("tidemark.await_standby is on, but site {site} has no standby");
     SqlError::new(sqlstate::OBJECT_NOT_IN_PREREQUISITE_STATE, message)
         .with_hint("Nothing was written. Name one under [standby] in the cluster file, and run `tidemark apply`.")

@@ -201,6 +201,7 @@ impl Simulation {
             Refusal::Behind { .. } | Refusal::Expired(_) => Path::RefusedBehind,
             Refusal::Overloaded => Path::RefusedOverloaded,
             Refusal::DiskFull => Path::RefusedDiskFull,
+            Refusal::NoStandby => unreachable!("no client asks for the standby"),
             Refusal::TimedOut | Refusal::InTheWay => Path::RefusedTimedOut,
             Refusal::Stopped(
                 Stop::NotHeld(_) | Stop::NotOwned(_) | Stop::Withheld(_) | Stop::Retired | Stop::TooLarge,

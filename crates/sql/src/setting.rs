@@ -86,7 +86,7 @@ pub fn only_for_administrators(name: &str) -> SqlError {
     fail(sqlstate::INSUFFICIENT_PRIVILEGE, format!("permission denied to set parameter \"{name}\""))
 }
 
-/// Holds the answer to a write until the site's standby has it. Its value at the commit counts.
+/// Holds the answer to a write until the site's standby has it.
 pub const AWAIT_STANDBY: &str = "tidemark.await_standby";
 
 /// Says that no pooler shares the connection, so that a request id may be set for the next transaction.

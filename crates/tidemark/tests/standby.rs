@@ -48,7 +48,7 @@ fn a_destroyed_port_loses_nothing_that_waited_for_its_standby() {
     let (kept, acknowledged) = (slots(&cluster, "S"), acknowledged.into_inner().unwrap());
     assert!(kept.is_superset(&acknowledged) && !kept.contains(&999_999), "{kept:?} {acknowledged:?}");
     // A second run would break the primary key.
-    kept.iter().for_each(|&id| _ = cluster.try_sql("S", &booking(id)).unwrap());
+    kept.iter().for_each(|&id| _ = cluster.try_sql("S", &format!("{AWAIT}; {}", booking(id))).unwrap());
     cluster.try_sql("S", &booking(999_999)).unwrap();
     assert_eq!(slots(&cluster, "S").len(), kept.len() + 1);
     cluster.run("check");
@@ -63,9 +63,13 @@ fn a_write_that_its_standby_has_not_confirmed_is_in_doubt_until_a_repeat_is_conf
         let error = cluster.try_sql("A", &awaited).unwrap_err();
         assert!(error.starts_with("40003") && error.contains("site S is not known"), "{error}");
     }
-    // Its value at the commit counts.
-    let block = "BEGIN; INSERT INTO slots VALUES ('A', 2); SET LOCAL tidemark.await_standby = on; COMMIT";
-    assert!(cluster.try_sql("A", block).unwrap_err().starts_with("40003"));
+    let (local, insert) = ("SET LOCAL tidemark.await_standby = on", "INSERT INTO slots VALUES ('A', 2)");
+    // In the second order a repeat would hear that it had committed before it had asked to wait.
+    for (statements, code) in [([insert, local], "25001"), ([local, insert], "40003")] {
+        let mut terminal = Wire::connect(&cluster.dsn("A"));
+        ["BEGIN"].iter().chain(&statements).for_each(|sql| _ = terminal.query(sql).replies());
+        assert!(terminal.query("COMMIT").replies().contains(code));
+    }
     cluster.try_sql("A", &booking(3)).unwrap();
     cluster.run("fault heal");
     eventually(|| cluster.try_sql("A", &awaited), Result::is_ok).unwrap();

@@ -195,4 +195,7 @@ pub enum Refusal {
     /// It is long, and could commit only by holding up many other writes (`57014`). See [`Request::yields`].
     #[n(12)]
     InTheWay,
+    /// It would write, and asks for a standby that the site does not have (`55000`).
+    #[n(13)]
+    NoStandby,
 }

@@ -543,7 +543,6 @@ impl<H: Host> Session<H> {
     async fn execute_calls(&mut self, ending: Ending) -> Result<()> {
         let is_due = |transaction: &mut Box<Transaction>| transaction.has_unanswered() || ending == Ending::Commit;
         let Some(mut transaction) = self.block.transaction.take_if(is_due) else { return Ok(()) };
-        transaction.await_standby(self.settings.awaits_standby);
         if self.block.savepoints.are_used() {
             let memory = || self.memory.reserve();
             self.block.spare = Some(transaction.update_spare(self.block.spare.take(), memory));
@@ -552,7 +551,9 @@ impl<H: Host> Session<H> {
         let request = (!self.block.has_begun()).then(|| transaction.request()).flatten();
         let is_replayed = ending == Ending::Commit && transaction.has_written();
         self.runner.host.note_running(transaction.unanswered(), &self.settings, &self.runner.location.plan);
-        let (conclusion, is_write) = if self.runner.admits(&transaction, limit.began) {
+        let (conclusion, is_write) = if let Err(error) = transaction.await_standby(self.settings.awaits_standby) {
+            (Conclusion::Failed(None, Cause::Error(error)), false)
+        } else if self.runner.admits(&transaction, limit.began) {
             self.runner.execute(transaction, ending, self.block.has_begun(), self.history.newest_seen(), limit).await
         } else {
             (Conclusion::Failed(None, Cause::Refused(Refusal::Overloaded)), false)

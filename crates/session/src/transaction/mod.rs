@@ -263,9 +263,15 @@ impl Transaction {
         Some((request_id, self.program.calls.iter().find(|call| !call.is_lookup)?.statement.clone()))
     }
 
-    /// For the calls that it is about to run, and its commit.
-    pub fn await_standby(&mut self, is_wanted: bool) {
+    /// For the calls that it is about to run, and its commit. A repeat learns of the first attempt at its first answer, so it must
+    /// be known by then whether to wait.
+    pub fn await_standby(&mut self, is_wanted: bool) -> Result<()> {
+        if is_wanted && !self.demands.awaits_standby && self.has_answered() {
+            let message = "tidemark.await_standby must be turned on before the transaction's first query";
+            return Err(SqlError::new(sqlstate::ACTIVE_SQL_TRANSACTION, message));
+        }
         self.demands.awaits_standby = is_wanted;
+        Ok(())
     }
 
     /// That of its connection.

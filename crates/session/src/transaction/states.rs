@@ -537,11 +537,6 @@ impl Execution {
             let what = "committing writes after a change of the schema has failed on the rows of some site";
             return State::failed(SqlError::unsupported(what, "Try that change in a transaction of its own."));
         }
-        let Transaction { demands, location, .. } = &*self.transaction;
-        let placement = &location.plan.placement;
-        if demands.awaits_standby && placement.standby_of(placement.owner_of(location.site)).is_none() {
-            return State::failed(errors::no_standby(placement.site_name(location.site)));
-        }
         let (request_id, is_under_way) = (self.request_id(), self.transaction.has_answered());
         // A migration cannot be sent in smaller parts, and its fence stops its tables' writers in any case.
         let yields = !self.transaction.demands.may_hold_writes && !self.transaction.has_schema_changes();

@@ -75,6 +75,11 @@ impl Spreading {
         self.commits.iter().map(|commit| (commit.position, [&commit.users[..], &commit.holders].concat()))
     }
 
+    pub fn has_standby(&self) -> bool {
+        let placement = self.context.placement();
+        placement.standby_of(placement.owner_of(self.context.site)).is_some()
+    }
+
     pub fn inherit(&mut self, old: Self) {
         self.commits = old.commits;
         for sites in self.commits.iter_mut().flat_map(|commit| [&mut commit.holders, &mut commit.users]) {
@@ -94,7 +99,15 @@ impl Spreading {
     }
 
     /// The same for a transaction that repeats the one at `first`.
-    pub fn note_repeat(&mut self, env: &mut Environment, committer: Committer, first: Position) -> Option<Vec<SiteId>> {
+    pub fn note_repeat(
+        &mut self,
+        env: &mut Environment,
+        mut committer: Committer,
+        first: Position,
+    ) -> Option<Vec<SiteId>> {
+        // What an heir has inherited has outlived its site already.
+        committer.awaits_standby &=
+            self.has_standby() || self.context.placement().is_committer(self.context.site, first);
         let change = first.is_prepared().then(|| env.pending.frontier.changes.in_force_at(first));
         // Nothing says what the first try wrote, so it may have been any table.
         let context = self.context.clone();

@@ -135,6 +135,9 @@ impl Scheduler {
         };
         assert!(ran.newest_seen < position, "a run commits only above every version that it read");
         let written = || ran.writes.fragments().chain(ran.ranges().iter().map(Span::fragment));
+        if it.awaits_standby && !self.spreading.has_standby() && written().next().is_some() {
+            return Decision::End(Outcome::Refused(Refusal::NoStandby));
+        }
         let waited = env.time.since(env.arrival_of(it));
         let committer = Committer { position, waited, awaits_standby: it.awaits_standby };
         let absent = match ran.repeats.and_then(|first| self.spreading.note_repeat(env, committer, first)) {
