@@ -40,6 +40,9 @@ An independent check found two holes in the first build. The value at the commit
 was told at that INSERT that it had committed, with no wait. And the session refused a site with no standby before the leader had looked at the id, so an heir said "nothing
 was written" of a request that had committed. Now it must be on before the first answer, and the leader refuses, once it knows that the run is no repeat.
 
+Its recorded runs found two more. A write to a group's row was answered once the standby had the stream, but a standby keeps no such rows, so 2 of 5 runs lost answered
+writes. It now waits for another member. And during a live handover the heir looked for ids in what was still its report copy, so 313 of its own 1,590 writes got `55T03`.
+
 The wait is for the standby's mark and views, which is more than it needs: its log's confirmation would do, and for an early write would come one lead sooner.
 That is not built.
 

@@ -366,7 +366,9 @@ impl RequestId {
     fn find(key: &[u8], access: &mut dyn Access) -> Result<Option<Row>, Stop> {
         let (placement, site) = (access.placement(), access.site());
         let inherited = placement.homes_written_by(site).skip(1).map(|it| Fragment::requests(placement.owner_of(it)));
-        let held = inherited.filter(|&it| it != Fragment::of(key) && placement.holding(site, it).is_some());
+        // A standby has a copy of them before they are its own.
+        let is_own = |fragment| placement.holding(site, fragment).is_some_and(|holding| holding.is_writable());
+        let held = inherited.filter(|&it| it != Fragment::of(key) && is_own(it));
         let others: Vec<_> = held.map(|fragment| fragment.key(&key[Fragment::BYTES..])).collect();
         for key in [key].into_iter().chain(others.iter().map(|key| &key[..])) {
             if let Some(row) = access.get(key)? {

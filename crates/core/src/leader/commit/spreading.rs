@@ -184,10 +184,7 @@ impl Spreading {
                 commit.of_rows.extend_from_slice(context.holders_of_rows(fragment));
             }
             if awaits_standby {
-                let placement = context.placement();
-                // The rows of a group of several go with the site's stream, as far as they go anywhere.
-                let is_shared = placement.writers(fragment.owner).len() != 1;
-                match placement.standby_of(if is_shared { placement.owner_of(context.site) } else { fragment.owner }) {
+                match survivor_for(context, fragment) {
                     Some(standby) => commit.holders.push(standby),
                     None => commit.straggling.push(context.site),
                 }
@@ -217,4 +214,13 @@ impl Spreading {
         self.look_at = env.now;
         Some(absent)
     }
+}
+
+/// The site at which a write to `fragment` would outlive this one: for a group, the nearest other member.
+fn survivor_for(context: &Context, fragment: Fragment) -> Option<SiteId> {
+    let (placement, site) = (context.placement(), context.site);
+    let members = placement.writers(fragment.owner).iter().copied().filter(|&writer| writer != site);
+    let nearest = members.min_by_key(|&member| context.plan.round_trip(site, member));
+    nearest
+        .or_else(|| placement.standby_of(if fragment.is_schema() { placement.owner_of(site) } else { fragment.owner }))
 }
