@@ -75,7 +75,9 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
             false => show_table(&sites),
         }
         show_totals(&sites);
-        roster.cluster.describe_uncopied_rows().inspect(|sentence| say!("{sentence}"));
+        // It can wait while troubles fill the screen.
+        let has_room = is_detailed || troubles.len() <= TROUBLES_SHOWN;
+        roster.cluster.describe_uncopied_rows().filter(|_| has_room).inspect(|sentence| say!("{sentence}"));
         show_releases(&sites, is_detailed);
     }
     let down: Vec<_> = sites.iter().filter(|site| site.is_down()).map(|site| site.name.as_str()).collect();
