@@ -52,6 +52,23 @@ The removal notes them, so that no folder has to remember them.
 **Older folders** have each site's step and none in the log. Any step that one site has taken may be taken by all, so the first decree restates the furthest.
 That needs word from every site. Without a lost one it is still safe, except at the fence, where only that one may have switched. A removal is refused there.
 
+## What it costs
+
+Five sites of one node, on a crowded machine, with a development build against a release build of the program before. A change moves a group to another member,
+and then a port with a copy at its heir is killed and retired. The runs at 150 ms were made three times, one of them with 400,000 rows, and differed by 0.4 s at most.
+
+| round trip | | `apply` | the group takes no writes | until the heir writes | until `retire` ends |
+| --- | --- | --- | --- | --- | --- |
+| 20 ms | before | 1.1 s | 0.31 s | 5.4 s | 6.5 s |
+| | now | 1.1 s | 0.31 s | 4.0 s | 5.2 s |
+| 150 ms | before | 2.7 s | 0.8 s | 6.8 s | 9.2 s |
+| | now | 4.2 s | 1.2 s | 6.7 s | 10.9 s |
+
+Each step takes two more round trips. `retire` listens for the lost port for 3 s, and no longer waits 1.5 s before that.
+
+A driver that gets its ballot while the sites get ready at `fence` and `switch` took the pause at 150 ms from 1.2 to 1.0 s, and the command from 10.9 to 10.4 s.
+That is a flag in the driver which sets `Demand::majority`. It is not in yet: it has had no seeds, and one script in `dropped_copies.rs` then no longer stages its case. Keeping one ballot from step to step would save the rest of the first round trips.
+
 ## What went wrong
 
 - The first driver proposed the switch as soon as it had every site's report. A site that took over from a lost driver had that driver's report too, and so
@@ -59,8 +76,18 @@ That needs word from every site. Without a lost one it is still safe, except at 
 - A site that the log had removed, and that did not know yet, worked out a change in a placement without itself, and panicked. One of the first 30 mixed seeds.
 - A request was refused at once if a majority seemed silent. Checking a plan with 1,000 tables takes so long that the sites did. It now has two seconds, and is never
   refused once it has been proposed.
+- The first gathering kept the order in force. That can have a wait on no cycle, which no cluster file may ask for, so the folder's file became unreadable. The removal now carries the order for the gathering.
 - 29 scripts staged their faults by hiding the pings that carried a step. Hiding the log instead would also stop the packets that name it. So a debug build can hold a
   site back from a step (`core/src/holding_back.rs`), which is what a slow clock does.
+
+**Older folders** were tried by killing every node of the release before at 14 points of an `apply`, a handover and a lost port's retirement, and starting this one on them.
+Each went on to its end, with its rows. No test in the repository does that yet.
+
+**A false alarm.** `interruptions.rs` once reported a lost booking, acknowledged by an heir that was killed at the switch of the acceptance. It did not recur in 108 more trials.
+The check took as many of the first *acknowledged* bookings for copied as it had seen rows at the holder. But a row can be there and never be acknowledged, if its site is killed
+while the answer waits for the holders. One run of the tests showed that eight times. The heir's first booking then counted as copied. The check now goes by the bookings' numbers.
+
+**Two lost sites** at random passed 213 seeds, and the next found [an open bug](bugs/second_loss_amid_gathering_empties_copy.md).
 
 ## Not built
 

@@ -20,3 +20,5 @@ Losing the coordinator at each step, with each survivor deaf in turn, then showe
 **What was not taken.** Any admin site could pass on a settled change whose coordinator is silent. That is 22 lines and mends the seed, but only for changes of one step, and it adds a second source of changes to the protocol.
 
 **Test.** `simulator/tests/promises/lost_coordinators.rs`, `tidemark/tests/lost_port.rs`, and the seed.
+
+**Since [the control log](../control-log.md)** any site passes the step on, so a cut link no longer leaves a site at the switch. `promises/lost_coordinators.rs` holds it there instead.

@@ -105,13 +105,13 @@ impl Trial {
             scope.spawn(move || trial.migrate(dsns, is_over));
             trial.await_bookings();
             let copied = BTreeMap::from([("A", "B"), ("B", "C"), ("C", "A"), ("POOL", "A")].map(|(owner, holder)| {
-                (owner, eventually(|| trial.rows(holder, "bookings", owner), |rows| !rows.is_empty()).len())
+                (owner, eventually(|| trial.rows(holder, "bookings", owner), |rows| !rows.is_empty()))
             }));
             let lost = Vec::from_iter(operate(trial));
             trial.await_bookings();
             (lost, copied)
         });
-        OWNERS.into_iter().for_each(|owner| trial.check_rows(owner, &lost, copied[owner]));
+        OWNERS.into_iter().for_each(|owner| trial.check_rows(owner, &lost, &copied[owner]));
         trial.check_cluster_works(&lost);
     }
 
@@ -257,8 +257,8 @@ impl Trial {
         by_number
     }
 
-    /// Its first `copied` bookings had reached their holder before any fault.
-    fn check_rows(&self, owner: &str, lost: &[&str], copied: usize) {
+    /// The `copied` bookings had reached their holder before any fault. The last may never have been acknowledged.
+    fn check_rows(&self, owner: &str, lost: &[&str], copied: &BTreeMap<usize, String>) {
         let (acknowledged, outcomes) = (self.acknowledged(owner), self.outcomes.lock().unwrap()[owner].clone());
         let writer = acknowledged.last().unwrap().1;
         let [bookings, drafts] = ["bookings", "drafts"].map(|table| self.rows(writer, table, owner));
@@ -274,16 +274,16 @@ impl Trial {
         };
         let has_no_copy =
             self.may_lack_last_copy.load(Ordering::Relaxed) && told.contains("bookings, rows of B: no site has");
-        let copied = if owner == "B" && has_no_copy { 0 } else { copied };
+        let was_copied = |number| copied.contains_key(number) && !(owner == "B" && has_no_copy);
         let last_kept =
             |lost| acknowledged.iter().rposition(|(number, site, _)| site == lost && bookings.contains_key(number));
         for (index, (number, site, id)) in acknowledged.iter().enumerate() {
             // What a lost site had not yet sent is the end of what it acknowledged.
-            let may_be_unsent = lost.contains(site) && index >= copied && Some(index) > last_kept(site);
+            let may_be_unsent = lost.contains(site) && !was_copied(number) && Some(index) > last_kept(site);
             let is_kept = |rows: &BTreeMap<usize, String>| rows.get(number) == Some(id);
             assert!(
                 is_kept(&bookings) || may_be_unsent,
-                "booking {number} of {owner}, from {site}, is lost: {copied} had been copied of {acknowledged:?}, and these are left: {bookings:?}"
+                "booking {number} of {owner}, from {site}, is lost: {copied:?} had been copied of {acknowledged:?}, and these are left: {bookings:?}"
             );
             assert!(
                 is_kept(&drafts) || !is_kept(&bookings) || is_named("drafts"),

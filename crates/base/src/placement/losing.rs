@@ -53,7 +53,7 @@ impl Remains {
         dropped
     }
 
-    /// If the copy of `key` that was being spread is among the `lost`: the survivors that have all of it, if any has.
+    /// If the copy of `key` that was being spread is among the `lost`: the survivors that have all of it.
     fn spread_to(&self, key: (LayoutId, OwnerId), lost: &[SiteId], sealed: &Placement) -> Option<Vec<SiteId>> {
         let loss = self.gathering.as_ref()?.losses().find(|loss| loss.holders.contains_key(&key))?;
         let source = loss.source(key).filter(|source| lost.contains(source))?;
@@ -61,7 +61,7 @@ impl Remains {
             let is_filled = it.filled_by.contains(&source) && sealed.site(site).holdings.contains_key(&key);
             (loss.is_kept_at(site, key) || is_filled).then_some(site)
         };
-        Some(Vec::from_iter(self.survivors.iter().filter_map(has_all))).filter(|sites| !sites.is_empty())
+        Some(Vec::from_iter(self.survivors.iter().filter_map(has_all)))
     }
 }
 
@@ -73,7 +73,11 @@ impl Placement {
         let mut losses = sealed.clone();
         for loss in &mut losses {
             for (&key, holders) in &mut loss.holders {
-                remains.spread_to(key, &lost, self).into_iter().for_each(|sites| *holders = sites);
+                match remains.spread_to(key, &lost, self) {
+                    Some(sites) if sites.is_empty() => _ = loss.emptied.insert(key),
+                    Some(sites) => *holders = sites,
+                    None => {}
+                }
             }
         }
         losses.extend(
@@ -130,7 +134,7 @@ impl Placement {
             dropped.iter().filter(|(key, _)| key.0 == LayoutId::PRIVATE && self.is_retired(SiteId(key.1.0)));
         let ids = Vec::from_iter(handed_over.map(|(key, sites)| ((LayoutId::REQUESTS, key.1), sites.clone())));
         dropped.extend(ids);
-        let (earlier, doubted) = Default::default();
+        let (earlier, doubted, emptied) = Default::default();
         Loss {
             site: lost,
             holders,
@@ -139,6 +143,7 @@ impl Placement {
             earlier,
             held,
             doubted,
+            emptied,
             bequests: self.spec.bequests_of(self.site_name(lost)),
         }
     }
@@ -175,7 +180,9 @@ impl PlacementSpec {
                     let ends_at = |site: &SiteId| {
                         Vec::from_iter(sharing.iter().map(|&it| remains.ends_of(losses[it].site).remove(site)))
                     };
-                    let best = Vec::from_iter(losses[index].holders[&key].iter().copied().max_by_key(ends_at));
+                    // An earlier gathering may have emptied any copy that is not the same as the first loss would keep.
+                    let rank = |site: &SiteId| (losses[index].is_kept_at(*site, key), ends_at(site));
+                    let best = Vec::from_iter(losses[index].holders[&key].iter().copied().max_by_key(rank));
                     sharing.iter().for_each(|&it| _ = losses[it].holders.insert(key, best.clone()));
                     sharing[1..].iter().for_each(|&it| _ = losses[it].leftovers.remove(&key));
                 }

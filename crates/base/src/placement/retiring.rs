@@ -57,6 +57,9 @@ pub struct Loss {
     /// Its own, and those of earlier losses that were still unaccepted.
     #[cbor(n(7), default)]
     pub bequests: Vec<Bequest>,
+    /// Those of its rows whose best copy was lost during a gathering, which may have emptied all the others by then.
+    #[cbor(n(8), default)]
+    pub emptied: BTreeSet<(LayoutId, OwnerId)>,
 }
 
 /// By layout and owner: the sites that have a copy.
@@ -155,6 +158,7 @@ impl Loss {
         ends.get(&source).is_some_and(is_furthest)
             && !self.leftovers.contains_key(&key)
             && !self.doubted.contains(&key)
+            && !self.emptied.contains(&key)
             && self.fork_beside(key).is_none()
     }
 

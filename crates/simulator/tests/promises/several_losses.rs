@@ -159,11 +159,13 @@ fn a_site_that_is_lost_during_a_gathering_leaves_what_it_has_passed_on() -> Scri
     Ok(())
 }
 
-/// Every site writes, links from the doomed sites fail, and a change may be under way. `SEEDS` asks for more runs.
+/// Every site writes, links from the doomed sites fail, and a change may be under way. `SEED` and `SEEDS` ask for other runs.
 #[test]
 fn two_sites_can_be_retired_whenever_they_are_lost() -> Script {
     let mut kinds = BTreeSet::new();
-    for seed in 0..std::env::var("SEEDS").map_or(12, |it| it.parse().unwrap()) {
+    let [first, count] =
+        [("SEED", 0), ("SEEDS", 12)].map(|(name, usual)| std::env::var(name).map_or(usual, |it| it.parse().unwrap()));
+    for seed in first..first + count {
         println!("seed {seed}");
         kinds.insert(lose_two_at_random(&mut ChaCha8Rng::seed_from_u64(seed))?);
     }
@@ -235,7 +237,10 @@ fn lose_two_at_random(random: &mut ChaCha8Rng) -> Result<bool, Violation> {
         let kept = &copies[0];
         assert!(kept.contains(&255) && copies.iter().all(|copy| copy == kept), "{place:?}: {copies:?}");
         let acknowledged = acknowledged.remove(&index).unwrap_or_default();
-        assert!(acknowledged.iter().all(|(_, key)| kept.contains(key)), "{place:?}: {kept:?} of {acknowledged:?}");
+        assert!(
+            acknowledged.iter().all(|(_, key)| kept.contains(key)),
+            "{place:?}: {kept:?} of {acknowledged:?}, after {gathered:?}"
+        );
         let has_all = seen.iter().flatten().all(|key| kept.contains(key));
         let may_lack = !is_whole(&gathered, place) && (index == 3 || !is_at_once);
         assert!(has_all || may_lack, "{place:?}: {kept:?}, after survivors had read {seen:?}");

@@ -30,8 +30,10 @@ pub fn adopt_cluster(folder: &Folder, standing: &Standing, cluster: &Cluster) ->
         return Ok((roster, Vec::new()));
     }
     let processes = Processes::find(folder);
+    // A node from an earlier try to add its site may still be running, at that try's addresses.
+    let is_elsewhere = |member: &Member| has_moved(member) || old.members.iter().all(|had| had.name != member.name);
     stop(&Vec::from_iter(
-        to_start.iter().filter(|member| has_moved(member)).filter_map(|member| processes.of(member)),
+        to_start.iter().filter(|member| is_elsewhere(member)).filter_map(|member| processes.of(member)),
     ))?;
     folder.replace(&lock, &folder.cluster_file(), &roster.cluster.to_toml())?;
     let started = start(folder, &lock, &to_start)?;

@@ -344,8 +344,12 @@ impl Job {
 
     /// Takes the sites out of the folder, and stops their nodes if they are on this machine.
     fn record(&self, standing: &Standing) -> anyhow::Result<()> {
-        let mut cluster = standing.file_of(&standing.in_force, &without(&self.folder.roster()?.cluster, &self.heirs)?);
-        (cluster.ids, cluster.placement_number) = (standing.aim.placement.spec().ids.clone(), standing.number());
+        let listed = without(&self.folder.roster()?.cluster, &self.heirs)?;
+        let cluster = standing.file_of(&standing.in_force, &listed);
+        // The folder has the file of a later change, which is under way.
+        if listed.placement_number > cluster.placement_number {
+            return Ok(());
+        }
         let (roster, _) = nodes::adopt_cluster(&self.folder, standing, &cluster)?;
         nodes::stop_strays(&self.folder, &roster)
     }

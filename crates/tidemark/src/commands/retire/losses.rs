@@ -47,6 +47,9 @@ impl Losses {
                     Some(source) if loss.is_whole(key) => {
                         losses.whole.push(format!("{rows}: from the copy at {source}"))
                     }
+                    Some(source) if loss.emptied.contains(&key) => losses.incomplete.push(format!(
+                        "{rows}: the best copy, at {source}, may have been emptied to be filled from a site that is now lost too"
+                    )),
                     Some(source) if let Some(other) = loss.fork_beside(key) => losses.incomplete.push(format!(
                         "{rows}: from the copy at {source}. {} may have had other updates, from before or after the site went \
                          back to an older disk, and those to these rows are LOST",
