@@ -61,13 +61,14 @@ class Connection:
             sent = lib.PQsendQueryParams(self.handle, text.encode(), len(parameters), None, values, None, None, 0)
         return self.receive(sent)
 
-    def run_prepared(self, text):
+    def run_prepared(self, text, parameters=()):
         """Prepares it once, and then only executes it."""
         self.choose_scope(text)
         if text not in self.prepared:
             self.receive(lib.PQsendPrepare(self.handle, name := os.urandom(8).hex().encode(), text.encode(), 0, None))
             self.prepared[text] = name
-        return self.receive(lib.PQsendQueryPrepared(self.handle, self.prepared[text], 0, None, None, None, 0))
+        values = (S * len(parameters))(*[str(value).encode() for value in parameters])
+        return self.receive(lib.PQsendQueryPrepared(self.handle, self.prepared[text], len(parameters), values, None, None, 0))
 
     def receive(self, sent):
         answers, error = [], None if sent else Error(None, "not sent")

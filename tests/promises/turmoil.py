@@ -19,11 +19,11 @@ REFUSALS = {None, "40003", "42501", "53T01", "55T01", "55T02", "55T03", "57014",
 class Turmoil:
     """Every site has a copy of every owner's rows of `tables`, and a report copy of `marks`. Halfway, B is retired, and A is its heir."""
 
-    def __init__(self, description, tables, settings=""):
+    def __init__(self, description, tables, settings="", flags=()):
         parser = argparse.ArgumentParser(description=description)
         parser.add_argument("seconds", type=int), parser.add_argument("prefix"), parser.add_argument("--lanes", default="off")
         parser.add_argument("--group", default="AC", help="the members of G, with A among them")
-        for flag in "--storm", "--lose", "--power", "--control":
+        for flag in "--storm", "--lose", "--power", "--control", *flags:
             parser.add_argument(flag, action="store_true")
         self.options, self.tables, self.settings = parser.parse_args(), tables, settings
         self.history, self.wrong, self.counts, self.threads, self.heirs, self.struck = [], [], collections.Counter(), [], {}, list("ABC")
