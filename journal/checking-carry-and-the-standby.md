@@ -8,7 +8,7 @@ It began at 10c0171c and ended at 1a7b8e11. The scripts of the four bugs of the 
 | bug | found by |
 | --- | --- |
 | [An answered write to a group's rows is lost under `await_standby`](bugs/awaited_group_write_is_lost.md). | Asking what the last sentence of the standby's page excuses. |
-| A node that starts on an empty disk in the last step of `retire --lost` can never start again. Two such nodes, of two sites, left one site without a leader. | `carried_lost_port`, which therefore never reached its judge. |
+| [A node that starts on an empty disk in the last step of `retire --lost` can never start again](bugs/node_wiped_during_retirement_cannot_restart.md). Two such nodes, of two sites, left one site without a leader. | `carried_lost_port`, which therefore never reached its judge. With the fix it passed, under 125 faults. |
 | A block that turned `await_standby` on at its end was told `55T05` on its repeat, while the standby lacked it. That now gets `25001`. | `awaited_standby`. The other 13 forms held. |
 | An heir with no standby answered the repeat of a committed request with `55000`. It now gives the first answer. | `awaited_standby` |
 | [A standby refuses its own requests during a handover](bugs/heir_refuses_its_own_requests.md). | Reading the counts of errors of a run that had passed. Its judge allows `55T03` during any fault or change. |
