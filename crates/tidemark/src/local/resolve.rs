@@ -20,6 +20,7 @@ pub struct Wanted {
     name: String,
     cluster: Cluster,
     placement: PlacementSpec,
+    is_order_fixed: bool,
 }
 
 impl Wanted {
@@ -30,13 +31,22 @@ impl Wanted {
         let placement = planned.plan.placement.spec().clone();
         cluster.order = Some(placement.sites.iter().map(|(name, _)| name.clone()).collect());
         cluster.ids = placement.ids.clone();
-        Ok(Self { name: source.name.clone(), cluster, placement })
+        Ok(Self { name: source.name.clone(), cluster, placement, is_order_fixed: planned.explanation.is_order_fixed })
     }
 
     /// Ids are given once, when a cluster is made, so those that `old` has recorded stand.
     fn keep_ids_of(&mut self, old: &Cluster) {
         self.cluster.keep_ids_of(old);
         (self.placement.ids, self.placement.number) = (self.cluster.ids.clone(), self.cluster.placement_number);
+    }
+
+    /// `apply` keeps the order in force where it can, so the file that was applied must lead to that order here too.
+    fn keep_order_of(&mut self, old: &Cluster) {
+        if !self.is_order_fixed {
+            self.cluster.order = None;
+            self.cluster.order = Some(tidemark_plan::revised_order(&self.cluster, &plan(old).plan.placement));
+            self.placement = plan(&self.cluster).plan.placement.spec().clone();
+        }
     }
 
     /// With the order and the ids fixed.
@@ -61,6 +71,7 @@ impl Wanted {
         let old = folder.has_cluster().then(|| Source::read(&folder.cluster_file())?.cluster()).transpose()?;
         if let Some(old) = &old {
             refuse_earlier_release(old, folder)?;
+            self.keep_order_of(old);
             self.keep_ids_of(old);
             self.check_placement(old, folder)?;
         } else if !folder.nodes().exists() || self.cluster.id.is_none() {
