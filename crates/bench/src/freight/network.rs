@@ -135,7 +135,7 @@ fn draw_ports(count: usize, random: &mut ChaCha8Rng) -> Vec<Port> {
         counts[region] += 1;
         let (prefix, (north, east), _) = REGIONS[region];
         let [north, east] = [north, east].map(|middle| (middle + random.random_range(-SCATTER..SCATTER)).to_radians());
-        let load = (rank as f64 + 4.0).powf(-1.19);
+        let load = (rank as f64 + 8.0).powf(-1.493);
         Port { name: format!("{prefix}{:02}", counts[region]), region, place: (north, east), load }
     };
     (0..count).map(draw).collect()
