@@ -85,6 +85,7 @@ One file for each key decision: the problem, the options with their numbers, wha
 - [A leader that has lost its links](leaders-links.md)
 - [Detours round a cut link](detours.md)
 - [A standby](standby.md)
+- [A profile-guided build](guided-build.md)
 - [A clock that is wrong by years](wrong-clocks.md)
 - [The simulator](simulator.md), and [the bugs that only a seed guarded](bugs-that-only-seeds-guarded.md)
 - [A gate of five minutes, and scripts that must stage their faults](the-gate.md)
