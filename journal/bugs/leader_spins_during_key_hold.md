@@ -7,4 +7,4 @@ woken makes a batch, during which latecomers get no first run. They still counte
 
 **Fix.** The scheduler looks at the overlay itself, and wakes the write only when it can run.
 
-**Test.** None of its own. Two scripts with slow disks at a held tide passed without the fix too, and were not kept. The simulator's check for spins found it.
+**Test.** None of its own. Two scripts with slow disks at a held tide passed without the fix too, and were not kept. The simulator's check for spins found it, in seeds 262 and 418 of `4c7edf24`, which pass with only this fix.
