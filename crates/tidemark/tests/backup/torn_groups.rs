@@ -60,9 +60,11 @@ fn a_group_that_has_lost_two_members_keeps_every_surviving_write_and_waits_to_be
     new.run("fault start A,B,C");
     check_is_closed(&new, "A");
     new.run("retire C --heir A --yes --accept --timeout 120");
-    new.run("fault kill B");
+    // One of two sites cannot begin a change alone, so B is lost only once the acceptance is under way.
+    new.run("fault slow B 600");
     let mut acceptance = new.command("restore --accept").spawn().unwrap();
     eventually(|| new.node_status("A-1")["placement"]["change"].clone(), |it| it["stage"] == "announce");
+    new.run("fault kill B");
     acceptance.kill().and_then(|()| acceptance.wait()).unwrap();
     new.run("retire B --heir A --yes --lost --accept --timeout 120");
     check_is_closed(&new, "A");
