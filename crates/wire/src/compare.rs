@@ -23,12 +23,29 @@ pub enum CompareMessage {
         #[n(1)]
         answer: Answer,
     },
-    /// A majority of the receiver's site has given this digest, and the receiver gave another.
+    /// A majority of the receiver's site has given one digest, and the receiver gave another.
     #[n(2)]
-    Outvoted(#[n(0)] Question, #[n(1)] Digest),
+    Outvoted(#[n(0)] Question, #[n(1)] Verdict),
     /// From the leader of the receiver's site, for whichever member leads next.
     #[n(3)]
     Standing(#[n(0)] Standing),
+}
+
+/// Why a member is outvoted. The member checks it by looking at its rows again.
+#[derive(Clone, Debug, Encode, Decode)]
+pub struct Verdict {
+    #[n(0)]
+    pub majority: Digest,
+    /// The member's own answer, as the leader heard it.
+    #[n(1)]
+    pub heard: Digest,
+}
+
+impl Verdict {
+    /// To differ from the majority is not enough, since a sound member differs from any digest that has been garbled.
+    pub fn is_confirmed_by(&self, second_look: &Digest) -> bool {
+        *second_look == self.heard && *second_look != self.majority
+    }
 }
 
 /// What a site's passes have come to.

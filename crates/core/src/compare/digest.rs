@@ -9,7 +9,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use sha2::{Digest as _, Sha256};
 use tidemark_base::{Changes, Fragment, NodeId, OwnerId, Span, TableId};
-use tidemark_wire::compare::{Answer, Digest, FeedRange, Question};
+use tidemark_wire::compare::{Answer, Digest, FeedRange, Question, Verdict};
 
 use crate::read::Pin;
 use crate::site::{FeedRequest, UnstoredChanges, next_table_with_feed, read_feed};
@@ -37,8 +37,8 @@ pub struct DigestResult {
 pub(super) struct Task {
     pub asker: NodeId,
     pub question: Question,
-    /// If the node has been told that it is outvoted, the digest that it should have given.
-    pub majority: Option<Digest>,
+    /// If the node has been told that it is outvoted, the grounds for that.
+    pub verdict: Option<Verdict>,
 }
 
 impl DigestJob {

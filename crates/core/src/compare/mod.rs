@@ -60,8 +60,8 @@ impl Comparison {
     ) {
         match message {
             CompareMessage::Ask(question) => self.responder.handle_question(node, from, question, None, effects),
-            CompareMessage::Outvoted(question, majority) if from.site == node.id.site => {
-                self.responder.handle_question(node, from, question, Some(majority), effects);
+            CompareMessage::Outvoted(question, verdict) if from.site == node.id.site => {
+                self.responder.handle_question(node, from, question, Some(verdict), effects);
             }
             CompareMessage::Standing(standing) if from.site == node.id.site => {
                 self.standing = Some((node.now, standing));

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidemark_base::{Fragment, Keys, LayoutId, Moment, NodeId, Position};
-use tidemark_wire::compare::{Answer, CompareMessage, Digest, Question};
+use tidemark_wire::compare::{Answer, CompareMessage, Question, Verdict};
 
 use super::digest::{DigestJob, DigestResult, Task};
 use super::report::{ComparisonStatus, Mismatch, MismatchKind};
@@ -33,7 +33,7 @@ impl Responder {
         node: NodeState,
         asker: NodeId,
         question: Question,
-        majority: Option<Digest>,
+        verdict: Option<Verdict>,
         effects: &mut Vec<Effect>,
     ) {
         let placement = node.context().placement();
@@ -42,7 +42,7 @@ impl Responder {
             && holds(node.id.site)
             && holds(asker.site)
             && question.span.end <= question.fragment().span().end;
-        let task = Task { asker, question, majority };
+        let task = Task { asker, question, verdict };
         if is_valid && self.waiting.len() + self.jobs_running < TASKS_MAX {
             let patience = node.context().tuning.timeouts.wait_max + node.context().plan.lag(node.id.site);
             self.try_to_start(node, task, node.now + patience, effects);
@@ -76,7 +76,7 @@ impl Responder {
         };
         if let Some(digest) = answer.digest() {
             self.rows_read += if task.question.feed.is_none() { digest.rows.into() } else { 0 };
-            if task.majority.as_ref().is_some_and(|majority| majority != digest) {
+            if task.verdict.as_ref().is_some_and(|verdict| verdict.is_confirmed_by(digest)) {
                 self.accept_being_outvoted(node, fragment, effects);
             }
         }
@@ -151,7 +151,7 @@ fn is_complete(view: &View, fragment: Fragment, at: Position) -> bool {
 
 /// Whoever says that this node is outvoted wants no answer.
 fn reply(task: Task, answer: Answer, effects: &mut Vec<Effect>) {
-    if task.majority.is_none() {
+    if task.verdict.is_none() {
         effects.push(Effect::Send(task.asker, CompareMessage::Answer { question: task.question.id, answer }));
     }
 }

@@ -16,7 +16,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tidemark_base::{Fragment, LayoutId, Moment, NodeId, OwnerId, Placement, Position, SiteId, Span, Stage, TableId};
-use tidemark_wire::compare::{Answer, CompareMessage, Digest, FeedRange, Question};
+use tidemark_wire::compare::{Answer, CompareMessage, Digest, FeedRange, Question, Verdict};
 
 use super::digest::{BYTES_PER_ROW, is_full};
 use super::report::table_name;
@@ -232,8 +232,11 @@ impl Walk {
             tracing::error!(table = table_name(node, fragment), after_seq, "change feeds differ");
         }
         for finding in &findings {
-            if let (Finding::Outvoted(member), Some(agreed)) = (finding, agreed) {
-                effects.push(Effect::Send(*member, CompareMessage::Outvoted(round.question.clone(), agreed.clone())));
+            if let (Finding::Outvoted(member), Some(agreed)) = (finding, agreed)
+                && let Some(heard) = round.digest_of(*member)
+            {
+                let verdict = Verdict { majority: agreed.clone(), heard: heard.clone() };
+                effects.push(Effect::Send(*member, CompareMessage::Outvoted(round.question.clone(), verdict)));
             }
         }
         let digest = agreed.or_else(|| round.digests().map(|(_, digest)| digest).min_by_key(|digest| &digest.end));
@@ -346,6 +349,10 @@ impl Round {
         self.answers.iter().filter_map(|(&node, answer)| Some((node, answer.as_ref()?.digest()?)))
     }
 
+    fn digest_of(&self, node: NodeId) -> Option<&Digest> {
+        self.answers.get(&node)?.as_ref()?.digest()
+    }
+
     fn feeds_gone(&self) -> impl Iterator<Item = (NodeId, u64)> {
         self.answers.iter().filter_map(|(&node, answer)| match answer {
             Some(Answer::FeedGone(through_seq)) => Some((node, *through_seq)),
@@ -381,9 +388,9 @@ fn is_informative(answer: &Answer) -> bool {
 fn judge(placement: &Placement, site: SiteId, writer: Option<SiteId>, round: &Round) -> Vec<Finding> {
     let (agreed, mut findings) = (round.majority(placement, site), Vec::new());
     for member in placement.nodes(site) {
-        match round.digests().find(|&(node, _)| node == member) {
+        match round.digest_of(member) {
             None => findings.push(Finding::MemberNotCompared(member)),
-            Some((_, digest)) if agreed.is_some_and(|agreed| agreed != digest) => {
+            Some(digest) if agreed.is_some_and(|agreed| agreed != digest) => {
                 findings.push(Finding::Outvoted(member));
             }
             Some(_) => {}

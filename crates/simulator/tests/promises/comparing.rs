@@ -5,7 +5,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use tidemark_base::RetirementStep;
-use tidemark_base::{Fragment, NodeId, Plan, Position};
+use tidemark_base::{Fragment, NodeId, Plan, Position, encoding};
 use tidemark_core::hold_back_steps;
 use tidemark_core::{Mismatch, MismatchKind};
 use tidemark_simulator::{Fault, Op, Place, Return, RowChange, Simulation, Terms, Violation};
@@ -91,6 +91,36 @@ fn a_member_that_is_outvoted_takes_a_snapshot_although_its_own_log_is_whole() ->
     simulation.settle()?;
     assert_eq!(keys(&simulation.scan(wrong, berths)), [0, 1, 2, 3, 4]);
     simulation.finish().map(drop)
+}
+
+#[test]
+fn a_sound_member_keeps_its_store_although_its_answer_and_the_verdict_on_it_are_both_garbled() -> Script {
+    const HASH_HEADER: [u8; 2] = [0x58, 32];
+    let (mut simulation, berths, _) = start_with_berths(mix())?;
+    let [leader, sound, _] = simulation.roles(TOP);
+    let verdicts = Rc::new(Cell::new(0));
+    let counted = verdicts.clone();
+    simulation.tap(move |from, to, message| {
+        let shown = format!("{message:?}");
+        let is_answer = (from, to) == (sound, leader) && shown.contains("Compare(Answer") && shown.contains("hash");
+        let is_verdict = to == sound && shown.contains("Compare(Outvoted");
+        if is_answer || is_verdict {
+            // The first hash in a verdict is the majority's.
+            let mut bytes = encoding::encode(message);
+            let hash = bytes.windows(2).position(|it| it == HASH_HEADER).unwrap() + HASH_HEADER.len();
+            bytes[hash] ^= if is_verdict { 1 } else { 2 };
+            *message = encoding::decode(&bytes).unwrap();
+            counted.set(counted.get() + u32::from(is_verdict));
+        }
+    });
+    simulation.check_copies(TOP, false)?;
+    assert!(verdicts.get() > 0);
+    simulation.tap(|_, _, _| {});
+    simulation.run_for(millis(1000))?;
+    assert!(simulation.check_copies(TOP, false)?.mismatches.is_empty());
+    assert_eq!(times_outvoted(&simulation, sound), 0);
+    assert_eq!(keys(&simulation.scan(sound, berths)), [0, 1, 2, 3, 4]);
+    Ok(())
 }
 
 #[test]
