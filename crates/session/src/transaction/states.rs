@@ -349,7 +349,9 @@ impl Queueing {
                 if transaction.leased_retry().is_none()
                     && let Ok(report @ Report { end: End::Changed { .. }, .. }) = encoding::decode(&turn.answer) =>
             {
-                return self.execution.conclude(FinishedRun { report, receipt: Receipt::of_leader(turn) });
+                // What it has lost to may be another attempt under its own request id.
+                let (run, rights) = (FinishedRun { report, receipt: Receipt::of_leader(turn) }, self.execution.rights);
+                return self.execution.check_request_id(run, rights);
             }
             (Some(Finished { position, deferred, .. }), _) => {
                 let (ended, answered) = (transaction.wall_clock_at(now), transaction.answered);
