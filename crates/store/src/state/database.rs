@@ -2,6 +2,7 @@
 
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use parking_lot::Mutex;
 use rocksdb::{ColumnFamily, DB, FlushOptions, WriteBatch};
@@ -28,6 +29,9 @@ const CHECKED_FILES_OPEN_MAX: i32 = 20;
 pub struct Database {
     pub rocks: Arc<DB>,
     pub iterators: Iterators,
+    /// Whether a write buffer may have a dropped span. RocksDB steps over its rows there one by one, and does not count them as
+    /// tombstones, so only an upper bound keeps a scan out of them. It changes only while `written` is held.
+    pub has_unflushed_drop: AtomicBool,
     pub cache: RowCache,
     pub dirty: Mutex<Generations>,
     pub write_back: WriteBack,
@@ -89,6 +93,7 @@ impl Database {
         let database = Self {
             iterators: Iterators::new(rocks.clone()),
             rocks,
+            has_unflushed_drop: AtomicBool::new(false),
             cache: RowCache::new(budget.row_cache_bytes),
             dirty: Mutex::new(Generations::new()),
             write_back: WriteBack::new(budget.dirty_bytes),
@@ -139,11 +144,14 @@ impl Database {
             let mut newest = self.retention.lock();
             std::mem::take(&mut newest.is_unflushed).then(|| Retention::clone(&newest.value))
         };
-        let applied = self.written.lock().progress.applied;
+        let Progress { applied, epoch } = self.written.lock().progress;
         self.write_back_all()?;
         let flushed = self.rocks.flush_cfs_opt(&[self.rows(), self.records()], &FlushOptions::default());
         self.iterators.outdate();
         self.write_back.note(flushed.map_err(from_rocks))?;
+        let written = self.written.lock();
+        self.has_unflushed_drop.fetch_and(written.progress.epoch != epoch, Relaxed);
+        drop(written);
         if let Some(retention) = retention {
             self.collector.set_retention(retention);
         }

@@ -3,6 +3,8 @@
 //! A hot row has thousands of versions, and collection turns them into as many tombstones. A scan steps over a few,
 //! which is cheapest for ordinary rows, and seeks past the rest.
 
+use std::sync::atomic::Ordering::Relaxed;
+
 use bytes::Bytes;
 use rocksdb::{DBRawIterator, ErrorKind, ReadOptions};
 use tidemark_base::{Direction, Position, Span};
@@ -96,7 +98,8 @@ pub fn scan_forward(database: &Database, span: &Span, at: Position, visit: Visit
         }
         Ok(false)
     };
-    if database.iterators.with(Kind::Scan, |iterator| scan(iterator, &mut from))? {
+    let needs_bound = database.has_unflushed_drop.load(Relaxed);
+    if !needs_bound && database.iterators.with(Kind::Scan, |iterator| scan(iterator, &mut from))? {
         return Ok(());
     }
     // These tombstones are of rows that are gone altogether, so there is no telling where they end. Only an iterator that is made

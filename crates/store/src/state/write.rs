@@ -225,6 +225,7 @@ impl Database {
 
     /// For a batch that drops spans, which a generation cannot do. Nothing may be dirty.
     fn write_through(&self, batch: &Batch, written: &mut Written) -> Result<(), DiskError> {
+        self.has_unflushed_drop.store(true, Relaxed);
         let mut changes = self.put_versions(batch.versions.iter(), written.progress.epoch)?;
         for span in batch.dropped.iter().filter(|span| !span.is_empty()) {
             changes.delete_range(encoding::bound(&span.start), encoding::bound(&span.end));
