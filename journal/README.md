@@ -27,6 +27,7 @@ One file for each key decision: the problem, the options with their numbers, wha
 - [One sick port must not slow the rest](sick-port.md)
 - [A head start at the tide](head-start.md)
 - [Learning the lanes from the traffic](choosing-lanes.md), and [having them from the first booking](lanes-from-the-start.md) (not merged)
+- [Learning the lanes from the traffic](choosing-lanes.md), and [having them from the first booking](lanes-from-the-start.md)
 - [The lanes on a real cluster](lanes-measured.md)
 - [Bookings that use a replaced berth plan](stale-plans.md)
 - [Waiting for holders by default](waiting-for-holders.md)

@@ -254,9 +254,9 @@ pub trait Executor: Send + Sync {
         tables.iter().map(|&table| (table, self.table_name(Fragment { table, ..Fragment::SCHEMA }, access))).collect()
     }
 
-    /// What each function in the catalog may do. It may read only the schema.
-    fn function_uses(&self, _access: &mut dyn Access) -> Result<Vec<FunctionUses>, Stop> {
-        Ok(Vec::new())
+    /// The tables in the catalog, and what each function may do. It may read only the schema.
+    fn catalog_uses(&self, _access: &mut dyn Access) -> Result<CatalogUses, Stop> {
+        Ok(CatalogUses::default())
     }
 
     /// A row's `value` with no more in it than `summary` keeps, in the same format. Two rows have the same summary if
@@ -266,12 +266,21 @@ pub trait Executor: Send + Sync {
     }
 }
 
+#[derive(Clone, Debug, Default)]
+pub struct CatalogUses {
+    /// Each with its indexes.
+    pub tables: BTreeMap<TableId, Vec<TableId>>,
+    pub functions: Vec<FunctionUses>,
+}
+
 /// The tables that a function may use, with all those that it calls.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct FunctionUses {
     /// Each with whether the rows may be another site's.
     pub reads: BTreeMap<LayoutId, bool>,
-    pub writes: BTreeSet<LayoutId>,
+    pub writes: BTreeSet<TableId>,
+    /// What its reads need of rows that may be another site's, as far as that is known before it runs. `None` is whole rows.
+    pub needs: BTreeSet<(TableId, Option<Summary>)>,
 }
 
 /// How a run ended of its own accord.

@@ -24,8 +24,8 @@ mod summary;
 mod time;
 
 pub use access::{
-    Access, Change, Changes, CopyState, Direction, Executor, FunctionUses, Keeper, LaneTerms, Operation, Page, Row,
-    SchemaBarrier, Spill, Stop, Verdict,
+    Access, CatalogUses, Change, Changes, CopyState, Direction, Executor, FunctionUses, Keeper, LaneTerms, Operation,
+    Page, Row, SchemaBarrier, Spill, Stop, Verdict,
 };
 pub use address::{Address, NodeAddresses};
 pub use catalog_reads::{CatalogKeys, CatalogMark};

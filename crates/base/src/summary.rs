@@ -85,6 +85,11 @@ impl Summary {
         Self { columns: self.columns().map(changed).collect() }
     }
 
+    /// Whether it keeps no column whole. Most writes leave such a summary as it was.
+    pub fn only_clamps(&self) -> bool {
+        self.columns().all(|(_, detail)| detail != Detail::Whole)
+    }
+
     /// Rising.
     pub fn columns(&self) -> impl Iterator<Item = (u16, Detail)> {
         self.columns.iter().copied()

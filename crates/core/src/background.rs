@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
-use tidemark_base::{FunctionUses, Lane, Moment, Position, Stop};
+use tidemark_base::{CatalogUses, Lane, Moment, Position, Stop};
 
 use crate::run::{Discipline, Memo, Overlay, Ran, ReadIndex, Run, RunAhead};
 use crate::site::Frontier;
@@ -36,7 +36,7 @@ pub(crate) enum Done {
     Long(Box<LongResult>),
     Prefetched(Vec<(u64, Box<RunAhead>)>),
     Probed(ProbeResult),
-    Catalog(Option<Vec<FunctionUses>>),
+    Catalog(Option<CatalogUses>),
 }
 
 pub(crate) struct LongJob {
@@ -185,9 +185,9 @@ impl ProbeJob {
 
 impl CatalogJob {
     /// `None` if it takes more than `units`.
-    pub fn run(&self, now: Moment, units: u64) -> Option<Vec<FunctionUses>> {
+    pub fn run(&self, now: Moment, units: u64) -> Option<CatalogUses> {
         let (view, budget) = (&self.view, Budget { units, interrupted: &|| false, sender: None });
         let mut run = Run::new(view, &view.frontier, None, (Discipline::Optimistic, Position::MAX), now, budget);
-        view.context.executor.function_uses(&mut run).ok()
+        view.context.executor.catalog_uses(&mut run).ok()
     }
 }

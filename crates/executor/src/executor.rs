@@ -1,7 +1,7 @@
 //! Runs programs for the leader.
 
 use bytes::Bytes;
-use tidemark_base::{Access, Executor, FunctionUses, Stop, Summary, TableId, Verdict};
+use tidemark_base::{Access, CatalogUses, Executor, Stop, Summary, TableId, Verdict};
 use tidemark_sql::{Engine, Error, Group, Rights, RowVersion, advisory};
 use tidemark_value::Context;
 
@@ -97,8 +97,8 @@ impl Executor for SqlExecutor {
         })
     }
 
-    fn function_uses(&self, access: &mut dyn Access) -> Result<Vec<FunctionUses>, Stop> {
-        Ok(Error::apart(crate::catch_panic(|| self.engine.function_uses(access)))?.unwrap_or_default())
+    fn catalog_uses(&self, access: &mut dyn Access) -> Result<CatalogUses, Stop> {
+        Ok(Error::apart(crate::catch_panic(|| self.engine.catalog_uses(access)))?.unwrap_or_default())
     }
 
     fn summarize(&self, value: &Bytes, summary: &Summary) -> Bytes {

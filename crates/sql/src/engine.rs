@@ -11,7 +11,7 @@ use std::sync::Arc;
 
 use quick_cache::sync::Cache;
 use quick_cache::{Equivalent, OptionsBuilder, Weighter};
-use tidemark_base::{Access, FunctionUses, Stop};
+use tidemark_base::{Access, CatalogUses, FunctionUses, Stop};
 use tidemark_value::{Context, Type, Value};
 
 use crate::catalog::{Catalog, Dependencies, Dependency, Function};
@@ -179,8 +179,10 @@ impl Engine {
         self.execute_portal("SET CONSTRAINTS ALL IMMEDIATE", &[], &[], caller, context, access).map(drop)
     }
 
-    /// What each function in the catalog may do, with those that it calls. This reads only the catalog.
-    pub fn function_uses(&self, access: &mut dyn Access) -> Result<Vec<FunctionUses>> {
+    /// The tables, and what each function may do, with those that it calls. This reads only the catalog.
+    pub fn catalog_uses(&self, access: &mut dyn Access) -> Result<CatalogUses> {
+        let tables = Catalog::new(access).tables()?;
+        let tables = tables.iter().map(|table| (table.id, table.indexes.iter().map(|it| it.id).collect())).collect();
         let functions = Catalog::new(access).all_functions()?;
         let overloads = functions.chunk_by(|one, other| one.name == other.name).flat_map(|all| all.iter().enumerate());
         let uses_of = |(overload, function): (usize, &Function)| {
@@ -195,7 +197,7 @@ impl Engine {
             }
             Ok(uses)
         };
-        overloads.map(uses_of).collect()
+        Ok(CatalogUses { tables, functions: overloads.map(uses_of).collect::<Result<_>>()? })
     }
 
     pub(crate) fn founder(&self) -> &str {

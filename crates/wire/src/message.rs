@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use minicbor::{Decode, Encode};
-use tidemark_base::{Fragment, LayoutId, Moment, Tick};
+use tidemark_base::{Fragment, LayoutId, Moment, Position, Tick};
 use tidemark_consensus::{Envelope, Incarnation, Term};
 
 use crate::change::{FillChunk, PlacementReport};
@@ -55,7 +55,7 @@ pub enum Body {
     Packet(#[n(0)] Packet),
     #[n(6)]
     Reseed(#[n(0)] ReseedChunk),
-    /// To every node of the first site in the order. Only its leader takes it in.
+    /// To every node of the site that chooses the lanes. Only its leader takes it in.
     #[n(7)]
     Traffic(#[n(0)] Traffic),
     #[n(8)]
@@ -76,6 +76,9 @@ pub enum Body {
     // The number 40 is spent.
     #[n(41)]
     Fill(#[n(0)] FillChunk),
+    /// The answer to `Traffic`, with the choice if that is newer.
+    #[n(42)]
+    Choice(#[n(0)] Option<LaneChoice>),
 }
 
 /// Shows a neighbouring site that this one is there, and how far it has got with that site's stream.
@@ -96,8 +99,9 @@ pub struct Ping {
     pub acquaintance: Acquaintance,
     #[n(6)]
     pub timetable: TimetableNews,
+    /// Left out if the receiver's last ping showed that it has this choice or a newer one.
     #[n(7)]
-    pub lanes: LaneChoice,
+    pub lanes: Option<LaneChoice>,
     /// The receiver's fragments that the sender's writers have lately read, if they come up a backedge.
     #[n(8)]
     pub interest: Vec<Fragment>,
@@ -121,6 +125,9 @@ pub struct Ping {
     /// Asks for a ping at every beat.
     #[cbor(n(15), default)]
     pub is_hurried: bool,
+    /// When the sender's choice of lanes was made.
+    #[cbor(n(16), default)]
+    pub lanes_made: Position,
 }
 
 /// A writer's word to a holder that, for a while, it answers no write that the holder has not confirmed.

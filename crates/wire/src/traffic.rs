@@ -6,6 +6,8 @@ use std::sync::Arc;
 use minicbor::{Decode, Encode};
 use tidemark_base::{LayoutId, Position, Summary, TableId, adapter};
 
+use crate::stream::ChangeNumber;
+
 /// Tables for the late lane, each with the summary that other sites' writers may rely on, if any.
 pub type LateTables = BTreeMap<TableId, Option<Summary>>;
 
@@ -28,6 +30,12 @@ pub struct LaneChoice {
     /// What the samples have shown, with one lane or two.
     #[n(3)]
     pub sampled: Option<Verdicts>,
+    /// Set once `late` rests on samples of writers that read other sites' rows. Until then any site may bring it in line with its catalog.
+    #[n(4)]
+    pub is_measured: Option<bool>,
+    /// The change of the schema by which that was last done. A site with an older schema leaves the choice alone.
+    #[n(5)]
+    pub foreseen_by: Option<ChangeNumber>,
 }
 
 /// One site's writers over about a second. All counts are estimates from a sample.
@@ -44,6 +52,9 @@ pub struct Traffic {
     /// For each candidate: how many transactions changed it, and how many wrote its table.
     #[n(3)]
     pub changes: BTreeMap<(TableId, Summary), (u32, u32)>,
+    /// Whether the sender has it from another site.
+    #[cbor(n(4), default)]
+    pub is_passed_on: bool,
 }
 
 /// What a transaction did, as far as that decides its lane and its wait. Each list is sorted.

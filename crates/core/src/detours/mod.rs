@@ -51,6 +51,8 @@ struct Link {
 struct Offer {
     way: Way,
     at: Moment,
+    /// When it lapses. Other messages keep coming by a way for as long as it works, and a probe comes only once.
+    until: Moment,
     /// Whether it is known to work only towards this node, and its length. Less is better.
     cost: (bool, Duration),
 }
@@ -90,6 +92,8 @@ impl Detours {
         let sender = Some(way[0]).filter(|_| is_leader)?;
         way.reverse();
         let is_echo = matches!(cargo, Cargo::Echo(_));
+        let timeouts = &self.context.tuning.timeouts;
+        let until = now + if matches!(cargo, Cargo::Sealed(_)) { timeouts.heartbeat / 2 } else { timeouts.silence };
         let body = match cargo {
             Cargo::Sealed(sealed) => Some(self.seals.open(&self.context, sender, sealed).filter(may_take_detour)?),
             Cargo::Probe(theirs) | Cargo::Echo(theirs) => {
@@ -103,7 +107,7 @@ impl Detours {
                 None
             }
         };
-        self.note_arrival(now, sender.site, way, is_echo);
+        self.note_arrival((now, until), sender.site, way, is_echo);
         Some((sender, body?))
     }
 
@@ -158,12 +162,12 @@ impl Detours {
         working.map(describe).collect()
     }
 
-    fn note_arrival(&mut self, now: Moment, site: SiteId, way: Way, is_echo: bool) {
+    fn note_arrival(&mut self, (now, until): (Moment, Moment), site: SiteId, way: Way, is_echo: bool) {
         let (link, silence) = (self.links.entry(site).or_default(), self.context.tuning.timeouts.silence);
         if way.len() > 2 {
             let cost = (!is_echo, round_trip(&self.context, &way));
-            if link.offer.as_ref().is_none_or(|offer| cost <= offer.cost || now.since(offer.at) >= silence) {
-                link.offer = Some(Offer { way, at: now, cost });
+            if link.offer.as_ref().is_none_or(|offer| cost <= offer.cost || now >= offer.until) {
+                link.offer = Some(Offer { way, at: now, until, cost });
             }
         } else if is_echo {
             link.echoes = (if now.since(link.echoes.1) < silence { link.echoes.0 } else { now }, now);
@@ -174,7 +178,7 @@ impl Detours {
     fn review(&mut self, now: Moment, touch: &Touch, outputs: &mut Vec<Output>) -> bool {
         let (quiet, silence) = (self.quiet(), self.context.tuning.timeouts.silence);
         let Some(link) = self.links.get_mut(&touch.site) else { return false };
-        link.offer.take_if(|offer| offer.at <= touch.answered_at || now.since(offer.at) >= silence);
+        link.offer.take_if(|offer| offer.at <= touch.answered_at || now >= offer.until);
         let has_had_its_chance =
             link.detour.as_ref().is_none_or(|(way, since)| now.since(*since) >= round_trip(&self.context, way) + quiet);
         // Its pings may still come, if the link is cut one way. It then notices first, and its probes show the way.

@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidemark_base::{Fragment, LayoutId, Moment, NodeId, SiteId, Tick};
+use tidemark_base::{Fragment, LayoutId, Moment, NodeId, Position, SiteId, Tick};
 use tidemark_wire::message::Assurance;
 use tidemark_wire::schema::ChangeNumber;
 
@@ -57,6 +57,7 @@ struct Contact {
     visible_through: Tick,
     straggler: Option<Tick>,
     schema_in_force: ChangeNumber,
+    lanes_made: Position,
     /// The stamps of its latest packet that left a gap, and of its latest that came through relays.
     gap: (Term, Moment),
     relayed: (Term, Moment),
@@ -66,10 +67,14 @@ struct Contact {
     awaited: VecDeque<Tick>,
     interest: Vec<Fragment>,
     pinged_at: Moment,
+    /// When the last two packets went to it.
+    packets_sent_at: [Moment; 2],
     /// Until when this site has business with it beyond the stream.
     busy_until: Moment,
     /// Whether it has with this one, by its last ping.
     is_hurried: bool,
+    /// Whether either site is the other's eager peer, so that writes need proof of contact.
+    is_eager: bool,
     /// The runs that have needed it as an eager peer. The count fades at each beat.
     recent_writes: f32,
     assurances: Exchanged,
@@ -139,6 +144,7 @@ impl Contacts {
             // Every node keeps connections to its site's neighbours, so these need no time to connect.
             (contact.answered_at, contact.needed_until) = (answered_at, Moment::MAX);
         }
+        contacts.find_eager();
         contacts
     }
 
@@ -157,6 +163,13 @@ impl Contacts {
             self.need(now, site);
             self.contact(site).needed_until = Moment::MAX;
         }
+        self.find_eager();
+    }
+
+    fn find_eager(&mut self) {
+        let (placement, own) = (self.context.placement(), self.context.site);
+        let needs = |writer, peer| placement.holdings(writer).any(|(.., holding)| holding.eager_peers.contains(&peer));
+        self.sites.iter_mut().for_each(|(&site, contact)| contact.is_eager = needs(own, site) || needs(site, own));
     }
 
     /// Makes sure that `site` is being pinged, for a while at least.

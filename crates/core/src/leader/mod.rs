@@ -5,9 +5,10 @@
 //! simply dropped; the next one lifts its fences and asks each holder how far the stream got.
 //!
 //! It has four jobs, each in a room that knows only of those before it: [`time`], [`streams`], [`control`] and [`commit`].
-//! All of them work on [`pending`] and ask [`contacts`]. This file, [`receive`] and [`changing`] join them.
+//! All of them work on [`pending`] and ask [`contacts`]. This file, [`receive`], [`choosing`] and [`changing`] join them.
 
 mod changing;
+mod choosing;
 mod commit;
 mod contacts;
 mod control;
@@ -28,11 +29,10 @@ use tidemark_base::{Lane, Moment, NodeId, Position, SiteId, Stage, Tick};
 use tidemark_consensus::Incarnation;
 use tidemark_wire::change::Step;
 use tidemark_wire::event::{Event, GarbageCollection};
-use tidemark_wire::message::{Body, GatewayMessage, Origin, Ping};
+use tidemark_wire::message::{GatewayMessage, Origin, Ping};
 use tidemark_wire::promises::Sites;
 use tidemark_wire::schema::{ChangeNumber, Content, SchemaMessage};
 use tidemark_wire::stream::{Notice, Record, StreamId};
-use tidemark_wire::traffic::{LaneChoice, LateTables, Traffic};
 
 use self::commit::deduplicator::{Deduplicator, Sorted};
 use self::commit::environment::Environment;
@@ -52,13 +52,14 @@ use self::streams::recognition::Recognition;
 use self::streams::sender::Sender;
 use self::time::chooser::decider::Decider;
 use self::time::chooser::lateness::Lateness;
+use self::time::chooser::reporting::Reporting;
 use self::time::clock::Clock;
 use self::time::clocks::Clocks;
 use crate::background::Done;
 use crate::context::Context;
 use crate::replica::Replica;
 use crate::site::SiteState;
-use crate::{BackgroundResult, DiskError, EntryId, LogIndex, Output, Pulse, Status, Term};
+use crate::{BackgroundResult, DiskError, EntryId, LogIndex, Pulse, Status, Term};
 
 pub(crate) struct Leader {
     /// That of the last step of a change of placement that it has proposed. See [`changing`].
@@ -72,8 +73,8 @@ pub(crate) struct Leader {
     scheduler: Scheduler,
     schema: SchemaAgreement,
     installer: Installer,
-    /// Only at the first site in the order does it hear anything.
     decider: Decider,
+    reporting: Reporting,
     lateness: Lateness,
     outages: Outages,
     is_adopting: bool,
@@ -126,6 +127,7 @@ impl Leader {
             scheduler: Scheduler::new(context.clone(), term, clocks.tides.next, noted),
             clocks,
             decider: Decider::new(context.clone()),
+            reporting: Reporting::default(),
             lateness: Lateness::default(),
             outages: Outages::default(),
             is_adopting: false,
@@ -246,10 +248,7 @@ impl Leader {
         if self.clocks.tides.timetable.hear(self.clocks.early_time(host.time).at(host.now), &ping.timetable) {
             self.contacts.ping_all_soon(host.now);
         }
-        // A choice from far in the future could never be replaced.
-        if ping.lanes.made.tick <= host.time.at(host.now) + self.context.tuning.upkeep.window {
-            self.adopt(host.now, &ping.lanes);
-        }
+        ping.lanes.iter().for_each(|choice| self.adopt(host, choice));
         self.scheduler.note_ping(from.site);
         self.schema.note_adopted_at(from.site, ping.schema);
         let Some(progress) = self.contacts.hear(host.now, host.time.wall(host.now), from, ping) else { return Ok(()) };
@@ -270,19 +269,6 @@ impl Leader {
         }
     }
 
-    /// Makes `late` the choice of lanes, here and soon at every site.
-    pub fn choose_lanes(&mut self, host: &Host, late: LateTables) {
-        self.make_choice(host, LaneChoice { late: late.into(), ..self.pending.frontier.choice.clone() });
-    }
-
-    pub fn handle_traffic(&mut self, now: Moment, from: SiteId, traffic: Traffic) {
-        // Pings pass the choice on, but a site that shares no rows with the others gets none unless it is needed.
-        if traffic.choice < self.pending.frontier.choice.made && from != self.context.site {
-            self.contacts.need(now, from);
-        }
-        self.decider.hear(traffic);
-    }
-
     pub fn handle_background(&mut self, host: &mut Host, result: BackgroundResult) -> Result<(), DiskError> {
         if result.term != self.term {
             return Ok(());
@@ -293,8 +279,8 @@ impl Leader {
                 self.scheduler.note_prefetched(runs);
                 Ok(())
             }
-            Done::Catalog(functions) => {
-                self.lateness.note_functions(&self.context, functions);
+            Done::Catalog(uses) => {
+                self.lateness.note_catalog(&self.context, uses);
                 Ok(())
             }
             Done::Probed(_) => unreachable!("the node gives these to its gateway"),
@@ -506,46 +492,6 @@ impl Leader {
     fn agree_on_schema(&mut self, host: &mut Host) {
         let wishes = (self.scheduler.schema_demand(), self.driver.motion(&self.pending.frontier.changes.course));
         self.schema.poll(host, wishes, &self.sender, &mut self.contacts, &mut self.pending);
-    }
-
-    /// Reports this site's traffic to the site that chooses lanes, and there, looks at the choice.
-    fn review_lanes(&mut self, host: &mut Host) {
-        // A choice that a wrong wall clock dated far ahead is taken by no other site, so it gets a new date.
-        let (time, choice) = (host.time.at(host.now), &self.pending.frontier.choice);
-        if choice.made.tick > time + self.context.tuning.upkeep.window {
-            let made = Position::start_of(time, self.context.rank());
-            self.pending.record(Event::Choose(LaneChoice { made, ..choice.clone() }));
-            self.contacts.ping_all_soon(host.now);
-        }
-        let chooser = self.context.placement().sites().next().expect("there is a site");
-        match self.scheduler.sampler.take_report(host.now, &self.pending.frontier.choice) {
-            Some(traffic) if chooser == self.context.site => self.handle_traffic(host.now, chooser, traffic),
-            Some(traffic) => {
-                let nodes = self.context.placement().nodes(chooser);
-                host.outputs.extend(nodes.map(|node| Output::send(node, Body::Traffic(traffic.clone()))));
-            }
-            None => {}
-        }
-        let period = self.clocks.tides.timetable.period(self.pending.frontier.clock(Lane::Early));
-        if let Some(choice) = self.decider.poll(host.now, &self.pending.frontier, period, self.lateness.by_catalog()) {
-            self.make_choice(host, choice);
-        }
-    }
-
-    fn make_choice(&mut self, host: &Host, choice: LaneChoice) {
-        let current = &self.pending.frontier.choice;
-        if choice.late != current.late {
-            tracing::info!(late = ?choice.late, "choosing new lanes");
-        }
-        let made = Position::start_of(host.time.at(host.now).max(current.made.tick.next()), self.context.rank());
-        self.adopt(host.now, &LaneChoice { made, ..choice });
-    }
-
-    fn adopt(&mut self, now: Moment, choice: &LaneChoice) {
-        if choice.made > self.pending.frontier.choice.made {
-            self.pending.record(Event::Choose(choice.clone()));
-            self.contacts.ping_all_soon(now);
-        }
     }
 
     /// Moves the early clock as far as it may go, stopping at each tide, and runs what can run at each stop.

@@ -59,7 +59,10 @@ impl Node {
                 self.with_leader(now, |leader, host| leader.handle_packet(host, from.site, packet));
             }
             Body::Traffic(traffic) => {
-                self.with_leader(now, |leader, host| leader.handle_traffic(host.now, from.site, traffic));
+                self.with_leader(now, |leader, host| leader.handle_traffic(host, from, traffic));
+            }
+            Body::Choice(choice) => {
+                self.with_leader(now, |leader, host| leader.handle_choice(host, from.site, choice));
             }
             Body::Fill(chunk) => drop(self.with_leader(now, |leader, host| leader.handle_fill(host, from.site, chunk))),
             Body::Schema(message) => {

@@ -586,6 +586,35 @@ fn the_chooser_turns_lanes_on_within_ten_seconds_and_then_leaves_them_alone() ->
     cluster.finish().map(drop)
 }
 
+/// Four bookings a second, while the first site in the order is cut off from the start.
+#[test]
+fn the_lanes_come_on_at_a_low_rate_and_without_the_first_site() -> Script {
+    let mut mix = mix_with(Settings::default());
+    let mut spec = mix.plan.placement.spec().clone();
+    spec.sites.swap(0, 1);
+    spec.copies.values_mut().for_each(|owners| drop(owners.insert("TOP".into(), ["LOW".into()].into())));
+    let placement = Placement::new(spec);
+    let [first, top, low] = ["MIDDLE", "TOP", "LOW"].map(|name| placement.site_named(name).expect("it is there"));
+    mix.plan = Plan { placement, relays: Default::default(), ..(*mix.plan).clone() }.into();
+    let mut cluster = start_with(mix)?;
+    cluster.separate(members(first), everyone_but(first))?;
+    let places = [top, low].map(|site| cluster.place("slots", cluster.placement().site_name(site)));
+    for (site, own) in [top, low].into_iter().zip(places) {
+        cluster.commit(members(site)[0], own, ROOMY)?;
+    }
+    let mut waits = Vec::new();
+    for step in 0..200 {
+        let has_room = Op::Summarize { place: places[1 - step % 2], key: Some(ROOMY), summary: counter_up_to(1) };
+        let (ops, at) = (vec![has_room, Op::Add { place: places[step % 2], key: ROOMY, amount: 0 }], cluster.now());
+        let id = cluster.submit(members([top, low][step % 2])[0], ops)?;
+        finished(&mut cluster, id)?;
+        waits.push(took(&cluster, id, at));
+        cluster.run_for(millis(250))?;
+    }
+    assert!(waits[1] > LOCAL && waits[160..].iter().all(|&wait| wait < LOCAL), "{waits:?}");
+    cluster.finish().map(drop)
+}
+
 #[test]
 fn readers_stop_at_the_present_which_covers_all_that_is_acknowledged() -> Script {
     let mut cluster = start()?;

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use tidemark_base::{FunctionUses, LayoutId};
+use tidemark_base::{Detail, FunctionUses, Summary, TableId};
 
 use super::{Choice, Probe, Scan, Slot, Source, WriteKind};
 use crate::catalog::Table;
@@ -10,8 +10,8 @@ use crate::catalog::Table;
 /// Each table comes with the variable that names the rows' owner, if one does.
 #[derive(Default)]
 pub struct TableUses {
-    reads: BTreeSet<(LayoutId, Option<Slot>)>,
-    writes: BTreeSet<(LayoutId, Option<Slot>)>,
+    reads: BTreeSet<(TableId, Option<Slot>, Option<Summary>)>,
+    writes: BTreeSet<(TableId, Option<Slot>)>,
 }
 
 impl TableUses {
@@ -20,9 +20,9 @@ impl TableUses {
         let mut sources = vec![source];
         while let Some(source) = sources.pop() {
             match source {
-                Source::Table(scan) => drop(self.reads.insert((scan.table.id.layout, owner_slot(scan)))),
                 Source::Select(select) => sources.push(&select.source),
                 Source::Combination(both) => sources.extend(both.branches.iter().map(|it| &it.select.source)),
+                Source::Table(scan) => drop(self.reads.insert((scan.table.id, owner_slot(scan), likely_summary(scan)))),
                 Source::Join(inputs) => sources.extend(inputs.iter().map(|input| &input.source)),
                 Source::FullJoin(join) => sources.extend(join.sides.iter().flatten().map(|input| &input.source)),
                 _ => {}
@@ -48,17 +48,26 @@ impl TableUses {
                 None
             }
         };
-        self.writes.insert((table.id.layout, owner));
+        self.writes.insert((table.id, owner));
     }
 
     /// A site writes only its own rows. So a read whose owner is that of one of the writes is of its own rows too.
     pub fn add_to(&self, uses: &mut FunctionUses) {
         let own: BTreeSet<_> = self.writes.iter().filter_map(|(_, owner)| *owner).collect();
-        for &(table, owner) in &self.reads {
-            *uses.reads.entry(table).or_default() |= owner.is_none_or(|owner| !own.contains(&owner));
+        for (table, owner, summary) in &self.reads {
+            let may_be_others = owner.is_none_or(|owner| !own.contains(&owner));
+            *uses.reads.entry(table.layout).or_default() |= may_be_others;
+            uses.needs.extend(may_be_others.then(|| (*table, summary.clone())));
         }
         uses.writes.extend(self.writes.iter().map(|(table, _)| table));
     }
+}
+
+/// A column that is compared with a variable is taken to be compared with zero.
+fn likely_summary(scan: &Scan) -> Option<Summary> {
+    let needs = scan.needs.as_ref()?;
+    let compared = needs.compared.iter().map(|&(column, ..)| (column, Detail::Clamped { low: 0, high: 1 }));
+    Some(needs.fixed.columns().chain(compared).collect())
 }
 
 fn owner_slot(scan: &Scan) -> Option<Slot> {

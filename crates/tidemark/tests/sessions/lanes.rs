@@ -69,6 +69,31 @@ fn steady_bookings_turn_the_lanes_on_and_become_local() {
 }
 
 #[test]
+fn a_function_that_books_brings_two_lanes_and_its_summary_before_it_is_first_called() {
+    let cluster = start("");
+    let function = "CREATE FUNCTION book(here text, there text, v integer) RETURNS void AS $$ BEGIN
+        UPDATE sailings SET free = free - 1 WHERE port = here AND voyage = v
+        AND (SELECT open FROM berth_plans WHERE port = there AND voyage = v)
+        AND EXISTS (SELECT 1 FROM sailings WHERE port = there AND voyage = v AND free > 0);
+        END $$ LANGUAGE plpgsql";
+    cluster.await_rows("A", function, "");
+    await_lanes(&cluster);
+    let mut client = Client::connect(&cluster, "B");
+    eventually(|| client.waited_for("SELECT book('B', 'A', 1)"), |sites| sites.as_deref() == Ok("")).unwrap();
+}
+
+#[test]
+fn tables_that_the_cluster_file_declares_late_have_two_lanes_from_the_start_and_a_summary_from_the_first_booking() {
+    let cluster = start(r#"settings.late_tables = ["sailings"]"#);
+    for (port, _) in PORTS {
+        eventually(|| lanes(&cluster, port), |lanes| lanes["has_late_lane"] == true);
+        Client::connect(&cluster, port).await_rows(&replan(port, 1));
+    }
+    Client::connect(&cluster, "B").await_rows(&booking("B", "A", 1));
+    await_lanes(&cluster);
+}
+
+#[test]
 fn the_cluster_file_can_pin_one_lane() {
     let (pinned, free) = (start(r#"settings.lanes = "off""#), start(""));
     // The cluster that may choose shows when there has been enough of this traffic.

@@ -42,8 +42,9 @@ impl Contacts {
 
     /// A packet is going to `site`'s leader in this poll.
     pub fn note_packet(&mut self, now: Moment, site: SiteId) {
-        let least = self.context.tuning.timeouts.heartbeat * 4 / 5;
-        if self.sites.get(&site).is_some_and(|it| it.is_active(now) && now.since(it.pinged_at) >= least) {
+        let Some(contact) = self.sites.get_mut(&site).filter(|contact| contact.is_active(now)) else { return };
+        contact.packets_sent_at = [contact.packets_sent_at[1], now];
+        if now.since(contact.pinged_at) >= self.context.tuning.timeouts.heartbeat * 4 / 5 {
             self.due.insert(site);
         }
     }
@@ -86,6 +87,7 @@ impl Contacts {
             self.due.insert(from.site);
         }
         contact.heard = Some(Heard { leader: from, term: ping.term, sent: ping.sent, at: now });
+        contact.lanes_made = ping.lanes_made;
         contact.interest.clone_from(&ping.interest);
         (contact.schema_in_force, contact.is_hurried) = (ping.schema_in_force, ping.is_hurried);
         if ping.wants_reply {
@@ -152,7 +154,8 @@ impl Contacts {
                 wall: host.time.wall(now),
                 acquaintance,
                 timetable: timetable.clone(),
-                lanes: pending.choice.clone(),
+                lanes: (contact.lanes_made < pending.choice.made).then(|| pending.choice.clone()),
+                lanes_made: pending.choice.made,
                 interest: self.interest.in_writer(&self.context, site),
                 wants_reply: now < contact.needed_until,
                 reply: contact.reply(host, site, pending, sight),
@@ -177,9 +180,12 @@ impl Contacts {
         for (&site, contact) in self.sites.iter_mut().filter(|(_, contact)| contact.is_active(now)) {
             contact.recent_writes *= FADING;
             let interval = contact.ping_interval(now, &self.context.tuning);
+            // After two such recent packets, the next will probably take a ping along in time.
+            let is_streaming = interval == heartbeat && now.since(contact.packets_sent_at[0]) < heartbeat;
+            let wait = if is_streaming { Duration::ZERO } else { heartbeat * 9 / 10 };
             if interval < heartbeat {
                 self.far.push(site);
-            } else if now.since(contact.pinged_at) + heartbeat * 9 / 10 >= interval
+            } else if now.since(contact.pinged_at) + wait >= interval
                 || contact.awaited.front().is_some_and(|&tick| tick <= visible_through(site))
             {
                 self.due.insert(site);
@@ -193,8 +199,10 @@ impl Contact {
     /// waited for a ping at each end, and must leave a beat for the other site's doubt. Both ends see the same round trip.
     fn ping_interval(&self, now: Moment, tuning: &Tuning) -> Duration {
         let (heartbeat, silence) = (tuning.timeouts.heartbeat, tuning.timeouts.silence);
-        let most = if self.is_busy(now) || self.is_hurried { heartbeat } else { 2 * heartbeat };
-        let round_trip = self.round_trip.filter(|_| !self.is_silent(now, silence)).unwrap_or_default();
+        let is_busy = self.is_busy(now) || self.is_hurried;
+        let most = if is_busy { heartbeat } else { 2 * heartbeat };
+        let needs_proof = (self.is_eager || is_busy) && !self.is_silent(now, silence);
+        let round_trip = self.round_trip.filter(|_| needs_proof).unwrap_or_default();
         (silence.saturating_sub(round_trip + heartbeat) / 2).clamp(heartbeat / 4, most)
     }
 

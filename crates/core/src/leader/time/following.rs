@@ -30,6 +30,8 @@ pub(in crate::leader) struct Following {
 
 struct Followed {
     mark: Tick,
+    /// Its late mark. While that moves, its log does, however slowly.
+    pulse: Tick,
     moved_at: Moment,
     /// When its mark was last within the allowed distance.
     close_at: Moment,
@@ -48,7 +50,7 @@ impl Following {
         let follow = |(site, mark)| {
             let is_left_behind = mark < clock;
             let moved_at = if is_left_behind { now - context.tuning.timeouts.stall } else { now };
-            (site, Followed { mark, moved_at, close_at: now, is_left_behind })
+            (site, Followed { mark, pulse: Tick::MAX, moved_at, close_at: now, is_left_behind })
         };
         let sites = marks.map(follow).collect();
         Self { context, sites, lag, slowed_by: Duration::ZERO, checked_at: now, woke_at: Some(now), is_removing: false }
@@ -58,7 +60,7 @@ impl Following {
     /// site has not stalled, so the clock stands until its mark has caught up.
     pub fn inherit(&mut self, mut old: Self, now: Moment) {
         for (site, followed) in &mut self.sites {
-            let new = Followed { mark: followed.mark, moved_at: now, close_at: now, is_left_behind: false };
+            let new = Followed { moved_at: now, close_at: now, is_left_behind: false, ..*followed };
             *followed = old.sites.remove(site).unwrap_or(new);
         }
         (self.slowed_by, self.woke_at) = (old.slowed_by, old.woke_at);
@@ -125,14 +127,14 @@ impl Following {
         }
     }
 
-    /// Takes in the sites' marks, and decides whom to leave behind or take back.
+    /// Takes in each site's mark and pulse, and decides whom to leave behind or take back.
     pub fn watch(
         &mut self,
         now: Moment,
         time: Tick,
         clock: Tick,
         contacts: &Contacts,
-        mark_of: impl Fn(SiteId) -> Tick,
+        marks_of: impl Fn(SiteId) -> (Tick, Tick),
     ) {
         let Context { plan, site, tuning, .. } = &*self.context;
         // A site further down is a little more patient, so that it does not give up on one that is about to recover
@@ -140,8 +142,9 @@ impl Following {
         let allowance =
             tuning.timeouts.stall / 2 * plan.placement.index(*site) as u32 / plan.placement.site_count() as u32;
         for (&writer, followed) in &mut self.sites {
-            let mark = mark_of(writer);
-            if std::mem::replace(&mut followed.mark, mark) < mark || mark >= time {
+            let (mark, pulse) = marks_of(writer);
+            let has_pulse = std::mem::replace(&mut followed.pulse, pulse) < pulse;
+            if std::mem::replace(&mut followed.mark, mark) < mark || mark >= time || has_pulse {
                 followed.moved_at = now;
             }
             if time.since(mark) <= tuning.timeouts.trail_max + self.lag + allowance {

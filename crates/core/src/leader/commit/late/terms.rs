@@ -1,6 +1,7 @@
 //! Keeps the site's late fragments in line with the choice of lanes, and tells their holders.
 //!
-//! A fragment moves to the late lane only when a transaction first writes it. One that nobody writes is better left
+//! A move takes a lead, so the site's own fragments move as soon as their tables are chosen. But one that other sites' writers may read,
+//! and that has no summary, moves only when a transaction first writes it. If nobody does, it is better left
 //! early, since its mark is then far ahead and no reader ever waits for it.
 //!
 //! An index belongs in its table's lane, or every write of the table would span both. The choice lists a new one only after
@@ -28,11 +29,13 @@ pub(in crate::leader) struct Terms {
     new_indexes: BTreeMap<TableId, Position>,
     /// The fragments whose new terms wait for the witnesses, and since when.
     intended: BTreeMap<Fragment, (IntentClaim, Moment)>,
+    /// The date of the last choice for which it has moved fragments unasked.
+    moved_for: Option<Position>,
 }
 
 impl Terms {
     pub fn new(context: Arc<Context>) -> Self {
-        Self { context, repeat_at: Moment(0), new_indexes: BTreeMap::new(), intended: BTreeMap::new() }
+        Self { context, repeat_at: Moment(0), new_indexes: BTreeMap::new(), intended: BTreeMap::new(), moved_for: None }
     }
 
     pub fn wants_late_lane(&self, frontier: &Frontier) -> bool {
@@ -78,6 +81,7 @@ impl Terms {
         if is_repeating {
             self.repeat_at = now + self.context.tuning.timeouts.wait_max / 2;
         }
+        self.move_unasked(now, pending);
         let frontier = &pending.frontier;
         self.new_indexes.retain(|&index, made| *made == frontier.choice.made && !frontier.is_dropped(index));
         let late_count = frontier.own.late.len();
@@ -109,6 +113,21 @@ impl Terms {
             has_changed = true;
         }
         has_changed
+    }
+
+    fn move_unasked(&mut self, now: Moment, pending: &mut Pending) {
+        let made = pending.frontier.has_late_lane().then_some(pending.frontier.choice.made);
+        if std::mem::replace(&mut self.moved_for, made) == made || made.is_none() {
+            return;
+        }
+        let owner = self.context.placement().owner_of(self.context.site);
+        for (&table, summary) in pending.frontier.choice.late.clone().iter() {
+            let fragment = Fragment { table, owner };
+            let suits_readers = summary.is_some() || self.context.users_of_rows(fragment).next().is_none();
+            if suits_readers && !pending.frontier.is_dropped(table) {
+                self.note_write(now, fragment, pending);
+            }
+        }
     }
 
     /// If `fragment` should be late, the summary that it should have. Rows that no other site holds need none.

@@ -11,6 +11,8 @@ use tidemark_wire::traffic::{LateTables, RemoteRead, Shape};
 const CHANGED_SHARE_MAX: f64 = 0.5;
 /// A table that this share of all writers write keeps its fences standing, so its readers on a backedge wait too.
 const BUSY_SHARE: f64 = 0.05;
+/// How many writes must have been seen, to say how often they change a summary.
+const MEASURED_FROM: f64 = 4.0;
 /// No choice may slow down a kind of transaction that has this share of all writers.
 const MAJOR_SHARE: f64 = 0.25;
 /// What a transaction costs, in periods, if it needs exact late rows from several sites. It holds the late clock for a chain of them, and others' turns wait.
@@ -53,10 +55,15 @@ impl Workload {
         self.candidates.retain(|&(table, _), _| !is_gone(table));
     }
 
+    pub fn has_remote_reads(&self) -> bool {
+        self.shapes.keys().any(|shape| !shape.remote_reads.is_empty())
+    }
+
     /// Whether it is known how often each candidate changes, for every table that is written.
     pub fn is_measured(&self) -> bool {
         let is_known = |(&(table, _), summary): (&(TableId, Summary), &Summary)| {
-            self.write_share(table) < BUSY_SHARE || self.changes.contains_key(&(table, summary.clone()))
+            let written = self.changes.get(&(table, summary.clone())).map_or(0.0, |&(_, written)| written);
+            self.write_share(table) < BUSY_SHARE || written >= MEASURED_FROM
         };
         self.candidates.iter().all(is_known)
     }

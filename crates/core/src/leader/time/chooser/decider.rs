@@ -7,16 +7,18 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidemark_base::{LanePolicy, Moment, Summary, TableId};
-use tidemark_wire::traffic::{LaneChoice, LateTables, Traffic, Verdicts};
+use tidemark_wire::traffic::{LaneChoice, LateTables, Traffic};
 
 use super::costs::{Delays, Workload};
-use super::lateness::Evidence;
+use super::foresight::Foresight;
+use super::lateness::{Evidence, Lateness};
 use super::sampler::LISTED_MAX;
 use crate::context::Context;
 use crate::site::Frontier;
 
-/// What is left of the counts after each look at them.
+/// What is left of the counts after each look at them. But this many writers are remembered, however long ago they were.
 const FADING: f64 = 0.7;
+const REMEMBERED: f64 = 300.0;
 /// With fewer writers than this in the faded counts, nothing changes.
 const WRITERS_MIN: f64 = 100.0;
 /// The same under `outages = "carry"`, which needs two lanes however little traffic there is to speed up.
@@ -65,6 +67,10 @@ impl Decider {
     }
 
     pub fn hear(&mut self, Traffic { shapes, needs, changes, .. }: Traffic) {
+        // What came before the first writer that reads another site's rows was probably the loading of the tables.
+        if !self.workload.has_remote_reads() && shapes.keys().any(|shape| !shape.remote_reads.is_empty()) {
+            self.workload = Workload::default();
+        }
         let Workload { shapes: all_shapes, candidates, changes: all_changes } = &mut self.workload;
         for (shape, count) in shapes.into_iter().take(LISTED_MAX) {
             self.evidence.note(&shape, count.into());
@@ -96,7 +102,7 @@ impl Decider {
         now: Moment,
         frontier: &Frontier,
         period: Duration,
-        by_catalog: &Verdicts,
+        lateness: &Lateness,
     ) -> Option<LaneChoice> {
         if now < self.look_at {
             return None;
@@ -111,18 +117,29 @@ impl Decider {
         Arc::make_mut(&mut current.late).retain(|&table, _| !frontier.is_dropped(table));
         Arc::make_mut(&mut current.candidates).retain(|&(table, _)| !frontier.is_dropped(table));
         self.workload.forget_tables(|table| frontier.is_dropped(table));
-        if self.workload.writers() >= if self.carries() { WRITERS_MIN_TO_CARRY } else { WRITERS_MIN }
+        let writers = self.workload.writers();
+        if writers >= if self.carries() { WRITERS_MIN_TO_CARRY } else { WRITERS_MIN }
             && self.context.plan.settings.lane_policy() != LanePolicy::Off
-            && let Some((late, candidates)) = self.look(&current, period)
         {
-            (current.late, current.candidates) = (late.into(), candidates.into());
+            if writers >= WRITERS_MIN && self.workload.has_remote_reads() && self.workload.is_measured() {
+                current.is_measured = Some(true);
+            }
+            if let Some((late, candidates)) = self.look(&current, period, &lateness.foresight) {
+                (current.late, current.candidates) = (late.into(), candidates.into());
+            }
         }
         self.fade();
-        current.sampled = Some(self.evidence.judge(&current, by_catalog)).filter(|verdicts| !verdicts.is_empty());
+        current.sampled =
+            Some(self.evidence.judge(&current, &lateness.by_catalog)).filter(|verdicts| !verdicts.is_empty());
         (current != frontier.choice).then_some(current)
     }
 
-    fn look(&mut self, current: &LaneChoice, period: Duration) -> Option<(LateTables, Vec<(TableId, Summary)>)> {
+    fn look(
+        &mut self,
+        current: &LaneChoice,
+        period: Duration,
+        foresight: &Foresight,
+    ) -> Option<(LateTables, Vec<(TableId, Summary)>)> {
         let plan = &self.context.plan;
         // Without a backedge no write waits, so there is nothing to gain.
         let is_for_speed = plan.settings.lane_policy() == LanePolicy::Auto && !self.carries();
@@ -130,7 +147,11 @@ impl Decider {
             return None;
         }
         let turn = (plan.longest_link() + self.context.tuning.clocks.late_slack).as_secs_f64() * 1.3;
-        let wanted = self.wanted(&current.late, Delays { period: period.as_secs_f64(), turn });
+        let mut wanted = self.wanted(&current.late, Delays { period: period.as_secs_f64(), turn });
+        // Until the samples show what is read, they say only where the tables belong of which the catalog says nothing.
+        if let Some(late) = wanted.as_mut().filter(|_| current.is_measured.is_none()) {
+            foresight.apply_to(late);
+        }
         let is_confirmed = std::mem::replace(&mut self.proposed, wanted.clone()) == wanted;
         let late = wanted.filter(|late| is_confirmed && self.may_switch(&current.late, late));
         let late = late.unwrap_or_else(|| LateTables::clone(&current.late));
@@ -177,12 +198,11 @@ impl Decider {
     }
 
     fn fade(&mut self) {
+        let kept = (REMEMBERED / self.workload.writers()).clamp(FADING, 1.0);
         let Workload { shapes, candidates, changes } = &mut self.workload;
-        shapes.values_mut().for_each(|count| *count *= FADING);
+        shapes.values_mut().for_each(|count| *count *= kept);
         shapes.retain(|_, count| *count > 0.01);
-        changes
-            .values_mut()
-            .for_each(|(changed, written)| (*changed, *written) = (*changed * FADING, *written * FADING));
+        changes.values_mut().for_each(|(changed, written)| (*changed, *written) = (*changed * kept, *written * kept));
         changes.retain(|_, (_, written)| *written > 0.01);
         let reads = || shapes.keys().flat_map(|shape| &shape.remote_reads);
         candidates

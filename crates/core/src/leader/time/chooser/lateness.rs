@@ -11,13 +11,16 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use tidemark_base::{FunctionUses, LayoutId, Position};
-use tidemark_wire::traffic::{LaneChoice, Shape, Verdicts};
+use tidemark_base::{CatalogUses, FunctionUses, LayoutId, Position};
+use tidemark_wire::schema::ChangeNumber;
+use tidemark_wire::traffic::{LaneChoice, Shape, Traffic, Verdicts};
 
+use super::foresight::{Foresight, widen};
 use super::sampler::LISTED_MAX;
 use crate::background::{CatalogJob, Job};
 use crate::context::Context;
 use crate::leader::Host;
+use crate::site::Frontier;
 use crate::{BackgroundJob, Output, SchemaVersion, Term};
 
 /// This many writes that consult nothing say as much as one outcome.
@@ -32,9 +35,13 @@ const REMEMBERED: f64 = 512.0;
 
 #[derive(Default)]
 pub(in crate::leader) struct Lateness {
-    by_catalog: Verdicts,
-    /// The schema that `by_catalog` is of, or is being worked out for.
+    pub(super) by_catalog: Verdicts,
+    pub(super) foresight: Foresight,
+    /// The last choice that was held against that.
+    anticipated: Option<Position>,
+    /// The schema that those are of, or are being worked out for.
     schema: Option<SchemaVersion>,
+    change: ChangeNumber,
     is_in_background: bool,
     /// The context and the choice with which the tables were last listed.
     listed_for: Option<(Arc<Context>, Position)>,
@@ -52,8 +59,35 @@ struct Counts {
 }
 
 impl Lateness {
-    pub fn by_catalog(&self) -> &Verdicts {
-        &self.by_catalog
+    /// A choice that adds what this site foresees or has just sampled, if the present one lacks any of that. Any site may make it at
+    /// once. It touches only what the decider has left open, and sites with the same schema foresee the same, so none undoes another's.
+    pub fn anticipate(&mut self, frontier: &Frontier, samples: Option<&Traffic>) -> Option<LaneChoice> {
+        let current = &frontier.choice;
+        if self.anticipated.replace(current.made) == Some(current.made) && samples.is_none() {
+            return None;
+        }
+        let mut choice = current.clone();
+        let is_up_to_date = !self.is_in_background && current.foreseen_by <= Some(self.change);
+        if current.is_measured.is_none() && is_up_to_date && !self.foresight.late.is_empty() {
+            let late = Arc::make_mut(&mut choice.late);
+            self.foresight.apply_to(late);
+            late.retain(|&table, _| !frontier.is_dropped(table));
+            let needs = samples.iter().flat_map(|traffic| &traffic.needs).filter(|(_, needed)| needed.only_clamps());
+            for ((table, _), needed) in needs {
+                late.get_mut(table).into_iter().for_each(|summary| widen(summary, needed));
+            }
+            if choice.late != current.late {
+                choice.foreseen_by = Some(self.change);
+            }
+        }
+        let shapes = samples.iter().flat_map(|traffic| traffic.shapes.keys());
+        for &table in shapes.filter(|shape| !consulted_by(shape).is_empty()).flat_map(|shape| &shape.shared_writes) {
+            let has_room = choice.sampled.as_ref().is_none_or(|verdicts| verdicts.len() < LISTED_MAX);
+            if has_room && !all_verdicts(&choice, &self.by_catalog).contains_key(&table) {
+                choice.sampled.get_or_insert_default().insert(table, true);
+            }
+        }
+        (choice != *current).then_some(choice)
     }
 
     /// The late tables, if they may have changed. Each comes with whether only the samples show it.
@@ -77,13 +111,19 @@ impl Lateness {
     }
 
     /// `None` if they could not be read. The earlier verdicts then stand.
-    pub fn note_functions(&mut self, context: &Context, functions: Option<Vec<FunctionUses>>) {
+    pub fn note_catalog(&mut self, context: &Context, uses: Option<CatalogUses>) {
         self.is_in_background = false;
-        if let Some(functions) = functions {
-            let placement = context.placement();
+        if let Some(uses) = uses {
+            let (settings, placement) = (&context.plan.settings, context.placement());
             let copied = placement.spec().copies.iter().filter(|(_, owners)| owners.values().any(|it| !it.is_empty()));
-            self.by_catalog = judge_functions(&functions, &copied.map(|(name, _)| placement.layout(name)).collect());
-            self.listed_for = None;
+            self.by_catalog =
+                judge_functions(&uses.functions, &copied.map(|(name, _)| placement.layout(name)).collect());
+            let mut verdicts = self.by_catalog.clone();
+            for (names, is_late) in [(&settings.late_tables, true), (&settings.await_holders, false)] {
+                verdicts.extend(names.iter().map(|name| (placement.layout(name), is_late)));
+            }
+            self.foresight = Foresight::new(&context.plan, &uses, &verdicts);
+            (self.listed_for, self.anticipated) = (None, None);
         }
     }
 
@@ -92,14 +132,14 @@ impl Lateness {
         if self.is_in_background || self.schema.as_ref().is_some_and(|version| view.has_schema_version(version)) {
             return;
         }
-        self.schema = view.schema_version(Position::MAX);
+        (self.schema, self.change) = (view.schema_version(Position::MAX), view.frontier.changes.adopted);
         let job = CatalogJob { view: view.clone() };
         match job.run(host.now, view.context.tuning.limits.serial_units_max) {
             None => {
                 self.is_in_background = true;
                 host.outputs.push(Output::RunInBackground(BackgroundJob { term, job: Job::Catalog(job) }));
             }
-            functions => self.note_functions(&view.context, functions),
+            uses => self.note_catalog(&view.context, uses),
         }
     }
 }
@@ -114,7 +154,8 @@ fn all_verdicts(choice: &LaneChoice, by_catalog: &Verdicts) -> Verdicts {
 /// It speaks only of the `copied` tables. A function that goes by its own site's rows of one has outcomes too.
 fn judge_functions(functions: &[FunctionUses], copied: &BTreeSet<LayoutId>) -> Verdicts {
     let mut verdicts = Verdicts::new();
-    for FunctionUses { reads, writes } in functions.iter().filter(|it| !it.writes.is_empty()) {
+    for FunctionUses { reads, writes, .. } in functions.iter().filter(|it| !it.writes.is_empty()) {
+        let writes: BTreeSet<_> = writes.iter().map(|table| table.layout).collect();
         let inputs = || reads.iter().filter(|(table, _)| copied.contains(table) && !writes.contains(table));
         verdicts.extend(inputs().filter(|(_, may_be_others)| **may_be_others).map(|(&table, _)| (table, false)));
         for &table in writes.intersection(copied).filter(|_| inputs().next().is_some()) {
@@ -124,11 +165,15 @@ fn judge_functions(functions: &[FunctionUses], copied: &BTreeSet<LayoutId>) -> V
     verdicts
 }
 
+fn consulted_by(shape: &Shape) -> BTreeSet<LayoutId> {
+    let is_written = |&table: &LayoutId| shape.writes.iter().any(|written| written.layout == table);
+    let read = shape.remote_reads.iter().map(|read| read.table.layout);
+    read.filter(|table| !shape.writes.is_empty() && !is_written(table)).collect()
+}
+
 impl Evidence {
     pub fn note(&mut self, shape: &Shape, count: f64) {
-        let written: BTreeSet<_> = shape.writes.iter().map(|table| table.layout).collect();
-        let read = shape.remote_reads.iter().map(|read| read.table.layout);
-        let consulted: BTreeSet<_> = read.filter(|table| !written.is_empty() && !written.contains(table)).collect();
+        let consulted = consulted_by(shape);
         consulted.iter().for_each(|&table| self.0.entry(table).or_default().consulted += count);
         for &table in &shape.shared_writes {
             let counts = self.0.entry(table).or_default();
@@ -222,7 +267,8 @@ mod tests {
     fn a_function_keeps_a_table_early_only_if_it_writes_and_may_read_other_sites_rows() {
         let uses = |reads: &[_], writes: &[_]| FunctionUses {
             reads: reads.iter().copied().collect(),
-            writes: writes.iter().copied().collect(),
+            writes: writes.iter().map(|&layout| TableId { layout, serial: 0 }).collect(),
+            ..FunctionUses::default()
         };
         let functions = [
             uses(&[(PLANS, true), (SAILINGS, true)], &[SAILINGS]),

@@ -1,15 +1,16 @@
-//! Learns from the traffic whether two lanes would pay, which tables should be late, and with which summaries.
+//! Works out whether two lanes would pay, which tables should be late, and with which summaries.
 //!
-//! The compiler says what each read uses, but only traffic says which reads are of other sites' rows, and which writes
+//! [`lateness`] says which tables hold what bookings make, from the cluster file, the catalog and the samples. Their writes need not wait
+//! for holders, and every site puts them in the late lane as soon as it knows of them ([`foresight`]).
+//!
+//! Only traffic says how often each transaction runs, which reads are of other sites' rows, and which writes
 //! change what they use. So each leader samples its commits ([`sampler`]), and once a second sends the counts to the first
-//! site in the order. That one adds them up, works out how long writers would wait under each choice ([`costs`]), and
-//! decides ([`decider`]). The choice spreads from site to site in their pings.
-//!
-//! The same samples, with the catalog and the cluster file, say which tables' writes need not wait for holders ([`lateness`]).
-//!
-//! Nothing waits for any of this. While the first site is away, the choice stays as it is.
+//! site in the order that answers ([`reporting`]). That one adds them up, works out how long writers would wait under each choice
+//! ([`costs`]), and decides ([`decider`]). The choice spreads from site to site in their pings, and nothing waits for it.
 
 mod costs;
 pub(in crate::leader) mod decider;
+mod foresight;
 pub(in crate::leader) mod lateness;
+pub(in crate::leader) mod reporting;
 pub(in crate::leader) mod sampler;

@@ -23,11 +23,12 @@ pub(in crate::leader) struct Sampler {
     stride: u32,
     commits: u32,
     report_at: Moment,
+    has_news: bool,
 }
 
 impl Sampler {
     pub fn new(context: Arc<Context>) -> Self {
-        Self { context, traffic: Traffic::default(), stride: 1, commits: 0, report_at: Moment(0) }
+        Self { context, traffic: Traffic::default(), stride: 1, commits: 0, report_at: Moment(0), has_news: false }
     }
 
     /// `ran` is about to commit.
@@ -53,9 +54,16 @@ impl Sampler {
             tables.sort_unstable();
             tables.dedup();
         }
-        if self.traffic.shapes.len() < LISTED_MAX || self.traffic.shapes.contains_key(&shape) {
+        let is_known = self.traffic.shapes.contains_key(&shape);
+        if self.traffic.shapes.len() < LISTED_MAX || is_known {
+            self.has_news |= !is_known;
             *self.traffic.shapes.entry(shape).or_default() += self.stride;
         }
+    }
+
+    /// What has been sampled since the last report, if a new kind of transaction has just joined that.
+    pub fn take_news(&mut self) -> Option<&Traffic> {
+        std::mem::take(&mut self.has_news).then_some(&self.traffic)
     }
 
     /// What has been sampled since the last report, if the next is due and there is anything to say.

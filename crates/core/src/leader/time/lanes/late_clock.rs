@@ -100,8 +100,8 @@ impl LateClock {
     /// Looks at the other sites' marks.
     pub fn watch(&mut self, now: Moment, time: Tick, frontier: &Frontier, contacts: &Contacts) {
         self.pace.watch(self.phases, self.phases.keeping_time(time));
-        let mark_of = |writer| mark_of(&self.context, frontier, &self.upstream, writer);
-        self.writers.watch(now, time, frontier.clock(Lane::Late), contacts, mark_of);
+        let marks_of = |it| (mark_of(&self.context, frontier, &self.upstream, it), frontier.promises(it).marks.late);
+        self.writers.watch(now, time, frontier.clock(Lane::Late), contacts, marks_of);
         let free = self.phases.keeping_time(time - self.writers.drag().unwrap_or_default());
         self.target = self.writers.lowest_mark().map_or(free, |mark| mark.min(free));
         self.is_held_back = self.target.min(frontier.own.marks.early) < free;
