@@ -5,5 +5,6 @@
 **Cause.** The late clock gave up on a port that answers once its early or summary mark had stood for 850 ms. The entry that was being synced when the
 disk slowed moved neither, so two syncs of 200 to 600 ms passed with no sign of life. About one pair in four takes that long.
 
-**Fix.** Its late mark counts as a sign too, and nearly every entry of a port that writes moves that. It cannot pass the port's own early mark, so a port that is
-really stuck is left behind at most a lead later.
+**Fix.** Its late mark and any new record in its stream count as signs too. Nearly every entry moves one of them. The late mark alone was not enough, since
+that entry held only a notice. If a port makes records while its marks stand, it is left behind once it trails by 2 s. One that is
+cut off or stopped is left behind as soon as before.

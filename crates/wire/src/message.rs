@@ -128,6 +128,8 @@ pub struct Ping {
     /// When the sender's choice of lanes was made.
     #[cbor(n(16), default)]
     pub lanes_made: Position,
+    #[cbor(n(19), default)]
+    pub has_late_lane: bool,
 }
 
 /// A writer's word to a holder that, for a while, it answers no write that the holder has not confirmed.

@@ -58,6 +58,7 @@ struct Contact {
     straggler: Option<Tick>,
     schema_in_force: ChangeNumber,
     lanes_made: Position,
+    has_late_lane: bool,
     /// The stamps of its latest packet that left a gap, and of its latest that came through relays.
     gap: (Term, Moment),
     relayed: (Term, Moment),
@@ -339,6 +340,11 @@ impl Contacts {
         let mut excesses: Vec<_> = answering.filter_map(excess).collect();
         excesses.sort_unstable();
         excesses.get(excesses.len().saturating_sub(1) / 2).copied().unwrap_or_default()
+    }
+
+    /// Whether `site` answers, and has two lanes by its last ping.
+    pub fn has_late_lane(&self, now: Moment, site: SiteId) -> bool {
+        self.sites.get(&site).is_some_and(|contact| contact.has_late_lane) && !self.is_silent(now, site)
     }
 
     pub fn leader(&self, site: SiteId) -> Option<NodeId> {

@@ -87,7 +87,7 @@ impl Contacts {
             self.due.insert(from.site);
         }
         contact.heard = Some(Heard { leader: from, term: ping.term, sent: ping.sent, at: now });
-        contact.lanes_made = ping.lanes_made;
+        (contact.lanes_made, contact.has_late_lane) = (ping.lanes_made, ping.has_late_lane);
         contact.interest.clone_from(&ping.interest);
         (contact.schema_in_force, contact.is_hurried) = (ping.schema_in_force, ping.is_hurried);
         if ping.wants_reply {
@@ -156,6 +156,7 @@ impl Contacts {
                 timetable: timetable.clone(),
                 lanes: (contact.lanes_made < pending.choice.made).then(|| pending.choice.clone()),
                 lanes_made: pending.choice.made,
+                has_late_lane: pending.has_late_lane(),
                 interest: self.interest.in_writer(&self.context, site),
                 wants_reply: now < contact.needed_until,
                 reply: contact.reply(host, site, pending, sight),

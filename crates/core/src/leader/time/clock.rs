@@ -65,7 +65,7 @@ impl Clock {
         frontier: &Frontier,
         contacts: &Contacts,
     ) -> Tick {
-        let marks_of = |site| (frontier.promises(site).marks.of_lane(self.followed_lane), Tick(0));
+        let marks_of = |site| (frontier.promises(site).marks.of_lane(self.followed_lane), 0);
         self.upstream.watch(now, time.at(now), frontier.clock(Lane::Early), contacts, marks_of);
         self.slip = self.slip.saturating_sub(now.since(std::mem::replace(&mut self.checked_at, now)) / 16);
         let free = self.free_lag().map(|lag| self.steps_around(time.at(now) - lag, timetable).0);

@@ -134,10 +134,18 @@ impl Clocks {
     }
 
     /// The event that ends the late lane, if it is not wanted, is no longer used, and the early clock is back at the time.
-    pub fn join_lanes(&mut self, time: Tick, frontier: &Frontier) -> Option<Event> {
+    ///
+    /// The sites upstream go first. A late clock there stops short of this site's standing fences, and with one lane this site could
+    /// postpone those only once that clock had passed them. A site without holders is on no such cycle.
+    pub fn join_lanes(&mut self, now: Moment, time: Tick, frontier: &Frontier, contacts: &Contacts) -> Option<Event> {
         let is_unused = frontier.own.late.is_empty() && frontier.own.fences.is_empty();
         let is_level = self.lead.current().is_zero() && frontier.clock(Lane::Early) <= time;
-        self.late.take_if(|_| !self.wants_late_lane && is_unused && is_level)?;
+        let (placement, own) = (self.context.placement(), self.context.site);
+        let is_next = || {
+            placement.audience(own).is_empty()
+                || placement.upstream(own).into_iter().all(|it| !contacts.has_late_lane(now, it))
+        };
+        self.late.take_if(|_| !self.wants_late_lane && is_unused && is_level && is_next())?;
         tracing::info!("ending the late lane");
         // The only clock is now the site's present, which the early marks from upstream would take past the time.
         self.early.followed_lane = Lane::Late;

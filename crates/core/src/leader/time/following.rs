@@ -30,8 +30,8 @@ pub(in crate::leader) struct Following {
 
 struct Followed {
     mark: Tick,
-    /// Its late mark. While that moves, its log does, however slowly.
-    pulse: Tick,
+    /// Any count that rises only while its log moves, however slowly.
+    pulse: u64,
     moved_at: Moment,
     /// When its mark was last within the allowed distance.
     close_at: Moment,
@@ -50,7 +50,7 @@ impl Following {
         let follow = |(site, mark)| {
             let is_left_behind = mark < clock;
             let moved_at = if is_left_behind { now - context.tuning.timeouts.stall } else { now };
-            (site, Followed { mark, pulse: Tick::MAX, moved_at, close_at: now, is_left_behind })
+            (site, Followed { mark, pulse: u64::MAX, moved_at, close_at: now, is_left_behind })
         };
         let sites = marks.map(follow).collect();
         Self { context, sites, lag, slowed_by: Duration::ZERO, checked_at: now, woke_at: Some(now), is_removing: false }
@@ -134,7 +134,7 @@ impl Following {
         time: Tick,
         clock: Tick,
         contacts: &Contacts,
-        marks_of: impl Fn(SiteId) -> (Tick, Tick),
+        marks_of: impl Fn(SiteId) -> (Tick, u64),
     ) {
         let Context { plan, site, tuning, .. } = &*self.context;
         // A site further down is a little more patient, so that it does not give up on one that is about to recover

@@ -94,7 +94,7 @@ impl Scheduler {
             return;
         }
         let has_new_terms = self.late.terms.review(env.now, env.pending);
-        let join = env.clocks.join_lanes(env.time, &env.pending.frontier);
+        let join = env.clocks.join_lanes(env.now, env.time, &env.pending.frontier, env.contacts);
         if has_new_terms || join.is_some() {
             self.transactions.waiting.wake_all();
         }

@@ -100,7 +100,7 @@ impl LateClock {
     /// Looks at the other sites' marks.
     pub fn watch(&mut self, now: Moment, time: Tick, frontier: &Frontier, contacts: &Contacts) {
         self.pace.watch(self.phases, self.phases.keeping_time(time));
-        let marks_of = |it| (mark_of(&self.context, frontier, &self.upstream, it), frontier.promises(it).marks.late);
+        let marks_of = |it| (mark_of(&self.context, frontier, &self.upstream, it), pulse_of(frontier, it));
         self.writers.watch(now, time, frontier.clock(Lane::Late), contacts, marks_of);
         let free = self.phases.keeping_time(time - self.writers.drag().unwrap_or_default());
         self.target = self.writers.lowest_mark().map_or(free, |mark| mark.min(free));
@@ -174,6 +174,12 @@ fn mark_of(context: &Context, frontier: &Frontier, upstream: &BTreeSet<SiteId>, 
     let summary = if has_summaries(frontier, writer) { frontier.promises(writer).marks.summary } else { Tick::MAX };
     let carried = frontier.carried_mark(context.placement(), writer).unwrap_or_default();
     summary.min(early_mark_of(frontier, upstream, writer)).max(carried)
+}
+
+/// Nearly every entry of a writer's log moves its late mark, or adds a record to its stream.
+fn pulse_of(frontier: &Frontier, writer: SiteId) -> u64 {
+    let inbox = frontier.inbox(writer);
+    inbox.promises.marks.late.0.saturating_add(inbox.received.0)
 }
 
 fn early_mark_of(frontier: &Frontier, upstream: &BTreeSet<SiteId>, writer: SiteId) -> Tick {
