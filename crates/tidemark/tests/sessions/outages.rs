@@ -24,7 +24,8 @@ fn under_carry_a_booking_that_reads_a_lost_port_commits() {
     await_suspended(&cluster, "A");
     cluster.await_rows("C", &format!("{} RETURNING port", booking("A")), "C");
     eventually(|| cluster.report("status"), |it| it.contains("A has its rows vouched for by witnesses at B, C."));
-    let refusal = eventually(|| cluster.try_sql("A", "UPDATE plans SET open = true WHERE port = 'A'"), Result::is_err);
+    let refusal =
+        eventually(|| cluster.try_sql("A", "UPDATE plans SET open = NOT open WHERE port = 'A'"), Result::is_err);
     assert!(refusal.as_ref().unwrap_err().contains("55T01"), "{refusal:?}");
     cluster.run("fault heal");
     await_suspended(&cluster, "");
