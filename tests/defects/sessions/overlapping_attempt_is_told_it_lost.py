@@ -1,6 +1,9 @@
 """Of two overlapping attempts under one request id, the later must get 55T05 at the FOR UPDATE that would see the other's commit."""
+
 import threading
-from common import *
+import time
+
+from common import attempt, cluster, connect, not_staged, sql, verdict
 
 with cluster("[sites]\nA = 1\n") as (folder, sites):
     first, second = connect(sites["A"]), connect(sites["A"])
