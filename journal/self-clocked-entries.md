@@ -3,6 +3,7 @@
 **The problem.** A site sealed a log entry every 4 ms, so a booking waited 1.7 ms for it in the median, and a lone INSERT took 4.1 ms. But an entry costs its three
 nodes some twenty wake-ups, so more of them must be paid for. The targets on dense at 25,000 a second were a median of 2.5 ms, a p99 of 5, and 370 µs a transaction.
 **None was met by the changes here.** The median fell from 5.6 to about 4, at the same CPU, and the p99 did not fall.
+For the sake of the p99, entries then went [back to 4 ms](#back-to-4-ms-while-clients-overlap) under load.
 
 ## When to seal
 
@@ -65,6 +66,30 @@ Spacing a busy thread's entries twice as far, and a crowded machine's twice and 
 | 100 a second | 507, 465, 536 | 804, 814, 1,079 | 1.6 to 2.0 |
 
 The target was 1.5. The path has four hand-overs between threads, where PostgreSQL has none. Writing the log from the core thread would save two, but a hung disk would then silence the node.
+
+## Back to 4 ms while clients overlap
+
+The p99 is the main figure, and it had risen. So we switched settings within one load of dense at 25,000 a second, for 5 s each, in three rounds that
+alternated with `18214c43`, which seals every 4 ms. Each cell is the booking p50 / p99 in ms, and then µs a transaction.
+
+| | round 1 | round 2 | round 3 |
+| --- | --- | --- | --- |
+| `18214c43` | 6.0 / 14.8; 789 | 16 / 81; 694 | 7.5 / 33; 802 |
+| 2 ms apart | 22 / 216; 572 | 7.8 / 36; 767 | 4.6 / 18.5; 768 |
+| 3 ms apart | 6.9 / 40; 582 | 6.1 / 27; 735 | 4.9 / 15.2; 706 |
+| **4 ms apart** | 76 / 385; 556 | **6.3 / 16.4; 709** | **5.7 / 12.3; 699** |
+| 2 ms, no rest and no rounds | 9.6 / 61; 625 | 8.5 / 51; 658 | 4.8 / 20; 812 |
+| 2 ms, not thrifty | 42 / 481; 626 | 12 / 65; 654 | 6.7 / 28; 806 |
+| 4 ms, with none of those | 10 / 61; 648 | 7.6 / 38; 671 | 6.0 / 14.7; 750 |
+| 2 ms, never counted as crowded | 12 / 74; 675 | 5.4 / 32; 675 | 4.0 / 18.4; 712 |
+| 2 ms, never counted as busy, so no runs ahead | 9.3 / 57; 636 | 7.7 / 35; 743 | 4.1 / 43; 722 |
+
+**This is weak evidence.** The host was short of CPU: the machine's cores waited for it for 223, 4 and 7 s in the three rounds, so the first says nothing. The old commit's own p99 ranged from 15 to 81,
+and in every row the p99 follows how late the driver started its transactions. The rows for 2, 3 and 4 ms also ran in that order each time.
+But 4 ms was the best of both usable rounds, for 8 to 9% less CPU than 2 ms, and the tables above lean the same way, on dense and on cluster.toml.
+
+So real nodes now keep entries 4 ms apart while clients overlap (`gathered_per_interval`), and give up the millisecond that the median had gained. A lone client's entry is still sealed at once.
+The simulator's default stays at 2 ms; its mix should draw both.
 
 ## What stands between this and the limit
 

@@ -191,6 +191,7 @@ impl Parts {
 fn tuning(arguments: &NodeArguments, config: &Config) -> Tuning {
     let mut tuning = Tuning::default();
     config.memory.limit_core(&mut tuning);
+    tuning.clocks.gathered_per_interval = 1;
     tuning.upkeep.compare_rows_per_second = arguments.compare_rows_per_second;
     tuning.upkeep.compare_interval = check_interval(arguments);
     let sizes = &mut tuning.sizes;

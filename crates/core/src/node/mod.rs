@@ -255,7 +255,7 @@ impl Node {
 
     /// It holds until the next poll.
     pub fn patience(&self) -> Patience {
-        // The leader closes its next entry half an interval after the last. With less than the usual time to spare, some
+        // The leader closes its next entry up to an interval after the last. With less than the usual time to spare, some
         // requests would miss it. So they gather only on a crowded machine.
         let submit_by = self.last_entry.1 + (self.entry_interval() - self.context.tuning.clocks.entry_interval) / 2;
         let (sync_can_wait, log_can_wait) = (!self.consensus.is_sync_awaited(), self.consensus.can_writes_wait());

@@ -5,7 +5,7 @@
 //! | the entry has | it is sealed, after the one before |
 //! | --- | --- |
 //! | an answer, while no entry is in flight and clients come one at a time | at once |
-//! | an answer, while no entry is in flight and clients overlap | half an interval |
+//! | an answer, while no entry is in flight and clients overlap | an interval, or the part of it that the tuning says |
 //! | anything else that someone waits for | an interval |
 //! | only what has arrived from other sites | with the clock's next step |
 //!
@@ -43,13 +43,19 @@ pub(in crate::leader) struct Cadence {
     /// The share of the recent entries whose clients have overlapped.
     overlap: f32,
     overlap_min: f32,
+    /// See [`crate::ClockTuning::gathered_per_interval`].
+    per_interval: u32,
     /// The share of the recent entries that were hurried.
     hurried: f32,
 }
 
 impl Cadence {
     pub fn new(tuning: &Tuning) -> Self {
-        Self { overlap_min: tuning.clocks.overlap_min, ..Self::default() }
+        Self {
+            overlap_min: tuning.clocks.overlap_min,
+            per_interval: tuning.clocks.gathered_per_interval,
+            ..Self::default()
+        }
     }
 
     pub fn is_gathering(&self) -> bool {
@@ -93,7 +99,7 @@ impl Cadence {
     }
 
     fn gap(&self, interval: Duration) -> Duration {
-        if self.is_gathering() { interval / 2 } else { Duration::ZERO }
+        if self.is_gathering() { interval / self.per_interval.max(1) } else { Duration::ZERO }
     }
 }
 
