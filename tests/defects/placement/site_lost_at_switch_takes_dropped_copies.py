@@ -22,7 +22,7 @@ with cluster(TOML + ('[copies.bookings]\nA = ["B"]\n' if is_copy else ""), "--me
         file.write(TOML + "[copies.bookings]\n")
     words = ["apply", f"{folder}/../new.toml"] if is_copy else ["retire", "B", "--heir", "A", "--yes"]
     change = subprocess.Popen([BIN, *words, "--dir", folder], stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
-    while change.poll() is None and not any("switch" in line for line in open(sites["B"]["nodes"][0]["log"])):
+    while change.poll() is None and not any('stage="switch"' in line for line in open(sites["B"]["nodes"][0]["log"])):
         time.sleep(0.005)
     os.kill(sites["A"]["nodes"][0]["pid"], signal.SIGKILL)
     change.kill()
