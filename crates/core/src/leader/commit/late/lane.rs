@@ -63,8 +63,12 @@ impl LateLane {
         let mut whole = it.leased_indexes(&ran.discarded);
         // A last try may add a row under a new key. In this lane even a row that no other site holds needs a fence, and a
         // wait for that would end the lease.
-        let is_private = |&it: &Fragment| self.context.holding(it).is_some_and(|holding| holding.audience.is_empty());
-        whole.extend(queued.iter().filter(|_| it.is_last_try()).map(|key| Fragment::of(key)).filter(is_private));
+        // The same goes for an early row with only lazy holders, which needs no fence with one lane either.
+        let is_unfenced = |&it: &Fragment| {
+            let is_early = !env.pending.frontier.own.late.contains_key(&it);
+            self.context.holding(it).is_some_and(|it| it.audience.is_empty() || is_early && it.eager_peers.is_empty())
+        };
+        whole.extend(queued.iter().filter(|_| it.is_last_try()).map(|key| Fragment::of(key)).filter(is_unfenced));
         if !queued.is_empty() {
             written.extend(queued.iter().map(|key| Fragment::of(key)).chain(whole.iter().copied()));
             written.sort_unstable();
