@@ -484,6 +484,11 @@ impl Answer {
         columns + footprint(&self.rows) + self.notices.iter().map(|notice| notice.fields.footprint()).sum::<usize>()
     }
 
+    /// What it would take in a request id's record. Rows that are on disk are never encoded, so those count as more than any limit.
+    pub fn bytes_to_record(&self) -> usize {
+        self.footprint() + if self.spool.is_some() { crate::executor::ANSWER_BYTES_MAX + 1 } else { 0 }
+    }
+
     /// A cryptographic hash, because a collision would commit a transaction on an answer that no longer holds.
     pub fn digest(&self) -> Digest {
         let last_values = self.last_values.as_ref().and_then(|values| values.lasting());

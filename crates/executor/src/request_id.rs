@@ -159,7 +159,7 @@ impl EarlyAnswers {
     /// Whether it stays small with these `answers`. Only so much is kept on the mere chance that a repeat will want it.
     pub fn is_short_with(&self, answers: &[Answer]) -> bool {
         // An answer with no rows has no footprint, but still takes a few bytes.
-        self.bytes() + answers.iter().map(|it| it.footprint() + 16).sum::<usize>() <= SHORT_ANSWERS_BYTES_MAX
+        self.bytes() + answers.iter().map(|it| it.bytes_to_record() + 16).sum::<usize>() <= SHORT_ANSWERS_BYTES_MAX
     }
 
     pub fn count(&self) -> usize {
@@ -176,7 +176,7 @@ impl EarlyAnswers {
 
     /// Keeps all of them, or none if they are too large.
     pub fn add(&mut self, answers: &[Answer]) {
-        self.footprint += answers.iter().map(Answer::footprint).sum::<usize>();
+        self.footprint += answers.iter().map(Answer::bytes_to_record).sum::<usize>();
         self.has_overflowed |= self.footprint > ANSWER_BYTES_MAX;
         if self.has_overflowed {
             return;

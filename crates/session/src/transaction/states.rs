@@ -579,7 +579,7 @@ impl Execution {
         let answers = &run.report.answers;
         let mut program = self.transaction.program.with_calls(Vec::new());
         let early = &self.transaction.early_answers;
-        let bytes = early.bytes() + answers.iter().map(Answer::footprint).sum::<usize>();
+        let bytes = early.bytes() + answers.iter().map(Answer::bytes_to_record).sum::<usize>();
         program.commit = commits && bytes <= RECORDED_READ_BYTES_MAX && !early.has_overflowed();
         program.request_id = Some(Box::new(match program.commit {
             true => request_id.after(early.clone()).for_read(run.receipt.position, run.receipt.lag, answers),
