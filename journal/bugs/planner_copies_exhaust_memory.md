@@ -8,7 +8,7 @@ once for each arm of an OR. Spreading a constant over a join's equal columns did
 **Fix.** Planning asks before it copies (`sql/src/compile/copies.rs`), and the copies are charged to the statement. An OR is not multiplied
 out if the shared terms are large, which only widens the scan.
 
-**Test.** `the_planners_copies_are_counted` in `crates/tidemark/tests/sessions/limits.rs`. Its OR has the same answer with or without the
-fix, so the script is the test of that half's memory.
+**Test.** `the_planners_copies_are_counted` in `crates/tidemark/tests/sessions/limits.rs`. Its answers are the same with or without the
+fix, so it also bounds the node's peak memory.
 
 **Cost.** More than 500,000 copied nodes in one query get `54001`.

@@ -9,4 +9,5 @@ a later change that adds it as a new site does.
 
 **Test.** `a_removal_that_undoes_a_change_needs_no_joining_site_and_that_site_can_join_later` in `crates/simulator/tests/promises/retirements.rs`.
 
-**Cost.** None known.
+**Cost.** A survivor that has accepted the switch must complete it, and the removal then waits for the joining site.
+`a_removal_after_the_switch_was_proposed_waits_for_the_joining_site_and_ends_once_that_is_back` shows that.

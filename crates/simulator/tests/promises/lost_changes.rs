@@ -140,8 +140,9 @@ fn a_node_that_loses_its_leader_names_a_site_that_has_joined_since_it_started() 
 
 #[test]
 fn a_new_site_has_every_change_of_the_schema_before_it_serves() -> Script {
-    // The change is made before the new site is heard of, or at some moment of its joining.
-    for delay in [None].into_iter().chain((0..1500).step_by(100).map(Some)) {
+    let mut has_served_without_change = false;
+    // The change is made before the new site is heard of, at some moment of its joining, or just after.
+    for delay in [None].into_iter().chain((0..3000).step_by(100).map(Some)) {
         // It gets no copies, since rows would wait for their schema.
         let mut spec = plan().placement.spec().clone();
         spec.copies.clear();
@@ -160,7 +161,9 @@ fn a_new_site_has_every_change_of_the_schema_before_it_serves() -> Script {
         // A node ignores another site's messages between members.
         let mut harmless = None;
         cluster.tap(move |_, to, message| match format!("{message:?}") {
-            text if to.site == LOW && text.contains("Decided") => *message = harmless.clone().expect("members talk"),
+            text if to.site == LOW && text.contains("Decided") && text.contains("decree: None") => {
+                *message = harmless.clone().expect("members talk")
+            }
             text if text.starts_with("Message(Member") => harmless = Some(message.clone()),
             _ => {}
         });
@@ -175,12 +178,14 @@ fn a_new_site_has_every_change_of_the_schema_before_it_serves() -> Script {
             let table = Place::Named { name: 1, owner: cluster.placement().owner_of(LOW) };
             let outcome = cluster.write(members(LOW)[0], vec![Op::put(table, 0)])?;
             assert!(matches!(outcome, Outcome::Refused(_)), "with the change made after {delay:?} ms: {outcome:?}");
+            has_served_without_change = true;
         }
         assert!(delay.is_some() || !serves, "it serves without a change that was never fenced there");
         cluster.tap(|_, _, _| {});
         assert!(cluster.run_until(millis(30_000), is_settled)?);
         cluster.finish()?;
     }
+    assert!(has_served_without_change, "in no run did the new site serve while the change was kept from it");
     Ok(())
 }
 

@@ -66,7 +66,7 @@ fn check(case: Case) -> Script {
     cluster.commit(members(TOP)[0], notes, 2)?;
     cluster.run_for(millis(1000))?;
     assert_eq!(keys(&cluster.scan(members(TOP)[0], notes)), [1, 2]);
-    if cluster.plan_in_force(TOP).placement.has_site(LOW) {
+    if in_force.placement.has_site(LOW) || cluster.plan_in_force(TOP).placement.has_site(LOW) {
         let own = cluster.place("notes", "LOW");
         cluster.commit(members(LOW)[0], own, 1)?;
     }

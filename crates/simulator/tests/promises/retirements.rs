@@ -1,6 +1,8 @@
 //! A site is lost in the middle of a change of placement. Its retirement must end, and keep what the survivors have.
 
+use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
 
 use tidemark_base::{Fragment, Loss, Placement, PlacementSpec, Plan, Remains, SiteId, Stage, StreamEnd, Survivor};
 use tidemark_base::{Retirement, RetirementStep};
@@ -444,6 +446,8 @@ fn decide_switch_unheard(voter: SiteId) -> Result<(Simulation, Place), Violation
     Ok((cluster, pool))
 }
 
+const NOT_SWITCHED: &str = "the survivors have not followed the switch";
+
 #[test]
 fn the_others_neither_fall_back_from_nor_undo_a_switch_that_only_a_lost_site_has_made() -> Script {
     for (voter, undoes) in [(MIDDLE, false), (MIDDLE, true), (LOW, false), (LOW, true)] {
@@ -453,7 +457,7 @@ fn the_others_neither_fall_back_from_nor_undo_a_switch_that_only_a_lost_site_has
             cluster.change_plan(MIDDLE, &old);
         }
         lose(&mut cluster, TOP)?;
-        assert_eq!([MIDDLE, LOW].map(|site| cluster.stage_at(site)), [Some((1, Stage::Switch)); 2]);
+        assert_eq!([MIDDLE, LOW].map(|site| cluster.stage_at(site)), [Some((1, Stage::Switch)); 2], "{NOT_SWITCHED}");
         retire(&mut cluster, &retirement_from(&old, "TOP", "MIDDLE"), MIDDLE)?;
         cluster.commit(members(LOW)[0], pool, 2)?;
         assert_eq!(keys(&cluster.scan(members(LOW)[0], pool)), [1, 2]);
@@ -465,8 +469,11 @@ fn the_others_neither_fall_back_from_nor_undo_a_switch_that_only_a_lost_site_has
 #[cfg(debug_assertions)]
 fn falling_back_from_a_switch_that_has_been_accepted_is_caught() {
     let script = the_others_neither_fall_back_from_nor_undo_a_switch_that_only_a_lost_site_has_made;
-    let outcome = std::panic::catch_unwind(|| tidemark_core::Mistake::IgnoreAcceptedChange.plant(script));
-    assert!(!matches!(outcome, Ok(Ok(()))));
+    match tidemark_core::Mistake::IgnoreAcceptedChange.plant(|| std::panic::catch_unwind(script)) {
+        Ok(outcome) => assert!(outcome.is_err(), "the mistake went unnoticed"),
+        Err(panic) if panic.downcast_ref::<String>().is_some_and(|it| it.contains(NOT_SWITCHED)) => {}
+        Err(panic) => std::panic::resume_unwind(panic),
+    }
 }
 
 /// With two sites, the survivor's change of the schema cannot be decided until the other has been removed.
@@ -479,7 +486,7 @@ fn a_prepared_change_of_the_schema_keeps_no_site_from_retiring_the_coordinator_o
     };
     let old = with_copies(BTreeMap::new());
     let new = with_copies([("notes".into(), [("MIDDLE".into(), ["TOP".into()].into())].into())].into());
-    for (ddl_at, lost_after) in (0..1800).step_by(90).flat_map(|at| [120, 180, 240].map(|after| (at, after))) {
+    for (ddl_at, lost_after) in (0..1800).step_by(60).flat_map(|at| [120, 180, 240].map(|after| (at, after))) {
         println!("DDL after {ddl_at} ms, and the loss {lost_after} ms later");
         let mut cluster = start_with(Mix::quiet(old.clone()))?;
         cluster.change_plan(TOP, &new);
@@ -620,18 +627,53 @@ fn no_survivor_switches_beside_a_removal_that_undoes_the_change() -> Script {
     Ok(())
 }
 
+/// Every other site has a copy of MIDDLE's `notes`.
+fn with_sites(count: usize) -> Plan {
+    let mut spec = PlacementSpec { copies: BTreeMap::new(), ..plan().placement.spec().clone() };
+    spec.copies.insert("notes".into(), [("MIDDLE".into(), ["TOP".into()].into())].into());
+    if count == 3 {
+        spec.copies.get_mut("notes").unwrap().get_mut("MIDDLE").unwrap().insert("LOW".into());
+    }
+    spec.sites.truncate(count);
+    plan().with_placement(Placement::new(spec), &plan())
+}
+
+/// TOP has accepted the switch that adds LOW, so its next round must complete it.
+#[test]
+fn a_removal_after_the_switch_was_proposed_waits_for_the_joining_site_and_ends_once_that_is_back() -> Script {
+    let (old, new) = (with_sites(2), with_sites(3));
+    let mut cluster = Simulation::new(Mix::quiet(new.clone()).founded_with(old.clone()), 0)?;
+    cluster.run_for(millis(3000))?;
+    let notes = cluster.place("notes", "MIDDLE");
+    cluster.commit(members(MIDDLE)[0], notes, 1)?;
+    let is_proposed = Rc::new(Cell::new(false));
+    let seen = is_proposed.clone();
+    cluster.tap(move |_, _, message| {
+        let shown = format!("{message:?}");
+        seen.set(seen.get() || shown.contains("Propose(") && shown.contains("stage: Switch"));
+    });
+    cluster.change_plan(TOP, &new);
+    assert!(cluster.run_until(millis(20_000), |_| is_proposed.get())?);
+    cluster.tap(|_, _, _| {});
+    members(LOW).into_iter().try_for_each(|node| cluster.inject(Fault::Kill(node)))?;
+    lose(&mut cluster, MIDDLE)?;
+    assert_eq!(cluster.stage_at(TOP), Some((1, Stage::Fence)));
+
+    cluster.retire(TOP, &retirement_from(&old, "MIDDLE", "TOP"), RetirementStep::Seal, true);
+    cluster.run_for(millis(30_000))?;
+    assert_eq!(cluster.stage_at(TOP), Some((1, Stage::Switch)));
+    members(LOW).into_iter().try_for_each(|node| cluster.inject(Fault::Start(node, Return::Intact)))?;
+    cluster.run_for(millis(3000))?;
+    retire(&mut cluster, &retirement_from(&new, "MIDDLE", "TOP"), TOP)?;
+    cluster.commit(members(TOP)[0], notes, 2)?;
+    cluster.run_for(millis(1000))?;
+    assert_eq!([TOP, LOW].map(|site| keys(&cluster.scan(members(site)[0], notes))), [[1, 2]; 2]);
+    Ok(())
+}
+
 /// LOW is only joining, and is down when MIDDLE is retired.
 #[test]
 fn a_removal_that_undoes_a_change_needs_no_joining_site_and_that_site_can_join_later() -> Script {
-    let with_sites = |count| {
-        let mut spec = PlacementSpec { copies: BTreeMap::new(), ..plan().placement.spec().clone() };
-        spec.copies.insert("notes".into(), [("MIDDLE".into(), ["TOP".into()].into())].into());
-        if count == 3 {
-            spec.copies.get_mut("notes").unwrap().get_mut("MIDDLE").unwrap().insert("LOW".into());
-        }
-        spec.sites.truncate(count);
-        plan().with_placement(Placement::new(spec), &plan())
-    };
     let (old, new) = (with_sites(2), with_sites(3));
     for stage in [Stage::Fill, Stage::Fence] {
         let mut cluster = Simulation::new(Mix::quiet(new.clone()).founded_with(old.clone()), 0)?;

@@ -41,7 +41,7 @@ fn pushing_a_condition_down_makes_it_no_deeper_than_the_stack_allows() {
 
 #[test]
 fn the_planners_copies_are_counted() {
-    let (_cluster, mut wire) = start_patient();
+    let (cluster, mut wire) = start_patient();
     let large = format!("coalesce({})", list("free", ", ", 2000));
     let terms = list("a > #", " AND ", 2000);
     assert_eq!(
@@ -51,6 +51,12 @@ fn the_planners_copies_are_counted() {
 
     let (owner, arms) = (format!("concat({})", list("now()", ", ", 2000)), list("id = #", " OR ", 2000));
     assert_eq!(wire.value(&format!("SELECT count(*) FROM stock WHERE owner = {owner} AND ({arms})")), "0");
+
+    // A planner that made the 4 million copies would give the same answers.
+    let status = std::fs::read_to_string(format!("/proc/{}/status", cluster.node("A-1")["pid"])).unwrap();
+    let peak_kib: u64 = status.split("VmHWM:").nth(1).unwrap().split_whitespace().next().unwrap().parse().unwrap();
+    println!("peak {} MiB", peak_kib >> 10);
+    assert!(peak_kib >> 10 < 256, "it took {} MiB", peak_kib >> 10);
 }
 
 #[test]
