@@ -22,12 +22,12 @@ No change was found to hide a wrong answer or lost data. Ten are weaker than the
 
 ## What became of the ten
 
-Five are mended, and five are still open. Nobody else has reviewed these mends.
+Six are mended, and four are still open. Nobody else has reviewed these mends.
 
 | test | state | what was done and seen |
 | --- | --- | --- |
 | `a_new_site_has_every_change...` | **Mended** | As suggested. With `IgnoreCatalogFence` planted by hand it fails, at a delay of 2 s, which the old sweep did not reach. |
-| Refusals after a cut | **Open**, in part | P44 states the allowance. The check still takes it from the node that it judges. |
+| Refusals after a cut | **Mended** | The allowance is capped by the longest delays that the network has given, summed over the links of any detours. P44 states it. None of 1,400 seeds fails this check. Six of them stopped at another, "a block keeps losing". No mistake was planted to show that the cap catches one. |
 | `may_have_suspended` | **Open** | The stricter check failed, and was left out. See below. |
 | The undo before a retirement | **Open**, in part | The script is back at 60 ms, and P140 names the majority. The seeds still do not ask for the undo, since that would change their course. |
 | A removal and the joining site | **Mended** as a test | `a_removal_after_the_switch_was_proposed_waits_for_the_joining_site...` shows the wait, and its end once that site is back. The product's loss stays, and the manual and the changelog state it. |

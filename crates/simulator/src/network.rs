@@ -40,6 +40,8 @@ pub struct Network {
     drops_detours: bool,
     /// When the last message on each link arrives.
     arrivals: rustc_hash::FxHashMap<(NodeId, NodeId), Duration>,
+    /// The longest that a message has taken, by the sites at its two ends and then by those of the link, which differ on a detour.
+    longest_delays: rustc_hash::FxHashMap<([SiteId; 2], [SiteId; 2]), Duration>,
 }
 
 /// By sender and receiver.
@@ -100,6 +102,20 @@ impl Network {
         self.cuts.since(from, to).is_some() || self.lost.is_some_and(|lost| (from.site == lost) != (to.site == lost))
     }
 
+    /// No ping between these sites, with its answer, has spent longer than this on the links.
+    pub fn longest_round_trip(&self, site: SiteId, peer: SiteId) -> Duration {
+        let links = self.longest_delays.iter().filter(|((ends, _), _)| [[site, peer], [peer, site]].contains(ends));
+        links.map(|(_, delay)| delay).sum()
+    }
+
+    fn note_delay(&mut self, from: NodeId, to: NodeId, message: &Message, delay: Duration) {
+        let (first, last) = message.detour_ends().unwrap_or((from, to));
+        if first.site != last.site {
+            let longest = self.longest_delays.entry(([first.site, last.site], [from.site, to.site])).or_default();
+            *longest = delay.max(*longest);
+        }
+    }
+
     pub fn heal(&mut self) {
         (self.weather, self.cuts, self.cut_links) = Default::default();
         self.slow_sites.clear();
@@ -143,6 +159,7 @@ impl Simulation {
             let delay = self.dice.pick(&[LOCAL_DELAY, Duration::from_millis(100), STRAGGLER_DELAY_MAX]);
             let at = self.arrival(from, to) + self.dice.up_to(delay);
             self.network.stragglers_until = self.network.stragglers_until.max(at);
+            self.network.note_delay(from, to, &message, at - self.now);
             self.schedule_at(at, Event::Deliver { from, to, message: message.clone() });
         }
         let mut at = self.arrival(from, to);
@@ -150,6 +167,7 @@ impl Simulation {
             at += self.dice.up_to(STRAGGLER_DELAY_MAX);
             self.network.stragglers_until = self.network.stragglers_until.max(at);
         }
+        self.network.note_delay(from, to, &message, at - self.now);
         self.schedule_at(at, Event::Deliver { from, to, message });
     }
 

@@ -78,7 +78,9 @@ impl Simulation {
         let measured =
             streams.filter(|it| it.holder == self.placement().site_name(peer)).filter_map(|it| it.round_trip_ms);
         let usual = ROUND_TRIP_USUAL.max(self.mix.plan.round_trip(site, peer));
-        Duration::from_secs_f64(measured.fold(0.0, f64::max) / 1000.0).saturating_sub(usual)
+        let claimed = Duration::from_secs_f64(measured.fold(0.0, f64::max) / 1000.0);
+        // A node that overstates it must not excuse itself.
+        claimed.min(self.network.longest_round_trip(site, peer)).saturating_sub(usual)
     }
 
     /// Whether some chain of links leads from one site to the other, none of which has been cut since well before `began`.
