@@ -8,7 +8,7 @@ import os, signal, threading, time
 from common import attempt, cluster, connect, not_staged, restart_with, status, tidemark, verdict
 
 TOML = """[sites]\nA = 1\nB = 1\nC = 1\n[links]\nA = { B = 300, C = 300 }\nB = { C = 10 }\n[groups]\nG = ["A", "B", "C"]
-[copies.berths]\nA = ["C"]\n[copies.padding]\n[settings]\norder = ["B", "A", "C"]\nlate_tables = ["padding"]\n"""
+[copies.berths]\nA = ["C"]\n[copies.padding]\n[settings]\norder = ["B", "A", "C"]\nlate_tables = ["padding"]\nlanes = "off"\n"""
 
 
 def await_true(holds, what):

@@ -7,7 +7,7 @@ This guards against a cure for lost_port_raises_numbers.py that lets all the kep
 from common import *
 
 TOML = '[sites]\nA = 1\nB = 1\nC = 1\n[links]\nA = { B = 10, C = 10 }\nB = { C = 10 }\n[groups]\nG = ["B", "C"]\n'
-TOML += '[copies.t]\n[settings]\norder = ["A", "B", "C"]\nlate_tables = ["t"]\n'
+TOML += '[copies.t]\n[settings]\norder = ["A", "B", "C"]\nlate_tables = ["t"]\nlanes = "off"\n'
 
 
 def follow(connection, after):
