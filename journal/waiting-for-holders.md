@@ -63,7 +63,7 @@ Leases are as quick as before: nobody consults `pools`, so the samples make it l
   stays under the rate at which lanes come on. `late_tables` cures it. Waiting only for writes that change a summary would too, but summaries are measured only at that rate.
 - The wait comes on top of the 2 s that a write may take before it commits. `simulate --seed 920000030 --reshape` at `08b068d5` has a write that commits after 2.5 s and
   is answered after 4.07, where the checker allows 4. Seed 612 had another. Now the floor rises sooner by as much as a write is overdue when it commits,
-  which cuts its wait to as little as 1.05 s. **Left:** if its leader is then replaced, it still waits 1.8 s.
+  which cuts its wait to as little as 1.05 s. If its leader was then replaced, it still waited 1.8 s, [until the cut was logged](bugs/late_commit_waits_out_holders_in_full.md).
 
 ## After the last fixes
 

@@ -208,8 +208,8 @@ impl Gateway {
         }
     }
 
-    /// The log has the request's outcome. [`Self::take_answers`] gives it out.
-    pub fn conclude(&mut self, now: Moment, sequence: u64, outcome: &Outcome, is_spreading: bool) {
+    /// The log has the request's outcome. [`Self::take_answers`] gives it out. There is a `haste` if it waits for other sites.
+    pub fn conclude(&mut self, now: Moment, sequence: u64, outcome: &Outcome, haste: Option<Duration>) {
         let Some(Sent { open, mut answer_start, .. }) = self.sent.remove(&sequence).map(|sent| *sent) else { return };
         let mut outcome = outcome.clone();
         if let Outcome::Finished(finished) = &mut outcome
@@ -227,7 +227,7 @@ impl Gateway {
                     self.note_decided(now, self.decided);
                 }
             }
-            outcome => self.answers.push(now, open.deadline, open.ticket, outcome, is_spreading),
+            outcome => self.answers.push(now, open.deadline, open.ticket, outcome, haste),
         }
     }
 
@@ -241,7 +241,7 @@ impl Gateway {
             is_given_up && std::mem::replace(&mut it.open.was_given_up, true) && it.open.request.timeout.is_none()
         };
         if let Some(Undecided { open, .. }) = self.undecided.take_if(is_last_try) {
-            self.answers.push(now, open.deadline, open.ticket, Outcome::Refused(Refusal::TimedOut), false);
+            self.answers.push(now, open.deadline, open.ticket, Outcome::Refused(Refusal::TimedOut), None);
         }
         self.note_decided(now, change.position());
     }
@@ -252,7 +252,7 @@ impl Gateway {
         if finished.position == position {
             // Until the leader says otherwise.
             finished.absent = self.context.placement().sites().filter(|&site| site != self.context.site).collect();
-            self.answers.push(now, open.deadline, open.ticket, Outcome::Finished(finished), true);
+            self.answers.push(now, open.deadline, open.ticket, Outcome::Finished(finished), Some(Duration::ZERO));
             if open.request.timeout.is_some() {
                 self.answers.spread_last_only_until_due();
             }

@@ -63,6 +63,9 @@ pub enum Event {
         /// Whether the answer waits for a [`Self::Spread`].
         #[n(2)]
         is_spreading: bool,
+        /// How much sooner than usual the holders can no longer miss it, should that event never come.
+        #[n(3)]
+        haste: Option<Duration>,
     },
     /// The holders of what was committed at this position can now see it, or have had their time to. The list has
     /// the sites that have not confirmed it.

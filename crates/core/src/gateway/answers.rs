@@ -59,8 +59,10 @@ impl Answers {
         self.waiting.iter().map(move |held| (held.ticket, wait(held), Some(Trace::Committed(held.position))))
     }
 
-    /// `due` is the deadline of the request.
-    pub fn push(&mut self, now: Moment, due: Moment, ticket: Ticket, outcome: Outcome, is_spreading: bool) {
+    /// `due` is the deadline of the request. There is a `haste` if it waits for other sites: what the leader has cut from that wait.
+    pub fn push(&mut self, now: Moment, due: Moment, ticket: Ticket, outcome: Outcome, haste: Option<Duration>) {
+        let (is_spreading, holders_wait) =
+            (haste.is_some(), self.holders_wait.saturating_sub(haste.unwrap_or_default()));
         let position = if let Outcome::Finished(finished) = &outcome { finished.position } else { Position::MIN };
         #[cfg(debug_assertions)]
         let position = if crate::Mistake::AnswerBeforePresent.is_planted() { Position::MIN } else { position };
@@ -69,7 +71,7 @@ impl Answers {
         let latest = now + self.wait_max;
         // That word is worth waiting for only if it may spare the client a warning.
         let may_warn = matches!(&outcome, Outcome::Finished(finished) if !finished.absent.is_empty());
-        let spreads_until = if may_warn { latest + self.wait_max / 8 } else { now + self.holders_wait };
+        let spreads_until = if may_warn { latest + self.wait_max / 8 } else { now + holders_wait };
         let deadline = if is_spreading { spreads_until } else { due.clamp(now + self.wait_max / 2, latest) };
         self.new.push(Held {
             ticket,

@@ -434,8 +434,10 @@ impl Node {
     /// Acts on what a committed event means to this node in particular.
     fn observe(&mut self, now: Moment, id: EntryId, event: &Event) {
         match event {
-            Event::Conclude { origin, outcome, is_spreading } if origin.incarnation == self.consensus.incarnation() => {
-                self.gateway.conclude(now, origin.sequence, outcome, *is_spreading);
+            Event::Conclude { origin, outcome, is_spreading, haste }
+                if origin.incarnation == self.consensus.incarnation() =>
+            {
+                self.gateway.conclude(now, origin.sequence, outcome, is_spreading.then(|| haste.unwrap_or_default()));
             }
             Event::AnswerPart { origin, offset, part } if origin.incarnation == self.consensus.incarnation() => {
                 self.gateway.note_answer_part(origin.sequence, *offset, part);

@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use tidemark_base::Moment;
+
 #[derive(Clone, Debug)]
 pub struct Timeouts {
     /// How often members of a site, and leaders of neighbouring sites, show that they are there.
@@ -34,6 +36,13 @@ impl Timeouts {
     /// After this long, no holder's writers can miss a write, whether or not it has confirmed that.
     pub fn holders_wait(&self) -> Duration {
         self.wait_max * 9 / 10
+    }
+
+    /// By how much that wait is cut for a write that commits `now`, so that its client is answered within another `wait_max` of its
+    /// `deadline` even if the log is slow. It cannot be shorter than an assurance. Whatever is cut, a trailing holder's writers wait instead.
+    pub fn holders_haste(&self, now: Moment, deadline: Moment) -> Duration {
+        let patience = self.holders_wait() - self.assurance_at_writer();
+        patience.saturating_sub((deadline + patience / 3).since(now))
     }
 }
 

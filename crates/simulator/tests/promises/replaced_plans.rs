@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tidemark_base::{NodeId, SiteId};
 use tidemark_core::{Freshness, Outcome};
-use tidemark_simulator::{Fault, Op, Simulation, Violation};
+use tidemark_simulator::{Fault, Op, Simulation, Terms, Violation};
 
 use crate::cluster::*;
 
@@ -101,6 +101,27 @@ fn a_trailing_holder_that_is_no_longer_heard_stops_before_the_answer() -> Script
     let mut cluster = start_trailing_by(1300)?;
     cluster.inject(Fault::Cut(everyone_but(TOP), members(TOP)))?;
     replan_and_book_at_low(cluster)
+}
+
+/// Its node hears of the commit late, and then loses the leader, so only its own timer can end the wait.
+#[test]
+fn a_replan_that_commits_near_its_deadline_is_answered_in_time_without_its_leader() -> Script {
+    for fault in [Fault::Kill, Fault::Crash, Fault::Pause] {
+        let mut cluster = start_trailing_by(1500)?;
+        let ([leader, follower, _], timeout) = (cluster.roles(TOP), millis(80));
+        cluster.inject(Fault::Cut(vec![leader], vec![follower]))?;
+        let (began, id) = (cluster.now(), cluster.submit_with(follower, replan(&cluster), Terms::within(timeout))?);
+        cluster.run_for(millis(320))?;
+        cluster.inject(Fault::Mend(vec![leader], vec![follower]))?;
+        cluster.run_for(millis(120))?;
+        cluster.inject(fault(leader))?;
+        let outcome = cluster.await_outcome(id)?;
+        assert!(matches!(&outcome, Outcome::Finished(it) if it.absent.is_empty()), "{outcome:?}");
+        assert!(cluster.now() - began < timeout + millis(2000), "it took {:?}", cluster.now() - began);
+        cluster.write(cluster.roles(LOW)[0], booking(&cluster, "LOW", "notes"))?;
+        cluster.finish()?;
+    }
+    Ok(())
 }
 
 #[test]

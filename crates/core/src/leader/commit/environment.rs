@@ -1,6 +1,7 @@
 //! What the scheduler and its parts work with, and what they tell each other.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use tidemark_base::{Lane, Moment, Tick};
 use tidemark_wire::promises::Sites;
@@ -42,8 +43,9 @@ pub(in crate::leader) enum Decision {
     /// It runs again at once, perhaps in the other lane.
     Again,
     End(Outcome),
-    /// It has committed or is prepared, and its answer waits for other sites. See [`super::spreading`].
-    Spread(Finished),
+    /// It has committed or is prepared, and its answer waits for other sites. See [`super::spreading`], and
+    /// [`Committer::haste`](super::spreading::Committer::haste) for the duration.
+    Spread(Box<Finished>, Duration),
 }
 
 impl Environment<'_> {

@@ -130,7 +130,7 @@ impl Scheduler {
             env.outlook().lost_among(&peers, env.now).or(is_shed.then_some(Refusal::Overloaded))
         };
         if let Some(outcome) = refusal.map(Outcome::Refused) {
-            return env.pending.record(Event::Conclude { origin, outcome, is_spreading: false });
+            return env.pending.record(Event::Conclude { origin, outcome, is_spreading: false, haste: None });
         }
         env.clocks.late.iter_mut().for_each(|late| late.note_activity());
         let is_prefetched = env.view.store.is_waiting_for_disk()

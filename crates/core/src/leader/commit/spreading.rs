@@ -38,7 +38,8 @@ pub(in crate::leader) struct Spreading {
 #[derive(Clone, Copy, Default)]
 pub(in crate::leader) struct Committer {
     pub position: Position,
-    pub waited: Duration,
+    /// See [`crate::tuning::Timeouts::holders_haste`].
+    pub haste: Duration,
     pub awaits_standby: bool,
 }
 
@@ -169,7 +170,7 @@ impl Spreading {
     fn begin(
         &mut self,
         env: &mut Environment,
-        Committer { position, waited, awaits_standby }: Committer,
+        Committer { position, haste, awaits_standby }: Committer,
         mut commit: Commit,
         fragments: impl Iterator<Item = Fragment>,
     ) -> Option<Vec<SiteId>> {
@@ -207,7 +208,7 @@ impl Spreading {
             sites.dedup();
         }
         if !commit.users.is_empty() {
-            commit.users_until = env.contacts.note_awaited(env.now, commit.tick, waited);
+            commit.users_until = env.contacts.note_awaited(env.now, commit.tick, haste);
         }
         let absent = [&commit.holders[..], &commit.straggling].concat();
         self.commits.push(Commit { position, began: env.now, ..commit });

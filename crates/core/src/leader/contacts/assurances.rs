@@ -30,12 +30,12 @@ impl Assurances {
 
 impl Contacts {
     /// The answer to a write in `tick` has begun to wait for its holders. Returns when none of them can miss it any more.
-    /// If its client has `waited` longer than a wait may take, the floor rises that much sooner.
-    pub fn note_awaited(&mut self, now: Moment, tick: Tick, waited: Duration) -> Moment {
+    /// The floor rises sooner by `haste`, which the gateway is told of and counts on.
+    pub fn note_awaited(&mut self, now: Moment, tick: Tick, haste: Duration) -> Moment {
         let timeouts = &self.context.tuning.timeouts;
         self.assurances.raise_floor(now);
         let patience = timeouts.holders_wait() - timeouts.assurance_at_writer();
-        let due = now + patience.saturating_sub(waited.saturating_sub(timeouts.wait_max));
+        let due = now + patience.saturating_sub(haste);
         let recent = &mut self.assurances.recent;
         recent.insert(recent.partition_point(|&(other, _)| other <= due), (due, tick));
         due + timeouts.assurance_at_writer()

@@ -138,8 +138,11 @@ impl Scheduler {
         if it.awaits_standby && !self.spreading.has_standby() && written().next().is_some() {
             return Decision::End(Outcome::Refused(Refusal::NoStandby));
         }
-        let waited = env.time.since(env.arrival_of(it));
-        let committer = Committer { position, waited, awaits_standby: it.awaits_standby };
+        let timeouts = &self.context.tuning.timeouts;
+        // Time spent computing or in a queue has moved the deadline, but the client has waited for that too.
+        let deadline = if it.has_timeout { it.deadline } else { it.deadline.min(it.arrived + timeouts.wait_max) };
+        let haste = timeouts.holders_haste(env.now, deadline);
+        let committer = Committer { position, haste, awaits_standby: it.awaits_standby };
         let absent = match ran.repeats.and_then(|first| self.spreading.note_repeat(env, committer, first)) {
             None if ran.schema_change.is_none() => self.spreading.note_commit(env, committer, written()),
             absent => absent,
@@ -190,6 +193,10 @@ impl Scheduler {
             absent: absent.unwrap_or_default(),
             deferred,
         };
-        if is_spreading { Decision::Spread(finished) } else { Decision::End(Outcome::Finished(finished)) }
+        if is_spreading {
+            Decision::Spread(Box::new(finished), haste)
+        } else {
+            Decision::End(Outcome::Finished(finished))
+        }
     }
 }

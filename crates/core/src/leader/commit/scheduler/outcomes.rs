@@ -1,5 +1,7 @@
 //! Carries out what was decided for a transaction, and gives back all that it held once it ends.
 
+use std::time::Duration;
+
 use tidemark_base::{Lane, Moment, Tick};
 use tidemark_wire::event::Event;
 
@@ -23,8 +25,10 @@ impl Scheduler {
             Decision::Again => State::Waiting(Blocker::Clock(Tick(0))),
             Decision::Wait(blocker) => State::Waiting(blocker),
             Decision::RunInBackground => State::InBackground,
-            Decision::End(outcome) => return self.conclude(env.pending, taken, outcome, false),
-            Decision::Spread(finished) => return self.conclude(env.pending, taken, Outcome::Finished(finished), true),
+            Decision::End(outcome) => return self.conclude(env.pending, taken, outcome, None),
+            Decision::Spread(finished, haste) => {
+                return self.conclude(env.pending, taken, Outcome::Finished(*finished), Some(haste));
+            }
         };
         self.early.fences.pass_row_on(taken.blocker, &mut self.transactions.waiting);
         // The late clock waits for a transaction only while other sites' rows are all that it lacks.
@@ -58,9 +62,11 @@ impl Scheduler {
         }
     }
 
-    pub(super) fn conclude(&mut self, pending: &mut Pending, taken: Taken, outcome: Outcome, is_spreading: bool) {
+    /// There is a `haste` if the answer waits for other sites.
+    pub(super) fn conclude(&mut self, pending: &mut Pending, taken: Taken, outcome: Outcome, haste: Option<Duration>) {
         let origin = self.forget(pending, taken).origin;
-        pending.record(Event::Conclude { origin, outcome, is_spreading });
+        let (is_spreading, haste) = (haste.is_some(), haste.filter(|haste| !haste.is_zero()));
+        pending.record(Event::Conclude { origin, outcome, is_spreading, haste });
     }
 
     pub(super) fn forget(
