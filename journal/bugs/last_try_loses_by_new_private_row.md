@@ -8,7 +8,7 @@ The lease's fence had only the keys of the earlier tries, so the COMMIT needed a
 **Fix.** In the late lane a last try fences whole each fragment that it is expected to write and that no other site holds, as it already did with indexes (`LateLane::needs`).
 Doing so only where the earlier tries' keys differed was tried first, and two of the seeds then failed later on.
 
-**What is left.** A new key in a table that other sites hold can still cost a try, as [the manual](../../docs/transactions.md) says.
+**What is left.** A new key in a table that other sites' writers may read can still cost a try, as [the manual](../../docs/transactions.md) says.
 
 **Test.** `a_last_try_that_adds_a_private_row_under_a_new_key_keeps_its_lease` in `simulator/tests/promises/lanes/leases.rs`. The three seeds pass at that commit with the fix.
 

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use tidemark_base::NodeId;
+use tidemark_base::{NodeId, Placement, PlacementSpec};
 use tidemark_core::{Freshness, LockerId, Queueing};
 use tidemark_simulator::{Op, Place, Simulation, Terms, counter_up_to, transcript_of};
 
@@ -133,10 +133,22 @@ fn the_last_try_of_a_block_wins_while_the_late_lane_is_being_ended() -> Script {
     cluster.finish().map(drop)
 }
 
-/// Its rehearsal wrote the note of the try before, and its COMMIT writes a new one.
 #[test]
 fn a_last_try_that_adds_a_private_row_under_a_new_key_keeps_its_lease() -> Script {
-    let mut cluster = start()?;
+    add_note_in_last_try(start()?)
+}
+
+#[test]
+fn it_keeps_its_lease_too_if_a_standby_has_the_private_rows() -> Script {
+    let mut mix = mix();
+    let standbys = [("LOW".into(), "TOP".into())].into();
+    let placement = Placement::new(PlacementSpec { standbys, ..mix.plan.placement.spec().clone() });
+    std::sync::Arc::make_mut(&mut mix.plan).placement = placement;
+    add_note_in_last_try(start_on(mix)?)
+}
+
+/// Its rehearsal wrote the note of the try before, and its COMMIT writes a new one.
+fn add_note_in_last_try(mut cluster: Simulation) -> Script {
     cluster.choose_lanes(TOP, [(table(&cluster, "slots"), Some(counter_up_to(1)))].into_iter().collect());
     keep_booking(&mut cluster, millis(3000))?;
     let (node, notes) = (members(LOW)[0], place(&cluster, "notes", LOW));

@@ -62,11 +62,14 @@ impl LateLane {
         let queued = it.joining().filter(|_| written.is_empty()).map_or(&[][..], |(_, keys)| keys);
         let mut whole = it.leased_indexes(&ran.discarded);
         // A last try may add a row under a new key. In this lane even a row that no other site holds needs a fence, and a
-        // wait for that would end the lease.
+        // wait for that would end the lease. A standby's copy, like any report copy, has no writers for a wide fence to hold up.
         // The same goes for an early row with only lazy holders, which needs no fence with one lane either.
         let is_unfenced = |&it: &Fragment| {
             let is_early = !env.pending.frontier.own.late.contains_key(&it);
-            self.context.holding(it).is_some_and(|it| it.audience.is_empty() || is_early && it.eager_peers.is_empty())
+            let is_private = !it.is_schema() && self.context.users_of_rows(it).next().is_none();
+            self.context
+                .holding(it)
+                .is_some_and(|it| it.audience.is_empty() || is_private || is_early && it.eager_peers.is_empty())
         };
         whole.extend(queued.iter().filter(|_| it.is_last_try()).map(|key| Fragment::of(key)).filter(is_unfenced));
         if !queued.is_empty() {
