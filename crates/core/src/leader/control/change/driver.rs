@@ -34,6 +34,9 @@ pub(in crate::leader) struct Driver {
     polled: Option<(Step, Moment)>,
     /// Whether this site was the first in line that answers, at the last poll.
     is_acting: bool,
+    /// Whether the site should get its ballot while the others get ready. Rows that change hands take no writes from `Fence` to
+    /// `Settled`, and this shortens that by two round trips. It keeps other sites' changes of the schema back, so it does not last.
+    pub wants_ballot: bool,
     request: Option<Request>,
     /// Each with the step that it is to follow.
     sequel: Option<(Step, Decree)>,
@@ -111,6 +114,7 @@ impl Driver {
         let (context, log) = (&replica.context, &replica.state.frontier.changes);
         let is_at_rest = log.course.has_ended || context.step().is_none() && log.course.last().is_none();
         (self.has_news, self.is_acting) = (false, !is_at_rest && is_first_in_line(host, contacts));
+        self.wants_ballot = false;
         let motion = self.pursue_request(host, contacts).or_else(|| {
             let decree = match log.course.last_step() {
                 _ if !self.is_acting => None,
@@ -263,6 +267,8 @@ impl Driver {
             return sequel;
         }
         let (limit, has_waited) = (clock_limit(host), self.has_waited(step, host));
+        let is_fresh = self.polled.is_some_and(|(_, since)| now.since(since) < context.tuning.timeouts.wait_max / 2);
+        self.wants_ballot = matches!(step.stage, Stage::Fence | Stage::Switch) && is_fresh && !is_hindered;
         let clocks: Option<Vec<_>> =
             context.placement().sites().map(|site| self.ready_at(site, step).filter(|&clock| clock <= limit)).collect();
         let issue = |stage, after| Some(Decree::Step(Step { after, ..step.followed_by(stage) }, None));
