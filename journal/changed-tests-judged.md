@@ -77,3 +77,8 @@ phase has samples, and then make this demand. Why `status` took so long was not 
 
 Seed 213 of `two_sites_can_be_retired_whenever_they_are_lost` loses a survivor's acknowledged writes. Its check was not weakened, and
 [the bug is open](bugs/second_loss_amid_gathering_empties_copy.md).
+
+## Changed afterwards, and not judged by anyone else
+
+- `sessions/outages.rs`: the write that a cut-off owner must refuse now flips its value. Setting it to what it was changes no summary, and so rightly commits if its table is late.
+- `backup_lacks_survivors_row_beneath_reseed` and `lost_member_numbered_kept_changes_otherwise` say `lanes = "off"`. They were written for one lane, and their `late_tables` now brings two.
