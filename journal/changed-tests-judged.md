@@ -81,4 +81,6 @@ Seed 213 of `two_sites_can_be_retired_whenever_they_are_lost` loses a survivor's
 ## Changed afterwards, and not judged by anyone else
 
 - `sessions/outages.rs`: the write that a cut-off owner must refuse now flips its value. Setting it to what it was changes no summary, and so rightly commits if its table is late.
+- `verify --reshape` failed once with four writes that "needed" a site that was split off. It takes each placement's eager peers from `plan FILE`, but `apply` now starts from the order in force, so
+  it judged by an order that the cluster need not have had. It now writes the planned order into the file. The judge is unchanged. That run's real order was not kept, so this cause is inferred.
 - `backup_lacks_survivors_row_beneath_reseed` and `lost_member_numbered_kept_changes_otherwise` say `lanes = "off"`. They were written for one lane, and their `late_tables` now brings two.

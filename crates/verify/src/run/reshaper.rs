@@ -27,7 +27,7 @@ pub async fn reshape(run: &Run, control: &Control, mut random: ChaCha8Rng) -> Re
     record_plan(run, &control.cluster_file(), false).await?;
     let mut is_thin = true;
     while !run.is_stopping() {
-        std::fs::write(&path, draw_file(run, &first, is_thin, &mut random)?.to_string())?;
+        write_with_order(draw_file(run, &first, is_thin, &mut random)?, &path).await?;
         let start = record_plan(run, &path, is_thin).await?;
         // The faults may keep it from beginning or from ending. The next change then replaces it, if it can.
         if control.apply(&path, random.random_range(1..=8)).await.is_ok() {
@@ -50,6 +50,14 @@ pub async fn reshape(run: &Run, control: &Control, mut random: ChaCha8Rng) -> Re
     }
     run.may_lack_copies.store(false, Ordering::Relaxed);
     run.record(&Event::Reshaped(start..run.now()))
+}
+
+/// Left to itself, `apply` would keep near the order in force. That changes little, and is not the order that `plan` shows for the file.
+async fn write_with_order(mut file: Table, path: &Path) -> Result<()> {
+    std::fs::write(path, file.to_string())?;
+    let order = Value::try_from(&Control::plan_of(path).await?["order"])?;
+    file["settings"].as_table_mut().context("the file has no settings")?.insert("order".into(), order);
+    Ok(std::fs::write(path, file.to_string())?)
 }
 
 /// Records what the file asks for, before it is applied, and returns the time.
