@@ -75,10 +75,10 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
             false => show_table(&sites),
         }
         show_totals(&sites);
-        // It can wait while troubles fill the screen.
-        let has_room = is_detailed || troubles.len() <= TROUBLES_SHOWN;
+        // What is no news can wait while troubles fill the screen.
+        let has_room = is_detailed || troubles.len() < TROUBLES_SHOWN;
         roster.cluster.describe_uncopied_rows().filter(|_| has_room).inspect(|sentence| say!("{sentence}"));
-        show_releases(&sites, is_detailed);
+        show_releases(&sites, is_detailed, has_room);
     }
     let down: Vec<_> = sites.iter().filter(|site| site.is_down()).map(|site| site.name.as_str()).collect();
     ensure!(down.is_empty(), "down: {}. See `status {}`, and the runbook in docs/runbook.md", down.join(", "), down[0]);
@@ -137,14 +137,14 @@ fn show_totals(sites: &[Site]) {
 }
 
 /// Where they differ, says which nodes run each.
-fn show_releases(sites: &[Site], is_detailed: bool) {
+fn show_releases(sites: &[Site], is_detailed: bool, has_room: bool) {
     let mut nodes = BTreeMap::<_, Vec<&str>>::new();
     for node in sites.iter().flat_map(|site| &site.nodes) {
         if let Some(status) = &node.status {
             nodes.entry(status.release()).or_default().push(&node.name);
         }
     }
-    for (release, names) in &nodes {
+    for (release, names) in nodes.iter().filter(|_| has_room || nodes.len() > 1) {
         if nodes.len() == 1 {
             say!("The nodes run {release}.");
         } else if is_detailed || names.len() <= NAMES_SHOWN {
