@@ -3,6 +3,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
 use tidemark_base::{
     Executor, Fragment, Holding, MemoryPool, Mode, NodeId, PerWorkload, Placement, PlacementSpec, Plan, Rank, SiteId,
@@ -18,6 +19,8 @@ pub(crate) struct Context {
     pub plan: Arc<Plan>,
     /// The one of those two that reads and clocks go by.
     pub base_plan: Arc<Plan>,
+    /// Its [`Plan::longest_link`], which takes a look at every edge.
+    pub longest_link: Duration,
     /// The last change of placement that the site has learned of, and the step of it that it has adopted.
     pub change: Option<(Arc<Change>, Step)>,
     /// From the cluster file that this node was started with.
@@ -49,6 +52,7 @@ impl Context {
         });
         Self {
             base_plan: plan.clone(),
+            longest_link: plan.longest_link(),
             configured: plan.clone(),
             plan,
             change: None,
@@ -73,7 +77,8 @@ impl Context {
             Some(spec) => Arc::new(self.configured.with_placement(Placement::new(spec.clone()), &self.configured)),
             None => self.configured.clone(),
         };
-        Arc::new(Self { base_plan: plan.clone(), plan, change: None, ..self.clone() })
+        let longest_link = plan.longest_link();
+        Arc::new(Self { base_plan: plan.clone(), longest_link, plan, change: None, ..self.clone() })
     }
 
     /// The context once the site has adopted `step`, which is of the change that it knows unless another is given.
@@ -96,7 +101,8 @@ impl Context {
             let mixed = mixed.entry(stage).or_insert_with(|| Arc::new(Plan::between(old, new, stage)));
             (mixed.clone(), if stage == Stage::Switch { new.clone() } else { old.clone() })
         };
-        Arc::new(Self { plan, base_plan, change: Some((change, step)), ..self.clone() })
+        let longest_link = base_plan.longest_link();
+        Arc::new(Self { plan, base_plan, longest_link, change: Some((change, step)), ..self.clone() })
     }
 
     pub fn step(&self) -> Option<Step> {

@@ -160,6 +160,8 @@ pub struct Patience {
     pub rest_until: Moment,
     /// How long messages to and from other sites can wait.
     pub other_sites: Duration,
+    /// Whether no client would wait while those are dealt with sooner, in a turn that has come for another reason.
+    pub is_quiet: bool,
 }
 
 pub enum Output {

@@ -35,6 +35,9 @@ const ROUNDS_TO_WIN_SECOND: u32 = 6;
 /// A leader's own traffic can be what slows its links, and would slow its successor's as well. So a member that has
 /// handed over for slowness does not take over for slowness within this time.
 const SLOWNESS_BACKOFF: Duration = Duration::from_secs(10);
+/// After this many rounds in which no follower was better, only the troubled sites are probed, until one is. A lost site would
+/// otherwise have all members of all its neighbours probe all of theirs for as long as it stays away.
+const ROUNDS_TO_NARROW: u32 = 12;
 
 pub(crate) struct LinkSurvey {
     context: Arc<Context>,
@@ -49,6 +52,9 @@ pub(crate) struct LinkSurvey {
     own: Report,
     /// For how many rounds in a row each follower has been better.
     streaks: BTreeMap<u8, u32>,
+    /// For how many none has, since a site last joined the `troubled`.
+    fruitless_rounds: u32,
+    troubled: BTreeSet<SiteId>,
 }
 
 /// Why a follower would make a better leader.
@@ -62,8 +68,8 @@ enum Advantage {
 
 impl LinkSurvey {
     pub fn new(context: Arc<Context>, node: NodeId) -> Self {
-        let (echoes, slow_until, next_round, reports, own, streaks) = Default::default();
-        Self { context, node, echoes, slow_until, next_round, reports, own, streaks }
+        let (echoes, slow_until, next_round, reports, own, streaks, troubled) = Default::default();
+        Self { context, node, echoes, slow_until, next_round, reports, own, streaks, fruitless_rounds: 0, troubled }
     }
 
     /// `is_leader` says whether this node leads.
@@ -108,6 +114,10 @@ impl LinkSurvey {
         let is_consecutive = now < self.next_round + ROUND;
         let streaks = std::mem::take(&mut self.streaks);
         let mut sites = troubled();
+        let was_narrow = self.fruitless_rounds >= ROUNDS_TO_NARROW;
+        let has_new_trouble = !sites.is_subset(&self.troubled);
+        self.fruitless_rounds = if has_new_trouble { 0 } else { self.fruitless_rounds.saturating_add(1) };
+        self.troubled.clone_from(&sites);
         if sites.is_empty() || self.context.placement().nodes(self.node.site).len() == 1 {
             self.next_round = now + self.context.tuning.timeouts.heartbeat;
             return Vec::new();
@@ -117,6 +127,10 @@ impl LinkSurvey {
         let mut winners = Vec::new();
         for (member, report) in reports.iter().filter(|_| is_consecutive) {
             let Some(advantage) = advantage_over(report, &self.own, self.node.site) else { continue };
+            self.fruitless_rounds = 0;
+            if was_narrow {
+                continue;
+            }
             let streak = streaks.get(member).unwrap_or(&0) + 1;
             let needed = if advantage == Advantage::ReachOfLeaders { ROUNDS_TO_WIN_SECOND } else { ROUNDS_TO_WIN };
             if streak < needed {
@@ -129,7 +143,9 @@ impl LinkSurvey {
             }
         }
 
-        sites.extend(self.context.plan.neighbours(self.node.site));
+        if self.fruitless_rounds < ROUNDS_TO_NARROW {
+            sites.extend(self.context.plan.neighbours(self.node.site));
+        }
         let sites = Vec::from_iter(sites);
         self.own = self.report(now);
         self.probe(now, &sites, outputs);

@@ -1,8 +1,8 @@
 //! Chooses which ways to try, to the sites that have fallen quiet.
 //!
 //! Each try extends a way that is known to work by one link, so in time the search covers every site that can be reached
-//! at all. Short ways go first. After a first burst it goes at a fixed pace, however large the network is and however long
-//! a site stays lost.
+//! at all. Short ways go first. After a first burst it goes at a fixed pace, however large the network is. That slows once
+//! the sites have stayed lost for a while.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -14,6 +14,9 @@ use crate::context::Context;
 /// How many ways are tried at once when a site falls quiet, and how many at each heartbeat after that.
 const FIRST_TRIES: usize = 14;
 const TRIES_PER_BEAT: usize = 2;
+/// After this long with no further site to seek, there are tries at only one heartbeat in so many.
+const HASTE_LIFE: Duration = Duration::from_secs(5);
+const BEATS_WITHOUT_HASTE: u32 = 8;
 /// How long a way that has answered is built on.
 const ECHO_LIFE: Duration = Duration::from_secs(10);
 
@@ -32,6 +35,7 @@ pub(super) struct Search {
     tried: BTreeMap<(SiteId, SiteId), Moment>,
     sought: Vec<SiteId>,
     next_beat: Moment,
+    haste_until: Moment,
 }
 
 impl Search {
@@ -58,7 +62,10 @@ impl Search {
             return Vec::new();
         }
         let timeouts = &context.tuning.timeouts;
-        self.next_beat = now + timeouts.heartbeat;
+        if new_count > 0 {
+            self.haste_until = now + HASTE_LIFE;
+        }
+        self.next_beat = now + timeouts.heartbeat * if now < self.haste_until { 1 } else { BEATS_WITHOUT_HASTE };
 
         let mut ways = working();
         let avoids_sought = |way: &Way| way.iter().all(|node: &NodeId| !self.sought.contains(&node.site));

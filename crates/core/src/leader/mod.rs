@@ -368,6 +368,12 @@ impl Leader {
         self.pending.cadence.gathers_until(entry_interval).filter(|_| !is_in_chain)
     }
 
+    /// How long other sites' messages can wait for company while few clients write.
+    pub fn patience_for_sites(&self) -> Duration {
+        let late = self.clocks.late.as_ref().filter(|_| self.clocks.alternating.is_some());
+        late.map(|late| self.contacts.patience(late.phases.length())).unwrap_or_default()
+    }
+
     pub fn note_proposed(&mut self, now: Moment, index: LogIndex, events: Vec<Event>) {
         self.pending.note_proposed(now, index, events);
     }

@@ -277,10 +277,13 @@ impl Pending {
 
     pub fn seal_at(&self, entry_interval: Duration) -> Moment {
         let tuning = &self.context.tuning;
+        // A quiet site's late clock takes one step in each phase.
+        let phase_max = self.context.longest_link + 2 * tuning.clocks.late_slack;
+        let idle = phase_max.max(2 * tuning.clocks.idle_mark_interval);
         match () {
             () if self.is_full(tuning) => Moment(0),
             () if self.events.is_empty() => Moment::MAX,
-            () => self.cadence.due_at(self.is_in_flight(), entry_interval, 2 * tuning.clocks.idle_mark_interval),
+            () => self.cadence.due_at(self.is_in_flight(), entry_interval, idle),
         }
     }
 

@@ -261,8 +261,9 @@ impl Node {
         let (sync_can_wait, log_can_wait) = (!self.consensus.is_sync_awaited(), self.consensus.can_writes_wait());
         let usual = Patience { submit_by, sync_can_wait, log_can_wait, ..Patience::default() };
         let leader = self.leader.as_ref().filter(|_| self.consensus.can_propose());
+        let other_sites = leader.map(Leader::patience_for_sites).unwrap_or_default();
         let Some(next_entry) = leader.and_then(|leader| leader.gathers_until(self.entry_interval())) else {
-            return usual;
+            return Patience { other_sites, is_quiet: self.consensus.first_uncommitted().is_none(), ..usual };
         };
         let usual = Patience { other_sites: self.context.tuning.clocks.entry_interval, ..usual };
         // A busy thread has no time to rest, and others are doing work for it.

@@ -10,7 +10,8 @@ use crate::poller::Token;
 const BACKOFF_MIN: Duration = Duration::from_millis(20);
 const BACKOFF_MAX: Duration = Duration::from_millis(250);
 
-/// A node dials only when it has something to say, so a call that brings nothing for this long is not to be relied on.
+/// A call that brings nothing for this long after it was first sent on is not to be relied on. Until then silence is no sign: most
+/// connections between sites are only kept ready.
 const SILENCE_MAX: Duration = Duration::from_secs(3);
 
 /// Delayed frames are released on a grid this fine, in microseconds, so that those for several peers share a wake-up.
@@ -36,7 +37,8 @@ pub struct Link {
 }
 
 struct Doubt {
-    until: Moment,
+    /// `None` until something is sent.
+    until: Option<Moment>,
     has_previous_spoken: bool,
 }
 
@@ -70,9 +72,9 @@ impl Link {
         self.held.drain(..).count() as u64
     }
 
-    /// Whether it has a connection that is not in doubt.
+    /// Whether it has a connection from which no word is awaited.
     pub fn is_settled(&self) -> bool {
-        self.sending.is_some() && self.doubt.is_none()
+        self.sending.is_some() && self.doubt.as_ref().is_none_or(|doubt| doubt.until.is_none())
     }
 
     /// Whether there is no connection and it is too soon to try for one.
@@ -95,8 +97,17 @@ impl Link {
     }
 
     /// The newest connection is one that the peer dialed.
-    pub fn expect_word(&mut self, now: Moment) {
-        self.doubt = Some(Doubt { until: now + SILENCE_MAX, has_previous_spoken: false });
+    pub fn expect_word(&mut self, now: Moment, may_be_unused: bool) {
+        self.doubt = Some(Doubt { until: None, has_previous_spoken: false });
+        if !may_be_unused || !self.held.is_empty() {
+            self.note_sending(now);
+        }
+    }
+
+    pub fn note_sending(&mut self, now: Moment) {
+        if let Some(doubt) = &mut self.doubt {
+            doubt.until.get_or_insert(now + SILENCE_MAX);
+        }
     }
 
     pub fn heard(&mut self, token: Token, bytes: usize) {
@@ -110,12 +121,14 @@ impl Link {
     /// Goes back from a silent call to the connection that it displaced, if the peer still speaks on that. Otherwise
     /// returns true: the caller must dial the peer's own address. The call stays open, since it may only be slow.
     pub fn give_up_on_silence(&mut self, now: Moment) -> bool {
-        let Some(doubt) = self.doubt.take_if(|doubt| now >= doubt.until) else { return false };
+        let Some(doubt) = self.doubt.take_if(|doubt| doubt.until.is_some_and(|until| now >= until)) else {
+            return false;
+        };
         if doubt.has_previous_spoken && self.previous.is_some() {
             std::mem::swap(&mut self.sending, &mut self.previous);
             return false;
         }
-        self.expect_word(now);
+        self.expect_word(now, false);
         true
     }
 

@@ -144,6 +144,7 @@ impl Network {
             link.messages_dropped += 1;
             return;
         }
+        link.note_sending(now);
         let sent = now + self.faults.jitter(to, &mut self.jitter);
         let framed = match connection {
             Some(connection) if sent + self.faults.delay(to) == now && link.held_bytes() == 0 => {
@@ -170,9 +171,10 @@ impl Network {
     pub fn flush_with(&mut self, now: Moment, patience: Patience, mut dial: impl FnMut(NodeId)) {
         self.sockets.set_patience(patience.other_sites);
         if self.sockets.has_rounds() {
-            self.flush_links(now, false, &mut dial);
+            self.flush_links(now, patience.is_quiet, &mut dial);
         }
-        if self.sockets.begin_round(now, now < patience.rest_until, &mut self.ready) || !self.sockets.has_rounds() {
+        let has_time = now < patience.rest_until || patience.is_quiet;
+        if self.sockets.begin_round(now, has_time, &mut self.ready) || !self.sockets.has_rounds() {
             self.flush_links(now, true, dial);
         }
     }
@@ -224,7 +226,6 @@ impl Network {
             self.connections.remove(&token);
         }
         for &peer in self.neighbours.iter().filter(|&&peer| !self.faults.cuts_to(peer)) {
-            self.active.entry(peer).or_default().idle_until = Moment(0);
             if self.links.entry(peer).or_default().start_dialing(now) {
                 dial(peer);
             }
@@ -306,7 +307,7 @@ impl Network {
         let token = Token(self.next_token);
         self.connected(peer, wire);
         if let Some(link) = self.links.get_mut(&peer).filter(|link| link.sending == Some(token)) {
-            link.expect_word(now);
+            link.expect_word(now, peer.site != self.config.node.site);
         }
     }
 

@@ -323,3 +323,14 @@ async fn messages_of_any_size_get_through_tls_and_a_death_is_still_noticed() {
     drop(near);
     assert_eq!(far.wait_for_close(), [Arrival::Closed(dead)]);
 }
+
+/// Two followers at neighbouring sites have nothing to say. Each would take the other's call for a dead one, and call back.
+#[test]
+fn a_silent_call_from_another_site_is_doubted_only_once_it_has_been_sent_on() {
+    let (mut near, far) = (End::new("A-1"), End::new("B-1"));
+    let (call, _silent) = socket_pair();
+    near.network.accepted(at(0), far.node, Wire::plain(call));
+    assert_eq!(near.flush(at(60_000)), []);
+    near.send(at(60_000), &far, "hello");
+    assert_eq!([62_999, 63_000].map(|now| near.flush(at(now)).len()), [0, 1]);
+}

@@ -54,6 +54,8 @@ pub struct Recorder {
 struct Sampler {
     recorder: Arc<Recorder>,
     clients: Handle,
+    /// How often that thread had fallen asleep or woken by the last probe. The count is odd while it sleeps.
+    client_naps: u64,
     stall_min: Duration,
     files: Files,
     own_thread: ThreadClock,
@@ -77,6 +79,7 @@ impl Recorder {
             Sampler {
                 recorder,
                 clients,
+                client_naps: 0,
                 stall_min,
                 files,
                 own_thread,
@@ -159,7 +162,11 @@ impl Sampler {
             pulse: recorder.pulse.lock().clone(),
         };
         sample.stolen = self.steal.since_last(now, sample.longest_wait() >= self.stall_min);
-        if !recorder.client_queue.is_running() {
+        // A thread that has slept since the last probe has kept no task waiting, and another would only wake it.
+        let naps = self.clients.metrics().worker_park_unpark_count(0);
+        let has_slept = naps % 2 == 1 && naps <= self.client_naps + 2;
+        if !recorder.client_queue.is_running() && !has_slept {
+            self.client_naps = naps;
             recorder.client_queue.start(now);
             let recorder = recorder.clone();
             // A task from outside goes ahead of the thread's own queue, and one that it spawns goes behind.

@@ -12,6 +12,7 @@ use std::time::Duration;
 use tidemark_base::{Moment, SiteId, Stage};
 
 use crate::context::Context;
+use crate::leader::time::lanes::phases::Phases;
 
 pub(in crate::leader) struct Route {
     /// The first relay, if the plan has any and they are fit for the stream.
@@ -21,6 +22,8 @@ pub(in crate::leader) struct Route {
     haste: Haste,
     /// The oldest that the holder's report should be.
     allowance: Duration,
+    /// See [`Self::lull`].
+    lull: Duration,
     /// How long the relays must keep time before they are trusted again.
     probation: Duration,
     relayed: Moment,
@@ -50,7 +53,7 @@ impl Route {
             [context.site].into_iter().chain(relays.iter().copied()).chain([holder, context.site]).collect();
         let travel: Duration = circuit.windows(2).map(|hop| context.plan.round_trip(hop[0], hop[1]) / 2).sum();
         let one_way = travel - context.plan.round_trip(holder, context.site) / 2;
-        let is_quick = one_way <= context.plan.longest_link();
+        let is_quick = one_way <= context.longest_link;
         let allows_turns = is_quick || one_way <= context.tuning.clocks.hold_max / 2;
         let relay = relays.first().copied();
         Self {
@@ -58,6 +61,7 @@ impl Route {
             relay_by_haste: [relay, relay.filter(|_| allows_turns), relay.filter(|_| is_quick)],
             haste: Haste::None,
             allowance: travel + 6 * context.tuning.timeouts.heartbeat,
+            lull: Phases::new(context).length().saturating_sub(context.tuning.timeouts.heartbeat),
             probation: 2 * context.tuning.timeouts.stall,
             relayed: now,
             late_at: None,
@@ -85,6 +89,12 @@ impl Route {
         is_new
     }
 
+    /// How much longer than usual the stream may go without a packet. Late marks bring one in each phase, so a packet between
+    /// those would only show a loss a little sooner.
+    pub fn lull(&self) -> Duration {
+        if matches!(self.haste, Haste::LateMarks) { self.lull } else { Duration::ZERO }
+    }
+
     pub fn is_bypassing(&self) -> bool {
         self.late_at.is_some()
     }
@@ -99,7 +109,7 @@ impl Route {
 
     /// Returns whether the stream has just left the relays, so that what they were carrying must go again.
     pub fn review(&mut self, now: Moment) -> bool {
-        if self.relay.is_some() && now.since(self.relayed) > self.allowance {
+        if self.relay.is_some() && now.since(self.relayed) > self.allowance + self.lull() {
             return self.late_at.replace(now).is_none();
         }
         self.late_at.take_if(|late_at| now.since(*late_at) >= self.probation);

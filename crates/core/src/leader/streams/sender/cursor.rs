@@ -121,7 +121,7 @@ impl Cursor {
 
     /// Whether it is time for a packet, even an empty one, so that the holder can tell if any was lost.
     pub fn is_quiet(&self, now: Moment, tuning: &Tuning) -> bool {
-        now.since(self.sent_at) >= tuning.timeouts.heartbeat * 11 / 10
+        now.since(self.sent_at) >= tuning.timeouts.heartbeat * 11 / 10 + self.route.lull()
     }
 
     /// Returns what `packet`, with its `bytes` of records, follows on from.

@@ -66,7 +66,7 @@ impl LateClock {
             is_held_back: false,
             awaited: BTreeSet::new(),
             standing: None,
-            pace: Pace::default(),
+            pace: Pace::new(placement.audience(site).len()),
             context,
         }
     }

@@ -8,10 +8,12 @@ use tidemark_base::Tick;
 
 use super::phases::Phases;
 
+/// A step takes this many writes, or one for every so many holders if that is more.
 const WRITES_PER_STEP: u64 = 4;
+const HOLDERS_PER_WRITE: u64 = 3;
 
-#[derive(Default)]
 pub(super) struct Pace {
+    writes_per_step: u64,
     /// When the phase that is being counted ends.
     phase_end: Tick,
     /// The writes of that phase, and of the one before.
@@ -22,6 +24,11 @@ pub(super) struct Pace {
 }
 
 impl Pace {
+    pub fn new(holder_count: usize) -> Self {
+        let writes_per_step = WRITES_PER_STEP.max(holder_count as u64 / HOLDERS_PER_WRITE);
+        Self { writes_per_step, phase_end: Tick(0), writes: [0; 2], hurried_until: Tick(0), is_hurried: false }
+    }
+
     pub fn note_write(&mut self) {
         self.writes[0] += 1;
     }
@@ -40,7 +47,7 @@ impl Pace {
 
     /// How many of the shortest steps make one.
     pub fn stride(&self, phases: Phases) -> u64 {
-        let paid_for = self.writes[0].max(self.writes[1]) / WRITES_PER_STEP;
+        let paid_for = self.writes[0].max(self.writes[1]) / self.writes_per_step;
         if self.is_hurried { 1 } else { phases.step_count().div_ceil(paid_for.max(1)) }
     }
 }

@@ -48,7 +48,7 @@ pub(in crate::leader) enum Order {
 
 impl Phases {
     pub fn new(context: &Context) -> Self {
-        let least = (context.base_plan.longest_link() + context.tuning.clocks.late_slack).as_micros() as u64;
+        let least = (context.longest_link + context.tuning.clocks.late_slack).as_micros() as u64;
         let steps = least.div_ceil(context.tuning.clocks.late_mark_interval.as_micros() as u64);
         let step = least.div_ceil(steps).next_multiple_of(GRAIN);
         Self {
