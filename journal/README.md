@@ -48,6 +48,7 @@ One file for each key decision: the problem, the options with their numbers, wha
 - [Changing the placement while bookings run](changing-placement.md)
 - [Retiring a port, alive or lost](retiring.md)
 - [One control log](control-log.md)
+- [Rolling upgrades](rolling-upgrades.md)
 - [One memory budget, and bulk loads](memory-and-loading.md)
 - [Reading files as people save them](reading-files.md)
 - [A request id travels with its transaction](ids-with-their-transactions.md)

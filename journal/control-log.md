@@ -91,7 +91,6 @@ while the answer waits for the holders. One run of the tests showed that eight t
 
 ## Not built
 
-- **Rolling upgrades.** The release in force would be one more variant of `Decree`.
 - **A site as its own heir.**
 - **Rows that never existed.** `retire` asks for `--accept` if any table has no copy of the lost site's rows, even if the site never wrote one. No survivor can know that.
   A writer would have to announce its first row of each such fragment in its stream, and existing folders all theirs.

@@ -9,6 +9,7 @@ mod address;
 pub mod allocated;
 mod catalog_reads;
 pub mod encoding;
+mod format;
 mod key;
 mod logging;
 mod memory;
@@ -29,6 +30,7 @@ pub use access::{
 };
 pub use address::{Address, NodeAddresses};
 pub use catalog_reads::{CatalogKeys, CatalogMark};
+pub use format::{Format, Formats};
 pub use key::{Fragment, Keys, Span, TableId};
 pub use logging::{LoggedDuration, LoggedKinds};
 pub use memory::{MemoryPool, PerWorkload, Reservation, SHARE_PER_FREE, Workload};

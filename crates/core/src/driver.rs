@@ -16,7 +16,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use minicbor::{Decode, Encode};
-use tidemark_base::{Executor, Moment, NodeId, Plan, Tick};
+use tidemark_base::{Executor, Format, Formats, Moment, NodeId, Plan, Tick};
 use tidemark_wire::client::LockerId;
 use tidemark_wire::message::Body;
 
@@ -56,6 +56,7 @@ pub struct Setup {
     pub plan: Arc<Plan>,
     pub node: NodeId,
     pub tuning: Tuning,
+    pub formats: Formats,
     /// Must differ at every start: it also tells this run of the node from all earlier ones.
     pub seed: u64,
     /// Members of this site that an operator has declared gone for good. A restart does not wait to hear from them.
@@ -91,6 +92,8 @@ pub enum Input {
     Retire(Arc<tidemark_base::RetirementRequest>),
     /// An operator wants writes to go on without this eager peer. Only a leader acts on it, and only while the peer is silent.
     Suspend(tidemark_base::SiteId),
+    /// An operator wants this format in force. Only the leader of an admin site acts on it, and only if its program knows it.
+    Upgrade(Format),
     /// Gets exactly one outcome, in [`Output::Answer`] or in [`Apply::outcomes`].
     Submit {
         ticket: Ticket,

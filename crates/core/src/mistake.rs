@@ -17,6 +17,8 @@ use crate::context::Context;
 pub enum Mistake {
     /// A holder reads keys that it has promised not to.
     IgnoreFence,
+    /// A node goes on in a format that its program does not know.
+    IgnoreFormat,
     /// A writer uses a fence as soon as it is granted, without waiting for its clock to reach the start.
     SkipClockWait,
     /// A holder takes a stream that has gone around its relays to be complete a little past its mark.

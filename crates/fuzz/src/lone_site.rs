@@ -37,6 +37,7 @@ impl LoneSite {
         };
         let (store, log) = (Arc::<MemoryStore>::default(), Arc::<MemoryLog>::default());
         let setup = Setup {
+            formats: tidemark_base::Formats::KNOWN,
             plan: Arc::new(plan),
             node: NodeId { site: SiteId(0), member: 0 },
             tuning: Tuning { limits: Limits { background_time_max: STEP, ..Limits::default() }, ..Tuning::default() },

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::RwLock;
-use tidemark_base::{Address, NodeId, Plan, PlanSpec, SiteId};
+use tidemark_base::{Address, Format, Formats, NodeId, Plan, PlanSpec, SiteId};
 
 pub struct Directory {
     node: NodeId,
@@ -14,6 +14,7 @@ pub struct Directory {
 }
 
 struct Known {
+    format: Format,
     plan: Arc<Plan>,
     /// Nobody is ever removed, since a connection may outlast the plan that it was made under.
     peers: BTreeMap<NodeId, Peer>,
@@ -29,7 +30,8 @@ pub struct Peer {
 
 impl Directory {
     pub fn new(configured: Arc<Plan>, node: NodeId) -> Self {
-        let known = RwLock::new(Known { plan: configured.clone(), peers: BTreeMap::new() });
+        let known =
+            RwLock::new(Known { format: Formats::KNOWN.oldest, plan: configured.clone(), peers: BTreeMap::new() });
         let directory = Self { node, configured, known };
         directory.follow(&directory.configured, None);
         directory
@@ -56,6 +58,16 @@ impl Directory {
     /// The one that the core goes by.
     pub fn plan(&self) -> Arc<Plan> {
         self.known.read().plan.clone()
+    }
+
+    /// What a peer's program must know.
+    pub fn format(&self) -> Format {
+        self.known.read().format
+    }
+
+    pub fn raise_format(&self, format: Format) {
+        let mut known = self.known.write();
+        known.format = known.format.max(format);
     }
 
     /// Those that have been retired and removed, by the plan that the core goes by.

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
-use tidemark_base::{Moment, Plan, PlanSpec};
+use tidemark_base::{Format, Moment, Plan, PlanSpec};
 use tidemark_core::{Input, LogWrite, Message, Node, Outcome, Output, Replacement, SnapshotEvent, SnapshotId, Ticket};
 use tidemark_store::StagedSnapshot;
 use tokio::sync::{oneshot, watch};
@@ -50,6 +50,7 @@ pub struct Driver {
     pulse_at: Moment,
     /// The plan that the services have last been told of.
     plan: Option<Arc<Plan>>,
+    format: Format,
     load: LoadMeter,
 }
 
@@ -72,6 +73,7 @@ impl Driver {
             has_news: true,
             pulse_at: Moment(0),
             plan: None,
+            format: Format::default(),
             load: LoadMeter::new(clock::now()),
         }
     }
@@ -143,6 +145,11 @@ impl Driver {
     }
 
     fn follow_plan(&mut self) {
+        if self.format < self.node.format() {
+            self.format = self.node.format();
+            self.services.directory.raise_format(self.format);
+            self.services.network.close_untrusted(clock::now());
+        }
         let plan = self.node.plan();
         if self.plan.as_ref().is_some_and(|known| Arc::ptr_eq(known, plan)) {
             return;

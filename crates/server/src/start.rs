@@ -90,6 +90,7 @@ impl Parts {
             self.disk.expect(node.handle(clock::now(), Input::StoreSetAside));
         }
         let Self { arguments, release, config, mailbox, injector, disk } = self;
+        config.directory.raise_format(disk.folder().format().max(node.format()));
         let (publisher, views) = watch::channel(None);
         let (stopping, mut told_to_stop) = watch::channel(false);
         let front_config = FrontConfig { threads: threads.to_vec(), ..front_config(&config) };
@@ -104,7 +105,7 @@ impl Parts {
         tokio::spawn(switchboard.clone().listen(listeners.peer.listen()?));
 
         let (disk_status, disk_watch) = watch::channel(DiskStatus::default());
-        disk.clone().watch_space()?;
+        disk.clone().watch_folder(config.directory.clone())?;
 
         let hot_rows = Arc::new(HotRows::new(config.directory.clone(), config.node.site));
         let (recorder, stall_min) = (Arc::<Recorder>::default(), Duration::from_millis(arguments.stall_ms));
@@ -173,6 +174,7 @@ impl Parts {
         self.disk.expect(Node::start(Setup {
             plan: self.config.plan.clone(),
             node: self.config.node,
+            formats: tidemark_base::Formats::KNOWN,
             tuning: tuning(&self.arguments, &self.config),
             seed: u64::from_ne_bytes(random_bytes()),
             notary: self.config.tls.clone().map(|certificates| certificates as _),

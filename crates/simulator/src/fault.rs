@@ -209,6 +209,7 @@ impl Simulation {
         }
         let setup = Setup {
             plan: self.file_for(node),
+            formats: self.machine(node).release.formats(),
             node,
             tuning,
             seed: self.dice.seed(),

@@ -56,6 +56,7 @@ mod tampering;
 mod topology;
 mod trace;
 mod transfers;
+mod upgrading;
 mod workload;
 mod writers;
 
@@ -72,8 +73,9 @@ pub use rot::Harm;
 pub use runner::{
     Failure, Summary, run_carrying_seed, run_cursor_seed, run_even_seed, run_mixed_loss_seed, run_mixed_seed,
     run_mixed_unique_seed, run_reshaping_seed, run_retiring_seed, run_seed, run_seeds, run_seeds_with,
-    run_sql_reshaping_seed, run_sql_seed, run_sudden_loss_seed,
+    run_sql_reshaping_seed, run_sql_seed, run_sudden_loss_seed, run_upgrading_seed,
 };
 pub use simulation::{Report, Simulation};
 pub use sql::ScriptedSession;
 pub use trace::with_trace;
+pub use upgrading::{NEXT_FORMAT, Release};

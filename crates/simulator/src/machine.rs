@@ -31,6 +31,7 @@ pub struct Machine {
     pub disk: Disk,
     pub process: Option<Process>,
     pub starts: u32,
+    pub release: crate::Release,
     pub keeps_long_log: bool,
     pub lost_members: Vec<u8>,
     pub accepted_loss: Option<tidemark_core::Term>,
@@ -253,6 +254,9 @@ impl Simulation {
 
     /// Ends a run of the node as the server would. Only a disk that really is at fault may be found corrupt.
     pub(crate) fn disk_failed(&mut self, node: NodeId, error: &DiskError) -> Result<(), Violation> {
+        if self.replace_outdated(node, error)? {
+            return Ok(());
+        }
         let remedy = Remedy::of(error, Part::Everything, self.placement().nodes(node.site).len());
         let disk = &self.machine(node).disk;
         let is_at_fault = match error {

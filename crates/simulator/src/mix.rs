@@ -41,6 +41,7 @@ pub struct Mix {
     pub(crate) has_unique_indexes: bool,
     /// Whether there are no sessions but those that a script opens.
     pub(crate) has_scripted_sql: bool,
+    pub(crate) has_upgrade: bool,
     pub(crate) faults: Faults,
     pub weather: Weather,
     pub sync_time: Duration,
@@ -85,6 +86,7 @@ impl Mix {
             has_everything: false,
             has_unique_indexes: false,
             has_scripted_sql: false,
+            has_upgrade: false,
             faults: Faults::default(),
             weather: Weather::default(),
             sync_time: Duration::from_millis(1),
@@ -302,6 +304,7 @@ impl Mix {
         let plan = topology::draw(dice, theme, is_even);
         let sites = plan.placement.site_count();
         let mut mix = Self {
+            has_upgrade: false,
             tuning: draw_tuning(dice, &plan),
             length: if sites > 8 { dice.millis(3000..=5000) } else { dice.millis(3000..=12_000) },
             disk_bytes: None,

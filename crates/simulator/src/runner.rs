@@ -86,6 +86,11 @@ pub fn run_sudden_loss_seed(seed: u64) -> Result<Report, Failure> {
     run(seed, |seed| Mix::draw(seed).with_sudden_loss(seed))
 }
 
+/// A mixed run, in which nodes also change between two releases, and the newer one's format is put in force.
+pub fn run_upgrading_seed(seed: u64) -> Result<Report, Failure> {
+    run(seed, |seed| Mix::draw(seed).with_everything(seed).with_upgrade())
+}
+
 /// A run under `outages = "carry"`.
 pub fn run_carrying_seed(seed: u64) -> Result<Report, Failure> {
     run(seed, Mix::draw_carrying)

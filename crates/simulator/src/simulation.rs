@@ -47,6 +47,7 @@ pub struct Simulation {
     pub(crate) wall_error_max: Duration,
     /// Whether an operator has asked for any site to be suspended.
     pub(crate) is_suspension_asked: bool,
+    pub(crate) is_upgrade_asked: bool,
     /// The sites in which more than a minority of the disks has been at fault at once, since all were last well.
     pub(crate) majority_at_fault: BTreeSet<SiteId>,
     /// The sites in which that has ever been so.
@@ -84,6 +85,7 @@ pub(crate) enum Event {
     DrawLanes,
     DrawChange,
     DrawRetirement,
+    DrawUpgrade,
     UsePlace(NodeId, LockerId, Vec<Bytes>),
     /// A SQL client begins its next attempt.
     SqlAttempt(usize),
@@ -126,6 +128,7 @@ impl Simulation {
             is_healed: false,
             has_changed_rows: false,
             is_suspension_asked: false,
+            is_upgrade_asked: false,
             wall_error_max: Duration::ZERO,
             majority_at_fault: BTreeSet::new(),
             majority_was_at_fault: BTreeSet::new(),
@@ -150,6 +153,9 @@ impl Simulation {
         }
         if let Some(at) = simulation.mix.departure.as_ref().map(|departure| departure.at) {
             simulation.schedule(at, Event::DrawRetirement);
+        }
+        if simulation.mix.has_upgrade {
+            simulation.schedule(simulation.mix.faults.calm, Event::DrawUpgrade);
         }
         if simulation.mix.has_everything {
             simulation.start_sql_under_faults();
@@ -350,12 +356,14 @@ impl Simulation {
     fn happen(&mut self, event: Event) -> Result<(), Violation> {
         match event {
             Event::Deliver { from, to, message } if self.network.drops(from, to, &message) => Ok(()),
+            Event::Deliver { from, to, .. } if !self.are_on_speaking_terms(from, to) => Ok(()),
             Event::Deliver { from, to, message } => self.perform(to, Task::Input(Input::Message { from, message })),
             Event::Task { node, start, task } if start == self.machine(node).starts => self.perform(node, task),
             Event::Task { .. } => Ok(()),
             Event::DrawWork
             | Event::DrawChange
             | Event::DrawRetirement
+            | Event::DrawUpgrade
             | Event::UsePlace(..)
             | Event::DrawFault
             | Event::Fault(_)
@@ -382,6 +390,7 @@ impl Simulation {
                 self.draw_retirement();
                 Ok(())
             }
+            Event::DrawUpgrade => self.draw_upgrade(),
             Event::Watch => self.watch(),
         }
     }
@@ -432,6 +441,7 @@ impl Simulation {
             }
             self.members.check_status(node, &status)?;
             self.check_for_false_alarms(&status)?;
+            self.check_format(&status)?;
             if status.leading.streams.iter().any(|stream| stream.reseeding) && self.dice.chance(0.2) {
                 self.tempt_fate(node);
             }

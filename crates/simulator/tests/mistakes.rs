@@ -7,7 +7,7 @@ use tidemark_simulator::Concern::{
 };
 use tidemark_simulator::{
     Failure, Mix, Report, run_carrying_seed, run_cursor_seed, run_mixed_loss_seed, run_mixed_seed, run_reshaping_seed,
-    run_retiring_seed, run_seed, run_sql_seed,
+    run_retiring_seed, run_seed, run_sql_seed, run_upgrading_seed,
 };
 
 const WRONG_ANSWERS: &[Concern] = &[Serializability, Versions, Feed];
@@ -224,6 +224,11 @@ mod reshaping {
     fn check_reshaping(mistake: Mistake, concerns: &[Concern]) {
         check_runs(run_reshaping_seed, 0.., mistake, concerns);
     }
+}
+
+#[test]
+fn going_on_in_an_unknown_format_is_caught() {
+    check_runs(run_upgrading_seed, 0.., Mistake::IgnoreFormat, &[tidemark_simulator::Concern::Stopped]);
 }
 
 mod carrying {

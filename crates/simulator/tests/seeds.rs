@@ -2,7 +2,7 @@
 
 use tidemark_simulator::{
     Failure, Path, Report, run_carrying_seed, run_cursor_seed, run_even_seed, run_mixed_seed, run_mixed_unique_seed,
-    run_seed, run_seeds, run_seeds_with, run_sql_reshaping_seed, run_sudden_loss_seed,
+    run_seed, run_seeds, run_seeds_with, run_sql_reshaping_seed, run_sudden_loss_seed, run_upgrading_seed,
 };
 
 const SEEDS: u64 = 1000;
@@ -100,4 +100,11 @@ fn the_rarest_paths_of_losses_and_of_unique_indexes_are_reached() {
 fn seeds_that_have_failed_keep_every_promise() {
     run_sudden_loss_seed(804_278_008).unwrap_or_else(|failure| panic!("{failure}"));
     run_seed(804_032_022).unwrap_or_else(|failure| panic!("{failure}"));
+}
+
+#[test]
+fn two_releases_side_by_side_keep_every_promise_through_an_upgrade() {
+    let threads = std::thread::available_parallelism().map_or(1, usize::from);
+    let summary = run_seeds_with(run_upgrading_seed, 0..40, threads, 3);
+    assert!(summary.failures.is_empty(), "{summary}");
 }

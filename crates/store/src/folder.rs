@@ -20,6 +20,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use parking_lot::Mutex;
+use tidemark_base::{Format, Formats};
 use tidemark_core::{DiskError, Log, LogIndex, LogState, LostLog, Part, SnapshotPoint};
 
 use crate::budget::{Budget, MEMORY_BYTES_DEFAULT};
@@ -44,7 +45,9 @@ const SETTING_ASIDE: &str = "damaged.tmp";
 /// The folder stays locked until this, and every store and log that came from it, has been dropped.
 pub struct DataFolder {
     path: PathBuf,
-    cluster: Option<String>,
+    /// As in the file.
+    identity: Identity,
+    format: Mutex<Format>,
     budget: Budget,
     current: Mutex<Generation>,
     log: Arc<DiskLog>,
@@ -83,7 +86,12 @@ impl DataFolder {
             names.iter().filter(|name| is_stale(name)).try_for_each(|name| files::remove(&path.join(name)))
         };
         remove_all(&|name| number_after(SCRATCH, name).is_some())?;
-        raise_format(path)?;
+        let stored = fs::read(path.join(IDENTITY)).map_err(|error| unreadable(&path.join(IDENTITY), error))?;
+        let (identity, found) = Identity::read_with_format(path, &stored)?;
+        let format = found.max(Formats::KNOWN.oldest);
+        if found < format {
+            write_identity(path, &identity, format, 0)?;
+        }
 
         let log = DiskLog::open(&path.join(LOG), budget.segment_bytes, lock.clone())?;
         if generation == 0 {
@@ -96,8 +104,8 @@ impl DataFolder {
         remove_all(&|name| number_after(STORE, name).is_some_and(|old| old < generation))?;
         let store = open_store(&store_path, &budget, &lock).map_err(OpenError::Store)?;
         let current = Mutex::new(Generation { number: generation, store: Arc::new(store) });
-        let (cluster, log) = (identity.cluster.clone(), Arc::new(log));
-        Ok(Self { path: path.into(), cluster, budget, current, log, scratch_count: AtomicU64::new(0), lock })
+        let (format, log) = (Mutex::new(format), Arc::new(log));
+        Ok(Self { path: path.into(), identity, format, budget, current, log, scratch_count: AtomicU64::new(0), lock })
     }
 
     /// Says whether `open` would object to the folder for whose it is, or for its format. It changes nothing.
@@ -152,7 +160,7 @@ impl DataFolder {
         };
         let salvage = |folder: &PathBuf| {
             let identity = fs::read(folder.join(IDENTITY)).ok().and_then(|text| Identity::read(folder, &text).ok());
-            match identity.is_some_and(|identity| identity.cluster != self.cluster) {
+            match identity.is_some_and(|identity| identity.cluster != self.identity.cluster) {
                 true => LostLog { is_foreign: true, ..LostLog::default() },
                 false => DiskLog::salvage(&folder.join(LOG)).merge(trace_in_store(folder).unwrap_or_default()),
             }
@@ -170,6 +178,21 @@ impl DataFolder {
         }
         files::sync(&self.path)?;
         Ok(Discarded { _folders: folders })
+    }
+
+    /// The store and the log write their own files in no later format than this.
+    pub fn format(&self) -> Format {
+        *self.format.lock()
+    }
+
+    /// Makes programs that do not know `format` refuse the folder.
+    pub fn raise_format(&self, format: Format) -> Result<(), DiskError> {
+        let mut marked = self.format.lock();
+        if *marked < format {
+            write_identity(&self.path, &self.identity, format, self.scratch_count.fetch_add(1, Ordering::Relaxed))?;
+            *marked = format;
+        }
+        Ok(())
     }
 
     /// Makes every later `open` report corruption, for damage that is found while running.
@@ -308,21 +331,18 @@ fn create(path: &Path, identity: &Identity, budget: &Budget) -> Result<(), DiskE
     remove_rubbish(path)?;
     DiskLog::create(&path.join(LOG))?;
     DiskStore::create(&store_path(path, 1), budget)?;
-    files::write_durably(path, IDENTITY, identity.to_text().as_bytes())?;
+    files::write_durably(path, IDENTITY, identity.to_text(Formats::KNOWN.oldest).as_bytes())?;
     files::remove(&path.join(UNFINISHED))?;
     files::sync(path)
 }
 
-/// Makes older programs refuse the folder, since they would skip fields that this one writes. A crash leaves the old file or the new.
-fn raise_format(path: &Path) -> Result<(), OpenError> {
-    let (file, draft) = (path.join(IDENTITY), format!("{SCRATCH}0"));
-    let stored = fs::read(&file).map_err(|error| unreadable(&file, error))?;
-    if let Some(text) = Identity::raise_format(path, &stored)? {
-        files::write_durably(path, &draft, text.as_bytes())?;
-        fs::rename(path.join(draft), &file).at(&file)?;
-        files::sync(path)?;
-    }
-    Ok(())
+/// A crash leaves the old file or the new.
+fn write_identity(path: &Path, identity: &Identity, format: Format, draft_number: u64) -> Result<(), DiskError> {
+    let (file, draft) = (path.join(IDENTITY), format!("{SCRATCH}{draft_number}"));
+    let scratch = Scratch(path.join(&draft));
+    files::write_durably(path, &draft, identity.to_text(format).as_bytes())?;
+    fs::rename(&scratch.0, &file).at(&file)?;
+    files::sync(path)
 }
 
 /// After a crash at any step, doing it again finishes it.

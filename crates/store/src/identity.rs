@@ -6,16 +6,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 
 use serde::{Deserialize, Serialize};
-use tidemark_base::PlacementSpec;
+use tidemark_base::{Format, Formats, PlacementSpec};
 use tidemark_core::DiskError;
 
 use crate::OpenError;
 use crate::error::corrupt;
 
-/// Rises whenever an older program could misread the folder.
-const FORMAT: u32 = 9;
 /// Formats from this one on are read as they are.
-const FORMAT_MIN: u32 = 7;
+const FORMAT_MIN: u16 = 7;
 const DIFFERENCES_SHOWN_MAX: usize = 5;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -28,29 +26,23 @@ pub struct Identity {
 
 #[derive(Serialize, Deserialize)]
 struct Stored<T> {
-    format: u32,
+    format: u16,
     identity: T,
 }
 
 impl Identity {
     /// JSON, and then a line with its checksum, which tells a damaged file from another node's.
-    pub(crate) fn to_text(&self) -> String {
-        let json = serde_json::to_string_pretty(&Stored { format: FORMAT, identity: self }).expect("keys are text");
+    pub(crate) fn to_text(&self, Format(format): Format) -> String {
+        let json = serde_json::to_string_pretty(&Stored { format, identity: self }).expect("keys are text");
         format!("{json}\n{}", checksum_line(&json))
     }
 
     /// Reads `stored`, which was found in `folder`.
     pub(crate) fn read(folder: &Path, stored: &[u8]) -> Result<Self, OpenError> {
-        Ok(Self::read_with_format(folder, stored)?.identity)
+        Ok(Self::read_with_format(folder, stored)?.0)
     }
 
-    /// What must replace `stored` before this program writes to the folder, if it names an earlier format.
-    pub(crate) fn raise_format(folder: &Path, stored: &[u8]) -> Result<Option<String>, OpenError> {
-        let Stored { format, identity } = Self::read_with_format(folder, stored)?;
-        Ok((format < FORMAT).then(|| identity.to_text()))
-    }
-
-    fn read_with_format(folder: &Path, stored: &[u8]) -> Result<Stored<Self>, OpenError> {
+    pub(crate) fn read_with_format(folder: &Path, stored: &[u8]) -> Result<(Self, Format), OpenError> {
         let damaged = || corrupt(folder, "has a damaged identity file");
         let refuse = |reason| Err(OpenError::Refused { path: folder.into(), reason });
         let lines = str::from_utf8(stored).ok().and_then(|text| text.trim_end().rsplit_once('\n'));
@@ -64,13 +56,14 @@ impl Identity {
                  `tidemark restore`"
             ));
         }
-        if format > FORMAT {
+        let Format(newest) = Formats::KNOWN.newest;
+        if format > newest {
             return refuse(format!(
-                "has data in format {format}, from a later release, and this program reads none after {FORMAT}; \
+                "has data in format {format}, from a later release, and this program reads none after {newest}; \
                  run the release that made it"
             ));
         }
-        Ok(Stored { format, identity: serde_json::from_value(identity).map_err(|_| damaged())? })
+        Ok((serde_json::from_value(identity).map_err(|_| damaged())?, Format(format)))
     }
 
     /// Checks that `stored`, found in `folder`, is this identity.

@@ -60,6 +60,9 @@ pub enum Decree {
     /// Every site has taken the last step of the change.
     #[n(1)]
     End,
+    /// From here on a site may use this format, and no node may run a program that does not know it.
+    #[n(9)]
+    Format(#[n(0)] tidemark_base::Format),
 }
 
 /// A site goes by `step` from the next log entry on.

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use minicbor::{Decode, Encode};
-use tidemark_base::{NodeId, adapter};
+use tidemark_base::{Format, NodeId, adapter};
 
 #[derive(Clone, Debug, Encode, Decode)]
 pub struct Detoured {
@@ -11,6 +11,9 @@ pub struct Detoured {
     pub way: Vec<NodeId>,
     #[n(1)]
     pub cargo: Cargo,
+    /// The latest that is in force along the way so far.
+    #[cbor(n(2), default)]
+    pub format: Format,
 }
 
 #[derive(Clone, Debug, Encode, Decode)]

@@ -162,6 +162,9 @@ pub enum Event {
     /// The site that gives the cluster's advisory locks, until a change of placement names another. Only the first counts.
     #[n(50)]
     NameKeeper(#[n(0)] SiteId),
+    #[cfg(feature = "next-format")]
+    #[n(199)]
+    Rehearse,
 }
 
 /// Lets go of what is no longer needed. The limits travel with it, so that all members do the same.

@@ -79,14 +79,14 @@ impl Detours {
     pub fn handle(
         &mut self,
         now: Moment,
-        (from, Detoured { mut way, cargo }): (NodeId, Detoured),
+        (from, Detoured { mut way, cargo, format }): (NodeId, Detoured),
         is_leader: bool,
         outputs: &mut Vec<Output>,
     ) -> Option<(NodeId, Body)> {
         let hop =
             way.windows(2).position(|hop| hop == [from, self.node]).filter(|_| is_possible(&self.context, &way))?;
         if let Some(&next) = way.get(hop + 2) {
-            outputs.push(Output::send(next, Body::Detoured(Detoured { way, cargo })));
+            outputs.push(Output::send(next, Body::Detoured(Detoured { way, cargo, format })));
             return None;
         }
         let sender = Some(way[0]).filter(|_| is_leader)?;
@@ -231,7 +231,7 @@ impl Detours {
 }
 
 fn send(way: Way, cargo: Cargo) -> Output {
-    Output::send(way[1], Body::Detoured(Detoured { way, cargo }))
+    Output::send(way[1], Body::Detoured(Detoured { way, cargo, format: Default::default() }))
 }
 
 /// A survey is about the links themselves.

@@ -12,7 +12,7 @@ use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use tidemark_base::{Fragment, Moment, OwnerId, Position, SiteId, Span, Stage, TableId};
+use tidemark_base::{Format, Fragment, Moment, OwnerId, Position, SiteId, Span, Stage, TableId};
 use tidemark_wire::change::{Adoption, Change, FillChunk, InheritedFeeds, PlacementReport, Step};
 use tidemark_wire::event::Event;
 use tidemark_wire::schema::SchemaEvent;
@@ -31,6 +31,19 @@ impl Leader {
             Some(advice) => self.driver.refused = Some((wish.number(), advice)),
             None => self.driver.ask(now, wish),
         }
+    }
+
+    pub fn begin_upgrade(&mut self, now: Moment, format: Format) {
+        let site = self.context.site;
+        let is_in_service = self.context.base_plan.placement.spec().sites_in_service().contains(&site);
+        if is_in_service && self.context.plan.may_administer(site) && !self.recognition.is_waiting() {
+            self.driver.ask_for_format(now, format);
+        }
+    }
+
+    /// The last that the control log names, as far as this leader has heard. Its own log may lack that yet.
+    pub fn format(&self) -> Format {
+        self.pending.frontier.changes.course.format
     }
 
     pub fn handle_fill(&mut self, host: &Host, source: SiteId, chunk: FillChunk) {

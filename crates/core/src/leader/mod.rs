@@ -567,6 +567,10 @@ impl Leader {
         let (tuning, elapsed) = (&self.context.tuning, now.since(self.collected_at));
         if elapsed >= tuning.upkeep.window / 5 {
             self.collected_at = now;
+            #[cfg(feature = "next-format")]
+            if self.format() >= tidemark_base::Format::REHEARSAL {
+                self.pending.record(Event::Rehearse);
+            }
             self.pending.record(Event::CollectGarbage(GarbageCollection {
                 elapsed,
                 confirmed: self.sender.confirmations(),

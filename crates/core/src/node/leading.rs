@@ -98,6 +98,7 @@ impl Node {
             self.time.lead(now, time);
         }
         let Some(events) = self.with_leader(now, Leader::poll).transpose()?.flatten() else { return Ok(()) };
+        self.check_format()?;
         let leader = self.leader.as_mut().expect("it has just been polled");
         let index = match leader.is_gathering() {
             true => {

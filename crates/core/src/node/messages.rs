@@ -40,6 +40,7 @@ impl Node {
                 }
             }
             Body::Survey(message) => self.survey.handle(now, from, message, self.leader.is_some(), &mut self.outbox),
+            Body::Detoured(detoured) if detoured.format > self.formats.newest => {}
             Body::Detoured(detoured) => {
                 let opened = self.detours.handle(now, (from, detoured), self.leader.is_some(), &mut self.outbox);
                 opened.map_or(Ok(()), |(sender, body)| self.handle_message(now, sender, body))?;

@@ -2,6 +2,7 @@
 
 mod comparing;
 mod disks;
+mod formats;
 mod leading;
 mod messages;
 mod pulse;
@@ -13,7 +14,7 @@ use std::time::Duration;
 
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use tidemark_base::{Moment, NodeId, Plan, PlanSpec, Tick};
+use tidemark_base::{Formats, Moment, NodeId, Plan, PlanSpec, Tick};
 use tidemark_consensus::{Consensus, Incarnation};
 use tidemark_wire::event::Event;
 use tidemark_wire::message::GatewayMessage;
@@ -42,6 +43,7 @@ use crate::{
 pub struct Node {
     id: NodeId,
     context: Arc<Context>,
+    formats: Formats,
     time: NetworkTime,
     consensus: Consensus,
     /// Empty between polls. It is kept only for its allocation.
@@ -89,6 +91,7 @@ impl Node {
         replica.state.frontier.stream_id.map_or(Ok(()), |stream_id| consensus.identify(LogId(stream_id.0)))?;
         let mut node = Self {
             id: setup.node,
+            formats: setup.formats,
             stream_id,
             consensus,
             consensus_outputs: Vec::new(),
@@ -112,6 +115,7 @@ impl Node {
             outbox: Vec::new(),
         };
         node.check_store(damage.map_or(Ok(()), Err))?;
+        node.check_format()?;
         Ok(node)
     }
 
@@ -131,6 +135,8 @@ impl Node {
             Input::ChangePlan(plan) => {
                 self.leader.iter_mut().for_each(|it| it.begin_change(now, Wish::Plan(plan.clone())))
             }
+            Input::Upgrade(format) if format <= self.format() || format > self.formats.newest => {}
+            Input::Upgrade(format) => self.leader.iter_mut().for_each(|it| it.begin_upgrade(now, format)),
             Input::Retire(request) => {
                 self.leader.iter_mut().for_each(|it| it.begin_change(now, Wish::Retirement(request.clone())))
             }
@@ -156,6 +162,7 @@ impl Node {
             Input::Snapshot(id, event) => self.note_snapshot(now, id, event),
             Input::StoreReplaced(store) => {
                 self.note_store_replaced(store)?;
+                self.check_format()?;
                 self.follow_context(now);
             }
             Input::BackgroundFinished(BackgroundResult { done: Ok(Done::Probed(result)), .. }) => {
@@ -216,6 +223,7 @@ impl Node {
         self.check_log()?;
         outputs.append(&mut self.outbox);
         self.detours.copy(outputs, first_output);
+        self.name_format_on_detours(&mut outputs[first_output..]);
         Ok(())
     }
 
@@ -292,6 +300,8 @@ impl Node {
         let (log_first, log_last) = self.consensus.log_extent();
         let mut status = Status {
             node: placement.node_name(self.id),
+            format: self.format(),
+            formats_known: self.formats,
             role: self.consensus.role(),
             voter: self.consensus.is_voter(),
             serving: self.is_serving() && !self.context.placement().is_retired(self.id.site),
@@ -397,6 +407,7 @@ impl Node {
                 self.observe(now, id, event);
             }
             let record = self.replica.apply(id, events, &mut batch);
+            self.check_format()?;
             if let Some(leader) = &mut self.leader {
                 leader.note_applied(&self.replica.state, record);
             }

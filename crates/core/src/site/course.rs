@@ -1,11 +1,11 @@
-//! What the control log has decided about the placement, and which of those steps a site takes next.
+//! What the control log has decided about the format and the placement, and which step a site takes next.
 //!
 //! A step that goes forward is decided only once every site has taken the one before. Any other may be decided without a
 //! site, so several can be waiting for it. It then skips those that were given up, which keeps it within a stage of the rest.
 
 use std::sync::Arc;
 
-use tidemark_base::{Placement, PlanSpec, SiteId, Stage};
+use tidemark_base::{Format, Placement, PlanSpec, SiteId, Stage};
 use tidemark_wire::change::{Change, Decree, Step};
 
 #[derive(Clone, Debug, Default)]
@@ -16,6 +16,8 @@ pub(crate) struct Course {
     pub driver: Option<SiteId>,
     /// Whether every site is known to have taken the last step of the last change.
     pub has_ended: bool,
+    /// The last that a decree has named. Zero if none has.
+    pub format: Format,
 }
 
 impl Course {
@@ -33,6 +35,7 @@ impl Course {
                 last < Some(*step) && (change.is_some() || last.is_some_and(|last| last.change == step.change))
             }
             (Decree::End, last) => last.is_some_and(|last| last.stage == Stage::Settled),
+            (Decree::Format(format), _) => *format > self.format,
         }
     }
 
@@ -43,6 +46,7 @@ impl Course {
                 self.last_step().is_some_and(|it| it.change == step.change && it.stage < step.stage)
             }
             Decree::End => true,
+            Decree::Format(_) => false,
         }
     }
 
@@ -52,6 +56,7 @@ impl Course {
         match decree {
             Decree::Step(step, change) => Some(change.as_deref().or(known)?.in_force_at(step.stage)),
             Decree::End => Some(&known?.new),
+            Decree::Format(_) => None,
         }
     }
 
@@ -81,6 +86,10 @@ impl Course {
     }
 
     pub(super) fn append(&mut self, origin: SiteId, decree: &Decree) {
+        if let Decree::Format(format) = decree {
+            self.format = *format;
+            return;
+        }
         let known = self.last().map(|(_, change)| change.clone());
         let must_be_taken = |(step, change): &(Step, Arc<Change>)| {
             step.stage == Stage::Settled && (step.serial > 0 || change.is_removal())

@@ -71,6 +71,9 @@ pub(crate) struct SiteState {
     reclaimed: BTreeSet<TableId>,
     #[n(9)]
     pub placing: Placing,
+    #[cfg(feature = "next-format")]
+    #[n(20)]
+    rehearsals: Option<u64>,
 }
 
 impl SiteState {
@@ -85,6 +88,8 @@ impl SiteState {
             stages: Stages::default(),
             installs: Installs::default(),
             reclaimed: BTreeSet::new(),
+            #[cfg(feature = "next-format")]
+            rehearsals: None,
         });
         state.stages.load_pieces(store)?;
         state.installs.load_updates(store)?;
@@ -137,6 +142,11 @@ impl SiteState {
                 Event::Lead(tenure) => self.outbox.begin_tenure(tenure),
                 Event::Schema(SchemaEvent::Adopt(decided)) => batch.records.push(schema::record_of(&decided)),
                 Event::Found(_) => is_founded_now = true,
+                #[cfg(feature = "next-format")]
+                Event::Rehearse => {
+                    *self.rehearsals.get_or_insert(0) += 1;
+                    tracing::info!(count = self.rehearsals, "rehearsed");
+                }
                 Event::CollectGarbage(limits) => collection = Some(limits),
                 _ => {}
             }

@@ -9,6 +9,7 @@ mod placement;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use tidemark_base::{Format, Formats};
 
 pub use self::copies::{CopyStatus, FenceStatus};
 pub use self::leading::{ClockOffset, DetourStatus, LaneStatus, LateTable, LeaderStatus, StreamStatus, TideStatus};
@@ -19,6 +20,11 @@ use crate::{ComparisonStatus, Role};
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Status {
     pub node: String,
+    /// The one in force, as far as this node knows. It and the next are zero for a release from before rolling upgrades.
+    #[serde(default)]
+    pub format: Format,
+    #[serde(default)]
+    pub formats_known: Formats,
     pub role: Role,
     /// Whether it counts toward its site's majority yet.
     pub voter: bool,

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use http_body_util::{BodyExt, Full, Limited};
 use hyper::{Method, Request, header};
 use hyper_util::rt::TokioIo;
-use tidemark_base::{PlanSpec, encoding};
+use tidemark_base::{Format, PlanSpec, encoding};
 use tidemark_core::CheckRequest;
 use tokio::net::TcpStream;
 
@@ -116,6 +116,11 @@ impl AdminClient {
         self.request(Method::POST, "/suspend", serde_json::to_vec(site)?).await.map(drop)
     }
 
+    /// Asks the leader of an admin site to put `format` in force. Each node's status shows whether it is.
+    pub async fn upgrade(&self, format: Format) -> anyhow::Result<()> {
+        self.request(Method::POST, "/upgrade", serde_json::to_vec(&format)?).await.map(drop)
+    }
+
     pub async fn faults(&self) -> anyhow::Result<Faults> {
         Ok(serde_json::from_slice(&self.request(Method::GET, "/faults", Vec::new()).await?)?)
     }
@@ -129,7 +134,7 @@ impl AdminClient {
         let (token, content_type) = match (&method, path) {
             (&Method::PUT, _) => (&self.fault_token, "application/json"),
             (&Method::POST, "/plan" | "/retire") => (&self.placement_token, "application/cbor"),
-            (&Method::POST, "/suspend") => (&self.placement_token, "application/json"),
+            (&Method::POST, "/suspend" | "/upgrade") => (&self.placement_token, "application/json"),
             _ => (&self.token, "application/json"),
         };
         let request = Request::builder()

@@ -14,6 +14,7 @@ use axum::{Extension, Json, Router};
 use hyper::server::conn::http1;
 use hyper_util::rt::TokioIo;
 use hyper_util::service::TowerToHyperService;
+use tidemark_base::{Format, Formats};
 use tidemark_core::{CheckRequest, Input, View};
 use tidemark_front::{AUDIT, Connections, LogThrottle};
 use tokio::net::{TcpListener, TcpStream};
@@ -67,6 +68,7 @@ impl Admin {
             .route("/check", post(start_check))
             .route("/plan", get(plans::get).post(plans::begin_change))
             .route("/suspend", post(suspend))
+            .route("/upgrade", post(upgrade))
             .route("/retire", post(plans::retire))
             .route("/faults", get(faults).put(set_faults))
             .route_layer(middleware::from_fn_with_state(admin.clone(), authorize))
@@ -128,7 +130,7 @@ async fn authorize(
         Method::POST if matches!(request.uri().path(), "/check" | "/backup") => {
             ("admin_token", |it| Some(&it.admin_token_sha256))
         }
-        Method::POST if matches!(request.uri().path(), "/plan" | "/retire" | "/suspend") => {
+        Method::POST if matches!(request.uri().path(), "/plan" | "/retire" | "/suspend" | "/upgrade") => {
             ("placement_token", |it| it.placement_token_sha256.as_ref())
         }
         _ => ("fault_token", |it| it.fault_token_sha256.as_ref()),
@@ -184,6 +186,15 @@ async fn suspend(State(admin): State<Arc<Admin>>, Json(name): Json<String>) -> R
     let site =
         view.plan().placement.site_named(&name).ok_or((StatusCode::BAD_REQUEST, "there is no such site\n".into()))?;
     admin.mailbox.post(Event::Input(Input::Suspend(site)));
+    Ok(StatusCode::ACCEPTED)
+}
+
+/// Only the leader of an admin site acts on it. `/status` shows the format in force.
+async fn upgrade(State(admin): State<Arc<Admin>>, Json(format): Json<Format>) -> Result<StatusCode, Rejection> {
+    if format > Formats::KNOWN.newest {
+        return Err((StatusCode::BAD_REQUEST, format!("this node's program does not know {format}\n")));
+    }
+    admin.mailbox.post(Event::Input(Input::Upgrade(format)));
     Ok(StatusCode::ACCEPTED)
 }
 

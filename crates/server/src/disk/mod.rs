@@ -20,6 +20,7 @@ use watched::WatchedStore;
 pub use writers::Writers;
 
 use crate::config::Config;
+use crate::directory::Directory;
 use crate::mailbox::{Event, Mailbox};
 use crate::process;
 
@@ -89,11 +90,15 @@ impl Disk {
         Arc::new(WatchedStore { store, disk: self.clone() })
     }
 
-    /// Starts the thread that tells the core how much room there is.
-    pub fn watch_space(self: Arc<Self>) -> std::io::Result<()> {
+    /// Starts the thread that tells the core how much room there is, and marks the folder with the format in force.
+    pub fn watch_folder(self: Arc<Self>, directory: Arc<Directory>) -> std::io::Result<()> {
         process::spawn("space", move || {
             loop {
                 self.mailbox.post(Event::FreeSpace(self.expect(self.folder.free_bytes())));
+                match self.folder.raise_format(directory.format()) {
+                    Err(DiskError::Full(_)) => {}
+                    raised => self.expect(raised),
+                }
                 std::thread::sleep(SPACE_INTERVAL);
             }
         })
@@ -142,7 +147,7 @@ impl Disk {
             Remedy::Stop if matches!(error, DiskError::Corrupt(_) | DiskError::Foreign(_)) => {
                 error!(%path, %error, "stopping. {ONLY_COPY}")
             }
-            Remedy::Stop => error!(%path, %error, "stopping; check the disk"),
+            Remedy::Stop => error!(%path, %error, "stopping; check the disk, unless the error names another cause"),
         }
         process::exit(1)
     }

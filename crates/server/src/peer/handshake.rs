@@ -1,19 +1,18 @@
-//! Two nodes prove to each other that they know the node secret, and agree on the version and the placement.
+//! Two nodes prove to each other that they know the node secret, and agree on the format and the placement.
 //!
-//! Each sends a greeting with the range of versions that it speaks, and a fresh nonce. They use the highest version that
-//! both speak. Then each sends an HMAC of its role and both greetings, so a proof can be neither replayed nor reflected.
+//! Each sends a greeting with the format in force there, the newest that it knows, and a fresh nonce. Each must know the one in
+//! force at the other. Then each sends an HMAC of its role and both greetings, so a proof can be neither replayed nor reflected.
 //! The dialer goes first: a stranger who dials learns nothing to
 //! test guesses against. This keeps out strangers and misconfigured nodes, but not someone who can alter traffic, nor
 //! one node that claims to be another. For those, TLS goes beneath, and the claim must match the certificate.
 
-use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use anyhow::{Context, ensure};
 use bytes::Buf;
 use minicbor::{Decode, Encode};
 use ring::{digest, hmac};
-use tidemark_base::{NodeId, SiteId, encoding};
+use tidemark_base::{Format, Formats, NodeId, SiteId, encoding};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
 
@@ -25,10 +24,7 @@ use crate::secrets::{NodeSecrets, random_bytes};
 use crate::tls::{self, Certificates};
 
 const MAGIC: &[u8; 8] = b"tidemark";
-/// The versions of the peer protocol that this release speaks. A new message or variant needs a new version, and may be
-/// sent only to a peer that has agreed to it. A new field that the peer may skip needs none.
-const VERSIONS: RangeInclusive<u16> = 8..=8;
-/// Every version's greeting starts with the magic and the newest version that its sender speaks. Since version 4, one
+/// Every release's greeting starts with the magic and the newest format that its sender knows. Since the number 4, one
 /// byte of length and a [`Greeting`] follow.
 const OPENING_BYTES: usize = MAGIC.len() + size_of::<u16>();
 const PROOF_BYTES: usize = 32;
@@ -43,7 +39,7 @@ pub enum Purpose {
     Messages,
     #[n(1)]
     Snapshot,
-    /// It is named before a version is agreed. A release that does not know it hangs up, and so counts as not answering.
+    /// It is named before the formats are compared. A release that does not know it hangs up, and so counts as not answering.
     #[n(2)]
     Inquiry,
 }
@@ -52,8 +48,6 @@ pub enum Purpose {
 pub struct Call {
     pub peer: NodeId,
     pub purpose: Purpose,
-    /// The highest version of the peer protocol that both nodes speak.
-    pub version: u16,
     pub wire: Wire,
 }
 
@@ -76,7 +70,7 @@ pub struct Handshake {
     node: NodeId,
     secrets: Arc<Keyring>,
     placement_digest: digest::Digest,
-    versions: RangeInclusive<u16>,
+    formats: Formats,
     placement_number: u32,
     site_size: u8,
     directory: Arc<Directory>,
@@ -86,7 +80,7 @@ pub struct Handshake {
 #[derive(Encode, Decode)]
 struct Greeting {
     #[n(0)]
-    oldest_version: u16,
+    in_force: Format,
     #[n(1)]
     node: NodeId,
     #[n(2)]
@@ -111,7 +105,7 @@ struct Exchange {
     ours: Vec<u8>,
     theirs: Vec<u8>,
     greeting: Greeting,
-    version: u16,
+    their_newest: Format,
 }
 
 impl Handshake {
@@ -122,7 +116,7 @@ impl Handshake {
             node: config.node,
             secrets: config.secrets.clone(),
             placement_digest: digest::digest(&digest::SHA256, &encoded),
-            versions: VERSIONS,
+            formats: Formats::KNOWN,
             placement_number: spec.number,
             site_size: config.plan.placement.nodes(config.node.site).len() as u8,
             directory: config.directory.clone(),
@@ -132,33 +126,33 @@ impl Handshake {
 
     pub async fn call(&self, mut socket: TcpStream, peer: NodeId, purpose: Purpose) -> anyhow::Result<Wire> {
         let Some(credentials) = self.tls.as_ref().map(|tls| tls.current()) else {
-            self.dial(&mut socket, peer, purpose).await?;
-            return Ok(Wire::plain(socket.into_std()?));
+            let newest = self.dial(&mut socket, peer, purpose).await?;
+            return Ok(Wire::plain(socket.into_std()?).with_newest_format(newest));
         };
         let connected = credentials.dialer.connect(&self.name_of(peer)?, socket).await;
         let mut stream = connected.map_err(explain_tls_failure)?;
-        self.dial(&mut stream, peer, purpose).await?;
-        Ok(Wire::encrypted(stream.into())?)
+        let newest = self.dial(&mut stream, peer, purpose).await?;
+        Ok(Wire::encrypted(stream.into())?.with_newest_format(newest))
     }
 
     pub async fn answer(&self, mut socket: TcpStream) -> anyhow::Result<Call> {
         let Some(credentials) = self.tls.as_ref().map(|tls| tls.current()) else {
-            let (Greeting { node: peer, purpose, .. }, version) = self.accept(&mut socket).await?;
-            return Ok(Call { peer, purpose, version, wire: Wire::plain(socket.into_std()?) });
+            let (Greeting { node: peer, purpose, .. }, newest) = self.accept(&mut socket).await?;
+            return Ok(Call { peer, purpose, wire: Wire::plain(socket.into_std()?).with_newest_format(newest) });
         };
         let mut stream = credentials.peers.accept(socket).await.map_err(explain_tls_failure)?;
-        let (Greeting { node: peer, purpose, .. }, version) = self.accept(&mut stream).await?;
+        let (Greeting { node: peer, purpose, .. }, newest) = self.accept(&mut stream).await?;
         let chain = stream.get_ref().1.peer_certificates().unwrap_or_default();
         tls::check_identity(chain, &self.name_of(peer)?)?;
-        Ok(Call { peer, purpose, version, wire: Wire::encrypted(stream.into())? })
+        Ok(Call { peer, purpose, wire: Wire::encrypted(stream.into())?.with_newest_format(newest) })
     }
 
-    /// Returns the agreed version.
-    async fn dial<S>(&self, stream: &mut S, peer: NodeId, purpose: Purpose) -> anyhow::Result<u16>
+    /// Returns the newest format that the peer knows.
+    async fn dial<S>(&self, stream: &mut S, peer: NodeId, purpose: Purpose) -> anyhow::Result<Format>
     where
         S: AsyncRead + AsyncWrite + Unpin,
     {
-        let Exchange { ours, theirs, greeting, version } = self.exchange_greetings(stream, purpose).await?;
+        let Exchange { ours, theirs, greeting, their_newest } = self.exchange_greetings(stream, purpose).await?;
         self.check(&greeting)?;
         ensure!(greeting.node == peer, "another node of the cluster listens at its address");
         stream
@@ -170,15 +164,16 @@ impl Handshake {
             let is_believed = self.directory.plan().may_administer(peer.site);
             return Err(Retired { is_believed }.into());
         }
-        Ok(version)
+        Ok(their_newest)
     }
 
-    /// Returns the dialer's greeting and the agreed version.
-    async fn accept<S>(&self, stream: &mut S) -> anyhow::Result<(Greeting, u16)>
+    /// Returns the dialer's greeting and the newest format that it knows.
+    async fn accept<S>(&self, stream: &mut S) -> anyhow::Result<(Greeting, Format)>
     where
         S: AsyncRead + AsyncWrite + Unpin,
     {
-        let Exchange { ours, theirs, greeting, version } = self.exchange_greetings(stream, Purpose::Messages).await?;
+        let Exchange { ours, theirs, greeting, their_newest } =
+            self.exchange_greetings(stream, Purpose::Messages).await?;
         // A node of a retired site gets our proof, so that it can believe our greeting, and nothing else.
         let is_removed = self.directory.removed_sites().contains(&greeting.node.site);
         if !is_removed {
@@ -190,16 +185,16 @@ impl Handshake {
             .await?;
         stream.flush().await?;
         ensure!(!is_removed, "it is a node of a site that has been retired; stop it for good");
-        Ok((greeting, version))
+        Ok((greeting, their_newest))
     }
 
     async fn exchange_greetings<S>(&self, stream: &mut S, purpose: Purpose) -> anyhow::Result<Exchange>
     where
         S: AsyncRead + AsyncWrite + Unpin,
     {
-        let (oldest, newest) = (*self.versions.start(), *self.versions.end());
+        let (Formats { oldest, newest }, in_force) = (self.formats, self.directory.format());
         let body = encoding::encode(&Greeting {
-            oldest_version: oldest,
+            in_force,
             node: self.node,
             purpose,
             nonce: random_bytes(),
@@ -209,29 +204,35 @@ impl Handshake {
             site_size: self.site_size,
         });
         let length = u8::try_from(body.len()).expect("a greeting is short");
-        let ours = [&MAGIC[..], &newest.to_be_bytes(), &[length], &body].concat();
+        let ours = [&MAGIC[..], &newest.0.to_be_bytes(), &[length], &body].concat();
         stream.write_all(&ours).await?;
         stream.flush().await?;
 
         let mut opening = [0; OPENING_BYTES];
         stream.read_exact(&mut opening).await?;
         ensure!(opening.starts_with(MAGIC), "it is not a Tidemark node's peer port");
-        let their_newest = (&opening[MAGIC.len()..]).get_u16();
+        let their_newest = Format((&opening[MAGIC.len()..]).get_u16());
         ensure!(
-            their_newest >= oldest,
-            "it speaks the peer protocol only up to version {their_newest}, and this node needs {oldest} or later; upgrade it"
+            their_newest >= in_force,
+            "its program knows none after {their_newest}, and {in_force} is in force here; upgrade it"
         );
         let length = stream.read_u8().await?;
         let mut body = vec![0; length.into()];
         stream.read_exact(&mut body).await?;
         let greeting: Greeting = encoding::decode(&body).context("its greeting is malformed")?;
         ensure!(
-            greeting.oldest_version <= newest,
-            "it needs version {} of the peer protocol or later, and this node speaks only up to {newest}; upgrade this node",
-            greeting.oldest_version
+            greeting.in_force <= newest,
+            "{} is in force there, and this program knows none after {newest}; upgrade this node",
+            greeting.in_force
+        );
+        ensure!(
+            greeting.in_force >= oldest,
+            "{} is still in force there, and this program works in none before {oldest}. Finish the last upgrade first, \
+             with `tidemark upgrade`, or else give every node this program",
+            greeting.in_force
         );
         let theirs = [&opening[..], &[length], &body].concat();
-        Ok(Exchange { ours, theirs, greeting, version: newest.min(their_newest) })
+        Ok(Exchange { ours, theirs, greeting, their_newest })
     }
 
     /// Checks who the other end says it is, and what it wants.
@@ -328,26 +329,26 @@ mod tests {
     }
 
     #[tokio::test]
-    async fn two_releases_use_the_highest_version_that_both_speak_or_say_which_to_upgrade() {
-        let agreed = async |dialer, listener| {
+    async fn two_releases_connect_if_each_knows_the_format_in_force_at_the_other_or_say_what_to_do() {
+        let meet = async |dialer, listener| {
             let (mut near, mut far) = tokio::io::duplex(1024);
-            let (dialer, listener) =
-                (Handshake { versions: dialer, ..node("A-2") }, Handshake { versions: listener, ..node("A-1") });
+            let [dialer, listener] = [("A-2", dialer), ("A-1", listener)].map(|(name, numbers): (_, [u16; 3])| {
+                let [oldest, in_force, newest] = numbers.map(Format);
+                let node = Handshake { formats: Formats { oldest, newest }, ..node(name) };
+                node.directory.raise_format(in_force);
+                node
+            });
             let dial = async move { dialer.dial(&mut near, node("A-1").node, Purpose::Messages).await };
-            let accept = async move { listener.accept(&mut far).await.map(|(_, version)| version) };
+            let accept = async move { listener.accept(&mut far).await.map(|(_, newest)| newest) };
             let (dialed, accepted) = tokio::join!(dial, accept);
-            [dialed, accepted].map(|result| result.map_err(|error| error.to_string()))
+            [dialed, accepted].map(|result| result.map(|it| it.0).map_err(|error| error.to_string()))
         };
-        assert_eq!(agreed(4..=6, 5..=9).await, [Ok(6), Ok(6)]);
-        assert_eq!(agreed(4..=5, 4..=4).await, [Ok(4), Ok(4)]);
-        let [older, newer] = agreed(4..=5, 6..=7).await.map(Result::unwrap_err);
+        assert_eq!(meet([19, 20, 20], [20, 20, 21]).await, [Ok(21), Ok(20)]);
+        assert_eq!(meet([20, 21, 21], [20, 20, 21]).await, [Ok(21), Ok(21)]);
+        let [older, newer] = meet([19, 20, 20], [20, 21, 21]).await.map(Result::unwrap_err);
         assert!(older.ends_with("upgrade this node") && newer.ends_with("upgrade it"), "{older}; {newer}");
-    }
-
-    #[tokio::test]
-    async fn a_node_that_speaks_only_version_5_is_no_peer() {
-        let earlier = Handshake { versions: 5..=5, ..node("A-2") };
-        assert!(meet(&earlier, "A-1", Purpose::Messages).await.unwrap_err().contains("only up to version 5"));
+        let [_, too_new] = meet([20, 20, 21], [21, 21, 22]).await.map(Result::unwrap_err);
+        assert!(too_new.contains("`tidemark upgrade`"), "{too_new}");
     }
 
     #[tokio::test]
@@ -355,7 +356,7 @@ mod tests {
         let (mut near, mut far) = tokio::io::duplex(1024);
         near.write_all(&[&b"tidemark\0\x03"[..], &[0xff; 71]].concat()).await.unwrap();
         let error = node("A-1").accept(&mut far).await.err().unwrap();
-        assert!(error.to_string().contains("only up to version 3"), "{error}");
+        assert!(error.to_string().contains("none after format 3"), "{error}");
     }
 
     #[tokio::test]

@@ -118,10 +118,15 @@ impl Network {
 
     /// Shuts out whoever has called under an authority that is trusted no more. Honest peers have called again by then, when
     /// they got their new certificates, and that took the place of the old connection with no gap.
+    /// It does the same to a program that does not know the format in force.
     pub fn close_untrusted(&mut self, now: Moment) {
         let untrusted = self.connections.iter().filter(|(_, connection)| !self.trusts(connection.wire()));
         for token in Vec::from_iter(untrusted.map(|(&token, _)| token)) {
-            self.close(now, token, &io::Error::other("its certificate is no longer trusted"));
+            self.close(
+                now,
+                token,
+                &io::Error::other("its certificate is no longer trusted, or its program is too old"),
+            );
         }
     }
 
@@ -362,7 +367,8 @@ impl Network {
     }
 
     fn trusts(&self, wire: &Wire) -> bool {
-        self.config.tls.as_ref().zip(wire.certificate()).is_none_or(|(tls, shown)| tls.current().trusts(shown))
+        wire.newest_format >= self.config.directory.format()
+            && self.config.tls.as_ref().zip(wire.certificate()).is_none_or(|(tls, shown)| tls.current().trusts(shown))
     }
 
     fn has_arrivals(&self) -> bool {

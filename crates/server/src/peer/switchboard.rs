@@ -217,8 +217,8 @@ impl Switchboard {
         timeout(ACCEPT_TIMEOUT, self.handshake.answer(socket)).await.context("it does not say who it is")?
     }
 
-    async fn answer(self: &Arc<Self>, Call { peer, purpose, version, wire }: Call) -> anyhow::Result<()> {
-        tracing::debug!(?peer, ?purpose, version, "answering a call");
+    async fn answer(self: &Arc<Self>, Call { peer, purpose, wire }: Call) -> anyhow::Result<()> {
+        tracing::debug!(?peer, ?purpose, "answering a call");
         match purpose {
             Purpose::Messages => self.hand_to_core(peer, wire, |peer, wire| Event::Accepted { peer, wire }),
             Purpose::Inquiry => {

@@ -6,6 +6,7 @@ use std::io::{self, ErrorKind, Read, Write};
 use std::net::TcpStream;
 
 use rustix::buffer::spare_capacity;
+use tidemark_base::{Format, Formats};
 use tokio_rustls::{TlsStream, rustls};
 
 /// The least room offered to one read.
@@ -16,6 +17,8 @@ const ENCRYPTED_BYTES_MAX: usize = 512 << 10;
 /// `Read` and `Write` are for a socket that blocks; `receive` and `send` for one that does not.
 pub struct Wire {
     pub socket: TcpStream,
+    /// That the peer's program knows.
+    pub newest_format: Format,
     tls: Option<Box<rustls::Connection>>,
     /// Room for one read. rustls would ask the socket for 4 KiB at a time.
     encrypted: Vec<u8>,
@@ -23,7 +26,7 @@ pub struct Wire {
 
 impl Wire {
     pub fn plain(socket: TcpStream) -> Self {
-        Self { socket, tls: None, encrypted: Vec::new() }
+        Self { socket, newest_format: Formats::KNOWN.oldest, tls: None, encrypted: Vec::new() }
     }
 
     pub fn encrypted(stream: TlsStream<tokio::net::TcpStream>) -> io::Result<Self> {
@@ -35,7 +38,11 @@ impl Wire {
             TlsStream::Server(stream) => parts(stream.into_inner()),
         };
         tls.set_buffer_limit(Some(ENCRYPTED_BYTES_MAX));
-        Ok(Self { socket: socket.into_std()?, tls: Some(Box::new(tls)), encrypted: Vec::new() })
+        Ok(Self { tls: Some(Box::new(tls)), ..Self::plain(socket.into_std()?) })
+    }
+
+    pub fn with_newest_format(self, newest_format: Format) -> Self {
+        Self { newest_format, ..self }
     }
 
     /// Reads the socket once, and appends all that can be decrypted, even if it came with the handshake. Returns the

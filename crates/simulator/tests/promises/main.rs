@@ -35,4 +35,5 @@ mod several_losses;
 mod slow_copies;
 mod stalls;
 mod tides;
+mod upgrades;
 mod within_a_site;

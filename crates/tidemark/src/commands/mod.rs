@@ -18,3 +18,4 @@ pub mod status;
 pub mod suspend;
 pub mod top;
 pub mod up;
+pub mod upgrade;

@@ -153,6 +153,11 @@ fn show_releases(sites: &[Site], is_detailed: bool, has_room: bool) {
             say!("{release} runs at {} nodes, which --details names.", names.len());
         }
     }
+    let mut statuses = sites.iter().flat_map(|site| &site.nodes).filter_map(|node| Some(&node.status.as_ref()?.core));
+    if let Some(status) = statuses.find(|status| status.format < status.formats_known.newest) {
+        let (format, newest) = (status.format, status.formats_known.newest);
+        say!("An upgrade from {format} to {newest} is under way. `tidemark upgrade` finishes it.");
+    }
 }
 
 /// The tables that the cluster file names and the schema lacks. `None` if no node tells its schema in time.

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidemark_base::{
-    Moment, Placement, Plan, Remains, Retirement, RetirementRequest, RetirementStep, SiteId, Stage, Tick,
+    Format, Moment, Placement, Plan, Remains, Retirement, RetirementRequest, RetirementStep, SiteId, Stage, Tick,
 };
 use tidemark_wire::change::{Decree, PlacementReport, Step};
 
@@ -35,6 +35,8 @@ pub(in crate::leader) struct Driver {
     /// Whether this site was the first in line that answers, at the last poll.
     is_acting: bool,
     request: Option<Request>,
+    /// What an operator wants in force, and since when.
+    upgrade: Option<(Format, Moment)>,
     /// Each with the step that it is to follow.
     sequel: Option<(Step, Decree)>,
     motion: Option<(Option<Step>, Motion)>,
@@ -85,6 +87,10 @@ impl Driver {
         (self.request, self.refused, self.has_news) = (Some(Request { wish, made: now, prepared: None }), None, true);
     }
 
+    pub fn ask_for_format(&mut self, now: Moment, format: Format) {
+        (self.upgrade, self.has_news) = (Some((format, now)), true);
+    }
+
     /// `site` may be this one.
     pub fn hear(&mut self, site: SiteId, report: PlacementReport) {
         let standing = |it: &PlacementReport| (it.step, it.ready_at.is_some());
@@ -111,7 +117,7 @@ impl Driver {
         let (context, log) = (&replica.context, &replica.state.frontier.changes);
         let is_at_rest = log.course.has_ended || context.step().is_none() && log.course.last().is_none();
         (self.has_news, self.is_acting) = (false, !is_at_rest && is_first_in_line(host, contacts));
-        let motion = self.pursue_request(host, contacts).or_else(|| {
+        let motion = self.pursue_request(host, contacts).or_else(|| self.pursue_upgrade(host)).or_else(|| {
             let decree = match log.course.last_step() {
                 _ if !self.is_acting => None,
                 Some(step) => self.follow_on(step, host, contacts),
@@ -120,6 +126,12 @@ impl Driver {
             Some(Motion { decree: decree?, lost: Vec::new() })
         });
         self.motion = motion.map(|motion| (log.course.last_step(), motion));
+    }
+
+    fn pursue_upgrade(&mut self, host: &Host) -> Option<Motion> {
+        let in_force = host.replica.state.frontier.changes.course.format;
+        self.upgrade.take_if(|&mut (format, made)| format <= in_force || host.now.since(made) >= REQUEST_LIFE);
+        self.upgrade.map(|(format, _)| Motion { decree: Decree::Format(format), lost: Vec::new() })
     }
 
     fn pursue_request(&mut self, host: &Host, contacts: &mut Contacts) -> Option<Motion> {

@@ -1,0 +1,38 @@
+//! One number for all that a release stores, logs and sends, and for what its SQL means.
+//!
+//! A program knows its own format and the one before. The control log says which of them is in force, and a node uses nothing
+//! newer. So two neighbouring releases run side by side until `tidemark upgrade`. CONTRIBUTING.md says how to add a format.
+
+use std::fmt;
+
+use minicbor::{Decode, Encode};
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Encode, Decode, Serialize, Deserialize)]
+#[cbor(transparent)]
+pub struct Format(pub u16);
+
+/// Those in which one program can work.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Formats {
+    /// It is in force until the control log names a later one.
+    pub oldest: Format,
+    pub newest: Format,
+}
+
+impl Format {
+    /// A made-up next format, with a log event and a stored field of its own. Only `tests/upgrade/run` builds it.
+    pub const REHEARSAL: Self = Self(11);
+}
+
+impl Formats {
+    /// This program's.
+    pub const KNOWN: Self =
+        Self { oldest: Format(10), newest: if cfg!(feature = "next-format") { Format::REHEARSAL } else { Format(10) } };
+}
+
+impl fmt::Display for Format {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        write!(formatter, "format {}", self.0)
+    }
+}
