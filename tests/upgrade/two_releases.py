@@ -115,7 +115,9 @@ with cluster(TOML, "--memory", "128") as (folder, sites):
     text = identity("B-1").read_text().rpartition("\ncrc32")[0].replace('"format": 11', '"format": 10')
     identity("B-1").write_text(f"{text}\ncrc32 {zlib.crc32(text.encode()):08x}\n")
     run(THIS, "fault", "start", "B-1")
-    expect(comes_true(lambda: re.search("has been upgraded to format 11|upgrade this node", log("B-1"))), "the older program went on")
+    expect(
+        comes_true(lambda: re.search("has been upgraded to format 11|upgrade this node", log("B-1"))), "the older program went on"
+    )
     fault(folder, "kill", "B-1"), start("B-1", NEXT)
 
     load.stop()
