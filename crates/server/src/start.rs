@@ -55,6 +55,7 @@ pub fn run(arguments: NodeArguments, release: Release<'static>) -> anyhow::Resul
     let clients = crate::client_threads::start(client_threads)?;
 
     let disk = Disk::open(&arguments.data_dir, &config, mailbox.clone())?;
+    config.directory.raise_format(disk.folder().format());
     let parts = Parts { arguments, release, config, mailbox, injector, disk };
     match control.block_on(async { parts.start(poller, listeners, &clients)?.run(hangups).await }) {
         Ok(()) => {
@@ -90,7 +91,6 @@ impl Parts {
             self.disk.expect(node.handle(clock::now(), Input::StoreSetAside));
         }
         let Self { arguments, release, config, mailbox, injector, disk } = self;
-        config.directory.raise_format(disk.folder().format().max(node.format()));
         let (publisher, views) = watch::channel(None);
         let (stopping, mut told_to_stop) = watch::channel(false);
         let front_config = FrontConfig { threads: threads.to_vec(), ..front_config(&config) };
