@@ -111,6 +111,7 @@ impl Gateway {
     /// The placement has changed, and with it the sites that a change of the schema must reach.
     pub fn replan(&mut self, context: Arc<Context>) {
         self.context = context;
+        self.answers.note_other_holders();
     }
 
     pub fn open_count(&self) -> usize {
@@ -267,6 +268,10 @@ impl Gateway {
 
     pub fn note_spread(&mut self, position: Position, absent: Option<&[SiteId]>) {
         self.answers.note_spread(position, absent);
+    }
+
+    pub fn note_spread_through(&mut self, tick: Tick) {
+        self.answers.note_spread_through(tick);
     }
 
     /// The outcomes to give out with a view whose present is `present`.

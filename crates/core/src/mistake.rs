@@ -19,6 +19,8 @@ pub enum Mistake {
     IgnoreFence,
     /// A node goes on in a format that its program does not know.
     IgnoreFormat,
+    /// A new leader lets go the answers that were waiting for holders.
+    AnswerAtTakeOver,
     /// A writer uses a fence as soon as it is granted, without waiting for its clock to reach the start.
     SkipClockWait,
     /// A holder takes a stream that has gone around its relays to be complete a little past its mark.

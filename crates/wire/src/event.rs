@@ -162,6 +162,9 @@ pub enum Event {
     /// The site that gives the cluster's advisory locks, until a change of placement names another. Only the first counts.
     #[n(50)]
     NameKeeper(#[n(0)] SiteId),
+    /// No other site's writers can miss what has been committed up to this tick. It ends the waits that an earlier leader began.
+    #[n(70)]
+    SpreadThrough(#[n(0)] Tick),
     #[cfg(feature = "next-format")]
     #[n(199)]
     Rehearse,

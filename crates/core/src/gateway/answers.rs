@@ -10,7 +10,7 @@
 
 use std::time::Duration;
 
-use tidemark_base::{Moment, Position, SiteId};
+use tidemark_base::{Moment, Position, SiteId, Tick};
 
 use super::Reach;
 use crate::{Outcome, Ticket, Trace, Tuning, Wait};
@@ -32,6 +32,8 @@ struct Held {
     /// What the present must reach.
     awaited: Position,
     is_spreading: bool,
+    /// Whether a new leader waits for all the sites that it waits for.
+    is_heritable: bool,
     spreads_until: Moment,
     /// When it stops waiting for the holders and for the margin.
     deadline: Moment,
@@ -79,6 +81,7 @@ impl Answers {
             position,
             awaited: position,
             is_spreading,
+            is_heritable: !may_warn,
             spreads_until,
             deadline,
             due,
@@ -99,6 +102,16 @@ impl Answers {
                 finished.absent = absent.to_vec();
             }
         }
+    }
+
+    pub fn note_spread_through(&mut self, tick: Tick) {
+        for held in self.new.iter_mut().chain(&mut self.waiting).filter(|held| held.is_heritable) {
+            held.is_spreading &= held.position.tick > tick;
+        }
+    }
+
+    pub fn note_other_holders(&mut self) {
+        self.new.iter_mut().chain(&mut self.waiting).for_each(|held| held.is_heritable = false);
     }
 
     /// Those to give out with a view whose present is `present`.

@@ -124,7 +124,8 @@ impl Leader {
             pending,
             contacts: Contacts::new(context.clone(), term, now, state.frontier.clock(Lane::Early)),
             sender: Sender::new(context.clone(), term),
-            scheduler: Scheduler::new(context.clone(), term, clocks.tides.next, noted),
+            scheduler: Scheduler::new(context.clone(), term, clocks.tides.next, noted)
+                .taking_over(state.frontier.clock(Lane::Early)),
             clocks,
             decider: Decider::new(context.clone()),
             reporting: Reporting::default(),

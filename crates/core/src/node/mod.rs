@@ -454,6 +454,7 @@ impl Node {
             Event::AnswerPart { origin, offset, part } if origin.incarnation == self.consensus.incarnation() => {
                 self.gateway.note_answer_part(origin.sequence, *offset, part);
             }
+            Event::SpreadThrough(tick) => self.gateway.note_spread_through(*tick),
             Event::Spread(position, absent) => self.gateway.note_spread(*position, absent.as_deref()),
             Event::Schema(SchemaEvent::Adopt(decided)) => self.gateway.note_adopted(now, &decided.change),
             &Event::Admit { member, incarnation } => {

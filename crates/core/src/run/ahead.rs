@@ -89,6 +89,7 @@ impl Rewritten {
             | Event::AdvanceLate { .. }
             | Event::Conclude { .. }
             | Event::Spread(..)
+            | Event::SpreadThrough(_)
             | Event::CollectGarbage(_) => {}
             Event::Publish(_) | Event::Receive { .. } if index <= self.noted_through => {
                 for update in event.updates() {

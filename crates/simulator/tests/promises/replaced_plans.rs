@@ -64,6 +64,19 @@ fn a_booking_sees_every_answered_replan_whichever_leader_is_lost() -> Script {
 }
 
 #[test]
+fn a_new_leader_ends_the_wait_for_holders_that_the_last_one_began() -> Script {
+    let mut cluster = start()?;
+    let [leader, follower, _] = cluster.roles(TOP);
+    let (began, id) = (cluster.now(), cluster.submit(follower, replan(&cluster))?);
+    cluster.run_for(millis(20))?;
+    cluster.inject(Fault::HandOver(leader))?;
+    assert!(matches!(cluster.await_outcome(id)?, Outcome::Finished(it) if it.absent.is_empty()));
+    assert!(cluster.now() - began < millis(700), "it took {:?}", cluster.now() - began);
+    cluster.write(cluster.roles(LOW)[0], booking(&cluster, "LOW", "notes"))?;
+    cluster.finish().map(drop)
+}
+
+#[test]
 fn a_booking_sees_every_answered_replan_whichever_links_are_cut() -> Script {
     let links = [(TOP, LOW), (LOW, TOP), (TOP, MIDDLE), (MIDDLE, TOP), (MIDDLE, LOW)];
     for chosen in 1..1 << links.len() {
@@ -148,7 +161,8 @@ fn a_holder_that_is_heard_again_is_told_what_it_has_missed() -> Script {
 #[cfg(debug_assertions)]
 fn each_part_of_the_wait_for_holders_is_needed() {
     use tidemark_core::Mistake;
-    let scripts: [(_, fn() -> Script); 3] = [
+    let scripts: [(_, fn() -> Script); 4] = [
+        (Mistake::AnswerAtTakeOver, a_booking_sees_every_answered_replan_whichever_leader_is_lost),
         (Mistake::AnswerBeforeHolders, a_booking_sees_every_answered_replan_with_no_fault),
         (Mistake::AssuranceNeverEnds, a_trailing_holder_that_is_no_longer_heard_stops_before_the_answer),
         (Mistake::AssureWithoutFloor, a_holder_that_is_heard_again_is_told_what_it_has_missed),

@@ -10,6 +10,8 @@
 //! A transaction that asks for it waits for the standby in that second way.
 //!
 //! A repeat under a request id may be the only answer that its client gets, so it waits in the same ways.
+//!
+//! A new leader does not know which answers are waiting. So it waits once for all holders, on behalf of all earlier commits.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -31,6 +33,8 @@ pub(in crate::leader) struct Spreading {
     /// The tables under `await_holders`.
     layouts: BTreeSet<LayoutId>,
     commits: Vec<Commit>,
+    /// The last tick of earlier leaders' commits, and the sites whose writers could still miss those.
+    earlier: Option<(Tick, BTreeSet<SiteId>)>,
     look_at: Moment,
 }
 
@@ -68,7 +72,13 @@ struct Commit {
 impl Spreading {
     pub fn new(context: Arc<Context>) -> Self {
         let layouts = context.plan.settings.await_holders.iter().map(|name| context.placement().layout(name)).collect();
-        Self { context, layouts, commits: Vec::new(), look_at: Moment(0) }
+        Self { context, layouts, commits: Vec::new(), earlier: None, look_at: Moment(0) }
+    }
+
+    /// Earlier leaders have committed nothing above `clock`.
+    pub fn take_over(&mut self, clock: Tick) {
+        let users = BTreeSet::from_iter(writable(&self.context).flat_map(|it| self.context.users_of_rows(it)));
+        self.earlier = (clock > Tick(0) && !users.is_empty()).then_some((clock, users));
     }
 
     /// Each commit whose answer waits, with the sites that it waits for.
@@ -112,9 +122,7 @@ impl Spreading {
         let change = first.is_prepared().then(|| env.pending.frontier.changes.in_force_at(first));
         // Nothing says what the first try wrote, so it may have been any table.
         let context = self.context.clone();
-        let writable = context.placement().holdings(context.site).filter(|(.., holding)| holding.is_writable());
-        let fragments = writable.map(|(layout, owner, _)| Fragment { table: TableId { layout, serial: 0 }, owner });
-        self.begin(env, committer, Commit { tick: first.tick, change, ..Commit::default() }, fragments)
+        self.begin(env, committer, Commit { tick: first.tick, change, ..Commit::default() }, writable(&context))
     }
 
     /// A change of the schema that this site ran has been decided.
@@ -140,6 +148,15 @@ impl Spreading {
         }
         let timeouts = &self.context.tuning.timeouts;
         self.look_at = now + timeouts.heartbeat / 4;
+        let has_spread = |(tick, users): &mut (Tick, BTreeSet<_>)| {
+            users.retain(|&user| !contacts.can_see(user, *tick) && !contacts.pass_over(now, user, *tick));
+            #[cfg(debug_assertions)]
+            users.retain(|_| !crate::Mistake::AnswerAtTakeOver.is_planted());
+            users.is_empty()
+        };
+        if let Some((tick, _)) = self.earlier.take_if(has_spread) {
+            pending.record(Event::SpreadThrough(tick));
+        }
         self.commits.retain_mut(
             |Commit { position, tick, users, users_until, holders, of_rows, straggling, change, began }| {
                 let may_miss = now < *users_until;
@@ -215,6 +232,12 @@ impl Spreading {
         self.look_at = env.now;
         Some(absent)
     }
+}
+
+/// One for each kind of table and each owner.
+fn writable(context: &Context) -> impl Iterator<Item = Fragment> {
+    let writable = context.placement().holdings(context.site).filter(|(.., holding)| holding.is_writable());
+    writable.map(|(layout, owner, _)| Fragment { table: TableId { layout, serial: 0 }, owner })
 }
 
 /// The site at which a write to `fragment` would outlive this one: for a group, the nearest other member.

@@ -25,6 +25,12 @@ impl Scheduler {
         self.transactions.waiting.wake(Blocker::Mark(writer));
     }
 
+    /// Earlier leaders have committed nothing above `clock`.
+    pub fn taking_over(mut self, clock: tidemark_base::Tick) -> Self {
+        self.spreading.take_over(clock);
+        self
+    }
+
     pub fn note_ping(&mut self, from: SiteId) {
         self.currency.note_ping(from, &mut self.transactions.waiting);
         self.transactions.waiting.wake(Blocker::Ping);
