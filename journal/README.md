@@ -87,6 +87,7 @@ One file for each key decision: the problem, the options with their numbers, wha
 - [A leader that has lost its links](leaders-links.md)
 - [Detours round a cut link](detours.md)
 - [A standby](standby.md)
+- [Gathering a lost port's rows without emptying a copy](gathering.md)
 - [A review of the commit path](review-of-the-commit-path.md)
 - [A profile-guided build](guided-build.md)
 - [A clock that is wrong by years](wrong-clocks.md)

@@ -87,7 +87,7 @@ Each went on to its end, with its rows. No test in the repository does that yet.
 The check took as many of the first *acknowledged* bookings for copied as it had seen rows at the holder. But a row can be there and never be acknowledged, if its site is killed
 while the answer waits for the holders. One run of the tests showed that eight times. The heir's first booking then counted as copied. The check now goes by the bookings' numbers.
 
-**Two lost sites** at random passed 213 seeds, and the next found [an open bug](bugs/second_loss_amid_gathering_empties_copy.md).
+**Two lost sites** at random passed 213 seeds, and the next found [a bug](bugs/second_loss_amid_gathering_empties_copy.md).
 
 ## Not built
 

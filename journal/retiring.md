@@ -26,7 +26,7 @@ Each survivor has some prefix of the port's stream, cut down to the tables that 
 | Merge all copies by position | A holder collects a deletion after a few seconds. A copy that is behind would bring the row back. |
 | **Empty the copies that are behind, and fill them from the furthest** | Chosen. It is the existing fill with another source. A copy that is level with the furthest is left alone. |
 
-Only the last was built; the others were rejected on paper. Its price is that a copy which is one record behind is filled whole.
+Only the last was built; the others were rejected on paper. Its price is that a copy which is one record behind is filled whole. [That was changed later](gathering.md).
 
 Emptying a copy is safe only if nobody writes it meanwhile, and a lost port may have been one member of a group. So the removal **seals**
 everything that the port could write, and the next change waits, as any does, until the other members' streams have been confirmed. The

@@ -440,7 +440,7 @@ impl Placement {
     }
 
     /// Where [`Holdings`] have `fragment`.
-    fn key_of(&self, fragment: Fragment) -> (LayoutId, OwnerId) {
+    pub fn key_of(&self, fragment: Fragment) -> (LayoutId, OwnerId) {
         self.listed((fragment.table.layout, fragment.owner))
     }
 

@@ -130,6 +130,12 @@ pub enum Mistake {
     FillOnlyOwnRows,
     /// Every survivor keeps its own copy of a lost site's rows, however far that got.
     TakeCopiesForEqual,
+    /// A survivor empties a copy of a lost site's rows before the furthest one has come.
+    EmptyCopyBeforeGathering,
+    /// It goes on to another change while part of that one is still on its shelf.
+    StepWithHalfACopy,
+    /// A copy that is brought forward is not sent the last update that it has missed.
+    OmitLastMissedUpdate,
     /// The fences and late marks of a site that has been removed stay in force.
     KeepLostFences,
     /// Transactions that can write read what is left of a lost site's rows before the operator has accepted it.

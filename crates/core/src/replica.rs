@@ -89,7 +89,12 @@ impl Replica {
         }
         let saves = events.iter().any(|event| matches!(event, Event::CollectGarbage(_) | Event::Found(_)));
         self.requests_ended += events.iter().filter(|event| matches!(event, Event::Conclude { .. })).count() as u64;
+        let cleared = Vec::from_iter(events.iter().flat_map(Event::cleared).copied());
         let record = self.state.apply(self.context.placement(), id, events, batch);
+        if !cleared.is_empty() {
+            self.view.readers.note_purged(cleared);
+            self.save_if_past(id.index, batch);
+        }
         if saves {
             self.saving = id.index;
         }
@@ -240,7 +245,12 @@ mod tests {
         fn adopt(&mut self, serial: u32, stage: Stage) {
             let change = ChangeId { number: 1, coordinator: self.first.site };
             let step = Step { change, serial, stage, after: Tick(0) };
-            let adoption = Adoption { step, change: Some(self.change.clone()), tables: vec![self.berths.table] };
+            let adoption = Adoption {
+                step,
+                change: Some(self.change.clone()),
+                tables: vec![self.berths.table],
+                keeps_old_copies: true,
+            };
             self.apply(Event::Adopt(Box::new(adoption)));
         }
 

@@ -6,7 +6,8 @@ use std::sync::Arc;
 
 use minicbor::{Decode, Encode};
 use tidemark_base::{
-    Fragment, Placement, PlanSpec, Position, Sequence, SiteId, Stage, Survivor, TableId, Tick, adapter,
+    Fragment, LayoutId, OwnerId, Placement, PlanSpec, Position, Sequence, SiteId, Stage, Survivor, TableId, Tick,
+    adapter,
 };
 
 use crate::piece::{COUNT_MAX, StageId};
@@ -76,6 +77,9 @@ pub struct Adoption {
     /// Every table of which the site has rows, if the step removes any. Applying an entry reads no disk.
     #[n(2)]
     pub tables: Vec<TableId>,
+    /// False in logs of format 9 and before, where a gathering emptied the copies that were behind at [`Stage::Clear`].
+    #[cbor(n(3), default)]
+    pub keeps_old_copies: bool,
 }
 
 /// What a ping says of its sender's placement. All of it is committed there.
@@ -170,6 +174,20 @@ pub struct FillChunk {
     /// If the chunk is of a [`Refill`]. Each step starts that again.
     #[n(7)]
     pub refill_in: Option<Step>,
+    /// Whether the items are the next updates of a lost site's stream, which the holder has missed.
+    #[cbor(n(8), default)]
+    pub is_missed: bool,
+}
+
+/// What a chunk does to a copy of a lost site's rows that is being replaced.
+#[derive(Clone, Debug, Default, Encode, Decode)]
+pub struct Replacement {
+    /// Its rows, which wait until all have come.
+    #[n(0)]
+    pub shelved: Vec<Item>,
+    /// With the last of them: the fragments whose old rows go.
+    #[n(1)]
+    pub cleared: Vec<Fragment>,
 }
 
 /// Consecutive changes that one sequence of one writer has made to a fragment. A fill sends the latest first.
@@ -199,6 +217,9 @@ pub struct FillEnd {
     /// The versions that only a read before this tick would need have been left out.
     #[n(2)]
     pub exact_from: Tick,
+    /// The copies that were sent only the updates that they had missed.
+    #[cbor(n(3), default)]
+    pub kept: Vec<(LayoutId, OwnerId)>,
 }
 
 impl Step {
@@ -270,6 +291,11 @@ impl EarlierChanges {
 }
 
 impl FillChunk {
+    /// Leaves only the items that belong to the feeds.
+    pub fn take_rows(&mut self) -> Vec<Item> {
+        self.items.extract_if(.., |item| item.stage() != Some(StageId::FILLED_CHANGE)).collect()
+    }
+
     /// Whether `source` could have sent this to `holder`.
     pub fn is_from(&self, source: SiteId, holder: SiteId, placement: &Placement) -> bool {
         let is_due = |fragment: Fragment| !fragment.is_catalog() && placement.fills(source, holder, fragment);

@@ -7,7 +7,7 @@ use minicbor::{Decode, Encode};
 use tidemark_base::{Fragment, Moment, PlacementSpec, Position, SiteId, Tick, adapter};
 use tidemark_consensus::{Incarnation, Term};
 
-use crate::change::{Adoption, FillChunk};
+use crate::change::{Adoption, FillChunk, Replacement};
 use crate::client::Outcome;
 use crate::message::Origin;
 use crate::promises::Fence;
@@ -155,6 +155,16 @@ pub enum Event {
         source: SiteId,
         #[n(1)]
         chunk: FillChunk,
+        #[cbor(n(2), default)]
+        replacement: Box<Replacement>,
+    },
+    /// The next of the rows from `source` that were [shelved](Replacement::shelved).
+    #[n(44)]
+    Unshelve {
+        #[n(0)]
+        source: SiteId,
+        #[n(1)]
+        items: Vec<Item>,
     },
     /// Only logs of format 8 and before have it, and it has no effect.
     #[n(43)]
@@ -210,7 +220,9 @@ impl Event {
             Self::Conclude { outcome: Outcome::Finished(finished), .. } => finished.answer.len(),
             Self::AnswerPart { part, .. } => part.len(),
             Self::Reseed { chunk, .. } => chunk.fences.iter().flatten().map(Fence::bytes).sum(),
-            Self::Fill { chunk, .. } => chunk.feed.iter().map(|it| it.bytes()).sum(),
+            Self::Fill { chunk, replacement, .. } => {
+                chunk.feed.iter().map(|it| it.bytes()).chain(replacement.shelved.iter().map(Item::bytes)).sum()
+            }
             Self::Schema(event) => event.bytes(),
             _ => 0,
         };
@@ -224,11 +236,17 @@ impl Event {
         items.filter_map(|item| if let Item::Update(update) = item { Some(update) } else { None }).chain(adopted)
     }
 
+    /// The fragments whose rows it removes, to replace them.
+    pub fn cleared(&self) -> &[Fragment] {
+        if let Self::Fill { replacement, .. } = self { &replacement.cleared } else { &[] }
+    }
+
     pub fn items(&self) -> &[Item] {
         match self {
             Self::Publish(item) => std::slice::from_ref(item),
             Self::Receive { items, .. } | Self::Reseed { chunk: ReseedChunk { items, .. }, .. } => items,
             Self::Fill { chunk, .. } => &chunk.items,
+            Self::Unshelve { items, .. } => items,
             _ => &[],
         }
     }

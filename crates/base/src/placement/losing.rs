@@ -35,7 +35,7 @@ pub struct Survivor {
 #[derive(Clone, Debug, Default)]
 pub struct Remains {
     pub survivors: BTreeMap<SiteId, Survivor>,
-    /// What a gathering that is under way was to lead to. It may have emptied the copies that were behind.
+    /// What a gathering that is under way was to lead to. It may have replaced some of the copies that were behind.
     pub gathering: Option<PlacementSpec>,
 }
 
@@ -53,15 +53,28 @@ impl Remains {
         dropped
     }
 
-    /// If the copy of `key` that was being spread is among the `lost`: the survivors that have all of it.
-    fn spread_to(&self, key: (LayoutId, OwnerId), lost: &[SiteId], sealed: &Placement) -> Option<Vec<SiteId>> {
-        let loss = self.gathering.as_ref()?.losses().find(|loss| loss.holders.contains_key(&key))?;
-        let source = loss.source(key).filter(|source| lost.contains(source))?;
+    /// Adds to `loss`, whose rows are `sealed`, what their gathering had done when more sites were `lost`.
+    fn note_gathering(&self, loss: &mut Loss, lost: &[SiteId], sealed: &Placement) {
+        for (&key, holders) in &loss.holders {
+            let gathered = self.gathering.as_ref().and_then(|it| it.loss_with(key)).filter(|it| it.ends.is_some());
+            if let Some((gathered, source)) = gathered.and_then(|it| Some((it, it.source(key)?))) {
+                let sites = self.spread_to(key, (gathered, source), sealed);
+                loss.outrun.extend((sites.is_empty() || !gathered.is_whole(key)).then_some(key));
+                loss.spread.insert(key, sites);
+            } else if holders.iter().chain(loss.leftovers.get(&key).into_iter().flatten()).any(|it| lost.contains(it)) {
+                // A gathering may have been begun and undone.
+                loss.spread.entry(key).or_default();
+            }
+        }
+    }
+
+    /// The survivors that have all of the copy of `key` at `source`.
+    fn spread_to(&self, key: (LayoutId, OwnerId), (loss, source): (&Loss, SiteId), sealed: &Placement) -> Vec<SiteId> {
         let has_all = |(&site, it): (&SiteId, &Survivor)| {
-            let is_filled = it.filled_by.contains(&source) && sealed.site(site).holdings.contains_key(&key);
-            (loss.is_kept_at(site, key) || is_filled).then_some(site)
+            let is_level = loss.is_kept_at(site, key) || it.filled_by.contains(&source);
+            (is_level && sealed.site(site).holdings.contains_key(&key)).then_some(site)
         };
-        Some(Vec::from_iter(self.survivors.iter().filter_map(has_all)))
+        self.survivors.iter().filter_map(has_all).collect()
     }
 }
 
@@ -71,20 +84,12 @@ impl Placement {
         let lost = Vec::from_iter(heirs.keys().map(|site| self.site_named(site).expect("only a site can be lost")));
         let (sealed, gathered): (Vec<_>, Vec<_>) = self.spec.losses().cloned().partition(|loss| loss.ends.is_none());
         let mut losses = sealed.clone();
-        for loss in &mut losses {
-            for (&key, holders) in &mut loss.holders {
-                match remains.spread_to(key, &lost, self) {
-                    Some(sites) if sites.is_empty() => _ = loss.emptied.insert(key),
-                    Some(sites) => *holders = sites,
-                    None => {}
-                }
-            }
-        }
+        losses.iter_mut().for_each(|loss| remains.note_gathering(loss, &lost, self));
         losses.extend(
             lost.iter().map(|&site| self.loss_of(site, (&sealed, &losses), remains.dropped())).collect::<Vec<_>>(),
         );
         for loss in &mut losses {
-            let lists = loss.holders.values_mut().chain(loss.leftovers.values_mut());
+            let lists = loss.holders.values_mut().chain(loss.leftovers.values_mut()).chain(loss.spread.values_mut());
             lists.for_each(|sites| sites.retain(|site| !lost.contains(site)));
             let Loss { holders, leftovers, .. } = loss;
             // A leftover of a table that is no longer listed stands beside no holder.
@@ -134,7 +139,7 @@ impl Placement {
             dropped.iter().filter(|(key, _)| key.0 == LayoutId::PRIVATE && self.is_retired(SiteId(key.1.0)));
         let ids = Vec::from_iter(handed_over.map(|(key, sites)| ((LayoutId::REQUESTS, key.1), sites.clone())));
         dropped.extend(ids);
-        let (earlier, doubted, emptied) = Default::default();
+        let (earlier, doubted, outrun, spread) = Default::default();
         Loss {
             site: lost,
             holders,
@@ -143,7 +148,8 @@ impl Placement {
             earlier,
             held,
             doubted,
-            emptied,
+            outrun,
+            spread,
             bequests: self.spec.bequests_of(self.site_name(lost)),
         }
     }
@@ -176,11 +182,12 @@ impl PlacementSpec {
             losses[index].doubted = sealed.holders.keys().filter(is_held).copied().collect();
             for &key in sealed.holders.keys() {
                 let sharing = Vec::from_iter((0..losses.len()).filter(|&it| losses[it].holders.contains_key(&key)));
-                if sharing.len() > 1 && sharing[0] == index {
+                let may_differ = sealed.spread.get(&key).is_some_and(Vec::is_empty);
+                if (sharing.len() > 1 || may_differ) && sharing[0] == index {
                     let ends_at = |site: &SiteId| {
                         Vec::from_iter(sharing.iter().map(|&it| remains.ends_of(losses[it].site).remove(site)))
                     };
-                    // An earlier gathering may have emptied any copy that is not the same as the first loss would keep.
+                    // An earlier gathering may have replaced any copy that is not the same as the first loss would keep.
                     let rank = |site: &SiteId| (losses[index].is_kept_at(*site, key), ends_at(site));
                     let best = Vec::from_iter(losses[index].holders[&key].iter().copied().max_by_key(rank));
                     sharing.iter().for_each(|&it| _ = losses[it].holders.insert(key, best.clone()));
@@ -214,6 +221,7 @@ impl PlacementSpec {
             *sites = Vec::from_iter(best.filter(|site| Some(record_of_dropped(site)) > of_holders));
             !sites.is_empty()
         });
+        loss.holders.extend(loss.spread.clone().into_iter().filter(|(_, sites)| !sites.is_empty()));
         Loss { ends: Some(ends), ..loss }
     }
 

@@ -15,7 +15,8 @@
 //! 1. It is [removed](Placement::after_losing) at once. Each survivor stops taking its stream, drops its fences, and *seals*
 //!    the rows that it could write: nobody reads or writes them. How far the stream got at each survivor is now fixed.
 //! 2. Those [ends](StreamEnd) are [agreed](PlacementSpec::with_stream_ends). For each table and owner, the copy that got
-//!    furthest has all that any survivor can have read. The copies that are behind it, and the heir's, are filled from it.
+//!    furthest has all that any survivor can have read. The copies that are behind it, and the heir's, are brought level with it.
+//!    None is given up before its replacement has come whole, since that one's site may be lost too.
 //! 3. The furthest copy of some tables may still be behind the furthest end, or there may be no copy. Only read-only
 //!    transactions may use such rows, until the operator [accepts](PlacementSpec::with_loss_accepted) them. If another site is
 //!    lost before that, they wait for the acceptance of that loss.
@@ -57,9 +58,13 @@ pub struct Loss {
     /// Its own, and those of earlier losses that were still unaccepted.
     #[cbor(n(7), default)]
     pub bequests: Vec<Bequest>,
-    /// Those of its rows whose best copy was lost during a gathering, which may have emptied all the others by then.
+    /// Those of its rows that a gathering had found incomplete, or whose best copy was lost before any survivor had all of it.
     #[cbor(n(8), default)]
-    pub emptied: BTreeSet<(LayoutId, OwnerId)>,
+    pub outrun: BTreeSet<(LayoutId, OwnerId)>,
+    /// Those of its rows that a gathering may have brought further at some survivors than their ends say, before another site was
+    /// lost. Each is with the survivors that are known to have the furthest copy.
+    #[cbor(n(9), default)]
+    pub spread: Copies,
 }
 
 /// By layout and owner: the sites that have a copy.
@@ -158,7 +163,7 @@ impl Loss {
         ends.get(&source).is_some_and(is_furthest)
             && !self.leftovers.contains_key(&key)
             && !self.doubted.contains(&key)
-            && !self.emptied.contains(&key)
+            && !self.outrun.contains(&key)
             && self.fork_beside(key).is_none()
     }
 
@@ -175,6 +180,19 @@ impl Loss {
         let is_holder = |site| self.holders.values().any(|holders| holders.contains(site));
         let mut forks = ends.iter().filter(|(_, end)| end.is_fork_of(kept) || end.may_be_shorter_fork_of(kept));
         forks.find(|&(site, _)| is_holder(site)).map(|(&site, _)| site)
+    }
+
+    /// The copies at `holder` that lack nothing of those kept at `source` but the end of the stream.
+    pub fn copies_trailing(&self, holder: SiteId, source: SiteId) -> impl Iterator<Item = (LayoutId, OwnerId)> {
+        let end_at =
+            |site| self.ends.as_ref()?.get(&site).filter(|end| end.is_clean && !end.is_filled && end.tenure.is_some());
+        let ends = end_at(holder).zip(end_at(source));
+        let is_prefix = ends.is_some_and(|(own, kept)| own.record < kept.record && !own.may_be_shorter_fork_of(kept));
+        let is_plain = move |key: &(LayoutId, OwnerId)| {
+            !self.spread.contains_key(key) && self.leftovers.keys().all(|it| it.1 != key.1)
+        };
+        let held = self.holders.iter().filter(move |(_, holders)| is_prefix && holders.contains(&holder));
+        held.map(|(&key, _)| key).filter(move |key| is_plain(key) && self.source(*key) == Some(source))
     }
 
     /// Whether the copy at `site` is known to be the same as the one that is kept.

@@ -7,6 +7,8 @@
 //! 2. When the step is committed, the parts that deal with other sites get the new context. They tell only of what is committed.
 //! 3. When the store has the step, transactions run again. That is about one commit after the first move.
 
+mod gathering;
+
 use std::collections::BTreeSet;
 use std::ops::ControlFlow;
 use std::sync::Arc;
@@ -46,7 +48,7 @@ impl Leader {
         self.pending.frontier.changes.course.format
     }
 
-    pub fn handle_fill(&mut self, host: &Host, source: SiteId, chunk: FillChunk) {
+    pub fn handle_fill(&mut self, host: &Host, source: SiteId, mut chunk: FillChunk) {
         let (frontier, step, progress) = (&self.pending.frontier, self.context.step(), chunk.progress);
         let fill = frontier.new_copies.fill_from(source);
         let (last_chunk, is_due) = match frontier.new_copies.feeds_from(source, frontier.inbox(source)) {
@@ -60,13 +62,14 @@ impl Leader {
         };
         let follows_on = match progress.chunk.checked_sub(1) {
             Some(chunk) => last_chunk == Some(ReseedProgress { chunk, ..progress }),
-            None => last_chunk < Some(progress),
+            None => last_chunk < Some(progress) && !fill.is_unshelving(),
         };
         let is_genuine = || chunk.is_from(source, self.context.site, self.context.placement());
         let is_due = is_due && !self.lacks_schema(chunk.schema);
         let must_drop = self.must_drop(host, &chunk.items) || !chunk.feed.is_empty() && self.takes_nothing(host);
         if is_due && follows_on && is_genuine() && !must_drop {
-            self.pending.record(Event::Fill { source, chunk });
+            let replacement = Box::new(self.set_aside(host, source, &mut chunk));
+            self.pending.record(Event::Fill { source, chunk, replacement });
         }
     }
 
@@ -97,6 +100,7 @@ impl Leader {
 
     /// The first move, if a step is due.
     pub(super) fn adopt_if_due(&mut self, host: &Host) -> Result<(), DiskError> {
+        self.unshelve(host)?;
         let next = self.next_step().cloned();
         self.clocks.early.upstream.is_removing =
             next.as_ref().is_some_and(|(step, change)| step.serial == 0 && change.new.placement.loss.is_some());
@@ -122,7 +126,11 @@ impl Leader {
             self.pending.record(Event::Schema(SchemaEvent::Demote(site)));
         }
         self.scheduler.replan(next.clone(), self.term, host.now, &mut self.pending);
-        self.pending.adopt(next.clone(), Adoption { step, change, tables: tables.into_iter().collect() });
+        let adoption = Adoption { step, change, tables: tables.into_iter().collect(), keeps_old_copies: true };
+        #[cfg(debug_assertions)]
+        let adoption =
+            Adoption { keeps_old_copies: !crate::Mistake::EmptyCopyBeforeGathering.is_planted(), ..adoption };
+        self.pending.adopt(next.clone(), adoption);
         self.scheduler.restate_fences(&mut self.pending);
         self.clocks.replan(next.clone(), host.now, &self.pending.frontier);
         self.decider.replan(next.clone());
@@ -150,8 +158,12 @@ impl Leader {
             is_past && !crate::holding_back::is_held_back(self.context.site, (step.change.number, step.stage));
         // A large update from before the change would put its rows back after they had been cleared.
         let may_clear = || host.replica.state.installs.oldest() > Position::end_of(step.after);
+        let is_whole = pending.new_copies.next_to_unshelve().is_none();
+        #[cfg(debug_assertions)]
+        let is_whole = is_whole || crate::Mistake::StepWithHalfACopy.is_planted();
         // Those who hold prepared rows under the next placement have not been told of them.
         is_past
+            && is_whole
             && pending.changes.prepared.is_none()
             && (step.stage != Stage::Clear || may_clear())
             && self.unheard_writer(host.now).is_none()

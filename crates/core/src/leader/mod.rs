@@ -81,6 +81,7 @@ pub(crate) struct Leader {
     readiness: Readiness,
     driver: Driver,
     fills: Fills,
+    unshelve_at: Moment,
     /// By member: the run that this leader has proposed to admit, and the entry once it is committed.
     admissions: BTreeMap<u8, (Incarnation, Option<EntryId>)>,
     deduplicator: Deduplicator,
@@ -135,6 +136,7 @@ impl Leader {
             readiness: Readiness::new(&context),
             driver: Driver::default(),
             fills: Fills::default(),
+            unshelve_at: Moment::MAX,
             context,
             installer: Installer::default(),
             admissions: BTreeMap::new(),
@@ -341,7 +343,7 @@ impl Leader {
         let late_at =
             self.clocks.late.as_ref().map(|late| late.wake_at(now, host.time, self.scheduler.first_late_tick()));
         let clock_at = late_at.map_or(early_at, |late_at| late_at.min(early_at));
-        self.wake_at = work_at.min(self.pending.seal_at(host.entry_interval)).min(clock_at);
+        self.wake_at = work_at.min(self.pending.seal_at(host.entry_interval)).min(clock_at).min(self.unshelve_at);
         if is_staging || is_installing {
             // The next step waits for the store, whose reports do not wake the node.
             self.wake_at = self.wake_at.min(now + self.context.tuning.clocks.entry_interval);

@@ -262,7 +262,7 @@ impl Pending {
             self.close();
         }
         let (step, site) = (adoption.step, next.site);
-        self.frontier.adopt(next.placement(), step);
+        self.frontier.adopt(next.placement(), &adoption);
         self.frontier.keeping.adopt(&next);
         self.stages.adopt(next.placement(), |fragment| is_purged(next.placement(), step.stage, site, fragment));
         self.rewritten.forget_through(self.next_index());

@@ -411,8 +411,8 @@ impl Node {
             if let Some(leader) = &mut self.leader {
                 leader.note_applied(&self.replica.state, record);
             }
-            // A step may remove rows, and a batch removes rows only after it has written all of its own.
-            if self.follow_context(now) {
+            // A batch removes rows only after it has written all of its own.
+            if self.follow_context(now) || !batch.dropped.is_empty() {
                 break;
             }
         }

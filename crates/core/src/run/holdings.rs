@@ -48,7 +48,11 @@ impl<'a> Run<'a> {
         if !self.may_use_unaccepted || !placement.is_sealed(fragment) {
             return false;
         }
-        if context.stage() < Stage::Clear || !placement.is_new_copy(context.site, fragment) {
+        let new_copies = &self.frontier.new_copies;
+        let source = placement.sites().find(|&source| placement.fills(source, context.site, fragment));
+        let fill = source.map(|source| new_copies.fill_from(source));
+        let is_as_before = new_copies.tables_kept.is_some() && fill.is_some_and(|fill| !fill.is_done);
+        if context.stage() < Stage::Clear || !placement.is_new_copy(context.site, fragment) || is_as_before {
             let Some(end) = placement.loss_of_rows(fragment).map(|loss| self.frontier.stream_end(loss.site)) else {
                 return false;
             };
@@ -56,8 +60,7 @@ impl<'a> Run<'a> {
                 || placement.is_leftover(context.site, fragment) && !end.has_settled
                 || end.is_filled && placement.writers(fragment.owner) == [context.site];
         }
-        let is_filled = |source| self.frontier.new_copies.fill_from(source).is_done;
-        placement.sites().any(|source| placement.fills(source, context.site, fragment) && is_filled(source))
+        fill.is_some_and(|fill| fill.is_done && !fill.is_unshelving())
     }
 
     /// Whether this site is idle, and still has `fragment`. A removal may name a leftover that had been erased just before.

@@ -90,6 +90,7 @@ impl Feed {
     /// Counts and keeps the changes in one entry of the log of `site`. Rows that come outside a stream are no changes, and
     /// the feed skips to where their writer says that it stands before it counts what follows.
     pub fn apply(&mut self, placement: &Placement, site: SiteId, events: &[Event], writes: &mut Vec<RecordWrite>) {
+        events.iter().for_each(|event| self.gather(placement, event, writes));
         let mut updates = Vec::new();
         let mut skip = |this: &mut Self, updates: &mut Vec<&Update>, strand: Strand, end, is_streamed: bool| {
             this.append(placement, updates.drain(..), writes);
@@ -107,6 +108,7 @@ impl Feed {
                         skip(self, &mut updates, (fragment, *writer, sequence), end, true);
                     }
                 }
+                Event::Unshelve { .. } => {}
                 Event::Fill { chunk, .. } => {
                     for &(strand, end) in chunk.end.iter().flat_map(|end| &end.feeds) {
                         skip(self, &mut updates, strand, end, false);
@@ -131,6 +133,20 @@ impl Feed {
             }
         }
         self.append(placement, updates.into_iter(), writes);
+    }
+
+    /// Brings the feeds of a lost site's rows forward, or forgets them with a copy that is replaced. Nobody else adds to those.
+    fn gather(&mut self, placement: &Placement, event: &Event, writes: &mut Vec<RecordWrite>) {
+        let Event::Fill { chunk, replacement, .. } = event else { return };
+        for update in event.updates().filter(|_| chunk.is_missed) {
+            let strand_in = |fragment| (fragment, placement.committer(update.position), update.position.sequence());
+            // A new leader of the source sends them again.
+            let is_new = |it| self.ends.get(&strand_in(it)).is_none_or(|end| end.position < update.position);
+            self.append(placement, update.part_in(is_new).iter(), writes);
+        }
+        if !replacement.cleared.is_empty() {
+            self.forget_fragments(|fragment| replacement.cleared.contains(&fragment), writes);
+        }
     }
 
     fn append<'a>(

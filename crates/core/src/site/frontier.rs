@@ -13,7 +13,7 @@ use tidemark_base::{
     Fragment, Holding, Keys, Lane, Loss, Operation, OwnerId, Placement, Position, Rank, SiteId, Span, Stage, TableId,
     Tick, adapter,
 };
-use tidemark_wire::change::Step;
+use tidemark_wire::change::{Adoption, FillChunk, Replacement};
 use tidemark_wire::event::Event;
 use tidemark_wire::promises::{FenceId, Marks, Promises, Sites};
 use tidemark_wire::schema::SchemaEvent;
@@ -24,7 +24,7 @@ use super::inboxes::{Inbox, Inboxes};
 use super::keeping::Keeping;
 use super::new_copies::NewCopies;
 use super::notices::{Holder, take_grant, take_own_notice};
-use super::placing::{is_purged, starts_joining};
+use super::placing::{is_emptied, is_purged, starts_joining};
 use super::schema::SchemaState;
 use crate::rules::{Obstacle, Read, prepared_obstacle, read_rule};
 use crate::{DiskError, Refusal, Retention, Store, Version};
@@ -340,13 +340,8 @@ impl Frontier {
                     new_copies.note_dropped_feeds(*writer, end.through);
                 }
             }
-            Event::Fill { source, chunk } => {
-                Arc::make_mut(&mut self.new_copies).note_chunk(*source, chunk);
-                for &(fragment, number) in chunk.end.iter().flat_map(|end| &end.deleted) {
-                    let highest = Arc::make_mut(&mut self.deleted).entry(fragment).or_default();
-                    *highest = number.max(*highest);
-                }
-            }
+            Event::Unshelve { source, .. } => Arc::make_mut(&mut self.new_copies).note_unshelved(*source),
+            Event::Fill { source, chunk, replacement } => self.fill(*source, chunk, replacement),
             // A writer that has yet to hear that a copy is dropped goes on telling of its lanes, and may need the grants.
             Event::CollectGarbage(_) => {
                 let site = self.site;
@@ -358,16 +353,16 @@ impl Frontier {
         event.updates().for_each(|update| self.note_writes(update));
     }
 
-    /// The site adopts `step`, with which its placement becomes `next`.
-    pub fn adopt(&mut self, next: &Placement, step: Step) {
-        let site = self.site;
+    /// The site adopts a step, with which its placement becomes `next`.
+    pub fn adopt(&mut self, next: &Placement, adoption: &Adoption) {
+        let (site, step) = (self.site, adoption.step);
         let is_gone = |fragment| is_purged(next, step.stage, site, fragment);
-        self.forget_fragments(is_gone);
+        self.forget_fragments(|fragment| is_emptied(next, adoption, site, fragment));
         self.forget_late_terms(is_gone);
         next.spec().losses().for_each(|loss| self.keep_inheritance(next, loss));
         self.suspended.retain(|peer| next.has_site(*peer));
         self.is_changing = step.stage != Stage::Settled;
-        Arc::make_mut(&mut self.new_copies).adopt(next, step, site);
+        Arc::make_mut(&mut self.new_copies).adopt(next, adoption, site);
         self.inboxes.adopt(next, step.stage, site);
         // A writer that no longer streams any of a fence's rows to this site may never tell it of the lift.
         let starts_afresh = starts_joining(next, step.stage, site);
@@ -532,6 +527,17 @@ impl Frontier {
         }
     }
 
+    fn fill(&mut self, source: SiteId, chunk: &FillChunk, replacement: &Replacement) {
+        Arc::make_mut(&mut self.new_copies).note_chunk(source, chunk, &replacement.shelved);
+        if !replacement.cleared.is_empty() {
+            self.forget_fragments(|fragment| replacement.cleared.contains(&fragment));
+        }
+        for &(fragment, number) in chunk.end.iter().flat_map(|end| &end.deleted) {
+            let highest = Arc::make_mut(&mut self.deleted).entry(fragment).or_default();
+            *highest = number.max(*highest);
+        }
+    }
+
     fn reseed(
         &mut self,
         placement: &Placement,
@@ -641,13 +647,13 @@ mod tests {
         let next = Placement::between(&old, &old.followed_by(with(&["berths", "slots"])), Stage::Clear);
         let [site, writer] = Vec::from_iter(old.sites())[..] else { unreachable!() };
         let change = tidemark_wire::change::ChangeId { number: 1, coordinator: writer };
-        let step = Step { change, serial: 1, stage: Stage::Clear, after: Tick(0) };
+        let step = tidemark_wire::change::Step { change, serial: 1, stage: Stage::Clear, after: Tick(0) };
         for (table, is_kept) in [("berths", true), ("slots", false)] {
             let table = TableId { layout: next.layout(table), serial: 1 };
             let spans = [Fragment { table, owner: old.owner_of(writer) }.span()].into();
             let mut frontier = Frontier::new(site, old.rank(site));
             frontier.inboxes.get_mut(writer).promises.prepared = Some(PreparedRows { position: Position::MIN, spans });
-            frontier.adopt(&next, step);
+            frontier.adopt(&next, &Adoption { step, change: None, tables: Vec::new(), keeps_old_copies: true });
             assert_eq!(frontier.inbox(writer).promises.prepared.is_some(), is_kept);
         }
     }

@@ -106,6 +106,11 @@ impl Inbox {
             && self.promises.prepared.as_ref().is_none_or(|rows| rows.position != position)
     }
 
+    /// Whether an update at or after `position`, in its lane, has come.
+    pub fn has_passed(&self, position: Position) -> bool {
+        position <= self.last_update[position.lane() as usize]
+    }
+
     /// By lane: how far [`Self::has_had`] holds.
     pub(super) fn heard_through(&self) -> [Position; 2] {
         let mark = |lane| Position::end_of(self.promises.marks.of_lane(lane));

@@ -17,7 +17,9 @@ mod notices;
 mod outbox;
 mod placing;
 mod schema;
+mod shelf;
 mod stages;
+mod tails;
 mod witnessing;
 
 use std::collections::BTreeSet;
@@ -41,10 +43,12 @@ pub(crate) use self::history::limits;
 use self::installs::Installs;
 pub(crate) use self::keeping::choose_keeper;
 pub(crate) use self::outbox::Outbox;
-use self::placing::Placing;
+use self::placing::{Placing, is_emptied};
 pub(crate) use self::placing::{is_filling, is_purged, plans_numbered, starts_joining};
 pub(crate) use self::schema::SchemaState;
+use self::shelf::Shelf;
 pub(crate) use self::stages::{PieceRecords, StageChange, Stages};
+use self::tails::Tails;
 use crate::codec::{decode, encode};
 use crate::{Batch, DiskError, EntryId, RecordWrite, Store};
 
@@ -74,6 +78,8 @@ pub(crate) struct SiteState {
     #[cfg(feature = "next-format")]
     #[n(20)]
     rehearsals: Option<u64>,
+    #[cbor(skip)]
+    pub tails: Tails,
 }
 
 impl SiteState {
@@ -82,6 +88,7 @@ impl SiteState {
             applied: EntryId::default(),
             frontier: Frontier::new(site, placement.rank(site)),
             placing: Placing::default(),
+            tails: Tails::default(),
             outbox: Outbox::default(),
             feed: Feed::default(),
             history: History::default(),
@@ -127,7 +134,12 @@ impl SiteState {
         let (mut items, mut collection, mut is_founded_now) = (Vec::new(), None, false);
         for event in events {
             self.frontier.apply(placement, &event, &mut items);
-            if let Event::Fill { source, chunk } = &event {
+            if let Event::Fill { source, chunk, replacement } = &event {
+                let shelf = self.frontier.new_copies.fill_from(*source).shelf;
+                batch
+                    .records
+                    .extend((!replacement.shelved.is_empty()).then(|| shelf.put_last(*source, &replacement.shelved)));
+                batch.dropped.extend(replacement.cleared.iter().map(|fragment| fragment.span()));
                 self.take_earlier_changes(placement, *source, chunk, &mut batch.records);
             }
             let mut changes = Vec::new();
@@ -136,6 +148,10 @@ impl SiteState {
             match event {
                 Event::Install { bytes } => self.installs.step(placement, site, bytes, &mut self.feed, batch),
                 Event::Publish(item) => items.push(item),
+                Event::Receive { writer, items, through, marks, .. } => {
+                    self.tails.note(writer, through, marks.early, items)
+                }
+                Event::Reseed { writer, .. } => self.tails.forget(writer),
                 Event::KeepCopy(fragment, kept) => self.history.keep_copy(fragment, kept),
                 Event::ReleaseCopy(fragment) => drop(self.history.kept_copies.remove(&fragment)),
                 Event::BeginWith(first) => batch.records.push(Placing::begin_with(&first)),
@@ -205,7 +221,7 @@ impl SiteState {
                 && losses.iter().any(is_void_by)
                 && fragment.owner != next.owner_of(site)
         };
-        let is_gone = |fragment| is_purged(next, stage, site, fragment) || is_void_id(fragment);
+        let is_gone = |fragment| is_emptied(next, adoption, site, fragment) || is_void_id(fragment);
         let with_rows =
             adoption.tables.iter().flat_map(|&table| old.owners().map(move |owner| Fragment { table, owner }));
         let mut purged: Vec<_> = with_rows.filter(|&it| old.receives(site, it) && is_gone(it)).collect();
@@ -213,8 +229,11 @@ impl SiteState {
         purged.extend(self.feed.ends().map(|((fragment, ..), _)| fragment).filter(|&fragment| is_gone(fragment)));
         batch.dropped.extend(purged.iter().map(|fragment| fragment.span()));
 
-        self.frontier.adopt(next, adoption.step);
+        self.frontier.adopt(next, adoption);
+        self.tails.adopt(next);
+        batch.records.extend(old.sealed_sites().next().map(|_| Shelf::delete_all()));
         self.feed.forget_fragments(is_gone, &mut batch.records);
+        let is_gone = |fragment| is_gone(fragment) || is_purged(next, stage, site, fragment);
         self.history.kept_copies.retain(|&fragment, kept| !is_gone(fragment) && next.has_site(kept.writer));
         self.stages.adopt(next, is_gone).into_iter().for_each(|change| self.installs.note(change, &mut batch.records));
         self.outbox.holders.retain(|&holder, _| next.has_site(holder) && !starts_joining(next, stage, site));

@@ -3,11 +3,12 @@
 use std::collections::BTreeMap;
 
 use minicbor::{Decode, Encode};
-use tidemark_base::{Fragment, LayoutId, OwnerId, Placement, Position, SiteId, Stage, Tick};
-use tidemark_wire::change::{FillChunk, InheritedFeeds, Refill, Step};
+use tidemark_base::{Fragment, LayoutId, OwnerId, Placement, Position, SiteId, Stage, TableId, Tick};
+use tidemark_wire::change::{Adoption, FillChunk, InheritedFeeds, Refill, Step};
 use tidemark_wire::stream::{Item, ReseedProgress, StreamNumber};
 
 use super::inboxes::{Inbox, Inheritance};
+use super::shelf::Shelf;
 
 #[derive(Clone, Debug, Default, Encode, Decode)]
 pub(crate) struct NewCopies {
@@ -32,6 +33,9 @@ pub(crate) struct NewCopies {
     /// How often that has happened in the present change.
     #[cbor(n(6), default)]
     refill_count: u32,
+    /// If the present change is a gathering that has left the copies here as they were: the tables that had rows at `Clear`.
+    #[n(7)]
+    pub tables_kept: Option<Vec<TableId>>,
 }
 
 /// An heir that is reseeded more often than this may never have the feeds while its predecessor writes. It gets them at `Fence`.
@@ -54,12 +58,19 @@ pub(crate) struct Fill {
     pub newest: [Position; 2],
     #[cbor(n(5), default)]
     is_feed_due: bool,
+    #[cbor(n(6), default)]
+    pub(super) shelf: Shelf,
 }
 
 impl Fill {
     /// Whether the change feeds have come too.
     pub fn is_over(&self) -> bool {
-        self.is_done && !self.is_feed_due
+        self.is_done && !self.is_feed_due && !self.is_unshelving()
+    }
+
+    /// Whether the old copy is gone, and part of the new one is still on the shelf.
+    pub fn is_unshelving(&self) -> bool {
+        self.is_done && self.shelf.taken < self.shelf.put
     }
 }
 
@@ -79,6 +90,14 @@ impl NewCopies {
     /// Whether the change should stay at `Fill`, where `source` still writes, until that has sent its feeds again.
     pub fn awaits_refill(&self, source: SiteId) -> bool {
         self.predecessor == Some(source) && self.refill.is_some() && self.refill_count <= REFILLS_BEFORE_FENCE_MAX
+    }
+
+    pub fn next_to_unshelve(&self) -> Option<(SiteId, Shelf)> {
+        self.fills.iter().find(|(_, fill)| fill.is_unshelving()).map(|(&source, fill)| (source, fill.shelf))
+    }
+
+    pub(super) fn note_unshelved(&mut self, source: SiteId) {
+        self.fills.entry(source).or_default().shelf.taken += 1;
     }
 
     pub fn rows_filled(&self) -> u64 {
@@ -130,7 +149,7 @@ impl NewCopies {
         if placement.spec().loss.is_some() { exact_from.max(step.after) } else { exact_from }
     }
 
-    pub(super) fn note_chunk(&mut self, source: SiteId, chunk: &FillChunk) {
+    pub(super) fn note_chunk(&mut self, source: SiteId, chunk: &FillChunk, shelved: &[Item]) {
         if chunk.refill_in.is_some() {
             let Some(refill) = self.refill else { return };
             self.refill = chunk.is_feed_due.then_some(Refill { last_chunk: Some(chunk.progress), ..refill });
@@ -138,7 +157,9 @@ impl NewCopies {
         }
         let fill = self.fills.entry(source).or_default();
         let earlier_rows = if chunk.progress.chunk == 0 { 0 } else { fill.rows };
-        let rows = chunk.items.iter().filter(|item| matches!(item, Item::Update(_))).count() as u64;
+        let mut shelf = if chunk.progress.chunk == 0 { Shelf::default() } else { fill.shelf };
+        shelf.put += u64::from(!shelved.is_empty());
+        let rows = chunk.items.iter().chain(shelved).filter(|item| matches!(item, Item::Update(_))).count() as u64;
         let exact_from = chunk.end.as_ref().map_or(Tick(0), |end| end.exact_from).max(fill.exact_from);
         let mut newest = fill.newest;
         for item in &chunk.items {
@@ -150,6 +171,7 @@ impl NewCopies {
         *fill = Fill {
             exact_from,
             newest,
+            shelf,
             last_chunk: Some(chunk.progress),
             is_done: fill.is_done || chunk.end.is_some(),
             is_feed_due: chunk.is_feed_due,
@@ -171,7 +193,12 @@ impl NewCopies {
         }
     }
 
-    pub(super) fn adopt(&mut self, next: &Placement, step: Step, site: SiteId) {
+    pub(super) fn adopt(&mut self, next: &Placement, adoption: &Adoption, site: SiteId) {
+        let step = adoption.step;
+        if matches!(step.stage, Stage::Announce | Stage::Clear | Stage::Settled) {
+            let is_gathering = step.stage == Stage::Clear && next.sealed_sites().next().is_some();
+            self.tables_kept = (is_gathering && adoption.keeps_old_copies).then(|| adoption.tables.clone());
+        }
         if step.stage < Stage::Fill {
             self.fills.clear();
             (self.refill, self.refill_count) = (None, 0);
@@ -187,7 +214,7 @@ impl NewCopies {
         }
         let exact_from = self.filled_exact_from(next, step);
         // The copy that is kept may itself have been filled, by a site that was then lost.
-        let doubted = next.spec().losses().flat_map(|loss| loss.doubted.iter().copied());
+        let doubted = next.spec().losses().flat_map(|loss| loss.doubted.iter().chain(loss.spread.keys()).copied());
         for copy in next.new_copies(site).chain(doubted).filter(|_| step.stage == Stage::Switch) {
             self.note_exact_from(copy, exact_from);
         }

@@ -68,10 +68,18 @@ pub(crate) fn is_purged(next: &Placement, stage: Stage, site: SiteId, fragment: 
         && (!next.receives(site, fragment) || stage == Stage::Clear && next.is_new_copy(site, fragment))
 }
 
+/// The same, but for a copy of a lost site's rows that is [kept until a better one has come](super::shelf).
+pub(super) fn is_emptied(next: &Placement, adoption: &Adoption, site: SiteId, fragment: Fragment) -> bool {
+    let is_replaced = || next.is_sealed(fragment) && next.sites().any(|source| next.fills(source, site, fragment));
+    is_purged(next, adoption.step.stage, site, fragment) && !(adoption.keeps_old_copies && is_replaced())
+}
+
 /// Whether `site` must keep all its deletions. A fill may bring a version long after the deletion that hides it, and must tell
-/// of every deletion since the clearing.
+/// of every deletion since the clearing. The same goes for what a lost site never sent here.
 pub(crate) fn is_filling(placement: &Placement, site: SiteId) -> bool {
-    placement.new_copies(site).next().is_some() || placement.filled_by(site).next().is_some()
+    placement.new_copies(site).next().is_some()
+        || placement.filled_by(site).next().is_some()
+        || placement.sealed_sites().next().is_some()
 }
 
 /// Whether `site` begins to join the cluster with `stage`. An earlier change may have tried to add it and been undone, which

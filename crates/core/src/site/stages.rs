@@ -156,7 +156,10 @@ impl Stages {
                     changes.extend(self.streamed.insert(*writer, open).into_iter().flat_map(discard));
                 }
             }
-            Event::Fill { source, chunk } => {
+            Event::Unshelve { source, items } => {
+                items.iter().for_each(|item| self.apply_item(*source, Carrier::Fill, item, changes))
+            }
+            Event::Fill { source, chunk, .. } => {
                 if chunk.progress.chunk == 0 {
                     changes.extend(self.filled.remove(source).into_iter().flat_map(discard));
                 }

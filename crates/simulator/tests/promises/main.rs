@@ -11,6 +11,7 @@ mod cluster;
 mod comparing;
 mod disks;
 mod dropped_copies;
+mod gatherings;
 mod hot_rows;
 mod hot_sessions;
 mod idle_sites;

@@ -12,15 +12,15 @@ use tidemark_simulator::{Fault, Mix, Op, Place, Simulation, Violation};
 use crate::cluster::{Script, Words, keys, members, millis, start_with};
 use crate::retirements::{lose, mend, retire_all};
 
-const NAMES: [&str; 5] = ["A", "B", "C", "D", "E"];
-const A: SiteId = SiteId(0);
-const B: SiteId = SiteId(1);
-const C: SiteId = SiteId(2);
-const D: SiteId = SiteId(3);
-const E: SiteId = SiteId(4);
+pub const NAMES: [&str; 5] = ["A", "B", "C", "D", "E"];
+pub const A: SiteId = SiteId(0);
+pub const B: SiteId = SiteId(1);
+pub const C: SiteId = SiteId(2);
+pub const D: SiteId = SiteId(3);
+pub const E: SiteId = SiteId(4);
 
 /// Of the first `count` sites, in `order`. A, B and C share POOL. `notes` of A are copied only at B.
-fn plan_of(count: usize, order: &[&str]) -> Plan {
+pub fn plan_of(count: usize, order: &[&str]) -> Plan {
     let known = |names: &[&str]| names.iter().filter(|it| NAMES[..count].contains(it)).map(|&it| it.into()).collect();
     let owners =
         |owners: &[(&str, &[&str])]| owners.iter().map(|(owner, holders)| ((*owner).into(), known(holders))).collect();
@@ -39,16 +39,16 @@ fn plan_of(count: usize, order: &[&str]) -> Plan {
     Plan { placement: Placement::new(spec), round_trips, lags, addresses, relays, settings }
 }
 
-fn retirement(plan: &Plan, heirs: &[(&str, &str)]) -> Retirement {
+pub fn retirement(plan: &Plan, heirs: &[(&str, &str)]) -> Retirement {
     Retirement { heirs: heirs.iter().map(|&(site, heir)| (site.into(), heir.into())).collect(), last: plan.clone() }
 }
 
-fn is_whole(gathered: &PlacementSpec, place: Place) -> bool {
+pub fn is_whole(gathered: &PlacementSpec, place: Place) -> bool {
     let Place::Fixed(fragment) = place else { unreachable!() };
     Placement::new(gathered.clone()).withheld(fragment).is_none()
 }
 
-fn seen_at(cluster: &mut Simulation, sites: &[SiteId], place: Place) -> Vec<Vec<u8>> {
+pub fn seen_at(cluster: &mut Simulation, sites: &[SiteId], place: Place) -> Vec<Vec<u8>> {
     let read = |site: &SiteId| cluster.read(members(*site)[0], vec![Op::scan_all(place)], Freshness::default()).ok();
     sites.iter().filter_map(read).map(|read| keys(&read)).collect()
 }

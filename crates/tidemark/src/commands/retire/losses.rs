@@ -47,9 +47,6 @@ impl Losses {
                     Some(source) if loss.is_whole(key) => {
                         losses.whole.push(format!("{rows}: from the copy at {source}"))
                     }
-                    Some(source) if loss.emptied.contains(&key) => losses.incomplete.push(format!(
-                        "{rows}: the best copy, at {source}, may have been emptied to be filled from a site that is now lost too"
-                    )),
                     Some(source) if let Some(other) = loss.fork_beside(key) => losses.incomplete.push(format!(
                         "{rows}: from the copy at {source}. {} may have had other updates, from before or after the site went \
                          back to an older disk, and those to these rows are LOST",
@@ -58,7 +55,7 @@ impl Losses {
                     Some(source) if loss.leftovers.contains_key(&key) => losses
                         .incomplete
                         .push(format!("{rows}: the best copy, at {source}, was being dropped, and may be older")),
-                    Some(source) if loss.doubted.contains(&key) => losses
+                    Some(source) if loss.doubted.contains(&key) || loss.outrun.contains(&key) => losses
                         .incomplete
                         .push(format!("{rows}: the best copy, at {source}, may be older than that of another lost site")),
                     Some(source) => losses.incomplete.push(format!("{rows}: the best copy, at {source}, is older")),

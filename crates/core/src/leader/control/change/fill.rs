@@ -26,6 +26,7 @@ use tidemark_wire::message::Body;
 use tidemark_wire::piece::StageId;
 use tidemark_wire::stream::{FeedEnd, Item, ReseedProgress, StreamNumber, Write};
 
+use super::missed::Missed;
 use crate::leader::contacts::Contacts;
 use crate::leader::host::Host;
 use crate::leader::streams::reseed::{Scan, StepSize, Window, carry_version};
@@ -55,6 +56,8 @@ struct Pass {
     /// The scan waits until this entry and these large updates are in the store.
     base_entry: LogIndex,
     uninstalled: Vec<Position>,
+    /// They go first, and the scan leaves out their copies.
+    missed: Missed,
     scan: Scan,
     /// The strands that are left to send, each with the last change that is. `None` until the holder has the stream.
     feeds: Option<Vec<(Strand, FeedEnd)>>,
@@ -75,7 +78,10 @@ impl Fills {
             context.stage() == Stage::Fill && report.step == context.step() && report.step == view.context.step();
         let is_wanted = report.wants_fill && is_due;
         if is_wanted && context.placement().filled_by(context.site).any(|site| site == holder) {
-            self.passes.entry(holder).or_insert_with(|| Pass::new(term, state.placing.adopted_at, replica));
+            self.passes.entry(holder).or_insert_with(|| Pass {
+                missed: Missed::by(holder, replica),
+                ..Pass::new(term, state.placing.adopted_at, replica)
+            });
         }
         if let Some(pass) = self.passes.get_mut(&holder) {
             pass.hear(is_wanted && pass.refill_in.is_none(), report.filled);
@@ -117,7 +123,10 @@ impl Fills {
         let is_served = |holder, pass: &Pass| pass.is_wanted && !contacts.is_silent(now, holder);
         for (&holder, pass) in &mut self.passes {
             if sender.confirmed_by(holder) >= Some(replica.state.placing.adopted_at) {
-                pass.feeds.get_or_insert_with(|| strands_to_send(holder, replica));
+                let lacks = |(strand, _): &(Strand, _)| {
+                    !pass.missed.copies.contains(&replica.context.placement().key_of(strand.0))
+                };
+                pass.feeds.get_or_insert_with(|| strands_to_send(holder, replica).into_iter().filter(lacks).collect());
             }
         }
         let ready = self
@@ -154,6 +163,7 @@ impl Pass {
             base_entry: replica.stored,
             uninstalled: replica.view.large_updates.iter().map(|update| update.position).collect(),
             feeds: None,
+            missed: Missed::default(),
             has_sent_all: false,
             scan: Scan::new(None, Position::MIN),
             scanned_at: Moment(0),
@@ -182,6 +192,12 @@ impl Pass {
 
     /// Returns how much it has read.
     fn step(&mut self, change: ChangeId, holder: SiteId, replica: &Replica) -> Result<StepSize, DiskError> {
+        if !self.missed.is_sent() {
+            let items = self.missed.next_chunk(step_size(&replica.context.tuning).bytes);
+            let read = StepSize { versions: items.len(), bytes: items.iter().map(Item::bytes).sum() };
+            self.push(FillChunk { items, is_missed: true, ..self.next_chunk(change, replica) });
+            return Ok(read);
+        }
         let (size, mut read, mut found) =
             (step_size(&replica.context.tuning), StepSize { versions: 0, bytes: 0 }, Vec::new());
         let Some(feeds) = self.feeds.as_mut().filter(|_| self.scan.is_finished() || self.refill_in.is_some()) else {
@@ -204,15 +220,24 @@ impl Pass {
         Ok(read)
     }
 
+    /// With nothing in it yet.
+    fn next_chunk(&self, change: ChangeId, replica: &Replica) -> FillChunk {
+        let (progress, refill_in, schema) = (self.progress, self.refill_in, replica.state.frontier.changes.adopted);
+        let (items, end, feed) = Default::default();
+        FillChunk { change, progress, items, end, schema, feed, is_feed_due: true, refill_in, is_missed: false }
+    }
+
+    fn push(&mut self, chunk: FillChunk) {
+        let bytes = chunk.items.iter().map(Item::bytes).chain(chunk.feed.iter().map(EarlierChanges::bytes)).sum();
+        self.window.push(self.progress, chunk, bytes);
+        self.progress.chunk += 1;
+    }
+
     fn send_changes(&mut self, change: ChangeId, found: Vec<EarlierChanges>, replica: &Replica) {
-        let (schema, piece_bytes) = (replica.state.frontier.changes.adopted, replica.context.tuning.sizes.piece_bytes);
+        let (has_sent_all, piece_bytes) = (self.has_sent_all, replica.context.tuning.sizes.piece_bytes);
         let mut send = |items: Vec<Item>, feed: Vec<EarlierChanges>, is_feed_due: bool| {
-            let bytes = items.iter().map(Item::bytes).chain(feed.iter().map(EarlierChanges::bytes)).sum();
-            if bytes > 0 || !is_feed_due {
-                let (progress, refill_in) = (self.progress, self.refill_in);
-                let chunk = FillChunk { change, progress, items, end: None, schema, feed, is_feed_due, refill_in };
-                self.window.push(self.progress, chunk, bytes);
-                self.progress.chunk += 1;
+            if !items.is_empty() || !feed.is_empty() || !is_feed_due {
+                self.push(FillChunk { items, feed, is_feed_due, ..self.next_chunk(change, replica) });
             }
         };
         let mut feed = Vec::new();
@@ -231,14 +256,16 @@ impl Pass {
             }
             feed.push(earlier);
         }
-        send(Vec::new(), feed, !self.has_sent_all);
+        send(Vec::new(), feed, !has_sent_all);
     }
 
     fn scan(&mut self, change: ChangeId, holder: SiteId, replica: &Replica) -> Result<(), DiskError> {
         let Replica { context, state, view, .. } = replica;
         let (placement, tuning, horizon) = (context.placement(), &context.tuning, state.history.retention.horizon);
+        let kept = self.missed.copies.clone();
         let is_due = |fragment: Fragment| {
             placement.fills(context.site, holder, fragment)
+                && !kept.contains(&placement.key_of(fragment))
                 && !fragment.is_catalog()
                 && !state.frontier.is_dropped_by(fragment.table, horizon)
         };
@@ -248,37 +275,28 @@ impl Pass {
             !crate::Mistake::FillOnlyOwnRows.is_planted() || placement.is_committer(context.site, position)
         });
         let (mut items, mut bytes) = (Vec::new(), 0);
-        let mut close = |items, bytes, end| {
-            let (progress, schema) = (self.progress, state.frontier.changes.adopted);
-            let chunk = FillChunk {
-                change,
-                progress,
-                items,
-                end,
-                schema,
-                feed: Vec::new(),
-                is_feed_due: true,
-                refill_in: None,
-            };
-            self.window.push(progress, chunk, bytes);
-            self.progress.chunk += 1;
-        };
         for item in
             found.into_iter().flat_map(|(position, write)| carry_version(position, write, tuning.sizes.piece_bytes))
         {
             bytes += item.bytes();
             items.push(item);
             if bytes >= tuning.sizes.packet_bytes {
-                close(std::mem::take(&mut items), std::mem::take(&mut bytes), None);
+                self.push(FillChunk { items: std::mem::take(&mut items), ..self.next_chunk(change, replica) });
+                bytes = 0;
             }
         }
         let end = self.scan.is_finished().then(|| {
             let feeds = state.feed.ends().filter(|&(strand, _)| is_due(strand.0) && has_ended(placement, strand));
             let deleted = state.frontier.deletions().filter(|&(fragment, _)| is_due(fragment));
-            FillEnd { feeds: feeds.collect(), deleted: deleted.collect(), exact_from: horizon.tick.next() }
+            FillEnd {
+                feeds: feeds.collect(),
+                deleted: deleted.collect(),
+                exact_from: horizon.tick.next(),
+                kept: kept.clone(),
+            }
         });
         if !items.is_empty() || end.is_some() {
-            close(items, bytes, end);
+            self.push(FillChunk { items, end, ..self.next_chunk(change, replica) });
         }
         Ok(())
     }

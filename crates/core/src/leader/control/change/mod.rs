@@ -37,4 +37,5 @@
 mod beginning;
 pub(in crate::leader) mod driver;
 pub(in crate::leader) mod fill;
+mod missed;
 pub(in crate::leader) mod readiness;

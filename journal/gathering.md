@@ -1,0 +1,45 @@
+# Gathering a lost port's rows without emptying a copy
+
+**The problem.** A gathering emptied every copy that was behind the furthest, and filled it again. That
+[lost rows](bugs/second_loss_amid_gathering_empties_copy.md) if the furthest copy's port died meanwhile. And a copy that lacked one
+update cost a fill of all its rows, at 30,000 a second, while nobody could use them.
+
+## The options
+
+Only the last two were built.
+
+| option | verdict |
+| --- | --- |
+| Merge the fill into the old copy by position | The source may have forgotten a deletion that the other never had. And a port that has gone back to an old disk leaves copies that are not prefixes of each other. |
+| Merge, and remove the rows that the fill did not bring, range by range | Nothing is lost, but a second loss leaves the low keys from one moment and the high ones from another. Each removal is also a range deletion, which makes the store write back its whole cache. |
+| Bring a copy forward from the change feed, which holders keep anyway | It costs nothing and survives a restart, but indexes have no feed, and the core cannot work out their entries. |
+| Keep each writer's stream on every holder's disk | One more write for each update at each holder. |
+| **Keep its last 2 s in memory** (`site/tails.rs`) | The updates are moved out of the applied entry and not copied. The seconds are the writer's, so they stand still once it is lost. |
+| **Otherwise, shelve the new copy beside the old** (`site/shelf.rs`) | It needs no assumption about the old copy. It writes every row twice. |
+
+## Bringing a copy forward
+
+The source sends the updates after the holder's end, in the stream's order. So at every moment the copy is a longer prefix, and its change feed grows with it.
+That needs two clean ends of one history, and no change of placement, reseed, large update or change of the schema in between. A restart of the source's leader forgets the tail too.
+
+Two traps were found on paper. Another member of a group may have deleted a row whose insert the holder has missed, so a site now keeps its deletions from the removal on,
+and not only from the gathering. And a new leader of the source sends the updates again, which the feed would have counted twice.
+
+## Replacing one
+
+The entry with the last chunk removes the old rows. The site then has no whole copy among its rows for a while, but it has one on its own disks, and it takes no step
+of any change until that is unpacked. A second removal therefore waits for it.
+
+After an interrupted gathering, a survivor may have more than its stream's end says. Two with the same end can then differ. So the next removal notes those rows (`Loss::spread`):
+the survivors that are known to have the furthest copy keep it, or else one copy is chosen, and all others are replaced. Rows that the first gathering found incomplete stay so,
+although the survivor that had more is gone. Before, they could pass for whole beside a table that had been filled from that survivor.
+
+## An ordinary reseed
+
+It has no such window. It merges the writer's versions into the copy and removes nothing, the writer keeps its deletions for that, and readers keep the snapshot from
+before. If the writer is lost in the middle, the holder's end is not clean, so those rows never count as whole. An ordinary fill does empty first, but only a copy that nobody has read.
+
+## Checks
+
+`promises/gatherings.rs` loses the source before, amid and just after its rows, with and without a new leader at the holder. Three planted mistakes are caught:
+emptying first, taking a step with half a copy, and leaving out a missed update.
