@@ -1,0 +1,231 @@
+//! Bookings that are sent a statement at a time, on simulated ports, to find how many of them a hot row can serve.
+//!
+//! Only the busiest voyages are run, each at its real rate. CPU is free, so a client's round trip and a sync take what the options
+//! say. `journal/blocks-at-peak.md` has what it showed.
+
+use std::collections::BTreeMap;
+use std::error::Error;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use clap::Parser;
+use rand::distr::weighted::WeightedIndex;
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use tidemark_base::NodeId;
+use tidemark_plan::Cluster;
+use tidemark_simulator::{Mix, ScriptedSession, Simulation, Violation};
+
+const SCHEMA: &str = include_str!("../../../workloads/freight/schema.sql");
+const ALL_VOYAGES: u32 = 2000;
+/// Of the first voyage. Every fourth is sold at the start.
+const SLOTS: u32 = 2000;
+/// Of all transactions: bookings, cancellations and replans.
+const SHARES: [f64; 3] = [0.28, 0.20, 0.04];
+
+#[derive(Parser)]
+struct Arguments {
+    /// A cluster file in which every port copies every other.
+    cluster: PathBuf,
+    /// Transactions a second in the whole mix, over all ports and voyages.
+    #[arg(long, default_value_t = 25000.0)]
+    rate: f64,
+    #[arg(long, default_value_t = 3)]
+    voyages: u32,
+    /// Selects the sailing FOR UPDATE.
+    #[arg(long)]
+    locking: bool,
+    #[arg(long, default_value_t = 300)]
+    round_trip_us: u64,
+    #[arg(long, default_value_t = 2000)]
+    sync_us: u64,
+    #[arg(long, default_value_t = 3)]
+    warmup: u64,
+    #[arg(long, default_value_t = 4)]
+    seconds: u64,
+    #[arg(long, default_value_t = 1)]
+    seed: u64,
+}
+
+struct Port {
+    name: String,
+    nodes: Vec<NodeId>,
+    idle: Vec<ScriptedSession>,
+    /// Of the measured bookings. One that was refused took for ever.
+    waits: Vec<Duration>,
+    retries: usize,
+    statements: usize,
+}
+
+struct Job {
+    port: usize,
+    session: ScriptedSession,
+    began: Duration,
+    booking: Option<Booking>,
+}
+
+struct Booking {
+    /// Its three calls, and its own port.
+    ports: [String; 4],
+    voyage: u32,
+    slot: u32,
+    /// To the statements of this try.
+    replies: Vec<String>,
+}
+
+fn main() -> Result<(), Box<dyn Error>> {
+    let arguments = Arguments::parse();
+    let cluster = Cluster::parse(&std::fs::read_to_string(&arguments.cluster)?)?;
+    measure(&cluster, &arguments).map_err(|violation| violation.to_string().into())
+}
+
+fn measure(cluster: &Cluster, arguments: &Arguments) -> Result<(), Violation> {
+    let mut mix = Mix::quiet(tidemark_plan::plan(cluster).plan).with_scripted_sql();
+    mix.sync_time = Duration::from_micros(arguments.sync_us);
+    let simulation = &mut Simulation::new(mix, arguments.seed)?;
+    let mut ports = load(simulation, arguments)?;
+    let random = &mut ChaCha8Rng::seed_from_u64(arguments.seed);
+    let weights = |count| (1..=count).map(|voyage| f64::from(voyage).powf(-1.01));
+    let share = weights(arguments.voyages).sum::<f64>() / weights(ALL_VOYAGES).sum::<f64>();
+    let rate = arguments.rate * share * SHARES.iter().sum::<f64>();
+    let loads = ports.iter().filter_map(|port| Some(cluster.sites.iter().find(|it| it.name == port.name)?.load));
+    let [loads, voyages, kinds] = [loads.collect(), weights(arguments.voyages).collect(), SHARES.to_vec()]
+        .map(|weights| WeightedIndex::new(weights).expect("the weights are positive"));
+
+    let from = simulation.now() + Duration::from_secs(arguments.warmup);
+    let window = from..from + Duration::from_secs(arguments.seconds);
+    let (mut jobs, mut arrival, mut errors) = (Vec::<Job>::new(), simulation.now(), BTreeMap::<_, u32>::new());
+    while simulation.now() < window.end || jobs.iter().any(|job| job.began < window.end) {
+        simulation.run_for(Duration::from_micros(arguments.round_trip_us))?;
+        for mut job in std::mem::take(&mut jobs) {
+            let (port, is_measured) = (&mut ports[job.port], window.contains(&job.began));
+            let Some(reply) = simulation.replies(job.session) else {
+                jobs.push(job);
+                continue;
+            };
+            if is_measured && reply.starts_with('!') {
+                port.retries += usize::from(reply == "!40001");
+                *errors.entry(reply.clone()).or_default() += 1;
+            }
+            if let Some(query) = job.booking.as_mut().and_then(|it| it.next_query(reply, arguments.locking)) {
+                port.statements += usize::from(is_measured);
+                simulation.send_query(job.session, &query)?;
+                jobs.push(job);
+                continue;
+            }
+            let wait = |it: Booking| if it.has_failed() { Duration::MAX } else { simulation.now() - job.began };
+            port.waits.extend(job.booking.filter(|_| is_measured).map(wait));
+            port.idle.insert(0, job.session);
+        }
+        while arrival <= simulation.now() {
+            let (index, voyage) = (random.sample(&loads), random.sample(&voyages) as u32 + 1);
+            let (slot, first) = (random.random_range(1..=SLOTS / voyage), random.random_range(1..ports.len()));
+            let partners = ports.iter().filter(|it| it.name != ports[index].name).cycle().skip(first);
+            let names = Vec::from_iter(partners.take(3).chain([&ports[index]]).map(|it| it.name.clone()));
+            let (query, booking) = match random.sample(&kinds) {
+                0 => {
+                    let ports = names.try_into().expect("there are four");
+                    ("BEGIN".to_owned(), Some(Booking { ports, voyage, slot, replies: Vec::new() }))
+                }
+                1 => (format!("SELECT cancel('{}', {voyage}, {slot})", names[3]), None),
+                _ => (format!("SELECT replan('{}', {voyage}, '{}', true)", names[3], names[0]), None),
+            };
+            let node = ports[index].nodes[random.random_range(0..ports[index].nodes.len())];
+            let session = ports[index].idle.pop().unwrap_or_else(|| simulation.open_session(node));
+            simulation.send_query(session, &query)?;
+            jobs.push(Job { port: index, session, began: arrival, booking });
+            arrival += Duration::from_secs_f64(-(1.0 - random.random::<f64>()).ln() / rate);
+        }
+    }
+    let mut all = Vec::from_iter(ports.iter().flat_map(|port| port.waits.clone()));
+    println!("all: {}; errors {errors:?}", describe(&mut all));
+    ports.sort_by_key(|port| std::cmp::Reverse(port.waits.len()));
+    for Port { name, waits, retries, statements, .. } in ports.iter_mut().take(4) {
+        let [retries, statements] = [*retries, *statements].map(|count| count as f64 / waits.len() as f64);
+        println!("{name}: {}; {retries:.2} retries and {statements:.1} statements each", describe(waits));
+    }
+    Ok(())
+}
+
+fn describe(waits: &mut [Duration]) -> String {
+    waits.sort();
+    let quantiles = [50, 90, 99].map(|percent| match waits.get(waits.len() * percent / 100) {
+        Some(&wait) if wait < Duration::MAX => wait.as_millis().to_string(),
+        _ => "never".to_owned(),
+    });
+    format!("{} bookings, p50/p90/p99 {} ms", waits.len(), quantiles.join("/"))
+}
+
+fn load(simulation: &mut Simulation, arguments: &Arguments) -> Result<Vec<Port>, Violation> {
+    simulation.settle()?;
+    simulation.run_for(Duration::from_secs(1))?;
+    let (placement, voyages) = (simulation.placement().clone(), arguments.voyages);
+    let mut ports = Vec::new();
+    for site in placement.sites() {
+        let nodes = Vec::from_iter(placement.nodes(site));
+        let (name, idle) = (placement.site_name(site).to_owned(), vec![simulation.open_session(nodes[0])]);
+        ports.push(Port { name, nodes, idle, waits: Vec::new(), retries: 0, statements: 0 });
+    }
+    run_at(simulation, &ports[..1], |_| SCHEMA.to_owned())?;
+    run_at(simulation, &ports, |port| {
+        format!(
+            "INSERT INTO berth_plans SELECT '{port}', v, 0, true, 0 FROM generate_series(1, {voyages}) v;
+             INSERT INTO sailings SELECT '{port}', v, {SLOTS}, {SLOTS} FROM generate_series(1, {voyages}) v;
+             INSERT INTO slots SELECT '{port}', v, s, s % 4 = 0
+                 FROM generate_series(1, {voyages}) v, generate_series(1, {SLOTS}) s WHERE s <= {SLOTS} / v;
+             INSERT INTO bookings SELECT port, voyage, slot, 0, '', 0 FROM slots WHERE port = '{port}' AND sold"
+        )
+    })?;
+    Ok(ports)
+}
+
+fn run_at(simulation: &mut Simulation, ports: &[Port], query: impl Fn(&str) -> String) -> Result<(), Violation> {
+    ports.iter().try_for_each(|port| simulation.send_query(port.idle[0], &query(&port.name)))?;
+    for port in ports {
+        while simulation.replies(port.idle[0]).inspect(|it| assert!(!it.contains('!'), "{it}")).is_none() {
+            simulation.run_for(Duration::from_millis(10))?;
+        }
+    }
+    Ok(())
+}
+
+impl Booking {
+    /// The statements of `tidemark bench --style orm`.
+    fn next_query(&mut self, reply: String, is_locking: bool) -> Option<String> {
+        if reply == "ROLLBACK" && self.replies.last().is_some_and(|it| it == "!40001")
+            || reply == "!40001" && self.is_committing()
+        {
+            self.replies.clear();
+            return Some("BEGIN".into());
+        }
+        let is_over = reply == "ROLLBACK" || self.is_committing();
+        self.replies.push(reply);
+        let Self { ports, voyage, slot, replies } = &*self;
+        let at = |call: usize| format!("WHERE port = '{}' AND voyage = {voyage}", ports[call]);
+        Some(match replies.len() {
+            _ if is_over => return None,
+            _ if self.has_failed() => "ROLLBACK".into(),
+            _ if self.is_committing() => "COMMIT".into(),
+            count @ 1..=4 => format!("SELECT open, revision FROM berth_plans {}", at(count - 1)),
+            5 => format!("SELECT free FROM sailings {}", at(0)),
+            6 => format!("SELECT sold::integer FROM slots {} AND slot = {slot}", at(3)),
+            7 => format!("SELECT free FROM sailings {}{}", at(3), if is_locking { " FOR UPDATE" } else { "" }),
+            8 => format!("UPDATE sailings SET free = {} - 1 {}", value(&replies[7]), at(3)),
+            9 => format!("UPDATE slots SET sold = true {} AND slot = {slot}", at(3)),
+            _ => format!("INSERT INTO bookings VALUES ('{}', {voyage}, {slot}, 0, '', 0)", ports[3]),
+        })
+    }
+
+    /// Whether the statement after its replies is COMMIT.
+    fn is_committing(&self) -> bool {
+        !self.has_failed() && (self.replies.len() == 11 || self.replies.len() == 7 && value(&self.replies[6]) == "1")
+    }
+
+    fn has_failed(&self) -> bool {
+        self.replies.iter().any(|reply| reply.starts_with('!'))
+    }
+}
+
+fn value(reply: &str) -> &str {
+    reply.split(['[', ']']).nth(1).expect("the statement finds a row")
+}
