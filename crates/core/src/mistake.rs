@@ -31,6 +31,8 @@ pub enum Mistake {
     KeepPlanAcrossSchemas,
     /// A run that was made ahead, on another thread, counts although its rows have been written since.
     TrustRunAhead,
+    /// A block that has read proposed writes takes them for committed, although another leader has taken over.
+    TrustProposedWrites,
     /// A run is told where a feed ends in the store, and not at its own position.
     EndFeedPastSnapshot,
     /// A compare-and-set believes any version in the store, unless its frontier knows of a reseed.

@@ -5,6 +5,10 @@ use std::time::Duration;
 use bytes::Bytes;
 use minicbor::{Decode, Encode};
 use tidemark_base::{OwnerId, Position, Rank, SiteId, Stop, Tick, adapter};
+use tidemark_consensus::Term;
+
+use crate::schema::ChangeNumber;
+use crate::stream::Write;
 
 /// The driver's name for a request. It must not repeat while the node runs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Encode, Decode)]
@@ -44,6 +48,9 @@ pub struct Request {
     /// If it is long and meets conflicts, it would rather be refused than hold up many other writes.
     #[cbor(n(9), default)]
     pub yields: bool,
+    /// With [`Queueing::Join`]: its turn may come ahead of the log, with [`Finished::proposed`].
+    #[cbor(n(10), default)]
+    pub takes_proposed: bool,
     /// Whose share of the leader's threads a long run counts against. None is the founder, or the node itself.
     #[n(20)]
     pub sender: Option<Sender>,
@@ -157,6 +164,24 @@ pub struct Finished {
     pub absent: Vec<SiteId>,
     #[n(5)]
     pub deferred: Option<Box<Deferred>>,
+    /// Only for a turn that has come ahead of the log. It is never logged.
+    #[n(6)]
+    pub proposed: Option<Box<Proposed>>,
+}
+
+/// Commits that the leader of `term` has decided on, and that may yet be lost.
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct Proposed {
+    #[n(0)]
+    pub term: Term,
+    /// The last change that the leader has adopted.
+    #[n(1)]
+    pub schema: ChangeNumber,
+    #[n(2)]
+    pub after: Position,
+    /// The writes at each of the positions that come next, in the same tick.
+    #[n(3)]
+    pub commits: Vec<Vec<Write>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]

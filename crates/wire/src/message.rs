@@ -254,6 +254,14 @@ pub enum GatewayMessage {
         #[n(1)]
         queued: Option<Vec<u64>>,
     },
+    /// The outcome of a request to queue for rows, ahead of the log.
+    #[n(3)]
+    Turn {
+        #[n(0)]
+        sequence: u64,
+        #[n(1)]
+        turn: Box<crate::client::Finished>,
+    },
 }
 
 #[derive(Clone, Debug, Encode, Decode)]

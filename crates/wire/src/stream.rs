@@ -105,7 +105,7 @@ pub struct Update {
     pub manifest: Option<Box<Manifest>>,
 }
 
-#[derive(Clone, Debug, Encode, Decode)]
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
 pub struct Write {
     #[cbor(n(0), with = "adapter")]
     pub key: Bytes,

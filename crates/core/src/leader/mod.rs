@@ -368,7 +368,12 @@ impl Leader {
     /// With one lane, a transaction that waits is part of a chain of sites, and each would add its delay.
     pub fn gathers_until(&self, entry_interval: Duration) -> Option<Moment> {
         let is_in_chain = self.clocks.late.is_none() && self.scheduler.open_count() > 0;
-        self.pending.cadence.gathers_until(entry_interval).filter(|_| !is_in_chain)
+        self.pending.cadence.gathers_until(entry_interval).filter(|_| !is_in_chain && !self.scheduler.has_crowded_row())
+    }
+
+    /// The turns at crowded rows that are to go to their gateways ahead of the log.
+    pub fn take_turns(&mut self) -> Vec<(Origin, crate::Finished)> {
+        std::mem::take(&mut self.scheduler.handover.turns)
     }
 
     /// How long other sites' messages can wait for company while few clients write.

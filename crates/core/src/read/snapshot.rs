@@ -8,10 +8,11 @@ use bytes::Bytes;
 use tidemark_base::{Access, Moment, Placement, Plan, Position, SiteId, Stop, Workload};
 use tidemark_wire::schema::ChangeNumber;
 
+use super::ahead_of_log::{AheadOfLog, Fate};
 use super::{Answer, Pin, ReadRequest, View};
 use crate::run::{Run, Usage, WriteSet};
 use crate::site::Limit;
-use crate::{Budget, Freshness, Refusal};
+use crate::{Budget, Freshness, Proposed, Refusal};
 
 /// Statements that all read at one position, whose versions are kept for as long as this is.
 pub struct Snapshot {
@@ -26,6 +27,8 @@ pub struct Snapshot {
     hold_until: Moment,
     /// The only position at which it may read, if the client has named one.
     exactly: Option<Position>,
+    /// Until a view has shown what became of it.
+    ahead: Option<Box<AheadOfLog>>,
 }
 
 /// Where a snapshot stands. Unlike what it has read and written, this outlasts a wait.
@@ -80,6 +83,7 @@ impl Snapshot {
             may_miss_commit: false,
             hold_until: Moment::MAX,
             exactly: None,
+            ahead: None,
         }
     }
 
@@ -90,6 +94,17 @@ impl Snapshot {
             ReadRequest { began, freshness: Default::default(), previous: Position::MIN, workload: Workload::Read };
         let anchor = Anchor { position: Some(at), ..Anchor::default() };
         Self { anchor, exactly: Some(at), ..Self::new(request, false) }
+    }
+
+    /// Has a new snapshot begin just after commits that may yet be lost. While it [is ahead](Self::is_ahead_of), its client
+    /// must be told nothing final.
+    pub fn begin_after(&mut self, proposed: Proposed) {
+        self.ahead = Some(Box::new(AheadOfLog::new(proposed)));
+    }
+
+    /// Whether it rests on commits of which `view` cannot tell yet if they are lost. Otherwise its next run on `view` acts on that.
+    pub fn is_ahead_of(&self, view: &View) -> bool {
+        self.ahead.as_ref().is_some_and(|it| matches!(it.fate(view), Fate::Open | Fate::OutOfReach))
     }
 
     /// Rather than change an earlier answer, a statement waits for a copy that is only a little behind to become
@@ -126,9 +141,37 @@ impl Snapshot {
         if let Some(at) = self.exactly {
             return self.run_exactly_at(at, view, now, budget, statement);
         }
-        let before = std::mem::replace(self, Self::new(self.request, self.can_write));
-        self.hold_until = before.hold_until;
-        let at = before.anchor.position.unwrap_or(view.position());
+        let ahead = self.ahead.take_if(|it| it.fate(view) != Fate::Committed);
+        let step = match ahead.as_ref().map(|it| it.fate(view)) {
+            Some(Fate::Overtaken) => {
+                self.take();
+                return Step::Replay;
+            }
+            Some(Fate::OutOfReach) => {
+                self.forget_writes();
+                Step::Wait(Refusal::Unreachable(view.site()))
+            }
+            _ => self.run_over(ahead.as_deref(), view, now, budget, statement),
+        };
+        self.ahead = ahead;
+        step
+    }
+
+    /// Leaves it empty, and with no position.
+    fn take(&mut self) -> Self {
+        std::mem::replace(self, Self { hold_until: self.hold_until, ..Self::new(self.request, self.can_write) })
+    }
+
+    fn run_over<T>(
+        &mut self,
+        ahead: Option<&AheadOfLog>,
+        view: &View,
+        now: Moment,
+        budget: Budget,
+        statement: &mut dyn FnMut(&mut dyn Access) -> Result<T, Stop>,
+    ) -> Step<T> {
+        let before = self.take();
+        let at = before.anchor.position.unwrap_or(ahead.map_or(view.position(), |it| it.position));
         // A new store, from a snapshot of another node, knows nothing of the old pin.
         let Some(pin) = view.readers.pin(at) else {
             let refusal = view.accept(now, self.request, at, before.anchor.limit).err();
@@ -141,7 +184,7 @@ impl Snapshot {
             self.anchor = Anchor { pin: Some(pin), schema: None, plan: None, ..before.anchor };
             return Step::Replay;
         }
-        let mut run = Run::on_snapshot(view, now, at, self.request.workload, budget);
+        let mut run = Run::on_snapshot(view, now, at, self.request.workload, budget).under(ahead.map(|it| &it.overlay));
         (run.can_write, run.pin, run.limit) = (self.can_write, Some(pin), before.anchor.limit);
         (run.writes, run.newest_seen, run.seen) = (before.writes, before.newest_seen, Some(before.seen));
         (run.usage, run.request) = (before.usage, Some(self.request));

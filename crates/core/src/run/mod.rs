@@ -212,6 +212,12 @@ impl<'a> Run<'a> {
         }
     }
 
+    /// Has a snapshot read the site's own commits that its view lacks.
+    pub fn under(mut self, overlay: Option<&'a Overlay>) -> Self {
+        self.rows.overlay = overlay;
+        self
+    }
+
     /// Has the run read from `memo` what it can, and add to it what it cannot.
     pub fn with_memo(self, mut memo: Memo) -> Self {
         memo.begin_run(self.at);

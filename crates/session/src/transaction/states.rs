@@ -309,6 +309,7 @@ impl Queueing {
     /// The request that shows the leader what the transaction reads, so that its turn comes when all of that is complete.
     pub fn request(&self) -> Request {
         let transaction = &self.execution.transaction;
+        let takes_proposed = !self.is_for_next_transaction() && transaction.demands.exactly_at.is_none();
         match transaction.leased_retry() {
             Some(it) => {
                 let uses = match (&it.uses, &self.run) {
@@ -317,13 +318,13 @@ impl Queueing {
                     }
                     (uses, _) => uses.clone(),
                 };
-                Request { is_retry: true, lease: Some(it.lease), uses, ..request_for(&it.program) }
+                Request { is_retry: true, lease: Some(it.lease), uses, takes_proposed, ..request_for(&it.program) }
             }
             None => {
                 // With what the client has seen, so that the leader can tell if the block has lost already.
                 let calls = transaction.is_short().then(|| transaction.program.calls.clone());
                 let program = calls.map_or_else(Program::empty, |calls| transaction.program.with_calls(calls));
-                Request { is_retry: self.is_for_next_transaction(), ..request_for(&program) }
+                Request { is_retry: self.is_for_next_transaction(), takes_proposed, ..request_for(&program) }
             }
         }
     }
@@ -353,12 +354,12 @@ impl Queueing {
                 let (run, rights) = (FinishedRun { report, receipt: Receipt::of_leader(turn) }, self.execution.rights);
                 return self.execution.check_request_id(run, rights);
             }
-            (Some(Finished { position, deferred, .. }), _) => {
+            (Some(Finished { position, deferred, proposed, .. }), _) => {
                 let (ended, answered) = (transaction.wall_clock_at(now), transaction.answered);
                 transaction.program.calls[answered..].iter_mut().for_each(|call| call.waited_until = Some(ended));
                 transaction.restart_from(position);
                 if let Some(interactive) = &mut transaction.interactive {
-                    interactive.note_turn(deferred.map(|it| it.0).unwrap_or_default());
+                    interactive.note_turn(deferred.map(|it| it.0).unwrap_or_default(), proposed);
                 }
             }
             (None, Some(run)) => return self.execution.conclude(run),

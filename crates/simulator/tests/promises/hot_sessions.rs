@@ -10,6 +10,7 @@ use tidemark_simulator::{Fault, Mix, ScriptedSession, Simulation};
 use crate::cluster::{millis, start_with};
 
 mod crowds;
+mod handovers;
 
 const ONE_SITE: &str = "sites = { A = 1 }";
 const TWO_IN_A_GROUP: &str = r#"
@@ -92,6 +93,12 @@ impl Sessions {
         self.pass_until(|it| it.cluster.replies(session).is_some());
         self.pass(STEP);
         self.cluster.replies(session).unwrap()
+    }
+
+    fn ask_within(&mut self, session: ScriptedSession, query: &str, time: Duration) -> Option<String> {
+        self.cluster.send_query(session, query).unwrap();
+        self.pass(time);
+        self.cluster.replies(session)
     }
 
     fn ask(&mut self, session: ScriptedSession, query: &str) -> String {

@@ -159,6 +159,10 @@ impl Leases {
         }
     }
 
+    pub fn lockers(&self) -> impl Iterator<Item = LockerId> {
+        self.leases.keys().copied()
+    }
+
     pub fn has_deferred(&self, locker: LockerId) -> bool {
         self.leases.get(&locker).is_some_and(|lease| lease.has_deferred)
     }

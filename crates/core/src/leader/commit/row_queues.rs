@@ -150,10 +150,13 @@ impl RowQueues {
         self.holders.next_after(locker)
     }
 
-    /// Whether another is ready to have a row that `locker` has.
+    /// Whether another wants a row that `locker` has, or is approaching.
     pub fn is_awaited(&self, locker: LockerId) -> bool {
-        self.holders.next_after(locker).is_some()
-            || self.holders.place(locker).is_some() && self.approaches.next_after(locker).is_some()
+        self.holders.next_after(locker).or_else(|| self.approaches.next_after(locker)).is_some()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.holders.is_empty() && self.approaches.is_empty()
     }
 
     pub fn has_had_turn(&self, locker: LockerId) -> bool {

@@ -28,6 +28,7 @@ use super::currency::Currency;
 use super::early::lane::EarlyLane;
 use super::environment::Environment;
 use super::execution::Execution;
+use super::handover::Handover;
 use super::late::lane::LateLane;
 use super::leases::Leases;
 use super::pacing::Stager;
@@ -55,6 +56,7 @@ pub(in crate::leader) struct Scheduler {
     late: LateLane,
     row_queues: RowQueues,
     leases: Leases,
+    pub handover: Handover,
     pub sampler: Sampler,
     tally: Tally,
     spreading: Spreading,
@@ -80,6 +82,7 @@ impl Scheduler {
             schema_queue: SchemaQueue::new(context.clone(), schema),
             row_queues: RowQueues::new(context.clone()),
             leases: Leases::new(context.clone()),
+            handover: Handover::new(term),
             sweep_at: Moment(0),
             context,
         }
@@ -95,6 +98,11 @@ impl Scheduler {
 
     pub fn open_count(&self) -> usize {
         self.transactions.len()
+    }
+
+    /// Whether blocks are waiting for another block's next request.
+    pub fn has_crowded_row(&self) -> bool {
+        self.leases.lockers().any(|locker| self.row_queues.is_awaited(locker))
     }
 
     pub fn has_work(&self) -> bool {

@@ -50,6 +50,7 @@ pub(in crate::leader) struct Transaction {
     /// See [`crate::Request::is_retry`].
     pub is_retry: bool,
     pub awaits_standby: bool,
+    pub takes_proposed: bool,
     /// See [`crate::Request::lease`].
     pub lease: Duration,
     /// See [`crate::Request::yields`].
@@ -121,6 +122,7 @@ impl Transaction {
             may_wait_for_room_until: now,
             is_retry: request.is_retry,
             awaits_standby: request.awaits_standby,
+            takes_proposed: request.takes_proposed,
             lease: request.lease.unwrap_or_default(),
             uses: request.uses.map(|uses| *uses).unwrap_or_default(),
             deferred: Vec::new(),

@@ -21,14 +21,6 @@ fn start(file: &str) -> (Sessions, ScriptedSession) {
     (it, spoiler)
 }
 
-impl Sessions {
-    fn ask_within(&mut self, session: ScriptedSession, query: &str, time: Duration) -> Option<String> {
-        self.cluster.send_query(session, query).unwrap();
-        self.pass(time);
-        self.cluster.replies(session)
-    }
-}
-
 #[test]
 fn retries_that_write_a_row_blind_neither_queue_for_it_nor_keep_its_writers_waiting() {
     let (mut it, spoiler) = start(ONE_SITE);

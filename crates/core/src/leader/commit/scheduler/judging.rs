@@ -153,13 +153,16 @@ impl Scheduler {
         let manifest = ran.packed.map(|packed| Manifest { stage: self.stager.finish(id), fragments: packed.fragments });
         let manifest = manifest.filter(|manifest| !manifest.fragments.is_empty()).map(Box::new);
         let writes = ran.writes.into_writes();
+        if held.is_none() && manifest.is_none() && !self.row_queues.is_empty() {
+            self.handover.note_commit(env.pending, position, &writes);
+        }
         match held {
             None => env.pending.commit(covered, writes, manifest),
             Some(held) => {
                 position = self.schema_queue.prepare(env, it, covered, Update { position, writes, manifest }, held)
             }
         }
-        let mut deferred = None;
+        let (mut deferred, mut is_awaited) = (None, false);
         // A block whose answers no longer hold is about to be told so, and a turn would be wasted on it.
         if let Some((locker, _)) = it.joining().filter(|_| !has_lost) {
             // An early answer waits for the present, and a lease would be over before its client had heard of it.
@@ -169,8 +172,9 @@ impl Scheduler {
             }
             deferred = (!it.deferred.is_empty()).then(|| Box::new(Deferred(std::mem::take(&mut it.deferred))));
             it.queueing = None;
-            // The whole queue waits for this entry, and in the early lane other sites may. A hurried entry costs many transactions' CPU.
-            if it.lane == Lane::Early || self.row_queues.is_awaited(locker) {
+            is_awaited = self.row_queues.is_awaited(locker);
+            // In the early lane, other sites may be waiting for this entry.
+            if it.lane == Lane::Early {
                 env.pending.hurry();
             }
         }
@@ -192,7 +196,15 @@ impl Scheduler {
             waited_for,
             absent: absent.unwrap_or_default(),
             deferred,
+            proposed: None,
         };
+        if is_awaited {
+            let needed = it.takes_proposed.then(|| self.handover.send(env.pending, it.origin, &finished)).flatten();
+            // Only then does the whole queue wait for this entry. A hurried one costs many transactions' CPU.
+            if needed.is_none_or(|needed| env.view.position() < needed) {
+                env.pending.hurry();
+            }
+        }
         if is_spreading {
             Decision::Spread(Box::new(finished), haste)
         } else {
