@@ -89,6 +89,24 @@ fn retries_begin_while_another_has_their_crowded_row_and_all_win() {
 }
 
 #[test]
+fn a_locker_that_waits_for_a_retrys_lease_does_not_keep_that_retry_from_its_row() {
+    let (mut it, spoiler) = start(ONE_SITE);
+    let [retry, holder, locker] = [(); 3].map(|()| it.open("A", 0));
+    let opening = format!("BEGIN; {}; SELECT 1; SELECT 2", on(2, &read()));
+    it.ask(retry, &opening);
+    it.ask(retry, &add_one("A"));
+    it.ask(spoiler, &add_one("A"));
+    assert_eq!(it.ask(retry, "COMMIT"), "!40001");
+    it.ask(holder, &format!("BEGIN; {} FOR UPDATE", read()));
+    assert_eq!(it.ask_within(locker, "BEGIN; SELECT free FROM pools FOR UPDATE", millis(2)), None);
+    it.ask(retry, &opening);
+    it.ask(holder, "COMMIT");
+    assert_eq!(it.ask_within(retry, &add_one("A"), millis(15)).as_deref(), Some("[2]; UPDATE 1"));
+    assert_eq!(it.ask(retry, "COMMIT"), "COMMIT");
+    assert_eq!(value(&it.await_replies(locker)), 2);
+}
+
+#[test]
 fn a_block_that_has_lost_already_is_given_no_turn() {
     let (mut it, spoiler) = start(ONE_SITE);
     let [holder, loser, next] = [(); 3].map(|()| it.open("A", 0));

@@ -17,7 +17,8 @@ impl Scheduler {
     pub(super) fn carry_out(&mut self, env: &mut Environment, mut taken: Taken, decision: Decision) {
         let is_again = matches!(decision, Decision::Again);
         let has_missed_chance = decision.may_need_clock();
-        let is_in_line = matches!(decision, Decision::Wait(Blocker::RowQueue(_) | Blocker::Lease(_)));
+        let awaits_lease = matches!(decision, Decision::Wait(Blocker::Lease(_)));
+        let is_in_line = awaits_lease || matches!(decision, Decision::Wait(Blocker::RowQueue(_)));
         if has_missed_chance {
             self.execution.long.release_keys(env.now, taken.id);
         }
@@ -45,6 +46,10 @@ impl Scheduler {
                 if taken.transaction.turn.is_some() || self.row_queues.is_approached(&taken.transaction) {
                     self.row_queues.step_aside(locker, &mut self.transactions.waiting);
                 }
+            }
+            // The block that has that lease may be about to ask for this locker's row.
+            Some(Queueing::Join(locker, _)) if awaits_lease && self.row_queues.is_approached(&taken.transaction) => {
+                self.row_queues.step_aside(locker, &mut self.transactions.waiting);
             }
             // A COMMIT that must wait has missed its chance, and may now need the clock to move.
             Some(Queueing::Leave(locker)) if has_missed_chance => {
