@@ -19,6 +19,9 @@ pub struct LeaseTuning {
     pub contended_for: Duration,
     /// A clock that leases have held at one tick for this long must move before another is granted.
     pub lease_hold_max: Duration,
+    /// The same for a late clock whose next stop is overdue. Other sites' turns begin only when it gets there, so they would hold
+    /// their own clocks later still.
+    pub overdue_hold_max: Duration,
 }
 
 impl Default for LeaseTuning {
@@ -31,6 +34,7 @@ impl Default for LeaseTuning {
             slow_lease_max: Duration::from_millis(300),
             contended_for: Duration::from_millis(500),
             lease_hold_max: Duration::from_millis(50),
+            overdue_hold_max: Duration::from_millis(5),
         }
     }
 }

@@ -10,7 +10,7 @@
 //!   Rows that it writes blind or has deferred are left open to them.
 //!
 //! Leases only save retries, and every wait for one ends by time alone. A clock that leases have held for
-//! [`crate::Tuning::lease_hold_max`] must move before another is granted.
+//! [`crate::Tuning::lease_hold_max`] must move before another is granted, and much sooner if that would make other sites late.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -262,10 +262,10 @@ impl Leases {
         self.leases.values_mut().for_each(|lease| lease.is_awaited = true);
     }
 
-    /// Whether the clock of `lane`, which is at `clock`, has been held for so long that it must move before the next lease.
-    pub fn has_held_for_long(&self, now: Moment, lane: Lane, clock: Tick) -> bool {
+    /// Whether the clock of `lane`, which is at `clock`, has been held there for more than `span`.
+    pub fn has_held_for(&self, span: Duration, now: Moment, lane: Lane, clock: Tick) -> bool {
         let held = if lane == Lane::Late { self.late_held } else { self.early_held };
-        held.is_some_and(|(tick, since)| tick == clock && now.since(since) > self.context.tuning.leases.lease_hold_max)
+        held.is_some_and(|(tick, since)| tick == clock && now.since(since) > span)
     }
 
     /// Whether moving the early clock to `step` would cost a block its chance. Standing fences are postponed when the
@@ -280,7 +280,9 @@ impl Leases {
             lease.stops_clock || is_at_tide && (lease.has_standing_fence || lease.is_awaited) || meets_fence(lease)
         });
         let clock = frontier.clock(Lane::Early);
-        let lingers = is_at_tide && self.lingers_until.is_some() && !self.has_held_for_long(now, Lane::Early, clock);
+        let hold_max = self.context.tuning.leases.lease_hold_max;
+        let lingers =
+            is_at_tide && self.lingers_until.is_some() && !self.has_held_for(hold_max, now, Lane::Early, clock);
         (holds || lingers) && note_hold(&mut self.early_held, now, clock)
     }
 

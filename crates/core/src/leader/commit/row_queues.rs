@@ -35,6 +35,8 @@ const ROWS_MAX: usize = 64;
 const CIRCLE_LENGTH_MAX: usize = 4;
 /// Deferring a row costs one more request, which pays if this many others are in line for it.
 const CROWDED_FROM: usize = 2;
+/// A row that has this many left at the end of a turn cannot do with less time.
+const BACKLOG_FROM: usize = 24;
 /// Enough for one to be ready whenever the row comes free. More would only keep the clock standing while they wait.
 const APPROACHING_MAX: usize = 4;
 
@@ -130,6 +132,10 @@ impl RowQueues {
         it.joining().is_some_and(|(_, keys)| keys.iter().any(|key| self.approaches.length(key) > 0))
     }
 
+    pub fn has_backlog(&self, it: &Transaction) -> bool {
+        it.joining().is_some_and(|(_, keys)| keys.iter().any(|key| self.length(key) >= BACKLOG_FROM))
+    }
+
     /// The COMMIT of `locker` must wait for a turn. If it is a retry, it has outlasted its lease and will most likely lose
     /// again, so the queue does not wait with it. On a busy node that would leave a hot row idle most of the time.
     pub fn note_missed_lease(&mut self, locker: LockerId, waiting: &mut Waiting) {
@@ -171,6 +177,10 @@ impl RowQueues {
         self.both().into_iter().for_each(|lines| lines.expire(now, waiting));
     }
 
+    fn length(&self, key: &Bytes) -> usize {
+        self.holders.length(key) + self.approaches.length(key)
+    }
+
     fn has_place(&self, locker: LockerId) -> bool {
         self.holders.place(locker).is_some() || self.approaches.place(locker).is_some()
     }
@@ -185,8 +195,7 @@ impl RowQueues {
 
     /// The crowded ones among `keys`, if they can all be deferred.
     fn worth_deferring(&self, keys: &[Bytes], uses: &RowUses) -> Vec<Bytes> {
-        let crowded =
-            || keys.iter().filter(|key| self.holders.length(key) + self.approaches.length(key) >= CROWDED_FROM);
+        let crowded = || keys.iter().filter(|key| self.length(key) >= CROWDED_FROM);
         if crowded().all(|key| uses.deferrable.contains(key)) { crowded().cloned().collect() } else { Vec::new() }
     }
 

@@ -119,8 +119,13 @@ impl Scheduler {
         let (locker, _) = it.joining().filter(|_| !it.must_find_rows)?;
         let waiting = &mut self.transactions.waiting;
         let Some(blocker) = self.row_queues.join(env.now, it, waiting) else {
+            let is_overdue = it.lane == Lane::Late
+                && self.late.turns.is_overdue(env.time, clock)
+                && !self.row_queues.has_backlog(it);
+            let tuning = &self.context.tuning.leases;
+            let hold_max = if is_overdue { tuning.overdue_hold_max } else { tuning.lease_hold_max };
             let is_too_late =
-                self.leases.has_held_for_long(env.now, it.lane, clock) && !self.leases.has_deferred(locker);
+                self.leases.has_held_for(hold_max, env.now, it.lane, clock) && !self.leases.has_deferred(locker);
             if !is_too_late && it.lane == Lane::Late {
                 self.late.fences.take_over(locker, &mut it.late_claim);
             }
