@@ -114,6 +114,7 @@ impl Forecast {
         }
         let known = losers.get(&kind).filter(|loser| now < loser.until);
         let (before, resumes_at) = known.map_or((0, now), |loser| (loser.losses, loser.resumes_at));
+        let rehearsal = known.map(|it| Arc::new(rehearsal.for_rows_shared_with(&it.rehearsal))).unwrap_or(rehearsal);
         let losses = (before + 1).min(LOSSES.1);
         let to_spare = if losses >= LOSSES.0 { 1 << losses } else { 0 };
         losers.insert(kind, Loser { rehearsal, losses, to_spare, until: now + REMEMBERED_FOR, resumes_at });

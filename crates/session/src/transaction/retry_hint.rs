@@ -51,6 +51,19 @@ pub struct Rehearsal {
     pub uses: Option<Box<RowUses>>,
 }
 
+impl Rehearsal {
+    /// For other blocks of the same kind. A row that the `earlier` one did not have, such as its own seat, is unlikely to be theirs,
+    /// and would only keep them all from having leases side by side.
+    pub fn for_rows_shared_with(&self, earlier: &Self) -> Self {
+        let (rows, mut uses) = (self.rows.clone(), self.uses.clone().unwrap_or_default());
+        if rows.iter().any(|key| earlier.rows.contains(key)) {
+            let is_open = |key: &&Bytes| uses.blind.contains(key) || !earlier.rows.contains(key);
+            uses.blind = rows.iter().filter(is_open).cloned().collect();
+        }
+        Self { program: self.program.clone(), rows, lease: self.lease, uses: Some(uses) }
+    }
+}
+
 impl RetryHint {
     /// For a failed block that wrote. If it was itself a retry, it has had the `earlier` hint, and has most likely outlasted
     /// its lease. If it failed sooner than the try before it, that one's calls say more. `rows` includes the earlier ones.
