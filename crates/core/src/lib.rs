@@ -62,8 +62,8 @@ pub use tidemark_consensus::{
     Term,
 };
 pub use tidemark_wire::client::{
-    Deferred, Finished, Freshness, LockerId, Outcome, Proposed, Queueing, Refusal, Request, RowRequest, RowUses,
-    Sender, Ticket,
+    Finished, Freshness, LockerId, Outcome, Proposed, Queueing, Refusal, Request, RowRequest, RowTurn, RowUses, Sender,
+    Ticket,
 };
 pub use tidemark_wire::stream::Version;
 pub use tidemark_wire::traffic::LateTables;

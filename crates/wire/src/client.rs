@@ -70,9 +70,16 @@ pub struct RowUses {
     pub deferrable: Vec<Bytes>,
 }
 
-/// The rows that a retry has not been given with its lease. See [`RowUses::deferrable`].
+/// What a block must know about its turn at some rows.
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
-pub struct Deferred(#[cbor(n(0), with = "adapter")] pub Vec<Bytes>);
+pub struct RowTurn {
+    /// The rows that a retry has not been given with its lease. See [`RowUses::deferrable`].
+    #[cbor(n(0), with = "adapter")]
+    pub deferred: Vec<Bytes>,
+    /// Only if the turn has come ahead of the log. It is never logged.
+    #[n(1)]
+    pub proposed: Option<Proposed>,
+}
 
 /// A role, as far as sharing goes. It has no bearing on what the transaction may do.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
@@ -163,10 +170,7 @@ pub struct Finished {
     #[cbor(n(4), default)]
     pub absent: Vec<SiteId>,
     #[n(5)]
-    pub deferred: Option<Box<Deferred>>,
-    /// Only for a turn that has come ahead of the log. It is never logged.
-    #[n(6)]
-    pub proposed: Option<Box<Proposed>>,
+    pub turn: Option<Box<RowTurn>>,
 }
 
 /// Commits that the leader of `term` has decided on, and that may yet be lost.

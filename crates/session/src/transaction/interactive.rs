@@ -5,7 +5,7 @@
 
 use bytes::Bytes;
 use tidemark_base::{Access, Position, SiteId, Stop, Workload};
-use tidemark_core::{Proposed, ReadRequest, Refusal, RowUses, Snapshot, Step, View};
+use tidemark_core::{ReadRequest, Refusal, RowTurn, RowUses, Snapshot, Step, View};
 use tidemark_executor::{Answer, Program, Read, Report, Run, culprit};
 
 use super::{Demands, Receipt};
@@ -150,9 +150,10 @@ impl Interactive {
         self.snapshot.is_ahead_of(view)
     }
 
-    /// It has its turn, but for the `deferred` rows, and has been restarted.
-    pub fn note_turn(&mut self, deferred: Vec<Bytes>, proposed: Option<Box<Proposed>>) {
-        proposed.into_iter().for_each(|it| self.snapshot.begin_after(*it));
+    /// It has its turn, and has been restarted.
+    pub fn note_turn(&mut self, turn: Option<RowTurn>) {
+        let (deferred, proposed) = turn.map(|it| (it.deferred, it.proposed)).unwrap_or_default();
+        proposed.into_iter().for_each(|it| self.snapshot.begin_after(it));
         self.queued_rows.retain(|key| !deferred.contains(key));
         self.answered_rows = self.answered_rows.min(self.queued_rows.len());
         (self.has_had_turn, self.deferred_rows) = (true, deferred);

@@ -354,12 +354,12 @@ impl Queueing {
                 let (run, rights) = (FinishedRun { report, receipt: Receipt::of_leader(turn) }, self.execution.rights);
                 return self.execution.check_request_id(run, rights);
             }
-            (Some(Finished { position, deferred, proposed, .. }), _) => {
+            (Some(Finished { position, turn, .. }), _) => {
                 let (ended, answered) = (transaction.wall_clock_at(now), transaction.answered);
                 transaction.program.calls[answered..].iter_mut().for_each(|call| call.waited_until = Some(ended));
                 transaction.restart_from(position);
                 if let Some(interactive) = &mut transaction.interactive {
-                    interactive.note_turn(deferred.map(|it| it.0).unwrap_or_default(), proposed);
+                    interactive.note_turn(turn.map(|it| *it));
                 }
             }
             (None, Some(run)) => return self.execution.conclude(run),

@@ -93,7 +93,8 @@ fn lease_asked_at(history: &History, plans: &[&Plan], commit: &Submission, at: P
         let Some((_, Outcome::Finished(granted))) = &join.ended else { break };
         let stops_clock = join.is_retry && transcript_of(granted).iter().any(is_written_elsewhere);
         // Only a lease with deferred rows goes on through the block's next request.
-        if !stops_clock || granted.position.tick != at.tick || asked_at.is_some() && granted.deferred.is_none() {
+        let has_all_rows = granted.turn.as_ref().is_none_or(|it| it.deferred.is_empty());
+        if !stops_clock || granted.position.tick != at.tick || asked_at.is_some() && has_all_rows {
             break;
         }
         asked_at = Some(join.began);

@@ -11,7 +11,7 @@ use tidemark_wire::message::Origin;
 use tidemark_wire::stream::Write;
 
 use crate::leader::pending::Pending;
-use crate::{Finished, LogIndex, Term};
+use crate::{Finished, LogIndex, RowTurn, Term};
 
 /// A healthy member has applied all entries but this many, the one being filled included.
 const ENTRIES_KEPT: u64 = 3;
@@ -56,13 +56,14 @@ impl Handover {
         self.commits.push_back(Commit { after, entry, writes: writes.to_vec() });
     }
 
-    /// Sends the `turn` that has just been given, if it can. Returns the position that its node must have reached to use it.
-    pub fn send(&mut self, pending: &Pending, origin: Origin, turn: &Finished) -> Option<Position> {
-        let after = self.commits.front().filter(|_| self.position == turn.position)?.after;
+    /// Sends the turn that has just been given, if it can. Returns the position that its node must have reached to use it.
+    pub fn send(&mut self, pending: &Pending, origin: Origin, finished: &Finished) -> Option<Position> {
+        let after = self.commits.front().filter(|_| self.position == finished.position)?.after;
         let commits = self.commits.iter().map(|it| it.writes.clone()).collect();
         let proposed = Proposed { term: self.term, schema: pending.frontier.changes.adopted, after, commits };
-        let turn = Finished { answer: Default::default(), proposed: Some(Box::new(proposed)), ..turn.clone() };
-        self.turns.push((origin, turn));
+        let deferred = finished.turn.as_ref().map(|it| it.deferred.clone()).unwrap_or_default();
+        let turn = Some(Box::new(RowTurn { deferred, proposed: Some(proposed) }));
+        self.turns.push((origin, Finished { answer: Default::default(), turn, ..finished.clone() }));
         Some(after)
     }
 }

@@ -13,8 +13,8 @@ use crate::leader::commit::spreading::Committer;
 use crate::leader::commit::transaction::Transaction;
 use crate::leader::commit::waiting::{Blocker, TransactionId};
 use crate::rules::Covered;
-use crate::run::Ran;
-use crate::{Deferred, Finished, Outcome, Refusal};
+use crate::run::{Ran, Reads};
+use crate::{Finished, LockerId, Outcome, Refusal, RowTurn};
 
 impl Scheduler {
     /// Commits a run made at the next position of its lane, if both rules allow it.
@@ -162,22 +162,9 @@ impl Scheduler {
                 position = self.schema_queue.prepare(env, it, covered, Update { position, writes, manifest }, held)
             }
         }
-        let (mut deferred, mut is_awaited) = (None, false);
         // A block whose answers no longer hold is about to be told so, and a turn would be wasted on it.
-        if let Some((locker, _)) = it.joining().filter(|_| !has_lost) {
-            // An early answer waits for the present, and a lease would be over before its client had heard of it.
-            let is_at_present = it.lane == Lane::Late || env.clocks.late.is_none();
-            if self.row_queues.grant(env.now, locker, it) && is_at_present {
-                self.leases.grant(env, it, ran.reads);
-            }
-            deferred = (!it.deferred.is_empty()).then(|| Box::new(Deferred(std::mem::take(&mut it.deferred))));
-            it.queueing = None;
-            is_awaited = self.row_queues.is_awaited(locker);
-            // In the early lane, other sites may be waiting for this entry.
-            if it.lane == Lane::Early {
-                env.pending.hurry();
-            }
-        }
+        let joined = it.joining().map(|(locker, _)| locker).filter(|_| !has_lost);
+        let turn = joined.and_then(|locker| self.give_turn(env, locker, it, ran.reads));
         if let Some(next) = it.locker().and_then(|locker| self.row_queues.next_after(locker)) {
             self.late.fences.hand_on(env.now, &mut it.late_claim, next);
         }
@@ -195,10 +182,9 @@ impl Scheduler {
             lag: it.began.since(position.tick),
             waited_for,
             absent: absent.unwrap_or_default(),
-            deferred,
-            proposed: None,
+            turn,
         };
-        if is_awaited {
+        if joined.is_some_and(|locker| self.row_queues.is_awaited(locker)) {
             let needed = it.takes_proposed.then(|| self.handover.send(env.pending, it.origin, &finished)).flatten();
             // Only then does the whole queue wait for this entry. A hurried one costs many transactions' CPU.
             if needed.is_none_or(|needed| env.view.position() < needed) {
@@ -210,5 +196,26 @@ impl Scheduler {
         } else {
             Decision::End(Outcome::Finished(finished))
         }
+    }
+
+    fn give_turn(
+        &mut self,
+        env: &mut Environment,
+        locker: LockerId,
+        it: &mut Transaction,
+        reads: Reads,
+    ) -> Option<Box<RowTurn>> {
+        // An early answer waits for the present, and a lease would be over before its client had heard of it.
+        let is_at_present = it.lane == Lane::Late || env.clocks.late.is_none();
+        if self.row_queues.grant(env.now, locker, it) && is_at_present {
+            self.leases.grant(env, it, reads);
+        }
+        it.queueing = None;
+        // In the early lane, other sites may be waiting for this entry.
+        if it.lane == Lane::Early {
+            env.pending.hurry();
+        }
+        let deferred = std::mem::take(&mut it.deferred);
+        (!deferred.is_empty()).then(|| Box::new(RowTurn { deferred, proposed: None }))
     }
 }
