@@ -28,6 +28,27 @@ pub fn decode<C, T: Adapted<C>>(decoder: &mut Decoder, context: &mut C) -> Resul
     T::read(decoder, context)
 }
 
+/// For `#[cbor(decode_with = ..)]`. A short list is allocated once and exactly, where `minicbor` would make room for four and then grow.
+pub fn list<'b, C, T: Decode<'b, C>>(decoder: &mut Decoder<'b>, context: &mut C) -> Result<Vec<T>, DecodeError> {
+    /// No more than this is allocated on the word of a length.
+    const TRUSTED_BYTES_MAX: usize = 16 << 10;
+    let length = decoder.array()?.ok_or_else(|| DecodeError::message("a list has no length"))?;
+    let mut items = Vec::with_capacity(length.min((TRUSTED_BYTES_MAX / size_of::<T>()) as u64) as usize);
+    for _ in 0..length {
+        items.push(T::decode(decoder, context)?);
+    }
+    Ok(items)
+}
+
+/// The same for a list that is no field.
+pub struct List<T>(pub Vec<T>);
+
+impl<'b, C, T: Decode<'b, C>> Decode<'b, C> for List<T> {
+    fn decode(decoder: &mut Decoder<'b>, context: &mut C) -> Result<Self, DecodeError> {
+        list(decoder, context).map(Self)
+    }
+}
+
 impl<C> Adapted<C> for Bytes {
     fn write<W: Write>(&self, encoder: &mut Encoder<W>, _: &mut C) -> Result<(), EncodeError<W::Error>> {
         encoder.bytes(self)?.ok()

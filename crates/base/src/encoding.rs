@@ -10,7 +10,7 @@
 //! 83 19 01 2c 02 01       an array of three numbers
 //! ```
 //!
-//! Decoding is safe against hostile bytes. It allocates only for bytes that are there, and never on the word of a
+//! Decoding is safe against hostile bytes. It allocates only for bytes that are there, and little on the word of a
 //! length. It skips without recursion, and no type may contain itself without a bound on the depth. But a few bytes can
 //! stand for a large struct, so [`memory_to_decode`] tells beforehand what a long message would take.
 

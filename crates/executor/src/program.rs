@@ -34,7 +34,7 @@ pub struct Program {
     /// None is the founder.
     #[cbor(n(2), with = "adapter")]
     pub identity: Option<Arc<Identity>>,
-    #[n(3)]
+    #[cbor(n(3), decode_with = "adapter::list")]
     pub calls: Vec<Call>,
     #[n(4)]
     pub request_id: Option<Box<RequestId>>,
@@ -128,7 +128,7 @@ pub struct Nesting {
 pub struct Statement {
     #[n(0)]
     pub text: String,
-    #[n(1)]
+    #[cbor(n(1), decode_with = "adapter::list")]
     pub parameters: Vec<Type>,
     /// The columns of its result, if the client has been promised them.
     #[n(2)]
@@ -141,7 +141,7 @@ pub struct Statement {
 #[derive(Clone, Debug, Encode, Decode)]
 pub enum Input {
     #[n(0)]
-    Parameters(#[n(0)] Vec<Value>),
+    Parameters(#[cbor(n(0), decode_with = "adapter::list")] Vec<Value>),
     #[n(1)]
     Copy(#[n(0)] Box<CopyData>),
     /// A step in the validation of a new unique index, instead of a statement. Only the node itself makes such a call.
@@ -184,7 +184,7 @@ pub type Digest = minicbor::bytes::ByteArray<16>;
 #[derive(Debug, Encode, Decode)]
 pub struct Report {
     /// For the calls that the client has not seen, as far as the run got.
-    #[n(0)]
+    #[cbor(n(0), decode_with = "adapter::list")]
     pub answers: Vec<Answer>,
     #[n(1)]
     pub end: End,
@@ -247,7 +247,7 @@ pub enum End {
 pub struct Answer {
     #[n(0)]
     pub columns: Option<Vec<Column>>,
-    #[n(1)]
+    #[cbor(n(1), decode_with = "adapter::list")]
     pub rows: Vec<Vec<Value>>,
     #[n(2)]
     pub tag: Tag,

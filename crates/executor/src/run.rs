@@ -34,7 +34,7 @@ pub struct Run<'a> {
 impl Run<'_> {
     /// Runs the calls from number `from` on, up to the first that fails or no longer gives the answer that was seen.
     pub fn program(self, program: &Program, from: usize, access: &mut dyn Access) -> Result<Report, Stop> {
-        let (mut answers, mut answer_bytes) = (Vec::new(), 0);
+        let (mut answers, mut answer_bytes) = (Vec::with_capacity(1), 0);
         let (mut draws, mut shortfalls, mut asides) = (Draws::new(&program.filled_stocks), Vec::new(), Vec::new());
         let mut has_written_rows = false;
         let grantee = match Error::apart(rights::grantee_of(program.identity.as_deref(), self.rights, access))? {

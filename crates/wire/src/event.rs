@@ -78,7 +78,7 @@ pub enum Event {
         writer: SiteId,
         #[n(1)]
         stream_id: StreamId,
-        #[n(2)]
+        #[cbor(n(2), decode_with = "tidemark_base::adapter::list")]
         items: Vec<Item>,
         #[n(3)]
         through: StreamNumber,

@@ -53,7 +53,7 @@ pub struct Tenure(pub u64);
 pub struct Record {
     #[n(0)]
     pub number: StreamNumber,
-    #[n(1)]
+    #[cbor(n(1), decode_with = "adapter::list")]
     pub items: Vec<Item>,
     /// They bind all that the writer commits after this record.
     #[n(2)]
@@ -98,7 +98,7 @@ pub enum Item {
 pub struct Update {
     #[n(0)]
     pub position: Position,
-    #[n(1)]
+    #[cbor(n(1), decode_with = "adapter::list")]
     pub writes: Vec<Write>,
     /// The rest of its writes, if they have gone ahead in pieces. Writes to the schema never do.
     #[n(2)]
@@ -200,9 +200,9 @@ pub struct Packet {
     /// The term of the leader that sent it, and when, on that leader's clock.
     #[n(2)]
     pub sent: (Term, Moment),
-    #[n(3)]
+    #[cbor(n(3), decode_with = "adapter::list")]
     pub destinations: Vec<Destination>,
-    #[n(4)]
+    #[cbor(n(4), decode_with = "adapter::list")]
     pub records: Vec<Record>,
     #[n(5)]
     pub through: StreamNumber,

@@ -397,7 +397,7 @@ impl Node {
             let events = match self.leader.as_mut().and_then(|leader| leader.take_proposed(id)) {
                 Some(events) => events,
                 None if data.is_empty() => Vec::new(),
-                None => decode_sharing(&data)?,
+                None => decode_sharing::<tidemark_base::adapter::List<_>>(&data)?.0,
             };
             self.gateway.note_term(now, id.term);
             for event in &events {

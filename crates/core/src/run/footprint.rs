@@ -1,7 +1,7 @@
 //! What a run has read and what it would write.
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::ops::Range;
+use std::collections::{BTreeMap, BTreeSet, btree_map};
+use std::ops::{Bound, Range};
 
 use bytes::Bytes;
 use tidemark_base::{
@@ -430,15 +430,21 @@ impl WriteSet {
 
     /// Its writes to `fragment`, by rising key: whether the row existed before, and its value afterwards.
     pub fn within(&self, fragment: Fragment) -> impl Iterator<Item = (&Bytes, bool, Option<&Bytes>)> {
-        let Span { start, end } = fragment.span();
-        self.rows.range(start..end).map(|(key, pending)| (key, pending.before.is_some(), pending.value.as_ref()))
+        let within = self.rows_from(&fragment.prefix()).take_while(move |(key, _)| Fragment::of(key) == fragment);
+        within.map(|(key, pending)| (key, pending.before.is_some(), pending.value.as_ref()))
     }
 
     /// Each once, however many rows it has.
     pub fn fragments(&self) -> impl Iterator<Item = Fragment> {
-        let after =
-            |fragment: &Fragment| self.rows.range(fragment.span().end..).next().map(|(key, _)| Fragment::of(key));
+        let after = |fragment: &Fragment| {
+            let next = (u64::from_be_bytes(fragment.prefix()) + 1).to_be_bytes();
+            self.rows_from(&next).next().map(|(key, _)| Fragment::of(key))
+        };
         std::iter::successors(self.keys().next().map(|key| Fragment::of(key)), after)
+    }
+
+    fn rows_from<'a>(&'a self, start: &[u8]) -> btree_map::Range<'a, Bytes, Pending> {
+        self.rows.range::<[u8], _>((Bound::Included(start), Bound::Unbounded))
     }
 
     /// The catalog's keys are the lowest of all.

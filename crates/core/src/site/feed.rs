@@ -19,7 +19,6 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use minicbor::{Decode, Encode};
-use smallvec::SmallVec;
 use tidemark_base::{
     Direction, Fragment, LayoutId, OwnerId, Placement, Position, Sequence, SiteId, Span, TableId, encoding,
 };
@@ -80,6 +79,15 @@ struct Segment {
     ends: BTreeMap<Strand, FeedEnd>,
 }
 
+/// Encodes as the [`Page`] with these changes, which need not be copied into one.
+#[derive(Encode)]
+struct PageOf<'a> {
+    #[n(0)]
+    count_before: u64,
+    #[n(1)]
+    changes: &'a [(Position, &'a Write)],
+}
+
 impl<W> Page<W> {
     pub fn count_after(&self) -> u64 {
         self.reserved.map_or(self.count_before + self.changes.len() as u64, |end| end.count)
@@ -91,9 +99,9 @@ impl Feed {
     /// the feed skips to where their writer says that it stands before it counts what follows.
     pub fn apply(&mut self, placement: &Placement, site: SiteId, events: &[Event], writes: &mut Vec<RecordWrite>) {
         events.iter().for_each(|event| self.gather(placement, event, writes));
-        let mut updates = Vec::new();
+        let mut updates = Vec::with_capacity(events.iter().flat_map(Event::updates).count());
         let mut skip = |this: &mut Self, updates: &mut Vec<&Update>, strand: Strand, end, is_streamed: bool| {
-            this.append(placement, updates.drain(..), writes);
+            this.append(placement, &std::mem::take(updates), writes);
             // A new copy may have counted a large update of which it lacks pieces.
             let may_lack_pieces = is_streamed && placement.is_new_copy(site, strand.0);
             if this.ends.get(&strand).is_none_or(|&known| known < end || known == end && may_lack_pieces) {
@@ -132,7 +140,7 @@ impl Feed {
                 _ => updates.extend(event.updates()),
             }
         }
-        self.append(placement, updates.into_iter(), writes);
+        self.append(placement, &updates, writes);
     }
 
     /// Brings the feeds of a lost site's rows forward, or forgets them with a copy that is replaced. Nobody else adds to those.
@@ -142,20 +150,15 @@ impl Feed {
             let strand_in = |fragment| (fragment, placement.committer(update.position), update.position.sequence());
             // A new leader of the source sends them again.
             let is_new = |it| self.ends.get(&strand_in(it)).is_none_or(|end| end.position < update.position);
-            self.append(placement, update.part_in(is_new).iter(), writes);
+            self.append(placement, update.part_in(is_new).as_ref().as_slice(), writes);
         }
         if !replacement.cleared.is_empty() {
             self.forget_fragments(|fragment| replacement.cleared.contains(&fragment), writes);
         }
     }
 
-    fn append<'a>(
-        &mut self,
-        placement: &Placement,
-        updates: impl Iterator<Item = &'a Update>,
-        writes: &mut Vec<RecordWrite>,
-    ) {
-        let mut changes = Vec::new();
+    fn append(&mut self, placement: &Placement, updates: &[&Update], writes: &mut Vec<RecordWrite>) {
+        let mut changes = Vec::with_capacity(updates.iter().map(|update| update.writes.len()).sum());
         for update in updates {
             let strand_in = |fragment| (fragment, placement.committer(update.position), update.position.sequence());
             let fed = update.writes.iter().map(|write| (Fragment::of(&write.key), write)).filter(|it| has_feed(it.0));
@@ -311,7 +314,8 @@ impl Feed {
         let mut of_strand = Vec::with_capacity(changes.len());
         for run in changes.chunk_by(|(one, _), (next, _)| one == next) {
             let (strand, (position, _)) = run[run.len() - 1];
-            of_strand.splice(.., run.iter().map(|&(_, change)| change));
+            of_strand.clear();
+            of_strand.extend(run.iter().map(|&(_, change)| change));
             let count_before = self.advance(strand, position, run.len() as u64);
             self.put_pages(strand, count_before, &of_strand, writes);
         }
@@ -338,7 +342,7 @@ impl Feed {
         writes: &mut Vec<RecordWrite>,
     ) {
         for changes in split_into_pages(changes) {
-            let value = encode(&Page { count_before: count, changes: changes.to_vec(), reserved: None });
+            let value = encode(&PageOf { count_before: count, changes });
             count += changes.len() as u64;
             let key = page_key(strand, FeedEnd { count, position: changes[changes.len() - 1].0 });
             self.open_bytes += (key.len() + value.len()) as u64;
@@ -477,8 +481,12 @@ pub(super) fn gone_key(strand: Strand) -> Bytes {
     Bytes::copy_from_slice(&strand_key(b'g', strand))
 }
 
-fn strand_key(kind: u8, (fragment, writer, sequence): Strand) -> SmallVec<[u8; 16]> {
-    [kind].into_iter().chain(fragment.prefix()).chain(writer.0.to_be_bytes()).chain([sequence as u8]).collect()
+fn strand_key(kind: u8, (fragment, writer, sequence): Strand) -> [u8; 12] {
+    let mut key = [kind; 12];
+    key[1..9].copy_from_slice(&fragment.prefix());
+    key[9..11].copy_from_slice(&writer.0.to_be_bytes());
+    key[11] = sequence as u8;
+    key
 }
 
 #[cfg(test)]

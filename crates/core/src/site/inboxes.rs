@@ -16,8 +16,13 @@ use super::ledger::Ledger;
 #[derive(Clone, Debug, Default, Encode, Decode)]
 #[cbor(transparent)]
 pub(crate) struct Inboxes {
-    used: BTreeMap<SiteId, Inbox>,
+    used: BTreeMap<SiteId, Shared>,
 }
+
+/// Copied on write, since an entry changes only a few of those that the last view has.
+#[derive(Clone, Debug, Default, Encode, Decode)]
+#[cbor(transparent)]
+struct Shared(#[cbor(n(0), with = "adapter")] Arc<Inbox>);
 
 /// What has come from one other writer.
 #[derive(Clone, Debug, Default, Encode, Decode)]
@@ -177,37 +182,41 @@ impl Inbox {
 
 impl Inboxes {
     pub fn get(&self, writer: SiteId) -> &Inbox {
-        self.used.get(&writer).unwrap_or_else(|| &UNUSED)
+        self.used.get(&writer).map_or_else(|| &*UNUSED, |it| &it.0)
     }
 
     pub fn get_mut(&mut self, writer: SiteId) -> &mut Inbox {
-        self.used.entry(writer).or_default()
+        Arc::make_mut(&mut self.used.entry(writer).or_default().0)
     }
 
     pub fn iter(&self) -> impl Iterator<Item = &Inbox> {
-        self.used.values()
+        self.used.values().map(|it| &*it.0)
     }
 
     pub fn iter_mut(&mut self) -> impl Iterator<Item = &mut Inbox> {
-        self.used.values_mut()
+        self.by_writer_mut().map(|(_, inbox)| inbox)
+    }
+
+    fn by_writer_mut(&mut self) -> impl Iterator<Item = (&SiteId, &mut Inbox)> {
+        self.used.iter_mut().map(|(writer, it)| (writer, Arc::make_mut(&mut it.0)))
     }
 
     /// Closes those of the sites that have been removed, and forgets those of the sites whose joining has been undone.
     pub(super) fn adopt(&mut self, next: &Placement, stage: Stage, site: SiteId) {
-        for (_, inbox) in self.used.iter_mut().filter(|(writer, _)| next.has_site(**writer)) {
+        for (_, inbox) in self.by_writer_mut().filter(|(writer, _)| next.has_site(**writer)) {
             (inbox.has_settled, inbox.newest_packet) = (stage != Stage::Switch, None);
             // No writer can have settled yet.
             if stage == Stage::Switch {
                 inbox.received_of_dropped = inbox.received;
             }
         }
-        for (&writer, inbox) in self.used.iter_mut().filter(|(_, inbox)| !inbox.rows_due.is_empty()) {
+        for (&writer, inbox) in self.by_writer_mut().filter(|(_, inbox)| !inbox.rows_due.is_empty()) {
             let is_due = |fragment| is_due(next, writer, site, fragment, inbox);
             let parts = inbox.rows_due.iter().filter_map(|rows| rows.part_in(is_due));
             inbox.rows_due = Arc::new(parts.collect());
         }
         self.used.retain(|&writer, _| next.has_site(writer) || next.is_retired(writer));
-        self.used.iter_mut().filter(|(writer, _)| next.is_removed(**writer)).for_each(|(_, inbox)| inbox.close());
+        self.by_writer_mut().filter(|(writer, _)| next.is_removed(**writer)).for_each(|(_, inbox)| inbox.close());
     }
 
     /// `site` adopts `change`. Its rows cannot have come yet, since no packet is taken ahead of its schema. But a new copy
@@ -223,12 +232,12 @@ impl Inboxes {
     }
 
     pub fn by_writer(&self) -> impl Iterator<Item = (SiteId, &Inbox)> {
-        self.used.iter().map(|(&writer, inbox)| (writer, inbox))
+        self.used.iter().map(|(&writer, inbox)| (writer, &*inbox.0))
     }
 
     /// The writers that have a fence here.
     pub fn fencing(&self) -> impl Iterator<Item = SiteId> {
-        self.used.iter().filter(|(_, inbox)| !inbox.promises.fences.is_empty()).map(|(&writer, _)| writer)
+        self.by_writer().filter(|(_, inbox)| !inbox.promises.fences.is_empty()).map(|(writer, _)| writer)
     }
 }
 
