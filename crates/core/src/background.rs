@@ -7,9 +7,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use tidemark_base::{CatalogUses, Lane, Moment, Position, Stop};
 
-use crate::run::{Discipline, Memo, Overlay, Ran, ReadIndex, Run, RunAhead};
+use crate::run::{Basis, Discipline, Memo, Overlay, Ran, ReadIndex, Run, RunAhead};
 use crate::site::Frontier;
-use crate::{Budget, DiskError, LogIndex, Sender, Term, Ticket, View};
+use crate::{Budget, DiskError, Sender, Term, Ticket, View};
 
 /// About five seconds.
 const CATALOG_UNITS_MAX: u64 = 50_000_000;
@@ -69,7 +69,7 @@ pub(crate) struct PrefetchJob {
     pub programs: Vec<(u64, Bytes)>,
     pub view: Arc<View>,
     /// The view has every entry up to this one.
-    pub basis: LogIndex,
+    pub basis: Basis,
 }
 
 /// Tries a request as a leader's own thread would, to see what it does to that thread. See [`crate::gateway`].
@@ -163,7 +163,7 @@ impl PrefetchJob {
         let run = |(id, program): &(u64, Bytes)| {
             let run =
                 Run::new(&self.view, &self.view.frontier, None, (Discipline::Optimistic, Position::MAX), now, budget);
-            Ok((*id, Box::new(RunAhead::new(self.basis, run.with_memo(Memo::default()).execute(program)?))))
+            Ok((*id, Box::new(RunAhead::new(self.basis.clone(), run.with_memo(Memo::default()).execute(program)?))))
         };
         self.programs.iter().map(run).collect()
     }

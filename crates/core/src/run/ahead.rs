@@ -7,7 +7,8 @@
 //!
 //! The two rules are checked afterwards, as for any run.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
 
 use tidemark_base::{Fragment, Keys, Position};
 use tidemark_wire::event::Event;
@@ -16,13 +17,17 @@ use super::changed::Abridged;
 use super::{Memo, Ran};
 use crate::LogIndex;
 
-/// A run ahead is of use for this many entries, or up to twice as many.
+/// A run ahead is of use for at most this many entries.
 const ENTRIES_KEPT: u64 = 32;
 /// More than this are a bulk load.
 const KEYS_MAX: usize = 100_000;
 
+/// While a run has this, the keys that later entries write are remembered.
+#[derive(Clone)]
+pub(crate) struct Basis(Arc<LogIndex>);
+
 pub(crate) struct RunAhead {
-    basis: LogIndex,
+    basis: Basis,
     memo: Memo,
     /// All else that came of it, if that is small and the memo has all that it rests on.
     rest: Option<Ran>,
@@ -37,10 +42,12 @@ pub(crate) struct Rewritten {
     /// The store has the entries up to this one.
     stored: LogIndex,
     noted_through: LogIndex,
+    /// Rising, from the oldest that a run may still have.
+    bases: VecDeque<Basis>,
 }
 
 impl RunAhead {
-    pub fn new(basis: LogIndex, mut ran: Ran) -> Self {
+    pub fn new(basis: Basis, mut ran: Ran) -> Self {
         let memo = ran.memo.take().expect("a run ahead has a memo");
         let is_plain = ran.schema_change.is_none() && ran.writes.reservation.is_none();
         let is_kept = is_plain && ran.result.is_ok() && memo.is_whole_with(ran.bytes());
@@ -49,7 +56,7 @@ impl RunAhead {
 
     /// The run at `at`, of which the read rule has yet to be checked. Or else the reads that hold there.
     pub fn validate(self, at: Position, rewritten: &Rewritten) -> Result<Box<Ran>, Memo> {
-        let Self { basis, mut memo, rest } = self;
+        let (basis, Self { mut memo, rest, .. }) = (*self.basis.0, self);
         let is_recent = basis >= rewritten.floor;
         let is_unwritten = |keys: Keys| is_recent && !rewritten.has_any_after(keys, basis);
         #[cfg(debug_assertions)]
@@ -66,20 +73,29 @@ impl RunAhead {
 impl Rewritten {
     /// `applied` is the last entry of the leader's predecessors.
     pub fn new(applied: LogIndex) -> Self {
-        Self { keys: BTreeMap::new(), floor: applied, stored: LogIndex(0), noted_through: LogIndex(0) }
+        Self {
+            keys: BTreeMap::new(),
+            floor: applied,
+            stored: LogIndex(0),
+            noted_through: LogIndex(0),
+            bases: VecDeque::new(),
+        }
     }
 
     /// The basis for a run that begins now. `open` is the entry that is being filled.
-    pub fn begin_run(&mut self, open: LogIndex) -> LogIndex {
+    pub fn begin_run(&mut self, open: LogIndex) -> Basis {
         self.noted_through = LogIndex(open.0 + ENTRIES_KEPT);
-        self.stored
+        let basis = self.bases.pop_back_if(|last| *last.0 == self.stored).unwrap_or_else(|| Basis(self.stored.into()));
+        self.bases.push_back(basis.clone());
+        basis
     }
 
     pub fn note_stored(&mut self, stored: LogIndex) {
         self.stored = stored;
-        if !self.keys.is_empty() && stored.0 > self.floor.0 + 2 * ENTRIES_KEPT {
-            self.forget_through(LogIndex(stored.0 - ENTRIES_KEPT));
-        }
+        let is_over = |basis: &mut Basis| Arc::strong_count(&basis.0) == 1 || basis.0.0 + ENTRIES_KEPT < stored.0;
+        while self.bases.pop_front_if(is_over).is_some() {}
+        // The fewer keys there are, the quicker each read is validated.
+        self.forget_through(self.bases.front().map_or(stored, |oldest| *oldest.0));
     }
 
     /// Takes in an event of the entry at `index`.

@@ -27,7 +27,7 @@ use std::collections::BTreeSet;
 use bytes::Bytes;
 use tidemark_base::{Access, Fragment, Moment, Position, SiteId, Stop, Workload, allocated};
 
-pub(crate) use self::ahead::{Rewritten, RunAhead};
+pub(crate) use self::ahead::{Basis, Rewritten, RunAhead};
 pub(crate) use self::changed::Changed;
 pub(crate) use self::footprint::{ReadIndex, Reads, WriteSet};
 pub(crate) use self::memo::Memo;

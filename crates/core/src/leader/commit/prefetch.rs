@@ -17,6 +17,8 @@ use crate::{BackgroundJob, Term, View};
 const JOBS_MAX: usize = 32;
 /// Those in one job wait for each other's reads.
 const PROGRAMS_PER_JOB: usize = 4;
+/// While no read waits for the disk, larger jobs spare the leader's thread the cost of waking others.
+const PROGRAMS_PER_QUICK_JOB: usize = 16;
 
 pub(in crate::leader) struct Prefetch {
     term: Term,
@@ -48,10 +50,12 @@ impl Prefetch {
     }
 
     pub fn start_jobs(&mut self, view: &Arc<View>, pending: &mut Pending) -> impl Iterator<Item = BackgroundJob> {
-        std::iter::from_fn(|| {
+        let is_slow = !self.queue.is_empty() && view.store.is_waiting_for_disk();
+        let count = if is_slow { PROGRAMS_PER_JOB } else { PROGRAMS_PER_QUICK_JOB };
+        std::iter::from_fn(move || {
             (self.jobs < JOBS_MAX && !self.queue.is_empty()).then(|| {
                 self.jobs += 1;
-                let programs = std::iter::from_fn(|| self.queue.pop_first()).take(PROGRAMS_PER_JOB).collect();
+                let programs = std::iter::from_fn(|| self.queue.pop_first()).take(count).collect();
                 let basis = pending.rewritten.begin_run(pending.next_index());
                 BackgroundJob {
                     term: self.term,
