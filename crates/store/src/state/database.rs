@@ -58,6 +58,8 @@ pub struct Written {
     pub version_count: u64,
     /// The memory that the open generation takes.
     pub dirty_bytes: usize,
+    /// The part of that which is its records' keys and values.
+    pub record_bytes: usize,
 }
 
 /// The cache goes by it at once, since what it drops has not been written back yet. Compactions wait for the next flush.

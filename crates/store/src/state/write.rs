@@ -23,6 +23,10 @@ use crate::injected::Fault;
 const PIECE_BYTES: usize = 256 << 10;
 /// A transaction with more than this in one batch goes straight to RocksDB. Its rows come sorted, and are seldom hot.
 const BULK_BYTES: usize = 16 << 10;
+/// A generation's records go to RocksDB in one write, so for a moment they are in the generation, the write and the write buffer.
+const RECORD_COPIES: usize = 3;
+/// The most that a write adds to a record's key and value.
+const RECORD_FRAME_BYTES: usize = 16;
 
 /// Decides when the open generation is written back.
 pub struct WriteBack {
@@ -80,7 +84,7 @@ impl WriteBack {
     }
 
     fn has_room(&self, written: &Written) -> bool {
-        written.dirty_bytes + self.closed_bytes.load(Relaxed) < self.bytes_max && !self.is_failing.load(Relaxed)
+        written.weight() + self.closed_bytes.load(Relaxed) < self.bytes_max && !self.is_failing.load(Relaxed)
     }
 
     fn give(&self, order: Order) {
@@ -156,7 +160,8 @@ impl Database {
         if has_batches {
             dirty.advance(number + 1);
             *retention = self.retention.lock().value.clone();
-            self.write_back.closed_bytes.store(std::mem::take(&mut written.dirty_bytes), Relaxed);
+            self.write_back.closed_bytes.store(written.weight(), Relaxed);
+            (written.dirty_bytes, written.record_bytes) = (0, 0);
             self.write_back.draw_due_bytes();
         }
         drop((dirty, written));
@@ -191,10 +196,12 @@ impl Database {
         bytes += batch.records.iter().map(|record| open.add_record(record)).sum::<usize>();
         open.progress = Some(written.progress);
         drop(open);
-        if (written.dirty_bytes..bytes).contains(&self.write_back.due_bytes.load(Relaxed)) {
+        let before = written.weight();
+        written.dirty_bytes = bytes;
+        written.record_bytes += batch.records.iter().map(record_bytes).sum::<usize>();
+        if (before..written.weight()).contains(&self.write_back.due_bytes.load(Relaxed)) {
             self.write_back.give(Order::Write);
         }
-        written.dirty_bytes = bytes;
     }
 
     fn write_back_closed(&self, retention: &Retention) -> Result<(), DiskError> {
@@ -210,7 +217,10 @@ impl Database {
             });
             self.put_if_full(&mut writer)?;
         }
-        let mut changes = writer.changes;
+        self.put(writer.changes)?;
+        // A write that grew as it was filled would take up to twice as much, and leave its earlier buffers with the allocator.
+        let bytes = records.iter().map(|(key, value)| key.len() + value.len() + RECORD_FRAME_BYTES).sum::<usize>();
+        let mut changes = WriteBatch::with_capacity_bytes(bytes + BULK_BYTES);
         for (start, end) in deleted_ranges {
             changes.delete_range_cf(self.records(), encoding::record_key(start), encoding::record_key(end));
         }
@@ -280,6 +290,13 @@ impl Database {
     }
 }
 
+impl Written {
+    /// What the open generation counts for against [`WriteBack::bytes_max`].
+    fn weight(&self) -> usize {
+        self.dirty_bytes.max(RECORD_COPIES * self.record_bytes)
+    }
+}
+
 impl VersionWriter {
     fn new(epoch: Epoch) -> Self {
         Self { changes: WriteBatch::with_capacity_bytes(PIECE_BYTES + BULK_BYTES), value: Vec::new(), epoch }
@@ -289,6 +306,10 @@ impl VersionWriter {
         encoding::encode_value(number, value, self.epoch, &mut self.value);
         self.changes.put(encoding::version_key(encoding::Key::from_slice(row), position), &self.value);
     }
+}
+
+fn record_bytes(record: &RecordWrite) -> usize {
+    if let RecordWrite::Put { key, value } = record { key.len() + value.len() } else { 0 }
 }
 
 fn by_transaction(batch: &Batch) -> impl Iterator<Item = &[(Bytes, Version)]> {
