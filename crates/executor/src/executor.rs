@@ -62,8 +62,7 @@ impl SqlExecutor {
         }
         let run = self.runs(rights, ANSWER_BYTES_MAX);
         let Some(request_id) = &program.request_id else { return replay(run, program, access) };
-        let key = request_id.key(program.identity.as_deref(), access);
-        if let Some(report) = request_id.look_up(&key, program.commit, access)? {
+        if let Some(report) = request_id.look_up(program.identity.as_deref(), program.commit, access)? {
             return Ok(report);
         }
         let report = replay(run, program, access)?;
@@ -75,7 +74,7 @@ impl SqlExecutor {
             {
                 return Ok(Report::failed(error));
             }
-            access.put(key, record)?;
+            access.put(request_id.key(program.identity.as_deref(), access), record)?;
         }
         Ok(report)
     }

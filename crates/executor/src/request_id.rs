@@ -15,7 +15,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use minicbor::{Decode, Encode};
 use tidemark_base::encoding::Encodable;
-use tidemark_base::{Access, Fragment, Position, Row, Stop, adapter, encoding};
+use tidemark_base::{Access, Fragment, OwnerId, Position, Row, Stop, adapter, encoding};
 use tidemark_sql::Shortfall;
 use tidemark_sql::advisory::LockCall;
 use tidemark_sql::setting::{AT, KNOWN_DUMP_EDITION, inherited};
@@ -267,6 +267,9 @@ struct Header {
     /// Of all that its client sent, if it left out a catalog query or a constant. An attempt that runs that before any BEGIN counts it.
     #[n(12)]
     with_lookups: Option<WithDropped>,
+    /// Where the id itself has been cut out of the encoded answers. `tidemark.request_id` returns it, and the key has it already.
+    #[n(13)]
+    name_at: Option<usize>,
 }
 
 impl RequestId {
@@ -351,27 +354,31 @@ impl RequestId {
         u64::from_be_bytes(*digest(&(role, name)).first_chunk().expect("a digest has 16 bytes"))
     }
 
-    /// Each role has ids of its own.
+    /// Where the site `home` may have the id. Each role has ids of its own.
+    fn keys(&self, identity: Option<&Identity>, home: OwnerId) -> impl Iterator<Item = Bytes> {
+        tidemark_sql::request_keys(home, identity.map_or(0, |identity| identity.serial), &self.name)
+    }
+
+    /// Where its [record](Self::record) goes.
     pub(crate) fn key(&self, identity: Option<&Identity>, access: &dyn Access) -> Bytes {
-        let role = identity.map_or(0, |identity| identity.serial);
-        tidemark_sql::request_key(access.placement().owner_of(access.site()), role, &self.name)
+        self.keys(identity, access.placement().owner_of(access.site())).next().expect("an id has a key")
     }
 
     /// As far as `access` shows, which may be a follower's view.
     pub fn is_used(&self, identity: Option<&Identity>, access: &mut dyn Access) -> Result<bool, Stop> {
-        Ok(Self::find(&self.key(identity, access), access)?.is_some())
+        Ok(self.find(identity, access)?.is_some())
     }
 
-    /// Looks under `key`, and then among the ids that this site has inherited from retired ones.
-    fn find(key: &[u8], access: &mut dyn Access) -> Result<Option<Row>, Stop> {
+    /// Looks among this site's own ids, and then among those that it has inherited from retired ones.
+    fn find(&self, identity: Option<&Identity>, access: &mut dyn Access) -> Result<Option<Row>, Stop> {
         let (placement, site) = (access.placement(), access.site());
-        let inherited = placement.homes_written_by(site).skip(1).map(|it| Fragment::requests(placement.owner_of(it)));
+        let (own, inherited) = (placement.owner_of(site), placement.homes_written_by(site).skip(1));
         // A standby has a copy of them before they are its own.
-        let is_own = |fragment| placement.holding(site, fragment).is_some_and(|holding| holding.is_writable());
-        let held = inherited.filter(|&it| it != Fragment::of(key) && is_own(it));
-        let others: Vec<_> = held.map(|fragment| fragment.key(&key[Fragment::BYTES..])).collect();
-        for key in [key].into_iter().chain(others.iter().map(|key| &key[..])) {
-            if let Some(row) = access.get(key)? {
+        let is_held = |home| placement.holding(site, Fragment::requests(home)).is_some_and(|it| it.is_writable());
+        let inherited =
+            Vec::from_iter(inherited.map(|it| placement.owner_of(it)).filter(|&it| it != own && is_held(it)));
+        for key in [own].into_iter().chain(inherited).flat_map(|home| self.keys(identity, home)) {
+            if let Some(row) = access.get(&key)? {
                 return Ok(Some(row));
             }
         }
@@ -382,11 +389,19 @@ impl RequestId {
     ///
     /// An attempt that has asked to commit must have the same calls as the first. Any other has shown only its first few
     /// calls, and counts as a repeat if the first attempt began with those. It is given the answers to those.
-    pub(crate) fn look_up(&self, key: &[u8], commits: bool, access: &mut dyn Access) -> Result<Option<Report>, Stop> {
-        let Some(row) = Self::find(key, access)? else { return Ok(None) };
+    pub(crate) fn look_up(
+        &self,
+        identity: Option<&Identity>,
+        commits: bool,
+        access: &mut dyn Access,
+    ) -> Result<Option<Report>, Stop> {
+        let Some(row) = self.find(identity, access)? else { return Ok(None) };
         let Ok((first, answers)) = encoding::decode_first::<Header>(&row.value) else {
             return Ok(Some(Report::failed(errors::internal("the record of this request id cannot be read"))));
         };
+        let around_name = first.name_at.and_then(|place| answers.split_at_checked(place));
+        let with_name = around_name.map(|(before, after)| [before, self.name.as_bytes(), after].concat());
+        let answers = with_name.as_deref().unwrap_or(answers);
         let position = first.read_at.unwrap_or(row.position);
         let of_first = first.signatures.iter().chain(first.with_dropped.iter().flat_map(|it| &it.signatures));
         let by_text = BTreeMap::from_iter(of_first.rev().map(|it| (it.text, it)));
@@ -456,7 +471,12 @@ impl RequestId {
     /// The row that uses the id up.
     pub(crate) fn record(&self, answers: &[Answer]) -> Bytes {
         let read = self.read.as_deref();
+        let answers = read.map_or_else(|| self.encode_kept(answers), |read| read.encoded_answers.clone());
+        let name = self.name.as_bytes();
+        let name_at = (0..answers.len().min(SHORT_ANSWERS_BYTES_MAX))
+            .find(|&place| name.first() == Some(&answers[place]) && answers[place..].starts_with(name));
         let header = Header {
+            name_at,
             fingerprint: self.fingerprint.clone(),
             read_at: read.map(|read| read.position),
             rollbacks: self.rollbacks,
@@ -470,8 +490,8 @@ impl RequestId {
             with_lookups: self.with_lookups.clone(),
             lag_micros: read.and_then(|read| read.lag_micros),
         };
-        let answers = read.map_or_else(|| self.encode_kept(answers), |read| read.encoded_answers.clone());
-        [encode(&header), answers].concat().into()
+        let cut = name_at.map_or(0..0, |place| place..place + name.len());
+        [&encode(&header), &answers[..cut.start], &answers[cut.end..]].concat().into()
     }
 
     /// How much of its `record` counts towards a role's quota. A block did not ask for its short answers to be kept.

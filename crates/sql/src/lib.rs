@@ -52,7 +52,7 @@ pub use command::{
 };
 pub use compile::spend_on_statement;
 pub use drawing::{CountersSeen, Demand, Draws, LastValues, Reserved, SetCounters, Shortfall, Supply};
-pub use dump::requests::request_key;
+pub use dump::requests::{request_keys, request_of_key};
 pub use dump::{ConstraintParts, DUMP_EDITION, TableParts, a4fe59d, listed_columns, qualified_name};
 pub use engine::{Caller, Engine};
 pub use error::Error;

@@ -19,9 +19,45 @@ const PAGE_BYTES: usize = 1 << 20;
 /// A longer record goes without its answers, so that it fits in a statement. Its repeat gets `55T05`.
 const RECORD_BYTES_MAX: usize = 8 << 20;
 
-/// Where the site `owner` keeps an id. An id has no zero byte, so with one at its end no key is a prefix of another.
-pub fn request_key(owner: OwnerId, role_serial: u32, id: &str) -> Bytes {
-    Fragment::requests(owner).key(&[&role_serial.to_be_bytes(), id.as_bytes(), &[0]].concat())
+/// Comes before the 16 bytes of an id that is a UUID. No text has this byte.
+const PACKED: u8 = 0xff;
+const HYPHENS: [usize; 4] = [8, 13, 18, 23];
+
+/// Where the site `owner` may have an id. A new one is kept under the first. A UUID is packed, but earlier releases kept it as text.
+///
+/// An id has no zero byte, so with one at the end of its text no key is a prefix of another.
+pub fn request_keys(owner: OwnerId, role_serial: u32, id: &str) -> impl Iterator<Item = Bytes> {
+    let key = move |start: &[u8], end: &[u8]| {
+        Bytes::from([&Fragment::requests(owner).prefix()[..], &role_serial.to_be_bytes(), start, end].concat())
+    };
+    let packed = uuid_of(id).map(|uuid| key(&[PACKED], &uuid.to_be_bytes()));
+    packed.into_iter().chain(std::iter::once_with(move || key(id.as_bytes(), &[0])))
+}
+
+/// The role's serial and the id that one of [`request_keys`] stands for.
+pub fn request_of_key(key: &[u8]) -> Option<(u32, String)> {
+    let (serial, rest) = key.get(Fragment::BYTES..)?.split_first_chunk()?;
+    let id = match rest {
+        [PACKED, uuid @ ..] => {
+            let mut text = format!("{:032x}", u128::from_be_bytes(uuid.try_into().ok()?));
+            HYPHENS.into_iter().for_each(|place| text.insert(place, '-'));
+            text
+        }
+        [text @ .., 0] => String::from_utf8_lossy(text).into_owned(),
+        _ => return None,
+    };
+    Some((u32::from_be_bytes(*serial), id))
+}
+
+/// Only the usual spelling counts, since two ids are the same only if their texts are.
+fn uuid_of(id: &str) -> Option<u128> {
+    let add = |uuid: u128, (place, byte): (usize, &u8)| match (byte, HYPHENS.contains(&place)) {
+        (b'-', true) => Some(uuid),
+        (b'0'..=b'9', false) => Some(uuid << 4 | u128::from(byte - b'0')),
+        (b'a'..=b'f', false) => Some(uuid << 4 | u128::from(byte - b'a' + 10)),
+        _ => None,
+    };
+    <&[u8; 36]>::try_from(id.as_bytes()).ok()?.iter().enumerate().try_fold(0, add)
 }
 
 /// The rows of `tidemark.request_ids(owner, after)`: the next few ids whose places come after that one. It is empty only at the end.
@@ -38,11 +74,11 @@ pub fn page(owner: Option<OwnerId>, after: &[u8], access: &mut dyn Access) -> Re
         let page = access.scan(&span, Direction::Forward, PAGE_ROWS)?;
         for (key, row) in &page.rows {
             let place = &key[Fragment::BYTES..];
-            let Some((serial, [id @ .., 0])) = place.split_first_chunk() else { return Err(unreadable().into()) };
+            let (serial, id) = request_of_key(key).ok_or_else(unreadable)?;
             // Nobody can repeat the request of a role that has been dropped.
-            let Some(role) = roles.get(&u32::from_be_bytes(*serial)) else { continue };
+            let Some(role) = roles.get(&serial) else { continue };
             let record = if row.value.len() > RECORD_BYTES_MAX { header_of(&row.value)? } else { &row.value };
-            let id = Value::text(String::from_utf8_lossy(id));
+            let id = Value::text(id);
             rows.push([Value::Bytea(place.into()), Value::text(role), id, Value::Bytea(record.into())]);
             bytes += key.len() + record.len();
             if rows.len() == PAGE_ROWS || bytes >= PAGE_BYTES {
@@ -66,9 +102,12 @@ pub fn restore(role: &str, ids: &[Value], records: &[Value], access: &mut dyn Ac
         let (Value::Text(id), Value::Bytea(record)) = pair else {
             return Err(SqlError::invalid_parameter("a request id and its record cannot be NULL").into());
         };
-        let key = request_key(owner, serial, id);
-        if access.get(&key)?.is_none() {
-            access.put(key, Bytes::copy_from_slice(record))?;
+        let (mut keys, mut is_used) = (Vec::from_iter(request_keys(owner, serial, id)), false);
+        for key in &keys {
+            is_used |= access.get(key)?.is_some();
+        }
+        if !is_used {
+            access.put(keys.swap_remove(0), Bytes::copy_from_slice(record))?;
         }
     }
     Ok(Value::VOID)
@@ -78,4 +117,21 @@ fn header_of(record: &[u8]) -> Result<&[u8]> {
     let mut decoder = minicbor::Decoder::new(record);
     decoder.skip().map_err(|_| unreadable())?;
     Ok(&record[..decoder.position()])
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_usual_uuid_is_packed_and_every_key_gives_its_id_back() {
+        let uuid = "00112233-4455-6677-8899-aabbccddee00";
+        let others = [uuid.to_uppercase(), uuid.replace('-', "0"), uuid.replacen('0', "+", 1), format!("{uuid}0")];
+        for id in others.iter().map(String::as_str).chain([uuid, "ÿ"]) {
+            let keys = Vec::from_iter(request_keys(OwnerId(1), 7, id));
+            assert_eq!(keys.len(), if id == uuid { 2 } else { 1 });
+            assert_eq!(keys[keys.len() - 1][Fragment::BYTES..], [&[0, 0, 0, 7], id.as_bytes(), &[0]].concat());
+            keys.iter().for_each(|key| assert_eq!(request_of_key(key), Some((7, id.to_owned()))));
+        }
+    }
 }

@@ -324,3 +324,16 @@ fn a_pools_test_of_the_connection_leaves_the_id_for_the_write() {
     // One that comes with the SET is the client's own.
     wire.check(&format!("{NAME}; SELECT 1"), "SET; !55T06; idle");
 }
+
+#[test]
+fn a_uuid_gets_its_whole_answer_again_and_another_spelling_is_another_id() {
+    let (_cluster, mut wire, _) = start();
+    let mut take = |id: &str| {
+        wire.query(&format!("SET tidemark.request_id = '{id}'; {TAKE} RETURNING '{id}', free, '{id}'")).replies()
+    };
+    let uuid = "00112233-4455-6677-8899-aabbccddeeff";
+    let [first, other, repeat] = [take(uuid), take(&uuid.to_uppercase()), take(uuid)];
+    assert!(first.matches(uuid).count() == 2 && other.contains("UPDATE 1"), "{first}, and then {other}");
+    assert_eq!(repeat, first);
+    assert_eq!(wire.value(FREE), "8");
+}
