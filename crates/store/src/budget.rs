@@ -17,7 +17,7 @@ pub(crate) struct Budget {
     pub write_buffer_bytes: usize,
     /// Three thirty-seconds.
     pub row_cache_bytes: usize,
-    /// Three sixteenths, for the batches that RocksDB does not have yet.
+    /// An eighth, for the batches that RocksDB does not have yet.
     pub dirty_bytes: usize,
     /// A thirty-second, for deletions that wait to be swept.
     pub sweep_bytes: usize,
@@ -37,7 +37,7 @@ impl Budget {
             block_cache: Cache::new_hyper_clock_cache(bytes / 2, 0),
             write_buffer_bytes: (bytes / 32).min(128 << 20),
             row_cache_bytes: bytes / 32 * 3,
-            dirty_bytes: bytes / 16 * 3,
+            dirty_bytes: bytes / 8,
             sweep_bytes: bytes / 32,
             spill_bytes: 16 * bytes as u64,
             background_jobs: (bytes >> 28).clamp(2, 8) as i32,
