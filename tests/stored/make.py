@@ -120,8 +120,8 @@ def retire_two_ports(cluster):
     assert cluster.record("request", ["A"], handed_over, "desk") == first
     cluster.run("fault", "kill", "E")
     wait_until(lambda: all("E" not in cluster.leader(site)["placement"]["sites_heard"] for site in SURVIVORS))
-    cluster.run("retire", "E", "--heir", "B", "--yes", check=False)
-    cluster.run("retire", "E", "--heir", "B", "--yes", "--accept")
+    cluster.run("retire", "E", "--heir", "B", "--lost", "--yes", check=False)
+    cluster.run("retire", "E", "--heir", "B", "--lost", "--yes", "--accept")
     cluster.do("A", "SELECT book('D', 101)")
     cluster.do("B", "SELECT book('E', 101)")
 

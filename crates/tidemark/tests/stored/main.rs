@@ -25,9 +25,16 @@ const BOOKINGS: [(&str, &str, &str); 7] = [
     ("LANE", "B", "C"),
 ];
 
+/// In formats 7 and 9.
+const RELEASES: [&str; 2] = ["d723344f", "7c3033ae"];
+
 #[test]
 fn a_stopped_cluster_opens_whole() {
-    let stored = resume("d723344f/stopped", MINUTE);
+    RELEASES.into_iter().for_each(open_stopped);
+}
+
+fn open_stopped(release: &str) {
+    let stored = resume(&format!("{release}/stopped"), MINUTE);
     stored.check_answers(&EVERYTHING);
     let feed = |owner: &str, after: i64| format!("FROM tidemark.changes('bookings', '{owner}', {after}, 1000)");
     let ends = BOOKINGS
@@ -43,7 +50,11 @@ fn a_stopped_cluster_opens_whole() {
 
 #[test]
 fn a_cluster_that_was_killed_with_updates_in_flight_opens_whole() {
-    let stored = resume("d723344f/killed", MINUTE);
+    RELEASES.into_iter().for_each(open_killed);
+}
+
+fn open_killed(release: &str) {
+    let stored = resume(&format!("{release}/killed"), MINUTE);
     stored.check_answers(&EVERYTHING);
     assert!(!stored.record.acknowledged.is_empty());
     for site in ["A", "B"] {
@@ -70,7 +81,11 @@ fn a_cluster_opens_after_its_request_ids_and_feeds_have_expired() {
 
 #[test]
 fn a_backup_restores_whole() {
-    let stored = Stored::unpack("d723344f/backup", MINUTE);
+    RELEASES.into_iter().for_each(restore);
+}
+
+fn restore(release: &str) {
+    let stored = Stored::unpack(&format!("{release}/backup"), MINUTE);
     stored.run("restore backup --check");
     stored.up("target.toml");
     stored.run("restore backup");
