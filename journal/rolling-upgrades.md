@@ -32,6 +32,12 @@ Today a program knows only one.
 prove little, since that program could decode the new event. So the feature `next-format` adds an event and a stored field in a dozen lines, and `tests/upgrade/run` builds
 with and without it. In the simulator both releases are the same code, and differ only in what they say they know. There the operator does not look before upgrading.
 
+## What it costs
+
+`tests/upgrade/run` restarts nine nodes on the next release and then on this one, beside eight writers. Its first run failed: one port answered nothing for 1.83 s.
+That was [no matter of upgrades](bugs/handover_holds_answers_for_holders.md), but of any restart of a leader. With that mended, the longest gaps between a port's answers
+were 0.20, 0.31 and 0.36 s, in one run of a development build on a crowded machine. 80 seeds of `simulate --upgrade` passed.
+
 ## Limits
 
 - Nothing checks that a change has been given its gate. Each release must be tried beside the real one before it.
