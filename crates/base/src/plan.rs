@@ -125,9 +125,13 @@ impl Plan {
         links.max().unwrap_or_default()
     }
 
-    /// The same for any writer.
-    pub fn longest_link(&self) -> Duration {
-        self.placement.sites().map(|writer| self.longest_link_from(writer)).max().unwrap_or_default()
+    /// The same for any writer, but for the few whose links are far longer than those of three quarters of the writers.
+    pub fn longest_usual_link(&self) -> Duration {
+        let mut links: Vec<_> = self.placement.sites().map(|writer| self.longest_link_from(writer)).collect();
+        links.retain(|link| !link.is_zero());
+        links.sort_unstable();
+        let usual = links.get(links.len() * 3 / 4).copied().unwrap_or_default();
+        links.into_iter().rfind(|&link| link <= usual * 3 / 2).unwrap_or_default()
     }
 
     pub fn lag(&self, site: SiteId) -> Duration {

@@ -19,7 +19,7 @@ pub(crate) struct Context {
     pub plan: Arc<Plan>,
     /// The one of those two that reads and clocks go by.
     pub base_plan: Arc<Plan>,
-    /// Its [`Plan::longest_link`], which takes a look at every edge.
+    /// Its [`Plan::longest_usual_link`], which takes a look at every edge.
     pub longest_link: Duration,
     /// The last change of placement that the site has learned of, and the step of it that it has adopted.
     pub change: Option<(Arc<Change>, Step)>,
@@ -52,7 +52,7 @@ impl Context {
         });
         Self {
             base_plan: plan.clone(),
-            longest_link: plan.longest_link(),
+            longest_link: plan.longest_usual_link(),
             configured: plan.clone(),
             plan,
             change: None,
@@ -77,7 +77,7 @@ impl Context {
             Some(spec) => Arc::new(self.configured.with_placement(Placement::new(spec.clone()), &self.configured)),
             None => self.configured.clone(),
         };
-        let longest_link = plan.longest_link();
+        let longest_link = plan.longest_usual_link();
         Arc::new(Self { base_plan: plan.clone(), longest_link, plan, change: None, ..self.clone() })
     }
 
@@ -101,8 +101,13 @@ impl Context {
             let mixed = mixed.entry(stage).or_insert_with(|| Arc::new(Plan::between(old, new, stage)));
             (mixed.clone(), if stage == Stage::Switch { new.clone() } else { old.clone() })
         };
-        let longest_link = base_plan.longest_link();
+        let longest_link = base_plan.longest_usual_link();
         Arc::new(Self { plan, base_plan, longest_link, change: Some((change, step)), ..self.clone() })
+    }
+
+    /// See [`crate::ClockTuning::many_sites`].
+    pub fn has_many_sites(&self) -> bool {
+        self.base_plan.placement.site_count() >= self.tuning.clocks.many_sites
     }
 
     pub fn step(&self) -> Option<Step> {

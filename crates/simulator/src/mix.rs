@@ -467,6 +467,7 @@ fn draw_tuning(dice: &mut Dice, plan: &Plan) -> Tuning {
         dice.pick(&[usual.limits.memory_pool_bytes, usual.limits.memory_pool_bytes.map(|_| 2000)]);
     // No draw is spent on this, so that every earlier seed keeps its faults.
     tuning.clocks.head_start_from = 1 + sites % 2;
+    tuning.clocks.many_sites = 5;
     tuning
 }
 

@@ -33,6 +33,8 @@ pub struct ClockTuning {
     pub head_start_from: usize,
     /// How long a standing fence stays closed after a writer upstream has read behind it. Long, so that few find it open.
     pub interest_max: Duration,
+    /// From this many sites on, a quiet one sends one packet a phase and not two. See `journal/a-hundred-ports.md`.
+    pub many_sites: usize,
 }
 
 impl Default for ClockTuning {
@@ -52,6 +54,7 @@ impl Default for ClockTuning {
             head_start: Duration::from_millis(40),
             head_start_from: 48,
             interest_max: Duration::from_secs(30),
+            many_sites: 20,
         }
     }
 }

@@ -4,6 +4,7 @@
 
 mod detours;
 mod outages;
+mod own_links;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;

@@ -176,6 +176,7 @@ impl Sender {
             if is_beat {
                 let is_held = |fragment: &Fragment| self.context.placement().receives(holder, *fragment);
                 cursor.holds_late = own.late.keys().any(is_held);
+                cursor.is_paced = self.context.has_many_sites() && !own.late.is_empty();
                 if cursor.suit_route(now, state.frontier.has_late_lane()) && cursor.reseed.is_none() {
                     cursor.rewind(now, &state.outbox);
                     self.due.insert(holder);

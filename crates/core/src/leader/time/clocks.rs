@@ -115,6 +115,9 @@ impl Clocks {
         if let Some(late) = &mut self.late {
             let of_log = pending.uncommitted_for(now);
             self.mark_delay.measure(now, &self.context.tuning, of_log, || contacts.own_link_delay(now));
+            if self.context.has_many_sites() {
+                self.mark_delay.round_down(late.phases.length() / late.phases.step_count() as u32);
+            }
             late.mark_delay = self.mark_delay.current();
             late.watch(now, time, &pending.frontier, contacts);
         }

@@ -25,6 +25,8 @@ pub(super) struct Cursor {
     needs_marks: bool,
     /// Whether it holds any of this site's late fragments.
     pub holds_late: bool,
+    /// Whether it gets a packet with each early mark, needed or not, and so none in between.
+    pub is_paced: bool,
     /// The last record that should not wait for the next mark.
     pub urgent: StreamNumber,
     sent_at: Moment,
@@ -58,6 +60,7 @@ impl Cursor {
             marks: Marks::default(),
             needs_marks: context.placement().marked_writers(holder).contains(&context.site),
             holds_late: false,
+            is_paced: false,
             urgent: StreamNumber(0),
             sent_at: Moment(0),
             rewound_at: now,
@@ -79,7 +82,7 @@ impl Cursor {
     /// Returns whether the stream's way has changed, so that what is under way must go again.
     pub fn suit_route(&mut self, now: Moment, has_late_lane: bool) -> bool {
         let haste = match () {
-            () if self.holds_late => Haste::LateMarks,
+            () if self.holds_late || self.is_paced => Haste::LateMarks,
             () if has_late_lane && self.needs_marks => Haste::Turns,
             () => Haste::None,
         };
@@ -115,7 +118,7 @@ impl Cursor {
         let has_early_mark = passes_tide || marks.early.since(self.marks.early) >= tuning.clocks.mark_interval / 2;
         let has_late_mark = self.marks.late < last_step || marks.summary > self.marks.summary.max(marks.late);
         self.urgent > self.sent
-            || has_early_mark && (self.needs_marks || has_records)
+            || has_early_mark && (self.needs_marks || has_records || self.is_paced)
             || has_late_mark && self.holds_late
     }
 

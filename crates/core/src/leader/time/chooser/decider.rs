@@ -146,7 +146,7 @@ impl Decider {
         if plan.longest_trip().is_zero() && is_for_speed && current.late.is_empty() {
             return None;
         }
-        let turn = (plan.longest_link() + self.context.tuning.clocks.late_slack).as_secs_f64() * 1.3;
+        let turn = (self.context.longest_link + self.context.tuning.clocks.late_slack).as_secs_f64() * 1.3;
         let mut wanted = self.wanted(&current.late, Delays { period: period.as_secs_f64(), turn });
         // Until the samples show what is read, they say only where the tables belong of which the catalog says nothing.
         if let Some(late) = wanted.as_mut().filter(|_| current.is_measured.is_none()) {

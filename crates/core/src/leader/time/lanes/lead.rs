@@ -1,8 +1,8 @@
 //! How far ahead of the time a site's early clock runs.
 //!
 //! The clock stands at each stop for one phase, and what it wrote there then needs up to another phase to reach every
-//! holder before the present gets to it. That much follows from the plan, and is the same at every site. A site whose log
-//! or links are slow adds its own [`MarkDelay`](super::mark_delay::MarkDelay), so that its marks still come in time. No site
+//! holder before the present gets to it. That much follows from the plan, and is the same at every site but those beside a link
+//! that is longer than a phase. A site whose log or links are slow adds its own [`MarkDelay`](super::mark_delay::MarkDelay), so that its marks still come in time. No site
 //! needs to know another's lead.
 //!
 //! A lead that is too long makes early transactions wait longer for their answers. One that is too short costs no booking
@@ -25,9 +25,7 @@ pub(in crate::leader) struct Lead {
 impl Lead {
     /// `found` is how far ahead an earlier leader had been running, if the site has two lanes.
     pub fn new(context: &Context, now: Moment, found: Option<Duration>) -> Self {
-        // The slack is for the writers of a group's rows, which run one after another within a phase.
-        let phases = Phases::of_lane(context, Lane::Early);
-        let planned = phases.lead_from(2 * phases.length() + context.tuning.clocks.late_slack * 7 / 4);
+        let planned = planned(context);
         let most = context.tuning.clocks.lead_max.max(planned);
         Self {
             current: found.map_or(Duration::ZERO, |found| found.clamp(planned, most)),
@@ -62,5 +60,21 @@ impl Lead {
             Some(_) if self.current < self.planned => (self.current + elapsed / 2).min(self.planned),
             Some(delay) => (self.planned + delay).min(self.most),
         };
+    }
+}
+
+fn planned(context: &Context) -> Duration {
+    let (phases, late_slack) = (Phases::of_lane(context, Lane::Early), context.tuning.clocks.late_slack);
+    let (plan, own) = (&context.plan, context.site);
+    // The mark crosses a link. By then it must be ahead by a phase, or by the time that a write which waited for it there takes to spread.
+    let by_holder = |holder| {
+        let onward = phases.length().max(plan.longest_link_from(holder) + late_slack);
+        plan.round_trip(own, holder) / 2 + late_slack + onward
+    };
+    let least = plan.placement.audience(own).into_iter().map(by_holder).fold(2 * phases.length(), Duration::max);
+    match context.has_many_sites() {
+        true => phases.lead_in_whole_steps(least),
+        // The slack is for the writers of a group's rows, which run one after another within a phase.
+        false => phases.lead_from(least + late_slack * 7 / 4),
     }
 }

@@ -29,6 +29,11 @@ impl MarkDelay {
         self.current
     }
 
+    /// Any part of a step would have the two clocks move in separate entries, and each change of it send another mark.
+    pub fn round_down(&mut self, step: Duration) {
+        self.current = step * self.current.div_duration_f32(step) as u32;
+    }
+
     /// The oldest entry that is not committed yet has waited for `of_log`. `of_links` is called once in each window.
     pub fn measure(&mut self, now: Moment, tuning: &Tuning, of_log: Duration, of_links: impl FnOnce() -> Duration) {
         if now >= self.window_ends_at {

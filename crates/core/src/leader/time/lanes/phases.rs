@@ -1,7 +1,7 @@
 //! The ticks at which the clocks of both lanes stop for exact reads, and the steps in which late marks go out. Every site
 //! works out the same from the plan.
 //!
-//! Time is cut into *phases*, each a little longer than the longest link. A site has one *stop* at the start of each. The
+//! Time is cut into *phases*, each a little longer than the longest usual link. A site has one *stop* at the start of each. The
 //! stops run down the order of the sites in even phases, and up it in odd ones:
 //!
 //! ```text
@@ -36,6 +36,8 @@ pub(in crate::leader) struct Phases {
     step: u64,
     /// How long before the round figure each phase begins. It is a whole number of grains.
     head_start: u64,
+    /// Turns are taken in one phase in this many. It is odd, so that those phases alternate too.
+    spacing: u64,
 }
 
 /// Which way the stops must run in the phase in which a transaction takes its turn.
@@ -57,6 +59,7 @@ impl Phases {
             length: steps * step,
             step,
             head_start: 0,
+            spacing: 1,
         }
     }
 
@@ -64,6 +67,11 @@ impl Phases {
         let late = Self::new(context);
         let margin = (context.tuning.clocks.answer_margin.as_micros() as u64 + late.site_count).next_multiple_of(GRAIN);
         Self { head_start: if lane == Lane::Early { margin } else { 0 }, ..late }
+    }
+
+    /// For turns that last `reach`. Two sites that took theirs sooner after each other's would fall ever further behind.
+    pub fn spaced_for(self, reach: Duration) -> Self {
+        Self { spacing: (reach.as_micros() as u64).div_ceil(self.length) | 1, ..self }
     }
 
     pub fn length(self) -> Duration {
@@ -100,6 +108,11 @@ impl Phases {
         Duration::from_micros(lead)
     }
 
+    /// The same, but it may fall short by the head start. With whole phases, both clocks then move in one entry.
+    pub fn lead_in_whole_steps(self, steps: Duration) -> Duration {
+        self.lead_from(steps.saturating_sub(Duration::from_micros(self.head_start)))
+    }
+
     /// This site's last stop at or before `tick`.
     pub fn last_stop(self, tick: Tick) -> Tick {
         let phase = self.phase_of(tick);
@@ -122,13 +135,18 @@ impl Phases {
     }
 
     pub fn suits(self, stop: Tick, order: Order) -> bool {
-        order == Order::Either || (order == Order::Down) == self.phase_of(stop).is_multiple_of(2)
+        let phase = self.phase_of(stop);
+        phase.is_multiple_of(self.spacing)
+            && (order == Order::Either || (order == Order::Down) == phase.is_multiple_of(2))
     }
 
     /// This site's first stop at or after `from` that suits `order`, counting only one pair of phases in every `stride`.
     pub fn stop_for(self, from: Tick, order: Order, stride: u64) -> Tick {
         let first = self.phase_of(from);
-        let phases = (first..=first.saturating_add(2 * stride + 1)).filter(|phase| (phase / 2).is_multiple_of(stride));
+        // The spacing leaves phases empty already.
+        let stride = (stride / self.spacing).max(1);
+        let last = first.saturating_add((2 * stride + 1) * self.spacing);
+        let phases = (first..=last).filter(|phase| (phase / self.spacing / 2).is_multiple_of(stride));
         let mut stops = phases.map(|phase| self.stop(self.index, phase));
         stops.find(|&stop| stop >= from && self.suits(stop, order)).unwrap_or(Tick::MAX)
     }
@@ -152,7 +170,7 @@ impl Phases {
 mod tests {
     use super::*;
 
-    const MIDDLE: Phases = Phases { index: 1, site_count: 3, length: 100_000, step: 20_000, head_start: 0 };
+    const MIDDLE: Phases = Phases { index: 1, site_count: 3, length: 100_000, step: 20_000, head_start: 0, spacing: 1 };
 
     #[test]
     fn a_transaction_runs_in_the_next_phase_in_which_its_site_comes_before_its_partners() {

@@ -68,9 +68,13 @@ impl Turns {
         let order = self.phases.order_for(partners.iter().map(|&site| self.context.placement().index(site)));
         // A clock that has fallen behind skips the phases that are over.
         let stride = self.stride(time, clock);
-        let fresh = self.phases.stop_for(from.max(self.phases.last_stop(time)), order, stride);
+        let Context { base_plan: plan, site, tuning, .. } = &*self.context;
+        let known = partners.iter().filter(|&&partner| [partner, *site].iter().all(|&it| plan.placement.has_site(it)));
+        let link = known.map(|&partner| plan.round_trip(partner, *site) / 2).max().unwrap_or_default();
+        let phases = self.phases.spaced_for(link + tuning.clocks.late_slack);
+        let fresh = phases.stop_for(from.max(self.phases.last_stop(time)), order, stride);
         let mut shared = self.due.range(from.max(clock.next())..).map(|(&stop, _)| stop);
-        let stop = shared.find(|&stop| self.phases.suits(stop, order)).map_or(fresh, |stop| stop.min(fresh));
+        let stop = shared.find(|&stop| phases.suits(stop, order)).map_or(fresh, |stop| stop.min(fresh));
         *self.due.entry(stop).or_default() += 1;
         self.note_demand(time);
         *turn.insert(stop)
