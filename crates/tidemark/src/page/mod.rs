@@ -35,11 +35,12 @@ use self::overview::{Overview, Watch};
 use crate::local::Folder;
 use crate::survey::Roster;
 
-const ASSETS: [(&str, &str, &str); 6] = [
+const ASSETS: [(&str, &str, &str); 7] = [
     ("/", "text/html; charset=utf-8", include_str!("assets/index.html")),
     ("/page.css", "text/css", include_str!("assets/page.css")),
     ("/page.js", "text/javascript", include_str!("assets/page.js")),
     ("/map.js", "text/javascript", include_str!("assets/map.js")),
+    ("/grid.js", "text/javascript", include_str!("assets/grid.js")),
     ("/panels.js", "text/javascript", include_str!("assets/panels.js")),
     ("/text.js", "text/javascript", include_str!("assets/text.js")),
 ];

@@ -1,6 +1,6 @@
 // Puts the live state on the plan's picture.
 
-import { count, duration, find, shape, sum } from "./text.js";
+import { caption, find, shape, sum } from "./text.js";
 
 /** Around a port, best first. */
 const CAPTION_PLACES = [[0, 47], [0, -39], [80, 4], [-80, 4], [62, 38], [-62, 38], [62, -30], [-62, -30]];
@@ -40,9 +40,7 @@ export function updateMap({ sites, troubles }, chosen) {
     group.classList.toggle("chosen", name === chosen);
     group.classList.toggle("troubled", troubles.some((trouble) => trouble.site === name));
     group.querySelectorAll(".node").forEach((dot, index) => dot.setAttribute("class", `node ${nodes[index].state}`));
-    const p99 = figures.write_p99_ms === null ? "" : ` · ${duration(figures.write_p99_ms)}`;
-    const rate = figures.committed_per_second;
-    group.querySelector(".caption").textContent = rate > 0 ? `${count(rate)}/s${p99}` : "";
+    group.querySelector(".caption").textContent = caption(figures);
   }
   for (const edge of all(".edge[data-from]")) {
     edge.classList.toggle("broken", isBroken(byName.get(edge.dataset.from), byName.get(edge.dataset.to)));

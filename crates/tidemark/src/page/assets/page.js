@@ -1,5 +1,6 @@
 // Logs in, asks for an overview every second while the page can be seen, and has it drawn.
 
+import { PORTS_ON_MAP_MAX, drawGrid, updateGrid } from "./grid.js";
 import { drawMap, updateMap } from "./map.js";
 import * as panels from "./panels.js";
 import { find } from "./text.js";
@@ -10,6 +11,8 @@ const HISTORY_LENGTH = 90;
 const figuresSoFar = [];
 const controls = { inject, isBusy: false, outcome: "" };
 let plan, overview, chosen;
+
+const isTiled = () => plan.order.length > PORTS_ON_MAP_MAX;
 
 class LoggedOut extends Error {}
 
@@ -31,7 +34,8 @@ async function refresh() {
     chosen = plan.order[0];
     // The map must be on show to be measured.
     find("main").hidden = false;
-    drawMap(plan.picture, choose);
+    if (isTiled()) drawGrid(plan.order, choose);
+    else drawMap(plan.picture, choose);
   }
   overview = await (await ask("overview")).json();
   // A rate takes two readings, so the first may have none.
@@ -50,8 +54,13 @@ async function refresh() {
 
 function choose(name) {
   chosen = name;
-  updateMap(overview, chosen);
-  panels.showCopies(overview, chosen);
+  if (isTiled()) {
+    updateGrid(plan, overview, chosen);
+    panels.showOldestCopies(overview, chosen);
+  } else {
+    updateMap(overview, chosen);
+    panels.showCopies(overview, chosen);
+  }
   panels.showPort(plan, overview, chosen, controls);
 }
 

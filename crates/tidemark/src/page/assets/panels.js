@@ -5,6 +5,7 @@ import { count, duration, element, find, list, percent, shape, sum } from "./tex
 /** The age at which a read comes with a warning. */
 const LATE_MS = 2000;
 const SLOW_MS = 300;
+const OLDEST_PORTS_SHOWN = 5;
 
 /** The refusals that name no site. */
 const LOCAL_REFUSALS = {
@@ -160,7 +161,6 @@ export function showTop({ connections, statements, not_asked: unasked }) {
 }
 
 export function showCopies({ sites }, chosen) {
-  const copiesAt = (site) => site.status?.copies ?? [];
   const groups = sites.flatMap(copiesAt).filter((copy) => copy.mode === "group");
   const owners = [...sites.map((site) => site.name), ...new Set(groups.map((copy) => copy.owner).sort())];
   const cell = (site, owner) => {
@@ -182,6 +182,28 @@ export function showCopies({ sites }, chosen) {
   };
   const heads = ["", "leader", "refused/s", "local", ...owners].map((head) => element("th", head));
   find("#copies").replaceChildren(element("thead", element("tr", heads)), element("tbody", sites.map(row)));
+}
+
+/** For many ports, each of which holds the rows of only a few. */
+export function showOldestCopies({ sites }, chosen) {
+  const oldestFirst = (site) => {
+    const copies = copiesAt(site).filter((copy) => copy.owner !== site.name).sort((one, other) => other.lag_ms - one.lag_ms);
+    return copies.filter((copy) => copy === copies.find((first) => first.owner === copy.owner));
+  };
+  const rows = sites.map((site) => ({ name: site.name, copies: oldestFirst(site) }));
+  const urgency = ({ name, copies }) => (name === chosen ? Number.MAX_VALUE : (copies[0]?.lag_ms ?? 0));
+  const chip = ({ owner, mode, lag_ms: lag }) => element(`span.${lag > LATE_MS ? "late" : mode}`, `${owner} ${duration(lag)}`);
+  const row = ({ name, copies }) => {
+    const made = element(name === chosen ? "tr.chosen" : "tr", element("th", name), element("td.modes.chips", copies.map(chip)));
+    made.dataset.site = name;
+    return made;
+  };
+  rows.sort((one, other) => urgency(other) - urgency(one));
+  find("#copies").replaceChildren(element("tbody", rows.slice(0, 1 + OLDEST_PORTS_SHOWN).map(row)));
+}
+
+function copiesAt(site) {
+  return site.status?.copies ?? [];
 }
 
 function describePlace(plan, name, hasLateLane) {

@@ -31,3 +31,8 @@ export function duration(ms) {
 export const percent = (share) => (share === null ? "–" : `${(100 * share).toFixed(1)}%`);
 
 export const list = (names) => new Intl.ListFormat("en-GB").format(names);
+
+/** A port's commits a second and its write p99. */
+export function caption({ committed_per_second: rate, write_p99_ms: p99 }) {
+  return rate > 0 ? `${count(rate)}/s${p99 === null ? "" : ` · ${duration(p99)}`}` : "";
+}
