@@ -6,7 +6,7 @@ use clap::Parser;
 use tidemark_simulator::{
     Mix, run_carrying_seed, run_even_seed, run_mixed_loss_seed, run_mixed_seed, run_mixed_unique_seed,
     run_reshaping_seed, run_retiring_seed, run_seed, run_seeds_with, run_sql_reshaping_seed, run_sudden_loss_seed,
-    run_upgrading_seed, with_trace,
+    run_upgrading_seed, run_world_seed, with_trace,
 };
 
 /// Runs the core through seeded faults, and checks every answer.
@@ -48,6 +48,9 @@ struct Arguments {
     /// Give every seed a run under `outages = "carry"`, and no other.
     #[arg(long, conflicts_with_all = ["sql", "reshape", "retire", "even", "mixed"])]
     carry: bool,
+    /// Give every seed a run with fifty sites, and no other.
+    #[arg(long)]
+    world: bool,
     /// Give every seed a mixed run with a rolling upgrade, and no other.
     #[arg(long, conflicts_with_all = ["sql", "reshape", "retire", "even", "mixed", "carry"])]
     upgrade: bool,
@@ -73,12 +76,14 @@ fn main() -> ExitCode {
         mixed,
         unique,
         carry,
+        world,
         upgrade,
         threads,
         failures_max,
     } = Arguments::parse();
     let run_seed = match () {
         () if upgrade => run_upgrading_seed,
+        () if world => run_world_seed,
         () if carry => run_carrying_seed,
         () if unique => run_mixed_unique_seed,
         () if mixed && retire => run_mixed_loss_seed,

@@ -73,7 +73,7 @@ pub use rot::Harm;
 pub use runner::{
     Failure, Summary, run_carrying_seed, run_cursor_seed, run_even_seed, run_mixed_loss_seed, run_mixed_seed,
     run_mixed_unique_seed, run_reshaping_seed, run_retiring_seed, run_seed, run_seeds, run_seeds_with,
-    run_sql_reshaping_seed, run_sql_seed, run_sudden_loss_seed, run_upgrading_seed,
+    run_sql_reshaping_seed, run_sql_seed, run_sudden_loss_seed, run_upgrading_seed, run_world_seed,
 };
 pub use simulation::{Report, Simulation};
 pub use sql::ScriptedSession;

@@ -302,6 +302,20 @@ impl Mix {
         let theme = Some(dice.pick(&others)).filter(|_| !Self::is_about_disks(seed)).unwrap_or(Theme::Disks);
         let theme = wanted.unwrap_or(theme);
         let plan = topology::draw(dice, theme, is_even);
+        Self::draw_for(dice, theme, plan)
+    }
+
+    /// Fifty sites with two lanes. Odd seeds have witnesses.
+    pub(crate) fn draw_world(seed: u64) -> Self {
+        let dice = &mut Dice::new(seed);
+        let mut plan = topology::draw_world(dice);
+        if seed % 2 == 1 {
+            (plan.settings.outages, plan.settings.fences) = (OutagePolicy::Carry, FencePolicy::Adaptive);
+        }
+        Self::draw_for(dice, Theme::Lanes, plan)
+    }
+
+    fn draw_for(dice: &mut Dice, theme: Theme, plan: Plan) -> Self {
         let sites = plan.placement.site_count();
         let mut mix = Self {
             has_upgrade: false,

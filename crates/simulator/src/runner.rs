@@ -96,6 +96,11 @@ pub fn run_carrying_seed(seed: u64) -> Result<Report, Failure> {
     run(seed, Mix::draw_carrying)
 }
 
+/// A run with fifty sites.
+pub fn run_world_seed(seed: u64) -> Result<Report, Failure> {
+    run(seed, Mix::draw_world)
+}
+
 /// A run in which every site has two nodes or four.
 pub fn run_even_seed(seed: u64) -> Result<Report, Failure> {
     run(seed, |seed| Mix::draw_sized(seed, true))

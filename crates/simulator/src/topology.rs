@@ -16,6 +16,18 @@ pub fn draw(dice: &mut Dice, theme: Theme, is_even: bool) -> Plan {
     plan(dice, theme, spec, round_trips)
 }
 
+/// Fifty sites. One or two of the links between a writer and a holder are far longer than the rest.
+pub fn draw_world(dice: &mut Dice) -> Plan {
+    let spec = draw_spec_of(dice, 50, &[1, 1, 1, 3]);
+    let (mut round_trips, placement) = (draw_round_trips(dice, spec.sites.len()), Placement::new(spec.clone()));
+    for writer in [(); 2].map(|()| dice.below(spec.sites.len())) {
+        let Some(&holder) = placement.audience(placement.site_at(writer)).first() else { continue };
+        let (holder, round_trip) = (placement.index(holder), dice.millis(200..=300));
+        (round_trips[writer][holder], round_trips[holder][writer]) = (round_trip, round_trip);
+    }
+    plan(dice, Theme::Lanes, spec, round_trips)
+}
+
 /// A plan that a cluster may have had before `last`. It has other copies, members and settings and another order, and may
 /// lack a site, a group or a table.
 pub fn draw_earlier(dice: &mut Dice, theme: Theme, last: &Plan, lacks_site: bool) -> Plan {
@@ -127,7 +139,12 @@ fn draw_spec(dice: &mut Dice, theme: Theme, is_even: bool) -> PlacementSpec {
         9.. => &[1, 1, 1, 3],
         _ => dice.pick(&[&[1, 1, 3][..], &[3], &[1, 3, 3, 5]]),
     };
-    let sites: Vec<String> = (b'A'..).take(count as usize).map(|letter| char::from(letter).into()).collect();
+    draw_spec_of(dice, count as usize, sizes)
+}
+
+fn draw_spec_of(dice: &mut Dice, count: usize, sizes: &[u8]) -> PlacementSpec {
+    let name = |number: usize| char::from(b'A' + (number % 26) as u8).to_string().repeat(1 + number / 26);
+    let sites: Vec<String> = (0..count).map(name).collect();
     let mut groups = BTreeMap::new();
     for number in 0..dice.below(3) {
         let mut members = sites.clone();
