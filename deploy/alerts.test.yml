@@ -118,3 +118,18 @@ tests:
           - { labels: '{alertname="TidemarkManyConflicts",site="A"}', value: 1 }
           - { labels: '{alertname="TidemarkMemoryHigh",site="A"}', value: 1 }
           - { labels: '{alertname="TidemarkBackupOverdue",site="A"}', value: 1 }
+
+  - name: a continuous backup that stops or has a gap, and one at H that keeps up
+    interval: 1m
+    input_series:
+      - { series: 'tidemark_backup_saved_timestamp_seconds{site="A",node="A-1"}', values: 60x20 }
+      - { series: 'tidemark_backup_gaps_total{site="A",node="A-1"}', values: 0x10 1x10 }
+      - { series: 'tidemark_backup_saved_timestamp_seconds{site="H",node="H-1"}', values: 0+60x20 }
+      - { series: 'tidemark_backup_saved_timestamp_seconds{site="H",node="H-2"}', values: 0x20 }
+      - { series: 'tidemark_backup_gaps_total{site="H",node="H-1"}', values: 0x20 }
+    promql_expr_test:
+      - expr: count by (alertname, site) (ALERTS{alertstate="firing"})
+        eval_time: 15m
+        exp_samples:
+          - { labels: '{alertname="TidemarkBackupBehind",site="A"}', value: 1 }
+          - { labels: '{alertname="TidemarkBackupGap",site="A"}', value: 1 }

@@ -92,12 +92,27 @@ groups:
 
       # A node forgets the last backup when it restarts, so Prometheus remembers it.
       - alert: TidemarkBackupOverdue
-        expr: time() - max by (site) (max_over_time(tidemark_last_backup_timestamp_seconds[2d])) > 26 * 3600 and on (site) tidemark_site_nodes
+        expr: time() - max by (site) (max_over_time(tidemark_last_backup_timestamp_seconds[2d])) > 26 * 3600 and on (site) tidemark_site_nodes unless on (site) tidemark_backup_saved_timestamp_seconds
         for: 1h
         labels: { severity: warning }
         annotations:
           summary: "No backup has saved {{ $labels.site }} for over a day"
           runbook: docs/backups.md#making-one
+
+      - alert: TidemarkBackupBehind
+        expr: time() - max by (site) (tidemark_backup_saved_timestamp_seconds) > 120
+        for: 3m
+        labels: { severity: warning }
+        annotations:
+          summary: "The last minutes of {{ $labels.site }} are in no backup"
+          runbook: docs/continuous-backups.md#saving
+
+      - alert: TidemarkBackupGap
+        expr: sum by (site) (increase(tidemark_backup_gaps_total[1h])) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: "The backup of {{ $labels.site }} has a gap, within which nothing can be restored"
+          runbook: docs/continuous-backups.md#saving
 
       # The median over a site's neighbours blames the site whose clock is wrong, and not each of its neighbours.
       - alert: TidemarkClockOffset

@@ -130,3 +130,4 @@ One file for each key decision: the problem, the options with their numbers, wha
 - [Replacing secrets with no outage](rotating-secrets.md)
 - [A manual with one topic a page](the-manual.md), and [seven known issues that became stated limits](limits-of-the-design.md)
 - [Backups, and replacing a machine](backups.md), and [restored rows that must be accepted](accepting-restored-rows.md)
+- [Going back to any second](continuous-backups.md)

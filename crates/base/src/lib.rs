@@ -7,6 +7,7 @@ mod access;
 pub mod adapter;
 mod address;
 pub mod allocated;
+mod backup;
 mod catalog_reads;
 pub mod encoding;
 mod format;
@@ -29,6 +30,7 @@ pub use access::{
     Page, Row, SchemaBarrier, Spill, Stop, Verdict,
 };
 pub use address::{Address, NodeAddresses};
+pub use backup::BackupSettings;
 pub use catalog_reads::{CatalogKeys, CatalogMark};
 pub use format::{Format, Formats};
 pub use key::{Fragment, Keys, Span, TableId};

@@ -177,6 +177,10 @@ pub struct Settings {
     #[cbor(n(12), default)]
     #[serde(default)]
     pub outages: OutagePolicy,
+    /// In the file it is a section of its own.
+    #[n(15)]
+    #[serde(skip)]
+    pub backup: Option<crate::BackupSettings>,
 }
 
 impl Default for Settings {
@@ -193,6 +197,7 @@ impl Default for Settings {
             log_statement: Default::default(),
             log_min_duration_statement: Default::default(),
             outages: OutagePolicy::default(),
+            backup: None,
         }
     }
 }

@@ -131,6 +131,8 @@ pub enum Input {
     DataSetAside(LostLog),
     /// This node still keeps a damaged store from before it started. Must come before any poll.
     StoreSetAside,
+    /// The continuous backup, if there is one, needs the log from this entry on. It is kept as for a member that is away.
+    BackupNeeds(Option<LogIndex>),
     /// The wall clock, read just before `now`. It needs no poll. The more often, the more exact are reported lags.
     WallClock(Tick),
     /// The load has changed. A node starts by assuming none.

@@ -4,6 +4,7 @@
 //! randomness come in as arguments. The node reads its disks through [`Store`] and [`Log`], but never writes them.
 //! Read-only transactions do not pass through the node at all: they run on a published [`View`].
 
+pub mod archive;
 mod background;
 mod codec;
 mod compare;

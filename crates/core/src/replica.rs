@@ -51,6 +51,7 @@ impl Replica {
         let readers = Arc::<Readers>::default();
         readers.retain(&mut Retention::clone(&retention));
         let view = View {
+            applied: state.applied,
             context: context.clone(),
             purges: 0,
             store,
@@ -148,6 +149,7 @@ impl Replica {
             self.state.reclaim_dropped(oldest_read, batch);
         }
         let view = Arc::new(View {
+            applied: self.state.applied,
             context: self.context.clone(),
             purges: self.view.readers.purges(),
             store: self.view.store.clone(),

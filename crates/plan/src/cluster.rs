@@ -38,6 +38,8 @@ pub struct Cluster {
     /// Tells this cluster from any other that was made from the same file. `up` and `deploy` draw it, and each data
     /// folder records it.
     pub id: Option<String>,
+    /// Set in the file from which the nodes of a restored cluster get their first data.
+    pub restored: Option<crate::Restored>,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -158,6 +160,7 @@ impl Cluster {
             settings,
             goal: self.goal,
             id: self.id.clone(),
+            restored: None,
         };
         // Between two changes of a retirement the order may have waits that no file may ask for.
         if Self::parse(&file.to_toml()).is_err() {

@@ -14,6 +14,10 @@ pub fn describe_change(old: &Plan, new: &Plan) -> Vec<String> {
     let [before, after] = [old, new].map(|plan| toml::Table::try_from(&plan.settings).expect("settings are a table"));
     let changed = after.iter().filter(|&(key, value)| before[key] != *value);
     lines.extend(changed.map(|(key, value)| format!("Set {key} to {value}, from {}.", before[key])));
+    if old.settings.backup != new.settings.backup {
+        let saving = new.settings.backup.as_ref().map(|it| format!("Save backups to {}, as [backup] now says.", it.to));
+        lines.push(saving.unwrap_or("Stop saving backups.".into()));
+    }
     let common = || old.placement.sites().filter(|&site| new.placement.has_site(site));
     if common().any(|from| common().any(|to| old.round_trip(from, to) != new.round_trip(from, to))) {
         lines.push("Go by other round trips.".into());

@@ -9,6 +9,7 @@
 //! [`Explanation`] of who waits for whom, as a `report` or a `picture`, and the `difference` between two plans.
 
 mod anneal;
+mod backup;
 mod cluster;
 mod difference;
 mod explanation;
@@ -25,6 +26,7 @@ mod score;
 mod uncopied;
 mod write;
 
+pub use backup::Restored;
 pub use cluster::{Cluster, Copies, Goal, Nodes, Site};
 pub use difference::describe_change;
 pub use explanation::{Backedge, Explanation, Outage};

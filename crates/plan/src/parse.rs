@@ -56,6 +56,7 @@ struct File {
     report_copies: Section<Section<Vec<Name>>>,
     home_copies: Section<Section<Vec<Name>>>,
     settings: Section<Value>,
+    backup: Option<Spanned<crate::backup::BackupSection>>,
     ids: IdSection,
 }
 
@@ -63,6 +64,7 @@ struct File {
 #[serde(default, deny_unknown_fields)]
 struct IdSection {
     cluster: Option<Name>,
+    restored: Option<crate::Restored>,
     placement: u32,
     owners: Section<u16>,
     tables: Section<u16>,
@@ -106,6 +108,10 @@ fn read(text: &str) -> Result<Cluster, Mistake> {
     for (key, value) in in_file_order(&file.settings) {
         read_setting(key.get_ref(), value, &mut cluster).or_else(|message| mistake(key.span(), message))?;
     }
+    cluster.restored = file.ids.restored;
+    let backup =
+        file.backup.map(|it| it.get_ref().read().or_else(|why| mistake(it.span(), format!("[backup]: {why}"))));
+    cluster.settings.backup = backup.transpose()?;
     Ok(cluster)
 }
 

@@ -40,6 +40,7 @@ impl fmt::Display for AsToml<'_> {
         write_copies(out, "copies", &part(&cluster.copies, false))?;
         write_copies(out, "report_copies", &part(&cluster.report_copies, false))?;
         write_copies(out, "home_copies", &part(&cluster.copies, true))?;
+        cluster.settings.backup.iter().try_for_each(|it| crate::backup::write(out, it))?;
         write_ids(out, cluster)?;
         writeln!(out, "\n[settings]\nplan = {}", Value::try_from(cluster.goal).expect("a goal is a string"))?;
         if let Some(order) = &cluster.order {
@@ -98,6 +99,9 @@ fn write_ids(out: &mut Formatter<'_>, cluster: &Cluster) -> fmt::Result {
     writeln!(out, "\n# The stored data depends on these numbers. Do not change them.")?;
     writeln!(out, "[ids]\nplacement = {}", cluster.placement_number)?;
     cluster.id.iter().try_for_each(|id| writeln!(out, "cluster = \"{id}\""))?;
+    if let Some(restored) = &cluster.restored {
+        writeln!(out, "restored = {}", Value::try_from(restored).expect("it is a table"))?;
+    }
     for (section, ids) in [("owners", &cluster.ids.owners), ("tables", &cluster.ids.tables)] {
         let ids: Vec<_> = ids.iter().map(|(name, id)| format!("{} = {id}", key(name))).collect();
         writeln!(out, "{section} = {{ {} }}", ids.join(", "))?;

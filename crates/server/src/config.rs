@@ -15,6 +15,7 @@ use crate::{Certificates, NodeArguments, NodeSecrets};
 pub struct Config {
     /// From the cluster file, with every node's addresses. The cluster may have gone on to another since.
     pub plan: Arc<Plan>,
+    pub file: Cluster,
     pub cluster_id: Option<String>,
     pub node: NodeId,
     pub directory: Arc<Directory>,
@@ -53,7 +54,17 @@ impl Config {
         let secrets = Keyring::new(arguments.secrets.clone(), NodeSecrets::load(&arguments.secrets)?).into();
         let tls = arguments.tls.as_ref().map(|folder| Certificates::load(folder, &arguments.name).map(Arc::new));
         let memory = MemoryBudget::from_mib(arguments.memory_mib);
-        Ok(Self { cluster_id: cluster.id, node, directory, secrets, memory, tls: tls.transpose()?, lost_members, plan })
+        Ok(Self {
+            cluster_id: cluster.id.clone(),
+            file: cluster,
+            node,
+            directory,
+            secrets,
+            memory,
+            tls: tls.transpose()?,
+            lost_members,
+            plan,
+        })
     }
 
     pub fn name_of(&self, node: NodeId) -> String {
@@ -112,6 +123,7 @@ impl Config {
         Self {
             directory: Arc::new(Directory::new(plan.clone(), node)),
             plan,
+            file: Cluster::default(),
             cluster_id: None,
             node,
             secrets: Keyring::new(Default::default(), secrets).into(),

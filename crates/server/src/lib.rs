@@ -6,6 +6,7 @@
 //! | `log` | Writes and syncs the Raft log, one sync for all that has piled up. |
 //! | `apply` | Writes committed batches, publishes views, and then gives clients their outcomes. |
 //! | `flush`, `snapshot`, `background` | Work that may take seconds. |
+//! | `backup` | Saves the committed log and the rows to the store of backups. |
 //! | `client` | The front door, on a runtime of its own. |
 //! | `recorder`, `records` | Keep the node's last few seconds, and save them when it stalls. |
 //! | main | Signals, admin requests, handshakes and free space: all that must work while clients overload the node. |
@@ -17,6 +18,7 @@ mod admin;
 mod arguments;
 mod backend;
 mod background;
+mod backup;
 mod client_threads;
 mod clock;
 mod config;

@@ -14,6 +14,7 @@ use tracing::{error, info};
 use crate::admin::{Admin, Monitor};
 use crate::backend::NodeBackend;
 use crate::background::BackgroundPool;
+use crate::backup::Backup;
 use crate::config::{Config, check_peers_are_local};
 use crate::disk::{Disk, Writers};
 use crate::driver::{Driver, Services};
@@ -54,6 +55,7 @@ pub fn run(arguments: NodeArguments, release: Release<'static>) -> anyhow::Resul
     let client_threads = arguments.client_threads.map_or_else(|| config.client_threads_default(), usize::from);
     let clients = crate::client_threads::start(client_threads)?;
 
+    crate::backup::check_restored(&config, &arguments.data_dir)?;
     let disk = Disk::open(&arguments.data_dir, &config, mailbox.clone())?;
     config.directory.raise_format(disk.folder().format());
     let parts = Parts { arguments, release, config, mailbox, injector, disk };
@@ -118,6 +120,7 @@ impl Parts {
             background: BackgroundPool::start(arguments.background_threads.get(), &mailbox)?,
         };
         let waiting_reads = services.writers.waiting_reads();
+        let backup = Backup::start(config.clone(), mailbox.clone(), views.clone(), disk.folder().log())?;
         process::spawn_urgent("core", move || Driver::new(node, services).run())?;
 
         let admin = Admin {
@@ -128,6 +131,7 @@ impl Parts {
             injector: injector.clone(),
             views: views.clone(),
             disk: disk_watch,
+            backup,
             scrubber: Scrubber::start(disk.clone(), arguments.scrub_kib_per_second << 10, check_interval(&arguments))?,
             clients: front_config.connections.clone(),
             stopping: stopping.subscribe(),

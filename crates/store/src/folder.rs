@@ -108,6 +108,29 @@ impl DataFolder {
         Ok(Self { path: path.into(), identity, format, budget, current, log, scratch_count: AtomicU64::new(0), lock })
     }
 
+    /// Makes a folder for a restore to write to. Until [`Self::finish_filling`], it counts as empty to whoever opens it next.
+    pub fn begin_filling(path: &Path, identity: &Identity, memory_bytes: usize) -> Result<Self, OpenError> {
+        if path.exists() && inspect(path, identity)? == Contents::Data {
+            let reason = "has a node's data; restore into an empty or new folder".into();
+            return Err(OpenError::Refused { path: path.into(), reason });
+        }
+        let folder = Self::open(path, identity, memory_bytes)?;
+        files::write_durably(path, UNFINISHED, b"")?;
+        Ok(folder)
+    }
+
+    pub fn finish_filling(self, first: &tidemark_core::LogWrite) -> Result<(), DiskError> {
+        self.store().flush()?;
+        self.log.write(std::slice::from_ref(first))?;
+        files::remove(&self.path.join(UNFINISHED))?;
+        files::sync(&self.path)
+    }
+
+    pub fn is_made(path: &Path) -> bool {
+        let is_trace = |name: &String| is_ours(name) || name.starts_with("damaged");
+        !path.join(UNFINISHED).exists() && files::names_in(path).is_ok_and(|names| names.iter().any(is_trace))
+    }
+
     /// Says whether `open` would object to the folder for whose it is, or for its format. It changes nothing.
     pub fn check_identity(path: &Path, identity: &Identity) -> Result<(), OpenError> {
         match fs::read(path.join(IDENTITY)).map(|stored| identity.check(path, &stored)) {
@@ -235,6 +258,13 @@ impl DataFolder {
     /// A crash before the log is reset leaves a store that is ahead of the log.
     pub fn install(&self, snapshot: StagedSnapshot) -> Result<Arc<DiskStore>, DiskError> {
         self.replace_store(snapshot.close())
+    }
+
+    /// Makes this node's store a copy of another's on the same disk, durably.
+    pub fn copy_store_of(&self, other: &Self) -> Result<(), DiskError> {
+        let scratch = self.scratch();
+        other.store().link_into(&scratch.0)?;
+        self.replace_store(scratch).map(drop)
     }
 
     /// Only one thread replaces the store, so the others need not wait for the disk meanwhile.

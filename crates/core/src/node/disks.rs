@@ -336,7 +336,12 @@ impl Node {
     /// A store that is damaged or on its way out vouches for nothing, so the log is kept whole until there is another.
     fn trim(&mut self, now: Moment) {
         if self.storage.store == StoreState::InUse {
-            self.consensus.trim(now, self.storage.flushes.durable(), self.storage.space.log_bytes_max());
+            let (durable, bytes_max) = (self.storage.flushes.durable(), self.storage.space.log_bytes_max());
+            let kept_max = bytes_max.min(self.context.tuning.sizes.log_bytes_max);
+            let saved = self.storage.backup_needs.map(|entry| LogIndex(entry.0.saturating_sub(1)));
+            let saved = saved.filter(|&entry| self.consensus.log_bytes_after(entry) <= kept_max);
+            let saved = saved.filter(|_| self.consensus.log_damage().is_none());
+            self.consensus.trim(now, saved.map_or(durable, |it| it.min(durable)), bytes_max);
         }
     }
 

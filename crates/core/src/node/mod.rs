@@ -179,6 +179,7 @@ impl Node {
                 self.storage.set_aside.insert(Part::Everything);
             }
             Input::StoreSetAside => drop(self.storage.set_aside.insert(Part::Store)),
+            Input::BackupNeeds(entry) => self.storage.backup_needs = entry,
             Input::WallClock(wall) => self.time.follow_wall(now, wall),
             Input::Load(load) => self.load = load,
             Input::HandOver => self.consensus.hand_over(),

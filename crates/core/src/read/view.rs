@@ -18,6 +18,7 @@ use crate::{Retention, Sender, Store, Term};
 ///
 /// The store moves on, but only by versions that this view's read rule already keeps out of reach.
 pub struct View {
+    pub(crate) applied: crate::EntryId,
     pub(crate) context: Arc<Context>,
     pub(crate) store: Arc<dyn Store>,
     pub(crate) readers: Arc<Readers>,

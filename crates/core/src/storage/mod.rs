@@ -46,6 +46,8 @@ pub(crate) struct Storage {
     /// Whether an open batch may carry outcomes that have not been given out.
     pub has_unreleased: bool,
     pub damage_found: u64,
+    /// The entry from which the continuous backup needs the log.
+    pub backup_needs: Option<LogIndex>,
     /// A rebuilt store is whole once it has applied this entry. It then holds all that the damaged one did.
     whole_from: LogIndex,
 }
@@ -82,6 +84,7 @@ impl Storage {
             outvoted_at: EntryId::default(),
             has_unreleased: false,
             damage_found: 0,
+            backup_needs: None,
             whole_from: LogIndex(0),
         }
     }

@@ -257,6 +257,10 @@ impl Reading {
             "When this site was last saved, or 0.",
             *last_backup as f64,
         )?;
+        let backup = self.status.backup.iter();
+        let saved = backup.clone().map(|it| ([], it.saved_through.unwrap_or(0) as f64 / 1e6));
+        out.gauges("tidemark_backup_saved_timestamp_seconds", "Through when the site can be restored, or 0.", saved)?;
+        out.counters("tidemark_backup_gaps", "Gaps in the continuous backup.", backup.map(|it| ([], it.gaps as f64)))?;
         out.gauge("tidemark_uptime_seconds", "Time since this node started.", *uptime_seconds as f64)?;
         let stalls = self.status.stalls.iter().map(|(cause, &count)| ([("cause", &cause[..])], count as f64));
         out.counters("tidemark_stalls", "Stalls that the flight recorder has saved.", stalls)?;

@@ -25,6 +25,8 @@ pub struct NodeStatus {
     /// When `tidemark backup` last said that it had saved this site, in seconds since 1970. It is 0 if it has not since the node started.
     #[serde(default)]
     pub last_backup: u64,
+    /// `None` without a `[backup]`.
+    pub backup: Option<tidemark_archive::BackupStatus>,
     pub uptime_seconds: u64,
     pub client_connections: usize,
     /// The nodes that this one has sent to or heard from.

@@ -3,6 +3,7 @@
 //! It holds statements and rows, and nothing of the plan, so it can be restored under another cluster file.
 
 mod a4fe59d;
+pub(super) mod continuous;
 mod doubts;
 pub(super) mod manifest;
 mod owners;

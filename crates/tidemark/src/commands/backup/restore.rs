@@ -20,7 +20,7 @@ use tokio::runtime::Runtime;
 
 use super::manifest::{Definition, Manifest, State, Table};
 use super::schema::{Destination, Rebuild};
-use super::{SCHEMA_QUERY, STATE_QUERY, a4fe59d, doubts, requests, unaccepted};
+use super::{SCHEMA_QUERY, STATE_QUERY, a4fe59d, continuous, doubts, requests, unaccepted};
 use crate::commands::load::{CannotResume, Job, Loaded, Origin, Progress, send_file};
 use crate::commands::retire::moved_rows;
 use crate::local::{Folder, FolderArgument};
@@ -38,7 +38,7 @@ const SHARED_HEADING: &str = "These rows have ids that other owners' rows have t
 
 #[derive(clap::Args)]
 pub struct Arguments {
-    /// A folder from `tidemark backup`
+    /// A folder from `tidemark backup`, or the URL under `[backup]` in the cluster file
     #[arg(required_unless_present = "accept")]
     backup: Option<PathBuf>,
 
@@ -56,6 +56,9 @@ pub struct Arguments {
     /// Leave out an index. May be repeated
     #[arg(long, value_name = "NAME")]
     without_index: Vec<String>,
+
+    #[command(flatten)]
+    continuous: continuous::Arguments,
 }
 
 /// The cluster that is restored into.
@@ -72,6 +75,19 @@ type Restore<'backup> = Rebuild<'backup, Cluster>;
 
 pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     let Some(backup) = &arguments.backup else { return accept_restored(&arguments.folder.open()?) };
+    if let Some(url) = backup.to_str().filter(|it| it.contains("://")) {
+        ensure!(arguments.without_index.is_empty(), "--without-index is only for a folder from `tidemark backup`");
+        ensure!(!arguments.accept, "restore first, look at the rows, and then run `tidemark restore --accept`");
+        return continuous::run(url, &arguments.continuous, &arguments.folder, arguments.check);
+    }
+    ensure!(
+        arguments.continuous == Default::default(),
+        "those options are for a continuous backup; give its URL, such as file:///var/backups"
+    );
+    from_folder(backup, &arguments)
+}
+
+fn from_folder(backup: &Path, arguments: &Arguments) -> anyhow::Result<()> {
     let (shown, began) = (backup.display(), Instant::now());
     let verified = Manifest::verify(backup);
     let mut manifest =
@@ -127,7 +143,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     let postponed_logins = requests::postpone_logins(&mut manifest);
     let mut restore =
         Restore { manifest: &manifest, destination: Cluster::new(endpoints, topology, progress)?, missing: vec![] };
-    let shared = restore.all(backup, &arguments, &torn, &postponed_logins).and_then(|()| restore.shared_ids());
+    let shared = restore.all(backup, arguments, &torn, &postponed_logins).and_then(|()| restore.shared_ids());
     let shared = shared.map_err(|error| match error.is::<CannotResume>() {
         true => anyhow!("{error:#}\nRestore into a new cluster, started without --schema."),
         false => anyhow!("{error:#}\nRun the same command again to restore the rest."),

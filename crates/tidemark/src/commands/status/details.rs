@@ -38,7 +38,19 @@ pub fn show(site: &Site) {
         ];
         show_list("queues", queues.into_iter());
     }
+    show_list("backup", site.backup().into_iter().flat_map(describe_backup));
     say!();
+}
+
+pub fn describe_backup(backup: &tidemark_archive::BackupStatus) -> Vec<String> {
+    let now = std::time::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs_f64();
+    let parts = [
+        backup.saved_through.map(|micros| format!("saved until {:.1} s ago", (now - micros as f64 / 1e6).max(0.0))),
+        (backup.gaps > 0).then(|| format!("has a gap ({} since the leader started)", backup.gaps)),
+        backup.needs_base.then(|| "waits for a base".into()),
+        backup.error.clone(),
+    ];
+    parts.into_iter().flatten().collect()
 }
 
 fn describe_fence(fence: &FenceStatus) -> String {

@@ -57,6 +57,10 @@ pub async fn survey(roster: &Roster, processes: Option<&Processes>) -> Vec<Site>
 }
 
 impl Site {
+    pub fn backup(&self) -> Option<&tidemark_archive::BackupStatus> {
+        crate::survey::leader(self.statuses())?.backup.as_ref()
+    }
+
     pub fn statuses(&self) -> impl Iterator<Item = &NodeStatus> {
         self.nodes.iter().filter_map(|node| node.status.as_ref())
     }

@@ -6,7 +6,7 @@ use tidemark_base::Stage;
 use tidemark_core::{Status, advice_on_lost_disks};
 use tidemark_server::{Faults, NodeStatus};
 
-use super::details::describe_node;
+use super::details::{describe_backup, describe_node};
 use super::site::{Node, Site};
 
 /// As long as a write waits for a copy before it is refused.
@@ -40,6 +40,7 @@ pub fn list(sites: &[Site], faults: &Faults) -> Vec<String> {
     // A site that is wholly silent has had its line.
     let nodes = sites.iter().filter(|site| site.statuses().next().is_some()).flat_map(|site| &site.nodes);
     lines.extend(nodes.filter(|node| is_unwell(node)).map(|node| format!("{}.", describe_node(node))));
+    lines.extend(late_backups(sites));
     lines.extend(expiring_certificates(sites));
     lines.extend(injected(faults));
     lines
@@ -107,6 +108,16 @@ fn is_unwell(node: &Node) -> bool {
         let has_bad_disk = disk.full || storage.hung || storage.set_aside || storage.rebuilding;
         !core.voter || !core.serving || has_bad_disk || storage.damage_found > 0
     })
+}
+
+/// All sites save to one place, and so mostly fail alike. Only the first one's reason is shown.
+fn late_backups(sites: &[Site]) -> Option<String> {
+    let late = Vec::from_iter(sites.iter().filter_map(|site| {
+        let backup = site.backup().filter(|it| it.error.is_some() || it.needs_base)?;
+        Some((site.name.as_str(), backup))
+    }));
+    let reason = describe_backup(late.first()?.1).join(", ");
+    Some(format!("The BACKUP of {} is behind: {reason}.", names(late.iter().map(|(site, _)| *site))))
 }
 
 fn expiring_certificates(sites: &[Site]) -> Option<String> {

@@ -1,0 +1,245 @@
+//! Decides whether a position can be restored, and from which objects. What may be deleted follows from the same decision.
+
+use std::cell::RefCell;
+use std::collections::{BTreeMap, BTreeSet};
+
+use anyhow::{Context, anyhow, bail, ensure};
+use tidemark_base::Position;
+use tidemark_core::archive::Company;
+
+use crate::Bucket;
+use crate::layout::{Base, Chain, Head, Segment, SegmentName, head_name, history_folder};
+
+/// The names of all that one cluster has saved.
+pub struct Inventory<'a> {
+    bucket: &'a Bucket,
+    history: String,
+    sites: BTreeMap<String, BTreeMap<Chain, Contents>>,
+    /// Those that have been read, by name.
+    bases: RefCell<BTreeMap<String, Base>>,
+}
+
+/// Of one chain, each in order.
+#[derive(Default)]
+struct Contents {
+    bases: Vec<(Position, String)>,
+    segments: Vec<SegmentName>,
+    /// The names of the bases' parts, each after its base's position.
+    parts: Vec<(Position, String)>,
+    files: Vec<String>,
+}
+
+/// All that a restore to one position reads.
+pub struct Choice {
+    pub position: Position,
+    /// The text of the cluster file that was in force.
+    pub file: String,
+    /// The owners whose rows were closed to writers.
+    pub unaccepted: BTreeSet<String>,
+    /// Those of the sites to do without that have not saved all up to the position.
+    pub incomplete: BTreeSet<String>,
+    pub(crate) sites: BTreeMap<String, Thread>,
+}
+
+/// One site's part of a [`Choice`].
+pub(crate) struct Thread {
+    pub chain: Chain,
+    pub base: Base,
+    /// They follow on from the base, and from each other.
+    pub segments: Vec<SegmentName>,
+}
+
+impl<'a> Inventory<'a> {
+    pub fn take(bucket: &'a Bucket, history: &str) -> anyhow::Result<Self> {
+        let mut sites = BTreeMap::<String, BTreeMap<Chain, Contents>>::new();
+        for name in bucket.list(&history_folder(history), "")? {
+            let [folder, site, chain, kind, label, ..] = Vec::from_iter(name.split('/'))[..] else { continue };
+            let chains = sites.entry(site.into()).or_default();
+            let contents = chains.entry(Chain(format!("{folder}/{site}/{chain}"))).or_default();
+            match (kind, Base::position_in(label)) {
+                ("log", _) => contents.segments.extend(SegmentName::parse(label)),
+                ("base", Some(position)) => contents.bases.push((position, label.into())),
+                ("rows", Some(position)) => contents.parts.push((position, name)),
+                ("file", _) => contents.files.push(name),
+                _ => {}
+            }
+        }
+        Ok(Self { bucket, history: history.into(), sites, bases: RefCell::default() })
+    }
+
+    /// For each site, the stretches from a chain's first base to its end. This goes by names alone.
+    pub fn stretches(&self) -> impl Iterator<Item = (&str, Position, Position)> {
+        self.sites.iter().flat_map(|(site, chains)| {
+            let stretches = chains.values().filter_map(|it| Some((site.as_str(), it.bases.first()?.0, it.end()?)));
+            stretches.filter(|(_, from, through)| from <= through)
+        })
+    }
+
+    /// The position that every site has got to, those `without` apart. There may be a gap at it.
+    pub fn end(&self, without: &[String]) -> anyhow::Result<Position> {
+        let (mut ends, mut companies) = (BTreeMap::new(), Vec::new());
+        for (site, chains) in self.sites.iter().filter(|(site, _)| !without.contains(site)) {
+            if let Some(Head { chain, segment }) = self.bucket.value_if_sound(&head_name(&self.history, site))? {
+                // It may be newer than the list. But if it is gone, an earlier one must not pass for the last.
+                self.bucket.value::<Segment>(&chain.segment(segment))?;
+            }
+            let segments = chains.iter().flat_map(|(chain, it)| it.segments.iter().map(move |it| (chain, *it)));
+            let Some((chain, last)) = segments.max_by_key(|(_, it)| it.complete) else { continue };
+            companies.push((last.complete, self.bucket.value::<Segment>(&chain.segment(last))?.company));
+            ends.insert(site, last.complete);
+        }
+        let (_, newest) = companies.iter().max_by_key(|(end, _)| end).context("no site has saved anything yet")?;
+        let end_of = |site| ends.get(site).copied().with_context(|| format!("{site} has saved nothing"));
+        let mut needed = newest.sites.iter().filter(|site| !without.contains(site));
+        needed.try_fold(Position::MAX, |end, site| Ok(end.min(end_of(site)?)))
+    }
+
+    /// The last choice at or before `limit` that is found at that, or at the end of a chain.
+    pub fn last_choice(&self, limit: Position, without: &[String]) -> Option<Choice> {
+        let ends = BTreeSet::from_iter(self.stretches().map(|(.., end)| end.min(limit)));
+        ends.into_iter().rev().find_map(|end| self.choose(end, without).ok())
+    }
+
+    /// Fails, naming the site, unless every site that is not in `without` has proved `position` complete.
+    pub fn choose(&self, position: Position, without: &[String]) -> anyhow::Result<Choice> {
+        let mut threads = BTreeMap::from_iter(self.sites.keys().map(|it| (it, self.thread(it, position, None))));
+        let mut witnesses = Vec::new();
+        for Thread { chain, segments, .. } in threads.values().flatten() {
+            let last = *segments.last().expect("a segment has proved it");
+            let Segment { company, file, .. } = self.bucket.value(&chain.segment(last))?;
+            witnesses.push((company, chain.file(&file), last.complete));
+        }
+        // A site that joined later has proved every earlier position too, but knows nothing of who was there then.
+        let Some((Company { sites: present, .. }, ..)) = witnesses.iter().min_by_key(|(.., complete)| complete) else {
+            return Err(threads.into_values().find_map(Result::err).unwrap_or(anyhow!("nothing has been saved")));
+        };
+        let provers = threads.iter().filter(|(_, it)| it.is_ok()).map(|(site, _)| present.contains(*site));
+        let mut provers = Vec::from_iter(provers).into_iter();
+        let first_site = present.first().cloned().unwrap_or_default();
+        witnesses.retain(|_| provers.next() == Some(true));
+        let all = |part: fn(&Company) -> &BTreeSet<String>| {
+            BTreeSet::from_iter(witnesses.iter().flat_map(|(company, ..)| part(company)).cloned())
+        };
+        let mut needed = all(|it| &it.sites);
+        needed.insert(first_site);
+        // One that any site still counts on is needed, although others have removed it.
+        let removed = &all(|it| &it.removed) - &needed;
+        if let Some(stranger) = without.iter().find(|site| !needed.contains(*site)) {
+            bail!("{stranger} was no site of the cluster then");
+        }
+        let (mut sites, mut incomplete) = (BTreeMap::new(), BTreeSet::new());
+        for site in needed {
+            match threads.remove(&site).unwrap_or_else(|| Err(anyhow!("{site} has saved nothing"))) {
+                Ok(thread) => drop(sites.insert(site, thread)),
+                Err(_) if without.contains(&site) => {
+                    let ends = self.stretches().filter(|&(it, _, end)| it == site && end < position);
+                    if let Some(end) = ends.map(|(.., end)| end).max() {
+                        sites.insert(site.clone(), self.thread(&site, end, None)?);
+                    }
+                    incomplete.insert(site);
+                }
+                Err(error) => return Err(error),
+            }
+        }
+        self.cover_former_owners(&mut sites)?;
+        if let Some((site, _)) = sites.iter().find(|(_, it)| it.base.coverage.removed < removed.len()) {
+            bail!("{site} had saved no base yet since the removal of {}", Vec::from_iter(removed).join(", "));
+        }
+        let (_, file, _) = witnesses.iter().max_by_key(|(it, ..)| it.number).context("no site has saved it")?;
+        Ok(Choice { position, file: self.bucket.value(file)?, unaccepted: all(|it| &it.unaccepted), incomplete, sites })
+    }
+
+    /// Deletes what `site` has saved that no restore to `oldest` or later needs, nor one to the last position before that can be restored.
+    pub fn prune(&self, site: &str, oldest: Position) -> anyhow::Result<()> {
+        let Some(kept) = self.last_choice(oldest, &[]).and_then(|mut it| it.sites.remove(site)) else { return Ok(()) };
+        let head = self.bucket.value::<Head>(&head_name(&self.history, site))?;
+        let (mut bases, mut rest) = (Vec::new(), Vec::new());
+        for (chain, contents) in self.sites[site].range(..=&kept.chain) {
+            let is_over = *chain != kept.chain;
+            if is_over && contents.end() >= Some(kept.base.coverage.position) {
+                continue;
+            }
+            let is_old = |(position, _): &&(Position, String)| is_over || *position < kept.base.coverage.position;
+            bases.extend(contents.bases.iter().filter(is_old).map(|(_, label)| chain.base(label)));
+            rest.extend(contents.parts.iter().filter(is_old).map(|(_, name)| name.clone()));
+            let segments = contents.segments.iter().filter(|it| is_over || it.last < kept.base.entry);
+            rest.extend(segments.map(|&it| chain.segment(it)));
+            rest.extend(contents.files.iter().filter(|_| is_over).cloned());
+        }
+        rest.retain(|name| *name != head.chain.segment(head.segment));
+        // In this order, no base is ever listed without what it needs.
+        self.bucket.delete(bases)?;
+        self.bucket.delete(rest)
+    }
+
+    /// A base lacks what its site wrote to a group that it has left. Unless a base of that group's is as new, an older one must do.
+    fn cover_former_owners(&self, sites: &mut BTreeMap<String, Thread>) -> anyhow::Result<()> {
+        loop {
+            let is_covered = |owner, number| {
+                let mut coverages = sites.values().map(|it| &it.base.coverage);
+                coverages.any(|it| it.number >= number && it.owners.contains_key(owner))
+            };
+            let lacking = sites.iter().find(|(_, Thread { base: Base { coverage, .. }, .. })| {
+                !coverage.former_owners.iter().all(|owner| is_covered(owner, coverage.number))
+            });
+            let Some((site, Thread { base, segments, .. })) = lacking else { return Ok(()) };
+            let end = segments.last().expect("a segment has proved it").complete;
+            sites.insert(site.clone(), self.thread(site, end, Some(base.coverage.position))?);
+        }
+    }
+
+    /// From the site's newest base that will do, or its newest that is `before` another.
+    fn thread(&self, site: &str, position: Position, before: Option<Position>) -> anyhow::Result<Thread> {
+        let reaching = self.sites[site].iter().filter(|(_, it)| it.end() >= Some(position));
+        let bases = reaching.flat_map(|(chain, it)| it.bases.iter().map(move |base| (base, chain, it)));
+        let usable = bases.filter(|((at, _), ..)| *at <= position && before.is_none_or(|before| *at < before));
+        let Some(((_, label), chain, contents)) = usable.max_by_key(|&(base, ..)| base) else {
+            let own = || self.stretches().filter(|&(it, ..)| it == site);
+            let ended = own().map(|(.., end)| end).filter(|&end| end < position).max();
+            match (ended, own().map(|(_, from, _)| from).filter(|&from| from > position).min()) {
+                (Some(end), Some(from)) => bail!("what {site} has saved has a gap from {end} to {from}"),
+                (Some(end), None) => bail!("{site} has saved its writes only through {end}"),
+                (None, Some(from)) => bail!("what {site} has saved begins at {from}"),
+                (None, None) => bail!("{site} has saved no base that is old enough"),
+            }
+        };
+        let base = self.base(chain.base(label))?;
+        let (mut segments, mut reached) = (Vec::new(), base.entry);
+        let mut later = Vec::from_iter(contents.segments.iter().filter(|it| it.last >= base.entry));
+        later.sort_by_key(|it| it.after);
+        for &segment in later {
+            ensure!(
+                segment.after <= reached,
+                "{site}'s segment {}/{}/log/{:016x}_* is missing",
+                self.bucket.url(),
+                chain.0,
+                segment.after.0
+            );
+            segments.extend((segment.last > reached || segment.complete >= position).then_some(segment));
+            reached = reached.max(segment.last);
+            #[cfg(debug_assertions)]
+            let position = match crate::is_planted("TakeLogForComplete") {
+                true => Position::end_of(position.tick - std::time::Duration::from_millis(200)),
+                false => position,
+            };
+            if segment.complete >= position && !segments.is_empty() {
+                return Ok(Thread { chain: chain.clone(), base, segments });
+            }
+        }
+        bail!("{site} has saved no updates since its base at {}", base.coverage.position)
+    }
+
+    fn base(&self, name: String) -> anyhow::Result<Base> {
+        let mut bases = self.bases.borrow_mut();
+        if !bases.contains_key(&name) {
+            bases.insert(name.clone(), self.bucket.value(&name)?);
+        }
+        Ok(bases[&name].clone())
+    }
+}
+
+impl Contents {
+    fn end(&self) -> Option<Position> {
+        self.segments.iter().map(|it| it.complete).max()
+    }
+}

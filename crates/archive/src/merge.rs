@@ -1,0 +1,162 @@
+//! Merges what the sites have saved into the rows at one position.
+//!
+//! For each owner one base is the **authority**: the one that has every site's writes through the latest position. Its rows up
+//! to there are given first, and what any other object has up to there is passed over, since the deletions that hide it may be
+//! forgotten. All later versions are then given in position order, so the last word on each key is right. A version waits in
+//! memory only until every site's segments are complete through it.
+
+use std::collections::BTreeMap;
+use std::sync::Mutex;
+use std::sync::atomic::{AtomicUsize, Ordering};
+
+use anyhow::Context;
+use bytes::Bytes;
+use tidemark_base::{Fragment, OwnerId, Position, encoding};
+use tidemark_core::LogIndex;
+use tidemark_core::archive::Replay;
+
+use crate::inventory::Thread;
+use crate::layout::{Segment, pop_row};
+use crate::{Bucket, Choice};
+
+/// Later versions are gathered to this size, so that a hot row is written once for many.
+const GATHERED_BYTES: usize = 16 << 20;
+const SEGMENTS_AHEAD: usize = 16;
+
+/// Keys in order, each with its value, or `None` if it has been deleted.
+pub type Rows = Vec<(Bytes, Option<Bytes>)>;
+
+/// Is given rows, from several threads. What it gets later for a key replaces what it got before.
+type Sink<'a> = &'a (dyn Fn(Rows) -> anyhow::Result<()> + Sync);
+
+struct Merge<'a> {
+    position: Position,
+    /// By owner: how far its authority has all writes, and whose base that is.
+    authorities: BTreeMap<OwnerId, (Position, &'a str)>,
+    waiting: Mutex<BTreeMap<Position, Rows>>,
+}
+
+/// Where the reading of one site's segments stands.
+struct Reader<S> {
+    segments: S,
+    replay: Replay,
+    entry: LogIndex,
+    complete: Position,
+}
+
+/// Gives every row to `sink`, and returns the catalog.
+pub fn restore(bucket: &Bucket, choice: &Choice, sink: Sink) -> anyhow::Result<BTreeMap<Bytes, Bytes>> {
+    let mut authorities = BTreeMap::new();
+    for (site, thread) in &choice.sites {
+        for (&owner, &through) in &thread.base.coverage.owners {
+            let best = authorities.entry(owner).or_insert((through, site.as_str()));
+            *best = (through, site.as_str()).max(*best);
+        }
+    }
+    let merge = Merge { position: choice.position, authorities, waiting: Mutex::default() };
+    merge.bases(bucket, choice, sink)?;
+    merge.segments(bucket, choice, sink)
+}
+
+impl Merge<'_> {
+    fn bases(&self, bucket: &Bucket, choice: &Choice, sink: Sink) -> anyhow::Result<()> {
+        let mut parts = Vec::new();
+        for (site, Thread { chain, base, .. }) in &choice.sites {
+            parts.extend((0..base.parts).map(|part| (part, site, chain.part(&base.label(), part))));
+        }
+        // So the threads are mostly at different sites' stores.
+        parts.sort();
+        let next = AtomicUsize::new(0);
+        let work = || {
+            while let Some((_, site, name)) = parts.get(next.fetch_add(1, Ordering::Relaxed)) {
+                let done = bucket.get_each([name.clone()], 1).try_for_each(|part| {
+                    sink(self.sort_out(site, part?).with_context(|| format!("{name} is malformed"))?)
+                });
+                done.inspect_err(|_| next.store(parts.len(), Ordering::Relaxed))?;
+            }
+            anyhow::Ok(())
+        };
+        let threads = std::thread::available_parallelism().map_or(1, usize::from).min(16);
+        std::thread::scope(|scope| {
+            let threads = Vec::from_iter((0..threads).map(|_| scope.spawn(work)));
+            threads.into_iter().try_for_each(|thread| thread.join().expect("no thread panics"))
+        })
+    }
+
+    /// Returns the rows for which this base is the authority. The others wait.
+    fn sort_out(&self, site: &str, mut part: Bytes) -> Option<Rows> {
+        let mut rows = Vec::new();
+        while !part.is_empty() {
+            let (key, position, value) = pop_row(&mut part)?;
+            match self.authority_over(&key, position) {
+                Some(authority) if authority == site => rows.push((key, value)),
+                #[cfg(debug_assertions)]
+                Some(_) if crate::is_planted("MergeEveryBase") => self.hold(&key, position, value.as_deref()),
+                Some(_) => {}
+                None => self.hold(&key, position, value.as_deref()),
+            }
+        }
+        Some(rows)
+    }
+
+    fn segments(&self, bucket: &Bucket, choice: &Choice, sink: Sink) -> anyhow::Result<BTreeMap<Bytes, Bytes>> {
+        let take = |replay: &mut Replay, excerpt: &Bytes| {
+            replay.take(excerpt, |(key, version)| {
+                if self.authority_over(&key, version.position).is_none() {
+                    self.hold(&key, version.position, version.value.as_deref());
+                }
+            })
+        };
+        let mut readers = Vec::new();
+        for Thread { chain, base, segments } in choice.sites.values() {
+            let contents = bucket.get_each(segments.iter().map(|&it| chain.segment(it)), SEGMENTS_AHEAD);
+            let (segments, mut replay) = (segments.iter().zip(contents), Replay::default());
+            base.staged.iter().try_for_each(|staged| take(&mut replay, staged))?;
+            readers.push(Reader { segments, replay, entry: base.entry, complete: Position::MIN });
+        }
+        let (mut catalog, mut gathered, mut bytes) = (BTreeMap::new(), BTreeMap::new(), 0);
+        while let Some(reader) = readers.iter_mut().min_by_key(|it| it.complete) {
+            let is_done = reader.complete == Position::MAX;
+            while let Some(rows) = self.next_through(reader.complete) {
+                for (key, value) in rows {
+                    bytes += 64 + key.len() + value.as_ref().map_or(0, Bytes::len);
+                    if Fragment::of(&key).is_catalog() { &mut catalog } else { &mut gathered }.insert(key, value);
+                }
+            }
+            if bytes >= GATHERED_BYTES || is_done {
+                sink(std::mem::take(&mut gathered).into_iter().collect())?;
+                bytes = 0;
+            }
+            if is_done {
+                break;
+            }
+            reader.complete = Position::MAX;
+            if let Some((name, contents)) = reader.segments.next() {
+                let segment: Segment = encoding::decode_sharing(&contents?)?;
+                let mut unread = segment.excerpts.iter().filter(|it| it.entry > reader.entry);
+                unread.try_for_each(|excerpt| take(&mut reader.replay, &excerpt.items))?;
+                (reader.entry, reader.complete) = (reader.entry.max(name.last), name.complete);
+            }
+        }
+        Ok(catalog.into_iter().filter_map(|(key, value)| Some((key, value?))).collect())
+    }
+
+    /// The site whose base has the last word on `key` as of `position`, if any has.
+    fn authority_over(&self, key: &[u8], position: Position) -> Option<&str> {
+        let fragment = Some(Fragment::of(key)).filter(|it| !it.is_schema())?;
+        self.authorities.get(&fragment.owner).filter(|(through, _)| position <= *through).map(|&(_, site)| site)
+    }
+
+    /// It takes copies, since a slice would keep its whole object in memory. Notes concern only work on the schema that was under way.
+    fn hold(&self, key: &[u8], position: Position, value: Option<&[u8]>) {
+        if position <= self.position && Fragment::of(key) != Fragment::NOTES {
+            let row = (Bytes::copy_from_slice(key), value.map(Bytes::copy_from_slice));
+            self.waiting.lock().expect("no thread panics").entry(position).or_default().push(row);
+        }
+    }
+
+    fn next_through(&self, complete: Position) -> Option<Rows> {
+        let mut waiting = self.waiting.lock().expect("no thread panics");
+        waiting.first_entry().filter(|it| *it.key() <= complete).map(|it| it.remove())
+    }
+}

@@ -1,0 +1,285 @@
+//! One node's part in saving its site. The leader's saves; the others only watch how far that has got, and keep their logs from there.
+//!
+//! It reads only what is committed, from the disk, so it needs no fencing and nothing ever waits for it.
+
+use std::sync::Arc;
+use std::thread::JoinHandle;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, ensure};
+use serde::{Deserialize, Serialize};
+use tidemark_base::{BackupSettings, Plan, Position};
+use tidemark_core::archive::{Coverage, Opening, Seed, Standing, excerpt};
+use tidemark_core::{Log, LogIndex, View};
+
+use crate::layout::{Base, Chain, Excerpt, Head, Segment, SegmentName, head_name, push_row};
+use crate::{Bucket, Inventory};
+
+const OBJECT_BYTES: usize = 4 << 20;
+const READ_BYTES: usize = 256 << 10;
+/// How often `head` is written and read, at most. A base that has failed waits as long.
+const HEAD_INTERVAL: Duration = Duration::from_secs(5);
+const PAUSE: Duration = Duration::from_millis(50);
+
+/// The node that is saved from.
+pub trait Source: Send + Sync + 'static {
+    /// `None` while the node does not serve.
+    fn view(&self) -> Option<Arc<View>>;
+    fn log(&self) -> &dyn Log;
+    fn is_leader(&self) -> bool;
+    fn member(&self) -> u8;
+    /// The cluster's id.
+    fn history(&self) -> &str;
+    fn cluster_file(&self, plan: &Plan) -> String;
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct BackupStatus {
+    /// Through when the site can be restored, as far as this node knows, in microseconds since 1970. Only the leader keeps it up.
+    pub saved_through: Option<u64>,
+    /// Why saving fails.
+    pub error: Option<String>,
+    /// Whether the site's updates are of no use until a base is finished.
+    pub needs_base: bool,
+    /// How often this node has found that its log did not go on from what was saved, since it started.
+    pub gaps: u64,
+}
+
+pub struct Saver {
+    job: Arc<Job>,
+    pub status: BackupStatus,
+    /// The log is needed from this entry on.
+    pub needed_from: LogIndex,
+    head_due: Instant,
+    tenure: Option<Tenure>,
+    base: Option<JoinHandle<anyhow::Result<(Chain, Coverage)>>>,
+    base_failure: Option<(Instant, String)>,
+}
+
+struct Job {
+    source: Arc<dyn Source>,
+    settings: BackupSettings,
+    bucket: Bucket,
+    site: String,
+}
+
+/// What a leader knows of the chain that it adds to.
+struct Tenure {
+    head: Head,
+    base: Option<Coverage>,
+    /// The plan whose file it has saved, and that file's digest.
+    file: Option<(Arc<Plan>, String)>,
+}
+
+impl Saver {
+    pub fn new(source: Arc<dyn Source>, site: String, settings: BackupSettings) -> anyhow::Result<Self> {
+        let bucket = Bucket::create(&settings.to, settings.key_file.as_ref().map(Into::into))?;
+        Ok(Self {
+            job: Arc::new(Job { source, settings, bucket, site }),
+            status: BackupStatus::default(),
+            needed_from: LogIndex(0),
+            head_due: Instant::now(),
+            tenure: None,
+            base: None,
+            base_failure: None,
+        })
+    }
+
+    pub fn settings(&self) -> &BackupSettings {
+        &self.job.settings
+    }
+
+    /// Does what is due. Call it as often as the settings say.
+    pub fn step(&mut self) {
+        let done = if self.job.source.is_leader() { self.lead() } else { self.follow() };
+        let of_base = self.base_failure.as_ref().map(|(_, error)| error.clone());
+        self.status.error = done.err().map(|error| format!("{error:#}")).or(of_base);
+    }
+
+    fn follow(&mut self) -> anyhow::Result<()> {
+        (self.tenure, self.base_failure, self.status.needs_base) = (None, None, false);
+        if self.head_due <= Instant::now() {
+            self.needed_from = self.job.head()?.map_or(LogIndex(0), |head| head.segment.last);
+            self.head_due = Instant::now() + HEAD_INTERVAL;
+        }
+        Ok(())
+    }
+
+    fn lead(&mut self) -> anyhow::Result<()> {
+        let job = self.job.clone();
+        // After an error it looks again at what there is, since a write that has failed may have been made.
+        let (mut tenure, is_new) = match self.tenure.take() {
+            Some(tenure) => (tenure, false),
+            None => (self.take_office()?, true),
+        };
+        let (standing, before) = (job.synced_standing()?, tenure.head.segment);
+        let is_head_due = self.head_due <= Instant::now();
+        // Somebody may have emptied the store, and segments alone are of no use.
+        ensure!(is_new || !is_head_due || job.head()?.is_some(), "what the site has saved is gone");
+        while tenure.head.segment.last < standing.entry.index {
+            job.save_segment(&mut tenure, &standing)?;
+        }
+        if tenure.head.segment == before && is_new {
+            return Ok(());
+        }
+        if is_new || is_head_due {
+            job.bucket.put_value(&head_name(job.source.history(), &job.site), &tenure.head)?;
+            self.head_due = Instant::now() + HEAD_INTERVAL;
+        }
+        self.needed_from = tenure.head.segment.last;
+        self.tend_base(&mut tenure, &standing)?;
+        self.status.needs_base = tenure.base.as_ref().is_none_or(|it| it.removed < standing.company.removed.len());
+        let complete = tenure.head.segment.complete;
+        if !self.status.needs_base && tenure.base.as_ref().is_some_and(|it| it.position <= complete) {
+            self.status.saved_through = Some(complete.tick.0);
+        }
+        self.tenure = Some(tenure);
+        Ok(())
+    }
+
+    /// Goes on with the site's chain if this node's log does, and otherwise begins another.
+    fn take_office(&mut self) -> anyhow::Result<Tenure> {
+        let Job { source, bucket, site, .. } = &*self.job;
+        if let Some(Head { chain, segment }) = self.job.head()? {
+            let later = bucket.list(&format!("{}/log", chain.0), &chain.segment(segment))?;
+            let segment = later.iter().filter_map(|name| SegmentName::parse(name)).fold(segment, SegmentName::max);
+            let applied = self.job.synced_standing()?.entry.index;
+            let is_in_log = source.log().state()?.trimmed.index < segment.last && segment.last <= applied;
+            if is_in_log && SegmentName::check_of(&self.job.entry(segment.last)?) == segment.check {
+                let newest = bucket.list(&format!("{}/base", chain.0), "")?.pop();
+                let base = newest.map(|name| bucket.value_if_sound::<Base>(&name)).transpose()?.flatten();
+                return Ok(Tenure { head: Head { chain, segment }, base: base.map(|it| it.coverage), file: None });
+            }
+            // One that has been replaced and does not know it yet finds the chain ahead of its log too.
+            std::thread::sleep(Duration::from_secs(1));
+            let has_moved = self.job.synced_standing()?.entry.index;
+            let is_behind = applied < segment.last && (has_moved == applied || segment.last <= has_moved);
+            ensure!(source.is_leader() && !is_behind, "another member has saved more than this one has");
+            tracing::warn!(after = %segment.complete, "the backup has a gap, which a new base will close");
+            self.status.gaps += 1;
+        }
+        let view = self.job.view()?;
+        let chain = Chain::new(source.history(), site, view.position());
+        let (mut last, mut base) = (LogIndex(0), None);
+        if source.log().state()?.trimmed.index == last && !Seed::is_beneath(&view) {
+            bucket.put_value(&chain.base(&Base::default().label()), &Base::default())?;
+            base = Some(Coverage::default());
+        } else {
+            last = Opening::of(&view)?.context("the site has yet to save its state")?.entry;
+        }
+        Ok(Tenure { head: Head { chain, segment: SegmentName { last, ..Default::default() } }, base, file: None })
+    }
+
+    fn tend_base(&mut self, tenure: &mut Tenure, standing: &Standing) -> anyhow::Result<()> {
+        match self.base.take_if(|it| it.is_finished()).map(|it| it.join().expect("a panic ends the process")) {
+            Some(Ok((chain, coverage))) if chain == tenure.head.chain => {
+                (tenure.base, self.base_failure) = (Some(coverage), None);
+            }
+            Some(Err(error)) => self.base_failure = Some((Instant::now(), format!("cannot save a base: {error:#}"))),
+            _ => {}
+        }
+        let is_due = tenure.base.as_ref().is_none_or(|base| {
+            standing.complete.tick.since(base.position.tick) >= self.job.settings.base_every
+                || base.removed < standing.company.removed.len()
+        });
+        let has_rested = self.base_failure.as_ref().is_none_or(|(at, _)| at.elapsed() >= HEAD_INTERVAL);
+        if is_due && has_rested && self.base.is_none() {
+            let (job, chain) = (self.job.clone(), tenure.head.chain.clone());
+            let work = move || job.save_base(&chain).map(|coverage| (chain, coverage));
+            self.base = Some(std::thread::Builder::new().name("backup-base".into()).spawn(work)?);
+        }
+        Ok(())
+    }
+}
+
+impl Job {
+    fn view(&self) -> anyhow::Result<Arc<View>> {
+        self.source.view().context("the node does not serve")
+    }
+
+    fn head(&self) -> anyhow::Result<Option<Head>> {
+        self.bucket.value_if_sound(&head_name(self.source.history(), &self.site))
+    }
+
+    fn entry(&self, index: LogIndex) -> anyhow::Result<tidemark_core::LogEntry> {
+        Ok(self.source.log().entries(index, LogIndex(index.0 + 1), 0)?.remove(0))
+    }
+
+    /// A node may apply what only the others have synced, while its own disk still has other entries in that place.
+    fn synced_standing(&self) -> anyhow::Result<Standing> {
+        let (standing, began) = (Standing::of(&*self.view()?), Instant::now());
+        loop {
+            let last = self.source.log().state()?.last;
+            if last.term >= standing.entry.term && last.index >= standing.entry.index {
+                return Ok(standing);
+            }
+            ensure!(began.elapsed() < HEAD_INTERVAL, "this node's log is not being synced");
+            std::thread::sleep(PAUSE / 10);
+        }
+    }
+
+    fn save_segment(&self, tenure: &mut Tenure, standing: &Standing) -> anyhow::Result<()> {
+        let Head { chain, segment: previous } = &tenure.head;
+        tenure.file.take_if(|(plan, _)| !Arc::ptr_eq(plan, &standing.plan));
+        let file = match &tenure.file {
+            Some((_, digest)) => digest.clone(),
+            None => {
+                let text = self.source.cluster_file(&standing.plan);
+                let digest = hex::encode(&ring::digest::digest(&ring::digest::SHA256, text.as_bytes()).as_ref()[..12]);
+                self.bucket.put_value(&chain.file(&digest), &text)?;
+                tenure.file.insert((standing.plan.clone(), digest)).1.clone()
+            }
+        };
+        let (mut name, mut excerpts, mut bytes) = (SegmentName { after: previous.last, ..*previous }, Vec::new(), 0);
+        let end = standing.entry.index;
+        while name.last < end && bytes < OBJECT_BYTES {
+            let entries = self.source.log().entries(LogIndex(name.last.0 + 1), LogIndex(end.0 + 1), READ_BYTES)?;
+            for entry in &entries {
+                let Some(items) = excerpt(entry)? else { continue };
+                bytes += items.len();
+                excerpts.push(Excerpt { entry: entry.id.index, items });
+            }
+            let last = entries.last().expect("a log gives at least one");
+            (name.last, name.check) = (last.id.index, SegmentName::check_of(last));
+        }
+        if name.last == end {
+            name.complete = name.complete.max(standing.complete);
+        }
+        self.bucket.put_value(&chain.segment(name), &Segment { company: standing.company.clone(), file, excerpts })?;
+        tenure.head.segment = name;
+        Ok(())
+    }
+
+    fn save_base(&self, chain: &Chain) -> anyhow::Result<Coverage> {
+        let mut opening = None;
+        let (mut scan, Opening { entry, staged, .. }) = loop {
+            let view = self.view()?;
+            opening = opening.or_else(|| Opening::of(&view).ok().flatten());
+            if let Some(scan) = opening.as_ref().and_then(|it| it.scan(&view, Standing::of(&view).complete)) {
+                break (scan, opening.expect("it has begun the scan"));
+            }
+            std::thread::sleep(PAUSE);
+        };
+        let (coverage, member) = (scan.coverage.clone(), self.source.member());
+        let mut base = Base { coverage, entry, staged: Some(staged), parts: 0, member };
+        let (label, mut part, mut has_more) = (base.label(), Vec::new(), true);
+        while has_more {
+            let began = Instant::now();
+            has_more = scan.step(&*self.view()?, READ_BYTES, |key, version| push_row(&mut part, key, version))?;
+            // It takes a quarter of a core at most, and leaves the disk to bookings for the rest of the time.
+            std::thread::sleep((began.elapsed() * 3).clamp(Duration::from_millis(1), PAUSE * 10));
+            if part.len() >= OBJECT_BYTES || !has_more {
+                self.bucket.put(&chain.part(&label, base.parts), &part)?;
+                base.parts += 1;
+                part.clear();
+            }
+        }
+        self.bucket.put_value(&chain.base(&label), &base)?;
+        tracing::info!(position = %base.coverage.position, parts = base.parts, "saved a base of the backup");
+        drop(scan);
+        let oldest = Position::end_of(base.coverage.position.tick - self.settings.keep);
+        let pruned = Inventory::take(&self.bucket, self.source.history()).and_then(|it| it.prune(&self.site, oldest));
+        pruned.unwrap_or_else(|error| tracing::warn!("cannot delete old backups: {error:#}"));
+        Ok(base.coverage)
+    }
+}

@@ -1,0 +1,33 @@
+//! Makes a catalog that has been restored row by row fit to begin a new history.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use tidemark_base::{Fragment, Placement, encoding};
+
+use super::{Entry, FORMER_NAME, TABLE, decode, key, unreadable};
+use crate::error::Checked;
+
+/// More than a table's versions can have grown by in the history that is abandoned.
+const VERSION_STEP: u64 = 1 << 40;
+
+/// Afterwards no `_version`, `seq` or feed cursor that a client may have from an earlier cluster means anything here. `seed` tells
+/// this cluster from all others, and `generation` is higher than in any earlier restore of the same catalog.
+pub fn begin_new_history(
+    catalog: &mut BTreeMap<Bytes, Bytes>,
+    placement: &Placement,
+    seed: u64,
+    generation: u16,
+) -> Checked<()> {
+    let tables = Fragment::SCHEMA.key(&[TABLE]);
+    for (_, value) in catalog.iter_mut().filter(|(key, _)| key.starts_with(&tables)) {
+        let Entry::Table { mut table, absent } = decode(value)? else { return Err(unreadable()) };
+        table.version_base += VERSION_STEP * u64::from(generation);
+        (table.made_by, table.follows_other_feed, table.earlier_floors) = (Some(seed), true, None);
+        // The feeds lack the restored rows, so they must not pass for whole with a consumer that starts from nothing.
+        table.feed_bases = placement.owners().map(|owner| (owner, 1)).collect();
+        *value = encoding::encode(&Entry::Table { table, absent }).into();
+    }
+    catalog.insert(key(FORMER_NAME, ""), encoding::encode(&0u32).into());
+    Ok(())
+}

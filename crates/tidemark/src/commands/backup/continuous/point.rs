@@ -1,0 +1,73 @@
+//! Turns what the operator has asked for into one position of one cluster's history, or says why it cannot be had.
+
+use anyhow::{Context, anyhow, bail};
+use jiff::Timestamp;
+use tidemark_archive::{Bucket, Choice, Inventory};
+use tidemark_base::{Position, Tick};
+
+pub struct Point {
+    pub history: String,
+    /// See [`tidemark_plan::Restored::generation`].
+    pub generation: u16,
+    pub choice: Choice,
+}
+
+impl Point {
+    pub fn find(
+        bucket: &Bucket,
+        history: Option<&str>,
+        until: Option<&str>,
+        without: &[String],
+    ) -> anyhow::Result<Self> {
+        let (until, histories, url) = (until.map(parse).transpose()?, bucket.histories()?, bucket.url());
+        let history = match (history, &histories[..]) {
+            (_, []) => bail!("{url} has no continuous backup"),
+            (None, [only]) => only,
+            (Some(wanted), _) if histories.iter().any(|it| it == wanted) => wanted,
+            _ => bail!("say which of the clusters in {url} to restore:{}", describe(bucket, &histories)?),
+        };
+        let inventory = Inventory::take(bucket, history)?;
+        let position = until.map_or_else(|| inventory.end(without), Ok).context("nothing was restored")?;
+        let choice = inventory.choose(position, without).map_err(|error| {
+            let earlier = inventory.last_choice(position, without).map(|it| it.position);
+            let advice = earlier.map(|it| format!("\nAn earlier point can be restored: --until {}", shown(it)));
+            anyhow!("cannot restore to {}: {error:#}{}", shown(position), advice.unwrap_or_default())
+        })?;
+        if until.is_none() {
+            warn_of_laggards(&inventory, position);
+        }
+        Ok(Self { history: history.into(), generation: histories.len().try_into()?, choice })
+    }
+}
+
+pub fn shown(position: Position) -> String {
+    match i64::try_from(position.tick.0).ok().and_then(|micros| Timestamp::from_microsecond(micros).ok()) {
+        Some(time) => format!("{position} ({time:.3})"),
+        None => position.to_string(),
+    }
+}
+
+fn parse(text: &str) -> anyhow::Result<Position> {
+    let time = || Some(Position::end_of(Tick(text.parse::<Timestamp>().ok()?.as_microsecond().try_into().ok()?)));
+    let position = text.parse().ok().or_else(time);
+    position.context("--until takes a time with its offset, such as '2030-01-31 14:05:00Z', or a position")
+}
+
+/// One site that stopped saving long ago takes all the others back with it.
+fn warn_of_laggards(inventory: &Inventory, position: Position) {
+    let newest = inventory.stretches().map(|(.., end)| end).fold(position, Position::max);
+    let behind = newest.tick.since(position.tick).as_secs();
+    if let Some((site, ..)) = inventory.stretches().find(|&(.., end)| end == position && behind >= 10) {
+        crate::output::note!(
+            "warning: other sites have saved {behind} s more than {site}; --without {site} keeps that."
+        );
+    }
+}
+
+fn describe(bucket: &Bucket, histories: &[String]) -> anyhow::Result<String> {
+    let line = |history: &String| {
+        let end = Inventory::take(bucket, history)?.stretches().map(|(.., end)| end).max();
+        Ok(format!("\n  --history {history}    last saved {}", end.map_or("nothing".into(), shown)))
+    };
+    histories.iter().map(line).collect()
+}

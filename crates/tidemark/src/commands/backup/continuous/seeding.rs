@@ -1,0 +1,80 @@
+//! Writes the first data of a restored cluster's nodes straight into their folders.
+
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+
+use anyhow::Context;
+use ring::digest::{SHA256, digest};
+use tidemark_archive::{Bucket, Choice, Rows};
+use tidemark_base::{Fragment, OwnerId, Placement, PlacementSpec, SiteId};
+use tidemark_core::Batch;
+use tidemark_core::archive::Seed;
+use tidemark_plan::Cluster;
+use tidemark_server::{DataFolder, Identity};
+
+/// For all the stores that are written at once.
+const MEMORY_BYTES: usize = 2 << 30;
+
+/// `nodes` are folders, each with its node's name. Returns the owners whose rows start closed to writers.
+///
+/// All that it writes follows from the backup and the cluster file, so nodes that are filled apart agree.
+pub fn fill(
+    bucket: &Bucket,
+    choice: &Choice,
+    cluster: &Cluster,
+    nodes: &[(PathBuf, String)],
+) -> anyhow::Result<Vec<String>> {
+    let plan = tidemark_plan::plan(cluster).plan;
+    let placement = &plan.placement;
+    let mut sites = BTreeMap::<SiteId, Vec<_>>::new();
+    for node @ (_, name) in nodes {
+        let id = placement.node_named(name).with_context(|| format!("the cluster file has no node {name}"))?;
+        sites.entry(id.site).or_default().push(node);
+    }
+    let open = |(path, node): &(PathBuf, String)| {
+        let identity =
+            Identity { cluster: cluster.id.clone(), node: node.clone(), placement: placement.spec().clone() };
+        DataFolder::begin_filling(path, &identity, (MEMORY_BYTES / sites.len()).clamp(16 << 20, 512 << 20))
+    };
+    let firsts = sites.values().map(|nodes| open(nodes[0])).collect::<Result<Vec<_>, _>>()?;
+    let write = |rows: Rows| {
+        for (&site, folder) in sites.keys().zip(&firsts) {
+            let fragments = rows.chunk_by(|(one, _), (next, _)| one[..Fragment::BYTES] == next[..Fragment::BYTES]);
+            let held = fragments.filter(|rows| placement.holding(site, Fragment::of(&rows[0].0)).is_some());
+            let versions = held.flatten().map(|(key, value)| (key.clone(), Seed::version(value.clone()))).collect();
+            folder.store().write(&Batch { versions, ..Batch::default() })?;
+        }
+        Ok(())
+    };
+    let mut catalog = tidemark_archive::restore(bucket, choice, &write)?;
+
+    let random = |purpose: &str| {
+        let digest = digest(&SHA256, format!("{:?} {purpose}", cluster.id).as_bytes());
+        u64::from_be_bytes(*digest.as_ref().first_chunk().expect("a digest has 32 bytes"))
+    };
+    let generation = cluster.restored.as_ref().map_or(1, |it| it.generation);
+    tidemark_sql::begin_new_history(&mut catalog, placement, random(""), generation)?;
+    let catalog = Vec::from_iter(catalog);
+    let is_closed = |&owner: &OwnerId| {
+        choice.unaccepted.contains(placement.owner_name(owner))
+            || choice.incomplete.contains(placement.owner_name(owner))
+            || placement.writers(owner).iter().any(|&site| choice.incomplete.contains(placement.site_name(site)))
+    };
+    let closed = Vec::from_iter(placement.owners().filter(is_closed));
+    let restored_unaccepted = (!closed.is_empty()).then(|| closed.iter().copied().collect());
+    let first = Placement::new(PlacementSpec { restored_unaccepted, ..placement.spec().clone() });
+    let first = plan.with_placement(first, &plan);
+    for ((&site, nodes), folder) in sites.iter().zip(firsts) {
+        // Like any stream id it begins with a time, so that of a site that is founded later is greater.
+        let stream_id = (choice.position.tick.0 / 1000) << 20 | random(placement.site_name(site)) >> 44;
+        let Seed { batch, log } = Seed::new(&first, site, stream_id, &catalog);
+        folder.store().write(&batch)?;
+        for node in &nodes[1..] {
+            let other = open(node)?;
+            other.copy_store_of(&folder)?;
+            other.finish_filling(&log)?;
+        }
+        folder.finish_filling(&log)?;
+    }
+    Ok(closed.into_iter().map(|owner| placement.owner_name(owner).to_owned()).collect())
+}
