@@ -10,11 +10,12 @@ use tidemark_front::{Backend, Inquiry, NodeReport, Submitted, WaitingReads};
 use tokio::sync::{oneshot, watch};
 
 use crate::clock;
-use crate::mailbox::{Event, Mailbox};
+use crate::helm::Helm;
+use crate::mailbox::Event;
 use crate::peer::Switchboard;
 
 pub struct NodeBackend {
-    mailbox: Arc<Mailbox>,
+    helm: Arc<Helm>,
     views: watch::Receiver<Option<Arc<View>>>,
     waiting_reads: Arc<WaitingReads>,
     switchboard: Arc<Switchboard>,
@@ -23,12 +24,12 @@ pub struct NodeBackend {
 
 impl NodeBackend {
     pub fn new(
-        mailbox: Arc<Mailbox>,
+        helm: Arc<Helm>,
         views: watch::Receiver<Option<Arc<View>>>,
         waiting_reads: Arc<WaitingReads>,
         switchboard: Arc<Switchboard>,
     ) -> Self {
-        Self { mailbox, views, waiting_reads, switchboard, next_ticket: AtomicU64::new(1) }
+        Self { helm, views, waiting_reads, switchboard, next_ticket: AtomicU64::new(1) }
     }
 }
 
@@ -44,16 +45,16 @@ impl Backend for NodeBackend {
     fn submit(&self, request: Request) -> Submitted {
         let ticket = Ticket(self.next_ticket.fetch_add(1, Ordering::Relaxed));
         let (reply, outcome) = oneshot::channel();
-        self.mailbox.post(Event::Submit { ticket, request, reply });
+        self.helm.deliver(Event::Submit { ticket, request, reply });
         Submitted { ticket, outcome }
     }
 
     fn cancel(&self, ticket: Ticket) {
-        self.mailbox.post(Event::Input(Input::Cancel(ticket)));
+        self.helm.mailbox.post(Event::Input(Input::Cancel(ticket)));
     }
 
     fn announce_rows(&self, locker: LockerId, rows: Vec<Bytes>) {
-        self.mailbox.post(Event::Input(Input::GrantedRows(locker, rows)));
+        self.helm.mailbox.post(Event::Input(Input::GrantedRows(locker, rows)));
     }
 
     fn inquire(&self, node: NodeId, inquiry: Inquiry) -> oneshot::Receiver<NodeReport> {
@@ -62,7 +63,7 @@ impl Backend for NodeBackend {
 
     fn leadership(&self) -> oneshot::Receiver<Leadership> {
         let (reply, leadership) = oneshot::channel();
-        self.mailbox.post(Event::Leadership(reply));
+        self.helm.mailbox.post(Event::Leadership(reply));
         leadership
     }
 

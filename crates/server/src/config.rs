@@ -6,6 +6,7 @@ use anyhow::{Context, bail, ensure};
 use tidemark_base::{NodeId, Plan};
 use tidemark_plan::{Cluster, NodeAddresses, Nodes, Site};
 
+use crate::core_share::Neighbourhood;
 use crate::directory::Directory;
 use crate::keyring::Keyring;
 use crate::listeners::{UNENCRYPTED, is_loopback};
@@ -78,6 +79,14 @@ impl Config {
     /// Whether other nodes hold this node's data too.
     pub fn is_replicated(&self) -> bool {
         self.plan.placement.nodes(self.node.site).len() > 1
+    }
+
+    pub fn neighbourhood(&self) -> Neighbourhood {
+        let (placement, host) = (&self.plan.placement, &self.own_addresses().peer.host);
+        let is_here = |node| self.plan.addresses.get(&node).is_some_and(|it| &it.peer.host == host);
+        let sites = self.file.sites.iter().filter_map(|site| Some((placement.site_named(&site.name)?, site.load)));
+        let (here, loads): (Vec<_>, _) = sites.filter(|&(site, _)| placement.nodes(site).any(is_here)).unzip();
+        Neighbourhood { loads, own: here.iter().position(|&site| site == self.node.site).unwrap_or_default() }
     }
 
     /// This node's share of the cores. Threads beyond it would only wake each other.

@@ -1,4 +1,4 @@
-//! The core thread: the loop that the core's `driver` module describes.
+//! The turns of the loop that the core's `driver` module describes. [`crate::helm`] says which thread takes each.
 //!
 //! It decides nothing, and never waits for a disk to write. It owns the peer sockets as well as the node, so a message
 //! costs one wake-up and no hand-over between threads.
@@ -16,8 +16,9 @@ use crate::background::BackgroundPool;
 use crate::directory::Directory;
 use crate::disk::{Disk, Writers};
 use crate::load::LoadMeter;
-use crate::mailbox::{Event, Mailbox};
+use crate::mailbox::{Event, Mailbox, NextTurn};
 use crate::peer::{Arrival, Injector, Network, Switchboard};
+use crate::poller::Token;
 use crate::recorder::{self, Recorder};
 use crate::{DiskStatus, clock};
 
@@ -52,6 +53,23 @@ pub struct Driver {
     plan: Option<Arc<Plan>>,
     format: Format,
     load: LoadMeter,
+    buffers: Buffers,
+}
+
+/// Empty after each turn, and kept only for their allocations.
+#[derive(Default)]
+struct Buffers {
+    events: Vec<Event>,
+    arrivals: Vec<Arrival<Message>>,
+    outputs: Vec<Output>,
+}
+
+#[derive(Clone, Copy)]
+pub struct Sleep {
+    since: Moment,
+    pub length: Duration,
+    /// Whether nothing that comes meanwhile is to end it.
+    pub is_rest: bool,
 }
 
 /// The snapshot that the node last asked for.
@@ -75,58 +93,76 @@ impl Driver {
             plan: None,
             format: Format::default(),
             load: LoadMeter::new(clock::now()),
+            buffers: Buffers::default(),
         }
     }
 
-    pub fn run(mut self) -> ! {
-        let (mut events, mut arrivals, mut outputs) = (Vec::new(), Vec::new(), Vec::new());
+    pub fn note_own_thread(&self) {
         self.services.recorder.watch_this_thread();
-        loop {
-            self.pass_wall_clock();
-            self.services.mailbox.take(clock::now(), &mut events);
-            events.drain(..).for_each(|event| self.handle_event(event));
-            for arrival in arrivals.drain(..) {
-                self.handle(match arrival {
-                    Arrival::Message { message, .. }
-                        if Message::detour_ends(&message)
-                            .is_some_and(|it| self.services.network.faults().cuts_detour(it)) =>
-                    {
-                        continue;
-                    }
-                    Arrival::Message { from, message } => Input::Message { from, message },
-                    Arrival::Closed(peer) => Input::Disconnected(peer),
-                });
-            }
+    }
 
-            // A wake-up that only releases a delayed message is none of the node's business. News can wait while it rests.
-            let now = clock::now();
-            if now >= self.poll_at() {
-                self.has_news = false;
-                let polled = self.node.poll(now, &mut outputs);
-                self.services.disk.expect(polled);
-                self.follow_plan();
-                outputs.drain(..).for_each(|output| self.carry_out(output));
-                self.begin_log_writes();
-            }
-            let dial = |peer| self.services.switchboard.dial(peer);
-            let patience = self.node.patience();
-            self.services.network.flush_with(clock::now(), patience, dial);
-            self.services.network.keep_in_touch(now, dial);
+    /// Whether the turn that `event` calls for is short enough for the thread that brings it. A leader would run a request.
+    pub fn is_quick_with(&self, event: &Event) -> bool {
+        !(self.load.load().is_thread_busy || self.node.is_leading() && matches!(event, Event::Submit { .. }))
+    }
 
-            let now = clock::now();
-            let wake_at = self.poll_at().min(self.services.network.wake_at()).min(now + SLEEP_MAX);
-            let timeout = self.services.mailbox.fall_asleep(now, wake_at, patience);
-            self.end_turn(now, now + timeout);
-            match now < patience.rest_until {
-                true => self.services.network.rest(timeout),
-                false => self.services.network.sleep(timeout),
-            }
-            if let Some(load) = self.load.note_sleep(now, clock::now(), || self.services.recorder.usual_client_wait()) {
-                self.handle(Input::Load(load));
-            }
-            self.services.network.receive(&mut arrivals);
-            self.services.recorder.turn.start(clock::now().min(now + timeout));
+    /// Takes in all the news, and acts on it.
+    pub fn take_turn(&mut self) -> NextTurn {
+        let Buffers { mut events, mut arrivals, mut outputs } = std::mem::take(&mut self.buffers);
+        self.pass_wall_clock();
+        self.services.mailbox.take(clock::now(), &mut events);
+        events.drain(..).for_each(|event| self.handle_event(event));
+        for arrival in arrivals.drain(..) {
+            self.handle(match arrival {
+                Arrival::Message { message, .. }
+                    if Message::detour_ends(&message)
+                        .is_some_and(|it| self.services.network.faults().cuts_detour(it)) =>
+                {
+                    continue;
+                }
+                Arrival::Message { from, message } => Input::Message { from, message },
+                Arrival::Closed(peer) => Input::Disconnected(peer),
+            });
         }
+
+        // A wake-up that only releases a delayed message is none of the node's business. News can wait while it rests.
+        let now = clock::now();
+        if now >= self.poll_at() {
+            self.has_news = false;
+            let polled = self.node.poll(now, &mut outputs);
+            self.services.disk.expect(polled);
+            self.follow_plan();
+            outputs.drain(..).for_each(|output| self.carry_out(output));
+            self.begin_log_writes();
+        }
+        let dial = |peer| self.services.switchboard.dial(peer);
+        let patience = self.node.patience();
+        self.services.network.flush_with(clock::now(), patience, dial);
+        self.services.network.keep_in_touch(now, dial);
+        self.buffers = Buffers { events, arrivals, outputs };
+
+        let network = &self.services.network;
+        let network_at = if network.has_arrivals() { Moment(0) } else { network.wake_at() };
+        NextTurn { at: self.poll_at().min(network_at).min(now + SLEEP_MAX), patience }
+    }
+
+    /// As [`Self::take_turn`], for the core thread. It must then sleep, and call [`Self::wake`].
+    pub fn take_own_turn(&mut self) -> Sleep {
+        let NextTurn { at, patience } = self.take_turn();
+        let since = clock::now();
+        let length = self.services.mailbox.fall_asleep(since, at, patience);
+        self.end_turn(since, since + length);
+        Sleep { since, length, is_rest: since < patience.rest_until }
+    }
+
+    pub fn wake(&mut self, Sleep { since, length, .. }: Sleep, ready: &mut Vec<Token>) {
+        self.services.mailbox.note_awake();
+        if let Some(load) = self.load.note_sleep(since, clock::now(), || self.services.recorder.usual_client_wait()) {
+            self.handle(Input::Load(load));
+        }
+        self.services.network.note_ready(ready);
+        self.services.network.receive(&mut self.buffers.arrivals);
+        self.services.recorder.turn.start(clock::now().min(since + length));
     }
 
     fn poll_at(&self) -> Moment {

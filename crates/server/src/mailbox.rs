@@ -8,7 +8,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use tidemark_base::{Moment, NodeId, PlanSpec};
 use tidemark_core::{Input, Outcome, Patience, Refusal, Request, SnapshotId, SnapshotPoint, Status, Ticket, Waits};
 use tidemark_store::StagedSnapshot;
@@ -58,6 +58,12 @@ pub enum Event {
     Waits(std::sync::mpsc::Sender<Waits>),
 }
 
+/// When the driver next has something of its own to do, and what can wait meanwhile.
+pub struct NextTurn {
+    pub at: Moment,
+    pub patience: Patience,
+}
+
 pub struct Mailbox {
     state: Mutex<State>,
     waker: Waker,
@@ -88,6 +94,9 @@ impl State {
 
     fn push(&mut self, event: Event) {
         match event {
+            Event::Submit { reply, .. } if self.events.len() >= EVENTS_MAX => {
+                return drop(reply.send(Outcome::Refused(Refusal::Overloaded)));
+            }
             // Others may be queueing behind a request that takes part in a queue.
             Event::Submit { ref request, .. }
                 if request.queueing.is_none() && self.held_submissions.len() < HELD_SUBMISSIONS_MAX =>
@@ -123,14 +132,23 @@ impl Mailbox {
 
     pub fn post(&self, event: Event) {
         let mut state = self.state.lock();
-        match event {
-            Event::Submit { reply, .. } if state.events.len() >= EVENTS_MAX => {
-                let _ = reply.send(Outcome::Refused(Refusal::Overloaded));
-                return;
-            }
-            event => state.push(event),
+        state.push(event);
+        self.wake_by(state, Moment::MAX);
+    }
+
+    /// As [`Self::post`], but where that would wake the core at once, the caller takes a turn in its place.
+    pub fn post_or_serve(&self, event: Event, take_turn: impl FnOnce() -> NextTurn) {
+        let (mut state, mut wake_at) = (self.state.lock(), Moment::MAX);
+        state.push(event);
+        if state.asleep_until.is_some() && state.due() <= clock::now() {
+            NextTurn { at: wake_at, patience: state.patience } = MutexGuard::unlocked(&mut state, take_turn);
         }
-        let due = state.due();
+        self.wake_by(state, wake_at);
+    }
+
+    /// Has the core wake when the events are due, and no later than `latest`.
+    fn wake_by(&self, mut state: MutexGuard<State>, latest: Moment) {
+        let due = state.due().min(latest);
         if state.asleep_until.is_some_and(|until| until > due) {
             let wait = due.since(clock::now());
             state.asleep_until = (!wait.is_zero()).then_some(due);
@@ -155,13 +173,17 @@ impl Mailbox {
         until.since(now)
     }
 
-    /// For the core, when it wakes. `events` must be empty.
+    pub fn note_awake(&self) {
+        self.state.lock().asleep_until = None;
+    }
+
+    /// For the start of a turn. `events` must be empty.
     pub fn take(&self, now: Moment, events: &mut Vec<Event>) {
         let mut state = self.state.lock();
         if state.held_until.is_some_and(|until| until <= now) {
             state.release_submissions();
         }
-        (state.has_urgent, state.has_sync, state.asleep_until) = (false, false, None);
+        (state.has_urgent, state.has_sync) = (false, false);
         std::mem::swap(&mut state.events, events);
     }
 }
@@ -192,6 +214,24 @@ mod tests {
         let mut events = Vec::new();
         mailbox.take(Moment(200), &mut events);
         assert_eq!(events.len(), 3);
+    }
+
+    #[test]
+    fn a_turn_that_another_thread_takes_can_shorten_the_cores_sleep() {
+        let (poller, waker) = Poller::new().unwrap();
+        let (mailbox, synced) = (Mailbox::new(waker), || Event::Input(Input::LogSynced(1)));
+        let (at, mut events) = (clock::now() + Duration::from_millis(20), Vec::new());
+        mailbox.fall_asleep(clock::now(), Moment::MAX, Patience::default());
+        mailbox.post_or_serve(synced(), || {
+            mailbox.take(clock::now(), &mut events);
+            NextTurn { at, patience: Patience::default() }
+        });
+        poller.wait(Duration::MAX, &mut Vec::new()).unwrap();
+        assert!(events.len() == 1 && clock::now() >= at);
+
+        mailbox.note_awake();
+        mailbox.post_or_serve(synced(), || unreachable!("the core takes its own turn"));
+        assert_eq!(mailbox.fall_asleep(clock::now(), Moment::MAX, Patience::default()), Duration::ZERO);
     }
 
     #[test]

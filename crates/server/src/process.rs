@@ -22,7 +22,9 @@ pub const STACK_BYTES: usize = 16 << 20;
 /// The name of the threads that serve clients.
 pub const CLIENT_THREAD: &str = "client";
 
-const URGENT_NICENESS: i32 = -15;
+/// The same for every thread that a transaction passes through. Linux shares a group's weight among its threads by their niceness,
+/// so a great difference starves the others even on cores where the urgent one never runs.
+const URGENT_NICENESS: i32 = -5;
 const BACKGROUND_NICENESS: i32 = 10;
 
 const PREDECESSOR_PAUSE: Duration = Duration::from_millis(50);
@@ -85,11 +87,22 @@ pub fn after_predecessor<T, E>(mut take: impl FnMut() -> Result<T, E>, is_in_use
 
 /// Starts a thread that nobody joins.
 pub fn spawn(name: &str, work: impl FnOnce() + Send + 'static) -> std::io::Result<()> {
+    let work = || {
+        become_ordinary();
+        work();
+    };
     std::thread::Builder::new().name(name.into()).stack_size(STACK_BYTES).spawn(work).map(drop)
 }
 
-/// As [`spawn`], for a thread that other nodes wait on. If the system allows, it goes ahead of other work on a busy
-/// machine, so that a crowd of clients cannot make the node look dead.
+/// Undoes what a new thread or program has inherited from an urgent parent.
+pub fn become_ordinary() {
+    crate::core_share::use_every_core();
+    let usual = rustix::process::getpriority_process(Some(rustix::process::getpid()));
+    let _ = usual.and_then(|niceness| rustix::process::setpriority_process(None, niceness));
+}
+
+/// As [`spawn`], for a thread that others wait on. If the system allows, it goes ahead of other work on a busy
+/// machine, so that long statements cannot make the node look dead.
 pub fn spawn_urgent(name: &str, work: impl FnOnce() + Send + 'static) -> std::io::Result<()> {
     spawn(name, || {
         // On Linux this is the calling thread's alone. Without the right to, it simply stays as it is.
@@ -117,6 +130,7 @@ pub fn exit(code: i32) -> ! {
 
 /// Runs the same command afresh. The process id stays, so a supervisor sees no exit.
 pub fn restart() -> ! {
+    become_ordinary();
     // The path is preferred because it keeps the process's name. The link works even if the file has been removed.
     let program = std::env::current_exe().ok().filter(|path| path.exists());
     let mut command = Command::new(program.unwrap_or_else(|| PathBuf::from("/proc/self/exe")));

@@ -18,6 +18,7 @@ use crate::backup::Backup;
 use crate::config::{Config, check_peers_are_local};
 use crate::disk::{Disk, Writers};
 use crate::driver::{Driver, Services};
+use crate::helm::Helm;
 use crate::hot_rows::HotRows;
 use crate::lifetime::Lifetime;
 use crate::listeners::Listeners;
@@ -38,7 +39,11 @@ const SPARE_FILES: usize = 384;
 /// It makes its own threads and sets up logging: call it outside any runtime.
 pub fn run(arguments: NodeArguments, release: Release<'static>) -> anyhow::Result<()> {
     process::prepare(arguments.log_format);
-    let control = Builder::new_current_thread().thread_name("snapshot").enable_all().build()?;
+    let control = Builder::new_current_thread()
+        .thread_name("snapshot")
+        .on_thread_start(process::become_ordinary)
+        .enable_all()
+        .build()?;
     // Until somebody listens for it, this signal ends the process. Opening the disk can take long.
     let hangups = control.block_on(async { signal(SignalKind::hangup()) })?;
     info!(version = release.version, commit = release.commit, "starting");
@@ -54,6 +59,9 @@ pub fn run(arguments: NodeArguments, release: Release<'static>) -> anyhow::Resul
 
     let client_threads = arguments.client_threads.map_or_else(|| config.client_threads_default(), usize::from);
     let clients = crate::client_threads::start(client_threads)?;
+    if !arguments.no_core_affinity {
+        crate::core_share::start(&config.neighbourhood())?;
+    }
 
     crate::backup::check_restored(&config, &arguments.data_dir)?;
     let disk = Disk::open(&arguments.data_dir, &config, mailbox.clone())?;
@@ -107,6 +115,7 @@ impl Parts {
         let hot_rows = Arc::new(HotRows::new(config.directory.clone(), config.node.site));
         let (recorder, stall_min) = (Arc::<Recorder>::default(), Duration::from_millis(arguments.stall_ms));
         recorder.start(threads[0].clone(), stall_min, arguments.data_dir.join(tidemark_store::STALLS))?;
+        let helm = Helm::new(mailbox.clone(), &poller)?;
         let services = Services {
             mailbox: mailbox.clone(),
             directory: config.directory.clone(),
@@ -115,13 +124,13 @@ impl Parts {
             switchboard: switchboard.clone(),
             disk: disk.clone(),
             disk_status,
-            writers: Writers::start(&disk, &mailbox, publisher, hot_rows.clone(), recorder.clone())?,
+            writers: Writers::start(&disk, &helm, publisher, hot_rows.clone(), recorder.clone())?,
             recorder: recorder.clone(),
             background: BackgroundPool::start(arguments.background_threads.get(), &mailbox)?,
         };
         let waiting_reads = services.writers.waiting_reads();
         let backup = Backup::start(config.clone(), mailbox.clone(), views.clone(), disk.folder().log())?;
-        process::spawn_urgent("core", move || Driver::new(node, services).run())?;
+        helm.start(Driver::new(node, services))?;
 
         let admin = Admin {
             secrets: config.secrets.clone(),
@@ -149,7 +158,7 @@ impl Parts {
         };
         tokio::spawn(admin.serve(listeners.admin.listen()?));
 
-        let backend = Arc::new(NodeBackend::new(mailbox.clone(), views, waiting_reads, switchboard));
+        let backend = Arc::new(NodeBackend::new(helm, views, waiting_reads, switchboard));
         let front = threads[0].spawn(async move {
             let shutdown = async move { drop(told_to_stop.changed().await) };
             tidemark_front::serve(listener, backend, executor, front_config, shutdown).await
@@ -202,7 +211,6 @@ impl Parts {
 fn tuning(arguments: &NodeArguments, config: &Config) -> Tuning {
     let mut tuning = Tuning::default();
     config.memory.limit_core(&mut tuning);
-    tuning.clocks.gathered_per_interval = 1;
     tuning.upkeep.compare_rows_per_second = arguments.compare_rows_per_second;
     tuning.upkeep.compare_interval = check_interval(arguments);
     let sizes = &mut tuning.sizes;

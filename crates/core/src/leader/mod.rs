@@ -294,6 +294,8 @@ impl Leader {
     pub fn poll(&mut self, host: &mut Host) -> Result<Option<Vec<Event>>, DiskError> {
         let now = host.now;
         self.pending.note_stored(host.replica.stored);
+        self.pending.cadence.is_loaded =
+            host.is_thread_busy || host.entry_interval > self.context.tuning.clocks.entry_interval;
         if !host.can_propose {
             self.wake_at = Moment::MAX;
             return Ok(None);

@@ -15,6 +15,11 @@ use crate::leader::{Host, Leader};
 use crate::{DiskError, Term};
 
 impl Node {
+    /// Whether it runs its site's transactions.
+    pub fn is_leading(&self) -> bool {
+        self.leader.is_some()
+    }
+
     pub(super) fn start_leading(&mut self, now: Moment) {
         let applied = self.replica.state.applied;
         let is_current = applied.term == self.consensus.term() && self.replica.stored == applied.index;

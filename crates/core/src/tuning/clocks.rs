@@ -21,9 +21,6 @@ pub struct ClockTuning {
     /// The time between two log entries, unless clients wait for them (`leader/pending/cadence.rs`).
     /// It is three times this on a crowded machine.
     pub entry_interval: Duration,
-    /// How many entries may be sealed in an interval while clients overlap. Real nodes use 1: with 2 the median is a millisecond lower,
-    /// but a busy machine pays in CPU and in the p99. It suits a node with cores to spare. See `journal/self-clocked-entries.md`.
-    pub gathered_per_interval: u32,
     /// The share of entries whose clients must overlap, for entries to wait for company and to go by a thrifty quorum.
     pub overlap_min: f32,
     /// How long a site may hold its clock at a tide for its transactions to have their turn.
@@ -48,7 +45,6 @@ impl Default for ClockTuning {
             answer_margin: Duration::from_millis(2),
             choice_interval: Duration::from_millis(700),
             entry_interval: Duration::from_millis(4),
-            gathered_per_interval: 2,
             overlap_min: 0.3,
             hold_max: Duration::from_millis(600),
             head_start: Duration::from_millis(40),

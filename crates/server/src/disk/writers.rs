@@ -15,11 +15,12 @@ use tracing::{info, warn};
 
 use super::Disk;
 use super::publisher::{Answers, Publisher};
+use crate::helm::Helm;
 use crate::hot_rows::HotRows;
 use crate::mailbox::{Event, Mailbox};
-use crate::process;
 use crate::queue::Queue;
 use crate::recorder::Recorder;
+use crate::{core_share, process};
 
 /// A batch with more versions than this is worth a wake-up, so that the core thread is not held up.
 const INLINE_VERSIONS_MAX: usize = 400;
@@ -48,7 +49,7 @@ enum StoreJob {
 impl Writers {
     pub fn start(
         disk: &Arc<Disk>,
-        mailbox: &Arc<Mailbox>,
+        helm: &Arc<Helm>,
         views: watch::Sender<Option<Arc<View>>>,
         hot_rows: Arc<HotRows>,
         recorder: Arc<Recorder>,
@@ -56,13 +57,13 @@ impl Writers {
         let (log_writes, store_jobs, store_backlog, flushes) = Default::default();
         let publisher = Arc::new(Publisher::new(views));
         let writers = Self { log_writes, store_jobs, store_backlog, flushes, publisher, hot_rows, recorder };
-        let share = || (writers.clone(), disk.clone(), mailbox.clone());
-        let (own, disk, mailbox) = share();
-        process::spawn_urgent("log", move || own.run_log(&disk, &mailbox))?;
-        let (own, disk, mailbox) = share();
-        process::spawn_urgent("apply", move || own.run_store(&disk, &mailbox))?;
-        let (own, disk, mailbox) = share();
-        process::spawn("flush", move || own.run_flushes(&disk, &mailbox))?;
+        let share = || (writers.clone(), disk.clone(), helm.clone());
+        let (own, disk, helm) = share();
+        process::spawn_urgent("log", move || own.run_log(&disk, &helm))?;
+        let (own, disk, helm) = share();
+        process::spawn_urgent("apply", move || own.run_store(&disk, &helm.mailbox))?;
+        let (own, disk, helm) = share();
+        process::spawn("flush", move || own.run_flushes(&disk, &helm.mailbox))?;
         Ok(writers)
     }
 
@@ -117,13 +118,14 @@ impl Writers {
         self.store_jobs.push(job);
     }
 
-    fn run_log(&self, disk: &Disk, mailbox: &Mailbox) {
+    fn run_log(&self, disk: &Disk, helm: &Helm) {
+        core_share::join();
         let log = disk.folder.log();
         let mut writes = Vec::new();
         loop {
             self.log_writes.take_all(&mut writes);
             disk.expect(disk.insist(WriteKind::Log, || self.recorder.log_sync.time(|| log.write(&writes))));
-            mailbox.post(Event::Input(Input::LogSynced(writes[writes.len() - 1].number)));
+            helm.deliver(Event::Input(Input::LogSynced(writes[writes.len() - 1].number)));
             writes.clear();
         }
     }

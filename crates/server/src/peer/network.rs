@@ -244,17 +244,17 @@ impl Network {
         prompt.filter_map(|(_, activity)| activity.release_at).fold(self.sockets.wake_at(), Moment::min)
     }
 
-    /// Sleeps until a socket is ready, the poller is woken or the time is up.
-    pub fn sleep(&mut self, timeout: Duration) {
-        self.sockets.wait(if self.has_arrivals() { Duration::ZERO } else { timeout }, &mut self.ready);
+    /// Takes the sockets that a sleep in the poller has found ready.
+    pub fn note_ready(&mut self, ready: &mut Vec<Token>) {
+        self.ready.append(ready);
+        self.sockets.complete(&mut self.ready);
     }
 
-    /// As [`Network::sleep`], but nothing that comes meanwhile ends it.
-    pub fn rest(&mut self, timeout: Duration) {
-        if !self.has_arrivals() {
-            std::thread::sleep(timeout);
-        }
-        self.sleep(Duration::ZERO);
+    #[cfg(test)]
+    pub fn sleep(&mut self, timeout: Duration) {
+        let timeout = if self.has_arrivals() { Duration::ZERO } else { timeout };
+        self.sockets.poller(Source::OwnSite).wait(timeout, &mut self.ready).unwrap();
+        self.sockets.complete(&mut self.ready);
     }
 
     /// Appends what had arrived when the last sleep ended.
@@ -371,7 +371,7 @@ impl Network {
             && self.config.tls.as_ref().zip(wire.certificate()).is_none_or(|(tls, shown)| tls.current().trusts(shown))
     }
 
-    fn has_arrivals(&self) -> bool {
+    pub fn has_arrivals(&self) -> bool {
         !self.closed.is_empty() || !self.ready.is_empty()
     }
 

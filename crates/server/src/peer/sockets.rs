@@ -61,8 +61,8 @@ impl Sockets {
         self.round_at = Moment(0);
     }
 
-    pub fn wait(&self, timeout: Duration, ready: &mut Vec<Token>) {
-        self.all.wait(timeout, ready).expect(WORKS);
+    /// Adds other sites' sockets to those that a sleep has found `ready`.
+    pub fn complete(&self, ready: &mut Vec<Token>) {
         if let Some(place) = ready.iter().position(|&token| token == OTHER_SITES) {
             ready.swap_remove(place);
             self.other_sites.wait(Duration::ZERO, ready).expect(WORKS);

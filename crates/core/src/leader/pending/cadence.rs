@@ -5,7 +5,7 @@
 //! | the entry has | it is sealed, after the one before |
 //! | --- | --- |
 //! | an answer, while no entry is in flight and clients come one at a time | at once |
-//! | an answer, while no entry is in flight and clients overlap | an interval, or the part of it that the tuning says |
+//! | an answer, while no entry is in flight and clients overlap | half an interval, or a whole one if the node is short of CPU |
 //! | anything else that someone waits for | an interval |
 //! | only what has arrived from other sites | with the clock's next step |
 //!
@@ -43,19 +43,15 @@ pub(in crate::leader) struct Cadence {
     /// The share of the recent entries whose clients have overlapped.
     overlap: f32,
     overlap_min: f32,
-    /// See [`crate::ClockTuning::gathered_per_interval`].
-    per_interval: u32,
+    /// Whether the leader's thread or its machine has no time to spare for more entries.
+    pub is_loaded: bool,
     /// The share of the recent entries that were hurried.
     hurried: f32,
 }
 
 impl Cadence {
     pub fn new(tuning: &Tuning) -> Self {
-        Self {
-            overlap_min: tuning.clocks.overlap_min,
-            per_interval: tuning.clocks.gathered_per_interval,
-            ..Self::default()
-        }
+        Self { overlap_min: tuning.clocks.overlap_min, ..Self::default() }
     }
 
     pub fn is_gathering(&self) -> bool {
@@ -99,7 +95,11 @@ impl Cadence {
     }
 
     fn gap(&self, interval: Duration) -> Duration {
-        if self.is_gathering() { interval / self.per_interval.max(1) } else { Duration::ZERO }
+        match self.is_gathering() {
+            true if self.is_loaded => interval,
+            true => interval / 2,
+            false => Duration::ZERO,
+        }
     }
 }
 
@@ -124,6 +124,8 @@ mod tests {
         let mut cadence = Cadence::new(&Tuning::default());
         let mut after_many = |answers| (0..30).map(|_| next_after(&mut cadence, answers)).last().unwrap();
         assert_eq!([1, 2, 1].map(&mut after_many), [[0, 4000], [2000, 4000], [0, 4000]]);
+        (cadence.is_loaded, cadence.overlap) = (true, 1.0);
+        assert_eq!(next_after(&mut cadence, 2), [4000, 4000]);
     }
 
     #[test]
