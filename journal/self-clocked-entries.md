@@ -3,7 +3,7 @@
 **The problem.** A site sealed a log entry every 4 ms, so a booking waited 1.7 ms for it in the median, and a lone INSERT took 4.1 ms. But an entry costs its three
 nodes some twenty wake-ups, so more of them must be paid for. The targets on dense at 25,000 a second were a median of 2.5 ms, a p99 of 5, and 370 µs a transaction.
 **None was met by the changes here.** The median fell from 5.6 to about 4, at the same CPU, and the p99 did not fall.
-For the sake of the p99, entries then went [back to 4 ms](#back-to-4-ms-while-clients-overlap) under load.
+For the sake of the p99, entries then went [back to 4 ms](#back-to-4-ms-while-clients-overlap) under load. [A later look](where-a-booking-waits.md) found the cause, and they are 2 ms apart again.
 
 ## When to seal
 
