@@ -7,6 +7,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
+use rocksdb::perf::{PerfContext, PerfMetric, PerfStatsLevel, set_perf_stats};
 
 /// Several times a seek in memory, and less than one that reads a solid-state disk.
 const SLOW: Duration = Duration::from_micros(90);
@@ -14,6 +15,13 @@ const WINDOW: Duration = Duration::from_millis(250);
 /// The shares of a window at which it begins to count as waiting, and below which it ends.
 const BEGIN_SHARE: f32 = 0.25;
 const END_SHARE: f32 = 0.15;
+
+thread_local! {
+    static COUNTS: PerfContext = {
+        set_perf_stats(PerfStatsLevel::EnableCount);
+        PerfContext::default()
+    };
+}
 
 pub struct Waits {
     window: Mutex<Window>,
@@ -37,10 +45,12 @@ impl Waits {
     }
 
     pub fn time<T>(&self, read: impl FnOnce() -> T) -> T {
-        let began = Instant::now();
+        let blocks_read = || COUNTS.with(|counts| counts.metric(PerfMetric::BlockReadCount));
+        let (began, before) = (Instant::now(), blocks_read());
         let result = read();
         let took = began.elapsed();
-        if took >= SLOW {
+        // One that has read no file has only waited for a core, and more threads would make that worse.
+        if took >= SLOW && blocks_read() > before {
             self.note(began + took, took);
         }
         result
@@ -72,5 +82,20 @@ mod tests {
             now += WINDOW;
             assert_eq!(waits.note(now, WINDOW * percent / 100), expected, "{percent}%");
         }
+    }
+
+    #[test]
+    fn a_slow_read_counts_only_if_it_has_read_a_file() {
+        let folder = tempfile::tempdir().unwrap();
+        let (rocks, waits) = (rocksdb::DB::open_default(folder.path()).unwrap(), Waits::new());
+        let counts = || {
+            waits.window.lock().began = Instant::now() + Duration::from_secs(3600);
+            waits.time(|| (std::thread::sleep(SLOW), rocks.get("key").unwrap()));
+            !waits.window.lock().waited.is_zero()
+        };
+        rocks.put("key", "").unwrap();
+        assert!(!counts());
+        rocks.flush().unwrap();
+        assert!(counts());
     }
 }
