@@ -41,7 +41,7 @@ One file for each key decision: the problem, the options with their numbers, wha
 - [Rows in RocksDB](state-store.md), and [a write-back cache in front of it](write-back-cache.md)
 - [What a transaction costs, and where the tail came from](cost-of-a-transaction.md)
 - [Entries that clock themselves, and a leader that rests](self-clocked-entries.md), and [a thrifty quorum](thrifty-quorum.md)
-- [Reads that wait for a copy](waiting-reads.md)
+- [Where the CPU and the memory go](where-the-cpu-goes.md), and [reads that wait for a copy](waiting-reads.md)
 - [Where a booking waits](where-a-booking-waits.md): for cores, more than for disks
 - [A short path for a prepared call](a-short-path.md), and [keeping what prefetching computes](running-ahead.md)
 - [Numbered fields on disk and on the wire](tagged-formats.md)

@@ -43,3 +43,26 @@ The simulator prefetches every transaction in 15% of its seeds. The planted mist
 **A wrong guess.** We also planted the mistake of keeping a read whose version is above the transaction's position. Nothing caught it in 100 s of seeds,
 and we believe that nothing can: a run commits only above all that it has seen, so it would merely wait for the clock. The test of
 positions stays, because a late booking would otherwise wait for the whole lead of the early lane.
+
+## Towards 50,000
+
+**Still missed.** A saturated leader's thread took 26.7 µs a write in a later profile: 9.5 to run the conflicting ones again, 4 to judge and commit, 2.3 to validate, 1.7 to empty the overlay,
+and about 2.5 for the gateway and the sockets together. So moving the gateway away would gain under a tenth, and was not tried. One site's nodes already have eight client threads.
+
+The leader used to remember the keys of 32 to 64 entries, and now only those since the oldest run that is left. Looking reads up fell from 2.0 µs to 0.4 in profiles, with 0.5 more to forget them. Jobs have 16 programs, and not 4, unless the disk is slow.
+The rate did not move: 26,800 to 28,700 a second before, and 27,600 to 28,400 after, on a slower host than above.
+
+**Chains** are built but not merged (`9461f026`). Runs that write rows which others have written since are made again, in a row on one other thread, each on a guess at what the last one leaves.
+The leader keeps such a run if it finds the same value and `_version`. That is sound only where no run depends on a row's position. SQL cannot, but advisory locks do, and their rows look like an index's.
+On a quiet machine with 32 cores, three times each, for 3 s after 1 s of warm-up:
+
+| offered | done, without | with chains | median, ms, without | with chains |
+| --- | --- | --- | --- | --- |
+| 28,000 | 24,600, 28,000, 26,200 | 25,900, 27,500, 27,700 | 16, 55, 18 | 6.9, 6.6, 6.5 |
+| 36,000 | 27,100, 27,900, 32,100 | 30,900, 30,600, 32,100 | 21, 23, 19 | 10.6, 9.1, 8.8 |
+| 46,000 | 29,300, 30,900, 30,700 | 30,800, 38,600, 30,500 | 25, 23, 24 | 34, 10, 39 |
+
+Every run refused over 1%, perhaps because it began cold. We had expected 50,000. On a crowded machine chains did harm: their one thread fell over 32 entries behind, and the leader then read every row again itself.
+That commit has a guard against this, which has not been measured or tested. Before the guard, 180 seeds passed, and a script caught the planted `TrustGuess`, which four minutes of random seeds did not. `verify` has not been run on it.
+
+Without any second run, the thread would still take 17 µs a write, or 58,000 a second when full. A p99 of 25 ms at 50,000 needs the overlay and the entry's encoding off that thread too.
