@@ -16,7 +16,7 @@ use object_store::{ObjectStore, ObjectStoreExt, RetryConfig};
 use tidemark_base::encoding::{self, Decodable, Encodable};
 use tokio::runtime::{Builder, Runtime};
 
-use crate::sealing::{Key, seal, unseal};
+use crate::sealing::{DAMAGED, Key, seal, unseal};
 
 /// Any of these says where S3's credentials come from. Without one, the client would call a cloud's metadata address unasked.
 const CREDENTIALS: [&str; 5] = [
@@ -100,13 +100,16 @@ impl Bucket {
         encoding::decode_sharing(&contents).with_context(|| self.cannot_read(name))
     }
 
-    /// `None` if it is missing, damaged or under another key. An error is the store's.
+    /// `None` if it is missing or damaged.
     pub(crate) fn value_if_sound<T: Decodable>(&self, name: &str) -> anyhow::Result<Option<T>> {
         let sealed = match self.runtime.block_on(fetch(self.store.clone(), name.into())) {
             Err(object_store::Error::NotFound { .. }) => return Ok(None),
             fetched => fetched.with_context(|| self.cannot_read(name))?,
         };
-        Ok(unseal(self.key.as_ref(), name, &sealed).ok().and_then(|it| encoding::decode(&it).ok()))
+        match unseal(self.key.as_ref(), name, &sealed) {
+            Err(error) if error.to_string() == DAMAGED => Ok(None),
+            opened => Ok(Some(encoding::decode(&opened.with_context(|| self.cannot_read(name))?)?)),
+        }
     }
 
     /// The contents, in order. Up to `ahead` objects are on their way at once.

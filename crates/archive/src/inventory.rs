@@ -38,6 +38,7 @@ pub struct Choice {
     pub unaccepted: BTreeSet<String>,
     /// Those of the sites to do without that have not saved all up to the position.
     pub incomplete: BTreeSet<String>,
+    removed: BTreeSet<String>,
     pub(crate) sites: BTreeMap<String, Thread>,
 }
 
@@ -146,12 +147,30 @@ impl<'a> Inventory<'a> {
             bail!("{site} had saved no base yet since the removal of {}", Vec::from_iter(removed).join(", "));
         }
         let (_, file, _) = witnesses.iter().max_by_key(|(it, ..)| it.number).context("no site has saved it")?;
-        Ok(Choice { position, file: self.bucket.value(file)?, unaccepted: all(|it| &it.unaccepted), incomplete, sites })
+        Ok(Choice {
+            position,
+            file: self.bucket.value(file)?,
+            unaccepted: all(|it| &it.unaccepted),
+            incomplete,
+            removed,
+            sites,
+        })
     }
 
     /// Deletes what `site` has saved that no restore to `oldest` or later needs, nor one to the last position before that can be restored.
     pub fn prune(&self, site: &str, oldest: Position) -> anyhow::Result<()> {
-        let Some(kept) = self.last_choice(oldest, &[]).and_then(|mut it| it.sites.remove(site)) else { return Ok(()) };
+        let Some(Choice { sites, removed, .. }) = self.last_choice(oldest, &[]) else { return Ok(()) };
+        let Some(kept) = sites.get(site) else { return Ok(()) };
+        if sites.keys().next().is_some_and(|first| first == site) {
+            for gone in removed.iter().filter(|it| self.sites.contains_key(*it)) {
+                self.bucket.delete(self.bucket.list(&format!("{}/{gone}", history_folder(&self.history)), "")?)?;
+            }
+        }
+        // A base that took long to begin may need more of the log than an earlier one.
+        let mut needed_from = kept.base.entry;
+        for (_, label) in self.sites[site][&kept.chain].bases.iter().filter(|it| it.0 >= kept.base.coverage.position) {
+            needed_from = needed_from.min(self.base(kept.chain.base(label))?.entry);
+        }
         let head = self.bucket.value::<Head>(&head_name(&self.history, site))?;
         let (mut bases, mut rest) = (Vec::new(), Vec::new());
         for (chain, contents) in self.sites[site].range(..=&kept.chain) {
@@ -162,7 +181,7 @@ impl<'a> Inventory<'a> {
             let is_old = |(position, _): &&(Position, String)| is_over || *position < kept.base.coverage.position;
             bases.extend(contents.bases.iter().filter(is_old).map(|(_, label)| chain.base(label)));
             rest.extend(contents.parts.iter().filter(is_old).map(|(_, name)| name.clone()));
-            let segments = contents.segments.iter().filter(|it| is_over || it.last < kept.base.entry);
+            let segments = contents.segments.iter().filter(|it| is_over || it.last < needed_from);
             rest.extend(segments.map(|&it| chain.segment(it)));
             rest.extend(contents.files.iter().filter(|_| is_over).cloned());
         }

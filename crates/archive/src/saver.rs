@@ -10,7 +10,7 @@ use anyhow::{Context, ensure};
 use serde::{Deserialize, Serialize};
 use tidemark_base::{BackupSettings, Plan, Position};
 use tidemark_core::archive::{Coverage, Opening, Seed, Standing, excerpt};
-use tidemark_core::{Log, LogIndex, View};
+use tidemark_core::{EntryId, Log, LogIndex, View};
 
 use crate::layout::{Base, Chain, Excerpt, Head, Segment, SegmentName, head_name, push_row};
 use crate::{Bucket, Inventory};
@@ -210,7 +210,9 @@ impl Job {
         let (standing, began) = (Standing::of(&*self.view()?), Instant::now());
         loop {
             let last = self.source.log().state()?.last;
-            if last.term >= standing.entry.term && last.index >= standing.entry.index {
+            let is_synced =
+                |entry: EntryId| last.index > entry.index && self.entry(entry.index).is_ok_and(|it| it.id == entry);
+            if last == standing.entry || is_synced(standing.entry) {
                 return Ok(standing);
             }
             ensure!(began.elapsed() < HEAD_INTERVAL, "this node's log is not being synced");

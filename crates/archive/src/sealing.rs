@@ -19,6 +19,7 @@ use ring::rand::{SystemRandom, generate};
 const MAGIC: &[u8; 4] = b"TMAR";
 /// Of the whole layout. It rises whenever an older program could misread an archive, and every earlier one stays readable.
 const VERSION: u8 = 1;
+pub const DAMAGED: &str = "it is damaged";
 const SALT_BYTES: usize = 32;
 
 pub struct Key([u8; 32]);
@@ -54,7 +55,7 @@ pub fn seal(key: Option<&Key>, name: &str, contents: &[u8]) -> Vec<u8> {
 }
 
 pub fn unseal(key: Option<&Key>, name: &str, sealed: &[u8]) -> anyhow::Result<Bytes> {
-    let damaged = || anyhow!("it is damaged");
+    let damaged = || anyhow!(DAMAGED);
     let checked = sealed.split_last_chunk().filter(|&(rest, sum)| checksum(name, rest) == *sum);
     let Some([version, is_encrypted, body @ ..]) = checked.and_then(|(rest, _)| rest.strip_prefix(MAGIC)) else {
         return Err(damaged());

@@ -45,7 +45,7 @@ mod system;
 mod validation;
 
 pub use answer::{Answer, Column, Description, Notice, RowVersion, Severity, Tag};
-pub use catalog::{Series, begin_new_history, literal, quoted, summarize, unfenced};
+pub use catalog::{Series, begin_new_history, literal, quoted, summarize, table_ids, unfenced};
 pub use cleanup::{clean_up, garbage};
 pub use command::{
     Argument, Command, CopyFormat, CopyOptions, Declaration, Discard, Modes, Motion, SettingCall, Statement, Way,

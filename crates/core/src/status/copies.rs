@@ -15,6 +15,9 @@ pub struct CopyStatus {
     pub owner: String,
     pub mode: Mode,
     pub lag_ms: u64,
+    /// A position.
+    #[serde(default)]
+    pub complete_through: String,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -39,12 +42,13 @@ impl View {
             let late = late.copied().filter(|it| it.table.layout == layout && it.owner == owner);
             let any = Fragment { table: TableId { layout, serial: 0 }, owner };
             let fragments = fenced.chain(late).chain([any]).collect::<BTreeSet<_>>();
-            let lags = fragments.into_iter().filter_map(|fragment| Some(self.copy_state(now, fragment)?.lag_ms));
+            let states = Vec::from_iter(fragments.into_iter().filter_map(|fragment| self.copy_state(now, fragment)));
             CopyStatus {
                 table: placement.layout_name(layout).map(str::to_owned),
                 owner: placement.owner_name(owner).to_owned(),
                 mode: placement.shown_mode(owner, holding),
-                lag_ms: lags.max().unwrap_or_default(),
+                lag_ms: states.iter().map(|it| it.lag_ms).max().unwrap_or_default(),
+                complete_through: states.iter().map(|it| it.complete_through).min().unwrap_or_default().to_string(),
             }
         };
         let homes =

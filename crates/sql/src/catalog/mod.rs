@@ -32,7 +32,7 @@ pub use names::{
     NEWER_KEYWORDS, PUBLIC, full_name, identifiers, literal, name_beside, own_name, parse_name, quoted,
     replace_search_path, search_path, set_session_search_path, shown_name, split_name, written_name,
 };
-pub use new_history::begin_new_history;
+pub use new_history::{begin_new_history, table_ids};
 pub use objects::{Namespace, PUBLIC_COMMENT, View};
 pub use sequence::{Block, Counter, Sequence, Series};
 pub use table::{Check, Commented, HOME_COLUMN, Identity, ROW_ID_COLUMN, Table, TableColumn, VERSION};

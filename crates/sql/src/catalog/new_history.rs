@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use tidemark_base::{Fragment, Placement, encoding};
+use tidemark_base::{Fragment, Placement, TableId, encoding};
 
 use super::{Entry, FORMER_NAME, TABLE, decode, key, unreadable};
 use crate::error::Checked;
@@ -30,4 +30,13 @@ pub fn begin_new_history(
     }
     catalog.insert(key(FORMER_NAME, ""), encoding::encode(&0u32).into());
     Ok(())
+}
+
+/// By name, with its schema, as SQL writes it.
+pub fn table_ids(catalog: &BTreeMap<Bytes, Bytes>) -> Checked<BTreeMap<String, TableId>> {
+    let tables = Fragment::SCHEMA.key(&[TABLE]);
+    let entries = catalog.iter().filter(|(key, _)| key.starts_with(&tables));
+    entries
+        .map(|(_, value)| decode(value)?.into_table(false).map(|it| (super::written_name(&it.name), it.id)))
+        .collect()
 }

@@ -110,9 +110,22 @@ fn catalog_name(name: &Name) -> String {
 impl TableParts {
     /// Its rows' versions will be above `version_base`.
     pub fn of(statement: &str, version_base: u64) -> Checked<Self> {
-        let Statement::Schema(Schema::CreateTable(table)) = parse_statement(statement)? else {
+        Self::named(statement, version_base, None)
+    }
+
+    /// For a table like it with another name.
+    pub fn of_copy(statement: &str, name: &str) -> Checked<Self> {
+        Self::named(statement, 0, Some(parse_name(name)?))
+    }
+
+    fn named(statement: &str, version_base: u64, name: Option<Name>) -> Checked<Self> {
+        let Statement::Schema(Schema::CreateTable(mut table)) = parse_statement(statement)? else {
             return Err(syntax_error("expected CREATE TABLE"));
         };
+        if let Some(name) = name {
+            table.name = name;
+            table.constraints.primary_keys.iter_mut().for_each(|(label, _)| *label = None);
+        }
         let (mut parts, mut alterations, mut column_types) = (Vec::new(), Vec::new(), Vec::new());
         for column in &table.columns {
             let (name, (of, modifier)) = (quoted(&column.name), resolve_type(&column.type_name)?);

@@ -39,6 +39,13 @@ impl Saving {
         position
     }
 
+    /// The same, where the present may be in a gap.
+    fn saved_later(&self, sites: &[&str]) -> String {
+        let (least, check) = (now(&self.cluster, sites), format!("restore {} --check", self.url));
+        let last = || Some(self.cluster.report(&check).split_once("as of ")?.1.split_once(' ')?.0.to_owned());
+        eventually(last, |it| it.as_ref() >= Some(&least)).unwrap()
+    }
+
     fn restored(&self, position: &str) -> Cluster {
         let new = Cluster::new("", "");
         new.run(&format!("restore {} --no-start --until {position}", self.url));
@@ -217,4 +224,89 @@ fn nodes_that_are_restored_one_by_one_agree() {
     resume(&new);
     new.await_rows("A", "SELECT owner, id FROM notes ORDER BY 1, 2", "A|1\nC|1");
     await_success(&new, "check");
+}
+
+#[test]
+fn a_dropped_table_comes_back_beside_the_others() {
+    let schema =
+        "CREATE TABLE cargo (owner text, id integer, doc jsonb, due timestamptz, raw bytea, PRIMARY KEY (owner, id));
+                  CREATE INDEX ON cargo (due);
+                  CREATE TABLE keyless (words text[], price numeric, share float8) WITH (tidemark.home = 'B');";
+    let saving = Saving::start(THREE_SITES, schema, "");
+    let cluster = &saving.cluster;
+    let once = |site: &str, sql: &str| {
+        cluster.await_rows(site, &format!("SET tidemark.request_id = '{}'; {sql}", crc32fast::hash(sql.as_bytes())), "")
+    };
+    for site in ["A", "B"] {
+        let values = r#"n, '{"a": "\t"}', '2030-01-01 10:00+02', '\x00ff'"#;
+        once(site, &format!("INSERT INTO cargo SELECT '{site}', {values} FROM generate_series(1, 9000) n"));
+    }
+    once("B", "INSERT INTO keyless VALUES ('{\"a b\",NULL}', 1.50, 0.1), (NULL, NULL, 'NaN')");
+    once("B", "DELETE FROM cargo WHERE owner = 'B' AND id % 2 = 0");
+    once("B", "ALTER TABLE cargo ADD fee integer DEFAULT 7");
+    let rows = |table: &str| {
+        eventually(|| cluster.try_sql("B", &format!("SELECT * FROM {table} ORDER BY 2")), Result::is_ok).unwrap()
+    };
+    let (before, position) = (["cargo", "keyless"].map(|it| (it, rows(it))), saving.saved_now(&["A", "B"]));
+    once("B", "DROP TABLE cargo");
+    let restore = |table: &str| format!("restore {} --until {position} --table {table} --as {table}_then", saving.url);
+    for (table, expected) in before {
+        cluster.run(&restore(table));
+        assert_eq!(rows(&format!("{table}_then")), expected);
+    }
+    cluster.await_rows("A", "SELECT count(*), sum(fee) FROM cargo_then", "9000|63000");
+    cluster.check_fails(&restore("cargo"), "already exists");
+    cluster.check_fails(&restore("ships"), "there was no table");
+}
+
+#[test]
+fn a_lost_port_keeps_its_uncopied_rows_and_its_request_ids() {
+    let ledger = NOTES.replace("notes", "ledger");
+    let saving = Saving::start(THREE_SITES, &format!("{NOTES}{ledger}"), "");
+    let cluster = &saving.cluster;
+    let sale = |id: u32| {
+        let rows = format!("INSERT INTO notes VALUES ('B', {id}); INSERT INTO ledger VALUES ('B', {id}) RETURNING id");
+        format!("SET tidemark.request_id = '{id}'; {rows}")
+    };
+    (1..=3).for_each(|id| cluster.await_rows("B", &sale(id), &id.to_string()));
+    saving.saved_now(&["B"]);
+    cluster.await_notes("C", "B", &[1, 2, 3]);
+    // This reaches the backup, but not the copy. Its id must not say that the copy has it.
+    cluster.run("fault partition B A,C");
+    cluster.await_rows("B", &sale(4), "4");
+    saving.saved_now(&["B"]);
+    cluster.run("fault kill B");
+    let retire = format!("retire B --heir A --backup {} --yes --lost", saving.url);
+    assert!(cluster.run(&retire).contains("Loaded 3 rows of ledger"));
+    cluster.run(&format!("{retire} --accept"));
+    (1..=4).for_each(|id| cluster.await_rows("A", &sale(id), &id.to_string()));
+    cluster.await_notes("A", "B", &[1, 2, 3, 4]);
+
+    let new = saving.restored(&saving.saved_later(&["A", "C"]));
+    new.await_rows("A", "SELECT count(*) FROM ledger WHERE owner = 'B'", "4");
+    new.await_notes("C", "B", &[1, 2, 3, 4]);
+    new.await_rows("A", &sale(5), "5");
+}
+
+#[test]
+fn a_gap_is_reported_refused_and_closed_by_a_base() {
+    let saving = Saving::start("[sites]\nA = 1\n", NOTES, "");
+    let cluster = &saving.cluster;
+    let before = saving.saved_now(&["A"]);
+    cluster.write("plain.toml", "[sites]\nA = 1\n");
+    assert!(cluster.run("apply plain.toml").contains("Stop saving"));
+    eventually(|| cluster.node_status("A-1"), |it| it["backup"].is_null());
+    let number = |name: &str| cluster.node_status("A-1")[name].as_u64().unwrap();
+    let (last, within) = (number("log_last"), now(cluster, &["A"]));
+    let fill = "INSERT INTO notes VALUES ('A', 1, repeat('x', 8000000)) ON CONFLICT (owner, id) DO UPDATE SET body = excluded.body";
+    eventually(
+        || cluster.try_sql("A", fill).map(|_| number("log_first")),
+        |it| it.as_ref().is_ok_and(|&it| it > last + 1),
+    )
+    .unwrap();
+    saving.apply("[sites]\nA = 1\n");
+    saving.restored(&saving.saved_later(&["A"])).await_notes("A", "A", &[1]);
+    assert_eq!(cluster.node_status("A-1")["backup"]["gaps"], 1);
+    cluster.check_fails(&format!("restore {} --check --until {within}", saving.url), "what A has saved has a gap");
+    cluster.run(&format!("restore {} --check --until {before}", saving.url));
 }

@@ -67,7 +67,7 @@ impl<'a> Pages<'a> {
     }
 }
 
-fn encode(row: &Row, out: &mut Vec<u8>) {
+pub fn encode(row: &Row, out: &mut Vec<u8>) {
     for (at, field) in row.iter().enumerate() {
         for byte in field.as_deref().unwrap_or_default().bytes() {
             match byte {

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use tidemark_base::{
-    Access, Changes, CopyState, Direction, Fragment, Page, Placement, PlacementSpec, Position, Row, SchemaBarrier,
+    Access, Changes, CopyState, Direction, Fragment, Ids, Page, Placement, PlacementSpec, Position, Row, SchemaBarrier,
     Scratch, SiteId, Span, Stop,
 };
 use tidemark_harness::Failure;
@@ -32,6 +32,8 @@ struct Memory {
     /// What the present statements have replaced.
     undo: Vec<(Bytes, Option<Bytes>)>,
     scratch: Scratch,
+    /// That of every row. The highest means that it is uncommitted.
+    position: Position,
 }
 
 /// What a restore would not bring back as it is. `names` are those of all the owners, and `founder` is the first administrator's.
@@ -40,8 +42,7 @@ pub fn flaws(manifest: &Manifest, names: &BTreeSet<String>, founder: &str) -> an
     if !rebuild.missing.is_empty() {
         return Ok(rebuild.missing);
     }
-    let as_text = |row: &Vec<Value>| row.iter().map(|value| Some(value.to_string())).collect();
-    let again = Manifest::new(String::new(), rebuild.destination.run(SCHEMA_QUERY)?.iter().map(as_text).collect())?;
+    let again = Manifest::new(String::new(), rebuild.destination.texts(SCHEMA_QUERY, &[])?)?;
     // A restore takes that from a foreign key whose parents may be missing.
     let essence = |statement: &'_ str| statement.trim_end_matches(" NOT VALID").to_owned();
     let again = BTreeSet::from_iter(again.schema.iter().map(|it| (&it.kind, &it.name, essence(&it.statement))));
@@ -59,9 +60,7 @@ pub fn rehearse<'backup>(
     names: &BTreeSet<String>,
     founder: &str,
 ) -> anyhow::Result<Rebuild<'backup, Rehearsal>> {
-    let heirs = names.iter().map(|name| (name.clone(), SITE.to_owned())).collect();
-    let placement = Placement::new(PlacementSpec { sites: vec![(SITE.to_owned(), 1)], heirs, ..Default::default() });
-    let memory = Memory { placement, rows: BTreeMap::new(), undo: Vec::new(), scratch: Scratch::default() };
+    let memory = Memory::new(names.iter().map(String::as_str), Ids::default());
     let destination = Rehearsal { engine: Engine::with_founder(founder), memory };
     let mut rebuild = Rebuild { manifest, destination, missing: Vec::new() };
     let made = rebuild.before_rows(&[])?;
@@ -70,6 +69,20 @@ pub fn rehearse<'backup>(
 }
 
 impl Rehearsal {
+    /// For reading stored rows under the `catalog` and the `placement` that they were written with.
+    pub fn reading(placement: &Placement, catalog: BTreeMap<Bytes, Bytes>) -> Self {
+        let empty = Memory::new(placement.owners().map(|it| placement.owner_name(it)), placement.spec().ids.clone());
+        Self { engine: Engine::with_founder(""), memory: Memory { rows: catalog, position: Position::MIN, ..empty } }
+    }
+
+    /// What `query` gives a client while the `stored` rows are there.
+    pub fn texts(&mut self, query: &str, stored: &[(Bytes, Bytes)]) -> Result<Vec<tidemark_harness::Row>, Failure> {
+        self.memory.rows.extend(stored.iter().cloned());
+        let rows = self.run(query);
+        stored.iter().for_each(|(key, _)| drop(self.memory.rows.remove(key)));
+        Ok(rows?.iter().map(|row| row.iter().map(|it| (!it.is_null()).then(|| it.to_string())).collect()).collect())
+    }
+
     pub fn access(&mut self) -> &mut dyn Access {
         &mut self.memory
     }
@@ -116,6 +129,17 @@ impl Destination for Rehearsal {
 }
 
 impl Memory {
+    fn new<'a>(owners: impl Iterator<Item = &'a str>, ids: Ids) -> Self {
+        let heirs = owners.map(|name| (name.to_owned(), SITE.to_owned())).collect();
+        let spec = PlacementSpec { sites: vec![(SITE.to_owned(), 1)], heirs, ids, ..Default::default() };
+        let (rows, undo, scratch) = Default::default();
+        Self { placement: Placement::new(spec), rows, undo, scratch, position: Position::MAX }
+    }
+
+    fn row(&self, value: &Bytes) -> Row {
+        Row { value: value.clone(), version: 1, position: self.position }
+    }
+
     fn replace(&mut self, key: Bytes, value: Option<Bytes>) -> Option<Bytes> {
         match value {
             Some(value) => self.rows.insert(key, value),
@@ -127,10 +151,6 @@ impl Memory {
         let before = self.replace(key.clone(), value);
         self.undo.push((key, before));
     }
-}
-
-fn uncommitted(value: &Bytes) -> Row {
-    Row { value: value.clone(), version: 1, position: Position::MAX }
 }
 
 impl Access for Memory {
@@ -147,11 +167,11 @@ impl Access for Memory {
     }
 
     fn get(&mut self, key: &[u8]) -> Result<Option<Row>, Stop> {
-        Ok(self.rows.get(key).map(uncommitted))
+        Ok(self.rows.get(key).map(|it| self.row(it)))
     }
 
     fn scan(&mut self, span: &Span, direction: Direction, limit: usize) -> Result<Page<(Bytes, Row)>, Stop> {
-        let all = self.rows.range(span.start.clone()..span.end.clone()).map(|(key, it)| (key.clone(), uncommitted(it)));
+        let all = self.rows.range(span.start.clone()..span.end.clone()).map(|(key, it)| (key.clone(), self.row(it)));
         let rows: Vec<_> = match direction {
             Direction::Forward => all.take(limit).collect(),
             Direction::Backward => all.rev().take(limit).collect(),

@@ -42,29 +42,41 @@ struct Batch {
 
 /// Makes no file if there are no ids.
 pub async fn save(reader: &mut Reader, site: &str, owner: &str, out: &Path) -> anyhow::Result<Option<RequestIds>> {
-    let file = format!("requests-{}.txt", hex::encode(owner));
-    let (sum, roles) = Default::default();
-    let mut saved = RequestIds { site: site.to_owned(), owner: owner.to_owned(), file, sum, roles };
-    let (path, mut after) = (out.join(&saved.file), String::new());
-    loop {
-        let query = format!("SELECT * FROM tidemark.request_ids({}, {})", literal(owner), literal(&after));
-        let mut by_role = BTreeMap::<_, Vec<_>>::new();
-        for row in reader.rows(&query).await? {
+    let (mut saved, mut after) = (RequestIds::new(site, owner), String::new());
+    while let Some(place) = saved.append(reader.rows(&saved.query(&after)).await?, out)? {
+        after = place;
+    }
+    Ok((!saved.roles.is_empty()).then_some(saved))
+}
+
+impl RequestIds {
+    pub fn new(site: &str, owner: &str) -> Self {
+        let (file, (sum, roles)) = (format!("requests-{}.txt", hex::encode(owner)), Default::default());
+        Self { site: site.to_owned(), owner: owner.to_owned(), file, sum, roles }
+    }
+
+    /// For the next few ids after a place.
+    pub fn query(&self, after: &str) -> String {
+        format!("SELECT * FROM tidemark.request_ids({}, {})", literal(&self.owner), literal(after))
+    }
+
+    /// Adds that query's rows to the file, and returns the place of the last.
+    pub fn append(&mut self, rows: Vec<tidemark_harness::Row>, out: &Path) -> anyhow::Result<Option<String>> {
+        let (path, mut by_role, mut last) = (out.join(&self.file), BTreeMap::<_, Vec<_>>::new(), None);
+        for row in rows {
             let Ok([Some(place), Some(role), Some(id), Some(record)]) = <[_; 4]>::try_from(row) else {
                 bail!("the request ids came in an unknown form");
             };
             by_role.entry(role).or_default().push((id, record));
-            after = place;
+            last = Some(place);
         }
-        if by_role.is_empty() {
-            return Ok((!saved.roles.is_empty()).then_some(saved));
-        }
-        let mut file = File::options().append(true).create(true).open(&path)?;
         for (role, ids) in by_role {
-            saved.roles.insert(role.clone());
+            self.roles.insert(role.clone());
             let line = serde_json::to_string(&Batch { role, ids })? + "\n";
-            file.write_all(line.as_bytes()).with_context(|| format!("cannot write {}", path.display()))?;
+            let written = File::options().append(true).create(true).open(&path)?.write_all(line.as_bytes());
+            written.with_context(|| format!("cannot write {}", path.display()))?;
         }
+        Ok(last)
     }
 }
 

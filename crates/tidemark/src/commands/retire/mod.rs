@@ -26,6 +26,7 @@ use tidemark_base::{Heirs, Stage};
 use self::from_backup::Backup;
 use self::job::Job;
 use super::apply::standing::leaders;
+use crate::commands::backup::continuous::lost_port::extract_sites;
 use crate::local::{Folder, FolderArgument};
 use crate::output::say;
 use crate::survey::Roster;
@@ -57,9 +58,13 @@ pub struct Arguments {
     #[arg(long)]
     lost: bool,
 
-    /// A folder from `tidemark backup`, for the rows of a lost site that no other site has a copy of
-    #[arg(long, value_name = "DIR")]
+    /// A folder from `tidemark backup` or the URL under `[backup]`, for the rows of a lost site that no other site has a copy of
+    #[arg(long, value_name = "DIR_OR_URL")]
     backup: Option<PathBuf>,
+
+    /// The key that the backup at that URL is encrypted with
+    #[arg(long, value_name = "FILE", requires = "backup")]
+    key_file: Option<PathBuf>,
 
     /// Take that backup although it is of another cluster, such as the one that this was restored from, and match its tables by name
     #[arg(long, requires = "backup")]
@@ -78,9 +83,8 @@ pub struct Arguments {
 pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let (folder, names) = (arguments.folder.open()?, arguments.sites.join(", "));
     let unchanged = || format!("cannot retire {names}; nothing has been changed");
-    let (heirs, backup) =
-        (arguments.heirs().with_context(unchanged)?, arguments.open_backup(&folder).with_context(unchanged)?);
-    let (lost, live) = sort_out(&folder, heirs).await.with_context(unchanged)?;
+    let (lost, live) = sort_out(&folder, arguments.heirs().with_context(unchanged)?).await.with_context(unchanged)?;
+    let backup = arguments.open_backup(&folder, &lost).await.with_context(unchanged)?;
     let turns =
         [lost.clone()].into_iter().filter(|it| !it.is_empty()).chain(live.into_iter().map(|it| Heirs::from([it])));
     let (mut turns, mut has_begun) = (turns.peekable(), false);
@@ -123,9 +127,14 @@ impl Arguments {
         Ok(heirs)
     }
 
-    fn open_backup(&self, folder: &Folder) -> anyhow::Result<Option<Arc<Backup>>> {
-        let Some(path) = &self.backup else { return Ok(None) };
-        let backup = Backup::open(path, self.sites.iter(), self.other_cluster)?;
+    async fn open_backup(&self, folder: &Folder, lost: &Heirs) -> anyhow::Result<Option<Arc<Backup>>> {
+        let Some(mut path) = self.backup.clone() else { return Ok(None) };
+        if let Some(url) = path.to_str().filter(|it| it.contains("://")) {
+            let Some(first) = lost.keys().next() else { return Ok(None) };
+            let has_begun = job::ask_others(folder, lost).await?.1.aim.placement.site_named(first).is_none();
+            path = extract_sites(url, self.key_file.clone(), folder, lost.keys().cloned().collect(), has_begun).await?;
+        }
+        let backup = Backup::open(&path, self.sites.iter(), self.other_cluster)?;
         if !self.other_cluster {
             backup.require_same_cluster(folder)?;
         }

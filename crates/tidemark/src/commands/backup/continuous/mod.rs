@@ -1,7 +1,10 @@
 //! `tidemark restore URL`: makes a new cluster from a continuous backup, as of any position that every site has saved.
 
+mod extract;
+pub mod lost_port;
 mod point;
 mod seeding;
+mod table;
 
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
@@ -35,6 +38,14 @@ pub struct Arguments {
     #[arg(long, value_name = "SITE")]
     without: Vec<String>,
 
+    /// Bring back only this table, into the running cluster in DIR
+    #[arg(long, requires = "new_name", conflicts_with_all = ["check", "no_start", "write_cluster", "node", "without"])]
+    table: Option<String>,
+
+    /// The name of the new table that gets its rows
+    #[arg(long = "as", value_name = "NAME", requires = "table")]
+    new_name: Option<String>,
+
     /// Only make DIR, and leave it to `tidemark up` to start the cluster
     #[arg(long)]
     no_start: bool,
@@ -67,6 +78,8 @@ pub fn run(url: &str, arguments: &Arguments, folder: &FolderArgument, only_check
     if only_checks {
         tidemark_archive::restore(&bucket, &point.choice, &|_| Ok(()))?;
         say!("{url} is whole as of {at}.");
+    } else if let Some(names) = arguments.table.as_deref().zip(arguments.new_name.as_deref()) {
+        table::restore(&bucket, &point, names, &folder.open()?)?;
     } else if let Some(path) = &arguments.write_cluster {
         ensure!(!path.exists(), "{} exists; name a new file", path.display());
         std::fs::write(path, new_cluster(&point)?.to_toml())

@@ -1,0 +1,49 @@
+//! `restore URL --table T --as NAME`: brings one table back beside the live one.
+
+use std::fs::File;
+
+use anyhow::{Context, bail, ensure};
+use tidemark_archive::Bucket;
+use tidemark_sql::{TableParts, qualified_name};
+
+use super::extract::{Wanted, extract};
+use super::point::{Point, shown};
+use crate::commands::backup::restore::Cluster;
+use crate::commands::backup::schema::Destination;
+use crate::commands::load::Progress;
+use crate::local::Folder;
+use crate::output::say;
+
+pub fn restore(bucket: &Bucket, point: &Point, (old, new): (&str, &str), folder: &Folder) -> anyhow::Result<()> {
+    let (old, new) = (qualified_name(old)?, qualified_name(new)?);
+    folder.roster()?;
+    let (endpoints, topology) = (folder.endpoints()?, folder.topology()?);
+    let scratch = folder.path.join(format!("restore-table-{}", std::process::id()));
+    let work = || {
+        let mut manifest = extract(bucket, &point.choice, &Wanted::Table(&old), &scratch)?;
+        let mut table = manifest.tables.remove(0);
+        for owner in &manifest.owners {
+            ensure!(
+                topology.owners().any(|it| it == owner),
+                "{old} has rows of {owner}, which is no site or group here"
+            );
+        }
+        let definition =
+            manifest.definitions("table").find(|it| it.name == table.name).context("it has no definition")?;
+        let parts = TableParts::of_copy(&definition.statement, &new)?;
+        table.name.clone_from(&new);
+        let mut cluster = Cluster::new(endpoints, topology, Progress::open(&scratch.join("progress"), &new)?)?;
+        cluster.define(&parts.create)?.with_context(|| format!("cannot make {new}"))?;
+        let loaded =
+            cluster.load(&table, &parts, table.copy_statement(), File::open(scratch.join(&table.file))?, false);
+        let loaded = loaded.with_context(|| format!("{new} has only some of the rows; drop it, and run this again"))?;
+        match loaded.rejections() {
+            Some(rejections) => bail!("{new} has all the other rows, but not these: {rejections}"),
+            None => Ok(table.rows),
+        }
+    };
+    let rows = work();
+    let _ = std::fs::remove_dir_all(&scratch);
+    say!("{new} has the {} rows that {old} had at {}.", rows?, shown(point.choice.position));
+    Ok(())
+}
