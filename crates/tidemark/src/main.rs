@@ -63,6 +63,8 @@ enum Command {
     Fault(fault::Arguments),
     /// Load a CSV or text file into a table, each row at the site that owns it. Run it again to resume
     Load(load::Arguments),
+    /// Bring in a pg_dump file: its schema, each row at the site that owns it, and its sequences. Run it again to resume
+    Import(commands::import::Arguments),
     /// Run one write at every site on its own rows, and on each group's once: for backfills
     Each(each::Arguments),
     /// Copy the schema, the roles and every site's rows, as of one position, into a folder while the cluster runs
@@ -103,6 +105,7 @@ fn main() -> ExitCode {
         Command::Page(arguments) => block_on(commands::page::run(arguments)),
         Command::Fault(arguments) => block_on(fault::run(arguments)),
         Command::Load(arguments) => load::run(arguments),
+        Command::Import(arguments) => commands::import::run(arguments),
         Command::Each(arguments) => block_on(each::run(arguments)),
         Command::Backup(arguments) => block_on(backup::take::run(arguments)),
         Command::Restore(arguments) => backup::restore::run(arguments),

@@ -10,6 +10,7 @@ pub mod down;
 pub mod each;
 pub mod fault;
 pub mod guard;
+pub mod import;
 pub mod load;
 pub mod page;
 pub mod plan;

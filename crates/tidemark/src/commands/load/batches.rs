@@ -27,17 +27,27 @@ pub struct Row<'file> {
     pub data: &'file [u8],
 }
 
-/// A backup's file is right for COPY as it is.
-pub struct BackupRows<R> {
+/// The rows of a backup or a dump are right for COPY as they are.
+pub struct CopyRows<R> {
     pub records: Records<R>,
-    pub owner_field: usize,
+    pub owner: RowOwner,
 }
 
-impl<R: BufRead> Rows for BackupRows<R> {
+#[derive(Clone)]
+pub enum RowOwner {
+    /// Counted from 0.
+    Field(usize),
+    Home(String),
+}
+
+impl<R: BufRead> Rows for CopyRows<R> {
     fn next(&mut self) -> anyhow::Result<Option<Row<'_>>> {
         Ok(self.records.advance()?.then(|| Row {
             line: self.records.line(),
-            owner: self.records.fields().nth(self.owner_field).unwrap_or_default(),
+            owner: match &self.owner {
+                RowOwner::Field(field) => self.records.fields().nth(*field).unwrap_or_default(),
+                RowOwner::Home(site) => site.as_bytes(),
+            },
             data: self.records.record(),
         }))
     }

@@ -5,6 +5,7 @@ use tidemark_harness::{Topology, Writer};
 use tidemark_sql::{literal, quoted};
 use tidemark_value::Type;
 
+use super::batches::RowOwner;
 use super::layout::{Column, Owner, Target};
 
 /// So that the count stays quick, however much has been loaded.
@@ -66,6 +67,21 @@ impl Destination {
             None => Column { name, ..Column::default() },
         };
         Ok(Target { columns: listed.into_iter().map(take).collect(), unlisted: Some(all), owner, owners })
+    }
+
+    /// Who owns a row that has these `columns`.
+    pub fn owner_among(&self, columns: &[String], table: &str) -> anyhow::Result<RowOwner> {
+        let owner = self.owner_field(columns).map(RowOwner::Field).or(self.home.clone().map(RowOwner::Home));
+        owner.with_context(|| format!("the rows lack the owner column of {table}"))
+    }
+
+    /// `key` has the columns of the primary key.
+    pub fn has_owner_outside_key(&self, key: &[String]) -> bool {
+        self.home.is_none() && !key.is_empty() && self.owner_field(key).is_none()
+    }
+
+    fn owner_field(&self, columns: &[String]) -> Option<usize> {
+        columns.iter().position(|column| Some(quoted(column)) == self.owner_column)
     }
 
     /// False only if the table has fewer than `rows` rows of the owners that `name`, the site's, is sent.

@@ -7,12 +7,12 @@
 
 mod batches;
 pub(super) mod binary;
-mod destination;
+pub(super) mod destination;
 mod dialect;
-mod ids;
+pub(super) mod ids;
 mod layout;
 mod progress;
-mod records;
+pub(super) mod records;
 mod sheet;
 mod source;
 
@@ -34,22 +34,22 @@ use tokio::runtime::Runtime;
 use tokio::sync::{Mutex, OnceCell, mpsc};
 use tokio::task::JoinSet;
 
-use self::batches::{BATCH_BYTES, BackupRows, Batch};
+use self::batches::{BATCH_BYTES, Batch, CopyRows, RowOwner};
 use self::destination::Destination;
 use self::ids::GivenIds;
 use self::layout::Target;
-pub use self::progress::Progress;
-use self::progress::{Outcome, Part, digest_of};
+use self::progress::{Outcome, Part};
+pub use self::progress::{Progress, digest_of};
 use self::records::Records;
 use self::source::Source;
 use crate::local::FolderArgument;
 use crate::output::{note, say};
 
 /// A quote that is never closed must not take all memory.
-const RECORD_BYTES_MAX: usize = 32 << 20;
+pub const RECORD_BYTES_MAX: usize = 32 << 20;
 const FEATURE_NOT_SUPPORTED: &str = "0A000";
 const PROGRAM_LIMIT_EXCEEDED: &str = "54000";
-const ALREADY_COMMITTED: &str = "55T05";
+pub const ALREADY_COMMITTED: &str = "55T05";
 const REQUEST_ID_TAKEN: &str = "55T06";
 /// The classes of SQLSTATE for which one row can be to blame.
 const ROW_FAULTS: [&str; 4] = ["22", "23", "54", "P0"];
@@ -104,6 +104,12 @@ pub enum Origin {
         owner_field: usize,
     },
     User(Arc<Source>),
+    /// The rows of one COPY in a dump, which begin at this byte and line.
+    Dump {
+        start: u64,
+        first_line: u64,
+        owner: RowOwner,
+    },
 }
 
 pub struct Loaded {
@@ -264,11 +270,17 @@ impl Loaded {
 
 impl Load {
     fn cut(&self, topology: &Topology, earlier: &[Part], take: impl FnMut(&str, Batch) -> bool) -> anyhow::Result<()> {
-        let file = BufReader::with_capacity(1 << 20, &self.job.file);
+        let mut file = BufReader::with_capacity(1 << 20, &self.job.file);
         match self.job.origin {
             Origin::User(ref source) => batches::cut(source.rows(file), topology, earlier, take),
             Origin::Backup { owner_field } => {
-                let rows = BackupRows { records: Records::new(file, usize::MAX), owner_field };
+                let rows = CopyRows { records: Records::new(file, usize::MAX), owner: RowOwner::Field(owner_field) };
+                batches::cut(rows, topology, earlier, take)
+            }
+            Origin::Dump { start, first_line, ref owner } => {
+                file.seek(SeekFrom::Start(start))?;
+                let records = Records::new(file, RECORD_BYTES_MAX).after_line(first_line - 1);
+                let rows = CopyRows { records, owner: owner.clone() };
                 batches::cut(rows, topology, earlier, take)
             }
         }

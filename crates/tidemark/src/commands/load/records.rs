@@ -57,10 +57,15 @@ impl<R: BufRead> Records<R> {
         Self { input, record_bytes_max, record: Vec::new(), first_line: 0, lines: 0, line_break: b"\n" }
     }
 
+    /// For an input that begins after so many lines of its file.
+    pub fn after_line(self, lines: u64) -> Self {
+        Self { lines, ..self }
+    }
+
     /// Moves to the next record, if there is one.
     pub fn advance(&mut self) -> anyhow::Result<bool> {
         self.record.clear();
-        self.first_line = self.lines + 1;
+        let is_first = std::mem::replace(&mut self.first_line, self.lines + 1) == 0;
         let mut is_open = false;
         loop {
             let start = self.record.len();
@@ -91,7 +96,7 @@ impl<R: BufRead> Records<R> {
                 let is_marker = self.record.strip_suffix(line_break) == Some(b"\\.");
                 // COPY refuses such a line. It may be part of a value, and then rows follow it.
                 ensure!(
-                    !is_marker || line == 1 || line_break == self.line_break,
+                    !is_marker || is_first || line_break == self.line_break,
                     "line {line}: the end marker does not end as the line before it does"
                 );
                 self.line_break = line_break;

@@ -1,0 +1,236 @@
+//! Reads a plain-text dump through once: keeps its statements, and checks its rows and notes where they are.
+
+use std::collections::BTreeMap;
+use std::io::{BufRead, Read, Seek};
+
+use anyhow::{Context, bail, ensure};
+use pg_query::protobuf::{self as pg, AlterTableType, ConstrType, a_const::Val};
+use pg_query::{Node, NodeEnum, ParserOptions};
+use tidemark_sql::{qualified_name, quoted};
+
+use crate::commands::load::RECORD_BYTES_MAX;
+use crate::commands::load::records::{Records, shown};
+
+const FIRST_COMMENT: &str = "-- PostgreSQL database dump";
+const LAST_COMMENT: &str = "-- PostgreSQL database dump complete";
+
+pub struct Statement {
+    pub line: u64,
+    pub text: String,
+    pub kind: Kind,
+}
+
+/// Names are as SQL, with their schemas.
+pub enum Kind {
+    /// It holds for all the others.
+    Setting,
+    /// It runs before the rows are sent. So do keys and indexes, which are far quicker to keep up than to add.
+    Schema,
+    /// It runs after them: a foreign key to `parent`, a constraint that is NOT VALID, or a comment, which may be on either.
+    Late { child: Option<String>, parent: Option<String> },
+    /// A call of `setval`.
+    Counter { sequence: String, value: i64, is_called: bool },
+    /// A COPY, whose rows begin at this byte and line.
+    Rows { table: String, columns: Vec<String>, start: u64, first_line: u64, count: u64 },
+    /// `OWNER TO`. Objects have no owners here, and that role need not exist.
+    Ownership,
+}
+
+/// The tables whose rows name their owners.
+pub struct Spread {
+    /// The column, by the table.
+    pub columns: BTreeMap<String, String>,
+    pub owners: Vec<String>,
+}
+
+pub fn read(mut file: impl BufRead + Seek, spread: &Spread) -> anyhow::Result<Vec<Statement>> {
+    file.stream_position().context("it is read twice, so it must be a file and not a pipe")?;
+    require_plain_text(file.fill_buf()?)?;
+    let (mut all, mut bytes, mut text) = (Vec::new(), Vec::new(), String::new());
+    let (mut number, mut first, mut awaits_end) = (0, 0, false);
+    loop {
+        bytes.clear();
+        if file.by_ref().take(RECORD_BYTES_MAX as u64).read_until(b'\n', &mut bytes)? == 0 {
+            break;
+        }
+        number += 1;
+        let Ok(line) = str::from_utf8(&bytes) else { bail!(not_utf8(number)) };
+        let line = if number == 1 { line.trim_start_matches('\u{feff}') } else { line };
+        if text.is_empty() {
+            let line = line.trim();
+            awaits_end = line == FIRST_COMMENT || awaits_end && line != LAST_COMMENT;
+            if line.is_empty() || ["--", "\\restrict ", "\\unrestrict "].iter().any(|it| line.starts_with(it)) {
+                continue;
+            }
+            ensure!(
+                !line.starts_with('\\'),
+                "line {number}: {line:.40} is a command for psql; dump one database with pg_dump, without --create"
+            );
+            first = number;
+        }
+        text.push_str(line);
+        ensure!(text.len() < RECORD_BYTES_MAX, "line {first}: the statement is too long; is a quote left open?");
+        if !line.contains(';') {
+            continue;
+        }
+        let Some(statements) = parse(&text, first).with_context(|| format!("line {first}"))? else { continue };
+        text.clear();
+        for mut statement in statements {
+            if let Kind::Rows { table, columns, start, first_line, count } = &mut statement.kind {
+                let is_same = |it: &Statement| matches!(&it.kind, Kind::Rows { table: other, .. } if other == table);
+                ensure!(!all.iter().any(is_same), "line {first}: this is a second COPY for {table}");
+                (*start, *first_line) = (file.stream_position()?, number + 1);
+                *count = check_rows(&mut file, &mut number, table, columns, spread)?;
+            }
+            all.push(statement);
+        }
+    }
+    ensure!(text.is_empty(), "line {first}: the file ends inside this statement");
+    ensure!(!awaits_end, "line {number}: the file has been cut short: it lacks the line \"{LAST_COMMENT}\"");
+    ensure!(!all.is_empty(), "it has no statements");
+    Ok(all)
+}
+
+fn require_plain_text(start: &[u8]) -> anyhow::Result<()> {
+    match start {
+        _ if start.starts_with(b"PGDMP") || start.starts_with(b"toc.dat\0") => {
+            bail!("it is one of pg_dump's archives; make it plain text with `pg_restore -f dump.sql FILE`")
+        }
+        [0x1f, 0x8b, ..] => bail!("it is compressed; run gunzip first"),
+        [0xff, 0xfe, ..] | [0xfe, 0xff, ..] => {
+            bail!("it is UTF-16, as PowerShell's > writes it; dump again with `pg_dump -f dump.sql`")
+        }
+        _ => Ok(()),
+    }
+}
+
+fn not_utf8(line: u64) -> String {
+    format!("line {line}: this is not UTF-8; dump again with `pg_dump --encoding UTF8`")
+}
+
+/// Counts the rows of one COPY, and leaves `file` after its end marker, and `line` at that.
+fn check_rows(
+    file: impl BufRead,
+    line: &mut u64,
+    table: &str,
+    columns: &[String],
+    spread: &Spread,
+) -> anyhow::Result<u64> {
+    let field = |name: &String| {
+        let found = columns.iter().position(|column| column == name);
+        found.with_context(|| format!("line {line}: {table} has no column {name}, which --owner-column names"))
+    };
+    let owner_field = spread.columns.get(table).map(field).transpose()?;
+    let (mut records, mut count) = (Records::new(file, RECORD_BYTES_MAX).after_line(*line), 0);
+    while records.advance()? {
+        let (line, fields) = (records.line(), records.fields().count());
+        ensure!(str::from_utf8(records.record()).is_ok(), not_utf8(line));
+        ensure!(
+            fields == columns.len().max(1),
+            "line {line}: the row has {fields} fields, and {table} has {} columns",
+            columns.len()
+        );
+        if let Some(owner) = owner_field.and_then(|field| records.fields().nth(field)) {
+            let is_known = spread.owners.iter().any(|known| known.as_bytes() == owner);
+            ensure!(is_known, "line {line}: {} is not a site or a group, so it cannot own the row", shown(owner));
+        }
+        count += 1;
+    }
+    ensure!(!records.record().is_empty(), "line {line}: the file has been cut short, among the rows of {table}");
+    *line = records.line();
+    Ok(count)
+}
+
+/// The statements of `text`, which starts at `line`. None if the last has yet to end.
+fn parse(text: &str, line: u64) -> anyhow::Result<Option<Vec<Statement>>> {
+    let trees = match pg_query::parse(text, ParserOptions::DEFAULT) {
+        Err(pg_query::Error::Parse(why)) if why.starts_with("unterminated") || why.ends_with("at end of input") => {
+            return Ok(None);
+        }
+        Err(pg_query::Error::Parse(why)) => bail!("{why:.200}"),
+        parsed => parsed?.protobuf.stmts,
+    };
+    // The parser gives no length to a statement that lacks its semicolon.
+    if trees.last().is_some_and(|last| last.stmt_len == 0) {
+        return Ok(None);
+    }
+    let statement = |tree: &pg::RawStmt| {
+        let kind = kind_of(tree.stmt.as_deref().and_then(inner).context("the statement is empty")?)?;
+        Ok(Statement { line, text: text[tree.stmt_location as usize..][..tree.stmt_len as usize].trim().into(), kind })
+    };
+    trees.iter().map(statement).collect::<anyhow::Result<_>>().map(Some)
+}
+
+fn kind_of(tree: &NodeEnum) -> anyhow::Result<Kind> {
+    Ok(match tree {
+        NodeEnum::VariableSetStmt(_) => Kind::Setting,
+        NodeEnum::AlterOwnerStmt(_) => Kind::Ownership,
+        NodeEnum::CommentStmt(_) => Kind::Late { child: None, parent: None },
+        NodeEnum::SelectStmt(select) => kind_of_call(select).context("pg_dump writes no such query")?,
+        NodeEnum::InsertStmt(_) => bail!("the rows must be in COPY's format; dump again without --inserts"),
+        NodeEnum::DropStmt(_) => bail!("an import drops nothing; dump again without --clean"),
+        // The statements run in another order than the file's, and are first tried in a block that must not commit.
+        NodeEnum::TransactionStmt(_)
+        | NodeEnum::UpdateStmt(_)
+        | NodeEnum::DeleteStmt(_)
+        | NodeEnum::TruncateStmt(_)
+        | NodeEnum::DoStmt(_) => bail!("pg_dump writes no such statement; take it out, and run it after the import"),
+        NodeEnum::CopyStmt(copy) => {
+            let is_plain = copy.is_from && copy.filename.is_empty() && copy.options.is_empty();
+            ensure!(is_plain, "only COPY ... FROM stdin with no options is read, as pg_dump writes it");
+            let (table, columns) = (name_of(copy.relation.as_ref())?, copy.attlist.iter().filter_map(word));
+            Kind::Rows { table, columns: columns.map(Into::into).collect(), start: 0, first_line: 0, count: 0 }
+        }
+        NodeEnum::AlterTableStmt(alter)
+            if let [only] = &alter.cmds[..]
+                && let Some(NodeEnum::AlterTableCmd(command)) = inner(only) =>
+        {
+            match (command.subtype(), command.def.as_deref().and_then(inner)) {
+                (AlterTableType::AtChangeOwner, _) => Kind::Ownership,
+                (_, Some(NodeEnum::Constraint(key))) if key.contype() == ConstrType::ConstrForeign => Kind::Late {
+                    child: Some(name_of(alter.relation.as_ref())?),
+                    parent: Some(name_of(key.pktable.as_ref())?),
+                },
+                (_, Some(NodeEnum::Constraint(it))) if it.skip_validation => Kind::Late { child: None, parent: None },
+                _ => Kind::Schema,
+            }
+        }
+        _ => Kind::Schema,
+    })
+}
+
+fn kind_of_call(select: &pg::SelectStmt) -> Option<Kind> {
+    let NodeEnum::ResTarget(target) = inner(select.target_list.first()?)? else { return None };
+    let NodeEnum::FuncCall(call) = inner(target.val.as_deref()?)? else { return None };
+    let argument = |at: usize| match inner(call.args.get(at)?)? {
+        NodeEnum::AConst(constant) => constant.val.as_ref(),
+        _ => None,
+    };
+    match (word(call.funcname.last()?)?, argument(0)?) {
+        ("set_config", _) => Some(Kind::Setting),
+        ("setval", Val::Sval(name)) => Some(Kind::Counter {
+            sequence: qualified_name(&name.sval).ok()?,
+            value: match argument(1)? {
+                Val::Ival(small) => small.ival.into(),
+                Val::Fval(large) => large.fval.parse().ok()?,
+                _ => return None,
+            },
+            is_called: !matches!(argument(2), Some(Val::Boolval(it)) if !it.boolval),
+        }),
+        _ => None,
+    }
+}
+
+fn name_of(table: Option<&pg::RangeVar>) -> anyhow::Result<String> {
+    let table = table.context("the statement names no table")?;
+    let parts = [&table.schemaname, &table.relname].into_iter().filter(|part| !part.is_empty());
+    Ok(qualified_name(&Vec::from_iter(parts.map(|part| quoted(part))).join("."))?)
+}
+
+fn inner(node: &Node) -> Option<&NodeEnum> {
+    node.node.as_ref()
+}
+
+fn word(node: &Node) -> Option<&str> {
+    if let NodeEnum::String(word) = inner(node)? { Some(&word.sval) } else { None }
+}

@@ -1,0 +1,235 @@
+//! `tidemark import`: brings in what `pg_dump` has written. docs/moving.md is its manual.
+//!
+//! Nothing is changed until the whole file has been read and its schema has been tried. Then come the tables with their keys and
+//! indexes, in one transaction; the rows, as [`load`] sends them; and last the sequences and the foreign keys. Each of those has a
+//! request id and a note in the progress file, so an import that is run again repeats none.
+
+mod dump;
+mod rehearsal;
+
+use std::fs::File;
+use std::io::BufReader;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Instant;
+
+use anyhow::{Context, anyhow, ensure};
+use tidemark_harness::{Endpoints, Topology, Writer};
+use tidemark_sql::setting::{SCOPE, TEXT_KEYS_NAME_OWNERS, TRUST_EXISTING_ROWS};
+use tidemark_sql::{literal, qualified_name};
+use tokio::runtime::Runtime;
+
+use self::dump::{Kind, Spread, Statement};
+use super::load::destination::Destination;
+use super::load::ids::GivenIds;
+use super::load::{self, ALREADY_COMMITTED, CannotResume, Job, Origin, Progress, digest_of};
+use crate::local::FolderArgument;
+use crate::output::say;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// What pg_dump has written, in its plain format
+    dump: PathBuf,
+    #[command(flatten)]
+    folder: FolderArgument,
+    /// A table whose rows belong to the sites or groups that this column names. Give it once for each such table
+    #[arg(long, value_name = "TABLE=COLUMN", value_parser = table_and_column)]
+    owner_column: Vec<(String, String)>,
+    /// The admin site that is to own the other tables, unless the cluster file gives them a home [default: the first]
+    #[arg(long, value_name = "SITE")]
+    home: Option<String>,
+    /// Change nothing. List all that is not supported, with what to write instead
+    #[arg(long)]
+    dry_run: bool,
+    /// Connections to each site
+    #[arg(long, value_name = "N", default_value_t = 2, value_parser = clap::value_parser!(u8).range(1..))]
+    connections: u8,
+    /// Where to note what has been imported, until all has [default: DUMP.progress]
+    #[arg(long, value_name = "FILE")]
+    progress: Option<PathBuf>,
+}
+
+/// A statement, and the line or the option that it comes from.
+struct Step {
+    origin: String,
+    text: String,
+}
+
+struct Import {
+    arguments: Arguments,
+    endpoints: Endpoints,
+    topology: Topology,
+    home: String,
+    statements: Vec<Statement>,
+    settings: Vec<Step>,
+    before_rows: Vec<Step>,
+    after_rows: Vec<Step>,
+    runtime: Runtime,
+}
+
+pub fn run(arguments: Arguments) -> anyhow::Result<()> {
+    let (began, import) = (Instant::now(), Import::prepare(arguments)?);
+    let counts = Vec::from_iter(import.statements.iter().filter_map(rows_in).map(|(_, count)| count));
+    let (tables, rows) = (counts.len(), counts.iter().sum::<u64>());
+    if import.arguments.dry_run {
+        import.rehearse()?;
+        say!("The schema can be imported. The file has {rows} rows for {tables} tables. Nothing has been changed.");
+        return Ok(());
+    }
+    let Arguments { dump, progress, .. } = &import.arguments;
+    let path = progress.clone().unwrap_or_else(|| dump.with_added_extension("progress"));
+    let begin_again = format!("To begin again, drop what has been imported, and remove {}.", path.display());
+    let purpose = format!("import {} {}", import.home, digest_of(joined(&import.before_rows).as_bytes()));
+    let progress = Arc::new(Progress::open(&path, &purpose).map_err(|error| match error.is::<CannotResume>() {
+        true => anyhow!("an earlier run had another schema or other options.\n{begin_again}"),
+        false => anyhow!("{error:#}; see --progress"),
+    })?);
+    // Once the schema may have been made, a second try would only find that its tables exist.
+    let rehearsal = progress.request_id("rehearsal");
+    if !progress.is_done(&rehearsal) {
+        import.rehearse().or_else(|error| progress.finish().and(Err(error)))?;
+        progress.note_done(&rehearsal)?;
+    }
+    import.carry_out(&progress).map_err(|error| {
+        let advice = if error.is::<CannotResume>() { &begin_again } else { "Run the same command again to go on." };
+        anyhow!("{}: {error:#}\n{advice}", dump.display())
+    })?;
+    progress.finish()?;
+    say!("Imported {rows} rows into {tables} tables in {:.1} s.", began.elapsed().as_secs_f64());
+    Ok(())
+}
+
+impl Import {
+    fn prepare(arguments: Arguments) -> anyhow::Result<Self> {
+        let folder = arguments.folder.open()?;
+        let (endpoints, topology, path) = (folder.endpoints()?, folder.topology()?, &arguments.dump);
+        let home = arguments.home.as_ref().or(topology.admin_sites.first()).context("there is no admin site")?.clone();
+        let admin_sites = topology.admin_sites.join(", ");
+        ensure!(topology.admin_sites.contains(&home), "--home must be one of the admin sites: {admin_sites}");
+        let columns = arguments.owner_column.iter().cloned().collect();
+        let spread = Spread { columns, owners: topology.owners().cloned().collect() };
+        ensure!(spread.columns.len() == arguments.owner_column.len(), "--owner-column names a table twice");
+        let file = File::open(path).with_context(|| format!("cannot read {}", path.display()))?;
+        let statements = dump::read(BufReader::with_capacity(1 << 20, file), &spread)
+            .and_then(|statements| require_parents(&statements).map(|()| statements))
+            .with_context(|| path.display().to_string())?;
+
+        let steps = |is_wanted: fn(&Kind) -> bool| {
+            let wanted = statements.iter().filter(move |statement| is_wanted(&statement.kind));
+            wanted.map(|it| Step { origin: format!("line {}", it.line), text: it.text.clone() })
+        };
+        // PostgreSQL has kept the foreign keys, and a dump is of one moment.
+        let ours = [(SCOPE, "all"), (TEXT_KEYS_NAME_OWNERS, "off"), (TRUST_EXISTING_ROWS, "on")];
+        let ours = ours.map(|(name, value)| Step { origin: "import".into(), text: format!("SET {name} = '{value}'") });
+        let owners = spread.columns.iter().map(|(table, column)| Step {
+            origin: "--owner-column".into(),
+            text: format!("ALTER TABLE {table} SET (tidemark.owner_column = {})", literal(column)),
+        });
+        let settings = steps(|kind| matches!(kind, Kind::Setting)).chain(ours).collect();
+        let before_rows = steps(|kind| matches!(kind, Kind::Schema)).chain(owners).collect();
+        let after_rows = steps(|kind| matches!(kind, Kind::Late { .. })).collect();
+        let runtime = Runtime::new()?;
+        Ok(Self { arguments, endpoints, topology, home, statements, settings, before_rows, after_rows, runtime })
+    }
+
+    fn rehearse(&self) -> anyhow::Result<()> {
+        let site = self.endpoints.sites.get(&self.home).context("the folder has no address for the home")?;
+        let steps = self.settings.iter().chain(&self.before_rows).chain(&self.after_rows);
+        self.runtime.block_on(rehearsal::rehearse(&site.dsn, steps))
+    }
+
+    fn carry_out(&self, progress: &Arc<Progress>) -> anyhow::Result<()> {
+        self.once(progress, &joined(&self.before_rows)).context("cannot make the schema")?;
+        let (mut home, mut given_ids) = (Writer::new(self.endpoints.direct(&self.home)?, 0), Vec::new());
+        for Statement { text, kind, .. } in &self.statements {
+            let &Kind::Rows { ref table, ref columns, start, first_line, count: count @ 1.. } = kind else { continue };
+            let destination = self.runtime.block_on(Destination::ask(&mut home, table))?;
+            if destination.has_owner_outside_key(&self.runtime.block_on(key_columns(&mut home, table))?) {
+                self.once(progress, &format!("ALTER TABLE {table} SET (tidemark.accepts_ids = on)"))?;
+                given_ids.push(table);
+            }
+            let job = Job {
+                statement: text.clone(),
+                table: table.clone(),
+                file: File::open(&self.arguments.dump)?,
+                origin: Origin::Dump { start, first_line, owner: destination.owner_among(columns, table)? },
+                connections: self.arguments.connections,
+                column_types: None,
+                allows_deletions: false,
+            };
+            load::send_file(job, &self.endpoints, &self.topology, progress).with_context(|| table.clone())?;
+            say!("{table}: {count} rows");
+        }
+        for Statement { line, text, kind } in &self.statements {
+            let Kind::Counter { sequence, value, is_called } = kind else { continue };
+            self.set_counter(progress, text, sequence, is_called.then_some(*value))
+                .with_context(|| format!("line {line}"))?;
+        }
+        self.once(progress, &joined(&self.after_rows)).context("cannot add the foreign keys and the comments")?;
+        given_ids.into_iter().try_for_each(|table| {
+            self.once(progress, &format!("ALTER TABLE {table} SET (tidemark.accepts_ids = off)"))
+                .with_context(|| format!("cannot make sure that new ids in {table} will differ from the file's"))
+        })
+    }
+
+    /// Other sites may have blocks of the sequence that begin before its `last` value.
+    fn set_counter(&self, progress: &Progress, call: &str, sequence: &str, last: Option<i64>) -> anyhow::Result<()> {
+        self.once(progress, call)?;
+        let passed = progress.request_id(&format!("past {call}"));
+        let Some(last) = last.filter(|_| !progress.is_done(&passed)) else { return Ok(()) };
+        let ids = GivenIds::new(0, sequence.to_owned());
+        ids.note(last.to_string().as_bytes());
+        self.runtime.block_on(ids.pass(&self.endpoints, &self.topology))?;
+        progress.note_done(&passed)
+    }
+
+    /// Runs `sql` at the home as one transaction, unless an earlier run has.
+    fn once(&self, progress: &Progress, sql: &str) -> anyhow::Result<()> {
+        let request_id = progress.request_id(sql);
+        if sql.is_empty() || progress.is_done(&request_id) {
+            return Ok(());
+        }
+        let mut home = Writer::new(self.endpoints.direct(&self.home)?, 0);
+        match self.runtime.block_on(home.write(&request_id, &(joined(&self.settings) + sql), &[])) {
+            Err(failure) if failure.code() != ALREADY_COMMITTED => Err(failure.into()),
+            _ => progress.note_done(&request_id),
+        }
+    }
+}
+
+async fn key_columns(site: &mut Writer, table: &str) -> anyhow::Result<Vec<String>> {
+    let query = format!(
+        "SELECT attname FROM pg_constraint JOIN pg_attribute ON attrelid = conrelid AND attnum = ANY (conkey) \
+         WHERE contype = 'p' AND conrelid = {}::regclass",
+        literal(table)
+    );
+    Ok(site.read(&query).await?.rows.into_iter().flatten().flatten().collect())
+}
+
+/// Foreign keys are taken on trust, which a dump that leaves out a table's rows has not earned.
+fn require_parents(statements: &[Statement]) -> anyhow::Result<()> {
+    let count = |name: &str| statements.iter().filter_map(rows_in).find(|(table, _)| *table == name).map(|it| it.1);
+    for Statement { line, kind, .. } in statements {
+        if let Kind::Late { child: Some(child), parent: Some(parent) } = kind {
+            ensure!(
+                count(child).unwrap_or(0) == 0 || count(parent).is_some(),
+                "line {line}: {child} refers to {parent}, whose rows the file lacks; dump both, or take this key out"
+            );
+        }
+    }
+    Ok(())
+}
+
+fn rows_in(statement: &Statement) -> Option<(&str, u64)> {
+    if let Kind::Rows { table, count, .. } = &statement.kind { Some((table, *count)) } else { None }
+}
+
+/// A statement may end in a comment.
+fn joined(steps: &[Step]) -> String {
+    steps.iter().flat_map(|step| [&step.text, "\n;"]).collect()
+}
+
+fn table_and_column(text: &str) -> anyhow::Result<(String, String)> {
+    let (table, column) = text.rsplit_once('=').context("write it as in bookings=port")?;
+    Ok((qualified_name(table)?, column.to_owned()))
+}
