@@ -1,4 +1,4 @@
-"""The desk's transactions. Each names the port in every query, so that it depends on no other port's rows by accident."""
+"""The desk's transactions. Each finds its rows by the port, so that it depends on no other port's rows by accident."""
 
 from django.conf import settings
 
@@ -12,24 +12,25 @@ class Refused(Exception):
 
 @retried_transaction
 def book(voyage_id, container):
-    voyages = Voyage.objects.filter(port=settings.PORT, id=voyage_id)
-    voyage = voyages.get()
+    voyage = Voyage.objects.get(port=settings.PORT, id=voyage_id)
     if voyage.bookings.filter(port=settings.PORT, container=container).exists():
         raise Refused(f"{container} already has a slot on {voyage.ship}.")
     if voyage.free == 0:
         raise Refused(f"{voyage.ship} is full.")
     if Berth.objects.filter(port=voyage.destination, is_open=False).exists():
         raise Refused(f"{voyage.destination} has closed its berth.")
-    voyages.update(free=voyage.free - 1)
+    voyage.free -= 1
+    voyage.save()
     voyage.bookings.create(port=settings.PORT, container=container)
 
 
 @retried_transaction
 def cancel(voyage_id, container):
-    voyages = Voyage.objects.filter(port=settings.PORT, id=voyage_id)
-    voyage = voyages.get()
-    cancelled, _ = Booking.objects.filter(port=settings.PORT, voyage=voyage, container=container).delete()
-    voyages.update(free=voyage.free + cancelled)
+    voyage = Voyage.objects.get(port=settings.PORT, id=voyage_id)
+    for booking in Booking.objects.filter(port=settings.PORT, voyage=voyage, container=container):
+        booking.delete()
+        voyage.free += 1
+        voyage.save()
 
 
 @retried_transaction
