@@ -71,6 +71,7 @@ One file for each key decision: the problem, the options with their numbers, wha
 - [Indexes, joins and added columns](indexes.md)
 - [Planning by cost, without widening what a booking reads](planner.md), and [spilling](spilling.md)
 - [The SQL of somebody else's application](application-sql.md)
+- [Moving a PostgreSQL database in and out](moving.md)
 - [What an ORM needs, at many sites](relations.md), and [an example application that spreads over them](booking-desk.md)
 - [A cursor that names its history](feed-cursors.md)
 - [A long report must not delay bookings](long-reports.md)

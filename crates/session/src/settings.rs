@@ -99,6 +99,10 @@ impl Settings {
         if statement_time_max.is_some() {
             settings.note_change("statement_timeout");
         }
+        // A dump that silently lacks other owners' rows must be asked for.
+        if parameters.get("application_name").is_some_and(|name| name == "pg_dump") {
+            settings.set(tidemark_sql::setting::SCOPE, "all")?;
+        }
         if prefers_leader(parameters)? {
             settings.others.insert(PREFER_LEADER.into(), show_bool(true));
         }

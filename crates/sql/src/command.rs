@@ -49,6 +49,19 @@ pub enum Command {
     CloseAll,
     /// `UNLISTEN *`, likewise. Nobody can be listening.
     Unlisten,
+    /// `query` is a statement for the engine, and `oids` are the types that are declared for its parameters.
+    Prepare {
+        name: String,
+        oids: Vec<u32>,
+        query: String,
+    },
+    /// Each argument is a string in quotes, or NULL.
+    Execute {
+        name: String,
+        arguments: Vec<Option<String>>,
+    },
+    /// `LOCK TABLE ... IN ACCESS SHARE MODE`, with each table's name as SQL.
+    Lock(Vec<String>),
     /// No name means `ALL`.
     Deallocate(Option<String>),
     /// `COPY ... FROM STDIN`. `insert` is a statement for the engine that inserts one row: its parameters' types are

@@ -96,6 +96,20 @@ impl<H: Host> Session<H> {
                 self.portals.clear();
                 "CLOSE CURSOR ALL"
             }
+            Command::Prepare { name, oids, query } => {
+                Box::pin(self.prepare_named(name, oids, query)).await.map(|()| "PREPARE")?
+            }
+            Command::Execute { name, arguments } => {
+                return Ok(Box::pin(self.execute_named(name, arguments, protocol)).await?);
+            }
+            // This mode only keeps out changes of the schema, which a block's snapshot hides from it anyway.
+            Command::Lock(tables) => {
+                self.require_block("LOCK TABLE")?;
+                for table in tables {
+                    Box::pin(self.prepare(&format!("SELECT 1 FROM {table}"), Vec::new())).await?;
+                }
+                "LOCK TABLE"
+            }
             Command::Unlisten => "UNLISTEN",
             Command::Deallocate(Some(name)) => {
                 self.statements.get(name)?;

@@ -393,7 +393,7 @@ impl<H: Host> Session<H> {
         (job, TimeLimit { began, timeout: self.settings.statement_timeout })
     }
 
-    async fn prepare(&mut self, text: &str, declared: Vec<u32>) -> Result<(Vec<u32>, Kind)> {
+    pub(super) async fn prepare(&mut self, text: &str, declared: Vec<u32>) -> Result<(Vec<u32>, Kind)> {
         let type_of = |&oid: &u32| {
             let hint = "Send the value as text, with no type or one of the supported types.";
             Type::from_oid(oid).ok_or_else(|| SqlError::unsupported(format_args!("the type with OID {oid}"), hint))

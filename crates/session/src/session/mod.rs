@@ -6,6 +6,7 @@
 mod commands;
 mod cursors;
 mod extended;
+mod named;
 mod parameter_types;
 mod repeats;
 mod rollback;

@@ -283,6 +283,11 @@ impl Compiler<'_> {
             let path = Typed::new(self.fold(Expr::Array(path))?, Type::Text.array()?);
             return self.operator("#>", vec![whole, path]);
         }
+        // The first byte of a name, which is how `pg_dump` tells the types of arrays.
+        if whole.of == Type::Name && matches!(indexes[..], [Written::Number(index)] if index == "0") {
+            let text = Typed::new(self.convert(whole, Type::Text, CastContext::Explicit)?, Type::Text);
+            return Ok(Typed::new(self.convert(text, Type::Char, CastContext::Explicit)?, Type::Char));
+        }
         let (array, of) = Self::subscripted(whole)?;
         if indexes.len() > 1 || matches!(written, Written::Slice { .. }) {
             return Err(one_dimension().into());

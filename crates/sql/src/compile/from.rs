@@ -76,7 +76,10 @@ impl Compiler<'_> {
                 let source =
                     Source::Function { generator: Generator::System(table), arguments: vec![], ordinality: false };
                 let schema = name.qualifier.clone().or_else(|| Some("pg_catalog".to_owned()));
-                let relation = Relation { schema, ..self.relation(&name.name, table.columns()) };
+                let mut columns = table.columns();
+                let unlisted = table.has_table_oid().then_some(columns.len());
+                columns.extend(unlisted.map(|_| Column::new("tableoid", Type::Oid)));
+                let relation = Relation { schema, unlisted, ..self.relation(&name.name, columns) };
                 self.computed_columns.extend(table.computed_columns().map(|(at, how)| (relation.first + at, how)));
                 (source, relation)
             }

@@ -173,7 +173,7 @@ impl Compiler<'_> {
                     crate::error::unsupported("a whole row as a value", "Name its columns.")
                 }
                 _ if SYSTEM_COLUMNS.contains(&name.name.as_str()) => {
-                    let hint = "Use the primary key and _version. In place of pg_dump, use tidemark backup.";
+                    let hint = "Use the primary key and _version.";
                     crate::error::unsupported(format!("the system column {}", name.name), hint)
                 }
                 _ => fail(sqlstate::UNDEFINED_COLUMN, format!("column \"{name}\" does not exist")),

@@ -28,6 +28,9 @@ const SESSION_WORDS: &[&str] = &[
     "fetch",
     "move",
     "unlisten",
+    "prepare",
+    "execute",
+    "lock",
 ];
 
 /// The statements of a query string; none if it is empty. As in PostgreSQL, a syntax error in one of several

@@ -9,7 +9,7 @@ use tidemark_value::{Modifier, Type, Value, wire};
 
 use super::names::{full_name, relation_name, type_name};
 use super::objects::{Constraint, Index, Objects, Relation, Routine};
-use crate::catalog::{Argument, ColumnStyle, Function, Language, identifiers, literal, quoted};
+use crate::catalog::{Argument, ColumnStyle, Function, Language, PUBLIC, identifiers, literal, parse_name, quoted};
 use crate::syntax::scan::{self, Piece};
 
 const KEYWORDS: [&str; 7] =
@@ -51,6 +51,16 @@ pub fn columns_mentioned(source: &str, table: &Relation) -> Vec<i32> {
     let mut unseen: HashMap<_, _> = table.columns.iter().map(|column| (column.name.as_str(), column.number)).collect();
     let words = scan::pieces(source).filter(|(piece, _)| *piece == Piece::Atom);
     words.filter_map(|(_, range)| unseen.remove(identifiers(&source[range], '.')?.last()?.as_str())).collect()
+}
+
+/// The OIDs of the sequences that a default which calls `nextval` names in its strings.
+pub fn sequences_drawn(objects: &Objects, source: &str) -> impl Iterator<Item = u32> {
+    let source = if mentions(source, "nextval") { source } else { "" };
+    scan::pieces(source).filter_map(move |(_, range)| {
+        let name = parse_name(&source[range].strip_prefix('\'')?.strip_suffix('\'')?.replace("''", "'")).ok()?;
+        let schema = objects.schema_named(name.qualifier.as_deref().unwrap_or(PUBLIC))?;
+        objects.relation_named(Some(schema), &name.name).filter(|it| it.kind == 'S').map(|it| it.oid)
+    })
 }
 
 /// Whether `name` is one of the words of `source`.

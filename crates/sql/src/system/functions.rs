@@ -11,7 +11,7 @@ use tidemark_value::{Element, Type, Value, choose_user_function};
 use super::names::{self, look_up_if_any};
 use super::objects::FIRST_USER_OID;
 use super::objects::{CATALOG_SCHEMA, DATABASE_NAME, Objects, Role, class};
-use super::{Caller, definitions};
+use super::{Caller, definitions, privileges};
 use crate::catalog::quoted;
 use crate::catalog::{EVERY_ROLE, Grants, Privilege};
 use crate::error::{Checked, SqlError, fail, sqlstate, unsupported};
@@ -199,6 +199,10 @@ impl Functions {
     }
 
     fn add_definitions(&mut self) {
+        self.of_schema("acldefault", &[&[Type::Char, Oid]], Type::Array(Element::Text), |objects, a| {
+            let owner = objects.role(oid(&a[1])).map_or_else(|| a[1].to_string(), |role| role.name.to_string());
+            privileges::by_default(text(&a[0]), &owner)
+        });
         // The catalog's expressions are text already.
         self.of_caller("pg_get_expr", &[&[Text, Oid], &[Text, Oid, Bool]], Text, |_, a| Ok(a[0].clone()));
         self.of_schema("pg_get_indexdef", &[&[Oid], &[Oid, Int4, Bool]], Text, |objects, a| {

@@ -13,7 +13,7 @@ use super::objects::{
     Index, Objects, PUBLIC_SCHEMA, Relation, Role, Routine, Schema, Sequence, class, hashed_oid,
 };
 use super::tables::{self, types::RECORD};
-use super::{Caller, ROW_NANOSECONDS};
+use super::{Caller, ROW_NANOSECONDS, qualified};
 use crate::catalog::{
     self, Catalog, Check, ColumnStyle, Commented, Deferral, ForeignKey, Function, Identity, Namespace, PUBLIC, Table,
     View, literal, own_name, parse_name, split_name,
@@ -36,7 +36,10 @@ struct Loader<'tables> {
 
 pub fn load(caller: Caller, access: &mut dyn Access) -> Result<Objects> {
     let mut catalog = Catalog::new(access);
-    let tables = catalog.tables()?;
+    let (mut tables, qualifies) = (catalog.tables()?, qualified::is_wanted(&mut catalog));
+    if qualifies {
+        tables.iter_mut().try_for_each(|table| qualified::table(table, &mut catalog))?;
+    }
     let mut loader = Loader::new(caller, &tables);
     catalog.schema(PUBLIC)?.into_iter().chain(catalog.schemas()?).for_each(|schema| loader.add_schema(schema));
     for name in catalog.search_path() {
@@ -55,11 +58,17 @@ pub fn load(caller: Caller, access: &mut dyn Access) -> Result<Objects> {
         pay(catalog.access, table.columns.len() * ROW_NANOSECONDS + source_bytes * SOURCE_BYTE_NANOSECONDS)?;
         loader.add_table(table, catalog.access)?;
     }
-    for view in catalog.views()? {
+    for mut view in catalog.views()? {
+        if qualifies {
+            qualified::view(&mut view, &mut catalog)?;
+        }
         pay(catalog.access, view.columns.len() * ROW_NANOSECONDS + view.source.len())?;
         loader.add_view(view);
     }
-    for function in catalog.all_functions()? {
+    for mut function in catalog.all_functions()? {
+        if qualifies {
+            qualified::function(&mut function, &mut catalog)?;
+        }
         pay(catalog.access, ROW_NANOSECONDS + function.body.len())?;
         loader.add_function(function);
     }

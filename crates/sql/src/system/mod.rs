@@ -18,6 +18,8 @@ mod functions;
 mod load;
 mod names;
 mod objects;
+mod privileges;
+mod qualified;
 mod tables;
 
 use std::rc::Rc;

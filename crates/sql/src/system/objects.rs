@@ -22,6 +22,7 @@ pub const DATABASE_NAME: &str = "tidemark";
 
 /// The OIDs of the tables that list each class of objects.
 pub mod class {
+    pub const TYPE: u32 = 1247;
     pub const ROUTINE: u32 = 1255;
     pub const RELATION: u32 = 1259;
     pub const DEFAULT: u32 = 2604;

@@ -3,10 +3,15 @@
 use pg_query::protobuf::{self as pg, DiscardMode, FetchDirection, TransactionStmtKind, VariableSetKind};
 use pg_query::{Node, NodeEnum};
 
+use super::names::{table_name, type_name};
 use super::{Lowering, each, refuse, refused};
-use crate::catalog::quoted;
+use crate::catalog::{quoted, resolve_type};
 use crate::command::{Command, Declaration, Discard, Modes, Motion, Way};
 use crate::error::{Checked, unsupported};
+use crate::syntax::tree::Name;
+
+/// PostgreSQL's number for the weakest mode of a lock.
+const ACCESS_SHARE: i32 = 1;
 
 impl Lowering<'_> {
     pub fn command(self, written: &NodeEnum) -> Checked<Command> {
@@ -38,6 +43,24 @@ impl Lowering<'_> {
                     FetchDirection::FetchRelative => Way::Relative(fetch.how_many),
                 },
             }),
+            NodeEnum::PrepareStmt(prepare) => {
+                let oid = |written| Ok(resolve_type(&type_name(written)?)?.0.oid());
+                let oids =
+                    each!(&prepare.argtypes, TypeName).map(|written| written.and_then(oid)).collect::<Checked<_>>()?;
+                let start = self.end_of_first(0..self.text.len(), &["as"])?;
+                Command::Prepare { name: prepare.name.clone(), oids, query: self.text[start..].trim().to_owned() }
+            }
+            NodeEnum::ExecuteStmt(pg::ExecuteStmt { name, params }) => {
+                Command::Execute { name: name.clone(), arguments: params.iter().map(argument).collect::<Checked<_>>()? }
+            }
+            NodeEnum::LockStmt(lock) if lock.mode == ACCESS_SHARE => {
+                let written = |name: Name| {
+                    Vec::from_iter(name.qualifier.iter().chain([&name.name]).map(|it| quoted(it))).join(".")
+                };
+                Command::Lock(
+                    each!(&lock.relations, RangeVar).map(|it| table_name(it?).map(written)).collect::<Checked<_>>()?,
+                )
+            }
             NodeEnum::UnlistenStmt(_) => Command::Unlisten,
             NodeEnum::DeallocateStmt(pg::DeallocateStmt { name, isall, location: _ }) => {
                 Command::Deallocate((!isall).then(|| name.clone()))
@@ -129,5 +152,15 @@ impl Lowering<'_> {
             }
         }
         Ok(modes)
+    }
+}
+
+fn argument(written: &Node) -> Checked<Option<String>> {
+    match &written.node {
+        Some(NodeEnum::AConst(pg::AConst { val: Some(pg::a_const::Val::Sval(text)), .. })) => {
+            Ok(Some(text.sval.clone()))
+        }
+        Some(NodeEnum::AConst(pg::AConst { isnull: true, .. })) => Ok(None),
+        _ => Err(unsupported("this argument of EXECUTE", "Write each value in quotes, as in '7', or NULL.")),
     }
 }

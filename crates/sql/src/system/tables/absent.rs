@@ -161,6 +161,85 @@ pub static TABLES: &[SystemTable] = &[
             with_check:text",
         rows: none,
     },
+    SystemTable {
+        name: "pg_init_privs",
+        oid: 3394,
+        columns: "objoid:oid classoid:oid objsubid:int4 privtype:char initprivs:_text",
+        rows: none,
+    },
+    SystemTable {
+        name: "pg_transform",
+        oid: 3576,
+        columns: "oid:oid trftype:oid trflang:oid trffromsql:regproc trftosql:regproc",
+        rows: none,
+    },
+    SystemTable {
+        name: "pg_operator",
+        oid: 2617,
+        columns: "oid:oid oprname:name oprnamespace:oid oprowner:oid oprkind:char oprcanmerge:bool oprcanhash:bool \
+                  oprleft:oid oprright:oid oprresult:oid oprcom:oid oprnegate:oid oprcode:regproc oprrest:regproc \
+                  oprjoin:regproc",
+        rows: none,
+    },
+    SystemTable {
+        name: "pg_opfamily",
+        oid: 2753,
+        columns: "oid:oid opfmethod:oid opfname:name opfnamespace:oid opfowner:oid",
+        rows: none,
+    },
+    SystemTable {
+        name: "pg_amop",
+        oid: 2602,
+        columns: "oid:oid amopfamily:oid amoplefttype:oid amoprighttype:oid amopstrategy:int2 amoppurpose:char \
+                  amopopr:oid amopmethod:oid amopsortfamily:oid",
+        rows: none,
+    },
+    SystemTable {
+        name: "pg_amproc",
+        oid: 2603,
+        columns: "oid:oid amprocfamily:oid amproclefttype:oid amprocrighttype:oid amprocnum:int2 amproc:regproc",
+        rows: none,
+    },
+    SystemTable {
+        name: "pg_ts_parser",
+        oid: 3601,
+        columns: "oid:oid prsname:name prsnamespace:oid prsstart:regproc prstoken:regproc prsend:regproc \
+                  prsheadline:regproc prslextype:regproc",
+        rows: none,
+    },
+    SystemTable {
+        name: "pg_ts_template",
+        oid: 3764,
+        columns: "oid:oid tmplname:name tmplnamespace:oid tmplinit:regproc tmpllexize:regproc",
+        rows: none,
+    },
+    SystemTable {
+        name: "pg_ts_dict",
+        oid: 3600,
+        columns: "oid:oid dictname:name dictnamespace:oid dictowner:oid dicttemplate:oid dictinitoption:text",
+        rows: none,
+    },
+    SystemTable {
+        name: "pg_subscription",
+        oid: 6100,
+        columns: "oid:oid subdbid:oid subskiplsn:text subname:name subowner:oid subenabled:bool subbinary:bool \
+                  substream:bool subtwophasestate:char subdisableonerr:bool subconninfo:text subslotname:name \
+                  subsynccommit:text subpublications:_text",
+        rows: none,
+    },
+    SystemTable {
+        name: "pg_largeobject_metadata",
+        oid: 2995,
+        columns: "oid:oid lomowner:oid lomacl:_text",
+        rows: none,
+    },
+    SystemTable {
+        name: "pg_seclabels",
+        oid: 12099,
+        columns: "objoid:oid classoid:oid objsubid:int4 objtype:text objnamespace:oid objname:text provider:text \
+                  label:text",
+        rows: none,
+    },
 ];
 
 pub fn none(_: &Objects, _: &mut Rows) {}

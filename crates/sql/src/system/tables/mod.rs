@@ -17,6 +17,9 @@ use super::objects::{Attribute, CATALOG_SCHEMA, INFORMATION_SCHEMA, Objects, Rel
 use crate::Column;
 use crate::syntax::tree::Name;
 
+/// PostgreSQL numbers its tables below this, and its views from there on.
+const FIRST_VIEW_OID: u32 = 12_000;
+
 pub struct SystemTable {
     pub name: &'static str,
     oid: u32,
@@ -89,6 +92,11 @@ impl SystemTable {
         self.layout().columns.clone()
     }
 
+    /// Whether its rows have `tableoid` after the [`Self::columns`]. Those of a view do not.
+    pub fn has_table_oid(&self) -> bool {
+        self.oid < FIRST_VIEW_OID && !self.is_activity()
+    }
+
     /// Whether its rows come from [`activity`], and not from the schema.
     pub fn is_activity(&self) -> bool {
         activity::TABLES.iter().any(|table| table.oid == self.oid)
@@ -111,6 +119,12 @@ impl SystemTable {
     pub(super) fn rows(&self, objects: &Objects) -> Vec<Vec<Value>> {
         let mut rows = Rows { layout: self.layout(), rows: Vec::new() };
         (self.rows)(objects, &mut rows);
+        if self.has_table_oid() {
+            rows.rows.iter_mut().for_each(|row| {
+                row.reserve_exact(1);
+                row.push(self.oid.into())
+            });
+        }
         rows.rows
     }
 
@@ -161,8 +175,6 @@ impl Layout {
     }
 
     fn as_relation(&self) -> Relation {
-        /// PostgreSQL numbers its tables below this, and its views from there on.
-        const FIRST_VIEW_OID: u32 = 12_000;
         let attribute =
             |(column, number): (&Column, i32)| Attribute::new(&column.name, number, column.of, Modifier::None);
         Relation {

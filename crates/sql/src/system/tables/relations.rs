@@ -5,8 +5,8 @@ use tidemark_value::{Modifier, Type, Value};
 use super::types::{Storage, collation, operator_class};
 use super::{Rows, SystemTable, array, row};
 use crate::catalog::{ReferentialAction, split_name};
-use crate::system::definitions;
 use crate::system::objects::{Attribute, Objects, Relation, class, hashed_oid};
+use crate::system::{definitions, privileges};
 
 pub const HEAP: u32 = 2;
 pub const BTREE: u32 = 403;
@@ -72,7 +72,10 @@ pub static TABLES: &[SystemTable] = &[
         name: "pg_depend",
         oid: 2608,
         columns: "classid:oid objid:oid objsubid:int4 refclassid:oid=1259 refobjid:oid refobjsubid:int4 deptype:char",
-        rows: dependencies,
+        rows: |objects, rows| {
+            dependencies(objects, rows);
+            dependencies_with_functions(objects, rows)
+        },
     },
     SystemTable {
         name: "pg_rewrite",
@@ -163,7 +166,8 @@ fn classes(objects: &Objects, rows: &mut Rows) {
             relam: method, relfilenode: if relation.kind == 'v' { 0 } else { relation.oid }, relkind: relation.kind,
             relhasindex: relation.has_indexes, relnatts: relation.columns.last().map_or(0, |last| last.number),
             relchecks: relation.check_count, relhasrules: relation.kind == 'v', relhastriggers: relation.has_foreign_keys,
-            relreplident: replica_identity);
+            relreplident: replica_identity,
+            relacl: privileges::listed(objects, if relation.kind == 'S' { "s" } else { "r" }, &relation.grants));
     }
 }
 
@@ -279,7 +283,21 @@ fn dependencies(objects: &Objects, rows: &mut Rows) {
         index.columns.iter().for_each(|&column| add(class::RELATION, relation.oid, index.table, column, 'a'));
     }
     for (table, column) in objects.tables().flat_map(|table| table.columns.iter().map(move |column| (table, column))) {
-        column.default.iter().for_each(|(oid, _)| add(class::DEFAULT, *oid, table.oid, column.number, 'a'));
+        let Some((oid, source)) = &column.default else { continue };
+        add(class::DEFAULT, *oid, table.oid, column.number, 'a');
+        definitions::sequences_drawn(objects, source).for_each(|sequence| add(class::DEFAULT, *oid, sequence, 0, 'n'));
+    }
+}
+
+/// A function needs the table whose rows it returns. `pg_dump` would otherwise write it first.
+fn dependencies_with_functions(objects: &Objects, rows: &mut Rows) {
+    for routine in objects.routines.iter().filter(|routine| routine.function.returned_table.is_some()) {
+        row!(rows, classid: class::ROUTINE, objid: routine.oid, refclassid: class::TYPE, refobjid: routine.result,
+            deptype: 'n');
+        for view in objects.relations.iter().filter(|view| view.uses.contains(&routine.function.name)) {
+            row!(rows, classid: class::RULE, objid: rule_oid(view), refclassid: class::ROUTINE, refobjid: routine.oid,
+                deptype: 'n');
+        }
     }
 }
 

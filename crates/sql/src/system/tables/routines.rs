@@ -7,6 +7,7 @@ use super::{Rows, SystemTable, array, row};
 use crate::catalog::{Argument, Language};
 use crate::system::definitions::default_text;
 use crate::system::objects::{Objects, hashed_oid};
+use crate::system::privileges;
 
 const INTERNAL: u32 = 12;
 const SQL: u32 = 14;
@@ -62,7 +63,8 @@ fn routines(objects: &Objects, rows: &mut Rows) {
             proargmodes: has_outputs.then(|| array(all().map(mode))),
             proargnames: all().any(|argument| argument.name.is_some()).then(|| array(names)),
             proconfig: function.search_path.as_ref().map(|path| array([format!("search_path={path}")])),
-            proargdefaults: (!defaults.is_empty()).then(|| defaults.join(", ")), prosrc: function.body.as_str());
+            proargdefaults: (!defaults.is_empty()).then(|| defaults.join(", ")), prosrc: function.body.as_str(),
+            proacl: privileges::listed(objects, "f", &function.grants_in_force()));
     }
 }
 

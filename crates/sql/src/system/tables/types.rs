@@ -139,13 +139,14 @@ fn types(objects: &Objects, rows: &mut Rows) {
 /// As in PostgreSQL, the casts that only print a value or read one are left out.
 fn casts(_: &Objects, rows: &mut Rows) {
     let scalars = || Type::all().filter(|of| of.element().is_none() && !matches!(of, Type::Unknown | Type::Void));
-    for (from, to) in scalars().flat_map(|from| scalars().map(move |to| (from, to))) {
+    // `pg_dump` tells the built-in ones by their low OIDs.
+    for ((from, to), oid) in scalars().flat_map(|from| scalars().map(move |to| (from, to))).zip(10_000u32..) {
         let contexts = [(CastContext::Implicit, 'i'), (CastContext::Assignment, 'a'), (CastContext::Explicit, 'e')];
         let context = contexts.into_iter().find(|&(context, _)| Cast::resolve(from, to, context).is_some());
         if let Some((_, letter)) =
             context.filter(|&(_, letter)| from != to && (letter == 'i' || from.is_string() == to.is_string()))
         {
-            row!(rows, oid: hashed_oid(&format!("cast {from} {to}")), castsource: from.oid(), casttarget: to.oid(), castcontext: letter);
+            row!(rows, oid: oid, castsource: from.oid(), casttarget: to.oid(), castcontext: letter);
         }
     }
 }

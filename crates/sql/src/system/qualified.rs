@@ -1,0 +1,42 @@
+//! Stored texts as a session with no schema in its search path is shown them: with a schema before each name.
+//!
+//! That is how `pg_dump` reads them, and its output is loaded under such a path too. A text that no longer compiles is left as it is.
+
+use std::sync::Arc;
+
+use crate::catalog::{Catalog, Function, Table, View};
+use crate::compile::Setting;
+use crate::ddl::pin;
+use crate::error::{Error, Result};
+
+const NO_SCHEMAS: Option<&str> = Some("\"\"");
+
+pub fn is_wanted(catalog: &mut Catalog) -> bool {
+    catalog.search_path().iter().all(|schema| schema.is_empty() || schema == "pg_catalog")
+}
+
+pub fn table(table: &mut Arc<Table>, catalog: &mut Catalog) -> Result {
+    let row = Setting::Row(table.clone());
+    let Table { columns, checks, search_path, .. } = Arc::make_mut(table);
+    for source in columns.iter_mut().filter_map(|column| column.default.as_mut()) {
+        text(source, &Setting::Value, search_path.as_deref(), catalog)?;
+    }
+    checks.iter_mut().try_for_each(|check| text(&mut check.source, &row, search_path.as_deref(), catalog))
+}
+
+pub fn view(view: &mut View, catalog: &mut Catalog) -> Result {
+    let setting = Setting::Query(view.clone().into());
+    text(&mut view.source, &setting, view.search_path.as_deref(), catalog)
+}
+
+pub fn function(function: &mut Function, catalog: &mut Catalog) -> Result {
+    let mut defaults = function.arguments.iter_mut().filter_map(|argument| argument.default.as_mut());
+    defaults.try_for_each(|source| text(source, &Setting::Value, None, catalog))
+}
+
+fn text(source: &mut String, setting: &Setting, search_path: Option<&str>, catalog: &mut Catalog) -> Result {
+    if let Ok(qualified) = Error::apart(pin(source, setting, search_path, NO_SCHEMAS, catalog))? {
+        *source = qualified;
+    }
+    Ok(())
+}
