@@ -31,4 +31,7 @@ We logged what `pg_dump` 15 sends to PostgreSQL, and sent each statement to Tide
 - `pg_depend` did not say that a function needs the table whose rows it returns, or a default its sequence.
 - Under the scope `'own'`, the dump would have lacked the other ports' rows. The connection's name is all that tells `pg_dump` from a report, so that decides its default.
 
+The first real dump showed three more: the default `tidemark.local_site()`, which PostgreSQL cannot load; a NULL `nspacl`, which revoked the use of `public`; and no link from a
+row type to its table.
+
 A sequence still comes out with one site's counter. No site knows another's.

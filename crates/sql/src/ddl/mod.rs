@@ -38,6 +38,7 @@ use crate::syntax::NAME_BYTES_MAX;
 use crate::syntax::schema_tree::{RelationKind, Renaming, Schema};
 use crate::syntax::tree::Name;
 use crate::{Engine, Notice, Severity, Tag, Validation};
+pub use ownership::LOCAL_SITE;
 pub use texts::pin;
 
 /// What a statement has besides the catalog: its time and random numbers, and the parts of its answer.

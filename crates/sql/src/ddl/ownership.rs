@@ -17,7 +17,7 @@ use crate::syntax::parse_expression;
 use crate::syntax::schema_tree::TableOptions;
 use crate::syntax::tree::Expr;
 
-const LOCAL_SITE: &str = "tidemark.local_site()";
+pub const LOCAL_SITE: &str = "tidemark.local_site()";
 
 pub enum Ownership {
     /// This column names each row's owner.

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use tidemark_value::Value;
 
-use super::objects::Objects;
+use super::objects::{CATALOG_SCHEMA, INFORMATION_SCHEMA, Objects};
 use crate::catalog::{EVERY_ROLE, Grants, Privilege};
 use crate::error::{Checked, SqlError};
 
@@ -30,6 +30,14 @@ pub fn listed(objects: &Objects, kind: &str, grants: &Grants) -> Value {
     }
     let (owner, others) = (objects.caller.founder.as_str(), by_role.iter().map(|(name, it)| (*name, it.as_str())));
     items([("", public.as_str()), (owner, own)].into_iter().chain(others), owner)
+}
+
+/// Every role may use every schema.
+pub fn of_schema(objects: &Objects, schema: u32) -> Value {
+    let mut grants = Grants::default();
+    // With no `pg_init_privs` to say that PostgreSQL's own are made so, a dump would grant on those too.
+    grants.set(Privilege::Usage, EVERY_ROLE, ![CATALOG_SCHEMA, INFORMATION_SCHEMA].contains(&schema));
+    listed(objects, "n", &grants)
 }
 
 /// What every role has, and what the owner has.

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use crate::catalog::{Catalog, Function, Table, View};
 use crate::compile::Setting;
-use crate::ddl::pin;
+use crate::ddl::{LOCAL_SITE, pin};
 use crate::error::{Error, Result};
 
 const NO_SCHEMAS: Option<&str> = Some("\"\"");
@@ -18,6 +18,8 @@ pub fn is_wanted(catalog: &mut Catalog) -> bool {
 pub fn table(table: &mut Arc<Table>, catalog: &mut Catalog) -> Result {
     let row = Setting::Row(table.clone());
     let Table { columns, checks, search_path, .. } = Arc::make_mut(table);
+    // PostgreSQL has no sites, and could not load the default that an owner column is given.
+    columns.iter_mut().for_each(|column| drop(column.default.take_if(|source| source == LOCAL_SITE)));
     for source in columns.iter_mut().filter_map(|column| column.default.as_mut()) {
         text(source, &Setting::Value, search_path.as_deref(), catalog)?;
     }

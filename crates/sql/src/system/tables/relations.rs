@@ -17,7 +17,7 @@ pub static TABLES: &[SystemTable] = &[
         oid: 2615,
         columns: "oid:oid nspname:name nspowner:oid=10 nspacl:_text",
         rows: |objects, rows| {
-            objects.schemas.iter().for_each(|schema| row!(rows, oid: schema.oid, nspname: &schema.name))
+            objects.schemas.iter().for_each(|schema| row!(rows, oid: schema.oid, nspname: &schema.name, nspacl: privileges::of_schema(objects, schema.oid)))
         },
     },
     SystemTable {
@@ -291,6 +291,9 @@ fn dependencies(objects: &Objects, rows: &mut Rows) {
 
 /// A function needs the table whose rows it returns. `pg_dump` would otherwise write it first.
 fn dependencies_with_functions(objects: &Objects, rows: &mut Rows) {
+    for table in objects.tables().filter(|table| table.row_type != 0) {
+        row!(rows, classid: class::TYPE, objid: table.row_type, refobjid: table.oid, deptype: 'i');
+    }
     for routine in objects.routines.iter().filter(|routine| routine.function.returned_table.is_some()) {
         row!(rows, classid: class::ROUTINE, objid: routine.oid, refclassid: class::TYPE, refobjid: routine.result,
             deptype: 'n');
