@@ -102,24 +102,9 @@ impl<H: Host> Session<H> {
             Command::Execute { name, arguments } => {
                 return Ok(Box::pin(self.execute_named(name, arguments, protocol)).await?);
             }
-            // This mode only keeps out changes of the schema, which a block's snapshot hides from it anyway.
-            Command::Lock(tables) => {
-                self.require_block("LOCK TABLE")?;
-                for table in tables {
-                    Box::pin(self.prepare(&format!("SELECT 1 FROM {table}"), Vec::new())).await?;
-                }
-                "LOCK TABLE"
-            }
+            Command::Lock(tables) => Box::pin(self.lock(tables)).await.map(|()| "LOCK TABLE")?,
             Command::Unlisten => "UNLISTEN",
-            Command::Deallocate(Some(name)) => {
-                self.statements.get(name)?;
-                self.statements.remove(name);
-                "DEALLOCATE"
-            }
-            Command::Deallocate(None) => {
-                self.statements.remove_named();
-                "DEALLOCATE ALL"
-            }
+            Command::Deallocate(name) => self.deallocate(name.as_deref())?,
         };
         reply::command_complete(&mut self.replies.output, tag);
         Ok(())
@@ -182,6 +167,15 @@ impl<H: Host> Session<H> {
         self.note_settings(before.as_deref());
         self.runner.locks.may_have_undone = true;
         self.release_undone_locks();
+    }
+
+    /// ACCESS SHARE only keeps out changes of the schema, which a block's snapshot hides from it anyway.
+    async fn lock(&mut self, tables: &[String]) -> Result<()> {
+        self.require_block("LOCK TABLE")?;
+        for table in tables {
+            self.prepare(&format!("SELECT 1 FROM {table}"), Vec::new()).await?;
+        }
+        Ok(())
     }
 
     fn require_block(&self, what: &str) -> Result<()> {

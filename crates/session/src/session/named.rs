@@ -1,4 +1,4 @@
-//! `PREPARE` and `EXECUTE`. As in PostgreSQL, their statements are the same as those of the extended protocol.
+//! `PREPARE`, `EXECUTE` and `DEALLOCATE`. As in PostgreSQL, their statements are the same as those of the extended protocol.
 
 use bytes::Bytes;
 use tidemark_executor::{Call, Input};
@@ -47,5 +47,16 @@ impl<H: Host> Session<H> {
         let (call, sent) =
             (Call::new(statement.clone(), Input::Parameters(values)), self.digest_of(&prepared, &sent.borrow()));
         self.add_call(Call { is_lookup: description.is_lookup, sent, ..call }, Style::Simple { start: 0 })
+    }
+
+    /// No name means `ALL`. Returns the command's tag.
+    pub(super) fn deallocate(&mut self, name: Option<&str>) -> Result<&'static str> {
+        let Some(name) = name else {
+            self.statements.remove_named();
+            return Ok("DEALLOCATE ALL");
+        };
+        self.statements.get(name)?;
+        self.statements.remove(name);
+        Ok("DEALLOCATE")
     }
 }
