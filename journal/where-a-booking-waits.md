@@ -46,8 +46,10 @@ The last three columns also had the two changes to the leader's polls that are [
 - **One niceness** for the core, log and client threads. All at 0 gave 4.7 / 15.9, and all at −15 gave 4.7 / 16.2. They have −5, so that they still go ahead of long statements, and busy client threads cannot starve the store's upkeep.
 - **A thread with news takes the driver's turn itself** while the core thread sleeps (`server/src/helm.rs`). A follower's client thread forwards its request, and a log thread acknowledges or commits.
   That is two wake-ups fewer on a booking's path. By itself it took those two stages from 0.22 and 0.47 ms to 0.07 and 0.33. A leader's client thread does not, since it would run other clients' writes.
+  Within a share of cores, where waking is quicker, it gains only 0.1 ms, and nothing that shows from end to end. It stays for nodes that have no share, as on a machine of their own.
 - **Sites that share a large machine each keep to some of its cores** (`server/src/core_share.rs`), and leave a sixth free. **This helps only where several sites are on one machine, as in the benchmark.**
-  It takes away interference that separate machines never had. A node leaves its share within 100 ms of outgrowing it.
+  It takes away interference that separate machines never had. A node looks every 100 ms, and leaves its share if it nearly fills it, waits three times as long as it runs,
+  or has a thread that never sleeps and yet waits for a core. The last is for three busy nodes that fill a share only together.
 - **Entries are 2 ms apart** while clients overlap, and 4 only when the leader's thread is busy. The simulator always had 2.
 
 | ways to place threads, with 3 to 4.6 stolen | p50 / p99 |
@@ -58,6 +60,30 @@ The last three columns also had the two changes to the leader's polls that are [
 | the same, with the generator on four other cores | 7.9 / 17.9 |
 | each node on one core, balanced by measured load | 6.7 / 18.8, with the least stolen. It needs someone who sees all the nodes. |
 | each thread on one core, likewise | 9.1 / 22.1 |
+
+## Each change taken out again
+
+With all four built, on a good day: 0.1 to 0.3 stolen. Rows that should be alike differ by 0.3 ms in the median and 1 ms at p99.
+
+| | p50 / p99 | entries a second |
+| --- | --- | --- |
+| **as built**, in two loads | **3.8 / 10.0; 3.6 / 10.0** | 5,400 |
+| no shares | 4.4 / 23.6 | 5,100 |
+| every turn on the core thread | 3.8 / 10.0 | 5,400 |
+| the old niceness | 3.7 / 9.8. At 50,000 a second the slowest bookings then waited 85 ms for a client thread, and not 1. | 5,500 |
+| entries 4 ms apart | 5.3 / 10.4, for about a tenth less CPU | 3,400 |
+| entries 1 ms apart | 3.4 / 16.9 | 6,400 |
+| without the stamps, and then the old program, for 6 s each | 4.1 / 10.8, and 5.6 / 10.9, both at 655 µs a transaction | |
+| the skeleton in C | 1.2 / 2.4 | 9,000 |
+
+**So the median fell by 1.5 ms, and on a host with CPU to spare the p99 did not move.** Without a share, on a machine as full as this, 2 ms still has a worse p99 than 4 had.
+At 50,000 a second it gave 11 / 37, but 120 to 150 at p99 with settings that should hardly matter, since the busiest leader is then nearly full. The old settings had given 24 / 85 on another day.
+
+## What stands between this and the limit
+
+- **The load generator's own wait for a core** is up to half of the slowest bookings' time: 5.4 of 10 ms in one row above, and under 1 in others. It seems to stray from the free cores.
+- **A commit takes 1.2 ms, and a booking waits for the one before its own.** A slow sync therefore counts twice. The rest of the tail is spread over all the stages, at two or three times their usual length.
+- **The machine is 55% busy,** and the skeleton's 12%. Every stage is a queue, so a p99 of 5 needs the CPU halved first.
 
 ## Tried, and not kept
 
@@ -72,6 +98,12 @@ Each against 7.6 / 28.2, with 1.1 to 2.1 stolen. In such runs the p99 moves by a
 | No least gap between entries. | 5.3 / 21.1 against 4.9 / 15.8. A commit takes about 1.7 ms, so the wait for the seal was the same. |
 | No disk, but a sleep of 0.4 ms, to see what the disk costs. | 4.7 / 14.8 against 4.9 / 15.8. **So the shared disk is not the tail.** |
 | `SCHED_FIFO`. | Waits for a core fell by two thirds, but syncs took three times as long. Our guess is that it starves the kernel's own workers. |
+
+Two more looked good, and deserve longer runs:
+
+- **No rest for the leader,** now that entries are 2 ms apart: 3.25 / 9.0 against 3.5 / 8.5 to 10, at the same CPU. Without shares it gave 4.7 against 4.9, and 4.7 against 4.6. It would also be less code.
+- **`SCHED_BATCH`,** under which a woken thread does not displace the one that woke it: 3.5 / 8.9, with the generator's stalls gone from the tail. At 50,000 a second the busiest leader was awake 69% of the time, and not 82.
+  But the core thread would then wait behind long statements too, so it may suit only the client threads.
 
 **Wrong guesses.** All sites take their clocks' steps at the same moments, so we expected bursts that fill the machine. Folded by every period from 80 to 170 ms, the leaders' work and the latencies were flat.
 We also suspected the generator's four workers. With twelve, its wait for cores rose from 2 to 7.

@@ -40,6 +40,8 @@ pub struct Neighbourhood {
 struct Demand {
     running: f32,
     waiting: f32,
+    /// Whether some thread hardly slept and yet waited for a core, so that it did less than it could have.
+    is_held_back: bool,
 }
 
 #[derive(Default)]
@@ -93,10 +95,16 @@ fn measure_window() -> Demand {
     let (length, mut demand) = (clock::now().since(began), Demand::default());
     for (_, clock, last) in MEMBERS.lock().iter_mut() {
         let times = clock.read().since_last(last);
-        demand.running += times.running.div_duration_f32(length);
-        demand.waiting += times.waiting.div_duration_f32(length);
+        demand = demand.with_thread(times.running.div_duration_f32(length), times.waiting.div_duration_f32(length));
     }
     demand
+}
+
+impl Demand {
+    fn with_thread(self, running: f32, waiting: f32) -> Self {
+        let is_held_back = self.is_held_back || running + waiting > 0.92 && waiting > 0.1;
+        Self { running: self.running + running, waiting: self.waiting + waiting, is_held_back }
+    }
 }
 
 impl Neighbourhood {
@@ -121,10 +129,10 @@ impl Neighbourhood {
 
 impl Policy {
     /// Takes in a window, and says whether the threads are now to enter a share of so many `cores`, or to leave it.
-    fn changes(&mut self, Demand { running, waiting }: Demand, cores: f32) -> bool {
+    fn changes(&mut self, Demand { running, waiting, is_held_back }: Demand, cores: f32) -> bool {
         self.lasted = self.lasted.saturating_add(1);
         // In a share that is about half used, threads wait about as long as they run.
-        let fits = running < 0.85 * cores && waiting < 3.0 * running + 0.1;
+        let fits = !is_held_back && running < 0.85 * cores && waiting < 3.0 * running + 0.1;
         let is_idle = running < 0.04;
         if self.is_within == (fits && (self.is_within || !is_idle && self.lasted >= self.pause)) {
             return false;
@@ -155,9 +163,18 @@ mod tests {
         assert_eq!([shares(&[1.0], 32), shares(&[1.0; 14], 16), shares(&[1.0; 2], 4)], [None, None, None]);
     }
 
+    /// No node of the site needs the whole share by itself.
+    #[test]
+    fn a_node_leaves_a_share_in_which_a_full_thread_must_take_turns() {
+        let (others, mut policy) = (Demand::default().with_thread(0.4, 0.3), Policy::default());
+        assert!(policy.changes(others.with_thread(0.97, 0.02), 4.0));
+        assert!(!policy.changes(others.with_thread(0.6, 0.2), 4.0));
+        assert!(policy.changes(others.with_thread(0.75, 0.24), 4.0) && !policy.is_within);
+    }
+
     #[test]
     fn a_node_leaves_a_share_that_is_too_small_at_once_and_returns_ever_more_seldom() {
-        let demand = |running, waiting| Demand { running, waiting };
+        let demand = |running, waiting| Demand { running, waiting, is_held_back: false };
         let (light, surge, crowded) = (demand(0.3, 0.3), demand(0.9, 0.5), demand(0.2, 1.5));
         let mut policy = Policy::default();
         assert!(!policy.changes(demand(0.01, 0.0), 1.0) && policy.changes(light, 1.0));
