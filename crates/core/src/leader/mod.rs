@@ -506,7 +506,9 @@ impl Leader {
     }
 
     fn agree_on_schema(&mut self, host: &mut Host) {
-        let wishes = (self.scheduler.schema_demand(), self.driver.motion(&self.pending.frontier.changes.course));
+        let mut demand = self.scheduler.schema_demand();
+        demand.majority |= self.driver.wants_ballot && !self.pending.frontier.changes.course.has_ended;
+        let wishes = (demand, self.driver.motion(&self.pending.frontier.changes.course));
         self.schema.poll(host, wishes, &self.sender, &mut self.contacts, &mut self.pending);
     }
 

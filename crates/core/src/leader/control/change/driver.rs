@@ -34,6 +34,9 @@ pub(in crate::leader) struct Driver {
     polled: Option<(Step, Moment)>,
     /// Whether this site was the first in line that answers, at the last poll.
     is_acting: bool,
+    /// Whether the site should get its ballot while the others get ready, which saves each step a round trip. That keeps other sites'
+    /// changes of the schema back, so it does not last.
+    pub wants_ballot: bool,
     request: Option<Request>,
     /// What an operator wants in force, and since when.
     upgrade: Option<(Format, Moment)>,
@@ -117,6 +120,7 @@ impl Driver {
         let (context, log) = (&replica.context, &replica.state.frontier.changes);
         let is_at_rest = log.course.has_ended || context.step().is_none() && log.course.last().is_none();
         (self.has_news, self.is_acting) = (false, !is_at_rest && is_first_in_line(host, contacts));
+        self.wants_ballot = false;
         let motion = self.pursue_request(host, contacts).or_else(|| self.pursue_upgrade(host)).or_else(|| {
             let decree = match log.course.last_step() {
                 _ if !self.is_acting => None,
@@ -271,10 +275,13 @@ impl Driver {
                 is_hindered |= contacts.is_silent(now, site);
             }
         }
+        let (limit, has_waited) = (clock_limit(host), self.has_waited(step, host));
+        let is_fresh = self.polled.is_some_and(|(_, since)| now.since(since) < context.tuning.timeouts.wait_max / 2);
+        // Not at `Fence`, where the ballot is a last check that the sites are there, nor at `Switch`, which may have to last.
+        self.wants_ballot = is_fresh && !is_hindered && !matches!(step.stage, Stage::Fence | Stage::Switch);
         if let Some(sequel) = self.sequel(step, host, contacts) {
             return sequel;
         }
-        let (limit, has_waited) = (clock_limit(host), self.has_waited(step, host));
         let clocks: Option<Vec<_>> =
             context.placement().sites().map(|site| self.ready_at(site, step).filter(|&clock| clock <= limit)).collect();
         let issue = |stage, after| Some(Decree::Step(Step { after, ..step.followed_by(stage) }, None));
