@@ -62,6 +62,10 @@ pub struct PlacementSpec {
     #[cbor(n(11), default)]
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub standbys: BTreeMap<String, String>,
+    /// The report copies that standbys are due since a site was lost, and [do not hold yet](Placement::defer_standbys_copies).
+    #[cbor(n(12), default)]
+    #[serde(skip)]
+    pub deferred: Copies,
 }
 
 /// How a site holds a fragment.
@@ -209,6 +213,7 @@ impl Placement {
             let mut place = |layout, copies, reports, standbys: Vec<&String>| {
                 let mut reports: BTreeSet<_> = indexed(reports);
                 reports.extend(standbys.into_iter().map(|name| indexes[name]));
+                reports.retain(|&index| spec.deferred.get(&(layout, owner)).is_none_or(|it| !it.contains(&ids[index])));
                 for (index, holding) in hold(&ids, mode, writers, &indexed(copies), &reports) {
                     holdings[index].insert((layout, owner), holding);
                 }

@@ -72,6 +72,15 @@ impl PlanSpec {
         *other == Self { placement, lineage: other.lineage.clone(), ..self.clone() }
     }
 
+    /// Whether `next` only ends a retirement that has left nothing to accept and no copy to add. No rule differs between the two.
+    pub fn is_closed_by(&self, next: &Self) -> bool {
+        let has_nothing_open =
+            self.placement.losses().all(|loss| loss.ends.is_some() && loss.unaccepted().next().is_none());
+        self.placement.loss.is_some()
+            && has_nothing_open
+            && Self { placement: self.placement.with_losses([]), ..self.clone() }.is_same_as(next)
+    }
+
     /// Whether a node could run by it. The planner makes no other kind, but a peer could send anything.
     pub fn is_well_formed(&self) -> bool {
         let PlacementSpec { sites, groups, copies, report_copies, ids, heirs, .. } = &self.placement;

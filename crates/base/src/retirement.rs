@@ -33,6 +33,9 @@ pub enum RetirementStep {
     /// The operator accepts those that may be incomplete.
     #[n(4)]
     Accept,
+    /// The heir's standby is sent what the heir has inherited. The takeover is over by then.
+    #[n(5)]
+    Stock,
 }
 
 /// What an operator asks of an admin site. The change gets the number that the last plan has.
@@ -71,6 +74,7 @@ impl Retirement {
             (Some(_), _) => RetirementStep::HandOver,
             (None, Some(loss)) if loss.ends.is_none() => RetirementStep::Gather,
             (None, Some(_)) => RetirementStep::Accept,
+            (None, None) if !placement.spec().deferred.is_empty() => RetirementStep::Stock,
             (None, None) => return None,
         })
     }
@@ -116,6 +120,11 @@ impl Retirement {
             }
             RetirementStep::Gather => (&self.last, self.reordered(spec.with_stream_ends(remains))),
             RetirementStep::Accept => (&self.last, self.reordered(spec.with_loss_accepted())),
+            RetirementStep::Stock => (&self.last, self.reordered(spec.clone())),
+        };
+        let next = match step {
+            RetirementStep::HandOver | RetirementStep::Stock => PlacementSpec { deferred: [].into(), ..next },
+            _ => placement.defer_standbys_copies(next),
         };
         let mut plan = routes.with_placement(Placement::new(PlacementSpec { number, ..next }), in_force);
         plan.settings.clone_from(&self.last.settings);

@@ -187,6 +187,7 @@ impl Cluster {
             other_losses: Vec::new(),
             restored_unaccepted: None,
             standbys: self.standbys.clone(),
+            deferred: BTreeMap::new(),
         }
     }
 }

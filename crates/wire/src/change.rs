@@ -268,7 +268,11 @@ impl Change {
     }
 
     pub fn first_stage(&self) -> Stage {
-        if self.is_undoing() || self.is_removal() { Stage::Settled } else { Stage::Announce }
+        if self.is_undoing() || self.is_removal() || self.old.is_closed_by(&self.new) {
+            Stage::Settled
+        } else {
+            Stage::Announce
+        }
     }
 
     fn has_right_lineage(&self) -> bool {

@@ -166,7 +166,7 @@ impl PlacementSpec {
         self.losses().find(|loss| loss.holders.contains_key(&key))
     }
 
-    pub(super) fn with_losses(&self, losses: impl IntoIterator<Item = Loss>) -> Self {
+    pub(crate) fn with_losses(&self, losses: impl IntoIterator<Item = Loss>) -> Self {
         let mut losses = losses.into_iter();
         Self { loss: losses.next(), other_losses: losses.collect(), ..self.clone() }
     }

@@ -168,7 +168,7 @@ impl Loss {
     }
 
     /// All that must wait for the acceptance, once the ends are agreed.
-    pub(super) fn unaccepted(&self) -> impl Iterator<Item = (LayoutId, OwnerId)> {
+    pub(crate) fn unaccepted(&self) -> impl Iterator<Item = (LayoutId, OwnerId)> {
         self.holders.keys().filter(|&&key| !self.is_whole(key)).chain(&self.earlier).copied()
     }
 
@@ -233,7 +233,7 @@ impl PlacementSpec {
 
     /// Without all that a cluster file cannot say.
     pub fn as_in_file(&self) -> Self {
-        Self { restored_unaccepted: None, ..self.with_losses([]) }
+        Self { restored_unaccepted: None, deferred: Copies::new(), ..self.with_losses([]) }
     }
 
     /// The sites that this placement has and `new` has retired and removed, each with its heir.
@@ -278,7 +278,7 @@ impl PlacementSpec {
 
     /// The part of [`Self::check_change_to`] that is about retiring. Both placements must be well formed.
     pub(crate) fn check_retirements(&self, new: &Self) -> Result<(), String> {
-        let is_only = |expected: Self| *new == Self { number: new.number, ..expected };
+        let is_only = |expected: Self| *new == Self { number: new.number, deferred: new.deferred.clone(), ..expected };
         let ensure = |holds: bool, reason: &str| if holds { Ok(()) } else { Err(reason.to_owned()) };
         for name in self.heirs.keys() {
             if !new.heirs.contains_key(name) || new.has_site(name) && !self.has_site(name) {

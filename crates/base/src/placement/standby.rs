@@ -4,7 +4,7 @@
 
 use std::collections::BTreeSet;
 
-use super::{Placement, PlacementSpec};
+use super::{Copies, Mode, Placement, PlacementSpec};
 use crate::{OwnerId, SiteId};
 
 impl PlacementSpec {
@@ -88,6 +88,23 @@ impl PlacementSpec {
 }
 
 impl Placement {
+    /// `next`, without the copies that it would add at a standby. An heir's standby must be sent all that the heir inherits, which may
+    /// take hours. So that is left to a change of its own, and the heir's business does not wait for it.
+    pub fn defer_standbys_copies(&self, next: PlacementSpec) -> PlacementSpec {
+        let (whole, mut deferred) =
+            (Self::new(PlacementSpec { deferred: Copies::new(), ..next.clone() }), Copies::new());
+        for site in BTreeSet::from_iter(whole.sites()) {
+            let stands_by = self.spec.standbys.values().any(|name| name == self.site_name(site))
+                || self.spec.deferred.values().flatten().any(|&other| other == site);
+            for (key, holding) in whole.site(site).holdings.iter().filter(|_| stands_by) {
+                if holding.mode == Mode::Report && !self.site(site).holdings.contains_key(key) {
+                    deferred.entry(*key).or_default().push(site);
+                }
+            }
+        }
+        PlacementSpec { deferred, ..next }
+    }
+
     /// See [`PlacementSpec::standby_of`].
     pub fn standby_of(&self, owner: OwnerId) -> Option<SiteId> {
         self.owner_named(self.spec.standby_of(self.owner_name(owner))?).map(|standby| SiteId(standby.0))

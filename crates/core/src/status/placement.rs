@@ -95,7 +95,10 @@ impl View {
             rows_filled: self.frontier.new_copies.rows_filled(),
             waiting_for: Vec::new(),
             sites_awaited: Vec::new(),
-            is_undoing: step.serial == 0 && step.stage == Stage::Settled && !change.is_removal(),
+            is_undoing: step.serial == 0
+                && step.stage == Stage::Settled
+                && !change.is_removal()
+                && change.old.placement.loss.is_some() == change.new.placement.loss.is_some(),
             dropping: dropping.iter().map(|(layout, owner)| (layout.0, owner.0)).collect(),
             filled_by: filled_by.iter().map(|&site| self.context.name(site).to_owned()).collect(),
         });

@@ -117,8 +117,8 @@ impl Spreading {
         first: Position,
     ) -> Option<Vec<SiteId>> {
         // What an heir has inherited has outlived its site already.
-        committer.awaits_standby &=
-            self.has_standby() || self.context.placement().is_committer(self.context.site, first);
+        committer.awaits_standby &= self.has_standby() && self.context.placement().spec().deferred.is_empty()
+            || self.context.placement().is_committer(self.context.site, first);
         let change = first.is_prepared().then(|| env.pending.frontier.changes.in_force_at(first));
         // Nothing says what the first try wrote, so it may have been any table.
         let context = self.context.clone();
@@ -245,6 +245,7 @@ fn survivor_for(context: &Context, fragment: Fragment) -> Option<SiteId> {
     let (placement, site) = (context.placement(), context.site);
     let members = placement.writers(fragment.owner).iter().copied().filter(|&writer| writer != site);
     let nearest = members.min_by_key(|&member| context.plan.round_trip(site, member));
-    nearest
-        .or_else(|| placement.standby_of(if fragment.is_schema() { placement.owner_of(site) } else { fragment.owner }))
+    let standby = || placement.standby_of(if fragment.is_schema() { placement.owner_of(site) } else { fragment.owner });
+    let lacking = placement.spec().deferred.get(&placement.key_of(fragment));
+    nearest.or_else(standby).filter(|survivor| lacking.is_none_or(|sites| !sites.contains(survivor)))
 }

@@ -62,8 +62,8 @@ impl Job {
         Ok(job)
     }
 
-    /// Returns whether nothing is left to accept.
-    pub async fn carry_out(&self, may_accept: bool) -> anyhow::Result<bool> {
+    /// Returns whether nothing is left to accept. If it `is_last` of the command's jobs, it does not wait for the heir's standby.
+    pub async fn carry_out(&self, may_accept: bool, is_last: bool) -> anyhow::Result<bool> {
         let mut has_request_ids = false;
         let (outlook, unaccepted) = loop {
             let outlook = self.look().await?;
@@ -92,7 +92,12 @@ impl Job {
                     losses.show();
                     bail!("that is not what was shown at the start, so nothing has been accepted");
                 }
-                Some(step) => self.ask_for(step, &outlook).await?,
+                Some(step) => {
+                    self.ask_for(step, &outlook).await?;
+                    if step == RetirementStep::Stock && is_last {
+                        break (outlook, None);
+                    }
+                }
                 None => break (outlook, None),
             }
         };
@@ -240,6 +245,9 @@ impl Job {
                 RetirementStep::Remove | RetirementStep::Seal => format!("Removing {sites}."),
                 RetirementStep::Gather => format!("Gathering the rows of {sites} from their furthest copies."),
                 RetirementStep::Accept => format!("Opening the rows of {sites} to writers."),
+                RetirementStep::Stock => format!(
+                    "Sending the rows of {sites} to the heir's standby. That goes on by itself; run this again to follow it."
+                ),
             }
         );
     }

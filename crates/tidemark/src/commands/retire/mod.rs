@@ -106,7 +106,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
              make sure that it is stopped, and add --lost to give up its last writes"
         );
         has_begun = true;
-        let outcome = tokio::time::timeout_at(deadline, job.carry_out(arguments.accept)).await;
+        let outcome = tokio::time::timeout_at(deadline, job.carry_out(arguments.accept, turns.peek().is_none())).await;
         let outcome =
             outcome.with_context(|| format!("it has not ended within {}s", arguments.timeout.unwrap_or(0))).flatten();
         let unfinished = |sites| format!("the retirement of {sites} is unfinished; run this again to go on with it");

@@ -83,7 +83,7 @@ impl Job {
                 spec.with_stream_ends(&remains(outlook).await?)
             }
             Some(RetirementStep::Accept) => spec.clone(),
-            None => {
+            None | Some(RetirementStep::Stock) => {
                 say!("{sites} has already been retired.");
                 return Ok(());
             }
