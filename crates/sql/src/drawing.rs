@@ -168,10 +168,30 @@ struct Stored {
     /// How often values have been set aside.
     #[cbor(n(4), default)]
     asides: u32,
+    /// Set while the counter is above 2^53. The `setval` that took it there may never commit, and then no block is that far.
+    #[n(5)]
+    near: Option<Near>,
 }
 
+/// The counter for the values up to 2^53.
+#[derive(Clone, Copy, Encode, Decode)]
+struct Near(#[n(0)] Option<Counter>);
+
 impl Stored {
+    /// What takes the counter's place, if that is among values which `sequence` has not divided.
+    fn near_for(&self, sequence: &Sequence) -> Option<Near> {
+        self.near.filter(|_| !sequence.is_far(sequence.divided_through))
+    }
+
+    fn counter_for(&self, sequence: &Sequence) -> Option<Counter> {
+        self.near_for(sequence).map_or(self.counter, |near| near.0)
+    }
+
     fn move_to(&mut self, sequence: &Sequence, counter: Option<Counter>) {
+        let is_far = |counter: Option<Counter>| counter.is_some_and(|it| sequence.is_far(it.value));
+        if is_far(counter) != is_far(self.counter) {
+            self.near = is_far(counter).then_some(Near(self.counter));
+        }
         self.counter = counter;
         self.skipped.take_if(|skipped| counter.is_some_and(|it| !sequence.is_behind(it, called(skipped.last))));
     }
@@ -350,7 +370,10 @@ impl Demand {
             self.require_own_block(aside.values.last, access)?;
             return self.set_aside(aside, stored, access);
         }
-        let (sequence, mut counter) = (&*self.with_new_blocks(stored.counter, access)?, stored.counter);
+        let is_near = stored.near_for(&self.sequence).is_some()
+            && self.committed(access)?.is_some_and(|committed| stored.near_for(&committed).is_some());
+        let mut counter = if is_near { stored.counter_for(&self.sequence) } else { stored.counter };
+        let sequence = &*self.with_new_blocks(counter, access)?;
         let mut values = sequence.draw(access.site(), &mut counter, self.count);
         if let Some(skipped) = stored.skipped
             && values.iter().any(|it| overlap(sequence, skipped, Block { first: it.first, last: it.last() }))
@@ -359,7 +382,10 @@ impl Demand {
             values = sequence.draw(access.site(), &mut counter, self.count);
         }
         values.last().map_or(Ok(()), |series| self.require_own_block(series.last(), access))?;
-        stored.move_to(sequence, counter);
+        match is_near {
+            true => stored.near = Some(Near(counter)),
+            false => stored.move_to(sequence, counter),
+        }
         if self.ends_stocks {
             (stored.epoch, stored.has_stocks) = (stored.epoch.wrapping_add(1), false);
         }
@@ -583,7 +609,7 @@ impl Draws {
 
     /// A counter past every value that this run can see in a row, so that no guess makes a false duplicate.
     fn first_guess(&self, sequence: &Sequence, access: &mut dyn Access) -> Result<Option<Counter>> {
-        let stored = decode(access.peek(&counter_key(sequence, access))?)?.counter;
+        let stored = decode(access.peek(&counter_key(sequence, access))?)?.counter_for(sequence);
         Ok(moved_to(sequence, stored, self.last_drawn(sequence, access)))
     }
 
@@ -701,12 +727,12 @@ pub(crate) fn set_counter(sequence: &Sequence, counter: Option<Counter>, access:
 
 /// This site's counter, if it has been moved, here or in the cluster that a backup came from.
 pub(crate) fn counter(sequence: &Sequence, access: &mut dyn Access) -> Result<Option<Counter>> {
-    Ok(read(sequence, access)?.counter.or(sequence.restored_counter(access.site())))
+    Ok(read(sequence, access)?.counter_for(sequence).or(sequence.restored_counter(access.site())))
 }
 
 /// The same as other transactions see it, and draw from it.
 fn others_counter(sequence: &Sequence, access: &mut dyn Access) -> Result<Option<Counter>> {
-    Ok(others_stored(sequence, access)?.counter.or(sequence.restored_counter(access.site())))
+    Ok(others_stored(sequence, access)?.counter_for(sequence).or(sequence.restored_counter(access.site())))
 }
 
 fn others_stored(sequence: &Sequence, access: &mut dyn Access) -> Result<Stored> {

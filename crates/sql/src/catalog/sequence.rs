@@ -285,6 +285,11 @@ impl Sequence {
         firsts.map(|first| self.rising(first)).all(|first| self.after(counter) < first)
     }
 
+    /// Whether `value` is among those that are divided only once the floor has gone there.
+    pub fn is_far(&self, value: i64) -> bool {
+        self.rising(value) > SAFE_INTEGER_MAX
+    }
+
     /// Whether `value` comes after `other`.
     pub fn is_past(&self, value: i64, other: i64) -> bool {
         self.rising(value) > self.rising(other)

@@ -89,7 +89,7 @@ impl Demand {
     }
 
     /// Its sequence as the reservation sees it, under whatever name.
-    fn committed(&self, access: &mut dyn Access) -> Result<Option<Sequence>> {
+    pub(super) fn committed(&self, access: &mut dyn Access) -> Result<Option<Sequence>> {
         let (mut catalog, is_same) =
             (Catalog::new(access), |other: &Sequence| other.counters == self.sequence.counters);
         Ok(match catalog.sequence(&self.sequence.name)?.filter(is_same) {
@@ -180,7 +180,7 @@ impl SetCounters {
 
 /// This site's counter, past the values that have been set aside. A restore goes on from there.
 pub(crate) fn furthest_counter(sequence: &Sequence, access: &mut dyn Access) -> Result<Option<Counter>> {
-    let skipped = read(sequence, access)?.skipped;
+    let skipped = read(sequence, access)?.skipped.filter(|it| !sequence.is_past(it.first, sequence.divided_through));
     Ok(skipped.map(|skipped| called(skipped.last)).or(counter(sequence, access)?))
 }
 
