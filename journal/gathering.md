@@ -43,3 +43,10 @@ before. If the writer is lost in the middle, the holder's end is not clean, so t
 
 `promises/gatherings.rs` loses the source before, amid and just after its rows, with and without a new leader at the holder. Three planted mistakes are caught:
 emptying first, taking a step with half a copy, and leaving out a missed update.
+
+## Not built
+
+- **No `--accept` for rows that never existed.** With a standby every table has a copy, even an empty one, so none is asked for. Without one, the writer must tell its holders which tables it has written,
+  in the record of the first write. A survivor can believe that list only if it was sent every later one, which a reseed or a change of placement breaks.
+- **A site as its own heir.** Nothing was tried.
+- **Not measured:** what keeping the last updates costs a busy node, in time and in the log entries that they keep in memory.
