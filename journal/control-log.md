@@ -94,7 +94,7 @@ while the answer waits for the holders. One run of the tests showed that eight t
 - **A site as its own heir.**
 - **Rows that never existed.** `retire` asks for `--accept` if any table has no copy of the lost site's rows, even if the site never wrote one. No survivor can know that.
   A writer would have to announce its first row of each such fragment in its stream, and existing folders all theirs.
-- **A takeover in constant time.** A copy that is one record behind the furthest is still emptied and filled whole, and the gathering waits for it.
+- **A takeover in constant time.** It [came later](gathering.md), as did most of the trial below.
 - The random seeds lose one site. Two are lost only in `promises/several_losses.rs`, whose random script judges keys and not histories.
 
 The trial in which the driver gets its ballot early is `e9e40d74`, in the history and not in the tree. It cut a moving group's pause from 1.2 s to 1.0. It has had no seeds, and one script no longer stages its fault under it.

@@ -44,6 +44,28 @@ before. If the writer is lost in the middle, the holder's end is not clean, so t
 `promises/gatherings.rs` loses the source before, amid and just after its rows, with and without a new leader at the holder. Three planted mistakes are caught:
 emptying first, taking a step with half a copy, and leaving out a missed update.
 
+## A takeover at any size
+
+Five ports of one node, 150 ms apart but for A and its standby B at 30 ms, each the standby of the one before. A was killed under the freight mix at 2,000 a second, and retired at once.
+Each figure is one run on a crowded machine. The first row is a release build, and the others are development builds.
+
+| | records | the stage `fill` | `retire --lost` |
+| --- | --- | --- | --- |
+| `7c3033ae` | 1,000,000 | 9.5 s | 20.5 s |
+| copies are brought forward | 200,000 | 2.4 s | 14.8 s |
+| and the three changes below | 200,000 | 0.5 s | 8.7 s |
+| the same | 1,000,000 | 0.5 s | 8.9 s |
+
+I had taken the copies that were behind for the whole cost. But **the heir's own standby** was filled in the gathering too, with every inherited row. Those copies are now
+left out of the placement (`PlacementSpec::deferred`) until a last change, which the command begins and does not wait for. Meanwhile `await_standby` gives `40003` for them.
+
+**An acceptance that changes nothing** took 4.5 s of the 14.8. It now has one step, and takes 0.9 s. One that brings the heir copies, or opens incomplete rows, still has six, so such a takeover
+may pass 10 s. The command also still listens for the lost port for 3 s.
+
+**The driver gets its ballot while the sites get ready.** An `apply` that moves a group among five sites 150 ms apart went from 3.7, 3.7 and 4.0 s to 2.8, 2.9 and 2.9 s.
+The table and those figures are of a build that did so at every stage. That failed two scripts, and both showed a real cost. At `fence`, the ballot is the last chance to
+notice that a site has died before the switch. At `switch`, it kept another site's change of the schema back. So those two stages go without, which costs each change two round trips again.
+
 ## Not built
 
 - **No `--accept` for rows that never existed.** With a standby every table has a copy, even an empty one, so none is asked for. Without one, the writer must tell its holders which tables it has written,

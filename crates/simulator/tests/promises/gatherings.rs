@@ -3,13 +3,13 @@
 use std::cell::Cell;
 use std::rc::Rc;
 
-use tidemark_base::{Plan, RetirementStep, Stage};
+use tidemark_base::{Placement, Plan, RetirementStep, Stage};
 use tidemark_core::Mistake;
 use tidemark_simulator::{Fault, Mix, Op, Place, Return, Simulation, Violation};
 
 use crate::cluster::{Script, Words, members, millis, start_with};
 use crate::retirements::{lose, mend, retire_all};
-use crate::several_losses::{A, C, D, E, NAMES, is_whole, plan_of, retirement, seen_at};
+use crate::several_losses::{A, B, C, D, E, NAMES, is_whole, plan_of, retirement, seen_at};
 
 const ROWS: u8 = 120;
 
@@ -126,5 +126,29 @@ fn a_copy_that_has_been_brought_forward_outlasts_its_source() -> Script {
     gathering.await_rows(3)?;
     gathering.cluster.run_for(millis(100))?;
     assert_eq!(gathering.lose_source()?, Some(3));
+    Ok(())
+}
+
+/// B stands by for A, and E for B. A fill of A's slots would take 12 s.
+#[test]
+fn an_heir_sells_before_its_own_standby_has_been_filled() -> Script {
+    let mut plan = plan_of(5, &NAMES);
+    let mut spec = plan.placement.spec().clone();
+    spec.standbys = [("A".into(), "B".into()), ("B".into(), "E".into())].into();
+    plan.placement = Placement::new(spec);
+    let mut mix = Mix::quiet(plan.clone());
+    (mix.tuning.sizes.step_versions_max, mix.tuning.upkeep.fill_rows_per_second) = (40, 10);
+    let mut cluster = start_with(mix)?;
+    let (slots, retirement) = (cluster.place("slots", "A"), retirement(&plan, &[("A", "B")]));
+    cluster.write(members(A)[0], rows_after(0).into_iter().map(|key| Op::put(slots, key)).collect())?;
+    cluster.run_for(millis(500))?;
+    lose(&mut cluster, A)?;
+    let number = cluster.retire(C, &retirement, RetirementStep::Seal, true);
+    assert!(cluster.run_until(millis(4000), |it| it.stage_at(B) == Some((number + 1, Stage::Settled)))?);
+    cluster.commit(members(B)[0], slots, ROWS)?;
+    cluster.run_for(millis(1000))?;
+    assert!(seen_at(&mut cluster, &[E], slots).is_empty(), "a copy that has yet to be filled is not read");
+    retire_all(&mut cluster, &retirement, C)?;
+    assert_eq!(seen_at(&mut cluster, &[B, E], slots), vec![Vec::from_iter(0..=ROWS); 2]);
     Ok(())
 }
