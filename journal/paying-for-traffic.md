@@ -35,7 +35,7 @@ In the simulator, one run each. A burst is what a server writes to one socket at
 | as it is | 49,305 | 37,569 | 34,628 | 1/2 | 768/1,081 | 146, 385 |
 
 The quicker bookings come from the new cadence of entries. By calculation, a busy port's copies are 2 ms older on average, and a quiet port's 38 ms on dense and
-90 among 100 ports. **The CPU that this saves on real nodes has not been measured.**
+90 among 100 ports. [A later entry](a-hundred-ports.md) has the CPU of real nodes.
 
 The floor is two packets a phase on each edge: 3,800 a second on dense, and about 13,000 among 100 ports. What stands between:
 
