@@ -57,3 +57,37 @@ so it begins as if trimmed. And a site that joins later gets the catalog only fr
 leave and join a group, and a site is added. Some transactions change the schema, and some travel in pieces. Bases are taken every 2 s. It then restores
 to 50 random positions, starts each cluster, and compares every copy with the record. Two planted mistakes must be caught on the same archive:
 taking a segment for complete 200 ms early, and merging every base. The first run had 4,141 commits.
+It takes about a minute. It does not force two lanes, and neither the simulator nor `verify` saves or restores yet.
+
+## One table, and one port
+
+Both go into a running cluster, so they must pass through SQL. The wanted rows are merged in a scratch store, read by the engine under the catalog of
+their moment, and written as the files of `tidemark backup`. All that `retire --backup` has learned about renamed and rewritten tables then applies as it is.
+
+The aim was that `retire` keeps whichever is further, the archive or the copies. **It keeps the copies.** A port that is cut off from its holders may go on
+saving, and whole copies open to writers as soon as they are gathered. A request id from the archive would then answer "booked" for a row that the copy lacks.
+So the archive is read only as far as the best copies are complete, and the command warns of the rest. To do better, those copies must stay closed, and get the later versions first.
+
+## Measured
+
+Release builds, this and 7c3033ae, each held to four cores of a machine whose load was 50 to 95. One run each, minutes apart, so the ratios are rough.
+The old restore ran under the higher load, which flatters ours.
+
+| | SQL text | continuous | aim |
+| --- | --- | --- | --- |
+| Work lost when all of a site's nodes are killed, 8 times | since the last backup | 18 to 816 ms | under 5 s: met |
+| Restoring 20 million rows at 4 sites of 3 nodes | 95.0 s, into a running cluster | 14.9 s, with the start | a tenth: **missed** |
+| Saving them | 26.3 s, 336 MiB | 10 s, 160 MiB | |
+| Restoring 300,000 request ids | 6.4 s | 3.1 s, with their updates and the start | as fast as rows: **missed** |
+
+Each site's count and checksum of the rows matched after both restores. Ours used 29 s of CPU, so it had about two of its four cores. It was not profiled.
+Sorted files that RocksDB only links in would spare it the write buffer. The ids came from segments, which one thread merges. In a base they take the path of rows, but that was not timed.
+
+## Left to do
+
+- **`backup FOLDER` still writes SQL**, so its writer and its rehearsal stay. A physical restore keeps the ids and the placement of its moment, and makes
+  a new cluster. To restore into a running one under another file, it would have to map owners, layouts and sequence blocks by name.
+- **The format in force is not recorded.** All archives are of format 10, so this must come before format 11. The branch `archive-format` has it, with no test of its refusal.
+- A restore keeps in memory all that a site saved in one catching up, since only the last of those segments proves anything complete.
+- Each pruning lists every site's objects: 600,000 a site with the defaults. That was not tried at full size.
+- A restore for a rehearsal saves nothing, so a second restore of the same backup does not know of it, and gives the same `_version`s. Their feed cursors differ.
