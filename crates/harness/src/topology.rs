@@ -27,6 +27,9 @@ pub struct Topology {
     /// Whether it has `outages = "carry"`.
     #[serde(default)]
     pub carries: bool,
+    /// By owner, as under `[standby]`.
+    #[serde(default)]
+    pub standbys: BTreeMap<String, String>,
 }
 
 /// The read copies of one table's rows for one owner.
@@ -64,7 +67,17 @@ impl Topology {
         ensure!(!admin_sites.is_empty(), "`admin_sites` names no site of the cluster file");
         let stays_with_stalled = file.settings.leave_behind == Some(false);
         let carries = file.settings.outages.as_deref() == Some("carry");
-        Ok(Self { sites, shares, groups, heirs: file.retired, copies, admin_sites, stays_with_stalled, carries })
+        Ok(Self {
+            sites,
+            shares,
+            groups,
+            heirs: file.retired,
+            copies,
+            admin_sites,
+            stays_with_stalled,
+            carries,
+            standbys: file.standby,
+        })
     }
 
     /// The groups that a site is in.
@@ -114,6 +127,8 @@ struct File {
     groups: Section<Vec<String>>,
     #[serde(default)]
     retired: BTreeMap<String, String>,
+    #[serde(default)]
+    standby: BTreeMap<String, String>,
     #[serde(default)]
     copies: BTreeMap<String, Section<Vec<String>>>,
     #[serde(default)]

@@ -27,6 +27,7 @@ pub struct Terms {
     pub is_last_try: bool,
     pub uses: Option<RowUses>,
     pub yields: bool,
+    pub awaits_standby: bool,
 }
 
 impl Terms {
@@ -84,12 +85,12 @@ impl Simulation {
         if self.mix.departure.as_ref().is_some_and(|it| it.is_lost && it.site == node.site) {
             ops.retain(|op| !op.is_part_of_schema_change());
         }
-        let Terms { freshness, timeout, queueing, is_retry, is_last_try, uses, yields } = terms;
+        let Terms { freshness, timeout, queueing, is_retry, is_last_try, uses, yields, awaits_standby } = terms;
         let id = self.workload.next_id();
         let program = Program { id, ops };
         tracing::debug!("T{id} goes to {}: {:?} {freshness:?} {timeout:?} {queueing:?}", self.name(node), program.ops);
         let request = Request {
-            awaits_standby: false,
+            awaits_standby,
             sender: None,
             program: encode(&program),
             freshness,
@@ -109,6 +110,7 @@ impl Simulation {
             timeout,
             queueing,
             is_retry,
+            awaits_standby,
             began: self.now,
             site_had_acknowledged,
             ended: None,
@@ -147,6 +149,7 @@ impl Simulation {
                     let removed = self.sites_removed_at(node);
                     self.history.made_without.extend(removed.into_iter().map(|site| (id, site)));
                 }
+                self.check_standby_has(id, finished)?;
                 self.use_place(node, id);
                 self.coverage.reach_if(!finished.waited_for.is_empty(), Path::CommittedAfterWaiting);
                 if self.history.submissions[&id].writes() {
@@ -174,6 +177,7 @@ impl Simulation {
         if self.mix.has_sql {
             return self.collect_sql_receipts(batch);
         }
+        self.note_stored_at_standbys(node, batch);
         for (key, version) in &batch.versions {
             let (Some(id), Some(value)) = (receipt_id(key), &version.value) else { continue };
             let position = version.position;
@@ -201,7 +205,7 @@ impl Simulation {
             Refusal::Behind { .. } | Refusal::Expired(_) => Path::RefusedBehind,
             Refusal::Overloaded => Path::RefusedOverloaded,
             Refusal::DiskFull => Path::RefusedDiskFull,
-            Refusal::NoStandby => unreachable!("no client asks for the standby"),
+            Refusal::NoStandby => Path::RefusedNoStandby,
             Refusal::TimedOut | Refusal::InTheWay => Path::RefusedTimedOut,
             Refusal::Stopped(
                 Stop::NotHeld(_) | Stop::NotOwned(_) | Stop::Withheld(_) | Stop::Retired | Stop::TooLarge,

@@ -19,7 +19,7 @@ macro_rules! paths {
 paths! {
     Committed, CommittedAfterWaiting, GroupRowCommitted, SchemaChanged, ProgramFailed, RanInBackground, LostAtOnce, PlaceGiven,
     RanUnderOlderSchema, SchemaChangedWithoutSome, FollowedAllSites,
-    UnknownButCommitted, UnknownAndLost,
+    UnknownButCommitted, UnknownAndLost, StandbyAwaited, RefusedNoStandby,
     RefusedUnreachable, RefusedBehind, RefusedOverloaded, RefusedDiskFull, RefusedTimedOut, RefusedStopped,
     ReadAnswered, ReadWaited, ReadWentBack, ReadAtPin, ReadOfReportCopy, FeedRead, FeedGone,
     SnapshotAnswered, SnapshotReplayed, SnapshotConflicted,

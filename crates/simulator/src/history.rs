@@ -30,6 +30,8 @@ pub struct History {
     /// The highest position that each site has acknowledged.
     pub acknowledged: BTreeMap<SiteId, Position>,
     pub settlements: Settlements,
+    /// Kept only if the cluster has standbys.
+    pub stored: crate::check::standby::Stored,
 }
 
 /// A transaction that went through its site's leader.
@@ -40,6 +42,7 @@ pub struct Submission {
     pub timeout: Option<Duration>,
     pub queueing: Option<Queueing>,
     pub is_retry: bool,
+    pub awaits_standby: bool,
     pub began: Duration,
     /// The highest position that its site had acknowledged when it began.
     pub site_had_acknowledged: Position,

@@ -283,6 +283,14 @@ impl Simulation {
         self.retiring.rests_until = self.now + self.dice.millis(100..=3000);
         self.retiring.number += 1;
         self.retiring.first_asked_at.get_or_insert(self.now);
+        // Only a majority can undo a change, so the operator does not wait for that.
+        let furthest = leaders.iter().filter_map(|(_, it)| progress(it)).max();
+        let may_undo = is_sudden && self.retiring.number == 1 && furthest.is_some_and(|it| it.1 < Stage::Fence);
+        if may_undo && self.dice.chance(0.7) {
+            let (leader, _) = leaders.iter().find(|(_, it)| it.serving).expect("the furthest serves");
+            self.change_plan(leader.site, &in_force);
+            return false;
+        }
         // The SQL clients' checker must see the stores before the gathering, so that waits as it does for a backup.
         if step == RetirementStep::Gather && self.mix.has_sql {
             let survivors =

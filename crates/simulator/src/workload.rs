@@ -171,7 +171,11 @@ impl Simulation {
             return self.begin_read(node, ops, freshness);
         }
         let timeout = self.dice.chance(self.mix.habits.impatient).then(|| self.dice.millis(1..=3000));
-        let ticket = self.submit_with(node, ops, Terms { freshness, timeout, ..Terms::default() })?;
+        let ticket = self.submit_with(
+            node,
+            ops,
+            Terms { freshness, timeout, awaits_standby: self.awaits_standby(), ..Terms::default() },
+        )?;
         if self.dice.chance(self.mix.habits.impatient) {
             let longest = self.dice.pick(&[2, 300]);
             let patience = self.dice.millis(0..=longest);

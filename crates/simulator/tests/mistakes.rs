@@ -48,6 +48,11 @@ fn acknowledging_before_the_sync_is_caught() {
 }
 
 #[test]
+fn answering_before_the_standby_has_the_write_is_caught() {
+    check(Mistake::AnswerBeforeStandby, &[Durability]);
+}
+
+#[test]
 fn voting_with_an_empty_disk_is_caught() {
     check(Mistake::VoteWithEmptyDisk, &[Membership]);
 }

@@ -464,20 +464,21 @@ fn a_retirement_ends_although_a_site_is_restarted_at_each_step() {
 /// The survivor may have proposed the switch, and cannot tell whether the only other site has accepted it.
 #[test]
 fn one_of_two_sites_that_is_lost_as_the_switch_is_proposed_can_be_retired() {
-    for_each(&[750, 1250, 1750], lose_one_of_two_sites_after_the_fence);
+    let fence = "stage=\"fence\"";
+    for_each(
+        &[("proposing the step switch", 0), (fence, 750), (fence, 1250), (fence, 1750)],
+        lose_one_of_two_sites_after,
+    );
 }
 
-fn lose_one_of_two_sites_after_the_fence(after_ms: u64) {
+fn lose_one_of_two_sites_after((logged, after_ms): (&str, u64)) {
     let old = "sites = { A = 1, B = 1 }\nlinks = { A = { B = 500 } }\ngroups = { POOL = [\"A\"] }";
     let trial = Trial::new(Cluster::start(old, NOTES));
     let Trial { cluster, .. } = &trial;
     cluster.await_rows("A", "INSERT INTO notes VALUES ('POOL', 1) ON CONFLICT DO NOTHING", "");
     cluster.write("new.toml", &(old.replace("[\"A\"]", "[\"B\"]") + "\ncopies.notes.A = [\"B\"]"));
     let mut apply = cluster.command(APPLY).stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap();
-    eventually(
-        || std::fs::read_to_string(cluster.path("data/logs/A-1.log")).unwrap(),
-        |log| log.contains("stage=\"fence\""),
-    );
+    eventually(|| std::fs::read_to_string(cluster.path("data/logs/A-1.log")).unwrap(), |log| log.contains(logged));
     std::thread::sleep(Duration::from_millis(after_ms));
     cluster.run("fault kill B");
     apply.kill().and_then(|()| apply.wait()).unwrap();

@@ -24,6 +24,7 @@ use crate::run::{Episode, Settings};
 use crate::summary::Summary;
 
 const DEFAULT_CLUSTER: &str = include_str!("../cluster.toml");
+const STANDBYS: &str = "[standby]\nNORTH = 'EAST'\nEAST = 'NORTH'\nWEST = 'SOUTH'\n";
 
 #[derive(Args)]
 pub struct Options {
@@ -67,6 +68,9 @@ pub struct Options {
     /// The default cluster's setting `outages`
     #[arg(long, value_parser = ["refuse", "carry"], conflicts_with_all = ["cluster", "dir"])]
     pub outages: Option<String>,
+    /// Give three of the default cluster's sites a standby. Some writes wait for it, as in any cluster that has one
+    #[arg(long, conflicts_with_all = ["cluster", "dir"])]
+    pub standbys: bool,
     /// Have writers read the copies that come up a backedge for only 3 s in every 45, so that fences open and close
     #[arg(long)]
     pub open_fences: bool,
@@ -108,7 +112,8 @@ pub fn run(options: Options) -> Result<()> {
     let text = match &options.cluster {
         Some(file) => std::fs::read_to_string(file).with_context(|| format!("cannot read {}", file.display()))?,
         None => format!(
-            "{DEFAULT_CLUSTER}\n[settings]\nlanes = {:?}\noutages = {:?}\n",
+            "{DEFAULT_CLUSTER}\n{}[settings]\nlanes = {:?}\noutages = {:?}\n",
+            if options.standbys { STANDBYS } else { "" },
             options.lanes.as_deref().unwrap_or("auto"),
             options.outages.as_deref().unwrap_or("refuse")
         ),

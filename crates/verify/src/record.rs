@@ -46,6 +46,7 @@ pub struct Record {
     pub counter_attempts: Vec<CounterAttempt>,
     pub counter_feeds: Vec<CounterFeed>,
     pub lane_samples: Vec<LaneSample>,
+    pub suspensions: Vec<Suspension>,
     pub phases: Vec<Phase>,
     pub recoveries: Vec<Recovery>,
     /// When the recording process itself did not run, as when the whole machine is suspended.
@@ -72,6 +73,7 @@ pub enum Event {
     CounterAttempt(CounterAttempt),
     CounterFeed(CounterFeed),
     LaneSample(LaneSample),
+    Suspension(Suspension),
     Phase(Phase),
     Recovery(Recovery),
     Blackout(Range<Time>),
@@ -109,6 +111,17 @@ pub struct Layout {
     /// Whether it has `outages = "carry"`.
     #[serde(default)]
     pub carries: bool,
+    /// Of each site that has one.
+    #[serde(default)]
+    pub standbys: BTreeMap<SiteIndex, SiteIndex>,
+}
+
+/// At some moment of `seen`, a node of `site` showed `peer` as suspended.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Suspension {
+    pub site: SiteIndex,
+    pub peer: SiteIndex,
+    pub seen: Range<Time>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -154,6 +167,8 @@ pub struct Request {
     /// The client sends cancel requests from this long after the start, until it has its answer.
     #[serde(default)]
     pub cancel_after_ms: Option<u64>,
+    #[serde(default)]
+    pub awaits_standby: bool,
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
@@ -334,6 +349,7 @@ impl Record {
                 Event::CounterAttempt(attempt) => record.counter_attempts.push(attempt),
                 Event::CounterFeed(feed) => record.counter_feeds.push(feed),
                 Event::LaneSample(sample) => record.lane_samples.push(sample),
+                Event::Suspension(suspension) => record.suspensions.push(suspension),
                 Event::Phase(phase) => record.phases.push(phase),
                 Event::Recovery(recovery) => record.recoveries.push(recovery),
                 Event::Blackout(blackout) => record.blackouts.push(blackout),

@@ -11,6 +11,7 @@ mod replaced_rows;
 mod replay;
 mod schema;
 mod sizes;
+pub(crate) mod standby;
 
 use std::fmt;
 use std::time::Duration;

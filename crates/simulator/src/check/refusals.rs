@@ -166,6 +166,8 @@ impl Simulation {
             };
             let queueing = wait_max * self.history.submissions.values().filter(is_rival).count() as u32;
             limit += wait_max + queueing.min(self.mix.tuning.limits.background_time_max / 2);
+        } else if submission.awaits_standby && !matches!(outcome, Outcome::Refused(_)) {
+            limit += wait_max;
         }
         let took = self.now - *began;
         let computes = program.ops.iter().any(|op| matches!(op, Op::Compute(_)));

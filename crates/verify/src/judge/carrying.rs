@@ -13,11 +13,13 @@ const SETTLED: Time = SECOND;
 /// A site has no more witnesses than this.
 const WITNESSES_MAX: usize = 7;
 
-/// Whether `site` may have gone on without `peer` for a write that ended at `end`. It must then say so for the rest of the phase.
+/// Whether `site` may have gone on without `peer` for a write that ended at `end`. It must be seen to say so,
+/// and never otherwise for the rest of the phase.
 pub fn may_have_suspended(history: &History, phase: &Phase, site: SiteIndex, peer: SiteIndex, end: Time) -> bool {
     let name = &history.layout.sites[peer];
     history.layout.carries
-        && peer != site
+        && (history.record.suspensions.iter())
+            .any(|it| (it.site, it.peer) == (site, peer) && it.seen.end > phase.start && it.seen.start < phase.end)
         && samples(history, phase, site).filter(|it| it.asked > end).all(|it| it.suspended.contains(name))
 }
 

@@ -31,6 +31,7 @@ pub fn depended_on(layout: &Layout, site: SiteIndex, request: &Request) -> Vec<S
     let mut sites = needed_to_write(layout, site, locked.clone().map(|step| step.fragment));
     sites.extend(locked.filter(|_| layout.is_reshaped).flat_map(|step| &layout.fragments[step.fragment].copies));
     sites.extend(request.steps.iter().flat_map(|step| &layout.fragments[step.fragment].writers));
+    sites.extend(layout.standbys.get(&site).filter(|_| request.awaits_standby));
     sites
 }
 

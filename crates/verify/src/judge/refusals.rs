@@ -25,6 +25,7 @@ pub fn check(history: &History, verdict: &mut Verdict) {
             });
         }
         check_cancel(history, attempt, verdict);
+        check_standby(history, attempt, verdict);
         if attempt.request.purpose == Purpose::Trespass {
             verdict.require(Promise::DocumentedErrors, attempt.commit().is_none(), attempt.end, || {
                 format!("{} used rows that its site may not use.", history.describe(attempt))
@@ -85,6 +86,21 @@ fn check_cancel(history: &History, attempt: &Attempt, verdict: &mut Verdict) {
     if attempt.request.purpose == Purpose::Endless {
         verdict.require(Promise::Cancel, time_to_answer(history, attempt) < SILENCE_MAX, attempt.end, || {
             format!("{} went on in spite of its client's cancel requests.", history.describe(attempt))
+        });
+    }
+}
+
+/// A write that was first sent while its site's standby was out of reach cannot be there, so no attempt at it may succeed meanwhile.
+fn check_standby(history: &History, attempt: &Attempt, verdict: &mut Verdict) {
+    let (layout, site, request) = (history.layout, history.site_of(attempt.node), &attempt.request);
+    let Some(&standby) = layout.standbys.get(&site).filter(|_| request.awaits_standby) else { return };
+    let transaction = &history.transactions[&request.id];
+    let Some(phase) = phase_around(history, transaction.attempts[0].start, attempt.end, 0) else { return };
+    let writes_own = transaction.appends().iter().any(|&(it, _)| layout.fragments[it].owner == layout.sites[site]);
+    if writes_own && reach::cannot_reach(layout, &phase.faults, attempt.node, standby) {
+        let has_succeeded = matches!(attempt.outcome.code(), None | Some(ALREADY_COMMITTED));
+        verdict.require(Promise::Durable, !has_succeeded, attempt.end, || {
+            format!("{} was to wait for its standby, which was out of reach.", history.describe(attempt))
         });
     }
 }

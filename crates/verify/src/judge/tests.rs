@@ -232,6 +232,15 @@ fn a_write_that_commits_without_its_eager_peer() {
 }
 
 #[test]
+fn a_write_that_is_answered_without_the_standby_that_it_awaits() {
+    catches(Promise::Durable, "its standby", |record| {
+        record.layout.standbys.insert(A, B);
+        record.phases.push(cut_off(B));
+        attempt(record, 5).request.awaits_standby = true;
+    });
+}
+
+#[test]
 fn under_carry_a_write_that_commits_without_a_peer_that_is_not_suspended_or_without_its_witnesses() {
     let carry = |record: &mut Record, at: u64, suspended: &[&str], witnesses: &[&str]| {
         let fragment = &mut record.layout.fragments[A];
@@ -244,9 +253,15 @@ fn under_carry_a_write_that_commits_without_a_peer_that_is_not_suspended_or_with
             "lanes": { "has_late_lane": true, "late_tables": [], "local_commits": 0, "early_commits": 0, "fenced_commits": 0, "turns_taken": 0 },
         });
         record.lane_samples.push(serde_json::from_value(sample).unwrap());
+        record.suspensions.extend(suspended.iter().map(|_| Suspension {
+            site: A,
+            peer: B,
+            seen: at * SECOND..at * SECOND,
+        }));
     };
     catches(Promise::RefusedAfterCut, "T5", |record| carry(record, 30, &[], &[]));
     catches(Promise::RefusedAfterCut, "only 0 of its witnesses", |record| carry(record, 10, &["B"], &["B"]));
+    catches(Promise::RefusedAfterCut, "T5", |record| carry(record, 200, &["B"], &[]));
     let mut record = sound();
     carry(&mut record, 30, &["B"], &[]);
     assert!(judge(&record).anomalies.iter().all(|anomaly| anomaly.promise != Promise::RefusedAfterCut));

@@ -45,6 +45,9 @@ pub fn layout(settings: &Settings, topology: &Topology, endpoints: &Endpoints, p
         may_reseed: settings.is_beside,
         stays_with_stalled: topology.stays_with_stalled,
         carries: topology.carries,
+        standbys: (topology.sites.iter().enumerate())
+            .filter_map(|(site, name)| Some((site, standby(topology, name)?)))
+            .collect(),
     };
     if settings.reshapes {
         let all = layout.fragments.iter_mut().chain(&mut layout.tags).chain(&mut layout.counters);
@@ -65,8 +68,14 @@ fn fragment(topology: &Topology, plan: &Value, table: &str, owner: &str) -> Resu
         let holders = if copies.report { &mut fragment.report_copies } else { &mut fragment.copies };
         holders.extend(indexes(&topology.sites, &copies.holders)?);
     }
+    let standby = standby(topology, owner).filter(|&site| !fragment.readable_at(site, true));
+    fragment.report_copies.extend(standby);
     fragment.eager_peers = eager_peers(&topology.sites, plan, &fragment)?;
     Ok(fragment)
+}
+
+fn standby(topology: &Topology, owner: &str) -> Option<SiteIndex> {
+    topology.sites.iter().position(|site| topology.standbys.get(owner) == Some(site))
 }
 
 /// For each writer of the fragment, the other sites that its writes need. `plan` is what `tidemark plan --json` prints.

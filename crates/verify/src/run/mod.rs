@@ -12,6 +12,7 @@ mod requests;
 mod reshaper;
 mod session;
 mod sql;
+mod suspensions;
 mod tagger;
 
 use std::collections::BTreeSet;
@@ -92,6 +93,9 @@ pub async fn record(control: &Control, settings: &Settings, path: &Path) -> Resu
     }
     if settings.bookers > 0 || run.layout.carries {
         watch.spawn(booker::note_lanes(run.clone(), Control { dir: control.dir.clone() }));
+    }
+    for node in (0..run.layout.nodes.len()).filter(|_| run.layout.carries) {
+        watch.spawn(suspensions::note_suspensions(run.clone(), node));
     }
     let recorded = tokio::select! {
         biased;

@@ -90,7 +90,8 @@ impl Requests {
             steps.push(step);
         }
         steps.shuffle(&mut self.random);
-        let request = Request { has_request_id: self.random.random_bool(0.6), ..self.request(steps) };
+        let awaits_standby = self.run.layout.standbys.contains_key(&self.site) && self.random.random_bool(0.3);
+        let request = Request { has_request_id: self.random.random_bool(0.6), awaits_standby, ..self.request(steps) };
         if self.random.random_bool(0.03) { Request { style: Style::RolledBack, ..request } } else { request }
     }
 

@@ -57,8 +57,8 @@ impl Session {
             }
             Err(failed) => failed,
         };
-        if request.max_lag_ms.is_some() || request.after.is_some() {
-            let reset = self.query("RESET tidemark.max_lag; RESET tidemark.after").await;
+        if request.max_lag_ms.is_some() || request.after.is_some() || request.awaits_standby {
+            let reset = self.query("RESET tidemark.max_lag; RESET tidemark.after; RESET tidemark.await_standby").await;
             self.connection.take_if(|_| reset.is_err());
         }
         let (node, connection) = (self.node, self.connection_number);
@@ -202,7 +202,8 @@ pub fn without_naming(mut answer: Answer, is_named: bool) -> Answer {
 fn settings(request: &Request) -> String {
     let max_lag = request.max_lag_ms.map(|ms| format!("SET tidemark.max_lag = '{ms}ms';"));
     let after = request.after.as_ref().map(|position| format!("SET tidemark.after = '{position}';"));
-    [max_lag, after].into_iter().flatten().collect()
+    let standby = request.awaits_standby.then(|| "SET tidemark.await_standby = on;".to_owned());
+    [max_lag, after, standby].into_iter().flatten().collect()
 }
 
 /// A transaction that the client never asked to commit must not take effect, however it failed.

@@ -203,6 +203,8 @@ impl Spreading {
             }
             if awaits_standby {
                 match survivor_for(context, fragment) {
+                    #[cfg(debug_assertions)]
+                    Some(_) if crate::Mistake::AnswerBeforeStandby.is_planted() => {}
                     Some(standby) => commit.holders.push(standby),
                     None => commit.straggling.push(context.site),
                 }

@@ -9,6 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidemark_base::{Moment, SiteId, Tick};
+use tidemark_wire::change::Decree;
 use tidemark_wire::schema::{Attested, Ballot, ChangeNumber, Content, Report};
 
 use super::delivery::Clearance;
@@ -176,7 +177,10 @@ impl Proposer {
             if attempt.proposal.is_none() && (pending.prepared.is_none() || self.clearance == Clearance::GiveUp) {
                 attempt.proposal = void.map(|void| void());
             }
-            if attempt.proposal.is_some() {
+            if let Some(proposal) = &attempt.proposal {
+                if let Some(Decree::Step(step, _)) = &proposal.change.decree {
+                    tracing::info!(change = step.change.number, "proposing the step {}", step.stage.as_str());
+                }
                 self.slot.repeat_at.clear();
             }
         }

@@ -1,0 +1,68 @@
+//! A write that has waited for the standby is answered with success only once another site has stored it.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use tidemark_base::{Fragment, LayoutId, NodeId, Placement, Position, SiteId};
+use tidemark_core::{Batch, Finished};
+
+use super::{Violation, ensure};
+use crate::coverage::Path;
+use crate::program::{Observation, Op, Transcript, decode};
+use crate::simulation::Simulation;
+
+/// By site and key: the last version that it has stored.
+pub type Stored = BTreeMap<(SiteId, Bytes), Position>;
+
+impl Simulation {
+    /// No dice are thrown, so that the clients' other choices do not depend on the standbys.
+    pub(crate) fn awaits_standby(&self) -> bool {
+        self.history.submissions.len().is_multiple_of(4) && self.has_standbys()
+    }
+
+    pub(crate) fn note_stored_at_standbys(&mut self, node: NodeId, batch: &Batch) {
+        if self.has_standbys() {
+            for (key, version) in &batch.versions {
+                let last = self.history.stored.entry((node.site, Bytes::copy_from_slice(key))).or_default();
+                *last = version.position.max(*last);
+            }
+        }
+    }
+
+    /// The rows of a large update are stored later than its pieces, and a row that is deleted again may never be.
+    pub(crate) fn check_standby_has(&mut self, id: u64, finished: &Finished) -> Result<(), Violation> {
+        let submission = &self.history.submissions[&id];
+        let deletes = submission.program.ops.iter().any(|op| matches!(op, Op::Delete(..)));
+        let is_promised = submission.awaits_standby && submission.writes() && finished.absent.is_empty();
+        if !is_promised || deletes || self.history.long.contains(&id) {
+            return Ok(());
+        }
+        let site = submission.node.site;
+        for observation in decode::<Transcript>(&finished.answer) {
+            let Observation::Put { key, .. } = observation else { continue };
+            let Fragment { table, owner } = Fragment::of(&key);
+            let stands_by = |other, placement: &Placement| {
+                let owners = [owner, placement.owner_of(site)];
+                let mut known = placement.owners().filter(|it| owners.contains(it));
+                known.any(|it| placement.standby_of(it) == Some(other) || placement.writers(it).contains(&other))
+            };
+            let has_it = |other| {
+                other != site
+                    && self.history.stored.get(&(other, key.clone())) >= Some(&finished.position)
+                    && self.mix.plans().any(|plan| stands_by(other, &plan.placement))
+            };
+            ensure!(
+                table.layout < LayoutId::PRIVATE || self.placement().sites().any(has_it),
+                Durability,
+                "T{id} has waited for the standby, which lacks {key:?} at {}",
+                finished.position
+            );
+        }
+        self.coverage.reach(Path::StandbyAwaited);
+        Ok(())
+    }
+
+    fn has_standbys(&self) -> bool {
+        self.mix.plans().any(|plan| !plan.placement.spec().standbys.is_empty())
+    }
+}
