@@ -99,3 +99,27 @@ fn a_lost_coordinator_can_be_retired_by_an_admin_site_that_has_missed_its_next_c
     }
     Ok(())
 }
+
+#[test]
+fn an_operator_is_never_told_that_a_change_is_refused_which_then_takes_effect() -> Script {
+    let mut left_open = 0;
+    for delay in (0..300).step_by(20) {
+        let (old, new) = (plan_with(3, &["TOP"]), plan_with(3, &["TOP", "LOW"]));
+        let mut cluster = Simulation::new(Mix::quiet(new.clone()).founded_with(old), 0)?;
+        cluster.run_for(millis(3000))?;
+        cluster.change_plan(MIDDLE, &new);
+        cluster.run_for(millis(delay))?;
+        let others = [members(TOP), members(LOW)].concat();
+        cluster.inject(Fault::Cut(members(MIDDLE), others.clone()))?;
+        cluster.run_for(millis(21_000))?;
+        let refused = cluster.status(cluster.leader(MIDDLE).unwrap()).unwrap().placement.refused;
+        cluster.inject(Fault::Mend(members(MIDDLE), others))?;
+        cluster.run_for(millis(5000))?;
+        if let Some((_, reason)) = refused.filter(|_| cluster.stage_at(TOP).is_some()) {
+            assert!(reason.contains("may still"), "after {delay} ms: {reason}");
+            left_open += 1;
+        }
+    }
+    assert!(left_open > 0, "no cut met the proposal");
+    Ok(())
+}

@@ -22,7 +22,7 @@ use crate::site::{Course, SchemaState};
 /// How many periods of silence a change that keeps falling back may come to wait at `Fence`.
 const SILENCES_BORNE_MAX: u32 = 10;
 
-/// A request that has not been decided by then is refused, so that it cannot take effect long after the operator has given up.
+/// A request that has not been decided by then is dropped, so that it is not proposed long after the operator has given up.
 const REQUEST_LIFE: Duration = Duration::from_secs(20);
 
 #[derive(Default)]
@@ -147,6 +147,11 @@ impl Driver {
         }
         let outcome = match host.now.since(request.made) < REQUEST_LIFE {
             true => self.motion_for(&mut request, host, contacts),
+            // Any site that has accepted the step will see to it that its number is decided.
+            false if request.prepared.is_some() => Err(format!(
+                "the sites have not agreed on it within {REQUEST_LIFE:?}, but may still do so once they reach each other; \
+                 look at `tidemark status` then"
+            )),
             false => Err(format!("the sites have not agreed on it within {REQUEST_LIFE:?}")),
         };
         self.request = outcome.is_ok().then_some(request);
