@@ -247,3 +247,24 @@ fn a_long_write_that_would_hold_up_many_is_refused_and_the_next_is_not_even_trie
     }
     Ok(())
 }
+
+#[test]
+fn a_run_that_holds_keys_is_not_kept_from_running_by_older_ones_that_wait() -> Script {
+    let spin = tidemark_core::Mistake::WakeAllForKeyHolder.plant(queue_many_for_one_row).unwrap_err();
+    assert!(spin.words.contains("spins"), "{spin}");
+    queue_many_for_one_row()
+}
+
+/// More of them than one poll may look at. The later ones are quicker, and so lose first.
+fn queue_many_for_one_row() -> Script {
+    let mut mix = mix();
+    mix.tuning.limits.serial_units_max = 3;
+    let mut cluster = start_with(mix)?;
+    let (notes, [leader, ..]) = (cluster.place("notes", "TOP"), cluster.roles(TOP));
+    let mut ids = Vec::new();
+    for stall in (1..=30).rev() {
+        let ops = vec![Op::Compute(50_000), Op::Get(notes, 1), Op::Stall(millis(stall)), Op::put(notes, 1)];
+        ids.push(cluster.submit_with(leader, ops, Terms::within(millis(15_000)))?);
+    }
+    ids.into_iter().try_for_each(|id| cluster.await_outcome(id).map(drop))
+}

@@ -204,8 +204,15 @@ impl Scheduler {
             self.early.fences.postpone_standing(env.contacts, env.pending);
         }
         // Not at every poll while it waits: that would look like a batch, and keep latecomers from running.
-        if self.execution.long.may_run_on_held_keys(env.pending) {
-            self.transactions.waiting.wake(Blocker::Capacity);
+        // And only the holder: looking at the older ones could take all of every poll.
+        if self.execution.long.may_run_on_held_keys(env.pending)
+            && let Some((holder, _)) = self.execution.long.holder()
+        {
+            #[cfg(debug_assertions)]
+            if crate::Mistake::WakeAllForKeyHolder.is_planted() {
+                self.transactions.waiting.wake(Blocker::Capacity);
+            }
+            self.transactions.waiting.wake_one(holder, Blocker::Capacity);
         }
         self.note_released_keys();
         let is_in_batch = self.transactions.waiting.has_woken();

@@ -86,6 +86,10 @@ impl Waiting {
         self.wake_range((blocker.clone(), TransactionId(0))..=(blocker, TransactionId::MAX), usize::MAX);
     }
 
+    pub fn wake_one(&mut self, id: TransactionId, blocker: Blocker) {
+        self.wake_range((blocker.clone(), id)..=(blocker, id), 1);
+    }
+
     pub fn wake_ahead(&mut self, blocker: Blocker) {
         let range = (blocker.clone(), TransactionId(0))..=(blocker, TransactionId::MAX);
         self.ahead.extend(self.blocked.extract_if(range, |_| true).map(|(_, id)| id));
