@@ -174,7 +174,7 @@ impl Simulation {
         let ticket = self.submit_with(
             node,
             ops,
-            Terms { freshness, timeout, awaits_standby: self.awaits_standby(), ..Terms::default() },
+            Terms { freshness, timeout, awaits_standby: self.awaits_standby(node.site), ..Terms::default() },
         )?;
         if self.dice.chance(self.mix.habits.impatient) {
             let longest = self.dice.pick(&[2, 300]);

@@ -16,8 +16,10 @@ pub type Stored = BTreeMap<(SiteId, Bytes), Position>;
 
 impl Simulation {
     /// No dice are thrown, so that the clients' other choices do not depend on the standbys.
-    pub(crate) fn awaits_standby(&self) -> bool {
-        self.history.submissions.len().is_multiple_of(4) && self.has_standbys()
+    pub(crate) fn awaits_standby(&self, site: SiteId) -> bool {
+        let name = self.placement().site_name(site);
+        self.history.submissions.len().is_multiple_of(4)
+            && self.mix.plans().any(|plan| plan.placement.spec().standbys.contains_key(name))
     }
 
     pub(crate) fn note_stored_at_standbys(&mut self, node: NodeId, batch: &Batch) {
@@ -29,12 +31,13 @@ impl Simulation {
         }
     }
 
-    /// The rows of a large update are stored later than its pieces, and a row that is deleted again may never be.
+    /// The rows of a large update are stored later than its pieces, and a row that is deleted again may never be. Those of a change
+    /// of the schema are in the control log, which the answer also waits for.
     pub(crate) fn check_standby_has(&mut self, id: u64, finished: &Finished) -> Result<(), Violation> {
         let submission = &self.history.submissions[&id];
         let deletes = submission.program.ops.iter().any(|op| matches!(op, Op::Delete(..)));
         let is_promised = submission.awaits_standby && submission.writes() && finished.absent.is_empty();
-        if !is_promised || deletes || self.history.long.contains(&id) {
+        if !is_promised || deletes || self.history.long.contains(&id) || finished.position.is_prepared() {
             return Ok(());
         }
         let site = submission.node.site;
