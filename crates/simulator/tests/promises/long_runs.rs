@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use tidemark_core::{Outcome, Refusal};
+use tidemark_base::Position;
+use tidemark_core::{Freshness, Outcome, Refusal};
 use tidemark_simulator::{Fault, Op, Place, Simulation, Terms, Violation};
 
 use crate::cluster::{LOW, Script, TOP, Words, keys, members, millis, mix, start, start_with};
@@ -250,21 +251,30 @@ fn a_long_write_that_would_hold_up_many_is_refused_and_the_next_is_not_even_trie
 
 #[test]
 fn a_run_that_holds_keys_is_not_kept_from_running_by_older_ones_that_wait() -> Script {
-    let spin = tidemark_core::Mistake::WakeAllForKeyHolder.plant(queue_many_for_one_row).unwrap_err();
+    let spin = tidemark_core::Mistake::WakeAllForKeyHolder.plant(hold_keys_behind_a_queue).unwrap_err();
     assert!(spin.words.contains("spins"), "{spin}");
-    queue_many_for_one_row()
+    hold_keys_behind_a_queue()
 }
 
-/// More of them than one poll may look at. The later ones are quicker, and so lose first.
-fn queue_many_for_one_row() -> Script {
+/// More wait for a thread than one poll may look at. They came first, but had to wait for the clock.
+fn hold_keys_behind_a_queue() -> Script {
     let mut mix = mix();
-    mix.tuning.limits.serial_units_max = 3;
+    mix.tuning.limits.serial_units_max = 200;
     let mut cluster = start_with(mix)?;
     let (notes, [leader, ..]) = (cluster.place("notes", "TOP"), cluster.roles(TOP));
-    let mut ids = Vec::new();
-    for stall in (1..=30).rev() {
-        let ops = vec![Op::Compute(50_000), Op::Get(notes, 1), Op::Stall(millis(stall)), Op::put(notes, 1)];
-        ids.push(cluster.submit_with(leader, ops, Terms::within(millis(15_000)))?);
+    let Outcome::Finished(now) = cluster.write(leader, vec![Op::put(notes, 0)])? else { panic!("it is refused") };
+    let after = Some(Position::end_of(now.position.tick + millis(50)));
+    for _ in 0..230 {
+        let terms = Terms { freshness: Freshness { after, max_lag: None }, ..Terms::within(millis(60_000)) };
+        cluster.submit_with(leader, vec![Op::Compute(500), Op::Stall(millis(3000)), Op::put(notes, 2)], terms)?;
     }
-    ids.into_iter().try_for_each(|id| cluster.await_outcome(id).map(drop))
+    let ops = vec![Op::Compute(500), Op::Get(notes, 1), Op::Stall(millis(100)), Op::put(notes, 1)];
+    let holder = cluster.submit_with(leader, ops, Terms::within(millis(2000)))?;
+    // So the store lacks a write of its row when it gets the keys.
+    for _ in 0..1100 {
+        cluster.submit(leader, vec![Op::put(notes, 1)])?;
+        cluster.run_for(Duration::from_micros(100))?;
+    }
+    assert!(matches!(cluster.await_outcome(holder)?, Outcome::Finished(_)));
+    Ok(())
 }
