@@ -22,18 +22,19 @@ No change was found to hide a wrong answer or lost data. Ten are weaker than the
 
 ## What became of the ten
 
-Six are mended, and four are still open. Nobody else has reviewed these mends.
+Nine are mended, and one is still open. A second reviewer read the first six mends, and found that each only adds runs or assertions.
+That reviewer made the other three.
 
 | test | state | what was done and seen |
 | --- | --- | --- |
 | `a_new_site_has_every_change...` | **Mended** | As suggested. With `IgnoreCatalogFence` planted by hand it fails, at a delay of 2 s, which the old sweep did not reach. |
 | Refusals after a cut | **Mended** | The allowance is capped by the longest delays that the network has given, summed over the links of any detours. P44 states it. None of 1,400 seeds fails this check. Six of them stopped at another, "a block keeps losing". No mistake was planted to show that the cap catches one. |
-| `may_have_suspended` | **Open** | The stricter check failed, and was left out. See below. |
-| The undo before a retirement | **Open**, in part | The script is back at 60 ms, and P140 names the majority. The seeds still do not ask for the undo, since that would change their course. |
+| `may_have_suspended` | **Mended** | `verify` asks each node by itself every 150 ms, through `tidemark.copies`. A commit is excused only if one of those looks in its phase names the peer. |
+| The undo before a retirement | **Mended** | The script is back at 60 ms, and P140 names the majority. Before the fence, the seeds again ask for the undo seven times in ten, and do not wait for it. |
 | A removal and the joining site | **Mended** as a test | `a_removal_after_the_switch_was_proposed_waits_for_the_joining_site...` shows the wait, and its end once that site is back. The product's loss stays, and the manual and the changelog state it. |
-| The heir of the only voter | **Open** | Neither the rule nor its test is back. [Upgrading](../docs/upgrading.md) and the changelog say what to do. Those steps come from reading the code, and were not tried on such a folder. |
+| The heir of the only voter | **Open** | Neither the rule nor its test is back. [Upgrading](../docs/upgrading.md) and the changelog say what to do. Those steps come from reading the code, and were not tried on such a folder. The second reviewer agrees that this is a loss in the product, which no test can mend. |
 | `lost_coordinators::check` | **Mended** | As suggested. |
-| `one_of_two_sites_that_is_lost_as_the_switch_is_proposed...` | **Open** | It needs a new line in the node's log. Only the simulator's new script, above, is sure to meet the proposal. |
+| `one_of_two_sites_that_is_lost_as_the_switch_is_proposed...` | **Mended** | A node logs each step that it proposes. A fourth run kills the other site at that line, half a round trip before the proposal can be there. |
 | `falling_back_from_a_switch...` | **Mended** | As suggested. |
 | `the_planners_copies_are_counted` | **Mended** | The node's peak must be under 256 MiB, and is 69. It was not run against a planner that does not count. |
 
@@ -43,8 +44,7 @@ checks of that promise, the first in its last fault, `split WEST`. All its other
 
 The product seems to have been right. SOUTH's log shows that it suspended NORTH 0.2 s before the first of those commits, and until after the phase. But the phase
 has no sample at all: it lasted 3.5 s, and the two calls of `status` that overlap it took 2.4 and 3.8 s. The first, asked before the phase, does name NORTH.
-So the gap is real, since today's check excuses every commit of such a phase on no evidence. To close it, `verify` must ask each leader by itself, so that every
-phase has samples, and then make this demand. Why `status` took so long was not looked into.
+So the gap was real, since that check excused every commit of such a phase on no evidence, and it took a look at each node by itself to close it. Why `status` took so long was not looked into.
 
 ## As strict
 
@@ -78,9 +78,17 @@ phase has samples, and then make this demand. Why `status` took so long was not 
 Seed 213 of `two_sites_can_be_retired_whenever_they_are_lost` loses a survivor's acknowledged writes. Its check was not weakened, and
 [the bug is open](bugs/second_loss_amid_gathering_empties_copy.md).
 
-## Changed afterwards, and not judged by anyone else
+## Changed afterwards
 
 - `sessions/outages.rs`: the write that a cut-off owner must refuse now flips its value. Setting it to what it was changes no summary, and so rightly commits if its table is late.
 - `verify --reshape` failed once with four writes that "needed" a site that was split off. It takes each placement's eager peers from `plan FILE`, but `apply` now starts from the order in force, so
   it judged by an order that the cluster need not have had. It now writes the planned order into the file. The judge is unchanged. That run's real order was not kept, so this cause is inferred.
 - `backup_lacks_survivors_row_beneath_reseed` and `lost_member_numbered_kept_changes_otherwise` say `lanes = "off"`. They were written for one lane, and their `late_tables` now brings two.
+
+The second reviewer read these four too.
+
+| change | verdict |
+| --- | --- |
+| `sessions/outages.rs` | **As strict.** The old write was one that the manual lets commit. |
+| `verify --reshape` | **As strict.** The judge now goes by the order that is applied, so the same anomaly would show again if the inferred cause were wrong. An order that `apply` chooses is left to other tests. |
+| The two scripts with `lanes = "off"` | **As strict.** They run as they did when they were written, with the same verdicts. |

@@ -10,4 +10,3 @@ This is the place for what has been seen or suspected, and has no script yet. Th
 - **From few writes, the chooser can make a rarely written table late**, as it did `plans` in `sessions/outages.rs` in a third of the runs. Answers stay right, but under `"carry"` such a table cannot be read past a lost port's mark until it has a summary.
 - **The simulator seals a busy site's entries 2 ms apart, and real nodes 4 ms.** It should draw both.
 - `scrub::damage_in_the_log_is_found_and_does_no_harm_once_it_is_trimmed` failed once on a busy machine: no damage was found after the trim. The trim's write may rewrite the damaged block from memory.
-- `bench --style orm` and `locking` count stale plans under faults in blocks that write nothing. Among sales there were none.

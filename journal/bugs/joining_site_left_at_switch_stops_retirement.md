@@ -22,3 +22,8 @@ Losing the coordinator at each step, with each survivor deaf in turn, then showe
 **Test.** `simulator/tests/promises/lost_coordinators.rs`, `tidemark/tests/lost_port.rs`, and the seed.
 
 **Since [the control log](../control-log.md)** any site passes the step on, so a cut link no longer leaves a site at the switch. `promises/lost_coordinators.rs` holds it there instead.
+
+**Is that as strict as the script that first showed it on real nodes?** An independent reading found it so for the protocol, and not quite for the command.
+`..._although_a_joining_site_has_missed_its_next_change` asserts the same standing, with both kinds of second change, gives the retirement one try where the script gave three,
+and demands the rows as well as writes at the heir and at the new site. But it asks the core, and half of the bug was in `tidemark retire`. That condition has left the command,
+and no test on real nodes has a joining site at `switch` while the others have settled.

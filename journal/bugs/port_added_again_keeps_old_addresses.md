@@ -9,3 +9,6 @@
 **Test.** `tests/defects/placement/port_added_again_keeps_old_addresses.py`. It has three sites, since one of two [can no longer begin a change](../control-log.md) alone.
 
 **Cost.** None known.
+
+**Is that as strict as the first script, with two sites?** An independent reading found it so. It stages the same undo, with the first try's nodes still running, allows one `apply` where
+that allowed two, and also demands that this succeeds. It waits longer, but the bug never ended by itself.
