@@ -37,7 +37,10 @@ impl Simulation {
         let submission = &self.history.submissions[&id];
         let deletes = submission.program.ops.iter().any(|op| matches!(op, Op::Delete(..)));
         let is_promised = submission.awaits_standby && submission.writes() && finished.absent.is_empty();
-        if !is_promised || deletes || self.history.long.contains(&id) || finished.position.is_prepared() {
+        // The answer has each row that is written, and the receipt has the answer.
+        let may_be_large =
+            3 * finished.answer.len() + 64 * submission.program.ops.len() > self.mix.tuning.sizes.piece_bytes;
+        if !is_promised || deletes || may_be_large || finished.position.is_prepared() {
             return Ok(());
         }
         let site = submission.node.site;

@@ -35,6 +35,7 @@ mod settling;
 mod several_losses;
 mod slow_copies;
 mod stalls;
+mod standbys;
 mod tides;
 mod upgrades;
 mod within_a_site;

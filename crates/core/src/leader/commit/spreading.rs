@@ -64,6 +64,7 @@ struct Commit {
     /// Those of them that can see it, but for a node or a copy that is too far behind to be waited for. It has this site
     /// if the standby was asked for, and there is none.
     straggling: Sites,
+    awaits_standby: bool,
     /// Set if it is a change of the schema, which does not travel in the stream.
     change: Option<ChangeNumber>,
     began: Moment,
@@ -93,6 +94,11 @@ impl Spreading {
 
     pub fn inherit(&mut self, old: Self) {
         self.commits = old.commits;
+        // A standby that is removed will never confirm it.
+        for commit in self.commits.iter_mut().filter(|it| it.awaits_standby) {
+            let has_lost_holder = commit.holders.iter().any(|&it| !self.context.placement().has_site(it));
+            commit.straggling.extend(has_lost_holder.then_some(self.context.site));
+        }
         for sites in self.commits.iter_mut().flat_map(|commit| [&mut commit.holders, &mut commit.users]) {
             sites.retain(|holder| self.context.placement().has_site(*holder));
         }
@@ -158,7 +164,7 @@ impl Spreading {
             pending.record(Event::SpreadThrough(tick));
         }
         self.commits.retain_mut(
-            |Commit { position, tick, users, users_until, holders, of_rows, straggling, change, began }| {
+            |Commit { position, tick, users, users_until, holders, of_rows, straggling, change, began, .. }| {
                 let may_miss = now < *users_until;
                 users.retain(|&mut user| {
                     may_miss && !contacts.can_see(user, *tick) && !contacts.pass_over(now, user, *tick)
@@ -230,7 +236,7 @@ impl Spreading {
             commit.users_until = env.contacts.note_awaited(env.now, commit.tick, haste);
         }
         let absent = [&commit.holders[..], &commit.straggling].concat();
-        self.commits.push(Commit { position, began: env.now, ..commit });
+        self.commits.push(Commit { position, awaits_standby, began: env.now, ..commit });
         self.look_at = env.now;
         Some(absent)
     }
