@@ -106,6 +106,7 @@ One file for each key decision: the problem, the options with their numbers, wha
 - [An independent review](independent-review.md), and [checking the promises again](checking-the-promises-again.md)
 - [Trying to get round the fixes, and checking the detours](checking-the-fixes-and-detours.md)
 - [Checking witnesses, the standby, the short path and the planner together](checking-carry-and-the-standby.md)
+- [Checking the control log, lost ports and the standby](checking-the-control-log.md)
 - [Changed tests, judged](changed-tests-judged.md)
 - [A stranger at the ports](attack-review.md)
 - [Bounding work in bytes and time](bounding-work.md), and [the backstop behind the counting of memory](measuring-memory.md)
