@@ -10,3 +10,9 @@ This is the place for what has been seen or suspected, and has no script yet. Th
 - **From few writes, the chooser can make a rarely written table late**, as it did `plans` in `sessions/outages.rs` in a third of the runs. Answers stay right, but under `"carry"` such a table cannot be read past a lost port's mark until it has a summary.
 - **The simulator seals a busy site's entries 2 ms apart, and real nodes 4 ms.** It should draw both.
 - `scrub::damage_in_the_log_is_found_and_does_no_harm_once_it_is_trimmed` failed once on a busy machine: no damage was found after the trim. The trim's write may rewrite the damaged block from memory.
+- **Four of 15,000 seeds at `7c3033ae` fail in ways that are not mended.** Two seem to be the checks' own errors:
+  - `--carry` 910010114, "committed after its eager peer was cut off". The peer had been suspended. The check asks the answering node, whose store had been set aside by then.
+  - `--reshape --retire` 910014349, a feed. A standby's copy was being dropped when its port was lost, and the heir kept the feed of a row that had been deleted before that copy was filled.
+    Its versions agree with that feed. The model counts such writes for holders only, and not for a leftover.
+  - `--carry` 910002119: a change of the schema took 4.3 s, with a limit of 4.1, while a site lost its power.
+  - `--retire` 910002918: a write at a site whose clock had stalled was refused only after 43 s. It looks like the queue at a removed site, above.

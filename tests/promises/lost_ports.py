@@ -28,7 +28,7 @@ SITES = "ABCDE"
 # Each owner's `anchored` rows are at the next site under every file. `loose` ones come and go, and only a standby has `private` ones.
 TABLES = ["anchored", "loose", "private"]
 STAGES = ["announce", "clear", "fill", "fence", "switch", "settled"]
-ANCHORS = dict(zip(SITES + "G", "BCDEAA"))
+ANCHORS = dict(zip(SITES + "G", "BCDEAA", strict=True))
 
 
 class Trial:
@@ -42,7 +42,12 @@ class Trial:
         self.seen, self.lost, self.handover, self.running = collections.defaultdict(set), [], None, None
 
     def draw_file(self):
-        some = lambda but: [site for site in SITES if site not in but and self.dice.random() < 0.3]
+        def some(but):
+            return [site for site in SITES if site not in but and self.dice.random() < 0.3]
+
+        def holders(table, owner):
+            return {*writers[owner], *held.get((table, owner), ()), *self.standbys.get(owner, "")}
+
         group = sorted(self.dice.sample(SITES, self.dice.choice([1, 2, 2, 3])))
         writers = {owner: group if owner == "G" else [owner] for owner in ANCHORS}
         held = {("anchored", owner): {ANCHORS[owner], *some("")} - set(writers[owner]) for owner in ANCHORS}
@@ -52,7 +57,6 @@ class Trial:
         lines += ["[groups]", f"G = {group}", "[standby]", *(f"{site} = '{it}'" for site, it in self.standbys.items())]
         lines += ["[copies]", *(f"{table}.{owner} = {sorted(sites)}" for (table, owner), sites in held.items())]
         lines += ["[settings]", 'scope = "held"', f"order = {self.dice.sample(SITES, len(SITES))}", self.settings]
-        holders = lambda table, owner: {*writers[owner], *held.get((table, owner), ()), *self.standbys.get(owner, "")}
         self.files.append({(table, owner): holders(table, owner) for table in TABLES for owner in ANCHORS})
         return "\n".join(lines) + "\n"
 
@@ -62,7 +66,9 @@ class Trial:
     def command(self, *words, limit=120):
         """Whether it succeeded, and what it said. It is killed after `limit` seconds."""
         self.note(f"$ {' '.join(words)}")
-        process = subprocess.Popen([BIN, *words, "--dir", self.folder], stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
+        process = subprocess.Popen(
+            [BIN, *words, "--dir", self.folder], stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True
+        )
         if words[0] != "fault":
             self.running = process
         (timer := threading.Timer(limit, process.kill)).start()
@@ -166,7 +172,9 @@ class Trial:
             is_over, lost = not striking.is_alive(), list(self.lost)
             retired = self.in_force().get("retired", {})
             able = [it for it in SITES if it not in [*lost, *retired, *(self.handover or "")[:1]]]
-            heirs = {it: next(heir for heir in [retired.get(it), heirs.get(it), dice.choice(able)] if heir in able) for it in lost}
+            heirs = {
+                it: next(heir for heir in [retired.get(it), heirs.get(it), dice.choice(able)] if heir in able) for it in lost
+            }
             words = [*lost, *(word for it in lost for word in ("--heir", heirs[it])), "--yes", "--lost", "--accept"]
             limit = dice.uniform(3, 8) if attempt < 2 and dice.random() < 0.5 else 120
             has_ended, said = self.command("retire", *words, "--timeout", "20", limit=limit)
