@@ -35,3 +35,23 @@ The first real dump showed three more: the default `tidemark.local_site()`, whic
 row type to its table.
 
 A sequence still comes out with one site's counter. No site knows another's.
+
+## Measured
+
+Three sites of one node, 82 to 118 ms apart, with report copies at one of them. The dev profile, on 32 cores with a load average of 45 to 170, so the times are rough. One run for each figure.
+
+| bookings | file | `import` | `pg_dump` | into PostgreSQL |
+| --- | --- | --- | --- | --- |
+| 30,000 | 2 MB | 7.4 s, 5.8 s | 0.3 s | not timed |
+| 5,000,000 | 337 MB | 95 s; and 15 s, SIGKILL, then 33 s | 14 s, 13 s | 15 s |
+
+After the run with the kill, PostgreSQL's dump of what came back had the same lines as the first dump, once both were sorted.
+
+Of 23 ways to save a small dump, such as with CRLF or a byte order mark, 19 gave the same rows and 4 were refused. Two of those messages miss the cause: lines that end in CR alone give
+"it has no statements", and blanks after the end marker give a count of fields.
+
+## Not built
+
+Sessions' time zones, enums, domains, partial and expression indexes, generated columns, triggers, procedures, `EXCEPTION`, `SKIP LOCKED` and `NOTIFY`. All still get `0A000`.
+For time zones, `compile/assumptions.rs` already finds each expression that depends on the zone. Casts take no `Context`, and plans with folded constants are shared between sessions, so
+the zone would have to become a dependency of the plan, as the search path is.

@@ -155,7 +155,7 @@ impl Compiler<'_> {
                 let operand = self.expr(operand)?;
                 self.operator(operator, vec![operand])?
             }
-            Written::Binary { operator, left, right } => self.binary(operator, left, right)?,
+            Written::Binary { operator, left, right } => self.binary_or_initial(operator, left, right)?,
             Written::Between { operand, low, high } => {
                 let bounds = [self.binary(">=", operand, low)?.expr, self.binary("<=", operand, high)?.expr];
                 Typed::boolean(Expr::And(bounds.into()))
@@ -283,17 +283,26 @@ impl Compiler<'_> {
             let path = Typed::new(self.fold(Expr::Array(path))?, Type::Text.array()?);
             return self.operator("#>", vec![whole, path]);
         }
-        // The first byte of a name, which is how `pg_dump` tells the types of arrays.
-        if whole.of == Type::Name && matches!(indexes[..], [Written::Number(index)] if index == "0") {
-            let text = Typed::new(self.convert(whole, Type::Text, CastContext::Explicit)?, Type::Text);
-            return Ok(Typed::new(self.convert(text, Type::Char, CastContext::Explicit)?, Type::Char));
-        }
         let (array, of) = Self::subscripted(whole)?;
         if indexes.len() > 1 || matches!(written, Written::Slice { .. }) {
             return Err(one_dimension().into());
         }
         let operands = Box::new([array.expr, self.subscript(indexes[0])?]);
         Ok(Typed { expr: self.fold(Expr::Element(operands))?, of, modifier: array.modifier })
+    }
+
+    /// `name[0] = '_'` is how `pg_dump` tells the types of arrays. It is taken whole, since no `"char"` holds a byte beyond ASCII.
+    fn binary_or_initial(&mut self, operator: &str, left: &Written, right: &Written) -> Result<Typed> {
+        if let ("=", Written::Element { array, index }, Written::String(initial)) = (operator, left, right)
+            && matches!((&**array, &**index), (Written::Name(_), Written::Number(index)) if index == "0")
+            && initial.len() == 1
+            && let name @ Typed { of: Type::Name, .. } = self.expr(array)?
+        {
+            let arguments = vec![name, self.expr(right)?];
+            let function = tidemark_value::resolve_function("starts_with", &[Type::Text, Type::Text])?;
+            return self.builtin("starts_with", function, arguments);
+        }
+        self.binary(operator, left, right)
     }
 
     fn subscripted(array: Typed) -> Result<(Typed, Type)> {

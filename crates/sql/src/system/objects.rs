@@ -165,7 +165,8 @@ pub struct Role {
 impl Objects {
     /// No table has more rows than this.
     pub fn count(&self) -> usize {
-        let columns = self.relations.iter().map(|relation| 1 + relation.columns.len()).sum::<usize>();
+        let width = |relation: &Relation| relation.columns.last().map_or(0, |last| last.number as usize);
+        let columns = self.relations.iter().map(|relation| 1 + width(relation)).sum::<usize>();
         let arguments = self.routines.iter().map(|routine| 1 + routine.function.arguments.len()).sum::<usize>();
         columns
             + arguments

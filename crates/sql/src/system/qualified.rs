@@ -4,8 +4,8 @@
 
 use std::sync::Arc;
 
-use crate::catalog::{Catalog, Function, Table, View};
-use crate::compile::Setting;
+use crate::catalog::{Catalog, Function, Table, View, quoted};
+use crate::compile::{Setting, compile_view};
 use crate::ddl::{LOCAL_SITE, pin};
 use crate::error::{Error, Result};
 
@@ -28,7 +28,13 @@ pub fn table(table: &mut Arc<Table>, catalog: &mut Catalog) -> Result {
 
 pub fn view(view: &mut View, catalog: &mut Catalog) -> Result {
     let setting = Setting::Query(view.clone().into());
-    text(&mut view.source, &setting, view.search_path.as_deref(), catalog)
+    text(&mut view.source, &setting, view.search_path.as_deref(), catalog)?;
+    // A dump has only the query, and so would lose the names of `CREATE VIEW v (a, b)`.
+    let names = |view: &View| Vec::from_iter(view.columns.iter().map(|column| quoted(&column.name))).join(", ");
+    if Error::apart(compile_view(view, catalog.access))?.is_ok_and(|own| names(&own) != names(view)) {
+        view.source = format!("SELECT * FROM ({}\n) AS named ({})", view.source, names(view));
+    }
+    Ok(())
 }
 
 pub fn function(function: &mut Function, catalog: &mut Catalog) -> Result {

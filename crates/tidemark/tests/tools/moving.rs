@@ -19,7 +19,9 @@ ALTER TABLE codes ADD CHECK (code <> 'x') NOT VALID;";
 /// Its names have no schemas, as those in a dump have.
 const LATER: &str = "
 CREATE TABLE bills (n bigint DEFAULT nextval('invoice_numbers'), size integer DEFAULT twice(2) CHECK (twice(size) < 9));
-CREATE VIEW big_bills AS SELECT twice(size) FROM bills;
+CREATE TABLE été (a integer, gone integer, b integer);
+ALTER TABLE été DROP gone;
+CREATE VIEW big_bills (doubled) AS SELECT twice(size) FROM bills;
 INSERT INTO bills (n) VALUES (1);";
 const IMPORT: &str = "import dump.sql --home A --owner-column bookings=port --connections 1";
 
@@ -57,8 +59,15 @@ fn a_database_moves_in_and_out_again_and_is_equal() {
     let relations = ["customers", "orders", "codes", "audit", "totals", "bookings", "a_view", "bills", "big_bills"];
     let queries =
         relations.map(|name| format!("SELECT count(*), md5(string_agg(t::text, '' ORDER BY t::text)) FROM {name} t"));
-    let others =
-        [r"\d customers", r"\d orders", r"\d codes", r"\dp", "SELECT proacl FROM pg_proc WHERE proname = 'all_codes'"];
+    let others = [
+        r"\d customers",
+        r"\d orders",
+        r"\d codes",
+        r"\d été",
+        r"\d big_bills",
+        r"\dp",
+        "SELECT proacl FROM pg_proc WHERE proname = 'all_codes'",
+    ];
     for query in queries.iter().map(String::as_str).chain(others) {
         let (before, after) = (psql(&source.dsn(), query), psql(&target.dsn(), query));
         assert!(before == after && !before.contains("ERROR"), "{query} gave\n{before}\nand now gives\n{after}");

@@ -4,7 +4,7 @@ use tidemark_value::{Modifier, Type, Value};
 
 use super::types::{Storage, collation, operator_class};
 use super::{Rows, SystemTable, array, row};
-use crate::catalog::{ReferentialAction, split_name};
+use crate::catalog::{ReferentialAction, TableColumn, split_name};
 use crate::system::objects::{Attribute, Objects, Relation, class, hashed_oid};
 use crate::system::{definitions, privileges};
 
@@ -175,6 +175,12 @@ fn attributes(objects: &Objects, rows: &mut Rows) {
     for (relation, column) in
         objects.relations.iter().flat_map(|one| one.columns.iter().map(move |column| (one, column)))
     {
+        // `pg_dump` takes no gaps in the numbers.
+        let before = (1..column.number).rev().find(|&number| relation.column(number).is_some()).unwrap_or(0);
+        for number in before + 1..column.number {
+            row!(rows, attrelid: relation.oid, attname: TableColumn::dropped(number as usize, Type::Text).name,
+                attnum: number, attisdropped: true, attlen: -1, atttypmod: -1, attalign: 'i', attstorage: 'x');
+        }
         let Storage { is_by_value, alignment, strategy } = Storage::of(column.of);
         row!(rows, attrelid: relation.oid, attname: &column.name, atttypid: column.of.oid(), attnum: column.number,
             attlen: i32::from(column.of.size()), attndims: i32::from(matches!(column.of, Type::Array(_))),
