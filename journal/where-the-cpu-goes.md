@@ -69,6 +69,7 @@ The kernel's 200 µs go by the number of wake-ups and messages, and [shorter wai
 An id adds about 25 µs to a write in the profile of one warm node: 11 to look it up, and the rest for its digests, its record and a longer program.
 On dense, one run with ids took 645 µs beside 549 and 551 without, and its p99 was 15.7 ms beside 11.4 and 12.0. That is 17% and a third more, so **the 15% is not shown.**
 Its log threads also took 7% more for as many wake-ups, so the host may have been slower.
+On five sites, on a crowded machine, alternating runs took 553, 438 and 560 µs without ids, and 560, 604 and 564 with them, which settles nothing.
 
 **Bytes.** A UUID in lower case is now kept as 16 bytes, and cut out of the answer that repeats it. For 60,000 writes, the table files grew by 139 bytes an id, where they had grown by 177.
 Those are files from just after a stop, and larger than the 110 that [was measured before](a-short-path.md#an-ids-bytes). What cannot shrink is the id, two digests and the position: 56 bytes.
@@ -88,5 +89,6 @@ and in the write buffer, all at once. Now the records count three times over aga
 | before | 221, 206 | 177, 173 | 221, 213 |
 | after | 163, 173, 166, 179 | 148, 144, 142, 143 | 218, 196, 203, 194 |
 
-Generations then also went from three sixteenths of the store's memory to an eighth. Having jemalloc return pages at once saved 16 MiB more in a load at one site, and nothing on dense.
+Generations then also went from three sixteenths of the store's memory to an eighth, which has not been measured on dense, for memory or for CPU.
+Having jemalloc return pages at once saved 16 MiB more in a load at one site, and nothing on dense.
 About 45 MiB of every figure is the program itself. In a long run the caches go on growing, up to their share of the budget.
