@@ -68,7 +68,25 @@ So the slow port's row does not show whether its aim is met. The second row's fi
 is 500 ms slower, and none is refused in six pauses of its eager peer's leader.
 
 In the simulator, with 12 ports 100 ms apart, a booking waits for nobody, and a replan stays within 120 ms of its bound without witnesses.
-**Not measured:** the peak rate, where more keys are in doubt; the CPU that intents cost; and replans' times on a quiet machine.
+
+## On a quiet machine
+
+`7c3033ae`, a plain release build, on 32 cores. The two graphs ran side by side on 16 cores each, at 3,000 transactions a second, with 3,000 terminals and 2 million records.
+The peak runs had the whole machine, and were `tidemark bench --fault` at 25,000 a second with 30,000 terminals. Each fault lasted 10 s, and **each case ran once**. The invariants held.
+
+| case | dense | cluster | aim |
+| --- | --- | --- | --- |
+| `"refuse"`: CNSHA to SGSIN cut, one way, or flapping; all Asia to Europe links. Bookings refused | 0.0% in each | 0.0% in each | under 0.5% |
+| `"refuse"`: CNSHA 500 ms slower. The others' bookings over 100 ms | 0.0%, but 1.6% refused | 0.0%, none refused | under 2% |
+| `"carry"`: CNSHA cut off; NLRTM killed. The others' refused | 1.3%; 3.1% | 0.6%; 0.3% | under 5% |
+| `"carry"` at peak: CNSHA cut off on dense, NLRTM on cluster | 6.2% | 0.8% | under 10% |
+| `"carry"`: Asia's four; Europe's four split off. Refused on the larger side | 4.5%; 1.7% | 2.9%; 1.8% | under 10% |
+| No fault, 6 s: bookings' p99 under `"refuse"`; `"carry"` | 10 ms; 8 ms | 10 ms; 8 ms | no more |
+| The same for replans | 585 ms; 659 ms | 546 ms; 618 ms | at most 120 ms more |
+
+Every aim is met in these cases. Only two of the 14 ports were tried as the lost one. The slow port's refusals were `55T01`, and are probably the first moment that is described below; they were not traced.
+In the peak run on dense, the bookings that were answered had a median of 13 to 33 ms in each second of the cut. The machine's host was short of cores in that run, so how much of that is the outage's is not known.
+**Not measured:** what `"carry"` costs at peak with no fault.
 
 ## Checks
 
