@@ -7,3 +7,6 @@
 
 **Fix:** `pg_attribute` has rows for the gaps, `name[0] = 'x'` is compiled as `starts_with`, and such a view's query is wrapped in one that names its columns.
 `crates/tidemark/tests/tools/moving.rs` has all three.
+
+A second try found two more. A view that groups by a primary key came before that key, so `pg_depend` now links them. And a view with `DISTINCT *` or a NATURAL JOIN over a table that had
+since gained a column **gave other rows in PostgreSQL, with no error**. Its text cannot say what it means, so the dump is now refused.

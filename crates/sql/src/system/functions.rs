@@ -223,7 +223,15 @@ impl Functions {
         });
         let forms: &[&[Type]] = &[&[Oid], &[Oid, Bool], &[Oid, Int4], &[Text], &[Text, Bool]];
         self.of_schema("pg_get_viewdef", forms, Text, |objects, a| {
-            Ok(objects.relation(named_or_numbered(objects, Regclass, &a[0])?).and_then(definitions::view).into())
+            let view = objects.relation(named_or_numbered(objects, Regclass, &a[0])?);
+            if let Some(view) = view.filter(|view| view.is_outgrown) {
+                let what = format!("dumping the view {}, whose tables have gained columns,", view.name);
+                return Err(unsupported(
+                    what,
+                    "CREATE OR REPLACE it with no * and no NATURAL JOIN, or use pg_dump -T.",
+                ));
+            }
+            Ok(view.and_then(definitions::view).into())
         });
         self.of_schema("pg_get_functiondef", &[&[Oid]], Text, |objects, a| {
             Ok(objects.routine(oid(&a[0])).map(|routine| definitions::function(objects, routine)).into())

@@ -59,11 +59,12 @@ pub fn load(caller: Caller, access: &mut dyn Access) -> Result<Objects> {
         loader.add_table(table, catalog.access)?;
     }
     for mut view in catalog.views()? {
+        let is_outgrown = qualifies && qualified::is_outgrown(&view, &mut catalog)?;
         if qualifies {
             qualified::view(&mut view, &mut catalog)?;
         }
         pay(catalog.access, view.columns.len() * ROW_NANOSECONDS + view.source.len())?;
-        loader.add_view(view);
+        loader.add_view(view, is_outgrown);
     }
     for mut function in catalog.all_functions()? {
         if qualifies {
@@ -123,13 +124,14 @@ impl<'tables> Loader<'tables> {
         self.add_relation(relation);
     }
 
-    fn add_view(&mut self, view: View) {
+    fn add_view(&mut self, view: View, is_outgrown: bool) {
         let columns = view.columns.iter().zip(1..);
         let relation = Relation {
             columns: columns
                 .map(|(column, number)| Attribute::new(&column.name, number, column.of, column.modifier))
                 .collect(),
             query: Some(view.source),
+            is_outgrown,
             uses: view.uses,
             grants: view.grants,
             ..self.relation(serial_oid(view.serial), &view.name, 'v')

@@ -71,6 +71,8 @@ pub struct Relation {
     pub sequence: Option<Sequence>,
     /// A view's query.
     pub query: Option<String>,
+    /// See [`super::qualified::is_outgrown`]. Only a dump asks.
+    pub is_outgrown: bool,
     /// The catalog's names of the objects that a view uses, directly or not.
     pub uses: Vec<String>,
     pub grants: crate::catalog::Grants,

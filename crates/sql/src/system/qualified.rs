@@ -5,7 +5,7 @@
 use std::sync::Arc;
 
 use crate::catalog::{Catalog, Function, Table, View, quoted};
-use crate::compile::{Setting, compile_view};
+use crate::compile::{Setting, compile_view, meaning};
 use crate::ddl::{LOCAL_SITE, pin};
 use crate::error::{Error, Result};
 
@@ -35,6 +35,13 @@ pub fn view(view: &mut View, catalog: &mut Catalog) -> Result {
         view.source = format!("SELECT * FROM ({}\n) AS named ({})", view.source, names(view));
     }
     Ok(())
+}
+
+/// Whether its text would now mean something else, because a `*` or a NATURAL JOIN would take in columns that came later.
+pub fn is_outgrown(view: &View, catalog: &mut Catalog) -> Result<bool> {
+    let mut within =
+        |it: View| meaning(&view.source, &Setting::Query(it.into()), view.search_path.as_deref(), catalog.access);
+    Ok(within(view.clone())? != within(View { widths: vec![], ..view.clone() })?)
 }
 
 pub fn function(function: &mut Function, catalog: &mut Catalog) -> Result {

@@ -22,6 +22,7 @@ CREATE TABLE bills (n bigint DEFAULT nextval('invoice_numbers'), size integer DE
 CREATE TABLE été (a integer, gone integer, b integer);
 ALTER TABLE été DROP gone;
 CREATE VIEW big_bills (doubled) AS SELECT twice(size) FROM bills;
+CREATE VIEW grouped AS SELECT email, count(*) FROM customers GROUP BY id;
 INSERT INTO bills (n) VALUES (1);";
 const IMPORT: &str = "import dump.sql --home A --owner-column bookings=port --connections 1";
 
@@ -83,6 +84,12 @@ fn a_database_moves_in_and_out_again_and_is_equal() {
     eventually(|| psql(&lacking, "SHOW tidemark.scope"), |shown| shown.contains("own"));
     let partial = Command::new(format!("{PROGRAMS}/pg_dump")).arg(&lacking).output().unwrap();
     assert!(String::from_utf8_lossy(&partial.stderr).contains("does not hold"), "{partial:?}");
+
+    cluster.try_sql("A", "CREATE VIEW kinds AS SELECT count(*) FROM (SELECT DISTINCT * FROM audit) a").unwrap();
+    cluster.try_sql("A", "ALTER TABLE audit ADD more integer").unwrap();
+    let outgrown = Command::new(format!("{PROGRAMS}/pg_dump")).arg(cluster.dsn("A")).output().unwrap();
+    assert!(String::from_utf8_lossy(&outgrown.stderr).contains("dumping the view kinds"), "{outgrown:?}");
+    run("pg_dump", &["-T", "kinds", &cluster.dsn("A")]);
 
     for site in ["A", "B"] {
         let insert = format!("INSERT INTO bookings (port) VALUES ('{site}') RETURNING (id > 25000)::text");

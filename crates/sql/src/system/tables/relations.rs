@@ -74,6 +74,7 @@ pub static TABLES: &[SystemTable] = &[
         columns: "classid:oid objid:oid objsubid:int4 refclassid:oid=1259 refobjid:oid refobjsubid:int4 deptype:char",
         rows: |objects, rows| {
             dependencies(objects, rows);
+            dependencies_on_keys(objects, rows);
             dependencies_with_functions(objects, rows)
         },
     },
@@ -292,6 +293,21 @@ fn dependencies(objects: &Objects, rows: &mut Rows) {
         let Some((oid, source)) = &column.default else { continue };
         add(class::DEFAULT, *oid, table.oid, column.number, 'a');
         definitions::sequences_drawn(objects, source).for_each(|sequence| add(class::DEFAULT, *oid, sequence, 0, 'n'));
+    }
+}
+
+/// A view that groups by a primary key may show the table's other columns, so a dump must make the key first. Any view that groups
+/// is taken to do so.
+fn dependencies_on_keys(objects: &Objects, rows: &mut Rows) {
+    let groups = |view: &&Relation| view.query.as_ref().is_some_and(|query| definitions::mentions(query, "group"));
+    for view in objects.relations.iter().filter(groups) {
+        for (key, table) in objects.constraints_of_tables().filter(|(key, _)| key.kind == 'p') {
+            let name = (objects.schema_name(table.schema).unwrap_or_default(), table.name.as_str());
+            if view.uses.iter().any(|used| split_name(used) == name) {
+                row!(rows, classid: class::RULE, objid: rule_oid(view), refclassid: class::CONSTRAINT,
+                    refobjid: key.oid, deptype: 'n');
+            }
+        }
     }
 }
 
