@@ -66,12 +66,35 @@ mix, which no longer waits for terminals. Their bookings are no better off while
 (`careful`) and 85% (`orm`) of that, and 59 to 72% of its best in bookings. Answers took seconds there, counted from when they were due.
 So the mark for overload is missed too.
 
+## The second attempt
+
+[A turn no longer has a sync in it](handing-over-a-row.md), and two faults of the leases are gone. With free CPU the hot row now keeps up while a client's round trip takes under about 1 ms.
+**On 32 cores at peak it takes several**, so the targets are still missed. These are single runs of 5 or 6 s on `dense`, with plain builds, on a quiet machine. Times are in ms.
+
+| style, offered a second | build | done a second | booking p50 / p90 / p99 | cancellation p50 | refused | servers' µs a transaction |
+| --- | --- | --- | --- | --- | --- | --- |
+| `wide`, 25,000 | `7c3033ae` | 25,265 | 173 / 404 / 502 | 46 | none | 599 |
+| `mixed`, 25,000 | `7c3033ae` | 25,013 | 7 / 21 / 72; replans' p99 1,330 | 7 | 2 with `55T02` | 578 |
+| functions and `bulk=0.1`, 25,000 | `7c3033ae` | 25,059 | 10 / 28 / 59; wide writes' p99 495 | 10 | none | 627 |
+| `careful`, 25,000 | with the handover | 25,031 | 56 / 156 / 520 | 22 | none | 787 |
+| `careful`, 60,000 | the same | 24,105 | 9,339 / never | 5,861 | 111,994 | 1,034 |
+| `locking`, 20,000 | the same | 16,691 | 5,046 / never | 116 | 8,078 | 1,301 |
+| `locking`, 25,000 | the same | 18,332 | 8,626 / never | 229 | 19,285 | 1,293 |
+
+So 25 wide writes a second get nothing refused, but they do cost the bookings' tail. `careful` has no line, and its median of 56 ms says that a round trip took 3 to 4 ms.
+A guided build had its p99 at 57, on another host. We have no pair of runs that says how much of that difference is the build, the host or these changes.
+
+**Two causes are in the client threads.** A node that shares 32 cores with 41 others has one such thread, and with `orm` each of the busiest port's must answer about 6,700 statements a second.
+That is 150 µs for each, whatever the other cores are doing. And a block's statement that waited for a partner's row ran all the block's statements again on every new view, hundreds of times a second.
+So the later the clocks, the more waiters, and the slower the round trips that make the clocks late. Such a statement is now [woken only by its copy](waiting-reads.md), or after 50 ms. Side by side on an overloaded machine, with four ports at
+2,000 a second, that took the CPU from 989 to 871 µs and the p90 from 1,508 to 614 ms. In a second pair both collapsed, at 1,097 and 1,073 µs.
+
+**Beside a noisy neighbour.** Eight runs fell on a host that kept our cores waiting for 3 to 18 core-seconds each second. `exact` held under the mildest of that, with a p99 of 264. Under twice as much, `wide` had 630 refusals with `55T02`
+while its lanes changed, and then held at 500. `mixed` tipped over and stayed so: 18,588 done, 22,238 shed and 1,970 with `55T02`. Every style in blocks collapsed, `orm` even at 15,000, before and after the handover.
+The tipping is thus reproduced, but we have not found its feedback.
+
 ## Not built
 
-- **Starting on the predecessor's proposed writes.** It takes the sync out of a turn: 2 of about 3 ms on an idle machine, but only one step in six on a full
-  one. The leader can answer the statement that reads the row, since the request has the block's calls. The trouble is the statements after it, whose
-  node has no such snapshot. Sending each to the leader costs about as much as the sync. Running them on the old snapshot would show a client two states.
-  It needs the leader to send the keys written since the node's view, with the values of the block's rows, as an overlay. It is the next step once CPU is not the limit.
 - **Shedding new blocks when leased retries lose.** That is the best sign of wasted work: `orm` had 1.3 retries for each booking at 25,000. But a client that
   goes on to other rows after `40001`, or that pauses in a block, gives the same sign on an idle node, and pgbench leaves at its first `53T01`.
 - **Waiting at the statement that reads a partner's row**, to save the doomed first try. Every booking would then need one more request.
@@ -79,5 +102,5 @@ So the mark for overload is missed too.
 ## Left
 
 A node with a small share of the traffic hardly sheds, since 200 statements seldom begin while its probe waits. A leader that is itself the limit
-has no way to tell the client threads to refuse new blocks. `wide`, `mixed`, and the one lane that tips over were not looked at. `bench` has wide
-writes (`--mix ...,bulk=0.05`), but they have not been run at peak.
+has no way to tell the client threads to refuse new blocks. Nothing was changed for `wide`, `mixed` or the three regimes of clocks, and wide writes
+were not run down a deep tree.
