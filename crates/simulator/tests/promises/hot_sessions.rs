@@ -498,3 +498,23 @@ fn a_retry_that_was_refused_its_turn_asks_for_a_lease_again() {
     });
     assert!(tries[1][0] == "SET; !40001" && tries[2][2] == "COMMIT", "{tries:?}");
 }
+
+/// Without an assurance from B, a writer that reads B's rows waits until the clock has reached its beginning. A lease stops that clock.
+#[test]
+fn a_retry_that_has_no_assurance_from_a_writer_keeps_its_lease_through_its_commit() {
+    let mut it = Sessions::start(FAR_APART, "A", &["A"]);
+    let far = it.cluster.placement().site_named("B").unwrap();
+    for node in it.cluster.placement().nodes(far) {
+        it.cluster.inject(Fault::Pause(node)).unwrap();
+    }
+    it.pass(millis(3000));
+    it.keep_changing("A", "A");
+    let session = it.open("A", 0);
+    let tries = [(); 2].map(|()| {
+        it.ask(session, &format!("BEGIN; SELECT free FROM pools {}", row("B")));
+        it.ask(session, &add_one("A"));
+        it.pass(millis(25));
+        it.ask(session, "COMMIT")
+    });
+    assert_eq!(tries, ["!40001", "COMMIT"]);
+}

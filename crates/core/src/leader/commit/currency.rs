@@ -73,8 +73,8 @@ impl Currency {
                         }
                     }
                     _ if goes_on_stale => at,
-                    Some(assurance) => assurance.floor.min(arrival.previous()).next(),
-                    None => arrival,
+                    Some(assurance) => assurance.floor.min(began.previous()).next(),
+                    None => began,
                 };
                 let is_report = || context.holding(fragment).is_none_or(|holding| holding.mode == Mode::Report);
                 if needed > awaited && !context.plan.declares_late(table) && !is_report() {
