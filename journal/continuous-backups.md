@@ -87,7 +87,7 @@ Sorted files that RocksDB only links in would spare it the write buffer. The ids
 
 - **`backup FOLDER` still writes SQL**, so its writer and its rehearsal stay. A physical restore keeps the ids and the placement of its moment, and makes
   a new cluster. To restore into a running one under another file, it would have to map owners, layouts and sequence blocks by name.
-- **The format in force is not recorded.** All archives are of format 10, so this must come before format 11. The branch `archive-format` has it, with no test of its refusal.
+- Each segment records the format in force. A restore refuses a later one, and begins the new cluster in the one recorded. Neither has been run with a second format.
 - A restore keeps in memory all that a site saved in one catching up, since only the last of those segments proves anything complete.
 - Each pruning lists every site's objects: 600,000 a site with the defaults. That was not tried at full size.
 - A restore for a rehearsal saves nothing, so a second restore of the same backup does not know of it, and gives the same `_version`s. Their feed cursors differ.

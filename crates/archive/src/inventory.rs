@@ -4,7 +4,7 @@ use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, anyhow, bail, ensure};
-use tidemark_base::Position;
+use tidemark_base::{Format, Formats, Position};
 use tidemark_core::archive::Company;
 
 use crate::Bucket;
@@ -38,6 +38,7 @@ pub struct Choice {
     pub unaccepted: BTreeSet<String>,
     /// Those of the sites to do without that have not saved all up to the position.
     pub incomplete: BTreeSet<String>,
+    pub format: Format,
     removed: BTreeSet<String>,
     pub(crate) sites: BTreeMap<String, Thread>,
 }
@@ -147,7 +148,10 @@ impl<'a> Inventory<'a> {
             bail!("{site} had saved no base yet since the removal of {}", Vec::from_iter(removed).join(", "));
         }
         let (_, file, _) = witnesses.iter().max_by_key(|(it, ..)| it.number).context("no site has saved it")?;
+        let format = witnesses.iter().map(|(it, ..)| it.format).max().unwrap_or_default();
+        ensure!(format <= Formats::KNOWN.newest, "its rows are in {format}; use the release that wrote them");
         Ok(Choice {
+            format,
             position,
             file: self.bucket.value(file)?,
             unaccepted: all(|it| &it.unaccepted),

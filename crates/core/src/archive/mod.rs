@@ -12,7 +12,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use minicbor::{Decode, Encode};
-use tidemark_base::{Fragment, Plan, Position, Stage};
+use tidemark_base::{Format, Formats, Fragment, Plan, Position, Stage};
 
 pub use self::base::{BaseScan, Coverage, Opening};
 pub use self::excerpts::{Replay, excerpt};
@@ -43,6 +43,9 @@ pub struct Company {
     /// The owners whose rows are closed to writers until an operator accepts them.
     #[n(3)]
     pub unaccepted: BTreeSet<String>,
+    /// No row or entry of the catalog so far is in a later one.
+    #[cbor(n(4), default)]
+    pub format: Format,
 }
 
 impl Standing {
@@ -63,6 +66,7 @@ impl Standing {
             sites: sites.collect(),
             unaccepted: unaccepted.map(|owner| placement.owner_name(owner).to_owned()).collect(),
             removed,
+            format: frontier.changes.course.format.max(Formats::KNOWN.oldest),
         };
         Self { entry: view.applied, complete, company, plan }
     }

@@ -6,7 +6,8 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use tidemark_base::{Operation, Plan, Position, SiteId};
+use tidemark_base::{Format, Formats, Operation, Plan, Position, SiteId};
+use tidemark_wire::change::Decree;
 use tidemark_wire::event::Event;
 use tidemark_wire::schema::{Attested, ChangeNumber, SchemaChange, SchemaEvent};
 use tidemark_wire::stream::{StreamId, Update, Write};
@@ -29,7 +30,7 @@ impl Seed {
     }
 
     /// `stream_id` must be the same for all of the site's nodes.
-    pub fn new(plan: &Plan, site: SiteId, stream_id: u64, catalog: &[(Bytes, Bytes)]) -> Self {
+    pub fn new(plan: &Plan, site: SiteId, stream_id: u64, catalog: &[(Bytes, Bytes)], format: Format) -> Self {
         let (placement, entry) = (&plan.placement, EntryId { term: Term(1), index: LogIndex(1) });
         let write = |(key, value)| Write { key, operation: Operation::Insert, number: 1, value };
         let change = SchemaChange {
@@ -40,11 +41,15 @@ impl Seed {
             rows: None,
             decree: None,
         };
-        let events = vec![
-            Event::BeginWith(Box::new(placement.spec().clone())),
-            Event::Schema(SchemaEvent::Adopt(Attested { change: Arc::new(change), signature: None })),
-            Event::Found(StreamId(stream_id)),
-        ];
+        let raising = (format > Formats::KNOWN.oldest).then(|| SchemaChange {
+            number: ChangeNumber(2),
+            catalog: Update::whole(catalog_position(), Vec::new()),
+            decree: Some(Decree::Format(format)),
+            ..change.clone()
+        });
+        let adopt = |change| Event::Schema(SchemaEvent::Adopt(Attested { change: Arc::new(change), signature: None }));
+        let mut events = vec![Event::BeginWith(Box::new(placement.spec().clone())), adopt(change)];
+        events.extend(raising.map(adopt).into_iter().chain([Event::Found(StreamId(stream_id))]));
         let mut state = SiteState::load(&MemoryStore::default(), placement, site).expect("an empty store is sound");
         let mut batch = Batch::default();
         state.apply(placement, entry, events, &mut batch);

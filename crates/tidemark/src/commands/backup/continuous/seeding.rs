@@ -67,7 +67,7 @@ pub fn fill(
     for ((&site, nodes), folder) in sites.iter().zip(firsts) {
         // Like any stream id it begins with a time, so that of a site that is founded later is greater.
         let stream_id = (choice.position.tick.0 / 1000) << 20 | random(placement.site_name(site)) >> 44;
-        let Seed { batch, log } = Seed::new(&first, site, stream_id, &catalog);
+        let Seed { batch, log } = Seed::new(&first, site, stream_id, &catalog, choice.format);
         folder.store().write(&batch)?;
         for node in &nodes[1..] {
             let other = open(node)?;
