@@ -83,6 +83,10 @@ The old restore ran under the higher load, which flatters ours.
 Each site's count and checksum of the rows matched after both restores. Ours used 29 s of CPU, so it had about two of its four cores. It was not profiled.
 Sorted files that RocksDB only links in would spare it the write buffer. The ids came from segments, which one thread merges. In a base they take the path of rows, but that was not timed.
 
+**What saving does to the booking p99 is not known.** `bench dense` ran three times with an encrypted backup and a base every 10 s, and three times without,
+in turn, on a machine with 32 cores whose host was starved. The p99 was 407 to 781 ms with it, and from 94 ms to over 1,475 without, which says nothing.
+CPU for a transaction was 622 to 630 µs with it, and 600 to 638 without. All three archives passed `restore --check`.
+
 ## Left to do
 
 - **`backup FOLDER` still writes SQL**, so its writer and its rehearsal stay. A physical restore keeps the ids and the placement of its moment, and makes
