@@ -92,3 +92,15 @@ The second reviewer read these four too.
 | `sessions/outages.rs` | **As strict.** The old write was one that the manual lets commit. |
 | `verify --reshape` | **As strict.** The judge now goes by the order that is applied, so the same anomaly would show again if the inferred cause were wrong. An order that `apply` chooses is left to other tests. |
 | The two scripts with `lanes = "off"` | **As strict.** They run as they did when they were written, with the same verdicts. |
+
+## From `7c3033ae` to `bc52aa88`
+
+The verdicts come from the lines that these commits removed from tests and checks.
+
+| change | verdict |
+| --- | --- |
+| Seeds with five or more sites run at the pace of many sites (`fbfd8f5d`) | **As strict**, but only seeds with up to four now have the usual pace. |
+| `replaced_rows.rs` reads the deferred rows from the turn | **As strict.** It is the same condition. |
+| Two samples of `0A000` are replaced, since they now work | **As strict.** |
+| Two names left `open.txt`; formats are pinned anew | **As strict.** |
+| A committed write that awaits the standby may take 2 s longer, and `bench` counts no stale plan for a block that wrote nothing | Both follow the manual. The reviewer made them, so **nobody else has judged them**. |

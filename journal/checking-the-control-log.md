@@ -15,7 +15,22 @@ An independent check from `7c3033ae` on, on one very busy machine. It judged ans
 [`lost_ports.py`](../tests/promises/lost_ports.py) draws five ports' copies, standbys, group and settings. Beside writes, reads and migrations at every port, it kills `apply`, `--undo` and
 handovers at random. One port is lost at a random step, and in two trials of three a second, at once or at a random step of the first one's retirement.
 
-Its first failures were its own. It named another heir for a port that had one already, which `retire` refuses with only "its heir is D", even if D is lost too.
+At `5f29239f` all 24 trials passed, 17 of them with two ports lost, and 119,000 rows were kept. So did 15 at `9eb17dcd`, and three with three nodes a port at `0c7f79e3`.
+`--control` fails, as it must. No trial adds a port, and the tables are small, so a gathering is seldom caught in mid-copy.
+
+Its first failures were its own. It misread the list of incomplete rows. And it named another heir for a port that had one already, which `retire` refuses with only "its heir is D", even if D is lost too.
+
+## The other recorded runs
+
+Each ran once, and none broke [a promise](../tests/promises/promises.md). Nothing ran at the full load, nor beside an upgrade or a continuous backup.
+
+| at | runs |
+| --- | --- |
+| `02d1bbf9` | `carried_blocks`, `locks_storm`, `overlaps_storm`, `awaited_standby`, `mixed_lost_port`, `bench_locking` |
+| `0c7f79e3` | `verify` with two lanes, and carried and reshaped; `power_soak`, `carried_power`, `woven`, `mixed_storm`, `large_writes_lost_port`, `generations_lost_port` |
+| `5f29239f` | `verify_standbys`, `draws`, `awaited_standby`, `moved_standby`, `carried_blocks`, `locks_storm` |
+
+That `bench_locking` counted 38 stale plans in 8,853. It still counted blocks that write nothing, which may read an old copy, and it was not run again without them.
 
 ## What was read
 
@@ -27,6 +42,8 @@ Its first failures were its own. It named another heir for a port that had one a
 | The gathering by missed updates and the shelf; the format's decree; a new leader's wait for holders | No fault. |
 | Packed request ids; runs ahead and their chains; turns taken by the log's thread | No fault. |
 | What a continuous backup saves, when a position is complete, and the merge | No fault. The choice of a point, retention, sealing and the use of `object_store` were not read. |
+| The early ballot; a far `setval`; a leased COMMIT that is dated from its lease under any assurance | No fault. |
+| The heir's standby is filled last | No fault in the core. If `retire` is cut short after the acceptance and not run again, it looks as if nothing begins that fill. That was not tried. |
 | Blocks that begin on proposed writes | No committed transaction can rest on a lost write. But a block can now be *shown* one, and learns that only at COMMIT. [The manual](../docs/hot-rows.md) says so. It is a new exception under the default settings. |
 
 Bequests were not read, and only `lost_ports.py` ran them.

@@ -8,3 +8,4 @@ But it told a client that its write was safe at two sites when only one had it. 
 **Fix.** Such a write gets `40003`.
 
 **Test.** `a_write_is_not_confirmed_by_the_removal_of_the_standby_that_it_waits_for`, and the check in `simulator/src/check/standby.rs`.
+The check was seen to fail without the fix. The script was run only with it.
