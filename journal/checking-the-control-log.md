@@ -36,17 +36,15 @@ That `bench_locking` counted 38 stale plans in 8,853. It still counted blocks th
 
 | part | verdict |
 | --- | --- |
-| The control log: quorums, ballots, the watch, skipped steps, the driver | No fault but the refusal above. |
+| The control log: quorums, ballots, the watch, skipped steps, the driver, bequests | No fault but the refusal above. |
 | Witnesses, intents, the end of a panel, suspension | No fault. |
 | The lanes from the start | Only how a writer changes its terms was read, since the choice binds nobody. No fault. |
 | The gathering by missed updates and the shelf; the format's decree; a new leader's wait for holders | No fault. |
 | Packed request ids; runs ahead and their chains; turns taken by the log's thread | No fault. |
-| What a continuous backup saves, when a position is complete, and the merge | No fault. The choice of a point, retention, sealing and the use of `object_store` were not read. |
+| What a continuous backup saves, when a position is complete, the choice of a point, the merge, retention and sealing | No fault. The calls of `object_store` were not compared with its documents. |
 | The early ballot; a far `setval`; a leased COMMIT that is dated from its lease under any assurance | No fault. |
-| The heir's standby is filled last | No fault in the core. If `retire` is cut short after the acceptance and not run again, it looks as if nothing begins that fill. That was not tried. |
+| The heir's standby is filled last | No fault in the core. Only the command begins that fill. If it is cut short after the acceptance and not run again, the standby goes on lacking the inherited rows. |
 | Blocks that begin on proposed writes | No committed transaction can rest on a lost write. But a block can now be *shown* one, and learns that only at COMMIT. [The manual](../docs/hot-rows.md) says so. It is a new exception under the default settings. |
-
-Bequests were not read, and only `lost_ports.py` ran them.
 
 ## The simulator's check of the standby
 
