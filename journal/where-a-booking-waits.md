@@ -79,6 +79,9 @@ With all four built, on a good day: 0.1 to 0.3 stolen. Rows that should be alike
 **So the median fell by 1.5 ms, and on a host with CPU to spare the p99 did not move.** Without a share, on a machine as full as this, 2 ms still has a worse p99 than 4 had.
 At 50,000 a second it gave 11 / 37, but 120 to 150 at p99 with settings that should hardly matter, since the busiest leader is then nearly full. The old settings had given 24 / 85 on another day.
 
+These are single, short runs. Not measured: the rule about a thread that never sleeps, which came later; a surge or stepwise bookings within a share; the other graphs; a lone write; and a failover.
+The simulator never reports a busy thread, so only a unit test covers the 4 ms that a busy leader keeps.
+
 ## What stands between this and the limit
 
 - **The load generator's own wait for a core** is up to half of the slowest bookings' time: 5.4 of 10 ms in one row above, and under 1 in others. It seems to stray from the free cores.
