@@ -82,12 +82,29 @@ So the mark for overload is missed too.
 | `locking`, 25,000 | the same | 18,332 | 8,626 / never | 229 | 19,285 | 1,293 |
 
 So 25 wide writes a second get nothing refused, but they do cost the bookings' tail. `careful` has no line, and its median of 56 ms says that a round trip took 3 to 4 ms.
-A guided build had its p99 at 57, on another host. We have no pair of runs that says how much of that difference is the build, the host or these changes.
+On a third host it had 149 / 598 / 2,572 and 83 refusals, where a guided build on a fourth has had a p99 of 57. So at peak it stands at the edge of the machine. We have no pair of runs on `dense` from before and after these changes.
+With four ports side by side there was no difference while cores were to spare (6 / 10 / 20 and 21). On three cores each, at 6,250 a second, two pairs gave p99s of 6,021 and never before, and 366 and 770 after.
 
 **Two causes are in the client threads.** A node that shares 32 cores with 41 others has one such thread, and with `orm` each of the busiest port's must answer about 6,700 statements a second.
 That is 150 µs for each, whatever the other cores are doing. And a block's statement that waited for a partner's row ran all the block's statements again on every new view, hundreds of times a second.
-So the later the clocks, the more waiters, and the slower the round trips that make the clocks late. Such a statement is now [woken only by its copy](waiting-reads.md), or after 50 ms. Side by side on an overloaded machine, with four ports at
-2,000 a second, that took the CPU from 989 to 871 µs and the p90 from 1,508 to 614 ms. In a second pair both collapsed, at 1,097 and 1,073 µs.
+So the later the clocks, the more waiters, and the slower the round trips that make the clocks late. Such a statement is now [woken only by its copy](waiting-reads.md), or after 50 ms.
+
+`orm` on `dense` and 32 cores, one run of 5 s each, from one plain build with switches. That is `02d1bbf9` with the waiting reads, so it has no shares of cores.
+
+| | 15,000: booking p50 / p90 / p99 | refused | 25,000: done a second | bookings | their p50 | refused |
+| --- | --- | --- | --- | --- | --- | --- |
+| waiters run on every view | 97 / 916 / never | 282 | 21,526 | 4,246 | 1,584 | 10,102 |
+| **woken by their copy**, as now | 68 / 403 / 943 | 1 | 22,350 | 4,880 | 756 | 7,344 |
+| that, with two client threads a node | 60 / 317 / 692 | none | 21,010 | 3,859 | 2,460 | 11,517 |
+| that, with stricter shedding instead | 62 / 410 / 1,487 | none | 23,815 | 5,883 | 337 | 4,965 |
+
+So the single thread was a wrong guess: a second helps only while cores are to spare, and it made `careful` worse at peak too. **The limit is the machine.** `orm` takes 1,000 to 1,100 µs a transaction in the servers and 150 in the driver,
+which at 25,000 a second is 29 to 31 cores. Round trips stay under a millisecond only with far fewer in use.
+
+**The stricter shedding is not merged.** While a node sheds, it divides the wait that it allows by the statements of an average transaction. And with 256 lockers at a site, any line of 16 or more may refuse.
+It is commit `cadcaf44`, which still has its switches and no test. One run shows a fifth more bookings and a third fewer refusals, from the two together. Refusals still took 5.9 s at p99, against a mark of 1. It is the next thing to finish.
+
+Beside three analysts at the busiest port, at 3,000 a second, that port's bookings had a p99 of 11 ms and the others' 8, with none refused. An index build's figures were lost.
 
 **Beside a noisy neighbour.** Eight runs fell on a host that kept our cores waiting for 3 to 18 core-seconds each second. `exact` held under the mildest of that, with a p99 of 264. Under twice as much, `wide` had 630 refusals with `55T02`
 while its lanes changed, and then held at 500. `mixed` tipped over and stayed so: 18,588 done, 22,238 shed and 1,970 with `55T02`. Every style in blocks collapsed, `orm` even at 15,000, before and after the handover.

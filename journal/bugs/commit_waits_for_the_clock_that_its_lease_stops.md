@@ -8,4 +8,4 @@ So while a lower site was lost, no retry that read its rows kept its lease.
 
 **Fix.** All three cases go by the request, as the simulator's check already did. The block had begun by then.
 
-**Test.** `a_retry_that_has_no_assurance_from_a_writer_...` in `crates/simulator/tests/promises/hot_sessions.rs`. No script stages the floor.
+**Test.** `a_retry_that_has_no_assurance_from_a_writer_...` in `crates/simulator/tests/promises/hot_sessions.rs`. No script stages the floor. With only this fix on `0c7f79e3`, the same lease of seed 997 commits.
