@@ -103,4 +103,16 @@ The verdicts come from the lines that these commits removed from tests and check
 | `replaced_rows.rs` reads the deferred rows from the turn | **As strict.** It is the same condition. |
 | Two samples of `0A000` are replaced, since they now work | **As strict.** |
 | Two names left `open.txt`; formats are pinned anew | **As strict.** |
-| A committed write that awaits the standby may take 2 s longer, and `bench` counts no stale plan for a block that wrote nothing | Both follow the manual. The reviewer made them, so **nobody else has judged them**. |
+| A committed write that awaits the standby may take 2 s longer, and `bench` counts no stale plan for a block that wrote nothing | Both follow the manual. The reviewer made them, so another has judged them below. |
+
+Another reviewer, who wrote none of these, read their diffs and ran none.
+
+| change | verdict |
+| --- | --- |
+| `check/refusals.rs` gives a write that awaits the standby `wait_max` more (`a6ca6ece`) | **As strict.** No client asked for that wait before, and `spreading.rs` ends it after just that time. Refusals and all other writes keep their limit. It could be tighter, since a program that fails or writes nothing gets the extra time too. |
+| A quarter of the writes at a site with a standby await it, and seeds with a sudden loss ask for the undo (`a6ca6ece`, `22370b7e`) | **As strict**, with one more check. Those seeds take other courses, so one that now passes shows no fix of what it showed before. |
+| `may_have_suspended` | **Stricter.** It no longer holds merely because no sample came. |
+| `verify` counts the standby as needed by a write that awaits it | **As strict.** Only the check of progress uses that, and only for the new kind of write. |
+| `one_of_two_sites_that_is_lost...` | **Stricter.** The three earlier runs are unchanged. |
+| `bench` counts no stale plan for a block that did not book (`c20d3ead`) | **As strict for what is promised**: such a block runs only plain SELECTs, which may read an old prefix. But a short run may then have no booking to judge. `evidence.rs` failed once with none, and was not traced here. |
+| The samples of `0A000` in `roles_and_ports.py` and `stored_texts.slt` (`e7927ee9`) | **As strict.** Each asks for the same refusal of a statement that is still unsupported. |
