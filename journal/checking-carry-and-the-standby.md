@@ -31,7 +31,7 @@ It began at 10c0171c and ended at 1a7b8e11. The scripts of the four bugs of the 
 ## Two false alarms
 
 - In the styles `orm` and `locking`, `bench` reported 33 and 58 stale plans, by up to 5.8 s. It counts a block that finds its slot taken and writes nothing, and such a block may
-  read an old copy during a cut. With only sales counted, a run of `orm` had none in 7,411. The report now leaves such blocks out.
+  read an old copy during a cut. With only sales counted, a run of `orm` had none in 7,411. The report still counts both.
 - The first `woven_carried` failed because `woven.py` sometimes applies `lanes = "off"`, which `"carry"` rightly refuses. `OUTAGES` now leaves such a file alone.
 
 ## Not checked

@@ -225,13 +225,11 @@ impl Site {
         let shown = self.show(connection, "SHOW tidemark.position; SHOW tidemark.waited_for").await?;
         if let [position, waited_for] = &shown.outcomes[..] {
             let kind = self.kind(job);
-            // A block that writes nothing commits at its snapshot, which may be as old as that of any other read.
-            let has_only_read = kind == Kind::Book && self.generator.style.is_stepwise() && answer != "booked";
             let receipt = Receipt {
                 position: position.value().unwrap_or_default().to_owned(),
                 is_local: waited_for.value() == Some(""),
                 exchange,
-                read_all_plans: kind.books() && answer != "berth closed" && !has_only_read,
+                read_all_plans: kind.books() && answer != "berth closed",
             };
             self.state.borrow_mut().books.receipt(kind, job.transaction.route, job.scheduled, receipt);
         }
