@@ -81,7 +81,7 @@ impl<'a> Inventory<'a> {
     pub fn end(&self, without: &[String]) -> anyhow::Result<Position> {
         let (mut ends, mut companies) = (BTreeMap::new(), Vec::new());
         for (site, chains) in self.sites.iter().filter(|(site, _)| !without.contains(site)) {
-            if let Some(Head { chain, segment }) = self.bucket.value_if_sound(&head_name(&self.history, site))? {
+            if let Some(Head { chain, segment, .. }) = self.bucket.value_if_sound(&head_name(&self.history, site))? {
                 // It may be newer than the list. But if it is gone, an earlier one must not pass for the last.
                 self.bucket.value::<Segment>(&chain.segment(segment))?;
             }

@@ -76,6 +76,9 @@ pub struct Head {
     pub chain: Chain,
     #[n(1)]
     pub segment: SegmentName,
+    /// See [`tidemark_core::archive::Standing::founding`].
+    #[n(2)]
+    pub founding: u64,
 }
 
 /// A chain's folder.

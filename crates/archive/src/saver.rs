@@ -93,7 +93,7 @@ impl Saver {
     pub fn step(&mut self) {
         let done = if self.job.source.is_leader() { self.lead() } else { self.follow() };
         let of_base = self.base_failure.as_ref().map(|(_, error)| error.clone());
-        self.status.error = done.err().map(|error| format!("{error:#}")).or(of_base);
+        self.status.error = done.err().map(|error| describe(&error)).or(of_base);
     }
 
     fn follow(&mut self) -> anyhow::Result<()> {
@@ -140,7 +140,13 @@ impl Saver {
     /// Goes on with the site's chain if this node's log does, and otherwise begins another.
     fn take_office(&mut self) -> anyhow::Result<Tenure> {
         let Job { source, bucket, site, .. } = &*self.job;
-        if let Some(Head { chain, segment }) = self.job.head()? {
+        let founding = self.job.synced_standing()?.founding;
+        if let Some(Head { chain, segment, founding: saved }) = self.job.head()? {
+            ensure!(
+                saved == founding,
+                "this site has begun again on empty disks, and saves nothing over what it had. Get that back with \
+                 `tidemark restore`, or give [backup] another place"
+            );
             let later = bucket.list(&format!("{}/log", chain.0), &chain.segment(segment))?;
             let segment = later.iter().filter_map(|name| SegmentName::parse(name)).fold(segment, SegmentName::max);
             let applied = self.job.synced_standing()?.entry.index;
@@ -148,7 +154,11 @@ impl Saver {
             if is_in_log && SegmentName::check_of(&self.job.entry(segment.last)?) == segment.check {
                 let newest = bucket.list(&format!("{}/base", chain.0), "")?.pop();
                 let base = newest.map(|name| bucket.value_if_sound::<Base>(&name)).transpose()?.flatten();
-                return Ok(Tenure { head: Head { chain, segment }, base: base.map(|it| it.coverage), file: None });
+                return Ok(Tenure {
+                    head: Head { chain, segment, founding },
+                    base: base.map(|it| it.coverage),
+                    file: None,
+                });
             }
             // One that has been replaced and does not know it yet finds the chain ahead of its log too.
             std::thread::sleep(Duration::from_secs(1));
@@ -167,7 +177,11 @@ impl Saver {
         } else {
             last = Opening::of(&view)?.context("the site has yet to save its state")?.entry;
         }
-        Ok(Tenure { head: Head { chain, segment: SegmentName { last, ..Default::default() } }, base, file: None })
+        Ok(Tenure {
+            head: Head { chain, segment: SegmentName { last, ..Default::default() }, founding },
+            base,
+            file: None,
+        })
     }
 
     fn tend_base(&mut self, tenure: &mut Tenure, standing: &Standing) -> anyhow::Result<()> {
@@ -175,7 +189,9 @@ impl Saver {
             Some(Ok((chain, coverage))) if chain == tenure.head.chain => {
                 (tenure.base, self.base_failure) = (Some(coverage), None);
             }
-            Some(Err(error)) => self.base_failure = Some((Instant::now(), format!("cannot save a base: {error:#}"))),
+            Some(Err(error)) => {
+                self.base_failure = Some((Instant::now(), format!("cannot save a base: {}", describe(&error))))
+            }
             _ => {}
         }
         let is_due = tenure.base.as_ref().is_none_or(|base| {
@@ -190,6 +206,14 @@ impl Saver {
         }
         Ok(())
     }
+}
+
+/// Of S3's own words it keeps only the code, since the rest may quote the credentials.
+fn describe(error: &anyhow::Error) -> String {
+    let text = format!("{error:#}");
+    let Some((ours, theirs)) = text.split_once("<Error") else { return text };
+    let code = theirs.split_once("<Code>").and_then(|(_, rest)| rest.split('<').next());
+    format!("{ours}{}", code.unwrap_or_default())
 }
 
 impl Job {
@@ -221,7 +245,7 @@ impl Job {
     }
 
     fn save_segment(&self, tenure: &mut Tenure, standing: &Standing) -> anyhow::Result<()> {
-        let Head { chain, segment: previous } = &tenure.head;
+        let Head { chain, segment: previous, .. } = &tenure.head;
         tenure.file.take_if(|(plan, _)| !Arc::ptr_eq(plan, &standing.plan));
         let file = match &tenure.file {
             Some((_, digest)) => digest.clone(),
@@ -281,7 +305,7 @@ impl Job {
         drop(scan);
         let oldest = Position::end_of(base.coverage.position.tick - self.settings.keep);
         let pruned = Inventory::take(&self.bucket, self.source.history()).and_then(|it| it.prune(&self.site, oldest));
-        pruned.unwrap_or_else(|error| tracing::warn!("cannot delete old backups: {error:#}"));
+        pruned.unwrap_or_else(|error| tracing::warn!("cannot delete old backups: {}", describe(&error)));
         Ok(base.coverage)
     }
 }

@@ -31,6 +31,8 @@ pub struct Settings {
     pub request_id: Option<String>,
     /// Whether the client has said that no pooler shares its connection.
     pub is_direct_connection: bool,
+    /// Whether the client has chosen the scope, and not its role or the cluster.
+    has_own_scope: bool,
     pub may_hold_writes: bool,
     pub awaits_standby: bool,
     pub statement_timeout: Option<Duration>,
@@ -95,13 +97,10 @@ impl Settings {
         parameters: &BTreeMap<String, String>,
         statement_time_max: Option<Duration>,
     ) -> Result<Self> {
-        let mut settings = Self { statement_timeout: statement_time_max, statement_time_max, ..self };
+        let mut settings =
+            Self { statement_timeout: statement_time_max, statement_time_max, has_own_scope: false, ..self };
         if statement_time_max.is_some() {
             settings.note_change("statement_timeout");
-        }
-        // A dump that silently lacks other owners' rows must be asked for.
-        if parameters.get("application_name").is_some_and(|name| name == "pg_dump") {
-            settings.set(tidemark_sql::setting::SCOPE, "all")?;
         }
         if prefers_leader(parameters)? {
             settings.others.insert(PREFER_LEADER.into(), show_bool(true));
@@ -187,6 +186,14 @@ impl Settings {
             _ => self.set_other(name, value)?,
         }
         match name {
+            tidemark_sql::setting::SCOPE => self.has_own_scope = true,
+            // This is how `pg_dump` says that it wants every row or an error.
+            "row_security" if !parse_bool(name, value)? => {
+                self.freshness.max_lag.get_or_insert(Duration::ZERO);
+                if !self.has_own_scope {
+                    self.set(tidemark_sql::setting::SCOPE, "all")?;
+                }
+            }
             LOG_STATEMENT => self.logged_kinds = LoggedKinds::named(value).unwrap_or_default(),
             LOG_MIN_DURATION => self.logged_duration = logged_duration(value),
             _ => {}

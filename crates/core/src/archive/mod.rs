@@ -22,6 +22,8 @@ use crate::{EntryId, View};
 /// What a site's log proves, up to one entry.
 pub struct Standing {
     pub entry: EntryId,
+    /// Drawn when the site's log began. A site that has lost all its disks has another.
+    pub founding: u64,
     /// All that the site ever commits at or before this position is in the log by then.
     pub complete: Position,
     pub company: Company,
@@ -68,6 +70,6 @@ impl Standing {
             removed,
             format: frontier.changes.course.format.max(Formats::KNOWN.oldest),
         };
-        Self { entry: view.applied, complete, company, plan }
+        Self { founding: frontier.stream_id.map_or(0, |id| id.0), entry: view.applied, complete, company, plan }
     }
 }

@@ -37,9 +37,12 @@ pub async fn extract_sites(
             saved = saved.min(end.with_context(|| format!("{url} has nothing from this cluster's {site}"))?);
         }
         let position = copied.map_or(saved, |it| it.min(saved));
-        let choice = inventory.choose(position, &[]).or_else(|error| {
-            note!("warning: cannot restore to {}: {error:#}", shown(position));
-            inventory.last_choice(position, &[]).context("no earlier point can be restored either")
+        let choice = inventory.choose(position, &[]).with_context(|| {
+            format!(
+                "the backup cannot be read through {}, so nothing has been changed. Let the other sites catch up with \
+                 their saving, and run this again",
+                shown(position)
+            )
         })?;
         if saved.tick.since(position.tick).as_secs() >= 1 {
             note!(
