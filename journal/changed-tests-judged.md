@@ -93,7 +93,7 @@ The second reviewer read these four too.
 | `verify --reshape` | **As strict.** The judge now goes by the order that is applied, so the same anomaly would show again if the inferred cause were wrong. An order that `apply` chooses is left to other tests. |
 | The two scripts with `lanes = "off"` | **As strict.** They run as they did when they were written, with the same verdicts. |
 
-## From `7c3033ae` to `bc52aa88`
+## From `7c3033ae` to `67a6d1e0`
 
 The verdicts come from the lines that these commits removed from tests and checks.
 

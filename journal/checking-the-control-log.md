@@ -15,7 +15,7 @@ An independent check from `7c3033ae` on, on one very busy machine. It judged ans
 [`lost_ports.py`](../tests/promises/lost_ports.py) draws five ports' copies, standbys, group and settings. Beside writes, reads and migrations at every port, it kills `apply`, `--undo` and
 handovers at random. One port is lost at a random step, and in two trials of three a second, at once or at a random step of the first one's retirement.
 
-At `5f29239f` all 24 trials passed, 17 of them with two ports lost, and 119,000 rows were kept. So did 15 at `9eb17dcd`, and three with three nodes a port at `0c7f79e3`.
+At `7bdf0b41` all 24 trials passed, 17 of them with two ports lost, and 119,000 rows were kept. So did 15 at `9eb17dcd`, and three with three nodes a port at `0c7f79e3`.
 `--control` fails, as it must. No trial adds a port, and the tables are small, so a gathering is seldom caught in mid-copy.
 
 Its first failures were its own. It misread the list of incomplete rows. And it named another heir for a port that had one already, which `retire` refuses with only "its heir is D", even if D is lost too.
@@ -28,7 +28,7 @@ Each ran once, and none broke [a promise](../tests/promises/promises.md). Nothin
 | --- | --- |
 | `02d1bbf9` | `carried_blocks`, `locks_storm`, `overlaps_storm`, `awaited_standby`, `mixed_lost_port`, `bench_locking` |
 | `0c7f79e3` | `verify` with two lanes, and carried and reshaped; `power_soak`, `carried_power`, `woven`, `mixed_storm`, `large_writes_lost_port`, `generations_lost_port` |
-| `5f29239f` | `verify_standbys`, `draws`, `awaited_standby`, `moved_standby`, `carried_blocks`, `locks_storm` |
+| `7bdf0b41` | `verify_standbys`, `draws`, `awaited_standby`, `moved_standby`, `carried_blocks`, `locks_storm` |
 
 That `bench_locking` counted 38 stale plans in 8,853. It still counted blocks that write nothing, which may read an old copy, and it was not run again without them.
 
