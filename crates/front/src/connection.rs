@@ -284,7 +284,7 @@ impl Host for Connection {
     }
 
     fn admits(&mut self, now: Moment, is_under_way: bool) -> bool {
-        self.front.shedding.admits(now) || is_under_way
+        self.front.shedding.admits(now, is_under_way)
     }
 
     async fn submit(&mut self, request: Request) -> Submission {

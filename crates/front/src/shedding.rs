@@ -7,7 +7,8 @@
 //! can be refused.
 //!
 //! Shedding begins only once probes have been late for over a second, because many clients give up for good at their first
-//! error. From then on the share that is refused rises and falls so as to keep the queue much shorter than that.
+//! error. From then on the share that is refused rises and falls so as to keep the queue much shorter than that. A block waits in it
+//! once for each statement, and has its rows meanwhile. So the more statements a transaction has on average, the shorter it is kept.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::Relaxed};
@@ -24,6 +25,8 @@ const LATE: Wait = Wait { time: Duration::from_millis(25), statements: 200 };
 const BURST: Duration = Duration::from_millis(1300);
 /// What a probe may wait while the node is shedding.
 const TARGET: Wait = Wait { time: Duration::from_millis(5), statements: 20 };
+/// The limits shrink no further for longer blocks, or the threads would stand idle.
+const STATEMENTS_EACH_MAX: u32 = 6;
 /// Shedding is over once nothing has had to be refused for this long.
 const CALM: Duration = Duration::from_millis(500);
 /// Shares are in parts of this. Some transactions are always taken on.
@@ -37,6 +40,8 @@ pub struct Shedding {
     is_shedding: AtomicBool,
     share: AtomicU32,
     arrivals: AtomicU32,
+    /// How many transactions have been taken on since the last probe came back, and how many of their later statements.
+    taken_on: [AtomicU32; 2],
     controller: Mutex<Controller>,
 }
 
@@ -54,10 +59,12 @@ struct Controller {
     shedding_until: Moment,
     share: u32,
     noted_at: Moment,
+    /// Fading sums of [`Shedding::taken_on`].
+    taken_on: [f32; 2],
 }
 
 impl Shedding {
-    pub fn admits(self: &Arc<Self>, now: Moment) -> bool {
+    pub fn admits(self: &Arc<Self>, now: Moment, is_under_way: bool) -> bool {
         let (due, arrival) = (self.probe_at.load(Relaxed), self.arrivals.fetch_add(1, Relaxed));
         let interval = if self.is_shedding.load(Relaxed) { PROBE_INTERVAL } else { CALM_PROBE_INTERVAL };
         if now.0 >= due && self.probe_at.compare_exchange(due, (now + interval).0, Relaxed, Relaxed).is_ok() {
@@ -69,24 +76,40 @@ impl Shedding {
         }
         let share = self.share.load(Relaxed);
         // The odd stride spreads the refusals out.
-        arrival.wrapping_mul(99) % WHOLE >= share
+        let is_taken_on = is_under_way || arrival.wrapping_mul(99) % WHOLE >= share;
+        self.taken_on[usize::from(is_under_way)].fetch_add(is_taken_on.into(), Relaxed);
+        is_taken_on
     }
 
     async fn probe(self: Arc<Self>, now: Moment, sent: Instant, arrival: u32) {
         let waited = Wait { time: sent.elapsed(), statements: self.arrivals.load(Relaxed).wrapping_sub(arrival) };
         let (mut controller, back_at) = (self.controller.lock(), now + waited.time);
+        controller.note_taken_on(self.taken_on.each_ref().map(|count| count.swap(0, Relaxed)));
         self.share.store(controller.note_probe(back_at, waited), Relaxed);
         self.is_shedding.store(back_at < controller.shedding_until, Relaxed);
     }
 }
 
 impl Wait {
+    fn times(self, count: u32) -> Self {
+        Self { time: self.time * count, statements: self.statements.saturating_mul(count) }
+    }
+
     fn reaches(self, limit: Self) -> bool {
         self.time >= limit.time && self.statements >= limit.statements
     }
 }
 
 impl Controller {
+    fn note_taken_on(&mut self, counts: [u32; 2]) {
+        self.taken_on = [0, 1].map(|index| self.taken_on[index] * 0.95 + counts[index] as f32);
+    }
+
+    fn statements_each(&self) -> u32 {
+        let [first, later] = self.taken_on;
+        (((first + later) / first.max(1.0)) as u32).clamp(1, std::env::var("X_EACH").map_or(STATEMENTS_EACH_MAX, |it| it.parse().unwrap()))
+    }
+
     /// A probe has come back. Returns the share to refuse from now on.
     fn note_probe(&mut self, now: Moment, waited: Wait) -> u32 {
         let elapsed = now.since(self.noted_at);
@@ -97,7 +120,7 @@ impl Controller {
         self.share = match () {
             () if self.late_for < BURST && now >= self.shedding_until => 0,
             () if waited.reaches(LATE) => (self.share + 6).min(SHARE_MAX),
-            () if waited.reaches(TARGET) => (self.share + 2).min(SHARE_MAX),
+            () if waited.times(self.statements_each()).reaches(TARGET) => (self.share + 2).min(SHARE_MAX),
             () => self.share.saturating_sub(1),
         };
         if self.share > 0 {

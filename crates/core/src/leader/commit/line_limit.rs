@@ -12,6 +12,8 @@ const WAIT_MAX: Duration = Duration::from_millis(600);
 /// A shorter line is never too long, and while the line is refusing, a much shorter one.
 const LENGTH_MIN: usize = 128;
 const LENGTH_MIN_WHILE_REFUSING: usize = 16;
+/// With this many lockers in all the site's lines, many short ones can take up its connections just as well.
+const CROWD_MIN: usize = 256;
 const BURST: Duration = Duration::from_secs(1);
 /// The excess is over once nobody has been refused for this long.
 const CALM: Duration = Duration::from_secs(1);
@@ -31,15 +33,16 @@ impl LineLimit {
         self.left += 1;
     }
 
-    /// Whether one more may join a line of `length`.
-    pub fn admits(&mut self, now: Moment, length: usize) -> bool {
+    /// Whether one more may join a line of `length`, while the site has `lockers` in all.
+    pub fn admits(&mut self, now: Moment, length: usize, lockers: usize) -> bool {
         let counted_for = now.since(self.counted_from);
         if counted_for >= WAIT_MAX {
             self.pace = (self.left as u128 * WAIT_MAX.as_micros() / counted_for.as_micros()) as usize;
             (self.left, self.counted_from) = (0, now);
         }
         let is_refusing = now < self.refusing_until;
-        let is_too_long = length >= self.pace.max(if is_refusing { LENGTH_MIN_WHILE_REFUSING } else { LENGTH_MIN });
+        let is_strict = is_refusing || lockers >= CROWD_MIN && std::env::var("X_NOCROWD").is_err();
+        let is_too_long = length >= self.pace.max(if is_strict { LENGTH_MIN_WHILE_REFUSING } else { LENGTH_MIN });
         self.too_long_since = is_too_long.then(|| self.too_long_since.unwrap_or(now));
         let is_excess = self.too_long_since.is_some_and(|since| is_refusing || now.since(since) >= BURST);
         if is_excess {
@@ -61,7 +64,7 @@ mod tests {
             for _ in 0..100 {
                 now = now + Duration::from_millis(10);
                 for _ in 0..rate / 100 {
-                    if limit.admits(now, length) { length += 1 } else { refused += 1 }
+                    if limit.admits(now, length, length) { length += 1 } else { refused += 1 }
                 }
                 length -= 1;
                 limit.note_departure();

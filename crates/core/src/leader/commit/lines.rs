@@ -70,7 +70,7 @@ impl Lines {
     /// Whether a newcomer may join the line for `key`.
     pub fn admits(&mut self, now: Moment, key: &Bytes) -> bool {
         let Some((key, line)) = self.lines.get_key_value(key) else { return true };
-        self.limits.entry(key.clone()).or_default().admits(now, line.len())
+        self.limits.entry(key.clone()).or_default().admits(now, line.len(), self.places.len())
     }
 
     /// Puts `locker` in the lines for `keys` and no others, and says whether it is through.
