@@ -5,6 +5,7 @@
 
 mod ahead_of_log;
 mod attempt;
+mod awaited;
 mod readers;
 mod request;
 mod snapshot;
@@ -12,6 +13,7 @@ mod view;
 mod wanted_rows;
 
 pub use self::attempt::{Answer, Attempt};
+pub use self::awaited::Awaited;
 pub(crate) use self::readers::{Pin, Readers};
 pub use self::request::ReadRequest;
 pub use self::snapshot::{Snapshot, Step};

@@ -143,7 +143,7 @@ impl Transaction {
         }
         // What it has read may yet be lost. Its client must hear nothing that it could act on without a COMMIT at the leader.
         let is_ahead = self.interactive.as_ref().is_some_and(|it| it.is_ahead_of(attempt.view));
-        let await_log = Progress::Wait(Refusal::Unreachable(self.location.site));
+        let await_log = Progress::Wait(Refusal::Unreachable(self.location.site), None);
         if is_ahead && ending != Ending::StayOpen {
             return await_log;
         }
