@@ -107,7 +107,8 @@ impl Controller {
 
     fn statements_each(&self) -> u32 {
         let [first, later] = self.taken_on;
-        (((first + later) / first.max(1.0)) as u32).clamp(1, std::env::var("X_EACH").map_or(STATEMENTS_EACH_MAX, |it| it.parse().unwrap()))
+        (((first + later) / first.max(1.0)) as u32)
+            .clamp(1, std::env::var("X_EACH").map_or(STATEMENTS_EACH_MAX, |it| it.parse().unwrap()))
     }
 
     /// A probe has come back. Returns the share to refuse from now on.

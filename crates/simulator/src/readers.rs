@@ -152,7 +152,7 @@ impl Simulation {
         let mut run = |access: &mut dyn Access| reader.statements[reader.held].run(access);
         let transcript = match snapshot.run(view, now, BUDGET, &mut run) {
             Step::Done(transcript) => transcript,
-            step @ (Step::Replay | Step::Wait(_) | Step::Refused(OUT_OF_MEMORY)) => {
+            step @ (Step::Replay | Step::Wait(..) | Step::Refused(OUT_OF_MEMORY)) => {
                 if matches!(step, Step::Refused(_)) {
                     self.check_crowded(node, view)?;
                 }

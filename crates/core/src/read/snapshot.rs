@@ -9,7 +9,7 @@ use tidemark_base::{Access, Moment, Placement, Plan, Position, SiteId, Stop, Wor
 use tidemark_wire::schema::ChangeNumber;
 
 use super::ahead_of_log::{AheadOfLog, Fate};
-use super::{Answer, Pin, ReadRequest, View};
+use super::{Answer, Awaited, Pin, ReadRequest, View};
 use crate::run::{Run, Usage, WriteSet};
 use crate::site::Limit;
 use crate::{Budget, Freshness, Proposed, Refusal};
@@ -65,7 +65,7 @@ pub enum Step<T> {
     /// The snapshot has been emptied and moved. Run the earlier statements again, compare their answers, and retry.
     Replay,
     /// As [`crate::Attempt::Wait`]. The snapshot has been emptied, so replay after the wait.
-    Wait(Refusal),
+    Wait(Refusal, Option<Awaited>),
     Refused(Refusal),
 }
 
@@ -149,7 +149,7 @@ impl Snapshot {
             }
             Some(Fate::OutOfReach) => {
                 self.forget_writes();
-                Step::Wait(Refusal::Unreachable(view.site()))
+                Step::Wait(Refusal::Unreachable(view.site()), None)
             }
             _ => self.run_over(ahead.as_deref(), view, now, budget, statement),
         };
@@ -175,7 +175,9 @@ impl Snapshot {
         // A new store, from a snapshot of another node, knows nothing of the old pin.
         let Some(pin) = view.readers.pin(at) else {
             let refusal = view.accept(now, self.request, at, before.anchor.limit).err();
-            return refusal.filter(|_| before.anchor.position.is_none()).map_or(Step::Replay, Step::Wait);
+            return refusal
+                .filter(|_| before.anchor.position.is_none())
+                .map_or(Step::Replay, |it| Step::Wait(it, None));
         };
         let schema_at = |at| Some(view.frontier.changes.in_force_at(at));
         if before.anchor.schema.is_some() && before.anchor.schema != schema_at(at)
@@ -205,10 +207,12 @@ impl Snapshot {
                 Step::Refused(Refusal::Stopped(stop))
             }
             _ if let Some(limit) = awaited => {
+                let previous = self.request.previous.max(before.anchor.newest_answered);
                 self.anchor = before.anchor;
-                Step::Wait(limit.refusal(view.time.at(now)))
+                let awaited = view.awaited(ReadRequest { previous, ..self.request }, Some(limit));
+                Step::Wait(limit.refusal(view.time.at(now)), awaited)
             }
-            (_, Err(refusal)) => Step::Wait(refusal),
+            (_, Err(refusal)) => Step::Wait(refusal, view.awaited(self.request, run.limit)),
             (Err(Stop::Incomplete), Ok(())) => {
                 self.anchor = Anchor { position: Some(run.at), limit: run.limit, pin, ..Anchor::default() };
                 Step::Replay
@@ -284,7 +288,7 @@ impl Snapshot {
     ) -> Step<T> {
         if view.position() < at || view.frontier.changes.lacks(at) {
             let lag = view.time.at(now).since(view.position().tick);
-            return Step::Wait(Refusal::Behind { owner: None, site: view.site(), lag });
+            return Step::Wait(Refusal::Behind { owner: None, site: view.site(), lag }, None);
         }
         // Taken anew each time, since a new store knows nothing of the old pin.
         self.anchor.pin = view.readers.pin(at).filter(|_| at > Position::MIN);
@@ -302,7 +306,7 @@ impl Snapshot {
                 Step::Refused(Refusal::Stopped(stop))
             }
             // A copy sent the run back, so what it read is of no use.
-            (_, Some(limit)) => Step::Wait(limit.refusal(view.time.at(now))),
+            (_, Some(limit)) => Step::Wait(limit.refusal(view.time.at(now)), None),
             (Ok(value), None) => Step::Done(value),
         }
     }

@@ -193,7 +193,7 @@ impl Interactive {
                 }
                 Step::Replay if (attempt.budget.interrupted)() => Progress::Refused(Refusal::TimedOut),
                 Step::Replay => continue,
-                Step::Wait(refusal) => Progress::Wait(refusal, None),
+                Step::Wait(refusal, awaited) => Progress::Wait(refusal, awaited),
                 Step::Refused(refusal) => {
                     self.is_long |= refusal == Refusal::Stopped(Stop::OutOfTime);
                     attempt.refused(pool, refusal)
@@ -224,7 +224,7 @@ impl Interactive {
             match self.snapshot.run(view, now, budget, &mut find_position) {
                 Step::Done(()) => self.snapshot.forget_report_copies(),
                 Step::Replay => return Step::Replay,
-                Step::Wait(refusal) => return Step::Wait(refusal),
+                Step::Wait(refusal, awaited) => return Step::Wait(refusal, awaited),
                 Step::Refused(refusal) => return Step::Refused(refusal),
             }
         }
