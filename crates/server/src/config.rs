@@ -74,7 +74,7 @@ impl Config {
         let host = &self.own_addresses().peer.host;
         let nodes_here = self.plan.addresses.values().filter(|addresses| &addresses.peer.host == host).count();
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
-        (cores / nodes_here).clamp(1, 8)
+        (cores / nodes_here).clamp(std::env::var("X_THREADS").map_or(1, |it| it.parse().unwrap()), 8)
     }
 }
 

@@ -97,7 +97,7 @@ impl Retries {
             && ending == Ending::StayOpen
             && let Some(kind) = transaction.kind()
         {
-            remedy = forecast.spare(kind, now).map(Remedy::Lease);
+            remedy = forecast.spare(kind, now).filter(|_| std::env::var("X_NOSPARE").is_err()).map(Remedy::Lease);
             open.first_try = Some((kind, remedy.is_some()));
         }
         transaction.remedy = remedy;

@@ -193,7 +193,7 @@ impl Interactive {
                 }
                 Step::Replay if (attempt.budget.interrupted)() => Progress::Refused(Refusal::TimedOut),
                 Step::Replay => continue,
-                Step::Wait(refusal, awaited) => Progress::Wait(refusal, awaited),
+                Step::Wait(refusal, awaited) => { static ON: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var("X_POLL").is_err()); Progress::Wait(refusal, awaited.filter(|_| *ON)) },
                 Step::Refused(refusal) => {
                     self.is_long |= refusal == Refusal::Stopped(Stop::OutOfTime);
                     attempt.refused(pool, refusal)
