@@ -264,6 +264,11 @@ pub trait Executor: Send + Sync {
     fn summarize(&self, value: &Bytes, _summary: &Summary) -> Bytes {
         value.clone()
     }
+
+    /// Whether a run that asks to commit never depends on the [`Row::position`] of a row in `fragment`, in its writes or its answer.
+    fn ignores_positions_in(&self, _: Fragment) -> bool {
+        false
+    }
 }
 
 #[derive(Clone, Debug, Default)]

@@ -108,6 +108,12 @@ impl Executor for SqlExecutor {
         tidemark_sql::table_name(fragment, access)
     }
 
+    /// SQL cannot ask where a user's row was written. Only [`End::Changed`] tells that, and it does not commit.
+    /// Advisory locks do go by positions, and are kept like an index.
+    fn ignores_positions_in(&self, fragment: tidemark_base::Fragment) -> bool {
+        fragment.table.layout >= tidemark_base::LayoutId::PRIVATE && !fragment.table.is_index()
+    }
+
     fn table_names(&self, tables: &[TableId], access: &mut dyn Access) -> Vec<(TableId, String)> {
         tidemark_sql::table_names(tables, access)
     }

@@ -279,7 +279,11 @@ impl Leader {
         match result.done? {
             Done::Long(result) => self.with_scheduler(host, |scheduler, env| scheduler.finish_long_run(env, *result)),
             Done::Prefetched(runs) => {
-                self.scheduler.note_prefetched(runs);
+                self.scheduler.note_prefetched(&self.pending, runs);
+                Ok(())
+            }
+            Done::Chained(runs) => {
+                self.scheduler.note_chained(runs);
                 Ok(())
             }
             Done::Catalog(uses) => {

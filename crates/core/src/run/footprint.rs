@@ -428,6 +428,11 @@ impl WriteSet {
         self.rows.keys()
     }
 
+    /// Each row's key, `_version` and value afterwards.
+    pub(super) fn iter(&self) -> impl Iterator<Item = (&Bytes, u64, Option<&Bytes>)> {
+        self.rows.iter().map(|(key, pending)| (key, pending.number, pending.value.as_ref()))
+    }
+
     /// Its writes to `fragment`, by rising key: whether the row existed before, and its value afterwards.
     pub fn within(&self, fragment: Fragment) -> impl Iterator<Item = (&Bytes, bool, Option<&Bytes>)> {
         let within = self.rows_from(&fragment.prefix()).take_while(move |(key, _)| Fragment::of(key) == fragment);

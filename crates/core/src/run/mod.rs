@@ -8,6 +8,7 @@
 mod access;
 mod ahead;
 mod catalog;
+mod chain;
 mod changed;
 mod feed;
 mod footprint;
@@ -28,6 +29,7 @@ use bytes::Bytes;
 use tidemark_base::{Access, Fragment, Moment, Position, SiteId, Stop, Workload, allocated};
 
 pub(crate) use self::ahead::{Basis, Rewritten, RunAhead};
+pub(crate) use self::chain::ChainJob;
 pub(crate) use self::changed::Changed;
 pub(crate) use self::footprint::{ReadIndex, Reads, WriteSet};
 pub(crate) use self::memo::Memo;
@@ -170,15 +172,7 @@ impl<'a> Run<'a> {
         Self {
             view,
             frontier,
-            rows: Rows {
-                placement: view.context.placement(),
-                store: &*view.store,
-                schema: &frontier.schema,
-                overlay,
-                large_updates: &view.large_updates,
-                tuning: &view.context.tuning,
-                is_bulk: false,
-            },
+            rows: Rows::new(view, frontier, overlay),
             discipline,
             workload: Workload::Write,
             now,

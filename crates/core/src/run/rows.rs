@@ -12,7 +12,8 @@ use tidemark_base::{Direction, Fragment, Placement, Position, Span};
 use super::Overlay;
 use crate::large_update::LargeUpdate;
 use crate::memory::{newest, range};
-use crate::{DiskError, Store, Tuning, Version};
+use crate::site::Frontier;
+use crate::{DiskError, Store, Tuning, Version, View};
 
 /// A scan that begins with this many deletions tells the store.
 const GAP_VERSIONS_MIN: usize = 32;
@@ -41,14 +42,28 @@ pub(super) struct Page {
     pub newest_left_out: Position,
 }
 
-impl Rows<'_> {
+impl<'a> Rows<'a> {
+    /// `overlay` has what `frontier` has seen and `view` has not.
+    pub fn new(view: &'a View, frontier: &'a Frontier, overlay: Option<&'a Overlay>) -> Self {
+        Self {
+            placement: view.context.placement(),
+            store: &*view.store,
+            schema: &frontier.schema,
+            overlay,
+            large_updates: &view.large_updates,
+            tuning: &view.context.tuning,
+            is_bulk: false,
+        }
+    }
+
     pub fn get(&self, key: &[u8], at: Position) -> Result<Option<Version>, DiskError> {
         let fragment = Fragment::of(key);
         if fragment.is_schema() {
             return Ok(self.schema.get(key).and_then(|versions| newest(versions, at)));
         }
         let found = match self.overlay.and_then(|overlay| overlay.get(key, at)) {
-            None if self.is_bulk => self.store.get_once(key, at)?,
+            // A request id is seldom asked for twice.
+            None if self.is_bulk || fragment == Fragment::requests(fragment.owner) => self.store.get_once(key, at)?,
             None => self.store.get(key, at)?,
             // One writer's versions arrive in order. Several writers' do not, and a reseed may repeat old ones.
             Some(ahead) if self.placement.writers(fragment.owner).len() == 1 && ahead.position.rank == at.rank => {

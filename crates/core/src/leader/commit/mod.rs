@@ -3,6 +3,7 @@
 //! No other room knows of this one.
 
 mod admission;
+mod chains;
 mod currency;
 pub(super) mod deduplicator;
 mod early;

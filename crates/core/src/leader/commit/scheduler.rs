@@ -24,6 +24,7 @@ use tidemark_wire::message::{Forwarded, Origin};
 use tidemark_wire::schema::ChangeNumber;
 
 use super::admission::Admission;
+use super::chains::Chains;
 use super::currency::Currency;
 use super::early::lane::EarlyLane;
 use super::environment::Environment;
@@ -50,6 +51,7 @@ pub(in crate::leader) struct Scheduler {
     admission: Admission,
     transactions: Transactions,
     prefetch: Prefetch,
+    chains: Chains,
     execution: Execution,
     stager: Stager,
     early: EarlyLane,
@@ -71,6 +73,7 @@ impl Scheduler {
             admission: Admission::new(&context.tuning),
             transactions: Transactions::default(),
             prefetch: Prefetch::new(term),
+            chains: Chains::new(term),
             execution: Execution::new(context.clone(), term),
             stager: Stager::new(context.clone(), term),
             early: EarlyLane::new(context.clone(), tide),
@@ -162,7 +165,8 @@ impl Scheduler {
     }
 
     fn admits(&mut self, now: Moment, request: &Request) -> bool {
-        let (open, queued) = (self.transactions.len(), self.transactions.queued_count() + self.prefetch.len());
+        let (open, queued) =
+            (self.transactions.len(), self.transactions.queued_count() + self.prefetch.len() + self.chains.len());
         if !self.row_queues.admits(now, request) {
             self.admission.shed += 1;
             return false;
@@ -221,6 +225,8 @@ impl Scheduler {
             self.carry_out(env, taken, decision);
             self.note_released_keys();
         }
+        let chain = self.chains.start_job(env.view, env.pending, &self.transactions);
+        env.outputs.extend(chain.map(Output::RunInBackground));
         if !self.transactions.waiting.has_woken() {
             self.late.fences.release_unclaimed(env.pending, &mut self.transactions.waiting);
         }
