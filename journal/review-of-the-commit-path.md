@@ -2,7 +2,7 @@
 
 Five redesigns were read at `0fa2b082` for lost data, wrong answers and leaks, and tried on small clusters.
 No lost write, unserializable answer or leak was found. One promised error code is wrong, and one kind of scan has become slow.
-Those two are fixed. The third find is not.
+Those two are fixed, and so is a third find.
 
 ## Found
 
@@ -20,6 +20,7 @@ Shown by `scan_beside_dropped_table.py`.
 
 **A run ahead can keep a gap that lies in its future** (by reading only). `Read::newest` in `run/memo.rs` overlooks `newest_left_out`, so the second run
 uses a page that lacks rows which are deleted only later. That run cannot commit, since it has seen past its position. It waits for the clock and runs again, which it need not have done.
+It [now counts the gap's deletions](bugs/run_ahead_keeps_a_later_gap.md).
 
 ## Examined, and found sound
 

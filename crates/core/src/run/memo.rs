@@ -142,12 +142,14 @@ impl Read {
         }
     }
 
+    /// Of the versions that it rests on, which include the deletions that a gap stands for.
     fn newest(&self) -> Position {
-        let newest = match self {
-            Self::Get { found, .. } => found.as_ref().map(|version| version.position),
-            Self::Scan(scan) => scan.1.versions.iter().map(|(_, version)| version.position).max(),
-        };
-        newest.unwrap_or(Position::MIN)
+        match self {
+            Self::Get { found, .. } => found.as_ref().map_or(Position::MIN, |version| version.position),
+            Self::Scan(scan) => {
+                scan.1.versions.iter().map(|(_, version)| version.position).fold(scan.1.newest_left_out, Position::max)
+            }
+        }
     }
 
     fn bytes(&self) -> usize {
@@ -158,5 +160,25 @@ impl Read {
             Self::Get { key, found } => row(key, found.as_ref()),
             Self::Scan(scan) => scan.1.versions.iter().map(|(key, version)| row(key, Some(version))).sum(),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidemark_base::Tick;
+
+    use super::*;
+
+    #[test]
+    fn a_gap_is_not_brought_back_to_before_its_deletions() {
+        let at = |tick| Position::end_of(Tick(tick));
+        let holds_at = |position| {
+            let scan = Scan { span: Span::prefix(b"fragment"), direction: Direction::Forward, limit: 1 };
+            let gap = Page { versions: Vec::new(), covered: scan.span.clone(), bytes: 0, newest_left_out: at(5) };
+            let mut memo = Memo::default();
+            memo.scan(&scan, || Ok::<_, ()>(gap)).unwrap();
+            memo.bring_back(position, |_| true)
+        };
+        assert_eq!([at(4), at(5), at(6)].map(holds_at), [false, false, true]);
     }
 }
