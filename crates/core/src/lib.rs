@@ -48,7 +48,7 @@ pub use memory::{MemoryLog, MemoryStore};
 pub use mistake::Mistake;
 pub use node::Node;
 pub use notary::{Notary, Seal};
-pub use read::{Answer, Attempt, ReadRequest, RowClaim, SchemaVersion, Snapshot, Step, View};
+pub use read::{Answer, Attempt, Awaited, ReadRequest, RowClaim, SchemaVersion, Snapshot, Step, View};
 pub use remains::advice_on_lost_disks;
 pub use retention::Retention;
 pub use run::Budget;

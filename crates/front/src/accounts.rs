@@ -135,7 +135,7 @@ async fn look_up(name: &str, backend: &dyn Backend) -> Result<(Found, Position)>
         };
         match backend.read(request, |access| find_role(name, access)) {
             Some(Attempt::Answered(answer)) => return Ok((answer.value?, answer.position)),
-            Some(Attempt::Wait(_)) if max_lag.is_some() => sleep(RETRY_INTERVAL).await,
+            Some(Attempt::Wait(..)) if max_lag.is_some() => sleep(RETRY_INTERVAL).await,
             _ => return Err(errors::catching_up()),
         }
     }

@@ -11,12 +11,17 @@ use tokio::sync::{oneshot, watch};
 
 use tidemark_executor::Program;
 
-use crate::{Inquiry, NodeReport};
+use crate::{Inquiry, NodeReport, WaitingReads};
 
 /// A running node. No method may block.
 pub trait Backend: Send + Sync + 'static {
     /// The newest published view, which is `None` until the node has caught up.
     fn views(&self) -> &watch::Receiver<Option<Arc<View>>>;
+
+    /// Those that are to be woken by the views that follow. Without this, a read only tries again after a while.
+    fn waiting_reads(&self) -> Option<&WaitingReads> {
+        None
+    }
 
     /// Hands a transaction that can write to the node.
     fn submit(&self, request: Request) -> Submitted;

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant, SystemTime};
 
 use bytes::Bytes;
 use tidemark_base::{Moment, Plan, Workload};
-use tidemark_core::{Budget, LockerId, Outcome, Refusal, Request, View, Wait};
+use tidemark_core::{Awaited, Budget, LockerId, Outcome, Refusal, Request, View, Wait};
 use tidemark_executor::{Call, Program};
 use tidemark_session::{Cancelled, Host, Interruption, Location, Login, Metric, Ran, Session, Submission};
 use tidemark_sql::Validation;
@@ -224,6 +224,21 @@ impl Host for Connection {
             () = sleep(time_max) => Ok(()),
             cancelled = self.stopped() => Err(cancelled),
         }
+    }
+
+    async fn await_copy(&mut self, awaited: Awaited, time_max: Duration) -> Result<(), Cancelled> {
+        let woken = self.front.backend.waiting_reads().map(|reads| reads.add(awaited));
+        if self.view().is_none_or(|view| view.may_end(awaited)) {
+            return Ok(());
+        }
+        tokio::select! {
+            biased;
+            Some(_) = async { Some(woken?.await) } => {}
+            () = sleep(time_max) => {}
+            cancelled = self.stopped() => return Err(cancelled),
+        }
+        self.resumed = Instant::now();
+        Ok(())
     }
 
     async fn sleep(&mut self, time: Duration) -> Result<(), Cancelled> {

@@ -25,6 +25,7 @@ mod tally;
 mod threads;
 mod unauthenticated;
 mod validation_lease;
+mod waiting_reads;
 
 pub use accounts::founder_verifier;
 pub use activity::{Inquiry, NodeReport};
@@ -39,6 +40,7 @@ pub use tidemark_session::Limits;
 use tidemark_session::{errors, memory, settings};
 pub use tokio_rustls::rustls;
 pub use unauthenticated::{ConnectionLimiter, LogThrottle, Origin, PendingConnection};
+pub use waiting_reads::WaitingReads;
 
 /// The target of the log records that say who did what.
 pub const AUDIT: &str = "tidemark::audit";

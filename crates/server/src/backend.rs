@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use bytes::Bytes;
 use tidemark_base::{Moment, NodeId};
 use tidemark_core::{Input, Leadership, LockerId, Request, Ticket, View};
-use tidemark_front::{Backend, Inquiry, NodeReport, Submitted};
+use tidemark_front::{Backend, Inquiry, NodeReport, Submitted, WaitingReads};
 use tokio::sync::{oneshot, watch};
 
 use crate::clock;
@@ -16,6 +16,7 @@ use crate::peer::Switchboard;
 pub struct NodeBackend {
     mailbox: Arc<Mailbox>,
     views: watch::Receiver<Option<Arc<View>>>,
+    waiting_reads: Arc<WaitingReads>,
     switchboard: Arc<Switchboard>,
     next_ticket: AtomicU64,
 }
@@ -24,15 +25,20 @@ impl NodeBackend {
     pub fn new(
         mailbox: Arc<Mailbox>,
         views: watch::Receiver<Option<Arc<View>>>,
+        waiting_reads: Arc<WaitingReads>,
         switchboard: Arc<Switchboard>,
     ) -> Self {
-        Self { mailbox, views, switchboard, next_ticket: AtomicU64::new(1) }
+        Self { mailbox, views, waiting_reads, switchboard, next_ticket: AtomicU64::new(1) }
     }
 }
 
 impl Backend for NodeBackend {
     fn views(&self) -> &watch::Receiver<Option<Arc<View>>> {
         &self.views
+    }
+
+    fn waiting_reads(&self) -> Option<&WaitingReads> {
+        Some(&self.waiting_reads)
     }
 
     fn submit(&self, request: Request) -> Submitted {

@@ -84,12 +84,7 @@ impl Parts {
         let executor = Arc::new(SqlExecutor::with_founder(&self.config.secrets.current().client_user));
         let mut node = self.start_node(executor.clone());
         crate::file_edits::check_and_note(&self.config.plan, &node, &self.arguments.data_dir)?;
-        for lost in self.disk.expect(self.disk.folder().lost_logs()) {
-            self.disk.expect(node.handle(clock::now(), Input::DataSetAside(lost)));
-        }
-        if !self.disk.expect(self.disk.folder().set_aside_folders(Part::Store)).is_empty() {
-            self.disk.expect(node.handle(clock::now(), Input::StoreSetAside));
-        }
+        self.report_set_aside(&mut node);
         let Self { arguments, release, config, mailbox, injector, disk } = self;
         let (publisher, views) = watch::channel(None);
         let (stopping, mut told_to_stop) = watch::channel(false);
@@ -122,6 +117,7 @@ impl Parts {
             recorder: recorder.clone(),
             background: BackgroundPool::start(arguments.background_threads.get(), &mailbox)?,
         };
+        let waiting_reads = services.writers.waiting_reads();
         process::spawn_urgent("core", move || Driver::new(node, services).run())?;
 
         let admin = Admin {
@@ -149,7 +145,7 @@ impl Parts {
         };
         tokio::spawn(admin.serve(listeners.admin.listen()?));
 
-        let backend = Arc::new(NodeBackend::new(mailbox.clone(), views, switchboard));
+        let backend = Arc::new(NodeBackend::new(mailbox.clone(), views, waiting_reads, switchboard));
         let front = threads[0].spawn(async move {
             let shutdown = async move { drop(told_to_stop.changed().await) };
             tidemark_front::serve(listener, backend, executor, front_config, shutdown).await
@@ -167,6 +163,15 @@ impl Parts {
             stopping,
             front,
         })
+    }
+
+    fn report_set_aside(&self, node: &mut Node) {
+        for lost in self.disk.expect(self.disk.folder().lost_logs()) {
+            self.disk.expect(node.handle(clock::now(), Input::DataSetAside(lost)));
+        }
+        if !self.disk.expect(self.disk.folder().set_aside_folders(Part::Store)).is_empty() {
+            self.disk.expect(node.handle(clock::now(), Input::StoreSetAside));
+        }
     }
 
     fn start_node(&self, executor: Arc<SqlExecutor>) -> Node {

@@ -93,7 +93,7 @@ impl Job for Describe {
                 return match scratch.run(view, now, budget, &mut describe) {
                     Step::Done(found) => Progress::Done((found, Receipt::of_read(&scratch.answer(view)))),
                     Step::Replay => continue,
-                    Step::Wait(refusal) => Progress::Wait(refusal),
+                    Step::Wait(refusal) => Progress::Wait(refusal, None),
                     Step::Refused(refusal) => attempt.refused(Workload::Write, refusal),
                 };
             }

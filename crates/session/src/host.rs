@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tidemark_base::{Moment, Plan, SiteId, Workload};
-use tidemark_core::{Budget, LockerId, Outcome, Refusal, Request, View};
+use tidemark_core::{Awaited, Budget, LockerId, Outcome, Refusal, Request, View};
 use tidemark_executor::{Call, Program, SqlExecutor};
 use tidemark_sql::Validation;
 use tidemark_sql::activity::{Listing, Signal, Topic};
@@ -76,6 +76,9 @@ pub trait Host {
 
     /// Waits until there is a newer view than `seen`, or else for `time_max`.
     async fn await_view(&mut self, seen: Option<&Arc<View>>, time_max: Duration) -> Result<(), Cancelled>;
+
+    /// Waits until there is a view that [may end](View::may_end) a read's wait, or else for `time_max`.
+    async fn await_copy(&mut self, awaited: Awaited, time_max: Duration) -> Result<(), Cancelled>;
 
     async fn sleep(&mut self, time: Duration) -> Result<(), Cancelled>;
 

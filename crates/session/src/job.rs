@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use tidemark_base::{Access, Moment, Stop, Workload};
-use tidemark_core::{Answer, Budget, ReadRequest, Refusal, View};
+use tidemark_core::{Answer, Awaited, Budget, ReadRequest, Refusal, View};
 use tidemark_executor::Run;
 use tidemark_sql::Rights;
 
@@ -36,7 +36,7 @@ pub struct Attempt<'a> {
 pub enum Progress<T> {
     Done(T),
     /// It needs a newer view. This is the refusal to give if the time runs out first.
-    Wait(Refusal),
+    Wait(Refusal, Option<Awaited>),
     /// It must be made again, on a thread of this pool.
     MoveTo(Workload),
     Refused(Refusal),
@@ -55,7 +55,7 @@ macro_rules! done {
     ($progress:expr) => {
         match $progress {
             Progress::Done(value) => value,
-            Progress::Wait(refusal) => return Progress::Wait(refusal),
+            Progress::Wait(refusal, awaited) => return Progress::Wait(refusal, awaited),
             Progress::MoveTo(pool) => return Progress::MoveTo(pool),
             Progress::Refused(refusal) => return Progress::Refused(refusal),
         }
@@ -78,7 +78,7 @@ impl Attempt<'_> {
     ) -> Progress<Answer<T>> {
         match self.view.read(self.now, self.with_workload(request), self.budget, &mut read) {
             tidemark_core::Attempt::Answered(answer) => Progress::Done(answer),
-            tidemark_core::Attempt::Wait(refusal) => Progress::Wait(refusal),
+            tidemark_core::Attempt::Wait(refusal, awaited) => Progress::Wait(refusal, awaited),
             tidemark_core::Attempt::Refused(refusal) => self.refused(pool, refusal),
         }
     }

@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use tidemark_base::{Access, Moment, Position, Reservation, Stop, Workload, encoding};
 use tidemark_core::{
-    Budget, Finished, Freshness, LockerId, Outcome, Queueing, ReadRequest, Refusal, Request, RowClaim, Sender, View,
-    Wait,
+    Awaited, Budget, Finished, Freshness, LockerId, Outcome, Queueing, ReadRequest, Refusal, Request, RowClaim, Sender,
+    View, Wait,
 };
 use tidemark_executor::{End, Identity, Program, Report, RequestId, grantee_of, rights_of};
 use tidemark_sql::{Description, Error, LastValues, Validation};
@@ -27,6 +27,8 @@ use crate::{Cancelled, Host, Interruption, Location, Metric, Shared, Submission,
 const INLINE_BUDGET: Budget = Budget { units: 20_000, interrupted: &|| false, sender: None };
 /// Time alone can end a wait, as when a copy comes to count as stalled.
 const RETRY_INTERVAL: Duration = Duration::from_millis(20);
+/// The same for a read that knows what it waits for. Few waits for a healthy copy are longer.
+const AWAITED_RETRY_INTERVAL: Duration = Duration::from_millis(50);
 /// How long to wait for the present, before saying that a table, a function or a right does not exist.
 const CATCH_UP_TIME_MAX: Duration = Duration::from_secs(1);
 /// How long a block waits for a group's rows to be fresh. A healthy site is never further behind than this.
@@ -321,8 +323,8 @@ impl<H: Host> Runner<H> {
                 Progress::MoveTo(Workload::Write) if !self.may_write() => pool = Some(Workload::Read),
                 Progress::MoveTo(wanted) => pool = Some(wanted),
                 // One attempt is the statement's own work. Any more are part of its wait.
-                Progress::Wait(refusal) => {
-                    Box::pin(self.await_view(Some((view, refusal)), limit.excusing(longest_attempt))).await?
+                Progress::Wait(refusal, awaited) => {
+                    Box::pin(self.await_view(Some((view, refusal, awaited)), limit.excusing(longest_attempt))).await?
                 }
                 Progress::Refused(Refusal::Stopped(Stop::OutOfMemory)) => {
                     Box::pin(self.await_memory(pool.unwrap_or(Workload::Read), limit)).await?
@@ -486,23 +488,30 @@ impl<H: Host> Runner<H> {
     }
 
     /// Waits a little for a newer view than the one that was too old, or for the node's first.
-    async fn await_view(&mut self, too_old: Option<(Arc<View>, Refusal)>, limit: TimeLimit) -> Result<()> {
+    async fn await_view(
+        &mut self,
+        too_old: Option<(Arc<View>, Refusal, Option<Awaited>)>,
+        limit: TimeLimit,
+    ) -> Result<()> {
         let time_left = limit.left_or(self.shared.limits.wait_max, self.host.now());
         if time_left.is_zero() {
-            let reason = too_old.map_or_else(errors::catching_up, |(_, refusal)| self.explain_refusal(&refusal));
+            let reason = too_old.map_or_else(errors::catching_up, |(_, refusal, _)| self.explain_refusal(&refusal));
             return Err(match limit.timeout {
                 Some(_) => errors::timed_out().with_detail(format!("It was waiting: {}.", reason.message)),
                 None => reason,
             });
         }
-        let seen = too_old.as_ref().map(|(view, _)| view);
         let _waiting = match too_old {
-            Some((_, Refusal::Behind { site, .. } | Refusal::Unreachable(site))) => {
+            Some((_, Refusal::Behind { site, .. } | Refusal::Unreachable(site), _)) => {
                 self.watch.waiting(Wait::Copy, Some(site))
             }
             _ => self.watch.waiting(Wait::CatchUp, None),
         };
-        self.host.await_view(seen, time_left.min(RETRY_INTERVAL)).await.map_err(|Cancelled| errors::cancelled())
+        let waited = match too_old {
+            Some((.., Some(awaited))) => self.host.await_copy(awaited, time_left.min(AWAITED_RETRY_INTERVAL)).await,
+            _ => self.host.await_view(too_old.as_ref().map(|(view, ..)| view), time_left.min(RETRY_INTERVAL)).await,
+        };
+        waited.map_err(|Cancelled| errors::cancelled())
     }
 
     /// Waits until other large statements have given back the memory that this one needs.

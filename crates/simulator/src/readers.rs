@@ -43,7 +43,7 @@ impl Simulation {
         let view = self.process(node).view.clone().ok_or(unreachable)?;
         match self.attempt(node, &view, &reader) {
             Attempt::Answered(answer) => Ok(self.record(node, &reader, answer).clone()),
-            Attempt::Wait(refusal) | Attempt::Refused(refusal) => Err(refusal),
+            Attempt::Wait(refusal, _) | Attempt::Refused(refusal) => Err(refusal),
         }
     }
 
@@ -90,7 +90,7 @@ impl Simulation {
                     self.record(node, &reader, answer);
                     None
                 }
-                Attempt::Wait(refusal) => {
+                Attempt::Wait(refusal, _) => {
                     let is_easy =
                         reader.request.freshness == Freshness::default() && reader.request.previous == Position::MIN;
                     // Versions are let go as soon as a newer view is made, so only the newest must always answer.

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tidemark_base::{Access, Moment, Position, SiteId, Stop};
 
-use super::{ReadRequest, View};
+use super::{Awaited, ReadRequest, View};
 use crate::run::Run;
 use crate::site::Limit;
 use crate::{Budget, Refusal};
@@ -13,7 +13,7 @@ use crate::{Budget, Refusal};
 pub enum Attempt<T> {
     Answered(Answer<T>),
     /// Try again on a newer view, or after a short while. If the time runs out first, this is the refusal to give.
-    Wait(Refusal),
+    Wait(Refusal, Option<Awaited>),
     Refused(Refusal),
 }
 
@@ -39,7 +39,7 @@ impl View {
         let (mut at, mut limit, mut limit_pins) = (self.position(), None, None);
         loop {
             if let Err(refusal) = self.accept(now, request, at, limit) {
-                return Attempt::Wait(refusal);
+                return Attempt::Wait(refusal, self.awaited(request, limit));
             }
             let mut run = Run::on_snapshot(self, now, at, request.workload, budget);
             (run.request, run.limit_pins) = (Some(request), limit_pins);
@@ -52,7 +52,7 @@ impl View {
                 (Err(stop @ (Stop::OutOfTime | Stop::OutOfMemory | Stop::Disk(_))), _) | (Err(stop), Ok(())) => {
                     return Attempt::Refused(Refusal::Stopped(stop));
                 }
-                (_, Err(refusal)) => return Attempt::Wait(refusal),
+                (_, Err(refusal)) => return Attempt::Wait(refusal, self.awaited(request, limit)),
                 (Ok(value), Ok(())) => return Attempt::Answered(self.answer(request, at, limit, value)),
             }
         }

@@ -4,6 +4,7 @@
 //! prefix of the serial order. It waits only if that prefix is older than its client will accept.
 
 mod attempt;
+mod awaited;
 mod readers;
 mod request;
 mod snapshot;
@@ -11,6 +12,7 @@ mod view;
 mod wanted_rows;
 
 pub use self::attempt::{Answer, Attempt};
+pub use self::awaited::Awaited;
 pub(crate) use self::readers::{Pin, Readers};
 pub use self::request::ReadRequest;
 pub use self::snapshot::{Snapshot, Step};

@@ -20,7 +20,7 @@ impl View {
         let budget = Budget { units: u64::MAX, interrupted: &|| false, sender: None };
         match self.read(now, request, budget, &mut |access| Ok(look(access))) {
             Attempt::Answered(answer) => Some(answer.value),
-            Attempt::Wait(_) | Attempt::Refused(_) => None,
+            Attempt::Wait(..) | Attempt::Refused(_) => None,
         }
     }
 

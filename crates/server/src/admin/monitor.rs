@@ -102,6 +102,6 @@ pub(super) fn read_catalog<T>(view: &View, mut read: impl FnMut(&mut dyn Access)
         Ok(read(access))
     }) {
         Attempt::Answered(answer) => Some(answer.value),
-        Attempt::Wait(_) | Attempt::Refused(_) => None,
+        Attempt::Wait(..) | Attempt::Refused(_) => None,
     }
 }

@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use tidemark_core::{Outcome, View};
+use tidemark_front::WaitingReads;
 use tokio::sync::{oneshot, watch};
 
 /// Outcomes, each with the client that waits for it.
@@ -15,6 +16,7 @@ pub type Answers = Vec<(oneshot::Sender<Outcome>, Outcome)>;
 
 pub struct Publisher {
     views: watch::Sender<Option<Arc<View>>>,
+    pub reads: Arc<WaitingReads>,
     /// One for each batch that the apply thread has been given and has not finished with.
     waiting: Mutex<VecDeque<Publication>>,
 }
@@ -26,7 +28,7 @@ struct Publication {
 
 impl Publisher {
     pub fn new(views: watch::Sender<Option<Arc<View>>>) -> Self {
-        Self { views, waiting: Mutex::default() }
+        Self { views, reads: Arc::default(), waiting: Mutex::default() }
     }
 
     pub fn push(&self, view: Option<Arc<View>>, answers: Answers) {
@@ -38,9 +40,10 @@ impl Publisher {
         let mut waiting = self.waiting.lock();
         let Publication { view, answers } = waiting.pop_front().expect("every batch has its publication");
         // Under the lock, or it could undo a withdrawal.
-        let replaced = self.views.send_replace(view);
+        let replaced = self.views.send_replace(view.clone());
         drop(waiting);
         deliver(answers);
+        view.inspect(|view| self.reads.wake(view));
         drop(replaced);
     }
 

@@ -84,6 +84,10 @@ impl Writers {
         self.push_store_job(StoreJob::Write(batch));
     }
 
+    pub fn waiting_reads(&self) -> Arc<tidemark_front::WaitingReads> {
+        self.publisher.reads.clone()
+    }
+
     pub fn release_outcomes(&self) {
         self.publisher.release_outcomes();
     }

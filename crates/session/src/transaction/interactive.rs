@@ -186,7 +186,7 @@ impl Interactive {
                 }
                 Step::Replay if (attempt.budget.interrupted)() => Progress::Refused(Refusal::TimedOut),
                 Step::Replay => continue,
-                Step::Wait(refusal) => Progress::Wait(refusal),
+                Step::Wait(refusal) => Progress::Wait(refusal, None),
                 Step::Refused(refusal) => {
                     self.is_long |= refusal == Refusal::Stopped(Stop::OutOfTime);
                     attempt.refused(pool, refusal)

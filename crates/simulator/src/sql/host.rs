@@ -14,7 +14,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use tidemark_base::Moment;
 use tidemark_base::Workload;
-use tidemark_core::{Budget, LockerId, Outcome, Refusal, Request, View};
+use tidemark_core::{Awaited, Budget, LockerId, Outcome, Refusal, Request, View};
 use tidemark_session::protocol::{Frame, Hangup};
 use tidemark_session::{Cancelled, Host, Interruption, Login, Metric, Session, Shared, Submission};
 use tidemark_sql::Validation;
@@ -169,6 +169,16 @@ impl Host for SimulatedHost {
     /// Views come every few milliseconds, and a session that is woken before one has come just waits again.
     async fn await_view(&mut self, _: Option<&Arc<View>>, time_max: Duration) -> Result<(), Cancelled> {
         self.sleep(self.up_to(time_max).max(Duration::from_millis(1))).await
+    }
+
+    async fn await_copy(&mut self, awaited: Awaited, time_max: Duration) -> Result<(), Cancelled> {
+        let end = self.now() + time_max;
+        loop {
+            self.await_view(None, end.since(self.now()).min(Duration::from_millis(20))).await?;
+            if self.now() >= end || self.view().is_none_or(|view| view.may_end(awaited)) {
+                return Ok(());
+            }
+        }
     }
 
     async fn sleep(&mut self, time: Duration) -> Result<(), Cancelled> {

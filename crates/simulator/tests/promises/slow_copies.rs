@@ -62,7 +62,7 @@ fn a_long_read_that_must_wait_for_a_copy_says_so_before_it_does_its_work() -> Sc
         access.spend(1_000_000)?;
         panic!("it went on in vain")
     });
-    assert!(matches!(attempt, Attempt::Wait(_)));
+    assert!(matches!(attempt, Attempt::Wait(..)));
     cluster.finish().map(drop)
 }
 
