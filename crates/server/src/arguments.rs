@@ -66,6 +66,10 @@ pub struct NodeArguments {
     #[arg(long, value_name = "N")]
     pub client_threads: Option<NonZeroUsize>,
 
+    /// Leave it to Linux where the threads run. Otherwise the busiest share one core while the load is light, which saves CPU
+    #[arg(long, env = "TIDEMARK_NO_CORE_AFFINITY")]
+    pub no_core_affinity: bool,
+
     /// The threads that run long transactions. With fewer than four, one role's endless statements can keep the others waiting
     #[arg(long, value_name = "N", default_value = "4")]
     pub background_threads: NonZeroUsize,

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use tokio::runtime::{Builder, Handle};
 
-use crate::process;
+use crate::{one_core, process};
 
 pub fn start(count: usize) -> std::io::Result<Vec<Handle>> {
     let start_one = |_| {
@@ -15,10 +15,15 @@ pub fn start(count: usize) -> std::io::Result<Vec<Handle>> {
         builder.thread_name(process::CLIENT_THREAD).thread_stack_size(process::STACK_BYTES);
         // The SQL parser takes one of the process's few thread-local keys for each thread that it ever runs on.
         builder.thread_keep_alive(Duration::from_secs(365 * 24 * 3600));
+        builder.on_thread_start(one_core::use_every_core);
         // Outcomes come from other threads, and go ahead of new requests.
         let runtime = builder.global_queue_interval(1).enable_all().build()?;
         let handle = runtime.handle().clone();
-        process::spawn(process::CLIENT_THREAD, move || runtime.block_on(std::future::pending())).map(|()| handle)
+        let serve = move || {
+            one_core::join();
+            runtime.block_on(std::future::pending())
+        };
+        process::spawn(process::CLIENT_THREAD, serve).map(|()| handle)
     };
     (0..count).map(start_one).collect()
 }

@@ -17,6 +17,7 @@ use crate::directory::Directory;
 use crate::disk::{Disk, Writers};
 use crate::load::LoadMeter;
 use crate::mailbox::{Event, Mailbox};
+use crate::one_core::{self, OneCore};
 use crate::peer::{Arrival, Injector, Network, Switchboard};
 use crate::recorder::{self, Recorder};
 use crate::{DiskStatus, clock};
@@ -36,6 +37,7 @@ pub struct Services {
     pub writers: Writers,
     pub background: BackgroundPool,
     pub recorder: Arc<Recorder>,
+    pub one_core: OneCore,
 }
 
 pub struct Driver {
@@ -81,6 +83,7 @@ impl Driver {
     pub fn run(mut self) -> ! {
         let (mut events, mut arrivals, mut outputs) = (Vec::new(), Vec::new(), Vec::new());
         self.services.recorder.watch_this_thread();
+        one_core::join();
         loop {
             self.pass_wall_clock();
             self.services.mailbox.take(clock::now(), &mut events);
@@ -135,6 +138,7 @@ impl Driver {
 
     /// The next turn counts from `wake_at` at the latest, so that a thread that is woken late shows as well.
     fn end_turn(&mut self, now: Moment, wake_at: Moment) {
+        self.services.one_core.review(now);
         let recorder = &self.services.recorder;
         recorder.turn.stop(now);
         recorder.turn.start(wake_at);

@@ -33,6 +33,7 @@ mod listeners;
 mod load;
 mod mailbox;
 mod memory;
+mod one_core;
 mod peer;
 mod poller;
 pub mod private_files;

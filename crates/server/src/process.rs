@@ -14,7 +14,7 @@ use tracing_subscriber::EnvFilter;
 use tracing_subscriber::filter::filter_fn;
 use tracing_subscriber::prelude::*;
 
-use crate::LogFormat;
+use crate::{LogFormat, one_core};
 
 /// SQL is compiled and run by recursion, on several of our threads. Only the pages that are touched cost memory.
 pub const STACK_BYTES: usize = 16 << 20;
@@ -85,6 +85,10 @@ pub fn after_predecessor<T, E>(mut take: impl FnMut() -> Result<T, E>, is_in_use
 
 /// Starts a thread that nobody joins.
 pub fn spawn(name: &str, work: impl FnOnce() + Send + 'static) -> std::io::Result<()> {
+    let work = || {
+        one_core::use_every_core();
+        work();
+    };
     std::thread::Builder::new().name(name.into()).stack_size(STACK_BYTES).spawn(work).map(drop)
 }
 
@@ -121,6 +125,7 @@ pub fn restart() -> ! {
     let program = std::env::current_exe().ok().filter(|path| path.exists());
     let mut command = Command::new(program.unwrap_or_else(|| PathBuf::from("/proc/self/exe")));
     let mut arguments = std::env::args_os();
+    one_core::use_every_core();
     let error = command.arg0(arguments.next().unwrap_or_default()).args(arguments).exec();
     error!(%error, "cannot restart; start this node again");
     exit(1)

@@ -115,6 +115,7 @@ impl Parts {
             disk_status,
             writers: Writers::start(&disk, &mailbox, publisher, hot_rows.clone(), recorder.clone())?,
             recorder: recorder.clone(),
+            one_core: crate::one_core::OneCore::new(clock::now(), !arguments.no_core_affinity),
             background: BackgroundPool::start(arguments.background_threads.get(), &mailbox)?,
         };
         let waiting_reads = services.writers.waiting_reads();

@@ -118,6 +118,7 @@ impl Writers {
     }
 
     fn run_log(&self, disk: &Disk, mailbox: &Mailbox) {
+        crate::one_core::join();
         let log = disk.folder.log();
         let mut writes = Vec::new();
         loop {

@@ -23,7 +23,8 @@ use tokio::runtime::Handle;
 
 pub use self::cause::Cause;
 use self::files::Files;
-use self::kernel::{Steal, ThreadClock, ThreadTimes};
+use self::kernel::Steal;
+pub use self::kernel::{ThreadClock, ThreadTimes};
 use self::sample::{Sample, table};
 pub use self::stopwatch::Stopwatch;
 use crate::{clock, process};
