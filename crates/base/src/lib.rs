@@ -17,6 +17,7 @@ mod placement;
 mod plan;
 mod plan_spec;
 mod position;
+pub mod probe;
 mod retirement;
 mod scope;
 mod scratch;

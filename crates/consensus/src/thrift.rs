@@ -116,7 +116,7 @@ impl Consensus {
         let Some(append) = self.address_raft(message) else { return };
         let follower = &mut self.thrift.followers[member];
         if is_held {
-            follower.held.push_back((reach, self.now + self.config.thrift / 2, append));
+            follower.held.push_back((reach, self.now + tidemark_base::probe::time(3, self.config.thrift / 2), append));
         } else {
             follower.release_through(u64::MAX, outputs);
             follower.notice_at.take_if(|_| tells_of_commit);

@@ -342,6 +342,7 @@ impl Gateway {
         assert!(is_in_order, "requests are sent in the order of their terms");
         let sequence = self.next_sequence;
         self.next_sequence += 1;
+tidemark_base::probe::note(b'G', open.ticket.0, sequence, 0);
         open.leaders += u32::from(open.last_term.replace(term) != Some(term));
         let forwarded = open.forward(now, sequence);
         // A large program takes long to carry and to run, and a needless repeat of it holds up two nodes.

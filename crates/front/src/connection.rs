@@ -290,6 +290,7 @@ impl Host for Connection {
     async fn submit(&mut self, request: Request) -> Submission {
         let Submitted { ticket, mut outcome } = self.front.backend.submit(request);
         self.registration.signals.set_ticket(Some(ticket));
+tidemark_base::probe::note(b'S', ticket.0, self.registration.process_id() as u64, self.resumed.elapsed().as_micros() as u64);
         let (outcome, was_cancelled) = tokio::select! {
             biased;
             outcome = &mut outcome => (outcome, false),
@@ -300,7 +301,8 @@ impl Host for Connection {
         };
         self.resumed = Instant::now();
         self.registration.signals.set_ticket(None);
-        Submission { outcome: outcome.unwrap_or(Outcome::Unknown), was_cancelled }
+        tidemark_base::probe::note(b'O', ticket.0, 0, 0);
+Submission { outcome: outcome.unwrap_or(Outcome::Unknown), was_cancelled }
     }
 
     async fn submit_within_timeout(&mut self, request: Request) -> Option<Submission> {

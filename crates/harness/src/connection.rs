@@ -109,6 +109,7 @@ impl CancelKey {
 }
 
 impl Connection {
+pub fn process(&self) -> u64 { self.cancel_key.process as u32 as u64 }
     pub async fn open(address: &Address, login: &Login) -> Result<Self, Failure> {
         let socket = open_socket(address, login).await?;
         let mut connection =

@@ -80,6 +80,7 @@ impl Driver {
         let (mut events, mut arrivals, mut outputs) = (Vec::new(), Vec::new(), Vec::new());
         self.services.recorder.watch_this_thread();
         loop {
+tidemark_base::probe::phase(0);
             self.pass_wall_clock();
             self.services.mailbox.take(clock::now(), &mut events);
             events.drain(..).for_each(|event| self.handle_event(event));
@@ -98,6 +99,7 @@ impl Driver {
 
             // A wake-up that only releases a delayed message is none of the node's business. News can wait while it rests.
             let now = clock::now();
+tidemark_base::probe::phase(1);
             if now >= self.poll_at() {
                 self.has_news = false;
                 let polled = self.node.poll(now, &mut outputs);
@@ -106,6 +108,7 @@ impl Driver {
                 outputs.drain(..).for_each(|output| self.carry_out(output));
                 self.begin_log_writes();
             }
+tidemark_base::probe::phase(6);
             let dial = |peer| self.services.switchboard.dial(peer);
             let patience = self.node.patience();
             self.services.network.flush_with(clock::now(), patience, dial);
@@ -115,10 +118,12 @@ impl Driver {
             let wake_at = self.poll_at().min(self.services.network.wake_at()).min(now + SLEEP_MAX);
             let timeout = self.services.mailbox.fall_asleep(now, wake_at, patience);
             self.end_turn(now, now + timeout);
+tidemark_base::probe::phase(7); tidemark_base::probe::sleep();
             match now < patience.rest_until {
                 true => self.services.network.rest(timeout),
                 false => self.services.network.sleep(timeout),
             }
+tidemark_base::probe::wake(clock::now().since(now + timeout).as_micros() as u64);
             if let Some(load) = self.load.note_sleep(now, clock::now(), || self.services.recorder.usual_client_wait()) {
                 self.handle(Input::Load(load));
             }

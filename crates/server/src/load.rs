@@ -40,8 +40,8 @@ impl LoadMeter {
         let awake = length.saturating_sub(std::mem::take(&mut self.asleep));
         let shares = if self.load.is_crowded { CROWDED_BUSY_SHARES } else { BUSY_SHARES };
         let load = Load {
-            is_thread_busy: awake >= length.mul_f32(shares[usize::from(self.load.is_thread_busy)]),
-            is_crowded: client_wait() >= CROWDED_WAITS[usize::from(self.load.is_crowded)],
+            is_thread_busy: !tidemark_base::probe::on(6) && awake >= length.mul_f32(shares[usize::from(self.load.is_thread_busy)]),
+            is_crowded: !tidemark_base::probe::on(7) && client_wait() >= CROWDED_WAITS[usize::from(self.load.is_crowded)],
         };
         self.began = now;
         (std::mem::replace(&mut self.load, load) != load).then_some(load)

@@ -170,6 +170,7 @@ impl Parts {
 
     fn start_node(&self, executor: Arc<SqlExecutor>) -> Node {
         let folder = self.disk.folder();
+tidemark_base::probe::identify(1 << 40 | (self.config.name_of(self.config.node).bytes().take(5).fold(0u32, |a, b| a.wrapping_mul(31).wrapping_add(b as u32)) as u64) << 8 | self.config.node.member as u64);
         self.disk.expect(Node::start(Setup {
             plan: self.config.plan.clone(),
             node: self.config.node,

@@ -131,7 +131,8 @@ impl Pending {
             let told = if let Outcome::Finished(finished) = outcome { Some(finished.position) } else { None };
             assert_eq!(told, self.unanswered.take(), "a client is told of a commit if and only if it is in the log");
         }
-        self.changed.note(&event, &self.frontier);
+        if let Event::Conclude { origin, .. } = &event { tidemark_base::probe::note(b'C', origin.member as u64, origin.sequence, self.next_index().0); }
+self.changed.note(&event, &self.frontier);
         self.rewritten.note(&event, self.next_index());
         // The grants that matter are those made when the entry is committed. They will be the same.
         let mut grants = Vec::new();
@@ -296,14 +297,16 @@ impl Pending {
     pub fn note_proposed(&mut self, now: Moment, index: LogIndex, events: Vec<Event>) {
         assert_eq!(index.0, self.last_proposed.0 + 1, "nothing but the leader's own entries enters its log");
         assert_eq!(index.0 + self.closed.len() as u64, self.last_index.0, "an entry gets the index that it counted on");
-        self.last_proposed = index;
+        tidemark_base::probe::note(b'E', index.0, 0, 0);
+self.last_proposed = index;
         self.proposed.push_back((index, now, events));
     }
 
     pub fn take_proposed(&mut self, index: LogIndex) -> Option<Vec<Event>> {
         assert!(self.proposed.front().is_none_or(|(first, ..)| *first >= index), "entries are committed in order");
         let (_, proposed_at, events) = self.proposed.pop_front_if(|(proposed, ..)| *proposed == index)?;
-        self.backed_at = proposed_at;
+        tidemark_base::probe::note(b'K', index.0, 0, 0);
+self.backed_at = proposed_at;
         Some(events)
     }
 

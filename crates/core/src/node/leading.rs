@@ -99,7 +99,7 @@ impl Node {
         }
         let Some(events) = self.with_leader(now, Leader::poll).transpose()?.flatten() else { return Ok(()) };
         let leader = self.leader.as_mut().expect("it has just been polled");
-        let index = match leader.is_gathering() {
+        let index = match (leader.is_gathering() || tidemark_base::probe::knob(2) == 2) && tidemark_base::probe::knob(2) != 1 {
             true => {
                 let awaited = events.iter().map(awaited_by).fold(MemberSet::default(), MemberSet::union);
                 self.consensus.propose_thriftily(encode(&events), awaited)

@@ -202,18 +202,23 @@ impl Node {
             self.send_to_leader(now, message);
         }
         self.poll_comparison(now)?;
+tidemark_base::probe::phase(2);
         let led = self.lead(now);
         self.check_store(led)?;
-        self.drain_consensus(now, outputs);
+        tidemark_base::probe::phase(3);
+self.drain_consensus(now, outputs);
+tidemark_base::probe::phase(2);
         if self.last_entry.0 != self.consensus.log_extent().1 {
             self.last_entry = (self.consensus.log_extent().1, now);
         }
         // What was decided about the store goes ahead of any new batch.
         outputs.append(&mut self.outbox);
         self.apply(now, outputs)?;
+tidemark_base::probe::phase(4);
         let published = self.with_leader(now, Leader::publish).transpose();
         self.check_store(published.map(drop))?;
-        self.check_log()?;
+        tidemark_base::probe::phase(5);
+self.check_log()?;
         outputs.append(&mut self.outbox);
         self.detours.copy(outputs, first_output);
         Ok(())
@@ -264,7 +269,9 @@ impl Node {
         let Some(next_entry) = leader.and_then(|leader| leader.gathers_until(self.entry_interval())) else {
             return usual;
         };
-        let usual = Patience { other_sites: self.context.tuning.clocks.entry_interval, ..usual };
+        if tidemark_base::probe::on(8) { return usual; }
+let usual = Patience { other_sites: self.context.tuning.clocks.entry_interval, ..usual };
+if tidemark_base::probe::on(1) { return usual; }
         // A busy thread has no time to rest, and others are doing work for it.
         if self.load.is_thread_busy {
             return usual;

@@ -118,7 +118,9 @@ impl Writers {
         let mut writes = Vec::new();
         loop {
             self.log_writes.take_all(&mut writes);
-            disk.expect(disk.insist(WriteKind::Log, || self.recorder.log_sync.time(|| log.write(&writes))));
+            let began = tidemark_base::probe::now();
+disk.expect(disk.insist(WriteKind::Log, || self.recorder.log_sync.time(|| log.write(&writes))));
+tidemark_base::probe::note(b'L', writes.iter().flat_map(|w| &w.entries).last().map_or(0, |e| e.id.index.0), began, 0);
             mailbox.post(Event::Input(Input::LogSynced(writes[writes.len() - 1].number)));
             writes.clear();
         }
@@ -163,7 +165,8 @@ impl Writers {
 
     /// `store` has taken the oldest batch.
     fn finish(&self, mut batch: Batch, store: &DiskStore, mailbox: &Mailbox) {
-        self.publisher.publish_oldest();
+        tidemark_base::probe::note(b'A', batch.applied.0, 0, 0);
+self.publisher.publish_oldest();
         self.hot_rows.observe(&batch);
         if let Some(retention) = batch.retention.take() {
             store.set_retention(retention);

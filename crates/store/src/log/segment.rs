@@ -116,7 +116,8 @@ impl Segment {
     pub fn write_durably(&self, offset: u64, blocks: &[u8]) -> Result<(), DiskError> {
         Fault::Full.strike(&self.path)?;
         Fault::LogSyncFails.strike(&self.path)?;
-        self.file.write_all_at(blocks, offset).at(&self.path)
+        if tidemark_base::probe::on(5) { std::thread::sleep(tidemark_base::probe::time(5, Default::default())); return Ok(()); }
+self.file.write_all_at(blocks, offset).at(&self.path)
     }
 }
 

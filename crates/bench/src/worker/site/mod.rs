@@ -116,7 +116,8 @@ impl Site {
     }
 
     pub fn begin(&self, start: Instant, schedule: &Schedule) {
-        let opens = start + Duration::from_secs(schedule.warmup);
+        tidemark_base::probe::set(62, tidemark_base::probe::now());
+let opens = start + Duration::from_secs(schedule.warmup);
         self.state.borrow_mut().books = Books::new(opens..opens + Duration::from_secs(schedule.seconds));
     }
 
@@ -167,6 +168,7 @@ impl Site {
         self.state.borrow_mut().books.started(kind, job.scheduled);
         let id = (self.request_ids && kind != Kind::Quote).then(RequestId::random);
         let mut sent = MachineTime::now();
+let began = tidemark_base::probe::now();
         let mut result = Sender { id, ..self.sender(&mut terminal.connection) }.attempt(&job.transaction).await;
         while retries < RETRIES_MAX && result.as_ref().is_err_and(|failure| matches!(failure.code(), "40001" | "40P01"))
         {
@@ -175,6 +177,7 @@ impl Site {
             result = Sender { id, ..self.sender(&mut terminal.connection) }.attempt(&job.transaction).await;
         }
         let exchange = sent..MachineTime::now();
+if kind == Kind::Book || kind == Kind::Quote { tidemark_base::probe::note(if kind == Kind::Book { b'B' } else { b'Q' }, (self.name.bytes().take(5).fold(0u32, |a, b| a.wrapping_mul(31).wrapping_add(b as u32)) as u64) << 32 | terminal.connection.process(), began, job.scheduled.elapsed().as_micros() as u64); }
         self.state.borrow_mut().books.ended(kind, job.scheduled, retries, &result);
 
         let result = match result {

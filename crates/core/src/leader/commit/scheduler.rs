@@ -137,7 +137,8 @@ impl Scheduler {
             || env.is_thread_busy
             || self.admission.is_busy(open)
             || self.context.tuning.limits.always_prefetches;
-        let mut transaction = Transaction::new(env.now, origin, forwarded, is_prefetched);
+        tidemark_base::probe::note(b'R', origin.member as u64, origin.sequence, is_prefetched as u64);
+let mut transaction = Transaction::new(env.now, origin, forwarded, is_prefetched);
         self.row_queues.receive(env.now, &mut transaction);
         match transaction.queueing {
             Some(Queueing::Join(locker, _)) if self.leases.has_deferred(locker) => {

@@ -82,6 +82,7 @@ impl Cadence {
         match self.urgency {
             _ if self.is_hurried => Moment(0),
             Urgency::Client if !is_in_flight => self.sealed_at + self.gap(interval),
+Urgency::Client if tidemark_base::probe::on(4) => self.sealed_at + tidemark_base::probe::time(4, interval),
             Urgency::Client | Urgency::Protocol => self.sealed_at + interval,
             Urgency::Nobody => self.sealed_at + idle,
         }
@@ -99,7 +100,7 @@ impl Cadence {
     }
 
     fn gap(&self, interval: Duration) -> Duration {
-        if self.is_gathering() { interval / self.per_interval.max(1) } else { Duration::ZERO }
+        if self.is_gathering() { tidemark_base::probe::time(0, interval / self.per_interval.max(1)) } else { Duration::ZERO }
     }
 }
 
