@@ -134,7 +134,7 @@ impl Consensus {
         }
         for member in self.members.others() {
             let is_awaited = awaited.contains(member) || thrifty < committed - before;
-            let due = if is_awaited { self.now } else { self.now + self.config.thrift };
+            let due = if is_awaited { self.now } else { self.now + tidemark_base::probe::time(13, self.config.thrift) };
             let notice_at = &mut self.thrift.followers[usize::from(member)].notice_at;
             *notice_at = Some(notice_at.map_or(due, |earlier| earlier.min(due)));
         }

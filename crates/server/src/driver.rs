@@ -51,6 +51,7 @@ pub struct Driver {
     /// The plan that the services have last been told of.
     plan: Option<Arc<Plan>>,
     load: LoadMeter,
+spare: (Vec<Event>, Vec<Output>),
 }
 
 /// The snapshot that the node last asked for.
@@ -72,17 +73,51 @@ impl Driver {
             has_news: true,
             pulse_at: Moment(0),
             plan: None,
+spare: Default::default(),
             load: LoadMeter::new(clock::now()),
         }
     }
 
-    pub fn run(mut self) -> ! {
-        let (mut events, mut arrivals, mut outputs) = (Vec::new(), Vec::new(), Vec::new());
+    pub fn run(self, poller: &crate::poller::Poller) -> ! {
+        let (mut arrivals, mut ready) = (Vec::new(), Vec::new());
         self.services.recorder.watch_this_thread();
+        let mailbox = self.services.mailbox.clone();
+        let mut this = mailbox.driver.get_or_init(|| parking_lot::Mutex::new(self)).lock();
         loop {
+            let (now, wake_at, patience) = this.turn(&mut arrivals, true);
+            let mut timeout = mailbox.fall_asleep(now, wake_at, patience);
+            if this.services.network.has_arrivals() { timeout = Duration::ZERO; }
+            this.end_turn(now, now + timeout);
+tidemark_base::probe::phase(7); tidemark_base::probe::sleep();
+            parking_lot::MutexGuard::unlocked(&mut this, || {
+                let is_resting = now < patience.rest_until;
+                if is_resting { std::thread::sleep(timeout); }
+                poller.wait(if is_resting { Duration::ZERO } else { timeout }, &mut ready).unwrap();
+            });
+tidemark_base::probe::wake(clock::now().since(now + timeout).as_micros() as u64);
+            let this = &mut *this;
+            this.services.network.note_ready(&mut ready);
+            if let Some(load) = this.load.note_sleep(now, clock::now(), || this.services.recorder.usual_client_wait()) {
+                this.handle(Input::Load(load));
+            }
+            this.services.network.receive(&mut arrivals);
+            this.services.recorder.turn.start(clock::now().min(now + timeout));
+        }
+    }
+
+    pub fn stand_in(&mut self, kind: u64) -> Option<(Moment, tidemark_core::Patience)> {
+        if tidemark_base::probe::knob(12) & (if self.node.leads() { kind << 2 } else { kind }) == 0 { return None; }
+        tidemark_base::probe::wake(0);
+        let (_, wake_at, patience) = self.turn(&mut Vec::new(), false);
+tidemark_base::probe::phase(7); tidemark_base::probe::sleep();
+        Some((if self.services.network.has_arrivals() { Moment(0) } else { wake_at }, patience))
+    }
+
+    fn turn(&mut self, arrivals: &mut Vec<Arrival<Message>>, own: bool) -> (Moment, Moment, tidemark_core::Patience) {
+        let (mut events, mut outputs) = std::mem::take(&mut self.spare);
 tidemark_base::probe::phase(0);
             self.pass_wall_clock();
-            self.services.mailbox.take(clock::now(), &mut events);
+            self.services.mailbox.take(clock::now(), &mut events, own);
             events.drain(..).for_each(|event| self.handle_event(event));
             for arrival in arrivals.drain(..) {
                 self.handle(match arrival {
@@ -116,22 +151,9 @@ tidemark_base::probe::phase(6);
 
             let now = clock::now();
             let wake_at = self.poll_at().min(self.services.network.wake_at()).min(now + SLEEP_MAX);
-            let timeout = self.services.mailbox.fall_asleep(now, wake_at, patience);
-            self.end_turn(now, now + timeout);
-tidemark_base::probe::phase(7); tidemark_base::probe::sleep();
-            match now < patience.rest_until {
-                true => self.services.network.rest(timeout),
-                false => self.services.network.sleep(timeout),
-            }
-tidemark_base::probe::wake(clock::now().since(now + timeout).as_micros() as u64);
-            if let Some(load) = self.load.note_sleep(now, clock::now(), || self.services.recorder.usual_client_wait()) {
-                self.handle(Input::Load(load));
-            }
-            self.services.network.receive(&mut arrivals);
-            self.services.recorder.turn.start(clock::now().min(now + timeout));
-        }
-    }
-
+self.spare = (events, outputs);
+(now, wake_at, patience)
+}
     fn poll_at(&self) -> Moment {
         self.node.wake_at().min(if self.has_news { self.node.patience().rest_until } else { Moment::MAX })
     }

@@ -61,6 +61,7 @@ pub enum Event {
 pub struct Mailbox {
     state: Mutex<State>,
     waker: Waker,
+pub driver: std::sync::OnceLock<Mutex<crate::driver::Driver>>,
 }
 
 #[derive(Default)]
@@ -118,10 +119,11 @@ impl State {
 
 impl Mailbox {
     pub fn new(waker: Waker) -> Self {
-        Self { state: Mutex::default(), waker }
+        Self { state: Mutex::default(), waker, driver: Default::default() }
     }
 
     pub fn post(&self, event: Event) {
+let kind = match event { Event::Submit { .. } => 1, Event::Input(Input::LogSynced(_)) => 2, _ => 0 };
         let mut state = self.state.lock();
         match event {
             Event::Submit { reply, .. } if state.events.len() >= EVENTS_MAX => {
@@ -130,7 +132,16 @@ impl Mailbox {
             }
             event => state.push(event),
         }
-        let due = state.due();
+        let mut due = state.due();
+        if kind > 0 && tidemark_base::probe::on(12) && state.asleep_until.is_some() && due <= clock::now() && let Some(mut driver) = self.driver.get().and_then(|it| it.try_lock()) {
+            drop(state);
+            let done = driver.stand_in(kind);
+            state = self.state.lock();
+            if let Some((wake_at, patience)) = done {
+                state.patience = patience;
+                due = state.due().min(wake_at);
+            }
+        }
         if state.asleep_until.is_some_and(|until| until > due) {
             let wait = due.since(clock::now());
             state.asleep_until = (!wait.is_zero()).then_some(due);
@@ -156,12 +167,12 @@ impl Mailbox {
     }
 
     /// For the core, when it wakes. `events` must be empty.
-    pub fn take(&self, now: Moment, events: &mut Vec<Event>) {
+    pub fn take(&self, now: Moment, events: &mut Vec<Event>, own: bool) {
         let mut state = self.state.lock();
         if state.held_until.is_some_and(|until| until <= now) {
             state.release_submissions();
         }
-        (state.has_urgent, state.has_sync, state.asleep_until) = (false, false, None);
+        (state.has_urgent, state.has_sync, state.asleep_until) = (false, false, state.asleep_until.filter(|_| !own));
         std::mem::swap(&mut state.events, events);
     }
 }

@@ -46,6 +46,11 @@ impl Poller {
         Ok((poller, Waker { counter, timer }))
     }
 
+    /// The same poller, for a thread to sleep in while others use this one.
+    pub fn duplicate(&self) -> io::Result<Self> {
+        Ok(Self { epoll: self.epoll.try_clone()? })
+    }
+
     /// Another poller, which this one reports as `token` while any of its sockets is ready.
     pub fn nest(&self, token: Token) -> io::Result<Self> {
         let inner = Self { epoll: epoll::create(CreateFlags::CLOEXEC)? };

@@ -109,6 +109,7 @@ impl Parts {
         let hot_rows = Arc::new(HotRows::new(config.directory.clone(), config.node.site));
         let (recorder, stall_min) = (Arc::<Recorder>::default(), Duration::from_millis(arguments.stall_ms));
         recorder.start(threads[0].clone(), stall_min, arguments.data_dir.join(tidemark_store::STALLS))?;
+let bed = poller.duplicate()?;
         let services = Services {
             mailbox: mailbox.clone(),
             directory: config.directory.clone(),
@@ -121,7 +122,7 @@ impl Parts {
             recorder: recorder.clone(),
             background: BackgroundPool::start(arguments.background_threads.get(), &mailbox)?,
         };
-        process::spawn_urgent("core", move || Driver::new(node, services).run())?;
+        process::spawn_urgent("core", move || Driver::new(node, services).run(&bed))?;
 
         let admin = Admin {
             secrets: config.secrets.clone(),

@@ -70,6 +70,7 @@ pub struct Node {
     /// The last index in the log, and when it came.
     last_entry: (u64, Moment),
     load: Load,
+    has_put_off_leading: bool,
     /// Outputs made while handling inputs, until the next poll.
     outbox: Vec<Output>,
 }
@@ -109,6 +110,7 @@ impl Node {
             led_at: None,
             last_entry: (0, Moment(0)),
             load: Load::default(),
+has_put_off_leading: false,
             outbox: Vec::new(),
         };
         node.check_store(damage.map_or(Ok(()), Err))?;
@@ -203,8 +205,11 @@ impl Node {
         }
         self.poll_comparison(now)?;
 tidemark_base::probe::phase(2);
-        let led = self.lead(now);
-        self.check_store(led)?;
+        self.has_put_off_leading = tidemark_base::probe::on(10) && !self.has_put_off_leading && self.leader.is_some() && self.has_entries_to_apply();
+        if !self.has_put_off_leading {
+            let led = self.lead(now);
+            self.check_store(led)?;
+        }
         tidemark_base::probe::phase(3);
 self.drain_consensus(now, outputs);
 tidemark_base::probe::phase(2);
@@ -251,13 +256,14 @@ self.check_log()?;
 
     /// When to poll again if no input comes.
     pub fn wake_at(&self) -> Moment {
-        if self.has_entries_to_apply() {
+        if self.has_entries_to_apply() || self.has_put_off_leading {
             return Moment(0);
         }
         let leader = self.leader.as_ref().map_or(Moment::MAX, Leader::wake_at);
         self.consensus.wake_at().min(leader).min(self.comparison.wake_at())
     }
 
+pub fn leads(&self) -> bool { self.consensus.is_leader() }
     /// It holds until the next poll.
     pub fn patience(&self) -> Patience {
         // The leader closes its next entry up to an interval after the last. With less than the usual time to spare, some

@@ -251,6 +251,11 @@ impl Network {
         self.sleep(Duration::ZERO);
     }
 
+    pub fn note_ready(&mut self, ready: &mut Vec<Token>) {
+        self.ready.append(ready);
+        self.sockets.complete(&mut self.ready);
+    }
+
     /// Appends what had arrived when the last sleep ended.
     pub fn receive<M: Decodable>(&mut self, arrivals: &mut Vec<Arrival<M>>) {
         while let Some(token) = self.ready.pop() {
@@ -364,7 +369,7 @@ impl Network {
         self.config.tls.as_ref().zip(wire.certificate()).is_none_or(|(tls, shown)| tls.current().trusts(shown))
     }
 
-    fn has_arrivals(&self) -> bool {
+    pub fn has_arrivals(&self) -> bool {
         !self.closed.is_empty() || !self.ready.is_empty()
     }
 

@@ -63,6 +63,11 @@ impl Sockets {
 
     pub fn wait(&self, timeout: Duration, ready: &mut Vec<Token>) {
         self.all.wait(timeout, ready).expect(WORKS);
+        self.complete(ready);
+    }
+
+    /// Adds other sites' sockets to those that the outer poller has reported.
+    pub fn complete(&self, ready: &mut Vec<Token>) {
         if let Some(place) = ready.iter().position(|&token| token == OTHER_SITES) {
             ready.swap_remove(place);
             self.other_sites.wait(Duration::ZERO, ready).expect(WORKS);

@@ -38,7 +38,7 @@ impl Execution {
     }
 
     pub fn begin_poll(&mut self, pending: &mut Pending) {
-        let parts = if pending.frontier.has_late_lane() { SHORT_POLL_PARTS } else { 1 };
+        let parts = if pending.frontier.has_late_lane() { SHORT_POLL_PARTS.max(tidemark_base::probe::knob(11)) } else { 1 };
         (self.spent, self.runs, self.allowance) = (0, 0, self.context.tuning.limits.serial_units_max.div_ceil(parts));
         self.long.follow_writes(pending);
     }

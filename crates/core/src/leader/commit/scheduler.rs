@@ -133,7 +133,7 @@ impl Scheduler {
             return env.pending.record(Event::Conclude { origin, outcome, is_spreading: false, haste: None });
         }
         env.clocks.late.iter_mut().for_each(|late| late.note_activity());
-        let is_prefetched = env.view.store.is_waiting_for_disk()
+        let is_prefetched = !tidemark_base::probe::on(6) && env.view.store.is_waiting_for_disk()
             || env.is_thread_busy
             || self.admission.is_busy(open)
             || self.context.tuning.limits.always_prefetches;
