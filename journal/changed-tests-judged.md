@@ -114,5 +114,5 @@ Another reviewer, who wrote none of these, read their diffs and ran none.
 | `may_have_suspended` | **Stricter.** It no longer holds merely because no sample came. |
 | `verify` counts the standby as needed by a write that awaits it | **As strict.** Only the check of progress uses that, and only for the new kind of write. |
 | `one_of_two_sites_that_is_lost...` | **Stricter.** The three earlier runs are unchanged. |
-| `bench` counts no stale plan for a block that did not book (`c20d3ead`) | **As strict for what is promised**: such a block runs only plain SELECTs, which may read an old prefix. But a short run may then have no booking to judge. `evidence.rs` failed once with none, and was not traced here. |
+| `bench` counts no stale plan for a block that did not book (`c20d3ead`) | **As strict for what is promised**: such a block runs only plain SELECTs, which may read an old prefix. But a short run may then have no booking to judge. `evidence.rs` failed once with none, so the change was undone, and `bench` again counts such blocks. |
 | The samples of `0A000` in `roles_and_ports.py` and `stored_texts.slt` (`e7927ee9`) | **As strict.** Each asks for the same refusal of a statement that is still unsupported. |

@@ -19,5 +19,4 @@ This is the place for what has been seen or suspected, and has no script yet. Th
 - **`restore URL --check --without SITE` says "is whole" and succeeds**, although the restore itself then closes that site's rows and fails. It was seen once.
 - **From a reading of the continuous backups, none of it run:**
   - Only the cluster's id keeps two clusters apart in one URL. A copy of a data folder has the same id, and all nodes whose file has none save as `cluster-unnamed`. They would take each other's chains for gaps, and prune them.
-  - With `AWS_WEB_IDENTITY_TOKEN_FILE` but no role, or `AWS_CONTAINER_CREDENTIALS_FULL_URI` but no token file, the check in `bucket.rs` passes, and `object_store` 0.14.3 falls back to the cloud's metadata address. The manual says that this happens only if asked.
   - A restore takes the newest base by its name. If a part of that is damaged, it does not try the base before, although that and its segments may still be there. Pruning reads no part of the base that it keeps.

@@ -18,13 +18,13 @@ use tokio::runtime::{Builder, Runtime};
 
 use crate::sealing::{DAMAGED, Key, seal, unseal};
 
-/// Any of these says where S3's credentials come from. Without one, the client would call a cloud's metadata address unasked.
-const CREDENTIALS: [&str; 5] = [
-    "AWS_ACCESS_KEY_ID",
-    "AWS_WEB_IDENTITY_TOKEN_FILE",
-    "AWS_CONTAINER_CREDENTIALS_RELATIVE_URI",
-    "AWS_CONTAINER_CREDENTIALS_FULL_URI",
-    "AWS_METADATA_ENDPOINT",
+/// Any of these sets, if whole, says where S3's credentials come from. Without one, the client would call a cloud's metadata address unasked.
+const CREDENTIALS: [&[&str]; 5] = [
+    &["AWS_ACCESS_KEY_ID"],
+    &["AWS_WEB_IDENTITY_TOKEN_FILE", "AWS_ROLE_ARN"],
+    &["AWS_CONTAINER_CREDENTIALS_RELATIVE_URI"],
+    &["AWS_CONTAINER_CREDENTIALS_FULL_URI", "AWS_CONTAINER_AUTHORIZATION_TOKEN_FILE"],
+    &["AWS_METADATA_ENDPOINT"],
 ];
 
 /// Make, use and drop it outside any runtime.
@@ -54,7 +54,7 @@ impl Bucket {
             }
             Some(("s3", rest)) => {
                 ensure!(
-                    CREDENTIALS.iter().any(|name| std::env::var_os(name).is_some()),
+                    CREDENTIALS.iter().any(|set| set.iter().all(|name| std::env::var_os(name).is_some())),
                     "{url} needs credentials; set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY"
                 );
                 // It fails only if that has been done.
