@@ -30,7 +30,7 @@ Each ran once, and none broke [a promise](../tests/promises/promises.md). Nothin
 | `0c7f79e3` | `verify` with two lanes, and carried and reshaped; `power_soak`, `carried_power`, `woven`, `mixed_storm`, `large_writes_lost_port`, `generations_lost_port` |
 | `7bdf0b41` | `verify_standbys`, `draws`, `awaited_standby`, `moved_standby`, `carried_blocks`, `locks_storm` |
 
-That `bench_locking` counted 38 stale plans in 8,853. It still counted blocks that write nothing, which may read an old copy, and it was not run again without them.
+That `bench_locking` counted 38 stale plans in 8,853. It counts blocks that write nothing, which may read an old copy. Whether all 38 were such blocks was not checked.
 
 ## What was read
 
@@ -40,8 +40,8 @@ That `bench_locking` counted 38 stale plans in 8,853. It still counted blocks th
 | Witnesses, intents, the end of a panel, suspension | No fault. |
 | The lanes from the start | Only how a writer changes its terms was read, since the choice binds nobody. No fault. |
 | The gathering by missed updates and the shelf; the format's decree; a new leader's wait for holders | No fault. |
-| Packed request ids; runs ahead and their chains; turns taken by the log's thread | No fault. |
-| What a continuous backup saves, when a position is complete, the choice of a point, the merge, retention and sealing | No fault. The calls of `object_store` were not compared with its documents. |
+| Packed request ids; runs ahead; turns taken by the log's thread | No fault. |
+| What a continuous backup saves, when a position is complete, the choice of a point, the merge, retention and sealing | This reading found no fault, and was wrong: a second review, which ran its cases, found lost data. The calls of `object_store` were not compared with its documents. |
 | The early ballot; a far `setval`; a leased COMMIT that is dated from its lease under any assurance | No fault. |
 | The heir's standby is filled last | No fault in the core. Only the command begins that fill. If it is cut short after the acceptance and not run again, the standby goes on lacking the inherited rows. |
 | Blocks that begin on proposed writes | No committed transaction can rest on a lost write. But a block can now be *shown* one, and learns that only at COMMIT. [The manual](../docs/hot-rows.md) says so. It is a new exception under the default settings. |

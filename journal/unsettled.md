@@ -20,3 +20,4 @@ This is the place for what has been seen or suspected, and has no script yet. Th
 - **From a reading of the continuous backups, none of it run:**
   - Only the cluster's id keeps two clusters apart in one URL. A copy of a data folder has the same id, and all nodes whose file has none save as `cluster-unnamed`. They would take each other's chains for gaps, and prune them.
   - A restore takes the newest base by its name. If a part of that is damaged, it does not try the base before, although that and its segments may still be there. Pruning reads no part of the base that it keeps.
+- `bench --style orm` and `locking` count stale plans under faults. A block that writes nothing commits at its snapshot, so it may use an old plan. Leaving those out was undone, since a short run then had none to judge.
