@@ -1,9 +1,43 @@
 # Past runs of the freight workload
 
-This has every run up to `d723344f`, with its commit. [The manual](../docs/performance.md) has the current figures.
+This has the runs that later ones replaced, each with its commit. [The manual](../docs/performance.md) has the current figures.
 
 The figure that matters is the p99 of a booking, on the freight workload (`workloads/freight`) with 6 million records.
 [scale.md](past-runs-at-scale.md) has 600 million on separate machines.
+
+## `careful` at `7c3033ae`, beside `90068c93`
+
+[Single runs on other hosts](blocks-at-peak.md#the-second-attempt) left open whether the changes to blocks had made `careful` slower. Two pairs of plain builds on one quiet host
+show a lower median and p99 for the later commit, with 2 to 4% more CPU. They do not separate those changes from the rest, such as the shares of cores. Each is
+`tidemark bench dense --warmup 8 --seconds 8 --style careful`, and the later commit ran first in both pairs. Times are in ms, and nothing was refused.
+
+| | booking median | p99 | p99.9 | replan p99 | CPU, µs | the largest node's memory, MiB |
+| --- | --- | --- | --- | --- | --- | --- |
+| `7c3033ae` | 15.8, 23.3 | 67, 102 | 105, 161 | 574, 608 | 826, 844 | 228, 249 |
+| `90068c93` | 11.1, 13.0 | 51, 73 | 86, 229 | 582, 676 | 843, 876 | 267, 268 |
+
+So the [saving of memory](where-the-cpu-goes.md#memory) that shorter runs had shown is not seen here: the later commit's peak is higher. These peaks include the last check of the invariants. The cause was not traced.
+
+## At `e6ec3fc9`
+
+`tidemark bench dense --warmup 8 --seconds 10`, on a quiet host. Times are in ms, and [the guided build's entry](guided-build.md#measured) has each run.
+
+| | target | guided build | plain build |
+| --- | --- | --- | --- |
+| bookings, p99 | 5 | **8.6, 8.0, 8.1** | **16.6, 10.2, 9.1** |
+| their median | 2.5 | **4.8** | **5.1 to 5.4** |
+| their p99.9 | | 10 to 11 | 14 to 28 |
+| replans, which [wait for their holders](../docs/freshness.md), p99 | | 550 to 558 | 555 to 559 |
+| quotes, p99 | | 46 to 47 | 46 to 47 |
+| CPU, µs | 370 | **491 to 501** | **563 to 573** |
+
+All three targets were missed. Nothing was refused. The guided build also ran once with each of these options:
+
+| options | target | booking p99 | median |
+| --- | --- | --- | --- |
+| `--style careful` | 25 | **57** | 10 |
+| `--style orm` | 250 | **never**: 7,089 transactions got `53T01` | 163 |
+| `--rate 50 --records 500000 --terminals 1000` | 5 | 3.3, in a run of only about 500 transactions | 1.5 |
 
 ## At `8edc7fa`
 
