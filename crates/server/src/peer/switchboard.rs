@@ -205,11 +205,23 @@ impl Switchboard {
         let connected = timeout(self.patience(peer), connect).await.context("it does not answer")?;
         // Its clients would otherwise go on selling rows that another site writes now. Its data is left as it is.
         if let Some(retired @ Retired { is_believed: true }) = connected.as_ref().err().and_then(|it| it.downcast_ref())
+            && !self.is_still_counted_on(peer).await
         {
             tracing::error!(told_by = self.config.name_of(peer), "{retired}");
             crate::process::exit(crate::EXIT_RETIRED);
         }
         connected
+    }
+
+    /// A site that has handed over serves nobody, so it can stay for the sites that have yet to hear of its removal. They would
+    /// need its word if `teller` were lost now. Each hangs up when it hears.
+    async fn is_still_counted_on(&self, teller: NodeId) -> bool {
+        let (plan, own) = (self.config.directory.plan(), self.config.node.site);
+        let others = plan.placement.sites().filter(|&site| site != own && site != teller.site);
+        let names =
+            Vec::from_iter(others.flat_map(|site| plan.placement.nodes(site)).map(|it| self.config.name_of(it)));
+        plan.placement.is_retired(own)
+            && self.mailbox.status().await.1.iter().any(|peer| peer.connected && names.contains(&peer.node))
     }
 
     async fn identify(&self, socket: TcpStream) -> anyhow::Result<Call> {

@@ -69,7 +69,10 @@ impl Job {
             let outlook = self.look().await?;
             let Outlook { standing, step, survivors, .. } = &outlook;
             let placement = &standing.in_force.placement;
-            if placement.sites().all(|site| survivors.cluster.site(placement.site_name(site)).is_some()) {
+            // A site that has handed over is not stopped before all the others know of its removal.
+            let is_news = !self.is_lost
+                && standing.unfinished.as_ref().is_some_and(|it| it.stage == tidemark_base::Stage::Settled);
+            if !is_news && placement.sites().all(|site| survivors.cluster.site(placement.site_name(site)).is_some()) {
                 self.record(standing)?;
             }
             // A removal replaces whatever was waiting for the lost sites.
