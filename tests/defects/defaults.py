@@ -1,0 +1,61 @@
+"""What the scripts share that run with default settings, as new ones should. common.py adds a scope and options to them."""
+
+import contextlib
+import json
+import os
+import subprocess
+import tempfile
+from pathlib import Path
+
+from common import (
+    BIN,
+    attempt,
+    connect,
+    connect_node,
+    is_alive,
+    leader,
+    not_staged,
+    restart_with,
+    seconds_until_write,
+    sql,
+    status,
+    verdict,
+)
+
+__all__ = [
+    "BIN",
+    "LOST",
+    "attempt",
+    "cluster",
+    "connect",
+    "connect_node",
+    "is_alive",
+    "leader",
+    "not_staged",
+    "restart_with",
+    "seconds_until_write",
+    "sql",
+    "status",
+    "tidemark",
+    "verdict",
+]
+
+# The consent that `retire` needs for a port that cannot hand over.
+LOST = ["--lost"]
+
+
+@contextlib.contextmanager
+def cluster(toml, *options):
+    """Yields the folder and endpoints.json's sites of a new cluster, and stops it afterwards."""
+    with tempfile.TemporaryDirectory() as tmp:
+        file, folder = Path(tmp, "cluster.toml"), f"{tmp}/data"
+        file.write_text(toml)
+        tidemark(folder, "up", file, "--detach", "--stop-with", str(os.getpid()), *options, check=True)
+        try:
+            yield folder, json.loads(Path(folder, "endpoints.json").read_text())["sites"]
+        finally:
+            tidemark(folder, "down")
+
+
+def tidemark(folder, *words, **options):
+    return subprocess.run([BIN, *words, "--dir", folder], capture_output=True, text=True, **options)
