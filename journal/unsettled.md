@@ -7,7 +7,6 @@ This is the place for what has been seen or suspected, and has no script yet. Th
 - **Two scripts of `many_ports` (slow disks; the last way cut) failed when only the order of the simulator's random draws changed.** The order was put back, and they were not traced. The later fixes of a detour onto a dead way and of a slow log may be their cure.
 - **At a removed site that still runs, each long write keeps the memory for its whole 2 s wait** on the stalled clock, so one in that queue waited 32 s (`simulate --retire --seed 21` near `d7106ebd`). A wait for a clock that is hopelessly behind could be refused at once.
 - **With `outages = "carry"`, a block lost three times with no fault** (`simulate --carry --seed 1766` near `de9fcf27`). The later fix of the last try's fence may be its cure.
-- **From few writes, the chooser can make a rarely written table late**, as it did `plans` in `sessions/outages.rs` in a third of the runs. Answers stay right, but under `"carry"` such a table cannot be read past a lost port's mark until it has a summary.
 - **The simulator seals a busy site's entries 2 ms apart, and real nodes 4 ms.** It should draw both.
 - `scrub::damage_in_the_log_is_found_and_does_no_harm_once_it_is_trimmed` failed once on a busy machine: no damage was found after the trim. The trim's write may rewrite the damaged block from memory.
 - **Four of 15,000 seeds at `7c3033ae` fail in ways that are not mended.** Two seem to be the checks' own errors:

@@ -21,7 +21,8 @@ const FADING: f64 = 0.7;
 const REMEMBERED: f64 = 300.0;
 /// With fewer writers than this in the faded counts, nothing changes.
 const WRITERS_MIN: f64 = 100.0;
-/// The same under `outages = "carry"`, which needs two lanes however little traffic there is to speed up.
+/// The same under `outages = "carry"`, which needs two lanes however little traffic there is to speed up. It holds once a writer has
+/// read another site's rows. A few writes before that may be the loading of the very tables that must stay early to be carried.
 const WRITERS_MIN_TO_CARRY: f64 = 5.0;
 /// Lanes go on if they would cut the waits to this share, and off if they do not cut them below that.
 const ON_BELOW: f64 = 0.65;
@@ -118,7 +119,8 @@ impl Decider {
         Arc::make_mut(&mut current.candidates).retain(|&(table, _)| !frontier.is_dropped(table));
         self.workload.forget_tables(|table| frontier.is_dropped(table));
         let writers = self.workload.writers();
-        if writers >= if self.carries() { WRITERS_MIN_TO_CARRY } else { WRITERS_MIN }
+        let is_urgent = self.carries() && self.workload.has_remote_reads();
+        if writers >= if is_urgent { WRITERS_MIN_TO_CARRY } else { WRITERS_MIN }
             && self.context.plan.settings.lane_policy() != LanePolicy::Off
         {
             if writers >= WRITERS_MIN && self.workload.has_remote_reads() && self.workload.is_measured() {
