@@ -95,6 +95,7 @@ impl Scan {
             is_covered: false,
             owner_filter: None,
             limits_each_range: false,
+            is_retested: false,
             decodes_key: true,
             decodes: vec![true; table.stored.len()],
             expected_version: None,
@@ -205,8 +206,10 @@ pub fn plan_keys(scan: &mut Scan, filter: &mut Option<Expr>) -> Vec<Freedom> {
 
     let alternatives = alternatives(scan, terms.iter().collect());
     let (probes, mut exact): (Vec<_>, Vec<_>) = alternatives.iter().map(|terms| probe(scan, terms)).unzip();
+    let is_retested = probes.len() != 1;
     // With one alternative, its terms are the condition's own, in order.
-    let exact = if probes.len() == 1 { exact.remove(0) } else { vec![] };
+    let exact = if is_retested { vec![] } else { exact.remove(0) };
+    scan.is_retested = is_retested;
 
     let mut freedom = vec![Freedom::Many; scan.key().len()];
     if let [only] = &probes[..] {

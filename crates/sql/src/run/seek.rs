@@ -57,7 +57,7 @@ impl Machine<'_> {
             match self.probe(scan, probe, pieces, held) {
                 // An arm of an OR may have terms that keep every row from reaching the expression that failed. So the
                 // rows are read, and the condition, which is then still whole, fails if one does reach it.
-                Err(Error::Sql(_)) if scan.probes.len() > 1 => {
+                Err(Error::Sql(_)) if scan.is_retested => {
                     let owner = match probe.owner.as_ref().map(|owner| self.choice(owner)) {
                         Some(Err(Error::Stop(stop))) => return Err(stop.into()),
                         Some(Ok(_)) => probe.owner.clone(),

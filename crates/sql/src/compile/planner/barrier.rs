@@ -19,8 +19,14 @@ pub fn hides_rows(query: &Select) -> bool {
 
 /// Whether `expr` tells nothing of the values in `row` but its result, once those are computed by `columns`.
 pub fn is_discreet(expr: &Expr, row: &Range<Slot>, columns: &[Expr]) -> bool {
+    is_discreet_part(expr, row, columns, false)
+}
+
+/// If it `is_in_arm`, the row may decide whether it is reached. Then it must not fail even if it reads nothing of the row.
+fn is_discreet_part(expr: &Expr, row: &Range<Slot>, columns: &[Expr], is_in_arm: bool) -> bool {
     let is_total = match expr {
         Expr::Slot(slot) if row.contains(slot) => return columns.get(slot - row.start).is_none_or(never_fails),
+        Expr::Slot(_) | Expr::Constant(_) => true,
         Expr::Compare(..) | Expr::Same(_) | Expr::Member { .. } | Expr::RowMember(_) => true,
         Expr::And(_) | Expr::Or(_) | Expr::Not(_) | Expr::Coalesce(_) | Expr::Case(_) => true,
         Expr::Cast(cast, _) => {
@@ -31,8 +37,16 @@ pub fn is_discreet(expr: &Expr, row: &Range<Slot>, columns: &[Expr]) -> bool {
         }
         _ => false,
     };
-    if is_total {
-        return expr.children().iter().all(|child| is_discreet(child, row, columns));
+    let has_arms = is_in_arm || matches!(expr, Expr::Or(_) | Expr::Coalesce(_) | Expr::Case(_));
+    let is_discreet_child = |child: &Expr| {
+        let is_inner_and = matches!(child, Expr::And(_)) && !matches!(expr, Expr::And(_));
+        is_discreet_part(child, row, columns, has_arms || is_inner_and)
+    };
+    if is_total && expr.children().iter().all(is_discreet_child) {
+        return true;
+    }
+    if is_in_arm {
+        return false;
     }
     let mut slots = std::collections::BTreeSet::new();
     expr.add_slots_read(&mut slots);

@@ -28,6 +28,8 @@ impl Compiler<'_> {
         }
         let is_bag = is_union_all(source) || matches!(source, Source::Select(_));
         let is_union = is_union_all(source);
+        // One branch decides which rows of another remain, so a term must neither fail on them nor tell equal ones apart.
+        let matches_rows = matches!(source, Source::Combination(both) if both.operator != SetOperator::Union);
         let mut queries: Vec<(&mut Select, Vec<Expr>)> = match source {
             Source::Select(inner) => vec![with_columns(inner, &[])],
             Source::Combination(both) => {
@@ -45,6 +47,7 @@ impl Compiler<'_> {
                 let fits = !term.is_volatile() || is_bag && !query.distinct && query.expansion.is_none();
                 let fits = fits && read.iter().all(|&at| may_test_early(query, at)) && !picks_rows(query);
                 let fits = fits && (!query.hides_rows || is_discreet(&term, row, columns));
+                let fits = fits && (!matches_rows || is_discreet(&term, row, &[]));
                 nodes_added([&term].into_iter(), row, columns).filter(|_| fits)
             });
             let Some(added) = nodes.sum::<Option<usize>>() else {

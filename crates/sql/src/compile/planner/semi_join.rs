@@ -5,6 +5,8 @@
 
 use std::sync::Arc;
 
+use tidemark_value::Type;
+
 use super::estimate::share_of;
 use super::flatten::substitute;
 use super::input::key_of;
@@ -114,6 +116,9 @@ impl Compiler<'_> {
             |expr: &Expr| expr.as_slot().is_some_and(|slot| (outer.first_slot..inner.first_slot).contains(&slot));
         for [column, value] in terms.iter().filter_map(|term| key_of(term, &is_outer_column, &is_fixed)) {
             let slot = column.as_slot().expect("it is a column");
+            if !self.column_at(slot).is_some_and(|(table, at)| are_equals_the_same(table.columns[at].of)) {
+                continue;
+            }
             inner_terms.iter_mut().for_each(|term| substitute(term, &(slot..slot + 1), std::slice::from_ref(value)));
         }
         let (own, related): (Vec<_>, Vec<_>) = inner_terms.into_iter().partition(is_inner);
@@ -140,4 +145,12 @@ impl Compiler<'_> {
         self.memos.iter_mut().for_each(|memos| memos.extend(memo));
         Ok(Expr::Subquery(Arc::new(Subquery { kind, select, casts: vec![], outer, uses, volatile: false, memo })))
     }
+}
+
+/// Whether nothing can tell two equal values of this type apart, as it can 10 and 10.00, or 30 days and a month.
+fn are_equals_the_same(of: Type) -> bool {
+    matches!(
+        of,
+        Type::Bool | Type::Int2 | Type::Int4 | Type::Int8 | Type::Text | Type::Varchar | Type::Uuid | Type::Bytea
+    ) || matches!(of, Type::Date | Type::Time | Type::Timestamp | Type::Timestamptz)
 }
