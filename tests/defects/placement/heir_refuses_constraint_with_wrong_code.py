@@ -3,7 +3,8 @@
 
 Correct: `55T01`, as for any other change of the schema while a site is away (P129).
 """
-import os, signal, subprocess, time
+import subprocess, time
+from _steps import kill_at_step
 from common import BIN, attempt, cluster, connect, not_staged, status, tidemark, verdict
 
 TOML = "[sites]\nA = 1\nB = 1\nC = 1\n[links]\nA = { B = 20, C = 20 }\nB = { C = 20 }\n"
@@ -20,15 +21,11 @@ with cluster(TOML, "--memory", "128") as (folder, sites):
     a = connect(sites["A"])
     made = attempt(connect(sites["B"]), "CREATE TABLE fees (id integer PRIMARY KEY, rate integer) WITH (tidemark.home = 'B')")
     # So that each step takes a while.
-    if made != -1 or tidemark(folder, "fault", "slow", "C", "300").returncode:
+    if made != -1 or tidemark(folder, "fault", "slow", "B", "300").returncode:
         not_staged(f"the table got {made}, or the fault failed")
     command = [BIN, "retire", "B", "--heir", "A", "--yes", "--timeout", "30", "--dir", folder]
     with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True) as handover:
-        if not any(line.rstrip().endswith("fence") for line in handover.stdout):
-            not_staged("the step was missed")
-        time.sleep(0.15)
-        os.kill(sites["B"]["nodes"][0]["pid"], signal.SIGKILL)
-        handover.kill()
+        kill_at_step(sites, "B", "switch", handover)
     time.sleep(2)
     before = stage()
     told = attempt(a, "SET statement_timeout = '20s'; ALTER TABLE fees ADD CHECK (rate > 0)")
