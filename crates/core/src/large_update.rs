@@ -53,7 +53,7 @@ impl LargeUpdate {
         let (mut sections, mut parts, mut row_count, mut counts) = (Vec::new(), Vec::new(), 0, [0; 3]);
         for piece in pieces {
             match piece {
-                Piece::ValuePart(_, part) => parts.push(part),
+                Piece::ValuePart(fragment, part) => parts.push((fragment, part)),
                 Piece::Rows(block) => {
                     let (first_row, before) = (row_count, counts);
                     row_count += block.row_count();
@@ -61,7 +61,10 @@ impl LargeUpdate {
                         counts[feed_order.group_of(operation)] += block.count_of(operation);
                     }
                     let groups = std::array::from_fn(|group| before[group]..counts[group]);
-                    sections.push(Section { first_row, groups, value_parts: std::mem::take(&mut parts), block });
+                    // The pieces for a copy that is dropped may stop coming in the middle of a value.
+                    let own = parts.drain(..).filter(|(fragment, _)| *fragment == block.fragment());
+                    let value_parts = own.map(|(_, part)| part).collect();
+                    sections.push(Section { first_row, groups, value_parts, block });
                 }
             }
         }
