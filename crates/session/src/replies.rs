@@ -19,7 +19,6 @@ use tidemark_executor::{Answer, footprint};
 use tidemark_sql::{Column, CopyFormat, CopyOptions, Description, Motion, Spool, Tag};
 use tidemark_value::{SqlError, Type, Value};
 
-use crate::Host;
 use crate::block::BlockStatus;
 use crate::cursors::{Declared, Passed};
 use crate::memory::{GRAIN_BYTES, Reserve};
@@ -28,6 +27,7 @@ use crate::protocol::{CopyWriter, Hangup};
 use crate::savepoints::Innermost;
 use crate::settings::NoticeLevel;
 use crate::statements::Savepoint;
+use crate::{Host, errors};
 use tidemark_base::{MemoryPool, Reservation};
 
 /// Output beyond this is sent without waiting for a Sync.
@@ -348,6 +348,10 @@ impl Replies {
             .iter_mut()
             .for_each(|notices| notices.retain(|(severity, _)| failed.notice_level.shows(severity)));
         match failed.style {
+            // A driver takes BindComplete to mean that the statement may have run, and then does not prepare it again.
+            Style::Portal(_) | Style::Fetch(_) if errors::belongs_to_bind(error) => {
+                reply::take_back_bind(&mut self.output)
+            }
             Style::Simple { start } => error.position = error.position.map(|position| position + start),
             Style::CopyIn | Style::CopyOut(_) | Style::Keep(_) => error.position = None,
             Style::DescribedPortal(formats, description) => {
