@@ -11,8 +11,8 @@ use minicbor::{Decode, Encode};
 use tidemark_base::{Fragment, OwnerId, Span, TableId};
 use tidemark_value::{SqlError, Type, Value, key};
 
-use super::Table;
 use super::layout::KEY_BYTES_MAX;
+use super::{Table, TableColumn};
 use crate::error::{fail, sqlstate};
 use crate::syntax::schema_tree::IndexKind;
 
@@ -104,6 +104,16 @@ pub struct RowRule {
     /// What it calls the table.
     #[n(4)]
     pub table_name: Option<String>,
+}
+
+impl RowRule {
+    pub fn new(table: &Table, predicate: &str) -> Self {
+        let name = |column: &TableColumn| if column.is_hidden { String::new() } else { column.name.clone() };
+        let column_names = table.columns.iter().map(name).collect();
+        let column_types = table.columns.iter().map(|column| column.of).collect();
+        let table_name = Some(table.name.clone());
+        Self { predicate: predicate.to_owned(), column_names, column_types, table_name, kept_columns: vec![] }
+    }
 }
 
 /// Where one row is in one index.

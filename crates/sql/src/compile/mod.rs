@@ -63,7 +63,9 @@ pub use stored::{
 };
 use variable::Variable;
 pub use view::compile_view;
-pub use write::{check_table, compile_check_when_absent, compile_rule, compile_steady_default, writable_column};
+pub use write::{
+    CompiledRule, check_table, compile_check_when_absent, compile_rule, compile_steady_default, writable_column,
+};
 
 use crate::catalog::{Catalog, Privilege, Table};
 use crate::error::{Error, Result, SqlError, fail, sqlstate, too_complex};

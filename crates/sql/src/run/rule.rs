@@ -2,12 +2,13 @@
 
 use std::cell::Cell;
 
-use tidemark_base::{Fragment, OwnerId};
+use bytes::Bytes;
+use tidemark_base::{Fragment, OwnerId, Row};
 use tidemark_value::Value;
 
 use super::{Machine, bare_plan};
-use crate::catalog::{Index, Table};
-use crate::compile::compile_rule;
+use crate::catalog::{Index, RowRule, Table, quoted};
+use crate::compile::{CompiledRule, compile_rule};
 use crate::error::{Error, Result};
 use crate::indexing::{self, Progress, Stage};
 use crate::plan::Write;
@@ -46,6 +47,33 @@ impl Machine<'_> {
         Ok(())
     }
 
+    /// In words, each `NOT NULL` and `CHECK` that one of `rows` breaks. A check that may have held only when it was made is left out.
+    pub(super) fn breaches(&mut self, table: &Table, rows: &[(Bytes, Row)]) -> Result<Vec<String>> {
+        let required = table.visible_columns().filter(|(_, column)| column.not_null);
+        let not_null = required.map(|(_, column)| format!("{} IS NOT NULL", quoted(&column.name)));
+        let checks = table.checks.iter().filter(|check| !check.is_not_valid).map(|check| check.source.clone());
+        let mut breaches = Vec::new();
+        for predicate in not_null.chain(checks) {
+            let compiled = compile_rule(table, &RowRule::new(table, &predicate), self.access)?;
+            let (plan, memory) = (bare_plan(compiled.frame_slots), Cell::new(0));
+            let mut machine = Machine::new(&plan, self.context, self.access, &memory);
+            for (key, stored) in rows.iter().filter(|_| compiled.is_steady) {
+                if !machine.obeys(&compiled, table, key, stored)? {
+                    let row = table.describe_values(&table.key, &machine.slots[compiled.row..]);
+                    breaches.push(format!("{}: {row} breaks {predicate}", table.name));
+                }
+            }
+        }
+        Ok(breaches)
+    }
+
+    /// Leaves the row in the slots.
+    fn obeys(&mut self, rule: &CompiledRule, table: &Table, key: &Bytes, stored: &Row) -> Result<bool> {
+        self.access.spend(4 + table.columns.len() as u32)?;
+        table.decode(key, &stored.value, self.access.placement(), &mut self.slots[rule.row..])?;
+        Ok(Error::apart(self.truth(&rule.expr))?.is_ok_and(|truth| truth != Some(false)))
+    }
+
     /// As [`indexing::build`], for the validation of a rule. It ends at the first row that breaks the rule.
     pub(super) fn try_older_rows(
         &mut self,
@@ -63,9 +91,7 @@ impl Machine<'_> {
                 break;
             }
             for (key, stored) in indexing::next_page(table, owner, progress, machine.access)?.rows {
-                machine.access.spend(4 + table.columns.len() as u32)?;
-                table.decode(&key, &stored.value, machine.access.placement(), &mut machine.slots[compiled.row..])?;
-                if !Error::apart(machine.truth(&compiled.expr))?.is_ok_and(|truth| truth != Some(false)) {
+                if !machine.obeys(&compiled, table, &key, &stored)? {
                     progress.stage = Stage::Failed;
                     break 'pages;
                 }

@@ -309,9 +309,9 @@ impl Job {
         }
         if !losses.older.is_empty() {
             let survivors = self.topology(outlook)?;
-            let duplicates = indexes::mend(&self.folder.endpoints()?, &survivors).await?;
+            let breaches = indexes::mend(&self.folder.endpoints()?, &survivors).await?;
             if may_accept || losses.is_empty() {
-                indexes::require_none(&duplicates)?;
+                indexes::require_none(&breaches)?;
                 moved_rows::require_none(&self.folder.endpoints()?, &survivors, &losses.older).await?;
             }
         }

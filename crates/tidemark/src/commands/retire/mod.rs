@@ -9,7 +9,7 @@
 //! retirement, and is removed afterwards. The folder lists both until that is done.
 
 mod from_backup;
-mod indexes;
+pub mod indexes;
 mod job;
 mod losses;
 pub mod moved_rows;
@@ -26,7 +26,7 @@ use tidemark_base::{Heirs, Stage};
 use self::from_backup::Backup;
 use self::job::Job;
 use super::apply::standing::leaders;
-use crate::commands::backup::continuous::lost_port::extract_sites;
+use crate::commands::backup::continuous::lost_port::{extract_sites, extracted_folder, note_of_copies};
 use crate::local::{Folder, FolderArgument};
 use crate::output::say;
 use crate::survey::Roster;
@@ -84,6 +84,8 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let (folder, names) = (arguments.folder.open()?, arguments.sites.join(", "));
     let unchanged = || format!("cannot retire {names}; nothing has been changed");
     let (lost, live) = sort_out(&folder, arguments.heirs().with_context(unchanged)?).await.with_context(unchanged)?;
+    forget_earlier_outages(&folder, &lost).await.with_context(unchanged)?;
+    let mut extracted = Scratch { path: extracted_folder(&folder, lost.keys()), is_kept: false };
     let backup = arguments.open_backup(&folder, &lost).await.with_context(unchanged)?;
     let turns =
         [lost.clone()].into_iter().filter(|it| !it.is_empty()).chain(live.into_iter().map(|it| Heirs::from([it])));
@@ -105,16 +107,46 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
             "{sites} cannot hand over, and nothing has been changed. Bring it back, and run this again. If it is gone for good, \
              make sure that it is stopped, and add --lost to give up its last writes"
         );
-        has_begun = true;
+        (has_begun, extracted.is_kept) = (true, is_lost);
         let outcome = tokio::time::timeout_at(deadline, job.carry_out(arguments.accept, turns.peek().is_none())).await;
         let outcome =
             outcome.with_context(|| format!("it has not ended within {}s", arguments.timeout.unwrap_or(0))).flatten();
+        extracted.is_kept &= !matches!(outcome, Ok(true));
         let unfinished = |sites| format!("the retirement of {sites} is unfinished; run this again to go on with it");
         if !outcome.with_context(|| unfinished(sites))? && turns.peek().is_some() {
             anyhow::bail!("{}, with --accept", unfinished(list(Heirs::from_iter(turns.flatten()).keys())));
         }
     }
     Ok(())
+}
+
+/// A run that did not remove a site may have been made in an earlier outage, so what it has read from the backup counts for nothing.
+async fn forget_earlier_outages(folder: &Folder, lost: &Heirs) -> anyhow::Result<()> {
+    for site in lost.keys() {
+        let note = note_of_copies(&folder.path, site);
+        if note.exists() && job::ask_others(folder, lost).await?.1.aim.placement.site_named(site).is_some() {
+            let rows = extracted_folder(folder, lost.keys());
+            if rows.exists() {
+                std::fs::remove_dir_all(rows)?;
+            }
+            std::fs::remove_file(note)?;
+        }
+    }
+    Ok(())
+}
+
+/// A folder that is removed when this is dropped, unless it is kept for the next run.
+struct Scratch {
+    path: PathBuf,
+    is_kept: bool,
+}
+
+impl Drop for Scratch {
+    fn drop(&mut self) {
+        if !self.is_kept {
+            let _ = std::fs::remove_dir_all(&self.path);
+        }
+    }
 }
 
 impl Arguments {
@@ -130,9 +162,11 @@ impl Arguments {
     async fn open_backup(&self, folder: &Folder, lost: &Heirs) -> anyhow::Result<Option<Arc<Backup>>> {
         let Some(mut path) = self.backup.clone() else { return Ok(None) };
         if let Some(url) = path.to_str().filter(|it| it.contains("://")) {
-            let Some(first) = lost.keys().next() else { return Ok(None) };
-            let has_begun = job::ask_others(folder, lost).await?.1.aim.placement.site_named(first).is_none();
-            path = extract_sites(url, self.key_file.clone(), folder, lost.keys().cloned().collect(), has_begun).await?;
+            if lost.is_empty() {
+                return Ok(None);
+            }
+            let (sites, aim) = (lost.keys().cloned().collect(), job::ask_others(folder, lost).await?.1.aim);
+            path = extract_sites(url, self.key_file.clone(), folder, sites, &aim.placement).await?;
         }
         let backup = Backup::open(&path, self.sites.iter(), self.other_cluster)?;
         if !self.other_cluster {
