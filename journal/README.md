@@ -108,6 +108,7 @@ One file for each key decision: the problem, the options with their numbers, wha
 - [Checking witnesses, the standby, the short path and the planner together](checking-carry-and-the-standby.md)
 - [Checking the control log, lost ports and the standby](checking-the-control-log.md)
 - [Changed tests, judged](changed-tests-judged.md)
+- [Work that is kept for later](shelved-work.md), and [what its last seeds found](last-seeds.md)
 - [A stranger at the ports](attack-review.md)
 - [Bounding work in bytes and time](bounding-work.md), and [the backstop behind the counting of memory](measuring-memory.md)
 - [Holes in our own defences](unauthenticated-callers.md)

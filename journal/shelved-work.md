@@ -1,0 +1,17 @@
+# Work that is kept for later
+
+Commit `9b5ccb2b` has work on top of `d253b174` that CI refused for [one unsteady test](bugs/loaded_table_stays_late.md). It is in the history, but
+only its bug fixes are in the product. Its own commits are gone, so the ids that its journal names, as in [the last seeds](last-seeds.md), cannot be checked out.
+
+| left out | its page in that commit's `journal/` |
+| --- | --- |
+| Time zones of sessions | `time-zones.md` |
+| Streamed cursors and answers | `streaming.md` |
+| Packed pages for long scans | `long-scans.md` |
+| Chains of runs on hot rows | `running-ahead.md` |
+| Shedding of blocks that pile up | `blocks-under-overload.md` |
+| Less CPU and shorter waits for a booking | `what-is-left-of-the-cpu.md`, `the-slowest-bookings.md` |
+| More options of COPY, and a shorter watch before a retirement | none |
+| Recorded checks of backups, upgrades and rotations | `checking-backups-and-upgrades.md`, `last-check.md` |
+
+Its `unsettled.md` has more leads than ours, and two mends of the simulator's checks (`has_suspended` and `before_fill`) are still only there.
