@@ -1,7 +1,8 @@
 //! `GROUP BY` and aggregates. Rows stream through; only each group's state is kept. The groups come in the order of their keys.
 //!
 //! Once there are too many for the memory, the rows of any further groups are [sorted](super::sorter) instead, and those groups are
-//! worked out one at a time at the end. Either way a group gets its rows in the order in which they came.
+//! worked out one at a time at the end. So are the later rows of all groups, if an aggregate collects its values.
+//! Either way a group gets its rows in the order in which they came.
 
 use std::collections::{HashMap, HashSet};
 
@@ -57,52 +58,72 @@ impl<'run> Machine<'run> {
             Vec::from_iter((0..width).map(|index| SortKey { index, descending: false, nulls_first: false }));
         let (mut places, mut states, mut held) = (HashMap::<Key, usize>::new(), Vec::new(), Held::new(self.memory));
         let (mut key, mut further) = (Values::new(), None::<Sorter>);
+        let collects = grouping
+            .aggregates
+            .iter()
+            .any(|call| !call.distinct && (call.aggregate.keeps_its_input() || !call.sort.is_empty()));
         let mut add = |machine: &mut Self| {
             key.clear();
             for (expr, _) in &grouping.keys {
                 key.push(machine.value(expr)?);
             }
             machine.spend(8 * width)?;
+            let held_before = held.bytes();
             let place = match (places.get(&key[..]), &mut further) {
-                (Some(&place), _) => place,
-                (None, Some(sorter)) => {
+                (place, Some(sorter)) if place.is_none() || collects => {
                     grouping.aggregates.iter().try_for_each(|call| machine.add_arguments(call, &mut key))?;
                     return machine.add_to_sort(sorter, &mut key);
                 }
-                (None, None) => {
+                (Some(&place), _) => place,
+                (None, _) => {
                     held.add_row(&key)?;
                     held.add(size_of::<(Key, usize)>() + size_of::<State>() * calls)?;
                     places.insert(key.drain(..).collect(), states.len());
                     states.extend(start(grouping));
-                    if machine.should_spill(held.bytes()) && machine.new_spool().is_some() {
-                        further = Some(Sorter::new(&ascending, machine.memory));
-                    }
                     states.len() - calls
                 }
             };
-            machine.accumulate(grouping, &mut states[place..][..calls], &mut held)
+            machine.accumulate(grouping, &mut states[place..][..calls], &mut held)?;
+            let has_grown = further.is_none() && held.bytes() > held_before;
+            if has_grown && machine.should_spill(held.bytes()) && machine.new_spool().is_some() {
+                further = Some(Sorter::new(&ascending, machine.memory));
+            }
+            Ok(())
         };
         self.leading_rows(select, wanted, &mut |machine| machine.sets(&grouping.sets, &mut add))?;
         self.pay_for_sort(places.len(), places.keys().flatten())?;
         let mut kept = Vec::from_iter(places);
         kept.sort_unstable_by(|(one, _), (other, _)| one.cmp(other));
         let mut kept = kept.into_iter().peekable();
-        // Visits the group that was open, after the kept ones that come before it. With none, it visits all that are left.
-        let mut close = |machine: &mut Self, open: Option<(Key, Vec<State>, Held)>| {
-            while let Some((mut key, place)) = kept.next_if(|(key, _)| open.as_ref().is_none_or(|open| *key < open.0)) {
-                machine.finish(grouping, &mut key, &mut states[place..][..calls], visit)?;
-            }
-            open.map_or(Ok(()), |(mut key, mut states, _held)| machine.finish(grouping, &mut key, &mut states, visit))
-        };
+        // Visits the kept groups before `next`, or all that are left. Returns the key and states of `next`, if that is kept.
+        let mut advance =
+            |machine: &mut Self, next: Option<&[Value]>, visit: Visit<'_, 'run>| -> Result<Option<(Key, Vec<State>)>> {
+                while let Some((mut key, place)) = kept.next_if(|(key, _)| next.is_none_or(|next| key[..] <= *next)) {
+                    let states = &mut states[place..][..calls];
+                    if next == Some(&key[..]) {
+                        let mut taken = Vec::from_iter(start(grouping));
+                        taken.swap_with_slice(states);
+                        return Ok(Some((key, taken)));
+                    }
+                    machine.finish(grouping, &mut key, states, visit)?;
+                }
+                Ok(None)
+            };
         if let Some(sorter) = further {
             let mut open: Option<(Key, Vec<State>, Held)> = None;
             self.finish_sort(sorter, &mut |machine, row| {
                 let (key, mut rest) = row.split_at(width);
-                if let done @ Some(_) = open.take_if(|open| open.0[..] != *key) {
-                    close(machine, done)?;
+                if let Some((mut key, mut states, _held)) = open.take_if(|open| open.0[..] != *key) {
+                    machine.finish(grouping, &mut key, &mut states, visit)?;
                 }
-                let (_, states, held) =
-                    open.get_or_insert_with(|| (key.into(), start(grouping).collect(), Held::new(machine.memory)));
+                let (_, states, held) = match &mut open {
+                    Some(open) => open,
+                    None => {
+                        let (key, states) = advance(machine, Some(key), visit)?
+                            .unwrap_or_else(|| (key.into(), start(grouping).collect()));
+                        open.insert((key, states, Held::new(machine.memory)))
+                    }
+                };
                 for (call, state) in grouping.aggregates.iter().zip(states) {
                     let (own, later) = rest.split_at(1 + call.arguments.len());
                     rest = later;
@@ -112,9 +133,11 @@ impl<'run> Machine<'run> {
                 }
                 Ok(true)
             })?;
-            close(self, open)?;
+            if let Some((mut key, mut states, _held)) = open {
+                self.finish(grouping, &mut key, &mut states, visit)?;
+            }
         }
-        close(self, None)
+        advance(self, None, visit).map(drop)
     }
 
     /// Appends whether the call's filter passes the row, and its arguments.
