@@ -52,6 +52,7 @@ impl Compiler<'_> {
                 // It may have gained columns since the view that reads it was made.
                 select.width = view.columns.len();
                 select.hides_rows = super::planner::hides_rows(&select);
+                self.outlines.note_view(&select);
                 let (source, relation) = self.subquery_source(&name.name, select, view.columns);
                 return Ok(Some((source, Relation { schema, ..relation })));
             }

@@ -26,7 +26,7 @@ mod ways;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-pub use barrier::hides_rows;
+pub use barrier::{hides_rows, never_fails};
 pub use push::move_having;
 use ways::Goal;
 

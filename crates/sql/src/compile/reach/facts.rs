@@ -37,6 +37,8 @@ pub struct Facts<'all> {
     pub mentions: Vec<Rc<Term>>,
     /// The slots whose values are computed from others.
     pub definitions: BTreeMap<Slot, &'all Expr>,
+    /// Those of them that are columns of views that hide rows.
+    pub hidden: BTreeSet<Slot>,
     /// Each has a row that is joined with the table's.
     pub sources: Vec<&'all Leaf>,
     /// The subqueries whose own terms and sources are among those, in their place.
@@ -63,8 +65,8 @@ impl<'all> Facts<'all> {
         outlines: &'all Outlines,
         compiler: &mut Compiler,
     ) -> Result<Self> {
-        let (terms, mentions, definitions, sources, opened) = Default::default();
-        let facts = Self { target, outlines, terms, mentions, definitions, sources, opened, nodes: 0 };
+        let (terms, mentions, definitions, hidden, sources, opened) = Default::default();
+        let facts = Self { target, outlines, terms, mentions, definitions, hidden, sources, opened, nodes: 0 };
         let recursions = frames.iter().filter_map(|frame| match *frame {
             Frame::Step { seed, step, working } => Some((working, [seed, step])),
             _ => None,
@@ -173,6 +175,9 @@ impl<'all> Gathering<'all> {
     }
 
     fn define(&mut self, outline: &'all Outline, row: Range<Slot>) {
+        if outline.hides_rows {
+            self.facts.hidden.extend(row.clone());
+        }
         self.facts.definitions.extend(row.zip(outline.outputs.iter().map(|output| &**output)));
         self.facts.definitions.extend(outline.keys.iter().map(|(slot, key)| (*slot, &**key)));
     }

@@ -52,6 +52,8 @@ pub struct Outline {
     /// Whether it gives a row even if `from` has none.
     pub is_total: bool,
     pub is_volatile: bool,
+    /// Whether it is a view that may leave out rows of its tables.
+    pub hides_rows: bool,
     pub subqueries: Vec<(usize, Place)>,
     /// If it is a subquery: the columns of the queries around it that it reads.
     pub outer: Vec<Slot>,
@@ -144,6 +146,10 @@ pub struct QueryParts<'parts> {
 impl Outlines {
     pub fn mark(&self) -> usize {
         self.open.len()
+    }
+
+    pub fn note_view(&mut self, view: &Select) {
+        self.all[view.outline].hides_rows = view.hides_rows;
     }
 
     pub fn is_owner_column(&self, expr: &Expr) -> bool {

@@ -8,6 +8,7 @@ use std::collections::BTreeSet;
 use super::derivation::Derivation;
 use super::outline::{Leaf, slots_read};
 use crate::compile::Compiler;
+use crate::compile::planner::never_fails;
 use crate::compile::terms::conjunction;
 use crate::error::Result;
 use crate::plan::{Choice, Expr, Joined, Part, RowTest, Select, Slot, Source, Sources, Test};
@@ -49,8 +50,20 @@ impl Derivation<'_, '_> {
         Ok(filter)
     }
 
+    /// Whether `term` could fail on a row that a view hides. The witnesses may be some of its tables, without what hides the row.
+    fn may_show_hidden_row(&self, term: &Expr) -> bool {
+        let facts = self.facts;
+        let is_hidden = |&slot: &Slot| {
+            !self.is_witnessed(slot) && !facts.is_owner_column(&Expr::Slot(slot)) && facts.hidden.contains(&slot)
+        };
+        let origins = facts.origins(slots_read(term));
+        let mut parts = origins.iter().filter_map(|slot| facts.definitions.get(slot).copied()).chain([term]);
+        origins.iter().any(is_hidden) && !parts.all(never_fails)
+    }
+
     fn condition(&mut self, term: &Expr) -> Option<Expr> {
         match term {
+            _ if self.may_show_hidden_row(term) => None,
             _ if self.depends_on_owner(term) => {
                 // As it stands it is about the witnesses' own owners.
                 let aliases = std::mem::take(&mut self.aliases);
