@@ -91,6 +91,19 @@ impl<'run> Machine<'run> {
             Ok(())
         };
         self.leading_rows(select, wanted, &mut |machine| machine.sets(&grouping.sets, &mut add))?;
+        self.finish_groups(grouping, places, &mut states, further, visit)
+    }
+
+    /// Merges the groups in memory, whose `states` begin at their `places`, with the `further` rows.
+    fn finish_groups(
+        &mut self,
+        grouping: &Grouping,
+        places: HashMap<Key, usize>,
+        states: &mut [State],
+        further: Option<Sorter<'_, 'run>>,
+        visit: Visit<'_, 'run>,
+    ) -> Result {
+        let (width, calls) = (grouping.keys.len(), grouping.aggregates.len());
         self.pay_for_sort(places.len(), places.keys().flatten())?;
         let mut kept = Vec::from_iter(places);
         kept.sort_unstable_by(|(one, _), (other, _)| one.cmp(other));
