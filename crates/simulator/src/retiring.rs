@@ -349,6 +349,9 @@ impl Simulation {
                 self.retiring.plans.extend(plans.map(|it| Arc::new(it.to_plan())));
             }
         }
+        // The acceptance may follow at once, between two looks.
+        let last = self.retiring.plans.iter().rfind(|it| it.placement.spec().loss.is_some()).cloned();
+        let in_force = last.as_deref().filter(|_| in_force.placement.spec().loss.is_none()).unwrap_or(in_force);
         if let Some(loss) = in_force.placement.spec().loss.as_ref().filter(|loss| loss.ends.is_some()) {
             self.coverage.reach_if(self.retiring.loss.is_none() && !loss.leftovers.is_empty(), Path::LeftoverKept);
             self.retiring.loss = Some(loss.clone());
