@@ -552,7 +552,9 @@ impl<H: Host> Session<H> {
         let request = (!self.block.has_begun()).then(|| transaction.request()).flatten();
         let is_replayed = ending == Ending::Commit && transaction.has_written();
         self.runner.host.note_running(transaction.unanswered(), &self.settings, &self.runner.location.plan);
-        let (conclusion, is_write) = if let Err(error) = transaction.await_standby(self.settings.awaits_standby) {
+        let standby = transaction.await_standby(self.settings.awaits_standby);
+        let awaits_standby = matches!(standby, Ok(true));
+        let (conclusion, is_write) = if let Err(error) = standby {
             (Conclusion::Failed(None, Cause::Error(error)), false)
         } else if self.runner.admits(&transaction, limit.began) {
             self.runner.execute(transaction, ending, self.block.has_begun(), self.history.newest_seen(), limit).await
@@ -565,7 +567,7 @@ impl<H: Host> Session<H> {
             self.statements.note_outdated(statement);
         }
         let (results, mut error) = match conclusion {
-            _ if self.settings.awaits_standby && !conclusion.absent().is_empty() => {
+            _ if awaits_standby && !conclusion.absent().is_empty() => {
                 (None, Some(errors::not_at_standby(conclusion.absent(), &self.runner.location.plan.placement)))
             }
             Conclusion::Open(mut transaction, results) => {

@@ -209,6 +209,7 @@ impl Transaction {
 
     /// Adds a call, under the `settings` that are in force for it. It does not run yet.
     pub fn add(&mut self, mut call: Call, arrived: Moment, settings: &Settings) -> Result<()> {
+        self.await_standby(settings.awaits_standby)?;
         let demands = &mut self.demands;
         if settings.at != demands.exactly_at {
             let message = "tidemark.at cannot change between the queries of one transaction";
@@ -264,14 +265,14 @@ impl Transaction {
     }
 
     /// For the calls that it is about to run, and its commit. A repeat learns of the first attempt at its first answer, so it must
-    /// be known by then whether to wait.
-    pub fn await_standby(&mut self, is_wanted: bool) -> Result<()> {
+    /// be known by then whether to wait. Returns whether it waits, as it does for good once that has been wanted.
+    pub fn await_standby(&mut self, is_wanted: bool) -> Result<bool> {
         if is_wanted && !self.demands.awaits_standby && self.has_answered() {
             let message = "tidemark.await_standby must be turned on before the transaction's first query";
             return Err(SqlError::new(sqlstate::ACTIVE_SQL_TRANSACTION, message));
         }
-        self.demands.awaits_standby = is_wanted;
-        Ok(())
+        self.demands.awaits_standby |= is_wanted;
+        Ok(self.demands.awaits_standby)
     }
 
     /// That of its connection.
