@@ -15,17 +15,24 @@ use crate::private_files;
 
 /// In the data folder: the number and the [`terms`] of the file that the node was last started with.
 const LAST_FILE: &str = "cluster-file.digest";
+/// Beside it: a digest of that file's text. Unlike its terms, that is the same in every release.
+const LAST_TEXT: &str = "cluster-text.digest";
 
-/// `node` has just been started with `file`.
-pub fn check_and_note(file: &Plan, node: &Node, data_dir: &Path) -> anyhow::Result<()> {
+/// `node` has just been started with `file`, which was read from `source`.
+pub fn check_and_note(file: &Plan, source: &Path, node: &Node, data_dir: &Path) -> anyhow::Result<()> {
     let (number, path) = (file.placement.spec().number, data_dir.join(LAST_FILE));
     let (last, now) = (std::fs::read_to_string(&path).unwrap_or_default(), format!("{number} {}\n", terms(file)));
-    if last == now {
+    let text_path = data_dir.join(LAST_TEXT);
+    let (last_text, text) = (std::fs::read_to_string(&text_path).ok(), hex_digest(&std::fs::read(source)?));
+    if last == now && last_text.as_ref() == Some(&text) {
         return Ok(());
     }
-    if let Some(aim) = node.plan_aimed_at().filter(|aim| aim.placement.number > number) {
+    let has_same_number = last.starts_with(&format!("{number} "));
+    // A release that noted no text may have encoded the same terms otherwise, so its digest is no proof of an edit.
+    let is_edited = last != now && last_text.map_or(!has_same_number, |last_text| last_text != text);
+    if let Some(aim) = node.plan_aimed_at().filter(|aim| is_edited && aim.placement.number > number) {
         let applied = Vec::from_iter(node.plans_numbered(number)?.iter().map(|plan| terms(&plan.to_plan())));
-        let is_known_number = !applied.is_empty() || last.starts_with(&format!("{number} "));
+        let is_known_number = !applied.is_empty() || has_same_number;
         ensure!(
             !is_known_number || applied.contains(&terms(file)) || terms(&aim.to_plan()) == terms(file),
             "the cluster file has been given other settings or addresses, but they would be ignored: it is of placement \
@@ -35,7 +42,7 @@ pub fn check_and_note(file: &Plan, node: &Node, data_dir: &Path) -> anyhow::Resu
         );
     }
     // A full disk must not keep the node from starting.
-    if let Err(error) = private_files::replace(&path, &now) {
+    if let Err(error) = private_files::replace(&path, &now).and_then(|()| private_files::replace(&text_path, &text)) {
         tracing::warn!("cannot note which cluster file the node has started with: {error:#}");
     }
     Ok(())
@@ -43,6 +50,10 @@ pub fn check_and_note(file: &Plan, node: &Node, data_dir: &Path) -> anyhow::Resu
 
 /// A digest of the settings and addresses.
 fn terms(plan: &Plan) -> String {
-    let digest = digest::digest(&digest::SHA256, &encoding::encode(&(&plan.settings, &plan.addresses)));
+    hex_digest(&encoding::encode(&(&plan.settings, &plan.addresses)))
+}
+
+fn hex_digest(bytes: &[u8]) -> String {
+    let digest = digest::digest(&digest::SHA256, bytes);
     digest.as_ref().iter().map(|byte| format!("{byte:02x}")).collect()
 }

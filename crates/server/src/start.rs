@@ -93,7 +93,7 @@ impl Parts {
     fn start(self, poller: Poller, listeners: Listeners, threads: &[Handle]) -> anyhow::Result<Lifetime> {
         let executor = Arc::new(SqlExecutor::with_founder(&self.config.secrets.current().client_user));
         let mut node = self.start_node(executor.clone());
-        crate::file_edits::check_and_note(&self.config.plan, &node, &self.arguments.data_dir)?;
+        crate::file_edits::check_and_note(&self.config.plan, &self.arguments.cluster, &node, &self.arguments.data_dir)?;
         self.report_set_aside(&mut node);
         let Self { arguments, release, config, mailbox, injector, disk } = self;
         let (publisher, views) = watch::channel(None);
