@@ -18,6 +18,10 @@ struct Known {
     plan: Arc<Plan>,
     /// Nobody is ever removed, since a connection may outlast the plan that it was made under.
     peers: BTreeMap<NodeId, Peer>,
+    /// The number of the placement that their addresses are from.
+    number: u32,
+    /// Where nodes say that they listen, each with the number of the placement in its own file.
+    announced: BTreeMap<NodeId, (u32, Address)>,
 }
 
 #[derive(Clone)]
@@ -30,8 +34,13 @@ pub struct Peer {
 
 impl Directory {
     pub fn new(configured: Arc<Plan>, node: NodeId) -> Self {
-        let known =
-            RwLock::new(Known { format: Formats::KNOWN.oldest, plan: configured.clone(), peers: BTreeMap::new() });
+        let known = RwLock::new(Known {
+            format: Formats::KNOWN.oldest,
+            plan: configured.clone(),
+            peers: BTreeMap::new(),
+            number: 0,
+            announced: BTreeMap::new(),
+        });
         let directory = Self { node, configured, known };
         directory.follow(&directory.configured, None);
         directory
@@ -52,7 +61,16 @@ impl Directory {
             };
             known.peers.insert(node, peer);
         }
+        known.number = placement.spec().number.max(self.configured.placement.spec().number);
         known.plan = plan.clone();
+    }
+
+    /// `peer` has proved who it is, and listens at `address` by a file of placement `number`. A node with an empty disk and an
+    /// old file has no other way to find its site's moved nodes, since the later plans are in the snapshot that it must fetch.
+    pub fn note_announced(&self, peer: NodeId, number: u32, address: Address) {
+        if peer.site == self.node.site {
+            self.known.write().announced.insert(peer, (number, address));
+        }
     }
 
     /// The one that the core goes by.
@@ -77,7 +95,12 @@ impl Directory {
     }
 
     pub fn peer(&self, node: NodeId) -> Option<Peer> {
-        self.known.read().peers.get(&node).cloned()
+        let known = self.known.read();
+        let mut peer = known.peers.get(&node)?.clone();
+        if let Some((_, address)) = known.announced.get(&node).filter(|(number, _)| *number > known.number) {
+            peer.address = Some(address.clone());
+        }
+        Some(peer)
     }
 
     /// This node too.

@@ -12,7 +12,7 @@ use anyhow::{Context, ensure};
 use bytes::Buf;
 use minicbor::{Decode, Encode};
 use ring::{digest, hmac};
-use tidemark_base::{Format, Formats, NodeId, SiteId, encoding};
+use tidemark_base::{Address, Format, Formats, NodeId, SiteId, encoding};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
 
@@ -73,6 +73,7 @@ pub struct Handshake {
     formats: Formats,
     placement_number: u32,
     site_size: u8,
+    address: Address,
     directory: Arc<Directory>,
     tls: Option<Arc<Certificates>>,
 }
@@ -97,6 +98,9 @@ struct Greeting {
     /// How many nodes the sender's site has, according to its cluster file.
     #[cbor(n(7), default)]
     site_size: u8,
+    /// Where the sender listens for peers, if the greeting has room for that.
+    #[n(8)]
+    address: Option<Address>,
 }
 
 /// The greetings of one connection.
@@ -119,6 +123,7 @@ impl Handshake {
             formats: Formats::KNOWN,
             placement_number: spec.number,
             site_size: config.plan.placement.nodes(config.node.site).len() as u8,
+            address: config.own_addresses().peer.clone(),
             directory: config.directory.clone(),
             tls: config.tls.clone(),
         }
@@ -185,6 +190,9 @@ impl Handshake {
             .await?;
         stream.flush().await?;
         ensure!(!is_removed, "it is a node of a site that has been retired; stop it for good");
+        if let Some(address) = greeting.address.clone() {
+            self.directory.note_announced(greeting.node, greeting.placement_number, address);
+        }
         Ok((greeting, their_newest))
     }
 
@@ -193,7 +201,7 @@ impl Handshake {
         S: AsyncRead + AsyncWrite + Unpin,
     {
         let (Formats { oldest, newest }, in_force) = (self.formats, self.directory.format());
-        let body = encoding::encode(&Greeting {
+        let mut greeting = Greeting {
             in_force,
             node: self.node,
             purpose,
@@ -202,7 +210,12 @@ impl Handshake {
             placement_number: self.placement_number,
             removed: self.directory.removed_sites().into_iter().take(REMOVED_MAX).collect(),
             site_size: self.site_size,
-        });
+            address: Some(self.address.clone()),
+        };
+        if encoding::encode(&greeting).len() > u8::MAX.into() {
+            greeting.address = None;
+        }
+        let body = encoding::encode(&greeting);
         let length = u8::try_from(body.len()).expect("a greeting is short");
         let ours = [&MAGIC[..], &newest.0.to_be_bytes(), &[length], &body].concat();
         stream.write_all(&ours).await?;
