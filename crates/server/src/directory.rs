@@ -1,6 +1,6 @@
 //! Who the other nodes are, and where. That begins as the cluster file says, and then follows the changes of placement.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -22,6 +22,8 @@ struct Known {
     number: u32,
     /// Where nodes say that they listen, each with the number of the placement in its own file.
     announced: BTreeMap<NodeId, (u32, Address)>,
+    /// The sites that have said that this one has been removed.
+    tellers: BTreeSet<SiteId>,
 }
 
 #[derive(Clone)]
@@ -40,6 +42,7 @@ impl Directory {
             peers: BTreeMap::new(),
             number: 0,
             announced: BTreeMap::new(),
+            tellers: BTreeSet::new(),
         });
         let directory = Self { node, configured, known };
         directory.follow(&directory.configured, None);
@@ -92,6 +95,17 @@ impl Directory {
     pub fn removed_sites(&self) -> Vec<SiteId> {
         let placement = &self.plan().placement;
         placement.owners().map(|owner| SiteId(owner.0)).filter(|&site| placement.is_removed(site)).collect()
+    }
+
+    /// Notes that `teller` says that this site has been removed. An admin site's word is enough. The only admin site can be retired
+    /// only by one that it does not know as such, so it takes the word of most of the cluster's sites. No single one is that.
+    pub fn believes_removal(&self, teller: SiteId) -> bool {
+        let (plan, own, mut known) = (self.plan(), self.node.site, self.known.write());
+        known.tellers.insert(teller);
+        let others = || plan.placement.sites().filter(|&site| site != own);
+        let is_majority =
+            2 * others().filter(|site| known.tellers.contains(site)).count() > plan.placement.site_count();
+        plan.may_administer(teller) || is_majority && !others().any(|site| plan.may_administer(site))
     }
 
     pub fn peer(&self, node: NodeId) -> Option<Peer> {

@@ -54,7 +54,7 @@ pub struct Call {
 /// A peer has proved who it is, and says that this node's site has been retired.
 #[derive(Debug)]
 pub struct Retired {
-    /// Whether the peer's site is one that may change the placement.
+    /// See [`Directory::believes_removal`].
     pub is_believed: bool,
 }
 
@@ -166,7 +166,7 @@ impl Handshake {
         stream.flush().await?;
         self.check_proof(stream, &transcript(b"listener", &ours, &theirs)).await?;
         if greeting.removed.contains(&self.node.site) {
-            let is_believed = self.directory.plan().may_administer(peer.site);
+            let is_believed = self.directory.believes_removal(peer.site);
             return Err(Retired { is_believed }.into());
         }
         Ok(their_newest)

@@ -1,0 +1,14 @@
+# The only admin site goes on selling after its retirement
+
+**Found by** an independent test of takeovers. The port turned up, reached both survivors, and sold a slot that the heir had sold.
+
+**Cause.** It believed its removal only from an admin site of its own plan, which named no survivor.
+
+**Fix.** A site that is the only admin site also believes more than half of the cluster's sites (`Directory::believes_removal`). One captured site is never that.
+
+**Cost.** Whoever has captured nodes at most sites can make the only admin site's nodes exit. Their data is left alone.
+
+**Still open.** It goes on selling while it reaches no more than half, and so always in a cluster of two. So does a port that was lost together with another admin site, if none of the old ones is left.
+A proof from one survivor would need the operator's signature on the removal.
+
+**Test.** `tests/defects/takeover/retired_only_admin_site_goes_on_selling.py`.
