@@ -109,6 +109,9 @@ impl<'a> CopyReader<'a> {
             row.push(counted(value, &mut bytes, self.row_bytes_max)?);
             more = self.take_delimiter()?;
         }
+        if self.types.is_empty() {
+            more = !matches!(self.rest, [b'\n' | b'\r', ..]) || self.take_delimiter()?;
+        }
         if more { Err(bad_format("extra data after last expected column")) } else { Ok(Some(row)) }
     }
 

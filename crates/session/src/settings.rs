@@ -246,7 +246,11 @@ impl Settings {
             }
             Some(value) => self.set(name, &value),
             None => self.set(name, ""),
+        }?;
+        if name == tidemark_sql::setting::SCOPE {
+            self.has_own_scope = initial.has_own_scope;
         }
+        Ok(())
     }
 
     /// Nothing, if the setting is unknown or only the session knows its value.

@@ -89,7 +89,16 @@ pub struct Dialect {
     pub format: Format,
     pub delimiter: u8,
     encoding: Option<&'static Encoding>,
-    is_guess: bool,
+    basis: Basis,
+}
+
+/// What the format was told from.
+#[derive(Clone, Copy, PartialEq)]
+enum Basis {
+    Certain,
+    /// A field is `\N`.
+    Nulls,
+    Guess,
 }
 
 pub struct Lines<'input> {
@@ -109,21 +118,22 @@ impl Dialect {
         let mut text = Vec::new();
         decoded(head, options.encoding).read_to_end(&mut text)?;
         let is_named = |name: &str| path.extension().is_some_and(|extension| extension.eq_ignore_ascii_case(name));
-        let (format, is_guess) = match options.format {
-            Some(format) => (format, false),
-            None if is_named("csv") || options.delimiter.is_some() => (Format::Csv, false),
+        let (format, basis) = match options.format {
+            Some(format) => (format, Basis::Certain),
+            None if is_named("csv") || options.delimiter.is_some() => (Format::Csv, Basis::Certain),
             None if text.split(|byte| b"\t\r\n".contains(byte)).any(|field| field == b"\\N") => {
                 // A spreadsheet that has opened such a file saves it with line ends and quotes of its own.
-                (Format::Text, text.contains(&b'\r') || text.windows(2).any(|pair| pair == b"\"\""))
+                let may_be_saved = text.contains(&b'\r') || text.windows(2).any(|pair| pair == b"\"\"");
+                (Format::Text, if may_be_saved { Basis::Guess } else { Basis::Nulls })
             }
-            None if target.columns.len() > 1 && !text.contains(&b'\t') => (Format::Csv, false),
-            None if is_named("tsv") || is_named("tab") || text.contains(&b'\r') => (Format::Tsv, true),
-            None => (Format::Text, true),
+            None if target.columns.len() > 1 && !text.contains(&b'\t') => (Format::Csv, Basis::Certain),
+            None if is_named("tsv") || is_named("tab") || text.contains(&b'\r') => (Format::Tsv, Basis::Guess),
+            None => (Format::Text, Basis::Guess),
         };
         ensure!(format == Format::Csv || options.delimiter.is_none(), "--delimiter goes only with --format csv");
         let delimiter = options.delimiter.unwrap_or(if format == Format::Csv { b',' } else { b'\t' });
         let encoding = Encoding::for_bom(head).map(|(marked, _)| marked).or(options.encoding).filter(|&it| it != UTF_8);
-        let usual = Self { format, delimiter, encoding, is_guess };
+        let usual = Self { format, delimiter, encoding, basis };
         if format != Format::Csv || options.delimiter.is_some() || target.columns.len() == 1 {
             return Ok(usual);
         }
@@ -167,10 +177,12 @@ impl Dialect {
         let is_written = |escape: u8| b"\\bfnrtv".contains(&escape);
         let is_read = |escape: u8| is_written(escape) || b"\tNx01234567".contains(&escape);
         let speaks_against = |cell: &&[u8]| match self.format {
-            Format::Text => cell.starts_with(b"\"") || *cell != b"\\N" && !escapes(cell).all(is_written),
+            Format::Text if *cell == b"\\N" => false,
+            Format::Text if self.basis == Basis::Nulls => !escapes(cell).all(is_written),
+            Format::Text => cell.starts_with(b"\"") || cell.contains(&b'\\'),
             Format::Csv | Format::Tsv => cell.contains(&b'\\') && escapes(cell).all(is_read),
         };
-        if self.is_guess
+        if self.basis != Basis::Certain
             && let Some(cell) = line.cells().find(speaks_against)
         {
             bail!(

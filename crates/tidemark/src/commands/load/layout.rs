@@ -4,7 +4,7 @@ use anyhow::{Context, bail, ensure};
 use tidemark_sql::quoted;
 
 use super::dialect::{Dialect, Options};
-use super::records::{Line, is_blank, shown, unquoted};
+use super::records::{BYTE_ORDER_MARK, Line, is_blank, shown, unquoted};
 
 /// The table that a file is for.
 pub struct Target {
@@ -87,12 +87,24 @@ impl Target {
                 lines[at].number,
                 above.number
             ),
+            _ if let Some(below) = self.header_below_title(lines, options) => bail!(
+                "line {} may be a title, and line {} the header. Remove what stands above the header, or give --no-header",
+                first.number,
+                below.number
+            ),
             _ if options.header => Ok(Some(first)),
             _ if self.is_header(first) => {
                 bail!("line {} may be a header or a row; give --header or --no-header", first.number)
             }
             _ => Ok(None),
         }
+    }
+
+    /// A line that may be the header, though it has too few of the columns' names to prove that the first is a title.
+    fn header_below_title<'lines>(&self, lines: &'lines [Line], options: &Options) -> Option<&'lines Line> {
+        let (_, rest) = lines.split_first().filter(|(first, _)| first.filled() == 1 && self.names_in(first) == 0)?;
+        let is_wide = |line: &Line| options.header && line.filled() > 1;
+        rest.iter().find(|line| is_wide(line) || self.columns.len() == 1 && self.names_in(line) == 1)
     }
 
     fn columns_under(&self, header: &Line, skipped: &[String]) -> anyhow::Result<Vec<Option<Column>>> {
@@ -178,13 +190,27 @@ fn place_of(name: &str, columns: &[Option<Column>]) -> Option<usize> {
 
 /// The column that has exactly this name, or else the only one that has it but for case, blanks and hyphens.
 fn named(columns: &[Column], cell: &[u8]) -> Option<usize> {
-    fn plain(name: &str) -> impl Iterator<Item = char> {
-        let letters = name.trim().chars().filter(|&letter| !letter.is_whitespace() && letter != '_' && letter != '-');
-        letters.flat_map(char::to_lowercase)
-    }
-    let name = String::from_utf8_lossy(unquoted(cell.trim_ascii())).replace("\"\"", "\"");
+    let name = name_in(cell);
     columns.iter().position(|column| column.name == name).or_else(|| {
         let mut alike = (0..columns.len()).filter(|&at| plain(&columns[at].name).eq(plain(&name)));
         alike.next().filter(|_| alike.next().is_none())
     })
+}
+
+fn plain(name: &str) -> impl Iterator<Item = char> {
+    let letters = name.trim().chars().filter(|&letter| !letter.is_whitespace() && letter != '_' && letter != '-');
+    letters.flat_map(char::to_lowercase)
+}
+
+fn name_in(cell: &[u8]) -> String {
+    let cell = cell.strip_prefix(BYTE_ORDER_MARK).unwrap_or(cell);
+    String::from_utf8_lossy(unquoted(cell.trim_ascii())).replace("\"\"", "\"")
+}
+
+/// Whether `line` has the names of `header`, in any order and spelling. It may begin with a second file's byte order mark.
+pub fn repeats(header: &Line, line: &Line) -> bool {
+    let has_all = |one: &Line, other: &Line| {
+        other.cells().map(name_in).all(|name| one.cells().any(|cell| plain(&name_in(cell)).eq(plain(&name))))
+    };
+    has_all(header, line) && has_all(line, header)
 }

@@ -5,6 +5,8 @@ use std::ops::Range;
 
 use anyhow::ensure;
 
+pub const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
+
 /// One record of a file in any format. A value may carry it on over line breaks.
 #[derive(Clone, Default)]
 pub struct Line {
@@ -118,9 +120,9 @@ impl<R: BufRead> Records<R> {
         Ok(b"\r\n")
     }
 
-    /// Fills `line` with the next record, if there is one.
+    /// Fills `line` with the next record, if there is one. An end marker counts as one, so that what follows it is seen.
     pub fn read(&mut self, line: &mut Line) -> anyhow::Result<bool> {
-        if !self.advance()? {
+        if !self.advance()? && self.record.is_empty() {
             return Ok(false);
         }
         line.begin(self.first_line, &self.record);
@@ -177,7 +179,7 @@ mod tests {
 
     #[test]
     fn escapes_hide_delimiters_and_line_breaks() {
-        let text = "a\\\tb\\\nc\tA\n\"\tB\tx\\\\\n\\.\nafter\tC\n";
+        let text = "a\\\tb\\\nc\tA\n\"\tB\tx\\\\\n";
         let (mut records, mut line, mut found) = (Records::new(text.as_bytes(), 1000), Line::default(), Vec::new());
         while records.read(&mut line).unwrap() {
             found.push(format!("{}:{}", line.number, String::from_utf8_lossy(line.cell(1))));

@@ -9,8 +9,9 @@ use anyhow::ensure;
 use super::batches::{Row, Rows};
 use super::dialect::{Decimal, Dialect, EmptyQuotes, Format, Lines, Options};
 use super::ids::GivenIds;
-use super::layout::{Layout, Owner, Target, is_number, listed};
-use super::records::{Line, is_blank, shown, unquoted};
+use super::layout::{Layout, Owner, Target, is_number, listed, repeats};
+use super::records::{BYTE_ORDER_MARK, Line, is_blank, shown, unquoted};
+use crate::output::say;
 
 const HEAD_BYTES: u64 = 1 << 20;
 const EMPTY_QUOTES: &[u8] = b"\"\"";
@@ -32,6 +33,8 @@ struct SourceRows<'source> {
     /// Whether the header has a blank beside each delimiter. Blanks around the values are then no part of them.
     is_padded: bool,
     data: Vec<u8>,
+    /// The first line that may have been a row of NULLs, and how many there were.
+    skipped: Option<(u64, u64)>,
 }
 
 impl Source {
@@ -77,7 +80,7 @@ impl Source {
             header.cells.len() > 1 && pairs.all(|(left, right)| left.ends_with(b" ") || right.starts_with(b" "))
         });
         let lines = self.dialect.lines(self.head.as_slice().chain(rest));
-        SourceRows { source: self, lines, line: Line::default(), is_padded, data: Vec::new() }
+        SourceRows { source: self, lines, line: Line::default(), is_padded, data: Vec::new(), skipped: None }
     }
 
     fn check(&self, line: &Line) -> anyhow::Result<()> {
@@ -92,9 +95,11 @@ impl Source {
             columns.len(),
             shown(line.text.trim_ascii_end())
         );
-        // The header of a second file may come with that file's byte order mark.
-        let cells = line.cells().map(|cell| cell.strip_prefix("\u{feff}".as_bytes()).unwrap_or(cell));
-        ensure!(header.as_ref().is_none_or(|header| header.cells().ne(cells)), "line {number} repeats the header");
+        ensure!(!header.as_ref().is_some_and(|header| repeats(header, line)), "line {number} repeats the header");
+        ensure!(
+            !line.text.starts_with(BYTE_ORDER_MARK),
+            "line {number} begins with the byte order mark of a second file; remove it, or load each file by itself"
+        );
         ensure!(
             self.dialect.format == Format::Text || self.options.trust_quotes || !self.swallows_row(line),
             "line {number}: a quote opens a value that takes in later lines, which look like rows. Mend the quote, or give \
@@ -161,7 +166,13 @@ impl SourceRows<'_> {
         let mut end_marker = None;
         while self.lines.read(&mut self.line)? {
             let line = &self.line;
-            if line.is_blank() && !keeps_blanks || layout.header.as_ref().is_some_and(|it| line.number <= it.number) {
+            if layout.header.as_ref().is_some_and(|it| line.number <= it.number) {
+                continue;
+            }
+            if line.is_blank() && (!keeps_blanks || end_marker.is_some()) {
+                if line.cells.len() == layout.columns.len() {
+                    self.skipped.get_or_insert((line.number, 0)).1 += 1;
+                }
                 continue;
             }
             match end_marker {
@@ -172,6 +183,9 @@ impl SourceRows<'_> {
                 None if line.cells().eq([b"\\."]) => end_marker = Some(line.number),
                 None => return Ok(true),
             }
+        }
+        if let Some((first, count)) = self.skipped.take() {
+            say!("Lines whose fields are all empty were skipped: {count}, from line {first} on.");
         }
         Ok(false)
     }

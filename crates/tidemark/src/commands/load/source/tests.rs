@@ -157,3 +157,13 @@ fn a_number_between_semicolons_may_have_a_decimal_comma() {
     check("f.csv --decimal comma", "A;1.250;\n", Err("line 1"));
     check("f.csv --decimal point", "A;1.250;\n", Ok("A,1.250,\n"));
 }
+
+#[test]
+fn a_file_that_can_be_read_in_two_ways_stops_the_load() {
+    check("f.txt", "A\t1\tC:\\new\n", Err("line 1: the quotes or backslashes"));
+    check("f.txt", "A\t1\t\\N\nA\t2\tD:\\Docs\n", Err("line 2: the quotes or backslashes"));
+    check("f.txt", "A\t1\tx\n\\.\nA\t2\ty\n", Err("line 2: \\. ends the data, but rows follow"));
+    check("f.csv", format!("{CLEAN}\"Goods\",PORT,id\n"), Err("line 4 repeats the header"));
+    check("f.csv", format!("{ROWS}\u{feff}{ROWS}"), Err("line 3 begins with the byte order mark"));
+    check_in(table("name"), "f.csv --header", "Ships\nIn March\nName\nStar\n", Err("line 3 the header"));
+}
