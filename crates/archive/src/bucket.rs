@@ -1,6 +1,6 @@
 //! The store of objects behind a URL, with calls that block. Every object passes through [`crate::sealing`].
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
@@ -8,13 +8,13 @@ use std::time::Duration;
 use anyhow::{Context, bail, ensure};
 use bytes::Bytes;
 use futures_util::TryStreamExt;
-use object_store::aws::AmazonS3Builder;
+use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
 use object_store::local::LocalFileSystem;
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
-use object_store::{ObjectStore, ObjectStoreExt, RetryConfig};
+use object_store::{ClientConfigKey, ObjectStore, ObjectStoreExt, RetryConfig};
 use tidemark_base::encoding::{self, Decodable, Encodable};
-use tokio::runtime::{Builder, Runtime};
+use tokio::runtime::{Builder, Handle, Runtime};
 
 use crate::sealing::{DAMAGED, Key, seal, unseal};
 
@@ -27,12 +27,24 @@ const CREDENTIALS: [&[&str]; 5] = [
     &["AWS_METADATA_ENDPOINT"],
 ];
 
+/// How long a store may give no sign of life.
+const STALL: Duration = Duration::from_secs(30);
+
 /// Make, use and drop it outside any runtime.
 pub struct Bucket {
     url: String,
     store: Arc<dyn ObjectStore>,
     key: Option<Key>,
-    runtime: Runtime,
+    runtime: Handle,
+    /// Taken by `drop`.
+    threads: Option<Runtime>,
+}
+
+impl Drop for Bucket {
+    /// Does not wait for a call that hangs in a dead mount.
+    fn drop(&mut self) {
+        self.threads.take().expect("it is dropped once").shutdown_background();
+    }
 }
 
 impl Bucket {
@@ -61,16 +73,30 @@ impl Bucket {
                 #[allow(deprecated, reason = "ring is the one provider that we build")]
                 let _ = tokio_rustls::rustls::crypto::ring::default_provider().install_default();
                 let (bucket, folder) = rest.split_once('/').unwrap_or((rest, ""));
-                let retry =
-                    RetryConfig { max_retries: 4, retry_timeout: Duration::from_secs(20), ..Default::default() };
-                let store = AmazonS3Builder::from_env().with_bucket_name(bucket).with_retry(retry).build()?;
+                let retry = RetryConfig { max_retries: 4, retry_timeout: STALL * 2, ..Default::default() };
+                let store = AmazonS3Builder::from_env()
+                    // The first limit runs to a body's last byte, however steadily that comes.
+                    .with_config(AmazonS3ConfigKey::Client(ClientConfigKey::Timeout), "1h")
+                    .with_config(
+                        AmazonS3ConfigKey::Client(ClientConfigKey::ReadTimeout),
+                        format!("{}s", STALL.as_secs()),
+                    )
+                    .with_bucket_name(bucket)
+                    .with_retry(retry)
+                    .build()?;
                 Arc::new(PrefixStore::new(store, Path::parse(folder)?))
             }
             _ => bail!("{url} is no place for backups; write file:///var/backups or s3://bucket/folder"),
         };
         let key = key_file.as_deref().map(Key::read).transpose()?;
         let runtime = Builder::new_multi_thread().worker_threads(1).thread_name("backup-io").enable_all().build()?;
-        Ok(Self { url: url.trim_end_matches('/').into(), store, key, runtime })
+        Ok(Self {
+            url: url.trim_end_matches('/').into(),
+            store,
+            key,
+            runtime: runtime.handle().clone(),
+            threads: Some(runtime),
+        })
     }
 
     pub fn url(&self) -> &str {
@@ -87,7 +113,7 @@ impl Bucket {
     /// The object appears whole or not at all, and is durable on return.
     pub(crate) fn put(&self, name: &str, contents: &[u8]) -> anyhow::Result<()> {
         let sealed = seal(self.key.as_ref(), name, contents);
-        let put = self.runtime.block_on(self.store.put(&Path::parse(name)?, sealed.into()));
+        let put = self.call(self.store.put(&Path::parse(name)?, sealed.into()));
         put.map(drop).with_context(|| format!("cannot write {}/{name}", self.url))
     }
 
@@ -102,7 +128,7 @@ impl Bucket {
 
     /// `None` if it is missing or damaged.
     pub(crate) fn value_if_sound<T: Decodable>(&self, name: &str) -> anyhow::Result<Option<T>> {
-        let sealed = match self.runtime.block_on(fetch(self.store.clone(), name.into())) {
+        let sealed = match self.call(fetch(self.store.clone(), name.into())) {
             Err(object_store::Error::NotFound { .. }) => return Ok(None),
             fetched => fetched.with_context(|| self.cannot_read(name))?,
         };
@@ -141,6 +167,37 @@ impl Bucket {
             self.runtime.block_on(names).with_context(|| format!("cannot list {}/{folder}", self.url))?;
         names.sort();
         Ok(names)
+    }
+
+    /// All names under `folder`, with none left out before the last of any inner folder. A file system lists in no order, so of two
+    /// files made meanwhile it may show only the later. A second listing has the earlier.
+    pub(crate) fn list_settled(&self, folder: &str) -> anyhow::Result<Vec<String>> {
+        let first = self.list(folder, "")?;
+        if !self.is_folder() {
+            return Ok(first);
+        }
+        let lasts = BTreeMap::from_iter(first.iter().filter_map(|name| name.rsplit_once('/')));
+        let mut names = self.list(folder, "")?;
+        names.retain(|name| name.rsplit_once('/').is_some_and(|(inner, file)| Some(&file) <= lasts.get(inner)));
+        Ok(names)
+    }
+
+    pub(crate) fn has(&self, name: &str) -> anyhow::Result<bool> {
+        match self.call(self.store.head(&Path::parse(name)?)) {
+            Err(object_store::Error::NotFound { .. }) => Ok(false),
+            found => found.map(|_| true).with_context(|| self.cannot_read(name)),
+        }
+    }
+
+    fn is_folder(&self) -> bool {
+        self.url.starts_with("file:")
+    }
+
+    /// Waits for a request about one object. The library limits the time only of those to S3.
+    fn call<T>(&self, request: impl Future<Output = object_store::Result<T>>) -> object_store::Result<T> {
+        let limit = if self.is_folder() { STALL } else { Duration::MAX };
+        let answer = self.runtime.block_on(async { tokio::time::timeout(limit, request).await });
+        answer.map_err(|_| object_store::Error::Generic { store: "folder", source: "it does not answer".into() })?
     }
 
     pub(crate) fn delete(&self, names: Vec<String>) -> anyhow::Result<()> {

@@ -58,7 +58,7 @@ pub(crate) struct Thread {
 impl<'a> Inventory<'a> {
     pub fn take(bucket: &'a Bucket, history: &str) -> anyhow::Result<Self> {
         let mut sites = BTreeMap::<String, BTreeMap<Chain, Contents>>::new();
-        for name in bucket.list(&history_folder(history), "")? {
+        for name in bucket.list_settled(&history_folder(history))? {
             let [folder, site, chain, kind, label, ..] = Vec::from_iter(name.split('/'))[..] else { continue };
             let chains = sites.entry(site.into()).or_default();
             let contents = chains.entry(Chain(format!("{folder}/{site}/{chain}"))).or_default();
@@ -79,6 +79,18 @@ impl<'a> Inventory<'a> {
             let stretches = chains.values().filter_map(|it| Some((site.as_str(), it.bases.first()?.0, it.end()?)));
             stretches.filter(|(_, from, through)| from <= through)
         })
+    }
+
+    /// The end of the site's newest chain that has a base.
+    pub(crate) fn last_segment(&self, site: &str) -> Option<(&Chain, SegmentName)> {
+        let mut chains = self.sites.get(site)?.iter().rev().filter(|(_, it)| !it.bases.is_empty());
+        chains.find_map(|(chain, it)| Some((chain, *it.segments.last()?)))
+    }
+
+    /// The position of the site's base that has `count` later ones.
+    pub(crate) fn base_before(&self, site: &str, count: usize) -> Option<Position> {
+        let bases = self.sites.get(site)?.values().flat_map(|it| &it.bases);
+        BTreeSet::from_iter(bases.map(|it| it.0)).into_iter().nth_back(count)
     }
 
     /// The position that every site has got to, those `without` apart. There may be a gap at it.
@@ -165,10 +177,36 @@ impl<'a> Inventory<'a> {
         })
     }
 
+    /// Like [`Self::choose`], but reads the bases' rows, and takes an earlier base in the place of one that is damaged.
+    pub fn choose_sound(&mut self, position: Position, without: &[String]) -> anyhow::Result<Choice> {
+        let mut choice = self.choose(position, without)?;
+        loop {
+            let damaged = choice.sites.iter().find_map(|(site, it)| Some((site, it, self.read_rows(it).err()?)));
+            let Some((site, Thread { chain, base, .. }, error)) = damaged else { return Ok(choice) };
+            let contents = self.sites.get_mut(site).and_then(|it| it.get_mut(chain)).expect("it was chosen from these");
+            contents.bases.retain(|(_, label)| *label != base.label());
+            match self.choose(position, without) {
+                Ok(next)
+                    if next.incomplete == choice.incomplete
+                        && next.sites.get(site).is_some_and(|it| it.chain == *chain) =>
+                {
+                    choice = next
+                }
+                _ => return Err(error),
+            }
+        }
+    }
+
+    fn read_rows(&self, Thread { chain, base, .. }: &Thread) -> anyhow::Result<()> {
+        let parts = (0..base.parts).map(|part| chain.part(&base.label(), part));
+        self.bucket.get_each(parts, 4).try_for_each(|part| part.map(drop))
+    }
+
     /// Deletes what `site` has saved that no restore to `oldest` or later needs, nor one to the last position before that can be restored.
     pub fn prune(&self, site: &str, oldest: Position) -> anyhow::Result<()> {
         let Some(Choice { sites, removed, .. }) = self.last_choice(oldest, &[]) else { return Ok(()) };
         let Some(kept) = sites.get(site) else { return Ok(()) };
+        self.read_rows(kept)?;
         if sites.keys().next().is_some_and(|first| first == site) {
             for gone in removed.iter().filter(|it| self.sites.contains_key(*it)) {
                 self.bucket.delete(self.bucket.list(&format!("{}/{gone}", history_folder(&self.history)), "")?)?;

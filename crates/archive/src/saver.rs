@@ -52,6 +52,8 @@ pub struct Saver {
     pub needed_from: LogIndex,
     head_due: Instant,
     tenure: Option<Tenure>,
+    /// The last that was found to end in a gap. An idle site finds that again until it has something to save.
+    broken_chain: Option<Chain>,
     base: Option<JoinHandle<anyhow::Result<(Chain, Coverage)>>>,
     base_failure: Option<(Instant, String)>,
 }
@@ -80,6 +82,7 @@ impl Saver {
             needed_from: LogIndex(0),
             head_due: Instant::now(),
             tenure: None,
+            broken_chain: None,
             base: None,
             base_failure: None,
         })
@@ -141,17 +144,19 @@ impl Saver {
     fn take_office(&mut self) -> anyhow::Result<Tenure> {
         let Job { source, bucket, site, .. } = &*self.job;
         let founding = self.job.synced_standing()?.founding;
-        if let Some(Head { chain, segment, founding: saved }) = self.job.head()? {
+        let head = self.job.head()?.map_or_else(|| self.job.recover_head(founding), |it| Ok(Some(it)))?;
+        if let Some(Head { chain, segment, founding: saved }) = head {
             ensure!(
                 saved == founding,
                 "this site has begun again on empty disks, and saves nothing over what it had. Get that back with \
                  `tidemark restore`, or give [backup] another place"
             );
             let later = bucket.list(&format!("{}/log", chain.0), &chain.segment(segment))?;
-            let segment = later.iter().filter_map(|name| SegmentName::parse(name)).fold(segment, SegmentName::max);
+            // What lies beyond a hole is of no use, and is saved again.
+            let follow = |end: SegmentName, next: SegmentName| if next.after <= end.last { next } else { end };
+            let segment = later.iter().filter_map(|name| SegmentName::parse(name)).fold(segment, follow);
             let applied = self.job.synced_standing()?.entry.index;
-            let is_in_log = source.log().state()?.trimmed.index < segment.last && segment.last <= applied;
-            if is_in_log && SegmentName::check_of(&self.job.entry(segment.last)?) == segment.check {
+            if self.job.goes_on_from(segment, applied)? && bucket.has(&chain.segment(segment))? {
                 let newest = bucket.list(&format!("{}/base", chain.0), "")?.pop();
                 let base = newest.map(|name| bucket.value_if_sound::<Base>(&name)).transpose()?.flatten();
                 return Ok(Tenure {
@@ -161,12 +166,21 @@ impl Saver {
                 });
             }
             // One that has been replaced and does not know it yet finds the chain ahead of its log too.
-            std::thread::sleep(Duration::from_secs(1));
+            std::thread::sleep(Duration::from_secs(1) + self.job.settings.every.min(HEAD_INTERVAL));
+            ensure!(
+                bucket
+                    .list(&format!("{}/log", chain.0), &chain.segment(segment))?
+                    .iter()
+                    .all(|it| later.binary_search(it).is_ok()),
+                "another node goes on saving this site. If that is in a copy of this cluster, stop the copy"
+            );
             let has_moved = self.job.synced_standing()?.entry.index;
             let is_behind = applied < segment.last && (has_moved == applied || segment.last <= has_moved);
             ensure!(source.is_leader() && !is_behind, "another member has saved more than this one has");
-            tracing::warn!(after = %segment.complete, "the backup has a gap, which a new base will close");
-            self.status.gaps += 1;
+            if self.broken_chain.replace(chain.clone()) != Some(chain) {
+                tracing::warn!(after = %segment.complete, "the backup has a gap, which a new base will close");
+                self.status.gaps += 1;
+            }
         }
         let view = self.job.view()?;
         let chain = Chain::new(source.history(), site, view.position());
@@ -225,6 +239,23 @@ impl Job {
         self.bucket.value_if_sound(&head_name(self.source.history(), &self.site))
     }
 
+    /// Stands in for a `head` that is missing or damaged. Only the log can then show that what is saved is this site's.
+    fn recover_head(&self, founding: u64) -> anyhow::Result<Option<Head>> {
+        let inventory = Inventory::take(&self.bucket, self.source.history())?;
+        let Some((chain, segment)) = inventory.last_segment(&self.site) else { return Ok(None) };
+        ensure!(
+            self.goes_on_from(segment, self.synced_standing()?.entry.index)?,
+            "the backup's `head` is missing or damaged, and this site's log does not go on from what is saved, so it \
+             saves nothing over that. Get it back with `tidemark restore`, or give [backup] another place"
+        );
+        Ok(Some(Head { chain: chain.clone(), segment, founding }))
+    }
+
+    fn goes_on_from(&self, segment: SegmentName, applied: LogIndex) -> anyhow::Result<bool> {
+        let is_in_log = self.source.log().state()?.trimmed.index < segment.last && segment.last <= applied;
+        Ok(is_in_log && SegmentName::check_of(&self.entry(segment.last)?) == segment.check)
+    }
+
     fn entry(&self, index: LogIndex) -> anyhow::Result<tidemark_core::LogEntry> {
         Ok(self.source.log().entries(index, LogIndex(index.0 + 1), 0)?.remove(0))
     }
@@ -272,6 +303,12 @@ impl Job {
             name.complete = name.complete.max(standing.complete);
         }
         self.bucket.put_value(&chain.segment(name), &Segment { company: standing.company.clone(), file, excerpts })?;
+        // A write succeeds in a bare mount point too. It counts only if it lies beside the one before.
+        if *previous != (SegmentName { last: previous.last, ..Default::default() }) {
+            for segment in [*previous, name] {
+                ensure!(self.bucket.has(&chain.segment(segment))?, "what the site has saved is gone");
+            }
+        }
         tenure.head.segment = name;
         Ok(())
     }
@@ -304,7 +341,12 @@ impl Job {
         tracing::info!(position = %base.coverage.position, parts = base.parts, "saved a base of the backup");
         drop(scan);
         let oldest = Position::end_of(base.coverage.position.tick - self.settings.keep);
-        let pruned = Inventory::take(&self.bucket, self.source.history()).and_then(|it| it.prune(&self.site, oldest));
+        let pruned = Inventory::take(&self.bucket, self.source.history()).and_then(|it| {
+            // A clock that jumps ages every base at once, but adds only one. So their count must agree.
+            let count = self.settings.keep.div_duration_f64(self.settings.base_every).ceil() as usize;
+            let counted = it.base_before(&self.site, count.saturating_add(1));
+            counted.map_or(Ok(()), |counted| it.prune(&self.site, oldest.min(counted)))
+        });
         pruned.unwrap_or_else(|error| tracing::warn!("cannot delete old backups: {}", describe(&error)));
         Ok(base.coverage)
     }

@@ -173,7 +173,8 @@ fn restore_node(bucket: &Bucket, node: &str, file: &Path, data: &Path) -> anyhow
     let restored = cluster.restored.as_ref().filter(|_| cluster.id.is_some());
     let restored =
         restored.with_context(|| format!("{file} was not deployed from `tidemark restore --write-cluster`"))?;
-    let choice = Inventory::take(bucket, &restored.history)?.choose(restored.position.parse()?, &restored.without)?;
+    let choice =
+        Inventory::take(bucket, &restored.history)?.choose_sound(restored.position.parse()?, &restored.without)?;
     let closed = seeding::fill(bucket, &choice, &cluster, &[(data.into(), node.into())])?;
     say!("{node} has its rows as of {}, and can be started.", shown(choice.position));
     if !closed.is_empty() {

@@ -26,9 +26,9 @@ impl Point {
             (Some(wanted), _) if histories.iter().any(|it| it == wanted) => wanted,
             _ => bail!("say which of the clusters in {url} to restore:{}", describe(bucket, &histories)?),
         };
-        let inventory = Inventory::take(bucket, history)?;
+        let mut inventory = Inventory::take(bucket, history)?;
         let position = until.map_or_else(|| inventory.end(without), Ok).context("nothing was restored")?;
-        let choice = inventory.choose(position, without).map_err(|error| {
+        let choice = inventory.choose_sound(position, without).map_err(|error| {
             let earlier = inventory.last_choice(position, without).map(|it| it.position);
             let advice = earlier.map(|it| format!("\nAn earlier point can be restored: --until {}", shown(it)));
             anyhow!("cannot restore to {}: {error:#}{}", shown(position), advice.unwrap_or_default())
