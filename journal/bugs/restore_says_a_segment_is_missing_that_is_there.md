@@ -11,3 +11,5 @@
 **Cost.** Two listings.
 
 **Test.** `tests/defects/backups/restore_says_a_segment_is_missing_that_is_there.py`.
+
+**What failed.** Cutting the second listing at each folder's last name: a file that is no segment can sort last.

@@ -1,6 +1,6 @@
 //! The store of objects behind a URL, with calls that block. Every object passes through [`crate::sealing`].
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
@@ -169,19 +169,6 @@ impl Bucket {
         Ok(names)
     }
 
-    /// All names under `folder`, with none left out before the last of any inner folder. A file system lists in no order, so of two
-    /// files made meanwhile it may show only the later. A second listing has the earlier.
-    pub(crate) fn list_settled(&self, folder: &str) -> anyhow::Result<Vec<String>> {
-        let first = self.list(folder, "")?;
-        if !self.is_folder() {
-            return Ok(first);
-        }
-        let lasts = BTreeMap::from_iter(first.iter().filter_map(|name| name.rsplit_once('/')));
-        let mut names = self.list(folder, "")?;
-        names.retain(|name| name.rsplit_once('/').is_some_and(|(inner, file)| Some(&file) <= lasts.get(inner)));
-        Ok(names)
-    }
-
     pub(crate) fn has(&self, name: &str) -> anyhow::Result<bool> {
         match self.call(self.store.head(&Path::parse(name)?)) {
             Err(object_store::Error::NotFound { .. }) => Ok(false),
@@ -189,7 +176,7 @@ impl Bucket {
         }
     }
 
-    fn is_folder(&self) -> bool {
+    pub(crate) fn is_folder(&self) -> bool {
         self.url.starts_with("file:")
     }
 

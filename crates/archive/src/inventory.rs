@@ -57,8 +57,22 @@ pub(crate) struct Thread {
 
 impl<'a> Inventory<'a> {
     pub fn take(bucket: &'a Bucket, history: &str) -> anyhow::Result<Self> {
+        let mut first = Self::list(bucket, history)?;
+        // A folder is listed in no order, so of two segments saved meanwhile only the later may show. A second list has the earlier.
+        if bucket.is_folder() {
+            let mut second = BTreeMap::from_iter(Self::list(bucket, history)?.sites.into_values().flatten());
+            for (chain, contents) in first.sites.values_mut().flatten() {
+                let (last, again) = (contents.segments.last().copied(), second.remove(chain).unwrap_or_default());
+                contents.bases.retain(|it| again.bases.contains(it));
+                contents.segments = again.segments.into_iter().filter(|&it| Some(it) <= last).collect();
+            }
+        }
+        Ok(first)
+    }
+
+    fn list(bucket: &'a Bucket, history: &str) -> anyhow::Result<Self> {
         let mut sites = BTreeMap::<String, BTreeMap<Chain, Contents>>::new();
-        for name in bucket.list_settled(&history_folder(history))? {
+        for name in bucket.list(&history_folder(history), "")? {
             let [folder, site, chain, kind, label, ..] = Vec::from_iter(name.split('/'))[..] else { continue };
             let chains = sites.entry(site.into()).or_default();
             let contents = chains.entry(Chain(format!("{folder}/{site}/{chain}"))).or_default();
@@ -195,6 +209,17 @@ impl<'a> Inventory<'a> {
                 _ => return Err(error),
             }
         }
+    }
+
+    /// How far positions were ahead of a wall clock when the choice's last segments were saved, at least.
+    pub fn lead_over_clocks(&self, choice: &Choice) -> anyhow::Result<std::time::Duration> {
+        let mut micros = 0;
+        for Thread { chain, segments, .. } in choice.sites.values() {
+            let last = *segments.last().expect("a segment has proved it");
+            let saved_at = self.bucket.value::<Segment>(&chain.segment(last))?.saved_at;
+            micros = micros.max(saved_at.map_or(0, |at| last.complete.tick.0.saturating_sub(at)));
+        }
+        Ok(std::time::Duration::from_micros(micros))
     }
 
     fn read_rows(&self, Thread { chain, base, .. }: &Thread) -> anyhow::Result<()> {

@@ -43,6 +43,9 @@ pub struct Segment {
     pub file: String,
     #[n(2)]
     pub excerpts: Vec<Excerpt>,
+    /// By the wall clock, in microseconds since 1970. Older releases do not record it.
+    #[n(3)]
+    pub saved_at: Option<u64>,
 }
 
 #[derive(Encode, Decode)]

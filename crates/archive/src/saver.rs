@@ -302,7 +302,11 @@ impl Job {
         if name.last == end {
             name.complete = name.complete.max(standing.complete);
         }
-        self.bucket.put_value(&chain.segment(name), &Segment { company: standing.company.clone(), file, excerpts })?;
+        let saved_at = std::time::UNIX_EPOCH.elapsed().ok().map(|it| it.as_micros() as u64);
+        self.bucket.put_value(
+            &chain.segment(name),
+            &Segment { company: standing.company.clone(), file, excerpts, saved_at },
+        )?;
         // A write succeeds in a bare mount point too. It counts only if it lies beside the one before.
         if *previous != (SegmentName { last: previous.last, ..Default::default() }) {
             for segment in [*previous, name] {

@@ -5,6 +5,9 @@ use jiff::Timestamp;
 use tidemark_archive::{Bucket, Choice, Inventory};
 use tidemark_base::{Position, Tick};
 
+/// Positions that are further ahead of the wall clocks do not tell the time.
+const LEAD_SECONDS_MAX: u64 = 2;
+
 pub struct Point {
     pub history: String,
     /// See [`tidemark_plan::Restored::generation`].
@@ -19,6 +22,7 @@ impl Point {
         until: Option<&str>,
         without: &[String],
     ) -> anyhow::Result<Self> {
+        let is_time = until.is_some_and(|it| it.parse::<Position>().is_err());
         let (until, histories, url) = (until.map(parse).transpose()?, bucket.histories()?, bucket.url());
         let history = match (history, &histories[..]) {
             (_, []) => bail!("{url} has no continuous backup"),
@@ -33,6 +37,12 @@ impl Point {
             let advice = earlier.map(|it| format!("\nAn earlier point can be restored: --until {}", shown(it)));
             anyhow!("cannot restore to {}: {error:#}{}", shown(position), advice.unwrap_or_default())
         })?;
+        let lead = if is_time { inventory.lead_over_clocks(&choice)?.as_secs() } else { 0 };
+        if lead > LEAD_SECONDS_MAX {
+            bail!(
+                "this cluster's positions were {lead} s ahead of a site's clock, so they do not tell the time; give --until a position"
+            );
+        }
         if until.is_none() {
             warn_of_laggards(&inventory, position);
         }
