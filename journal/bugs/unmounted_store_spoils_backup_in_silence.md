@@ -8,6 +8,6 @@
 
 **Fix.** A segment counts only if it lies beside the one before. A leader goes on from before a hole, or else begins a chain with a base.
 
-**Cost.** Two more requests for each segment.
+**Cost.** Two more files are opened for each segment. S3 has no bare mount point, and is not checked at each segment.
 
 **Test.** `tests/defects/backups/unmounted_store_spoils_backup_in_silence.py`.

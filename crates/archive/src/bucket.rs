@@ -170,7 +170,7 @@ impl Bucket {
     }
 
     pub(crate) fn has(&self, name: &str) -> anyhow::Result<bool> {
-        match self.call(self.store.head(&Path::parse(name)?)) {
+        match self.call(self.store.get(&Path::parse(name)?)) {
             Err(object_store::Error::NotFound { .. }) => Ok(false),
             found => found.map(|_| true).with_context(|| self.cannot_read(name)),
         }

@@ -208,9 +208,16 @@ impl Saver {
             }
             _ => {}
         }
+        // A former member's later bases lack what it wrote to a group, and are of use only beside as new a base of a member's.
+        let (placement, site) = (&standing.plan.placement, self.job.view()?.site());
+        let has_former_writer = placement.owners().any(|owner| {
+            let writers = placement.writers(owner);
+            writers.contains(&site) && placement.authors(owner).iter().any(|it| !writers.contains(it))
+        });
         let is_due = tenure.base.as_ref().is_none_or(|base| {
             standing.complete.tick.since(base.position.tick) >= self.job.settings.base_every
                 || base.removed < standing.company.removed.len()
+                || (has_former_writer && base.number < placement.spec().number)
         });
         let has_rested = self.base_failure.as_ref().is_none_or(|(at, _)| at.elapsed() >= HEAD_INTERVAL);
         if is_due && has_rested && self.base.is_none() {
@@ -308,7 +315,7 @@ impl Job {
             &Segment { company: standing.company.clone(), file, excerpts, saved_at },
         )?;
         // A write succeeds in a bare mount point too. It counts only if it lies beside the one before.
-        if *previous != (SegmentName { last: previous.last, ..Default::default() }) {
+        if self.bucket.is_folder() && *previous != (SegmentName { last: previous.last, ..Default::default() }) {
             for segment in [*previous, name] {
                 ensure!(self.bucket.has(&chain.segment(segment))?, "what the site has saved is gone");
             }
