@@ -11,3 +11,5 @@
 **Cost.** Such a cluster is restored by position only. Segments of older releases cannot be checked, and the age that `status` shows still goes by ticks.
 
 **Test.** `tests/defects/backups/restore_until_a_time_lacks_rows_after_clock_was_ahead.py`.
+
+**What failed.** Looking only at the segment that covers the time: within the jump, the wrong clock has dated that one too.

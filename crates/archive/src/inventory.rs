@@ -214,10 +214,16 @@ impl<'a> Inventory<'a> {
     /// How far positions were ahead of a wall clock when the choice's last segments were saved, at least.
     pub fn lead_over_clocks(&self, choice: &Choice) -> anyhow::Result<std::time::Duration> {
         let mut micros = 0;
-        for Thread { chain, segments, .. } in choice.sites.values() {
+        for (site, Thread { chain, segments, .. }) in &choice.sites {
+            let lead = |segment: SegmentName| {
+                let saved_at = self.bucket.value::<Segment>(&chain.segment(segment))?.saved_at;
+                anyhow::Ok(saved_at.map_or(0, |at| segment.complete.tick.0.saturating_sub(at)))
+            };
             let last = *segments.last().expect("a segment has proved it");
-            let saved_at = self.bucket.value::<Segment>(&chain.segment(last))?.saved_at;
-            micros = micros.max(saved_at.map_or(0, |at| last.complete.tick.0.saturating_sub(at)));
+            // A segment that leaps over the position was dated by the wrong clock itself. A later one shows the lead.
+            let newest = *self.sites[site][chain].segments.last().unwrap_or(&last);
+            let leap = last.complete.tick.0.saturating_sub(choice.position.tick.0);
+            micros = micros.max(lead(last)?).max(lead(newest)?.min(leap));
         }
         Ok(std::time::Duration::from_micros(micros))
     }
