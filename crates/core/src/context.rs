@@ -161,7 +161,8 @@ impl Context {
     /// Those of them whose writers may read the rows. A copy that is being filled counts from the step before it is used.
     pub fn users_of_rows(&self, fragment: Fragment) -> impl Iterator<Item = SiteId> {
         let is_user = move |&holder: &SiteId| match self.placement().holding(holder, fragment) {
-            Some(holding) => holding.mode != Mode::Report,
+            Some(holding) if holding.mode != Mode::Report => true,
+            Some(_) => self.stage() >= Stage::Fence && self.placement().is_user_in_other(holder, fragment),
             None => self.stage() >= Stage::Fence,
         };
         self.holders_of_rows(fragment).iter().copied().filter(is_user)
