@@ -186,6 +186,17 @@ pub trait Access {
     /// the same read. `None` if that cannot be told, because even later changes are gone.
     fn last_change(&mut self, fragment: Fragment) -> Result<Option<(u64, Position)>, Stop>;
 
+    /// True only if what it has read lacks no commit at or before `position`.
+    fn has_reached(&self, _position: Position) -> bool {
+        false
+    }
+
+    /// Has the run count only if it sees every change to `fragment` that any node had shown when the transaction began. That
+    /// may make it wait. Says false if it cannot be had.
+    fn require_newest(&mut self, _fragment: Fragment) -> bool {
+        false
+    }
+
     /// How fresh this node's copy of `fragment` is, if it holds one. This is no read: it never waits.
     fn copy_state(&self, fragment: Fragment) -> Option<CopyState>;
 

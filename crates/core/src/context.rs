@@ -1,5 +1,5 @@
 //! What all the parts of a node go by. It is replaced as a whole, and only when the site adopts a step of a change of
-//! placement.
+//! placement, or a leader brings another [`Conduct`].
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
@@ -10,6 +10,7 @@ use tidemark_base::{
     Stage, Workload,
 };
 use tidemark_wire::change::{Change, Step};
+use tidemark_wire::conduct::Conduct;
 
 use crate::{Notary, Sender, Tuning};
 
@@ -25,6 +26,7 @@ pub(crate) struct Context {
     pub change: Option<(Arc<Change>, Step)>,
     /// From the cluster file that this node was started with.
     configured: Arc<Plan>,
+    conduct_in_file: Arc<Conduct>,
     /// Shared by all the contexts of a node.
     stage_plans: Arc<Mutex<Option<StagePlans>>>,
     pub site: SiteId,
@@ -45,6 +47,11 @@ struct StagePlans {
     mixed: BTreeMap<Stage, Arc<Plan>>,
 }
 
+/// Whose share of the node a request uses.
+pub(crate) fn user_of(sender: Option<Sender>) -> u64 {
+    sender.map_or(u64::MAX, |sender| sender.role.into())
+}
+
 impl Context {
     pub fn new(plan: Arc<Plan>, site: SiteId, tuning: Tuning, executor: Arc<dyn Executor>) -> Self {
         let memory = PerWorkload { read: Workload::Read, write: Workload::Write }.map(|it| {
@@ -54,6 +61,7 @@ impl Context {
             base_plan: plan.clone(),
             longest_link: plan.longest_usual_link(),
             configured: plan.clone(),
+            conduct_in_file: Arc::new(Conduct::of(&plan)),
             plan,
             change: None,
             stage_plans: Arc::default(),
@@ -67,7 +75,7 @@ impl Context {
 
     /// The pool for large statements, as one role sees it.
     pub fn memory_of(&self, sender: Option<Sender>, workload: Workload) -> Arc<MemoryPool> {
-        self.memory[workload].share(sender.map_or(u64::MAX, |sender| sender.role.into()))
+        self.memory[workload].share(user_of(sender))
     }
 
     /// The context of a site whose log begins with `placement`, or that has no log yet. If this node was started with a
@@ -118,14 +126,28 @@ impl Context {
         self.step().map_or(Stage::Settled, |step| step.stage)
     }
 
-    /// Only the placement bears on safety. So a node whose file has the placement in force takes all else from the file,
-    /// and an operator can still change a setting by restarting with it.
+    pub fn conduct_in_file(&self) -> &Conduct {
+        &self.conduct_in_file
+    }
+
+    /// The context under `conduct`, if that changes anything. During a change of placement, only its two plans count.
+    pub fn going_by(&self, conduct: &Conduct) -> Option<Arc<Self>> {
+        let own = Conduct::of(&self.plan);
+        (self.stage() == Stage::Settled && own.placement == conduct.placement && own != *conduct).then(|| {
+            let plan = Arc::new(Plan { settings: conduct.in_place_of(&self.plan.settings), ..Plan::clone(&self.plan) });
+            Arc::new(Self { base_plan: plan.clone(), plan, ..self.clone() })
+        })
+    }
+
+    /// A node whose file has the placement in force takes all from it but the site's [`Conduct`], so that an operator can
+    /// change the rest by restarting with it.
     fn prefer_configured(&self, settled: Arc<Plan>) -> Arc<Plan> {
         let is_same = settled.placement.spec().as_in_file() == *self.configured.placement.spec();
         if !is_same {
             return settled;
         }
-        Arc::new(Plan { placement: Arc::unwrap_or_clone(settled).placement, ..Plan::clone(&self.configured) })
+        let settings = Conduct::of(&settled).in_place_of(&self.configured.settings);
+        Arc::new(Plan { placement: Arc::unwrap_or_clone(settled).placement, settings, ..Plan::clone(&self.configured) })
     }
 
     /// During a change, only an edit of the `admin_sites` is taken from a file that has one of its two placements. If all of those

@@ -100,8 +100,8 @@ pub trait Store: Send + Sync {
         false
     }
 
-    /// See [`tidemark_base::Access::spill`].
-    fn spill(&self) -> Option<Box<dyn tidemark_base::Spill>> {
+    /// See [`tidemark_base::Access::spill`]. No `user` may take all the files, or all their room.
+    fn spill(&self, _user: u64) -> Option<Box<dyn tidemark_base::Spill>> {
         None
     }
 

@@ -5,6 +5,7 @@ use std::sync::{Arc, Weak};
 
 use tidemark_base::Position;
 use tidemark_wire::change::Adoption;
+use tidemark_wire::conduct::Conduct;
 use tidemark_wire::event::Event;
 use tidemark_wire::stream::Record;
 
@@ -92,7 +93,11 @@ impl Replica {
         let saves = events.iter().any(|event| matches!(event, Event::CollectGarbage(_) | Event::Found(_)));
         self.requests_ended += events.iter().filter(|event| matches!(event, Event::Conclude { .. })).count() as u64;
         let cleared = Vec::from_iter(events.iter().flat_map(Event::cleared).copied());
+        let begins_tenure = events.iter().any(|event| matches!(event, Event::Lead(..)));
         let record = self.state.apply(self.context.placement(), id, events, batch);
+        if begins_tenure {
+            self.context = self.state.placing.with_conduct(self.context.clone());
+        }
         if !cleared.is_empty() {
             self.view.readers.note_purged(cleared);
             self.save_if_past(id.index, batch);
@@ -106,6 +111,7 @@ impl Replica {
     fn adopt(&mut self, id: EntryId, adoption: &Adoption, batch: &mut Batch) -> Option<Record> {
         let next = self.context.at_step(adoption.step, adoption.change.clone());
         self.state.frontier.keeping.adopt(&next);
+        self.state.placing.conduct = Some(Box::new(Conduct::of(&next.plan)));
         let (record, purged) = self.state.adopt(self.context.placement(), next.placement(), id, adoption, batch);
         self.view.readers.note_purged(purged);
         // A node that gets a snapshot of this store serves while it replays the log from the saved state. That state must not be

@@ -291,6 +291,14 @@ impl Access for Guard<'_> {
         in_storage(|| self.inner.spend(units))
     }
 
+    fn has_reached(&self, position: tidemark_base::Position) -> bool {
+        self.inner.has_reached(position)
+    }
+
+    fn require_newest(&mut self, fragment: Fragment) -> bool {
+        self.inner.require_newest(fragment)
+    }
+
     fn spill(&self) -> Option<Box<dyn Spill>> {
         in_storage(|| self.inner.spill())
     }

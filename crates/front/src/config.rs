@@ -43,11 +43,11 @@ pub struct Tls {
 }
 
 impl Tls {
-    /// The certificate is the one that `config` shows, to which clients may bind their proof of the password.
-    pub fn new(config: Arc<ServerConfig>, certificate_pem: &[u8]) -> Self {
+    /// The certificate is the one that `config` shows, if clients may bind their proof of the password to it.
+    pub fn new(config: Arc<ServerConfig>, certificate_pem: Option<&[u8]>) -> Self {
         let mut scram = ScramServerAuth::new();
-        if let Err(error) = scram.configure_certificate(certificate_pem) {
-            tracing::warn!(%error, "clients cannot bind their logins to this kind of certificate");
+        if certificate_pem.is_none_or(|pem| scram.configure_certificate(pem).is_err()) {
+            tracing::warn!("clients cannot bind their logins to this kind of certificate");
         }
         Self { config, check_of_administrators: None, scram }
     }

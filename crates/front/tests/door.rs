@@ -80,7 +80,7 @@ fn certified() -> (watch::Receiver<Arc<Tls>>, TlsConnector) {
     roots.add(issued.cert.der().clone()).unwrap();
     let client = ClientConfig::builder_with_provider(provider).with_safe_default_protocol_versions().unwrap();
     let client = Arc::new(client.with_root_certificates(roots).with_no_client_auth());
-    (watch::channel(Tls::new(Arc::new(server), issued.cert.pem().as_bytes()).into()).1, client.into())
+    (watch::channel(Tls::new(Arc::new(server), Some(issued.cert.pem().as_bytes())).into()).1, client.into())
 }
 
 #[tokio::test]

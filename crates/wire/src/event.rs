@@ -9,6 +9,7 @@ use tidemark_consensus::{Incarnation, Term};
 
 use crate::change::{Adoption, FillChunk, Replacement};
 use crate::client::Outcome;
+use crate::conduct::Conduct;
 use crate::message::Origin;
 use crate::promises::Fence;
 use crate::promises::Marks;
@@ -139,9 +140,9 @@ pub enum Event {
         #[n(1)]
         is_suspended: bool,
     },
-    /// A leader takes office. It is in that leader's first entry.
+    /// A leader takes office. It is in that leader's first entry. One of an earlier release names no conduct, and goes by its file.
     #[n(30)]
-    Lead(#[n(0)] Tenure),
+    Lead(#[n(0)] Tenure, #[n(1)] Option<Box<Conduct>>),
     /// The placement with which the site begins. It comes just before [`Self::Found`], so that the log means the same
     /// whichever cluster file a node replays it with.
     #[n(40)]

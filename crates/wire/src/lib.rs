@@ -6,6 +6,7 @@
 pub mod change;
 pub mod client;
 pub mod compare;
+pub mod conduct;
 pub mod detour;
 pub mod event;
 pub mod message;

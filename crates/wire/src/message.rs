@@ -10,6 +10,7 @@ use tidemark_consensus::{Envelope, Incarnation, Term};
 use crate::change::{FillChunk, PlacementReport};
 use crate::client::{Request, RowRequest};
 use crate::compare::CompareMessage;
+use crate::conduct::Conduct;
 use crate::detour::Detoured;
 use crate::schema::{ChangeNumber, SchemaMessage};
 use crate::stream::{Packet, ReseedChunk, ReseedProgress, StreamId, StreamNumber, Tenure};
@@ -31,6 +32,9 @@ pub enum Body {
         /// Where the sender's furthest copy stands, if that is too far behind to count in `readable_through`.
         #[n(3)]
         straggler: Option<Tick>,
+        /// With a heartbeat, what the sender's cluster file says.
+        #[n(4)]
+        file: Option<Box<Conduct>>,
     },
     /// Between a gateway and its site's leader. It is dropped if either has restarted meanwhile.
     #[n(1)]

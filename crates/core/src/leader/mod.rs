@@ -185,6 +185,10 @@ impl Leader {
     }
 
     /// Puts an event in the log that concerns neither rows nor the clock.
+    pub fn context(&self) -> &Context {
+        &self.context
+    }
+
     pub fn propose(&mut self, event: Event) {
         self.pending.record(event);
     }

@@ -5,6 +5,7 @@
 
 use tidemark_base::{Moment, Tick};
 use tidemark_consensus::MemberSet;
+use tidemark_wire::conduct::Conduct;
 use tidemark_wire::event::Event;
 use tidemark_wire::message::GatewayMessage;
 use tidemark_wire::stream::{Item, Tenure};
@@ -37,8 +38,11 @@ impl Node {
         tracing::info!(term = applied.term.0, "leading");
         self.led_term = applied.term;
         self.time.lead(now, clock);
-        let mut leader = Leader::new(self.context.clone(), now, self.time.at(now), &self.replica.state, self.stream_id);
-        leader.propose(Event::Lead(Tenure(self.consensus.incarnation().0.wrapping_add(applied.term.0))));
+        let edited = self.conduct_of_most_files(now).and_then(|wanted| self.context.going_by(wanted));
+        let context = edited.unwrap_or_else(|| self.context.clone());
+        let conduct = Box::new(Conduct::of(&context.plan));
+        let mut leader = Leader::new(context, now, self.time.at(now), &self.replica.state, self.stream_id);
+        leader.propose(Event::Lead(Tenure(self.consensus.incarnation().0.wrapping_add(applied.term.0)), Some(conduct)));
         self.leader = Some(leader);
         self.detours.begin_to_lead();
         if self.consensus.wants_admission() {

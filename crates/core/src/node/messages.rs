@@ -22,7 +22,7 @@ impl Node {
             return Ok(());
         }
         match body {
-            Body::Member { envelope, time, readable_through, straggler } => {
+            Body::Member { envelope, time, readable_through, straggler, file } => {
                 let (is_congested, (sender, to)) = (self.is_congested(), envelope.incarnations());
                 if let Some(restarted) = self.consensus.handle_message(now, from.member, envelope, is_congested) {
                     self.admit(from.member, restarted);
@@ -32,6 +32,9 @@ impl Node {
                 }
                 if let Some(through) = readable_through.filter(|_| self.consensus.is_current(from.member, sender, to)) {
                     self.members_sight.insert(from.member, Sight { through, straggler });
+                }
+                if let Some(file) = file.filter(|_| self.consensus.is_current(from.member, sender, to)) {
+                    self.hear_file(now, from.member, file);
                 }
             }
             Body::Gateway { from: sender, to, message } => {
@@ -150,9 +153,10 @@ impl Node {
                 let time = time.filter(|_| envelope.is_hello());
                 let sight = envelope.is_hello().then(|| self.replica.view.sight(now));
                 let (readable_through, straggler) = (sight.map(|it| it.through), sight.and_then(|it| it.straggler));
+                let file = envelope.is_hello().then(|| Box::new(self.context.conduct_in_file().clone()));
                 Output::send(
                     NodeId { member: to, ..self.id },
-                    Body::Member { envelope, time, readable_through, straggler },
+                    Body::Member { envelope, time, readable_through, straggler, file },
                 )
             }
             ConsensusOutput::WriteLog(write) => Output::WriteLog(write),

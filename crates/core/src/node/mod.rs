@@ -2,6 +2,7 @@
 
 mod comparing;
 mod disks;
+mod files;
 mod formats;
 mod leading;
 mod messages;
@@ -16,6 +17,7 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tidemark_base::{Formats, Moment, NodeId, Plan, PlanSpec, Tick};
 use tidemark_consensus::{Consensus, Incarnation};
+use tidemark_wire::conduct::Conduct;
 use tidemark_wire::event::Event;
 use tidemark_wire::message::GatewayMessage;
 use tidemark_wire::schema::SchemaEvent;
@@ -56,6 +58,8 @@ pub struct Node {
     comparison: Comparison,
     /// What each other member last said that its reads see. Another site's awaited write waits for all of them.
     members_sight: BTreeMap<u8, Sight>,
+    /// What each other member last said of its cluster file, and when. See [`files`].
+    members_files: BTreeMap<u8, (Moment, Box<Conduct>)>,
     /// Present once this node leads and its store holds all that earlier leaders committed.
     leader: Option<Leader>,
     /// The last term in which it began to lead. It does so once a term, since only that leader knows which requests it ran.
@@ -104,6 +108,7 @@ impl Node {
             time,
             replica,
             members_sight: BTreeMap::new(),
+            members_files: BTreeMap::new(),
             leader: None,
             led_term: Term(0),
             early_messages: Vec::new(),

@@ -44,6 +44,8 @@ impl View {
             let mut run = Run::on_snapshot(self, now, at, request.workload, budget);
             (run.request, run.limit_pins) = (Some(request), limit_pins);
             let result = statements(&mut run);
+            // A statement may have asked for more.
+            let request = run.request.unwrap_or(request);
             limit_pins = run.limit_pins.take();
             let has_moved = run.at < at;
             (at, limit) = (run.at, run.limit.or(limit));

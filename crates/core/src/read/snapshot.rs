@@ -194,7 +194,9 @@ impl Snapshot {
         // An open block may last for minutes, and must not keep others waiting. Its session answers for its memory.
         run.writes.reservation = None;
         let pin = run.pin.or_else(|| view.readers.pin(run.at));
-        let accepted = view.accept(now, self.request, run.at, run.limit);
+        // A statement may have asked for more.
+        let request = run.request.unwrap_or(self.request);
+        let accepted = view.accept(now, request, run.at, run.limit);
         // A position that is not accepted is given up for a newer one, which may change answers just as well.
         let would_change = run.at < before.anchor.newest_answered || accepted.is_err();
         let may_hold = before.anchor.position.is_some() && now < self.hold_until && !view.has_stalled(now, run.at);
@@ -209,10 +211,10 @@ impl Snapshot {
             _ if let Some(limit) = awaited => {
                 let previous = self.request.previous.max(before.anchor.newest_answered);
                 self.anchor = before.anchor;
-                let awaited = view.awaited(ReadRequest { previous, ..self.request }, Some(limit));
+                let awaited = view.awaited(ReadRequest { previous, ..request }, Some(limit));
                 Step::Wait(limit.refusal(view.time.at(now)), awaited)
             }
-            (_, Err(refusal)) => Step::Wait(refusal, view.awaited(self.request, run.limit)),
+            (_, Err(refusal)) => Step::Wait(refusal, view.awaited(request, run.limit)),
             (Err(Stop::Incomplete), Ok(())) => {
                 self.anchor = Anchor { position: Some(run.at), limit: run.limit, pin, ..Anchor::default() };
                 Step::Replay

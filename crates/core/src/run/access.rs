@@ -230,8 +230,16 @@ impl Access for Run<'_> {
         Ok(())
     }
 
+    fn has_reached(&self, position: tidemark_base::Position) -> bool {
+        position <= self.at
+    }
+
+    fn require_newest(&mut self, fragment: Fragment) -> bool {
+        self.require_newest_changes(fragment)
+    }
+
     fn spill(&self) -> Option<Box<dyn Spill>> {
-        self.rows.store.spill()
+        self.rows.store.spill(crate::context::user_of(self.budget.sender))
     }
 
     fn hold(&mut self, bytes: usize) -> Result<(), Stop> {

@@ -3,12 +3,17 @@
 //! Any write to a fragment adds to its feed, so each counts as a read of all its keys. The read rule then makes the
 //! feed complete through the run's position, and an optimistic run conflicts with every write that it missed.
 
+use std::time::Duration;
+
 use tidemark_base::{Access, Changes, Fragment, Keys, Position, Stop};
 
 use super::{Discipline, GET_UNITS, Memo, OpenFeed, Run, units_to_read};
 use crate::rules::Read;
 use crate::site::{Charge, FeedRequest, find_feed_end, read_feed};
 use crate::{DiskError, Store};
+
+/// Far more than the nodes' ideas of the network's time differ by.
+const TIME_SLACK: Duration = Duration::from_millis(500);
 
 impl Run<'_> {
     pub(super) fn read_changes(&mut self, fragment: Fragment, after_seq: u64, limit: usize) -> Result<Changes, Stop> {
@@ -38,6 +43,16 @@ impl Run<'_> {
             self.newest_seen = self.newest_seen.max(position);
         }
         Ok(self.feed.insert(feed).end)
+    }
+
+    pub(super) fn require_newest_changes(&mut self, fragment: Fragment) -> bool {
+        let Some(request) = &mut self.request else {
+            let is_only_author = self.rows.placement.authors(fragment.owner) == [self.view.site()];
+            return self.discipline != Discipline::Snapshot && is_only_author;
+        };
+        let newest_shown = Position::end_of(self.view.time.at(request.began) + TIME_SLACK);
+        request.freshness.after = request.freshness.after.max(Some(newest_shown));
+        true
     }
 
     fn open_feed(&mut self, fragment: Fragment) -> Result<Box<OpenFeed>, Stop> {

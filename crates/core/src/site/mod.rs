@@ -155,7 +155,10 @@ impl SiteState {
                 Event::KeepCopy(fragment, kept) => self.history.keep_copy(fragment, kept),
                 Event::ReleaseCopy(fragment) => drop(self.history.kept_copies.remove(&fragment)),
                 Event::BeginWith(first) => batch.records.push(Placing::begin_with(&first)),
-                Event::Lead(tenure) => self.outbox.begin_tenure(tenure),
+                Event::Lead(tenure, conduct) => {
+                    self.outbox.begin_tenure(tenure);
+                    self.placing.conduct = conduct;
+                }
                 Event::Schema(SchemaEvent::Adopt(decided)) => batch.records.push(schema::record_of(&decided)),
                 Event::Found(_) => is_founded_now = true,
                 #[cfg(feature = "next-format")]

@@ -9,6 +9,7 @@ use bytes::Bytes;
 use minicbor::{Decode, Encode};
 use tidemark_base::{Fragment, LayoutId, Placement, PlacementSpec, PlanSpec, SiteId, Stage};
 use tidemark_wire::change::{Adoption, Change, ChangeId, Step};
+use tidemark_wire::conduct::Conduct;
 use tidemark_wire::stream::StreamNumber;
 
 use crate::codec::{decode, encode};
@@ -25,10 +26,21 @@ pub(crate) struct Placing {
     #[n(1)]
     pub adopted_at: StreamNumber,
     // The number 2 is spent.
+    /// As the last leader or the last step has left it. With none, each node goes by its own file.
+    #[n(3)]
+    pub conduct: Option<Box<Conduct>>,
 }
 
 impl Placing {
     pub fn load_context(&self, store: &dyn Store, configured: &Context) -> Result<Arc<Context>, DiskError> {
+        Ok(self.with_conduct(self.load_plans(store, configured)?))
+    }
+
+    pub fn with_conduct(&self, context: Arc<Context>) -> Arc<Context> {
+        context.going_by(self.conduct.as_deref().unwrap_or(context.conduct_in_file())).unwrap_or(context)
+    }
+
+    fn load_plans(&self, store: &dyn Store, configured: &Context) -> Result<Arc<Context>, DiskError> {
         let Some(step) = self.step else {
             let first = store.record(FIRST_PLACEMENT_KEY)?.map(|bytes| decode(&bytes)).transpose()?;
             return Ok(configured.beginning_with(first.as_ref()));
@@ -51,7 +63,7 @@ impl Placing {
         // A log of format 8 may have the same step twice.
         assert!(self.step <= Some(*step), "a site never goes back to an earlier step");
         writes.extend(change.iter().map(|it| RecordWrite::Put { key: change_key(step.change), value: encode(&**it) }));
-        *self = Self { step: Some(*step), adopted_at: stream_end };
+        (self.step, self.adopted_at) = (Some(*step), stream_end);
     }
 }
 

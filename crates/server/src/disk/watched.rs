@@ -52,8 +52,8 @@ impl Store for WatchedStore {
         self.store.is_waiting_for_disk()
     }
 
-    fn spill(&self) -> Option<Box<dyn tidemark_base::Spill>> {
-        self.store.spill()
+    fn spill(&self, user: u64) -> Option<Box<dyn tidemark_base::Spill>> {
+        self.store.spill(user)
     }
 
     fn record(&self, key: &[u8]) -> Result<Option<Bytes>, DiskError> {

@@ -11,7 +11,7 @@ use rcgen::{
 };
 
 use super::clients::{ADMINISTRATORS_FILE, CLIENTS_FILE};
-use super::{ADMINISTRATOR_FILES, AUTHORITY_FILE, CERTIFICATE_FILE, KEY_FILE, identity, role_identity};
+use super::{ADMINISTRATOR_FILES, AUTHORITY_FILE, CERTIFICATE_FILE, KEY_FILE, OPERATORS_FILE, identity, role_identity};
 use crate::private_files;
 
 const AUTHORITY_KEY_FILE: &str = "authority.key";
@@ -29,6 +29,8 @@ pub struct NodeTrust<'a> {
     pub authorities: &'a str,
     /// Another authority, if that is the one that terminals still know.
     pub for_clients: Option<&'a Authority>,
+    /// Likewise for operators.
+    pub for_operators: Option<&'a Authority>,
     pub checks_administrators: bool,
 }
 
@@ -71,9 +73,14 @@ impl Authority {
     /// As [`Self::issue`], for a node that goes by `trust`. Every file is written, so that copying them over the last replaces those.
     pub fn issue_with(&self, folder: &Path, node: &str, hosts: &[&str], trust: &NodeTrust) -> anyhow::Result<()> {
         self.issue(folder, node, hosts)?;
-        let (names, end) = (hosts.iter().map(|&host| host.to_owned()).collect(), years_from_now(NODE_YEARS));
-        let for_clients = trust.for_clients.map(|other| other.sign(node, names, vec![ServerAuth], end)).transpose()?;
-        private_files::replace(&folder.join(CLIENTS_FILE), &for_clients.unwrap_or_default().concat())?;
+        let others =
+            [(CLIENTS_FILE, trust.for_clients, None), (OPERATORS_FILE, trust.for_operators, Some(identity(node)))];
+        for (file, other, identity) in others {
+            let names = hosts.iter().map(|&host| host.to_owned()).chain(identity).collect();
+            let texts =
+                other.map(|it| it.sign(node, names, vec![ServerAuth], years_from_now(NODE_YEARS))).transpose()?;
+            private_files::replace(&folder.join(file), &texts.unwrap_or_default().concat())?;
+        }
         private_files::replace(
             &folder.join(ADMINISTRATORS_FILE),
             if trust.checks_administrators { trust.authorities } else { "" },

@@ -38,6 +38,8 @@ use crate::secrets::random_bytes;
 pub const AUTHORITY_FILE: &str = "authority.pem";
 const CERTIFICATE_FILE: &str = "node.pem";
 const KEY_FILE: &str = "node.key";
+/// A certificate and its key from the last authority, for the admin port, while operators may know no other. It may be missing or empty.
+const OPERATORS_FILE: &str = "operators.pem";
 /// An administrator's certificate and key.
 pub const ADMINISTRATOR_FILES: [&str; 2] = ["administrator.pem", "administrator.key"];
 
@@ -100,8 +102,12 @@ impl Credentials {
             let listening = |verifier| {
                 own.listening(verifier).with_context(|| format!("{KEY_FILE} does not go with {CERTIFICATE_FILE}"))
             };
-            let (operators, peers) =
-                (listening(WebPkiClientVerifier::no_client_auth())?.into(), listening(verifier.clone())?.into());
+            let (former, anyone) = (folder.join(OPERATORS_FILE), WebPkiClientVerifier::no_client_auth());
+            let operators = match clients::is_given(&former) {
+                true => clients::read(&former, &former).and_then(|it| it.listening(anyone)).context(OPERATORS_FILE)?,
+                false => listening(anyone)?,
+            };
+            let (operators, peers) = (operators.into(), listening(verifier.clone())?.into());
             let (public, public_expiry) = clients::load(folder, own)?;
             expiries.node = expiries.node.min(public_expiry);
             let notary =

@@ -87,6 +87,7 @@ pub struct Table {
     #[cbor(n(32), default)]
     pub has_wide_rows: bool,
     /// The random seed of the statement that made it, unless an earlier release did. Two restores of one backup differ in it.
+    /// Feed cursors name it, so [`Self::end_feed_cursors`] changes it.
     #[n(33)]
     pub made_by: Option<u64>,
     /// Whether a bare `seq` that comes with its name may be from another feed. See [`super::former_names`].
@@ -231,6 +232,12 @@ impl Table {
     /// The last `seq` of an owner's feed that is from before its present storage.
     pub fn feed_base(&self, owner: OwnerId) -> u64 {
         self.feed_bases.iter().find(|(other, _)| *other == owner).map_or(0, |&(_, base)| base)
+    }
+
+    /// For a change of columns after which the rows read otherwise, although their feeds have no change for that.
+    pub fn end_feed_cursors(&mut self) {
+        self.follows_other_feed = !self.takes_bare_seq();
+        self.made_by = Some(self.made_by.unwrap_or(0).wrapping_add(1));
     }
 
     /// Whether all its rows are from the transaction that has read this definition.

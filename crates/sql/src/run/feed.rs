@@ -60,7 +60,8 @@ fn start_again(message: String) -> SqlError {
 
 fn other_history(feed: &Feed) -> SqlError {
     start_again(format!("the cursor is not from this history of table {}", feed.table.name)).with_detail(
-        "It is for another table or owner, or the table has been replaced, truncated or restored, or a port has been lost.",
+        "It is for another table or owner, or the table has been replaced, truncated or restored, or its columns have \
+         changed, or a port has been lost.",
     )
 }
 
@@ -94,6 +95,9 @@ impl<'run> Machine<'run> {
             let mut changes = page.rows.iter();
             if expected.is_some() && changes.next().map(|change| change.position) != expected {
                 return Err(other_history(&feed).into());
+            }
+            if page.rows.is_empty() && matches!(place, Place::Seq(seq) if seq == after && seq > 0) {
+                self.check_not_past_end(after, &feed)?;
             }
             for change in changes {
                 (after, left) = (feed.base + change.seq, left - 1);
@@ -154,8 +158,22 @@ impl<'run> Machine<'run> {
         // Past the feed's end, the cursor may be from a node that is further on. Then its position is later too.
         match seq.cmp(&(feed.base + count)) {
             std::cmp::Ordering::Less => Ok((seq, Some(position))),
+            std::cmp::Ordering::Greater if position > Position::MIN && self.access.has_reached(position) => {
+                Err(other_history(feed).into())
+            }
             order if order == position.cmp(&last) || position == Position::MIN => Ok((seq, None)),
             _ => Err(other_history(feed).into()),
+        }
+    }
+
+    /// Such a `seq` is from a node that is further on, or from another history. Only catching up tells which.
+    fn check_not_past_end(&mut self, seq: u64, feed: &Feed) -> Result {
+        let end = self.access.last_change(feed.fragment)?.map(|(count, _)| feed.base + count);
+        match end.filter(|&end| end < seq && self.access.require_newest(feed.fragment)) {
+            Some(end) => Err(start_again(format!("seq {seq} is not from this history of table {}", feed.table.name))
+                .with_detail(format!("The feed ends at {end}."))
+                .into()),
+            None => Ok(()),
         }
     }
 

@@ -85,8 +85,8 @@ impl Store for DiskStore {
         self.database.waits.is_waiting()
     }
 
-    fn spill(&self) -> Option<Box<dyn tidemark_base::Spill>> {
-        self.database.spills.open(self.path())
+    fn spill(&self, user: u64) -> Option<Box<dyn tidemark_base::Spill>> {
+        self.database.spills.open(self.path(), user)
     }
 
     fn record(&self, key: &[u8]) -> Result<Option<Bytes>, DiskError> {

@@ -66,6 +66,27 @@ fn a_cursor_goes_on_as_a_seq_does_and_older_queries_mean_what_they_did() {
 }
 
 #[test]
+fn a_cursor_ends_with_a_change_of_columns_that_changes_what_rows_read_as() {
+    let (_cluster, mut wire, _) = start();
+    run(&mut wire, &make("t"));
+    for (change, ends_cursors) in [
+        ("ADD note text", false),
+        ("ADD fee int DEFAULT 25", true),
+        ("ALTER fee TYPE bigint", false),
+        ("ALTER fee SET DEFAULT 30", false),
+        ("RENAME fee TO price", true),
+        ("DROP price", true),
+    ] {
+        let cursor = cursor_at(&mut wire, "t", 10);
+        run(&mut wire, &format!("ALTER TABLE t {change}"));
+        match ends_cursors {
+            true => check_fails(&mut wire, &next("t", &cursor), "55T04"),
+            false => assert_eq!(wire.value(&next("t", &cursor)), "11 12 13", "{change}"),
+        }
+    }
+}
+
+#[test]
 fn a_table_that_takes_a_name_refuses_the_places_of_the_one_before() {
     let (cluster, mut wire, mut follower) = start();
     for (schema, replacement) in [
@@ -139,6 +160,14 @@ fn a_cursor_notices_that_the_data_folder_was_put_back_from_a_copy() {
     run(&mut wire, "INSERT INTO t VALUES (16), (17)");
     let lost = wire.value(CURSOR);
     let mut wire = restart_after("rm -r data && mv copy data");
+    for after in [&lost, "17"] {
+        check_fails(&mut wire, &next("t", after), "55T04");
+        check_fails(&mut wire, &format!("{TAKE}; {}", next("t", after)), "55T04");
+        run(&mut wire, "BEGIN; SELECT * FROM t");
+        check_fails(&mut wire, &next("t", after), "55T04");
+        run(&mut wire, "ROLLBACK");
+    }
+    assert_eq!([&shared, "15"].map(|after| wire.value(&next("t", after))), ["-"; 2]);
     // The new feed ends before the cursor, then at it, and then after it.
     for id in 21..=23 {
         run(&mut wire, &format!("INSERT INTO t VALUES ({id})"));

@@ -144,6 +144,11 @@ impl Keys {
         (self.step >= Some(Step::Switch)).then_some(&self.current.authority)
     }
 
+    /// The one that vouches for admin ports, if that is another.
+    pub fn signer_for_operators(&self) -> Option<&Authority> {
+        (self.step == Some(Step::Switch)).then_some(&self.current.authority)
+    }
+
     pub fn authorities_of_nodes(&self) -> String {
         if self.step == Some(Step::Shut) { self.signer().certificate().into() } else { self.authorities_of_clients() }
     }

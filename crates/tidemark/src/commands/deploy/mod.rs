@@ -292,6 +292,7 @@ fn write_node(folder: &Path, flags: &Flags, keys: &Keys, roster: &Roster, member
     let trust = NodeTrust {
         authorities: &keys.authorities_of_nodes(),
         for_clients: keys.signer_for_clients(),
+        for_operators: keys.signer_for_operators(),
         checks_administrators: flags.administrator_certificates == Some(true),
     };
     keys.signer().issue_with(&folder.join("tls"), &member.name, &member.hosts(), &trust)?;

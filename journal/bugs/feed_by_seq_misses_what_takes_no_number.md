@@ -1,0 +1,13 @@
+# A consumer that goes by `seq` misses what takes no number
+
+**Open.** It is what is left of [two](feed_by_seq_skips_changes_of_new_history.md) [bugs](feed_consumer_drifts_after_column_changes.md) that an independent test of the stated limits found. Cursors have neither.
+
+**Another history that has passed the number.** No fix is possible while a bare `seq` is taken at all. A consumer of this cluster and one of an earlier cluster send the same bytes
+to the same state. The first must be answered, so the second is.
+
+**A change of columns.** A consumer that got to change 10 before the ALTER sends the same call as one that got there after it, and only the second has the right rows. Neither way to part them has been built:
+
+- Refuse every `seq` but 0 from then on, as for a replaced table, or only those of changes from before the ALTER. Then nobody can page through the older changes by `seq`, as `verify` and `replay` do after their own ALTERs.
+- Give the ALTER a number in each owner's feed. The site that runs it does not know where the other owners' feeds end, so each would have to number it as it adopts the change. That needs a new format.
+
+**Test.** `tests/defects/core/feed_by_seq_misses_what_takes_no_number.py`, which is expected to fail.
