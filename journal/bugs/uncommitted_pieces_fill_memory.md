@@ -14,3 +14,5 @@ It is marked `race`, since a busy holder may drop the pieces.
 - Its default is the hard part. The manual lets one transaction write 144 MiB for each GiB of the budget, so a default that keeps that promise at 8 GiB protects no small node. `deploy` knows the budget, and could write it.
 
 Keeping open pieces only in the store would end this script's attack and not the weakness, since the liar could then commit them.
+
+Another way needs no bound in the plan: a holder that is over its own asks for a reseed, which brings committed rows in small chunks. That copy would lose the feed of an honest large update. It has not been tried.

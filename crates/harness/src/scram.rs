@@ -11,6 +11,8 @@ use base64::engine::general_purpose::STANDARD;
 use parking_lot::Mutex;
 use ring::rand::{SecureRandom, SystemRandom};
 use ring::{digest, hmac, pbkdf2};
+use x509_cert::der::Decode;
+use x509_cert::der::oid::db::rfc5912 as oids;
 
 const BOUND_MECHANISM: &str = "SCRAM-SHA-256-PLUS";
 const ITERATIONS_MAX: u32 = 100_000;
@@ -30,13 +32,23 @@ pub struct Proof {
     pub expected_reply: String,
 }
 
+/// The certificate's digest by the hash of its own signature (RFC 5929), for the kinds with which a node offers binding.
+fn end_point(certificate: &[u8]) -> io::Result<Vec<u8>> {
+    let hash = match x509_cert::Certificate::from_der(certificate).map_err(io::Error::other)?.signature_algorithm.oid {
+        oids::SHA_384_WITH_RSA_ENCRYPTION | oids::ECDSA_WITH_SHA_384 => &digest::SHA384,
+        oids::SHA_512_WITH_RSA_ENCRYPTION | oids::ECDSA_WITH_SHA_512 => &digest::SHA512,
+        _ => &digest::SHA256,
+    };
+    Ok(digest::digest(hash, certificate).as_ref().to_vec())
+}
+
 impl Scram {
     /// With TLS, the proof is bound to the server's `certificate`, so that server cannot pass it on to another. If it does not
     /// offer that, the proof says so, and no server that does offer it takes the proof.
     pub fn new(certificate: Option<&[u8]>, mechanisms: &[&str]) -> io::Result<Self> {
         let (header, binding) = match certificate {
             Some(certificate) if mechanisms.contains(&BOUND_MECHANISM) => {
-                ("p=tls-server-end-point,,", digest::digest(&digest::SHA256, certificate).as_ref().to_vec())
+                ("p=tls-server-end-point,,", end_point(certificate)?)
             }
             Some(_) => ("y,,", Vec::new()),
             None => ("n,,", Vec::new()),
