@@ -2,8 +2,6 @@
 
 This is the place for what has been seen or suspected, and has no script yet. The open bugs that have one are in the [README](../README.md#known-issues).
 
-- **A garbled message from its own site can stop a node as if its disk were foreign.** `cargo run -p tidemark-fuzz --example fuzz -- peer 1 10075`, at about `e2cd1c86`,
-  ends with "its rows and its log come from different clusters". A new log keeps the first id that it is given, so a garbled id is the likely cause. It was not traced.
 - **Two scripts of `many_ports` (slow disks; the last way cut) failed when only the order of the simulator's random draws changed.** The order was put back, and they were not traced. The later fixes of a detour onto a dead way and of a slow log may be their cure.
 - **At a removed site that still runs, each long write keeps the memory for its whole 2 s wait** on the stalled clock, so one in that queue waited 32 s (`simulate --retire --seed 21` near `d7106ebd`). A wait for a clock that is hopelessly behind could be refused at once.
 - **With `outages = "carry"`, a block lost three times with no fault** (`simulate --carry --seed 1766` near `de9fcf27`). The later fix of the last try's fence may be its cure.

@@ -32,7 +32,7 @@ impl Consensus {
         if self.recovery.seats().of(member).supersedes(known, envelope.from) {
             // This node may be alone in knowing of that holder, and nobody takes in its table until it has the group's id.
             if let Message::Admitted { log_id: Some(log_id), .. } = envelope.message
-                && !self.reports_other_log(member, log_id)
+                && !self.doubts_log_id(member, log_id)
             {
                 let _ = self.recovery.identify(log_id);
             }
@@ -46,8 +46,7 @@ impl Consensus {
         }
         match envelope.message {
             Message::Hello(_) => {}
-            // A new log keeps the first id that it is given, so it takes none that the sender's own hellos contradict.
-            Message::Admitted { log_id: Some(log_id), .. } if self.reports_other_log(member, log_id) => {}
+            Message::Admitted { log_id: Some(log_id), .. } if self.doubts_log_id(member, log_id) => {}
             Message::Admitted { loss, .. } if !self.recovery.has_joined() && self.report().is_forked_by(loss) => {}
             Message::Admitted { log_id, entry, loss } => self.handle_admitted(log_id, entry, loss, &envelope.seats),
             Message::Raft(message) if is_congested && !message.entries.is_empty() => {}
@@ -99,8 +98,10 @@ impl Consensus {
         }
     }
 
-    fn reports_other_log(&self, member: u8, log_id: LogId) -> bool {
-        self.members.condition(member).and_then(|it| it.report.state.log_id).is_some_and(|reported| reported != log_id)
+    /// A new log keeps the first id that it is given, so it takes only one that the sender's hellos bear out. It will ask again.
+    fn doubts_log_id(&self, member: u8, log_id: LogId) -> bool {
+        let reported = self.members.condition(member).and_then(|it| it.report.state.log_id);
+        reported.map_or(self.log_id().is_none(), |reported| reported != log_id)
     }
 
     pub(crate) fn send_hello(&mut self, now: Moment, member: u8, newcomer: Option<(Incarnation, Moment)>) {

@@ -14,12 +14,15 @@ use tidemark_consensus::{
     StoreCondition,
 };
 
+#[path = "seats/garbling.rs"]
+mod garbling;
 #[path = "seats/stepping_down.rs"]
 mod stepping_down;
 #[path = "seats/stopping.rs"]
 mod stopping;
 
 const HEARTBEAT: Duration = Duration::from_millis(50);
+const LOG_ID: LogId = LogId(0x0123_4567_89ab_cdef);
 const MESSAGE_BYTES: usize = 1 << 10;
 const WRITE: &[u8] = b"acknowledged";
 
@@ -190,7 +193,7 @@ impl Process {
             self.disk.write(write);
         }
         for entry in self.consensus.committed_after(LogIndex(self.applied.len() as u64)) {
-            self.consensus.identify(LogId(1)).unwrap();
+            self.consensus.identify(LOG_ID).unwrap();
             if let Ok([member, incarnation @ ..]) = <[u8; 9]>::try_from(&entry.data[..])
                 && let incarnation = Incarnation(u64::from_le_bytes(incarnation))
                 && (self.consensus.is_leader() || incarnation == self.consensus.incarnation())
