@@ -3,7 +3,7 @@
 One file for each key decision: the problem, the options with their numbers, what failed, and the choice.
 
 [bugs/](bugs) has one file for each defect found since `a4fe59d`: how it showed, its cause, the fix, the test and the cost.
-[What is still unsettled](unsettled.md) has no test yet.
+[What is still unsettled](unsettled.md) has no test yet. Nor has most of [what the last new seeds found](last-seeds.md).
 
 **The protocol**
 
@@ -19,6 +19,7 @@ One file for each key decision: the problem, the options with their numbers, wha
 - [Making the retry of a block win](retries.md)
 - [Why bookings in blocks collapse at peak](blocks-at-peak.md)
 - [A crowded row goes to the next block ahead of the log](handing-over-a-row.md)
+- [Blocks under overload](blocks-under-overload.md)
 - [A long write holds only its keys, or gives way](long-writes-and-hostages.md)
 - [FOR UPDATE on a free row, and fair compare-and-set](free-rows.md)
 - [TPC-C against PostgreSQL](tpcc.md)
@@ -42,8 +43,9 @@ One file for each key decision: the problem, the options with their numbers, wha
 - [Rows in RocksDB](state-store.md), and [a write-back cache in front of it](write-back-cache.md)
 - [What a transaction costs, and where the tail came from](cost-of-a-transaction.md)
 - [Entries that clock themselves, and a leader that rests](self-clocked-entries.md), and [a thrifty quorum](thrifty-quorum.md)
-- [Where the CPU and the memory go](where-the-cpu-goes.md), and [reads that wait for a copy](waiting-reads.md)
+- [Where the CPU and the memory go](where-the-cpu-goes.md), [what is left of both](what-is-left-of-the-cpu.md), and [reads that wait for a copy](waiting-reads.md)
 - [Where a booking waits](where-a-booking-waits.md): for cores, more than for disks
+- [What the slowest bookings have in common](the-slowest-bookings.md), and what stands between each target of latency and its limit
 - [A short path for a prepared call](a-short-path.md), and [keeping what prefetching computes](running-ahead.md)
 - [Numbered fields on disk and on the wire](tagged-formats.md)
 - [Keeping what d723344f stored](stored-data.md)
@@ -70,9 +72,10 @@ One file for each key decision: the problem, the options with their numbers, wha
 - [Whose rows a statement means](scope.md)
 - [Real SQL in the simulator](simulated-sql.md)
 - [Indexes, joins and added columns](indexes.md)
-- [Planning by cost, without widening what a booking reads](planner.md), and [spilling](spilling.md)
+- [Planning by cost, without widening what a booking reads](planner.md), [spilling](spilling.md), [streaming a long answer](streaming.md), and [long scans and bulk writes](long-scans.md)
 - [The SQL of somebody else's application](application-sql.md)
 - [Moving a PostgreSQL database in and out](moving.md)
+- [Sessions' time zones](time-zones.md)
 - [What an ORM needs, at many sites](relations.md), and [an example application that spreads over them](booking-desk.md)
 - [A cursor that names its history](feed-cursors.md)
 - [A long report must not delay bookings](long-reports.md)
@@ -107,6 +110,8 @@ One file for each key decision: the problem, the options with their numbers, wha
 - [Trying to get round the fixes, and checking the detours](checking-the-fixes-and-detours.md)
 - [Checking witnesses, the standby, the short path and the planner together](checking-carry-and-the-standby.md)
 - [Checking the control log, lost ports and the standby](checking-the-control-log.md)
+- [Checking backups and upgrades beside lost ports, and what the manual excused](checking-backups-and-upgrades.md)
+- [The last check of every promise](last-check.md)
 - [Changed tests, judged](changed-tests-judged.md)
 - [A stranger at the ports](attack-review.md)
 - [Bounding work in bytes and time](bounding-work.md), and [the backstop behind the counting of memory](measuring-memory.md)

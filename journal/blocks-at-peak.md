@@ -2,7 +2,7 @@
 
 **The problem.** On `dense` at 25,000 a second, `bench --style careful`, `orm` and `locking` had booking p99s of seconds, or never finished.
 The suspect was the hot row, for which all blocks queue. That is half of it. The other half is CPU, and the two feed each other.
-**The targets of 25 and 250 ms are not met.**
+**The targets of 25 and 250 ms are not met.** The latest figures are in [blocks under overload](blocks-under-overload.md).
 
 ## The limits
 
@@ -102,7 +102,7 @@ So the single thread was a wrong guess: a second helps only while cores are to s
 which at 25,000 a second is 29 to 31 cores. Round trips stay under a millisecond only with far fewer in use.
 
 **The stricter shedding is not merged.** While a node sheds, it divides the wait that it allows by the statements of an average transaction. And with 256 lockers at a site, any line of 16 or more may refuse.
-It is commit `cadcaf44`, which still has its switches and no test. One run shows a fifth more bookings and a third fewer refusals, from the two together. Refusals still took 5.9 s at p99, against a mark of 1. It is the next thing to finish.
+It is commit `cadcaf44`, which still has its switches and no test. One run shows a fifth more bookings and a third fewer refusals, from the two together. Refusals still took 5.9 s at p99, against a mark of 1. [A later attempt](blocks-under-overload.md) found such shedding harmful.
 
 Beside three analysts at the busiest port, at 3,000 a second, that port's bookings had a p99 of 11 ms and the others' 8, with none refused. An index build's figures were lost.
 

@@ -86,7 +86,58 @@ The peak runs had the whole machine, and were `tidemark bench --fault` at 25,000
 
 Every aim is met in these cases. Only two of the 14 ports were tried as the lost one. The slow port's refusals were `55T01`, and are probably the first moment that is described below; they were not traced.
 In the peak run on dense, the bookings that were answered had a median of 13 to 33 ms in each second of the cut. The machine's host was short of cores in that run, so how much of that is the outage's is not known.
-**Not measured:** what `"carry"` costs at peak with no fault.
+
+## After the marks went out in rounds
+
+`d253b174`, a plain release build. The table was run again at 1,000 a second, with 600 terminals and 400,000 records, on 32 cores under a load of 100. Each fault lasted 10 s and ran once, and the invariants held.
+The row with every port has one node a site, and the others three.
+
+| case | dense | cluster | aim |
+| --- | --- | --- | --- |
+| `"refuse"`: a link cut, one way, or flapping; all Asia to Europe links. Bookings refused | 0.0% in each | 0.0% in each | under 0.5% |
+| `"refuse"`: CNSHA 500 ms slower. The others' over 100 ms | 0.2%, and 1.6% refused | 0.2%, none refused | under 2% |
+| `"carry"`: each of the 14 ports cut off in turn. The others' refused | 0.0 to 2.8% | 0.0 to 1.6% | under 5% |
+| `"carry"`: NLRTM killed; CNSHA unheard; CNSHA deaf | 0.0%; 0.5%; 0.0% | 0.0%; 2.0%; 0.0% | under 5% |
+| `"carry"`: Asia's four; Europe's four split off | 2.3%; 0.1% | 0.4%; 0.0% | under 10% |
+| No fault: replans' p99 under `"refuse"`; `"carry"` | 594 ms; 694 ms | 520 ms; 621 ms | at most 120 ms more |
+
+## At peak
+
+The same build on a quiet machine with 32 cores: `tidemark bench` on dense at 25,000 a second, with `--fault`. Each fault lasted 8 s and ran once. After every one the invariants held,
+the bookings matched the answers, and no sampled booking had used a stale plan.
+
+| fault | the others' bookings refused: `"refuse"` | `"carry"` | last refusal after the repair |
+| --- | --- | --- | --- |
+| CNSHA's leader killed, and then SGSIN's paused for 3 s | 0.0% | 0.0% | no port went over 0.6 s without a write |
+| CNSHA cut off | 76.9% | 5.9% | within 2 s |
+| CNSHA killed | | 4.8% | within 1 s |
+| NLRTM killed | 42.3% | 3.6% | within 1 s |
+| SGSIN paused | 59.9% | 6.6% | within 3 s, as the backlog is shed |
+| Asia's four split off | 81.1% | **11.8%** | within 1 s |
+
+The last column counts seconds with 50 refusals or more, of any kind of transaction. Nodes peaked at 307 to 343 MiB.
+
+**Refusals rise with the load, and a region passes 10%.** All of them are `55T02`. CNSHA replans 160 times a second, mostly on the voyages that most bookings read, and an intent is open for about 150 ms.
+So about a quarter of the reads of its plans meet one, for as long as the outage lasts. I thought of sending each intent only just before its turn. But by the phases' lengths, a replan waits
+90 ms for its receipts and only 50 for its turn, and the share in doubt grows as the logarithm of the sum. That would save about a seventh, so it was not built. Nor would summaries of
+early rows help this workload, whose bookings read the `revision` that every replan changes.
+
+At `246675ab`, three more faults held the invariants at peak. With all links between Asia and Europe cut under `"refuse"`, nothing was refused and bookings' p99 was 8.3 ms.
+CNSHA's leader killed and started on an empty disk broke only the 72 requests that were on its connections. CNSHA cut off, with SGSIN's leader killed meanwhile, cost the others 5.8% under `"carry"`; that run had the change below.
+
+### What `"carry"` costs at peak with no fault
+
+Every intent went to seven witnesses in packets of its own, and each sent a receipt back in another. At 1,000 replans a second that is up to 14,000 packets, beside about 7,000 for all the marks.
+A profile showed no single function, only more wake-ups and entries. So a site whose late clock takes every step now leaves its intents to the next mark, at most 25 ms away. Their receipts then come back together too.
+
+| dense, 14 s, one run each of one program | CPU a transaction | bookings: p50, p99 | replans: p50, p99 |
+| --- | --- | --- | --- |
+| `"refuse"` | 570 us | 3.3, 8.5 ms | 441, 560 ms |
+| `"carry"`, each intent at once | 667 us | 4.2, 12.1 ms | 529, 660 ms |
+| `"carry"`, intents go with the marks | 583 us | 3.3, 9.1 ms | 524, 653 ms |
+
+**The second row overstates the gain.** It was the first run on its machine, whose host withheld a quarter of a core meanwhile. The next run on that same cluster took 626 us and had a p50 of 3.7 ms, with a node being rebuilt.
+On a crowded machine with one node a site, the change saved 6% of the bytes between sites, and CPU in only one of three pairs of runs.
 
 ## Checks
 

@@ -116,3 +116,24 @@ Another reviewer, who wrote none of these, read their diffs and ran none.
 | `one_of_two_sites_that_is_lost...` | **Stricter.** The three earlier runs are unchanged. |
 | `bench` counts no stale plan for a block that did not book (`c20d3ead`) | **As strict for what is promised**: such a block runs only plain SELECTs, which may read an old prefix. But a short run may then have no booking to judge. `evidence.rs` failed once with none, so the change was undone, and `bench` again counts such blocks. |
 | The samples of `0A000` in `roles_and_ports.py` and `stored_texts.slt` (`e7927ee9`) | **As strict.** Each asks for the same refusal of a statement that is still unsupported. |
+
+A third reviewer, who wrote none of these, read their diffs.
+
+| change | verdict |
+| --- | --- |
+| `damage_in_the_log_is_found...` flips the bit again if the trim has mended it (`2d68a163`) | **As strict.** Every assertion stays, and meets a damaged entry. |
+| Tests that expected `0A000` for a time zone, or BindComplete before a stale statement's error (`18eba4a1`) | **As strict.** They expect what PostgreSQL does. `roles_and_ports.py` asks for the same refusal of another setting. |
+| `read_files` passes over any file that has gone since it was listed (`fc49d169`) | **As strict.** It only makes images of a disk, and such a file is not on it. |
+| `joining_site_left_at_switch_stops_retirement.py` is staged with a group | **Stricter.** The first `retire` must succeed, where three were allowed, and the rows are counted. Both forms of the second `apply` run. |
+| `retire_all` and `simulator/src/retiring.rs` catch the gathered placement before an acceptance that follows unasked | **As strict.** The same placement is judged, within the same 30 s. |
+| Two scripts kill a port when its peer logs the switch, and not 0.15 s after the fence (`e64fc9ad`) | **As strict.** They demand the same standing, and reach it more often. |
+
+The last reviewer read the lines of the second and third below, and ran those scripts. Other reviewers judged the rest, and agreed with the table above.
+Its one gap was that no test had a time zone before 1970, and `time_zones.slt` now has.
+
+| change | verdict |
+| --- | --- |
+| The simulator asks another member about a suspension if the answering node's store is empty, and demands a lost site's earlier writes of a copy that was being dropped (`c7792c1b`) | **As strict.** |
+| The two scripts of `e64fc9ad` again | **As strict.** Each still demands that the change stands at `switch`. Both were staged, and passed. |
+| `copy_answers.py` and `replace_machines.py` name their owner, and `roles_and_ports.py` takes `57014` after DROP ROLE (`3e3cb6ac`, `77eda12c`) | **As strict.** The first two compare the same rows, and no query of 7,678 got `55T03` at both sites, which would have passed for agreement. The third code is documented, and the row must now be absent too. |
+| `disk_faults.py` and `power_loss.py` take the scope `held` (`742dd5de`) | **As strict.** Without it their judge could read no row. |

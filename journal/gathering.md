@@ -66,6 +66,25 @@ may pass 10 s. The command also still listens for the lost port for 3 s.
 The table and those figures are of a build that did so at every stage. That failed two scripts, and both showed a real cost. At `fence`, the ballot is the last chance to
 notice that a site has died before the switch. At `switch`, it kept another site's change of the schema back. So those two stages go without, which costs each change two round trips again.
 
+### Its fixed waits
+
+Those five ports hid a cost: with the freight files the heir always gets some copy, so the acceptance has all six stages. Here CNSHA was killed among 14 ports of one node, with a million records
+and 1,000 transactions a second, and retired to its standby. Each figure is one run, on a machine with 32 cores and a load of about 100. The first row is a release build, and the others are development builds.
+
+| `retire --lost`, 3 s after the loss | dense | cluster |
+| --- | --- | --- |
+| `d253b174` | 12.5 s | |
+| the silence that the leaders have seen counts, and the stocking follows unasked | 10.2 s | 8.5 s |
+| the acceptance follows unasked too | 8.3 s | 7.3 s |
+| the same, at the instant of the loss | 10.2 s | |
+
+- **The watch.** The command listened for 3.4 s, however long the port had been away. Leaders now report for how long they have had no ping, and 3 s of that will do.
+  The command still takes 1 s, and the full 3 s if any of the port's nodes answers it. Otherwise a port that had just been started or healed would be given up, where it used to hand over.
+  A shorter silence was rejected: no operator is there within 3 s.
+- **The hand-offs.** Between two changes the sites decided an end, the command saw that, asked again, and the site got a new ballot. The driver [now goes on by itself](bugs/cut_short_retire_leaves_standby_unfilled.md).
+- **What is left** is 14 steps of 0.4 s, each of which waits for every site. Making one change of the gathering and the acceptance would save six. It was not tried:
+  a change that both replaces copies and adds edges needs its own argument.
+
 ## Not built
 
 - **No `--accept` for rows that never existed.** With a standby every table has a copy, even an empty one, so none is asked for. Without one, the writer must tell its holders which tables it has written,

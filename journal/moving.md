@@ -52,6 +52,4 @@ Of 23 ways to save a small dump, such as with CRLF or a byte order mark, 19 gave
 
 ## Not built
 
-Sessions' time zones, enums, domains, partial and expression indexes, generated columns, triggers, procedures, `EXCEPTION`, `SKIP LOCKED` and `NOTIFY`. All still get `0A000`.
-For time zones, `compile/assumptions.rs` already finds each expression that depends on the zone. Casts take no `Context`, and plans with folded constants are shared between sessions, so
-the zone would have to become a dependency of the plan, as the search path is.
+Enums, domains, partial and expression indexes, generated columns, triggers, procedures, `EXCEPTION`, `SKIP LOCKED` and `NOTIFY`. All still get `0A000`.

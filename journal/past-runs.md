@@ -1,9 +1,143 @@
 # Past runs of the freight workload
 
-This has the runs that later ones replaced, each with its commit. [The manual](../docs/performance.md) has the current figures.
+This has the latest runs one by one, and those that they replaced, each with its commit. [The manual](../docs/performance.md) has the current figures.
 
 The figure that matters is the p99 of a booking, on the freight workload (`workloads/freight`) with 6 million records.
 [scale.md](past-runs-at-scale.md) has 600 million on separate machines.
+
+## At `ec3fe498` and `e89ab7ed`
+
+These are the single runs behind the manual's figures, and those that it has no room for. Times are in ms. *Waited* is how long the 32 cores waited for their host
+during the whole command, in seconds and summed, by `steal` in `/proc/stat`. Each series had a fresh machine, on which its builds ran in turn. The invariants held in every run.
+`e89ab7ed` adds `a3a61551`, which keeps slow blocks from piling up.
+
+### The main job
+
+`tidemark bench dense --warmup 8 --seconds 12`. The guided build ran before the plain one in the second round, and after it in the others. It saved 24, 19 and 18% of the CPU.
+
+| series | build | median | p99 | p99.9 | CPU, µs | memory, MiB | waited |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| first | `d723344f` | 9.3, 5.4, 5.6 | 39.5, 12.0, 12.6 | 61, 19, 20 | 736, 765, 733 | 273, 248, 241 | 14.7, 0.5, 1.8 |
+| | `ec3fe498` | 3.1, 3.0, 5.5 | 7.6, 7.5, 13.5 | 14, 13, 19 | 631, 599, 665 | 251, 233, 228 | 0.5, 0.4, 53.9 |
+| | the same, under `d723344f`'s driver | 3.2, 3.0, 4.6 | 11.0, 7.2, 12.6 | 31, 12, 17 | 636, 599, 648 | 245, 228, 229 | 0.4, 0.3, 40.3 |
+| | the skeleton in C, six times | 1.1 to 1.5 | 2.1 to 3.3 | | 140 to 158 | | |
+| second | `9bfbbbc` | 346, 305, 317 | never | never | 1,085, 1,109, 1,108 | 251, 275, 273 | 14.2, 0.9, 0.6 |
+| | `d723344f` | 5.7, 5.3, 5.4 | 16.0, 10.8, 11.1 | 24, 16, 18 | 697, 723, 739 | 240, 273, 252 | 2.3, 0.7, 1.3 |
+| | `ec3fe498` | 2.9, 2.9, 2.8 | 7.1, 6.7, 6.5 | 11.7, 10.0, 10.3 | 598, 581, 560 | 244, 238, 227 | 0.4, 0.5, 0.2 |
+| | guided `985ae5b7` | 2.5, 2.5, 2.5 | 5.8, 6.1, 5.6 | 10.8, 9.3, 8.3 | 452, 470, 457 | 226, 220, 226 | 0.5, 3.7, 0.3 |
+
+The new driver keeps to the cores that nodes leave free, and the nodes of `d723344f` leave none. So for equal terms the new nodes got the old driver, and not the other way round.
+It started transactions 3.5, 1.5 and 2.8 ms late at p99, against the new one's 0.7, 0.7 and 1.7.
+
+In the first series, central PostgreSQL's runs waited 12, 4 and 31 s, and Tidemark's beside them 0.8, 0.6 and 64.
+
+### Blocks at 25,000 a second
+
+In the third series, the three styles followed each other on one cluster, with `--warmup 5 --seconds 6`. Its host was too busy to compare the builds.
+In the fourth, each run had a fresh cluster, with `--warmup 8 --seconds 5`.
+
+| series | style | build | done a second | median | p99 | bookings refused, % | waited |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| third | `careful` | `ec3fe498` | 16,915, 17,072, 12,033 | 3,838, 4,882, 9,085 | never | 22, 33, 37 | 149, 252, 252 |
+| | | `e89ab7ed` | 24,118, 24,744, 24,913 | 138, 245, 157 | never | 2, 4, 2 | 132, 14, 9 |
+| | `orm` | `ec3fe498` | 11,101, 9,487, 17,234 | never, never, 10,134 | never | 58, 52, 45 | 168, 240, 33 |
+| | | `e89ab7ed` | 10,057, 19,492, 21,764 | never, never, 1,151 | never | 64, 50, 44 | 308, 25, 0.5 |
+| | `locking` | `ec3fe498` | 15,484, 16,745, 15,968 | never, 12,648, 11,395 | never | 50, 50, 48 | 79, 60, 38 |
+| | | `e89ab7ed` | 15,109, 14,511, 21,473 | never, never, 1,367 | never | 69, 69, 49 | 231, 264, 0.3 |
+| fourth | `careful` | `d253b174` | 21,381, 23,801, 24,891 | 592, 310, 42 | never, never, 456 | 15, 4, 0 | 48, 1.8, 0.8 |
+| | | `ec3fe498` | 24,839, 24,557, 25,085 | 60, 36, 42 | 1,447, 2,693, 498 | 0 | 2.2, 0.8, 1.3 |
+| | | `e89ab7ed` | 20,996, 24,496, 25,064 | 1,508, 42, 21 | never, 1,026, 680 | 20, 0, 0 | 28, 2.6, 1.7 |
+
+`d253b174` is from just after `90068c93`, whose p99 was 51 and 73 on another host. So the host seems to decide more than the build: `careful` takes 900 µs or more here, and the cores are full.
+
+**One sampled booking was counted as using a replaced plan,** in the second `locking` run of `ec3fe498`. No fault was made. Only the count was kept, so whether the product or the count is wrong is not known.
+Three of the `locking` runs also had 5 to 10 answers of `40003`.
+
+### The other cases
+
+Request ids, `mixed` and 50,000 a second followed each other on one cluster, and `exact` and `wide` on another, with `--warmup 5 --seconds 6`.
+The first three waited 39, 6 and 5 s in their first round, and under 1 s in the others. `mixed` had one `55T02` in each of two runs. `exact`, `wide` and the large networks waited under 3 s.
+The single site waited 10, 0.6 and 0.2 s, and its largest node reached 569 to 613 MiB. Of the six clusters with faults, one waited 75 s and the others under 5, and their largest nodes reached 271 to 317 MiB.
+
+## At `90068c93`
+
+Times are in ms, and **bold** figures miss their target.
+Plain builds of `90068c93` and of `d723344f`, from before the work on speed, ran `tidemark bench dense --warmup 8 --seconds 12` in turn, three times each.
+The host was quiet: the cores waited under 4 s for it in every run. Nothing was refused, no sampled booking used a replaced plan, and
+the invariants held. **Every target in this section is missed,** but for the CPU that request ids cost.
+
+| on `dense` | target | `90068c93` | `d723344f` |
+| --- | --- | --- | --- |
+| bookings, p99 | 5 | **8.8, 8.7, 9.8** | 17.0, 10.9, 11.0 |
+| their median | 2.5 | **3.4, 3.4, 3.4** | 5.9, 5.6, 5.4 |
+| their p99.9 | 10 | **15, 18, 17** | 25, 18, 19 |
+| CPU, µs | 370 | **592, 583, 582** | 739, 737, 748 |
+| replans, p99 | | 563, 557, 554 | 331, 330, 329 |
+| quotes, p99 | | 45, 44, 45 | 40, 40, 40 |
+| age of the copies read, p99 | | 105, 104, 104 | 100, 100, 99 |
+| the largest node's memory, MiB | 200 | **270, 284, 267** | 244, 285, 272 |
+
+- Quotes are slower, and so are replans, which now [wait for their holders](../docs/freshness.md).
+- Memory is the highest `VmHWM` of any node, over the whole command.
+- After each run, an unpublished skeleton in C of the same 42 processes, with real syncs but no SQL, gave a median of 1.2 to 1.3, a p99 of 2.3 to 2.6
+  and 145 to 157 µs. That is about this machine's limit.
+
+**Part of the gain exists only where sites share a machine,** since each then [keeps to its own cores](../docs/sizing.md#several-sites-on-one-machine).
+In [one short trial](where-a-booking-waits.md#each-change-taken-out-again), turning that off took the median from 3.8 to 4.4, and
+the p99 from 10.0 to 23.6. That build was not timed on separate machines.
+
+The same build ran three times with each of these options, and `--warmup 4 --seconds 8`. Nothing was refused.
+
+| option | target | booking p99 | median | p99.9 | CPU, µs | replan p99 | quote p99 | memory, MiB |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `--request-ids` | p99 and CPU within 15% | **11.8**, 8.7, 9.4 | 3.5 to 3.6 | 15 to 36 | 614 to 626 | 545 to 561 | 44 to 46 | 251 to 271 |
+| `--rate 50000` | a p99 of 25, even at 75,000 | **42, 66, 52** | 8.6 to 9.2 | 76 to 123 | 472 to 475 | 738 to 782 | 64 to 72 | 296 to 309 |
+
+### Other styles of booking
+
+These are plain builds on `dense`, with `--style`. `careful`, `orm` and `locking` send a booking a statement at a time, and those round trips fill the machine.
+**Every target is missed.** Only the first row is of `90068c93`, in two runs with `--warmup 8 --seconds 8`. The rest are
+[single runs](blocks-at-peak.md#the-second-attempt) of 5 or 6 s, on builds from shortly before it.
+
+| style | offered a second | done | target | booking p99 | median | refused |
+| --- | --- | --- | --- | --- | --- | --- |
+| `careful` | 25,000 | all | 25 | **51, 73** | 11, 13 | none |
+| `careful`, on two other hosts | 25,000 | | 25 | **520; 2,572** | 56; 149 | none; 83 |
+| `orm` | 15,000 | | 250 | **943** | 68 | 1 |
+| `orm` | 25,000 | 22,350 | 250 | **never** | 756 | 7,344 |
+| `locking` | 25,000 | 18,332 | 250 | **never** | 8,626 | 19,285 |
+| `wide` | 25,000 | all | 300 | **502** | 173 | none |
+| `mixed`, its plain bookings | 25,000 | | 20 | **72** | 7 | 2 |
+
+On a host that kept the cores waiting, `careful`, `orm`, `locking` and `mixed` all collapsed. At lower rates, with 3 million records and 6,000 terminals,
+[a much earlier build](#bookings-sent-a-statement-at-a-time) gave `careful` 13 to 17 at 10,000 a second, and `orm` and `locking` 158 to 167 at 5,000.
+
+### One site alone
+
+One site of three nodes took only writes, on builds from shortly before `90068c93`. The leader's thread fills, so the target of 50,000 a second is missed.
+[The journal](running-ahead.md) has each run, of 3 to 4 s.
+
+| offered a second | done a second | booking p99 |
+| --- | --- | --- |
+| 30,000, once | 29,800 | 86 |
+| 28,000, three times, after only 1 s of warm-up | 24,600 to 28,000 | never |
+| 36,000 to 50,000, eight times | **27,100 to 32,100** | never |
+
+### A hundred ports
+
+These are 300 nodes with 10,000 terminals, on a network made from trade data and a build from shortly before `90068c93`. Each figure is a single run of 8 s:
+the first just after the load, and the second after a restart. At 50 a second, a p99 is about the slowest of 110 bookings.
+[The journal](a-hundred-ports.md) has the other cases, and what limits each.
+
+| | target | 50 a second | 5,000 a second |
+| --- | --- | --- | --- |
+| bookings, p99 | 10 | **15**, 9.6 | **27, 27** |
+| their median | | 3.0, 2.6 | 4.7, 3.5 |
+| replans, p99 | 600, and the wait for holders | **1,247, 1,251** | **1,168, 1,195** |
+| quotes, p99 | | 2, 4 | 199, 195 |
+| cores | 4; 10 | **8.7, 6.6** | **18.1, 16.7** |
+
+At 25,000 a second the machine is full: **three quarters were done,** and the booking p99 was **5,509** in one run, against a target of 25.
 
 ## `careful` at `7c3033ae`, beside `90068c93`
 

@@ -72,7 +72,7 @@ Until then every view had been a barrier by accident. So a view that filters or 
 | GROUP BY with 500,000 groups | refused | 3,104 | 1,110 | [spilling](spilling.md) |
 | COPY TO of 2 million rows | refused | 2,969 | 1,139 | spilling |
 
-**What it did not gain.** A scan still costs about 0.4 µs a row against PostgreSQL's 0.05, which keeps most reports at 3 to 8 times its time. The profile is flat: two allocations a row, and a page that is copied at each of three layers.
+**What it did not gain** ([later work](long-scans.md) has). A scan still costs about 0.4 µs a row against PostgreSQL's 0.05, which keeps most reports at 3 to 8 times its time. The profile is flat: two allocations a row, and a page that is copied at each of three layers.
 `DELETE` (29 times) and `CREATE INDEX` (38 times) look each key up before they write it, and an index is built in paced transactions. Sorting a delete's entries and passing the row cache by were not timed by themselves.
 
 ## A queue's head

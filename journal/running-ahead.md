@@ -52,9 +52,12 @@ and about 2.5 for the gateway and the sockets together. So moving the gateway aw
 The leader used to remember the keys of 32 to 64 entries, and now only those since the oldest run that is left. Looking reads up fell from 2.0 µs to 0.4 in profiles, with 0.5 more to forget them. Jobs have 16 programs, and not 4, unless the disk is slow.
 The rate did not move: 26,800 to 28,700 a second before, and 27,600 to 28,400 after, on a slower host than above.
 
-**Chains** are built but not merged (`9461f026`). Runs that write rows which others have written since are made again, in a row on one other thread, each on a guess at what the last one leaves.
-The leader keeps such a run if it finds the same value and `_version`. That is sound only where no run depends on a row's position. SQL cannot, but advisory locks do, and their rows look like an index's.
-On a quiet machine with 32 cores, three times each, for 3 s after 1 s of warm-up:
+## Chains
+
+Runs that write rows which others have written since are made again, in a row on another thread, each on a guess at what the last one leaves.
+The leader keeps such a run if it finds the same value and `_version`. That is sound only where no run depends on a row's position. SQL cannot, but advisory locks do, so their rows and indexes' are never guessed.
+
+**The first version (`9461f026`) had one chain at a time.** On a quiet machine with 32 cores, three times each, for 3 s after 1 s of warm-up:
 
 | offered | done, without | with chains | median, ms, without | with chains |
 | --- | --- | --- | --- | --- |
@@ -63,6 +66,46 @@ On a quiet machine with 32 cores, three times each, for 3 s after 1 s of warm-up
 | 46,000 | 29,300, 30,900, 30,700 | 30,800, 38,600, 30,500 | 25, 23, 24 | 34, 10, 39 |
 
 Every run refused over 1%, perhaps because it began cold. We had expected 50,000. On a crowded machine chains did harm: their one thread fell over 32 entries behind, and the leader then read every row again itself.
-That commit has a guard against this, which has not been measured or tested. Before the guard, 180 seeds passed, and a script caught the planted `TrustGuess`, which four minutes of random seeds did not. `verify` has not been run on it.
+So the leader now takes back the work of a chain that is four entries behind.
 
-Without any second run, the thread would still take 17 µs a write, or 58,000 a second when full. A p99 of 25 ms at 50,000 needs the overlay and the entry's encoding off that thread too.
+**What we had overlooked.** A chain cannot begin until the leader has committed the last one. So the two threads took turns, and for hot rows nothing ran side by side.
+The hot rows are now dealt into four tracks by a hash of their keys. Carrying the guesses on from one chain to the next would avoid the wait too, but one wrong guess would then spoil all that is in flight.
+
+With the second runs gone, the profile showed time in functions that do almost nothing, such as `Reads::limit` and `Needs::of`. They are the first to touch memory that another core has written, one trip after another.
+So the leader now reads a byte of each part of a job's runs as they arrive, and the trips overlap. A tenth of the thread went on the overlay, whose tree followed a pointer for each comparison. Its keys are now inline.
+
+One site of three nodes, writes only, 2 s at each rate after 2 s of warm-up, with switches in one build. The machine did nothing else, **but its host was short of cores**, so all the figures are about a third worse than those above.
+Each cell has two runs, but for the first row's.
+
+| | the three core threads, µs a write | done of 34,000 | done of 46,000 |
+| --- | --- | --- | --- |
+| `d253b174` | 74 | 18,100 | 17,700 |
+| inline keys in the overlay | 67, 69 | 20,700, 21,100 | 24,900, 24,200 |
+| that, and overlapping trips | 64, 65 | 22,300, 23,300 | 20,600, 27,000 |
+| that, and chains instead | 57, 61 | 24,300, 24,200 | 23,700, 27,000 |
+| **all three** | **52, 53** | **29,600, 26,100** | **30,100, 29,400** |
+
+So the overlay gains about a seventh, though against a single run. Chains gain 16% by themselves, and the overlapping trips 9%. Every run refused some writes, so **no rate with a p99 under 25 ms was found.**
+The share of the writes that the leader runs again fell from 64% to between 15 and 18%. Only 3 or 4% of the guesses were wrong. The rest are rows that did not look hot when their first run ended.
+The other threads take about 13 µs more for each write. Allowing only two small jobs at once, to make them larger, gained nothing: 26,200 and 31,200.
+
+A chain adds a hand-over to a write's wait, and dense's leaders count as busy whenever their host is slow. So chains are made only from 10,000 runs a second on, which no port of dense reaches. That limit was added after these runs.
+
+**Checks.** A script catches the planted `TrustGuess`, which four minutes of random seeds did not. The seeds that run every transaction ahead also make chains at any rate.
+So did a build on which `verify` ran for 100 s with its default faults: 72,432 attempts, and no anomaly.
+
+**What stands between this and 50,000.** The leader's thread is still the limit, and nothing in it is large. With chains, and before the overlapping trips, its profile was:
+
+| | share |
+| --- | --- |
+| judging and committing, with the overlay's inserts | 18% |
+| the second runs that are left | 12% |
+| validating, and the read rule | 12% |
+| receiving requests, and opening their transactions | 10% |
+| sending, and waking other threads | 8% |
+| finding hot rows, and making chains | 8% |
+| emptying the overlay | 7% |
+| applying entries | 5% |
+
+It must come down to about 14 µs a write. The next step would be for the other threads to hand over one flat record for each run, with its reads' hashes and its part of the entry already encoded.
+The leader would then free nothing that another core has made, and one table could serve as both the overlay and the record of rewritten keys.

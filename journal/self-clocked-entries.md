@@ -18,7 +18,7 @@ An entry that is in flight holds the next back for 4 ms at most, so slow disks a
 
 ## Fewer wake-ups at the leader
 
-- **It rests.** From a commit until the next seal, no input can make an answer sooner. The thread sleeps without listening, and then runs all that has come.
+- **It rests.** From a commit until the next seal, no input can make an answer sooner. The thread sleeps without listening, and then runs all that has come. That cost 0.3 ms, and [has been taken out](the-slowest-bookings.md).
 - **Other sites are served in rounds** (`server/src/peer/sockets.rs`), just before that rest, and at least every 4 ms. A long transfer gets a round at every turn.
   Part of this gain is only the delay injector's, whose frames are released in the same rounds.
 - Neither is done while entries are often hurried, as for queues of rows, or while a transaction waits with one lane, since each site in a tide's chain would add its delay.

@@ -1,4 +1,4 @@
-# Spilling, and why answers are not streamed
+# Spilling
 
 **The problem.** A statement could hold 256 MiB, its answer included. Of 77 ordinary cases timed against PostgreSQL, four were refused for that: a GROUP BY of 500,000 groups, a join, COPY TO of 2 million rows and a cursor over them.
 
@@ -22,5 +22,4 @@ A group's state also went from about 200 bytes an aggregate to 80, by moving wha
 
 An answer over 16 MiB goes to a file, from which the session sends it, or a cursor fetches in either direction. Its digest is taken over the rows' encodings, so it is the same whether they are in a file or in memory.
 
-Streaming would also start at once, and was not built. A read runs again from the start whenever it meets a copy that is behind, or moves to another thread, or gives its memory back, and none of that is possible once a row has been sent.
-A cursor would also need a run that can be suspended, and a replay that stops where its client did. So a cursor's first row still waits for its last.
+Its first row still waits for its last. Most answers have since come to be [streamed](streaming.md), and the file serves the others.

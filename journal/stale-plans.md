@@ -35,3 +35,8 @@ From the simulator with free CPU, as in [lanes](lanes.md): the share of bookings
 
 It costs about 150 ms, where the model gave 50 to 75. The model's holder reports its clock as it passes. Ours waits for the writer's mark to
 arrive, and then for its next ping. A holder could say more, sooner, by leaving out the mark, but its read-only transactions might then still miss the write.
+
+## Every graph with every style
+
+`tidemark bench --every-receipt` ran each of the four graphs with each of the seven styles, at `d253b174` and again at about `8d3624e2`. Each run had one node a site, 400 transactions a second for 8 s, and no fault.
+None of the 56 runs counted a stale plan or a refusal. Each judged about 900 bookings.

@@ -4,6 +4,7 @@
 [made the p99 worse](self-clocked-entries.md#back-to-4-ms-while-clients-overlap), and nobody knew why.
 
 **The answer: threads queue for a core while a third of the cores are idle.** A booking passes through about thirteen wake-ups, and each can land behind another thread.
+[A later look](the-slowest-bookings.md) followed the leads that this one leaves, and found that the disk does matter.
 
 ## How it was found
 

@@ -1,6 +1,6 @@
 # Where the CPU goes, by cause
 
-**The problem.** On dense at 25,000 a second a transaction took 570 µs in the plain build, against a target of 370. **The target is still missed.**
+**The problem.** On dense at 25,000 a second a transaction took 570 µs in the plain build, against a target of 370. **The target is still missed.** [A later profile of dense itself](what-is-left-of-the-cpu.md) has what remains.
 
 ## The profile
 

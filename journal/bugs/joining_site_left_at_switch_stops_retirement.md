@@ -25,5 +25,9 @@ Losing the coordinator at each step, with each survivor deaf in turn, then showe
 
 **Is that as strict as the script that first showed it on real nodes?** An independent reading found it so for the protocol, and not quite for the command.
 `..._although_a_joining_site_has_missed_its_next_change` asserts the same standing, with both kinds of second change, gives the retirement one try where the script gave three,
-and demands the rows as well as writes at the heir and at the new site. But it asks the core, and half of the bug was in `tidemark retire`. That condition has left the command,
-and no test on real nodes has a joining site at `switch` while the others have settled.
+and demands the rows as well as writes at the heir and at the new site. But it asks the core, and half of the bug was in `tidemark retire`.
+
+`tests/defects/placement/joining_site_left_at_switch_stops_retirement.py` closes that gap, with real nodes and the real command. Its joining site also enters a group with the
+coordinator, while a copy of that group's rows is dropped. A writer of such rows does not settle without word from the others, so the site stays at `switch` for as long as the coordinator is lost.
+The script asserts that standing, tries both kinds of second `apply`, gives `retire` one try, and demands the rows and both writes.
+With the old condition put back by hand, so that the command passes over a leader that does not serve, it says `DEFECT`.

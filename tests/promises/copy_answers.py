@@ -9,8 +9,8 @@ from pq import Connection, Error
 
 SCHEMA = """CREATE TABLE t (o text, k int, gone int, a int, b bigint, c smallint, r numeric, PRIMARY KEY (o, k)); CREATE TABLE u (o text, k int, a int, b bigint, c smallint, r numeric, PRIMARY KEY (o, k));
     INSERT INTO t SELECT 'A', g, 0, nullif(g * 7 % 23 - 8, 6), nullif(g * 5 % 17 - 6, 9), g * 3 % 11 - 3, g % 5 + 0.5 * (g % 2) FROM generate_series(1, 12) g;
-    INSERT INTO u (o, k, a, b, c, r) SELECT 'A', k, c * 2, a, b, r FROM t WHERE k < 7; ALTER TABLE t DROP gone; ALTER TABLE t ADD d int DEFAULT 9; ALTER TABLE u ADD d int;
-    UPDATE t SET d = k WHERE k % 3 = 0; UPDATE u SET d = 9 - k WHERE k > 2; CREATE INDEX ON u (o, c); CREATE VIEW v AS SELECT o, k, b AS a, a AS b, c, r, d FROM t WHERE c <> 2;
+    INSERT INTO u (o, k, a, b, c, r) SELECT 'A', k, c * 2, a, b, r FROM t WHERE o = 'A' AND k < 7; ALTER TABLE t DROP gone; ALTER TABLE t ADD d int DEFAULT 9; ALTER TABLE u ADD d int;
+    UPDATE t SET d = k WHERE o = 'A' AND k % 3 = 0; UPDATE u SET d = 9 - k WHERE o = 'A' AND k > 2; CREATE INDEX ON u (o, c); CREATE VIEW v AS SELECT o, k, b AS a, a AS b, c, r, d FROM t WHERE c <> 2;
     CREATE FUNCTION same(n bigint) RETURNS bigint IMMUTABLE LANGUAGE sql AS 'SELECT n';
     CREATE FUNCTION above(n bigint) RETURNS SETOF t STABLE LANGUAGE sql AS 'SELECT * FROM t WHERE a > n';
     CREATE FUNCTION rising(n bigint) RETURNS bigint LANGUAGE plpgsql AS $$ DECLARE found_rows bigint := 0; one record; BEGIN
@@ -72,7 +72,7 @@ def answer(connection, text, parameters):
 
 
 wrong, counts = [], collections.Counter()
-with cluster('[sites]\nA = 1\nB = 1\n[links]\nA = { B = 10 }\n[copies.t]\nA = ["B"]\n[copies.u]\nA = ["B"]\n', "--memory", "256") as (_, sites):
+with cluster('[sites]\nA = 1\nB = 1\n[links]\nA = { B = 10 }\n[copies.t]\nA = ["B"]\n[copies.u]\nA = ["B"]\n[report_copies]\nt.B = ["A"]\nu.B = ["A"]\n', "--memory", "256") as (_, sites):
     owner, holder = Connection(sites["A"]["dsn"]), Connection(sites["B"]["dsn"])
     position = owner.rows(f"{SCHEMA}; SHOW tidemark.position")[0][0]
     holder.run(f"SET statement_timeout = '60s'; SET tidemark.after = '{position}'")

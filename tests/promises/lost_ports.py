@@ -29,9 +29,12 @@ SITES = "ABCDE"
 TABLES = ["anchored", "loose", "private"]
 STAGES = ["announce", "clear", "fill", "fence", "switch", "settled"]
 ANCHORS = dict(zip(SITES + "G", "BCDEAA", strict=True))
+options = argparse.Namespace()
 
 
 class Trial:
+    program, retire_options = BIN, ()
+
     def __init__(self, seed):
         self.seed, self.dice, self.began = seed, random.Random(seed), time.monotonic()
         self.standbys = {site: self.dice.choice(SITES.replace(site, "")) for site in SITES if self.dice.random() < 0.6}
@@ -67,9 +70,9 @@ class Trial:
         """Whether it succeeded, and what it said. It is killed after `limit` seconds."""
         self.note(f"$ {' '.join(words)}")
         process = subprocess.Popen(
-            [BIN, *words, "--dir", self.folder], stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True
+            [self.program, *words, "--dir", self.folder], stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True
         )
-        if words[0] != "fault":
+        if words[0] in ("apply", "retire"):
             self.running = process
         (timer := threading.Timer(limit, process.kill)).start()
         said = process.communicate()[0]
@@ -94,16 +97,18 @@ class Trial:
     def attempt(self, record, entry, connection, text):
         record.append(entry := entry | {"outcome": "unknown", "at": round(time.monotonic() - self.began, 3)})
         try:
-            connection.run(text)
-            entry["outcome"] = "acknowledged"
+            entry |= {"position": connection.rows(f"{text}; SHOW tidemark.position")[0][0], "outcome": "acknowledged"}
         except Error as error:
             entry |= {"outcome": "unknown" if error.code in (None, "40003", "57P01") else "refused", "code": error.code}
             raise
 
+    def insertion(self, table, owner, id):
+        return f"INSERT INTO {table} (o, id) VALUES ('{owner}', {id})"
+
     def write(self, site, connection, dice, owners=None):
         id, owner, tables = next(self.ids), dice.choice(owners or site), dice.sample(TABLES, dice.randint(1, 3))
         is_awaited = owner == site and site in self.standbys and dice.random() < 0.2
-        text = "; ".join(f"INSERT INTO {table} (o, id) VALUES ('{owner}', {id})" for table in tables)
+        text = "; ".join(self.insertion(table, owner, id) for table in tables)
         entry = dict(id=id, site=site, owner=owner, tables=tables, is_awaited=is_awaited)
         self.attempt(self.writes, entry, connection, "SET LOCAL tidemark.await_standby = on; " * is_awaited + text)
 
@@ -177,7 +182,7 @@ class Trial:
             }
             words = [*lost, *(word for it in lost for word in ("--heir", heirs[it])), "--yes", "--lost", "--accept"]
             limit = dice.uniform(3, 8) if attempt < 2 and dice.random() < 0.5 else 120
-            has_ended, said = self.command("retire", *words, "--timeout", "20", limit=limit)
+            has_ended, said = self.command("retire", *words, *self.retire_options, "--timeout", "20", limit=limit)
             if has_ended and is_over:
                 self.heirs = heirs
                 return True
@@ -214,16 +219,15 @@ class Trial:
         """The rows of each table and owner at its writer, and the columns. Every other holder must have the same."""
         file, rows = self.in_force(), {}
         for table, owner in itertools.product(TABLES, ANCHORS):
-            writers = file["groups"].get(owner) or [file.get("retired", {}).get(owner, owner)]
-            self.eventually(writers[0], f"INSERT INTO {table} (o, id) VALUES ('{owner}', 0) ON CONFLICT DO NOTHING")
+            holders = holders_of(file, table, owner)
+            self.eventually(holders[0], f"INSERT INTO {table} (o, id) VALUES ('{owner}', 0) ON CONFLICT DO NOTHING")
             if options.control and owner in file["sites"]:
                 first = f"SELECT min(id) FROM {table} WHERE o = '{owner}' AND id > 0"
                 self.eventually(owner, f"DELETE FROM {table} WHERE o = '{owner}' AND id = ({first})")
-            holders = [site for kind in ("copies", "report_copies") for site in file.get(kind, {}).get(table, {}).get(owner, [])]
-            for site in [*writers, *holders, *file.get("standby", {}).get(owner, "")]:
+            for site in holders:
                 ids = {int(id) for (id,) in self.eventually(site, f"SELECT id FROM {table} WHERE o = '{owner}'")}
                 if differing := ids ^ rows.setdefault((table, owner), ids):
-                    self.wrong.append(f"{table}/{owner} differs between {writers[0]} and {site} in {sorted(differing)[:5]}")
+                    self.wrong.append(f"{table}/{owner} differs between {holders[0]} and {site} in {sorted(differing)[:5]}")
         query = "SELECT column_name FROM information_schema.columns WHERE table_schema = 'public'"
         columns = [{name for (name,) in self.eventually(site, query)} for site in file["sites"]]
         if any(it != columns[0] for it in columns):
@@ -314,16 +318,27 @@ def start(work, *arguments):
     return thread
 
 
-parser = argparse.ArgumentParser(description=__doc__)
-parser.add_argument("trials", type=int)
-parser.add_argument("out", help="a prefix for the records")
-parser.add_argument("--seed", type=int, default=random.randrange(1, 10**6), help="of the first trial; it fixes no timing")
-parser.add_argument("--nodes", type=int, default=1)
-parser.add_argument("--control", action="store_true")
-options = parser.parse_args()
-trials, totals = [Trial(options.seed + index) for index in range(options.trials)], collections.Counter()
-for trial in trials:
-    trial.began = time.monotonic()
-    totals.update(trial.run())
-failed = {trial.seed: trial.wrong[0] for trial in trials if trial.wrong}
-verdict(failed, f"{failed or ''} {len(trials)} trials: {dict(totals)}")
+def holders_of(file, table, owner):
+    """A writer comes first."""
+    writers = file["groups"].get(owner) or [file.get("retired", {}).get(owner, owner)]
+    copies = [site for kind in ("copies", "report_copies") for site in file.get(kind, {}).get(table, {}).get(owner, [])]
+    return [*writers, *copies, *file.get("standby", {}).get(owner, "")]
+
+
+def main(kind, parser):
+    parser.add_argument("trials", type=int)
+    parser.add_argument("out", help="a prefix for the records")
+    parser.add_argument("--seed", type=int, default=random.randrange(1, 10**6), help="of the first trial; it fixes no timing")
+    parser.add_argument("--nodes", type=int, default=1)
+    parser.add_argument("--control", action="store_true")
+    parser.parse_args(namespace=options)
+    failed, totals = {}, collections.Counter()
+    for seed in range(options.seed, options.seed + options.trials):
+        totals.update((trial := kind(seed)).run())
+        if trial.wrong:
+            failed[seed] = trial.wrong[0]
+    verdict(failed, f"{failed or ''} {options.trials} trials: {dict(totals)}")
+
+
+if __name__ == "__main__":
+    main(Trial, argparse.ArgumentParser(description=__doc__))

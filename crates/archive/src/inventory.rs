@@ -1,5 +1,7 @@
 //! Decides whether a position can be restored, and from which objects. What may be deleted follows from the same decision.
 
+mod salvage;
+
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -49,6 +51,8 @@ pub(crate) struct Thread {
     pub base: Base,
     /// They follow on from the base, and from each other.
     pub segments: Vec<SegmentName>,
+    /// What the site has committed after this is left out.
+    pub through: Position,
 }
 
 impl<'a> Inventory<'a> {
@@ -136,7 +140,7 @@ impl<'a> Inventory<'a> {
                 Err(_) if without.contains(&site) => {
                     let ends = self.stretches().filter(|&(it, _, end)| it == site && end < position);
                     if let Some(end) = ends.map(|(.., end)| end).max() {
-                        sites.insert(site.clone(), self.thread(&site, end, None)?);
+                        sites.insert(site.clone(), Thread { through: position, ..self.thread(&site, end, None)? });
                     }
                     incomplete.insert(site);
                 }
@@ -227,7 +231,7 @@ impl<'a> Inventory<'a> {
             }
         };
         let base = self.base(chain.base(label))?;
-        let (mut segments, mut reached) = (Vec::new(), base.entry);
+        let (mut segments, mut reached, through) = (Vec::new(), base.entry, position);
         let mut later = Vec::from_iter(contents.segments.iter().filter(|it| it.last >= base.entry));
         later.sort_by_key(|it| it.after);
         for &segment in later {
@@ -246,7 +250,7 @@ impl<'a> Inventory<'a> {
                 false => position,
             };
             if segment.complete >= position && !segments.is_empty() {
-                return Ok(Thread { chain: chain.clone(), base, segments });
+                return Ok(Thread { chain: chain.clone(), base, segments, through });
             }
         }
         bail!("{site} has saved no updates since its base at {}", base.coverage.position)

@@ -16,7 +16,7 @@ mod sealing;
 
 pub use bucket::Bucket;
 pub use inventory::{Choice, Inventory};
-pub use merge::{Rows, restore};
+pub use merge::{Rows, restore, restore_with_catalogs};
 pub use saver::{BackupStatus, Saver, Source};
 
 /// Lets a test show that it would notice a mistake. Release builds have none.

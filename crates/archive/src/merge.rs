@@ -26,6 +26,8 @@ const SEGMENTS_AHEAD: usize = 16;
 /// Keys in order, each with its value, or `None` if it has been deleted.
 pub type Rows = Vec<(Bytes, Option<Bytes>)>;
 
+type Catalog = BTreeMap<Bytes, Bytes>;
+
 /// Is given rows, from several threads. What it gets later for a key replaces what it got before.
 type Sink<'a> = &'a (dyn Fn(Rows) -> anyhow::Result<()> + Sync);
 
@@ -42,10 +44,16 @@ struct Reader<S> {
     replay: Replay,
     entry: LogIndex,
     complete: Position,
+    through: Position,
 }
 
 /// Gives every row to `sink`, and returns the catalog.
-pub fn restore(bucket: &Bucket, choice: &Choice, sink: Sink) -> anyhow::Result<BTreeMap<Bytes, Bytes>> {
+pub fn restore(bucket: &Bucket, choice: &Choice, sink: Sink) -> anyhow::Result<Catalog> {
+    Ok(restore_with_catalogs(bucket, choice, sink)?.1)
+}
+
+/// The same, but the catalog comes after the last one that all the sites have saved.
+pub fn restore_with_catalogs(bucket: &Bucket, choice: &Choice, sink: Sink) -> anyhow::Result<(Catalog, Catalog)> {
     let mut authorities = BTreeMap::new();
     for (site, thread) in &choice.sites {
         for (&owner, &through) in &thread.base.coverage.owners {
@@ -99,22 +107,23 @@ impl Merge<'_> {
         Some(rows)
     }
 
-    fn segments(&self, bucket: &Bucket, choice: &Choice, sink: Sink) -> anyhow::Result<BTreeMap<Bytes, Bytes>> {
-        let take = |replay: &mut Replay, excerpt: &Bytes| {
+    fn segments(&self, bucket: &Bucket, choice: &Choice, sink: Sink) -> anyhow::Result<(Catalog, Catalog)> {
+        let take = |replay: &mut Replay, through: Position, excerpt: &Bytes| {
             replay.take(excerpt, |(key, version)| {
-                if self.authority_over(&key, version.position).is_none() {
+                if version.position <= through && self.authority_over(&key, version.position).is_none() {
                     self.hold(&key, version.position, version.value.as_deref());
                 }
             })
         };
         let mut readers = Vec::new();
-        for Thread { chain, base, segments } in choice.sites.values() {
+        for Thread { chain, base, segments, through } in choice.sites.values() {
             let contents = bucket.get_each(segments.iter().map(|&it| chain.segment(it)), SEGMENTS_AHEAD);
             let (segments, mut replay) = (segments.iter().zip(contents), Replay::default());
-            base.staged.iter().try_for_each(|staged| take(&mut replay, staged))?;
-            readers.push(Reader { segments, replay, entry: base.entry, complete: Position::MIN });
+            base.staged.iter().try_for_each(|staged| take(&mut replay, *through, staged))?;
+            readers.push(Reader { segments, replay, entry: base.entry, complete: Position::MIN, through: *through });
         }
         let (mut catalog, mut gathered, mut bytes) = (BTreeMap::new(), BTreeMap::new(), 0);
+        let mut shared = None;
         while let Some(reader) = readers.iter_mut().min_by_key(|it| it.complete) {
             let is_done = reader.complete == Position::MAX;
             while let Some(rows) = self.next_through(reader.complete) {
@@ -134,11 +143,15 @@ impl Merge<'_> {
             if let Some((name, contents)) = reader.segments.next() {
                 let segment: Segment = encoding::decode_sharing(&contents?)?;
                 let mut unread = segment.excerpts.iter().filter(|it| it.entry > reader.entry);
-                unread.try_for_each(|excerpt| take(&mut reader.replay, &excerpt.items))?;
+                unread.try_for_each(|excerpt| take(&mut reader.replay, reader.through, &excerpt.items))?;
                 (reader.entry, reader.complete) = (reader.entry.max(name.last), name.complete);
+            } else {
+                shared.get_or_insert_with(|| catalog.clone());
             }
         }
-        Ok(catalog.into_iter().filter_map(|(key, value)| Some((key, value?))).collect())
+        let live =
+            |all: BTreeMap<_, Option<_>>| all.into_iter().filter_map(|(key, value)| Some((key, value?))).collect();
+        Ok((live(shared.unwrap_or_default()), live(catalog)))
     }
 
     /// The site whose base has the last word on `key` as of `position`, if any has.

@@ -52,6 +52,8 @@ pub struct Saver {
     pub needed_from: LogIndex,
     head_due: Instant,
     tenure: Option<Tenure>,
+    /// The last that was found to end in a gap. An idle site finds that again until it has something to save.
+    broken_chain: Option<Chain>,
     base: Option<JoinHandle<anyhow::Result<(Chain, Coverage)>>>,
     base_failure: Option<(Instant, String)>,
 }
@@ -80,6 +82,7 @@ impl Saver {
             needed_from: LogIndex(0),
             head_due: Instant::now(),
             tenure: None,
+            broken_chain: None,
             base: None,
             base_failure: None,
         })
@@ -161,12 +164,18 @@ impl Saver {
                 });
             }
             // One that has been replaced and does not know it yet finds the chain ahead of its log too.
-            std::thread::sleep(Duration::from_secs(1));
+            std::thread::sleep(Duration::from_secs(1) + self.job.settings.every.min(HEAD_INTERVAL));
+            ensure!(
+                bucket.list(&format!("{}/log", chain.0), &chain.segment(segment))?.is_empty(),
+                "another node goes on saving this site. If that is in a copy of this cluster, stop the copy"
+            );
             let has_moved = self.job.synced_standing()?.entry.index;
             let is_behind = applied < segment.last && (has_moved == applied || segment.last <= has_moved);
             ensure!(source.is_leader() && !is_behind, "another member has saved more than this one has");
-            tracing::warn!(after = %segment.complete, "the backup has a gap, which a new base will close");
-            self.status.gaps += 1;
+            if self.broken_chain.replace(chain.clone()) != Some(chain) {
+                tracing::warn!(after = %segment.complete, "the backup has a gap, which a new base will close");
+                self.status.gaps += 1;
+            }
         }
         let view = self.job.view()?;
         let chain = Chain::new(source.history(), site, view.position());

@@ -59,6 +59,17 @@ pub trait Access {
         self.scan(span, direction, limit)
     }
 
+    /// A quicker way to the first rows of `span`, for a statement that reads many. If it gives nothing, it has read nothing.
+    /// A `summary` is as in [`Self::scan_summaries`].
+    fn scan_packed(
+        &mut self,
+        (_span, _direction, _limit): (&Span, Direction, usize),
+        _summary: Option<&Summary>,
+        _packing: crate::Packing,
+    ) -> Result<Option<crate::PackedPage>, Stop> {
+        Ok(None)
+    }
+
     /// For `keys` that have just been read: what lets [`Self::read_again`] tell that they are unchanged, if anything can.
     fn mark_catalog(&self, _keys: &CatalogKeys) -> Option<CatalogMark> {
         None
@@ -102,6 +113,11 @@ pub trait Access {
 
     /// Inserts or replaces a row, and returns the `_version` that it will have. Every write also reads its key.
     fn put(&mut self, key: Bytes, value: Bytes) -> Result<u64, Stop>;
+
+    /// The same for an index's entry that cannot be there yet, by what this run has read of its row. It need not be read first.
+    fn put_new(&mut self, key: Bytes, value: Bytes) -> Result<(), Stop> {
+        self.put(key, value).map(drop)
+    }
 
     fn delete(&mut self, key: Bytes) -> Result<(), Stop>;
 
@@ -214,6 +230,15 @@ pub trait Access {
         None
     }
 
+    /// Keeps this run's position, for another run that is to give the rest of an answer. It gives nothing unless that run would see
+    /// what this one does, and all that the site holds of `fragments` is complete there.
+    fn fix_position(&mut self, _fragments: &[Fragment]) -> Option<FixedPosition> {
+        None
+    }
+
+    /// The run is about to wait for its client, so it must keep nobody waiting for memory.
+    fn pause(&mut self) {}
+
     /// The real time since some moment, where there is a clock. It serves only to explain.
     fn elapsed(&self) -> Duration {
         Duration::ZERO
@@ -263,6 +288,11 @@ pub trait Executor: Send + Sync {
     /// this gives the same bytes for both. Keeping more is safe, and so is giving back a value that it cannot read.
     fn summarize(&self, value: &Bytes, _summary: &Summary) -> Bytes {
         value.clone()
+    }
+
+    /// Whether a run that asks to commit never depends on the [`Row::position`] of a row in `fragment`, in its writes or its answer.
+    fn ignores_positions_in(&self, _: Fragment) -> bool {
+        false
     }
 }
 
@@ -356,6 +386,15 @@ impl Page<(Bytes, Row)> {
         }
         !span.is_empty()
     }
+}
+
+/// See [`Access::fix_position`].
+#[derive(Clone, Debug)]
+pub struct FixedPosition {
+    pub at: Position,
+    pub plan: std::sync::Arc<crate::Plan>,
+    /// The versions are kept for as long as this is.
+    pub pin: std::sync::Arc<dyn std::any::Any + Send + Sync>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

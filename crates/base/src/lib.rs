@@ -15,6 +15,7 @@ mod key;
 mod logging;
 mod memory;
 mod names;
+mod packed;
 mod placement;
 mod plan;
 mod plan_spec;
@@ -26,8 +27,8 @@ mod summary;
 mod time;
 
 pub use access::{
-    Access, CatalogUses, Change, Changes, CopyState, Direction, Executor, FunctionUses, Keeper, LaneTerms, Operation,
-    Page, Row, SchemaBarrier, Spill, Stop, Verdict,
+    Access, CatalogUses, Change, Changes, CopyState, Direction, Executor, FixedPosition, FunctionUses, Keeper,
+    LaneTerms, Operation, Page, Row, SchemaBarrier, Spill, Stop, Verdict,
 };
 pub use address::{Address, NodeAddresses};
 pub use backup::BackupSettings;
@@ -37,6 +38,7 @@ pub use key::{Fragment, Keys, Span, TableId};
 pub use logging::{LoggedDuration, LoggedKinds};
 pub use memory::{MemoryPool, PerWorkload, Reservation, SHARE_PER_FREE, Workload};
 pub use names::{Ids, LayoutId, NodeId, OwnerId, Rank, SiteId};
+pub use packed::{Pack, PackedPage, PackedRow, Packing};
 pub use placement::{
     Copies, EarlierTenures, Heirs, Holding, Lineage, Loss, Mode, Placement, PlacementSpec, Remains, Stage, StreamEnd,
     Survivor, Withheld,

@@ -142,7 +142,9 @@ impl Plan {
 /// The choices under `[settings]` in the cluster file that the protocol reads.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub struct Settings {
-    /// Whether sites go on without an upstream site that has stalled.
+    /// Whether sites go on without an upstream site that has stalled. Staying with it lets the writes that read its rows commit.
+    /// That is not the default, since every site below it then grows stale. Choose it only if stale inputs cost less than refusals.
+    /// See journal/independent-review.md.
     #[n(0)]
     pub leave_behind: bool,
     #[n(1)]
@@ -150,6 +152,8 @@ pub struct Settings {
     #[n(2)]
     pub lanes: LanePolicy,
     /// The tables that are never late. Their writes wait for report copies too, and warn of any holder that they gave up on.
+    /// None by default, since only readers gain, and the writer pays. List one if a program tells other ports to look at what it has
+    /// written. See journal/stale-plans.md.
     #[n(3)]
     pub await_holders: BTreeSet<String>,
     /// The sites from which schema, roles and placement may be changed. None means all.
@@ -159,7 +163,9 @@ pub struct Settings {
     #[cbor(n(5), default)]
     #[serde(default)]
     pub scope: Scope,
-    /// The tables for whose freshness nobody waits, whatever the catalog and the traffic show.
+    /// The tables for whose freshness nobody waits, whatever the catalog and the traffic show. Their very first writes are then
+    /// local. None by default, since other sites may use their old rows for a moment. List those that bookings in plain SQL write.
+    /// See journal/lanes-from-the-start.md.
     #[cbor(n(6), default)]
     #[serde(default)]
     pub late_tables: BTreeSet<String>,
@@ -167,7 +173,8 @@ pub struct Settings {
     #[cbor(n(7), default)]
     #[serde(default)]
     pub direct_connection: bool,
-    /// These two hold for every connection at once, beside any values of its own.
+    /// These two hold for every connection at once, beside any values of its own. They are off, since each line costs CPU, and may
+    /// quote a customer's data. Turn them on to trace a slow or strange client. See journal/accounting-for-statements.md.
     #[cbor(n(8), default)]
     #[serde(default)]
     pub log_statement: crate::LoggedKinds,
@@ -177,7 +184,8 @@ pub struct Settings {
     #[cbor(n(12), default)]
     #[serde(default)]
     pub outages: OutagePolicy,
-    /// In the file it is a section of its own.
+    /// In the file it is a section of its own. With it a disaster or a mistake costs about a second of writes. It is off only because
+    /// it needs a place, so give every deployment one. See journal/continuous-backups.md.
     #[n(15)]
     #[serde(skip)]
     pub backup: Option<crate::BackupSettings>,
@@ -234,8 +242,11 @@ pub enum LanePolicy {
     #[default]
     #[n(0)]
     Auto,
+    /// Spares the seconds that the sites take to choose. It is not the default, since writers that read other sites' hot rows exactly
+    /// would wait for seconds. Pin it before opening a cycle under load. See journal/choosing-lanes.md.
     #[n(1)]
     On,
+    /// Waits never change with the traffic, but no write on a cycle is local. Pin it to compare. See journal/lanes-measured.md.
     #[n(2)]
     Off,
 }
@@ -249,8 +260,8 @@ pub enum FencePolicy {
     #[default]
     #[n(0)]
     Adaptive,
-
-    /// Only fences that the transaction itself has asked for, so none was granted before it began.
+    /// Only fences that the transaction itself has asked for, so none was granted before it began. It is not the default, since hot
+    /// rows then queue for round trips: bookings' p99 was 342 ms. Choose it for the paper's literal protocol. See journal/past-runs.md.
     #[n(1)]
     Own,
 }

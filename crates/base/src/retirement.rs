@@ -44,7 +44,9 @@ pub struct RetirementRequest {
     pub retirement: Retirement,
     /// With `Seal`, this is the operator's word that the sites have stopped for good.
     pub step: RetirementStep,
-    /// Whether the cluster goes on by itself from a handover to the removal, or from the sealing to the gathering.
+    /// Whether the cluster goes on by itself from a handover to the removal, from the sealing to the gathering, or from the
+    /// acceptance to the stocking. A gathering is followed by its acceptance only if no row is incomplete, and the last
+    /// plan was made for the copies that the heir then gets.
     pub has_sequel: bool,
 }
 
@@ -53,16 +55,35 @@ impl Retirement {
         Self { heirs: [(site.into(), heir.into())].into(), last }
     }
 
-    /// The retirement that has left `in_force` with rows to gather or with an idle site, and its next step.
+    /// The retirement that has left `in_force` unfinished, and its next step, if that needs no operator.
     pub fn under_way(in_force: &Plan, last: Plan) -> Option<(Self, RetirementStep)> {
         let (placement, spec) = (&in_force.placement, in_force.placement.spec());
-        let (site, step) = match placement.sealed_sites().next() {
-            Some(lost) => (lost, RetirementStep::Gather),
-            None if spec.loss.is_some() => return None,
-            None => (placement.sites().find(|&site| placement.is_retired(site))?, RetirementStep::Remove),
+        let (site, step) = match (placement.sealed_sites().next(), &spec.loss) {
+            (Some(lost), _) => (Some(lost), RetirementStep::Gather),
+            (None, Some(loss)) => (Some(loss.site), RetirementStep::Accept),
+            (None, None) if !spec.deferred.is_empty() => (None, RetirementStep::Stock),
+            (None, None) => (Some(placement.sites().find(|&site| placement.is_retired(site))?), RetirementStep::Remove),
         };
-        let name = placement.site_name(site);
-        Some((Self::of(name, &spec.heirs[name], last), step))
+        let heirs = site.map(|site| placement.site_name(site)).map(|name| (name.into(), spec.heirs[name].clone()));
+        let retirement = Self { heirs: heirs.into_iter().collect(), last };
+        let is_formality = || {
+            let (accepted, planned) = (spec.with_loss_accepted(), &retirement.last.placement.spec().copies);
+            let is_planned = accepted.copies.iter().all(|(table, owners)| {
+                owners.iter().all(|(owner, holders)| {
+                    let planned = planned.get(table).and_then(|owners| owners.get(owner));
+                    holders.is_empty() || planned.is_some_and(|planned| holders.is_subset(planned))
+                })
+            });
+            is_planned && spec.losses().all(|loss| loss.unaccepted().next().is_none())
+        };
+        (step != RetirementStep::Accept || is_formality()).then_some((retirement, step))
+    }
+
+    /// What the change that takes `step` to `next` must bring along, if another may follow it unasked. A site that was idle
+    /// when another was lost is not removed so, since only the command can stop its nodes.
+    pub fn sequel(&self, step: RetirementStep, next: &Plan) -> Option<&Plan> {
+        let spec = next.placement.spec();
+        (step == RetirementStep::HandOver || spec.loss.is_some() || !spec.deferred.is_empty()).then_some(&self.last)
     }
 
     /// What follows `in_force`, unless the retirement is over.

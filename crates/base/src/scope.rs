@@ -12,10 +12,11 @@ pub enum Scope {
     #[default]
     #[n(0)]
     All,
-    /// Those that the site may write.
+    /// Those that the site may write. Queries that name no owner then work at each port. It is not the default, since they silently
+    /// leave rows out. Choose it for an application that means its own port's. See journal/scope.md.
     #[n(1)]
     Own,
-    /// Those that the site holds, copies included.
+    /// Those that the site holds, copies included. The same goes for it, and it suits reports.
     #[n(2)]
     Held,
 }

@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use tidemark_base::{CatalogUses, Lane, Moment, Position, Stop};
 
-use crate::run::{Basis, Discipline, Memo, Overlay, Ran, ReadIndex, Run, RunAhead};
+use crate::run::{Basis, ChainJob, Discipline, Memo, Overlay, Ran, ReadIndex, Run, RunAhead};
 use crate::site::Frontier;
 use crate::{Budget, DiskError, Sender, Term, Ticket, View};
 
@@ -28,6 +28,8 @@ pub struct BackgroundResult {
 pub(crate) enum Job {
     Long(Box<LongJob>),
     Prefetch(PrefetchJob),
+    /// With the number of its track.
+    Chain(usize, ChainJob),
     Probe(ProbeJob),
     Catalog(CatalogJob),
 }
@@ -35,6 +37,7 @@ pub(crate) enum Job {
 pub(crate) enum Done {
     Long(Box<LongResult>),
     Prefetched(Vec<(u64, Box<RunAhead>)>),
+    Chained(usize, Vec<(u64, Box<RunAhead>)>),
     Probed(ProbeResult),
     Catalog(Option<CatalogUses>),
 }
@@ -94,7 +97,7 @@ pub(crate) struct CatalogJob {
 impl BackgroundJob {
     /// Whether it computes little and only waits for the disk. Such jobs should not queue behind the others.
     pub fn is_brief(&self) -> bool {
-        matches!(self.job, Job::Prefetch(_) | Job::Probe(_))
+        matches!(self.job, Job::Prefetch(_) | Job::Chain(..) | Job::Probe(_))
     }
 
     /// Whether the usual threads may all be taken for long. Such a job should get one of its own, though not a core of its own.
@@ -112,6 +115,7 @@ impl BackgroundJob {
         let done = match self.job {
             Job::Long(job) => job.run(clock).map(|result| Done::Long(Box::new(result))),
             Job::Prefetch(job) => job.run(clock()).map(Done::Prefetched),
+            Job::Chain(track, job) => job.run(clock()).map(|runs| Done::Chained(track, runs)),
             Job::Probe(job) => Ok(Done::Probed(job.run(clock))),
             Job::Catalog(job) => Ok(Done::Catalog(job.run(clock(), CATALOG_UNITS_MAX))),
         };
@@ -158,12 +162,8 @@ impl LongJob {
 
 impl PrefetchJob {
     fn run(self, now: Moment) -> Result<Vec<(u64, Box<RunAhead>)>, DiskError> {
-        let budget =
-            Budget { units: self.view.context.tuning.limits.serial_units_max, interrupted: &|| false, sender: None };
         let run = |(id, program): &(u64, Bytes)| {
-            let run =
-                Run::new(&self.view, &self.view.frontier, None, (Discipline::Optimistic, Position::MAX), now, budget);
-            Ok((*id, Box::new(RunAhead::new(self.basis.clone(), run.with_memo(Memo::default()).execute(program)?))))
+            Ok((*id, RunAhead::make(&self.view, now, program, self.basis.clone(), Memo::default())?))
         };
         self.programs.iter().map(run).collect()
     }

@@ -11,6 +11,7 @@ use tidemark_base::{
 };
 use tidemark_wire::change::{Change, Step};
 
+use crate::stagger::stagger;
 use crate::{Notary, Sender, Tuning};
 
 #[derive(Clone)]
@@ -21,6 +22,8 @@ pub(crate) struct Context {
     pub base_plan: Arc<Plan>,
     /// Its [`Plan::longest_usual_link`], which takes a look at every edge.
     pub longest_link: Duration,
+    /// Likewise, this site's [`stagger`] in it.
+    pub stagger: Duration,
     /// The last change of placement that the site has learned of, and the step of it that it has adopted.
     pub change: Option<(Arc<Change>, Step)>,
     /// From the cluster file that this node was started with.
@@ -53,6 +56,7 @@ impl Context {
         Self {
             base_plan: plan.clone(),
             longest_link: plan.longest_usual_link(),
+            stagger: stagger(&plan, site),
             configured: plan.clone(),
             plan,
             change: None,
@@ -77,8 +81,8 @@ impl Context {
             Some(spec) => Arc::new(self.configured.with_placement(Placement::new(spec.clone()), &self.configured)),
             None => self.configured.clone(),
         };
-        let longest_link = plan.longest_usual_link();
-        Arc::new(Self { base_plan: plan.clone(), longest_link, plan, change: None, ..self.clone() })
+        let (longest_link, stagger) = (plan.longest_usual_link(), stagger(&plan, self.site));
+        Arc::new(Self { base_plan: plan.clone(), longest_link, stagger, plan, change: None, ..self.clone() })
     }
 
     /// The context once the site has adopted `step`, which is of the change that it knows unless another is given.
@@ -101,8 +105,8 @@ impl Context {
             let mixed = mixed.entry(stage).or_insert_with(|| Arc::new(Plan::between(old, new, stage)));
             (mixed.clone(), if stage == Stage::Switch { new.clone() } else { old.clone() })
         };
-        let longest_link = base_plan.longest_usual_link();
-        Arc::new(Self { plan, base_plan, longest_link, change: Some((change, step)), ..self.clone() })
+        let (longest_link, stagger) = (base_plan.longest_usual_link(), stagger(&base_plan, self.site));
+        Arc::new(Self { plan, base_plan, longest_link, stagger, change: Some((change, step)), ..self.clone() })
     }
 
     /// See [`crate::ClockTuning::many_sites`].
@@ -159,9 +163,11 @@ impl Context {
     }
 
     /// Those of them whose writers may read the rows. A copy that is being filled counts from the step before it is used.
+    /// The holder may be a step ahead or behind, so from then on a report copy counts if the other placement lets writers read it.
     pub fn users_of_rows(&self, fragment: Fragment) -> impl Iterator<Item = SiteId> {
         let is_user = move |&holder: &SiteId| match self.placement().holding(holder, fragment) {
-            Some(holding) => holding.mode != Mode::Report,
+            Some(holding) if holding.mode != Mode::Report => true,
+            Some(_) => self.stage() >= Stage::Fence && self.placement().is_user_in_other(holder, fragment),
             None => self.stage() >= Stage::Fence,
         };
         self.holders_of_rows(fragment).iter().copied().filter(is_user)

@@ -40,6 +40,8 @@ struct Section {
     groups: [Range<usize>; 3],
     value_parts: Vec<Bytes>,
     block: Block,
+    /// The block would parse a row for it.
+    last_key: Box<[u8]>,
 }
 
 impl FeedOrder {
@@ -53,7 +55,7 @@ impl LargeUpdate {
         let (mut sections, mut parts, mut row_count, mut counts) = (Vec::new(), Vec::new(), 0, [0; 3]);
         for piece in pieces {
             match piece {
-                Piece::ValuePart(_, part) => parts.push(part),
+                Piece::ValuePart(fragment, part) => parts.push((fragment, part)),
                 Piece::Rows(block) => {
                     let (first_row, before) = (row_count, counts);
                     row_count += block.row_count();
@@ -61,7 +63,10 @@ impl LargeUpdate {
                         counts[feed_order.group_of(operation)] += block.count_of(operation);
                     }
                     let groups = std::array::from_fn(|group| before[group]..counts[group]);
-                    sections.push(Section { first_row, groups, value_parts: std::mem::take(&mut parts), block });
+                    // The pieces for a copy that is dropped may stop coming in the middle of a value.
+                    let own = parts.drain(..).filter(|(fragment, _)| *fragment == block.fragment());
+                    let (value_parts, last_key) = (own.map(|(_, part)| part).collect(), block.last_key().into());
+                    sections.push(Section { first_row, groups, value_parts, block, last_key });
                 }
             }
         }
@@ -118,6 +123,20 @@ impl LargeUpdate {
         std::iter::from_fn(next).filter_map(|row| self.write(row)).filter(|write| span.contains(&write.key))
     }
 
+    /// Whether all its writes to the keys in `span` are deletions.
+    pub fn only_deletes(&self, span: &Span) -> bool {
+        let rows = self.count_below(&span.start)..self.count_below(&span.end);
+        let first =
+            self.sections.partition_point(|section| section.first_row + section.block.row_count() <= rows.start);
+        self.sections[first..].iter().take_while(|it| it.first_row < rows.end).all(
+            |Section { first_row, block, .. }| {
+                let mut own = rows.start.saturating_sub(*first_row)..block.row_count().min(rows.end - first_row);
+                block.count_of(Operation::Delete) == block.row_count()
+                    || own.all(|row| block.row(row).operation == Operation::Delete)
+            },
+        )
+    }
+
     /// Its writes to `fragment` in the feed's order, but for the first `skipped`.
     pub fn changes(&self, fragment: Fragment, skipped: usize) -> impl Iterator<Item = Write> {
         let sections = self.sections_of(fragment);
@@ -169,7 +188,7 @@ impl LargeUpdate {
     }
 
     fn count_below(&self, bound: &[u8]) -> usize {
-        let section = self.sections.get(self.sections.partition_point(|section| section.block.last_key() < bound));
+        let section = self.sections.get(self.sections.partition_point(|section| *section.last_key < *bound));
         section.map_or(self.row_count, |section| section.first_row + section.block.count_below(bound))
     }
 

@@ -33,6 +33,8 @@ pub enum Mistake {
     TrustRunAhead,
     /// A block that has read proposed writes takes them for committed, although another leader has taken over.
     TrustProposedWrites,
+    /// A run in a chain counts although a hot row is not as the chain had guessed.
+    TrustGuess,
     /// A run is told where a feed ends in the store, and not at its own position.
     EndFeedPastSnapshot,
     /// A compare-and-set believes any version in the store, unless its frontier knows of a reseed.

@@ -108,6 +108,12 @@ impl Executor for SqlExecutor {
         tidemark_sql::table_name(fragment, access)
     }
 
+    /// SQL cannot ask where a user's row was written. Only [`End::Changed`] tells that, and it does not commit.
+    /// Advisory locks do go by positions, and are kept like an index.
+    fn ignores_positions_in(&self, fragment: tidemark_base::Fragment) -> bool {
+        fragment.table.layout >= tidemark_base::LayoutId::PRIVATE && !fragment.table.is_index()
+    }
+
     fn table_names(&self, tables: &[TableId], access: &mut dyn Access) -> Vec<(TableId, String)> {
         tidemark_sql::table_names(tables, access)
     }
@@ -132,7 +138,8 @@ fn replay(run: Run, program: &Program, access: &mut dyn Access) -> Result<Report
                 .lock_holder
                 .map_or(Ok(()), |holder| advisory::require_holder(holder, &program.held_locks, access))?;
             let grantee = |access: &mut dyn Access| grantee_of(program.identity.as_deref(), run.rights, access);
-            run.engine.check_deferred(grantee, &mut Context::new(program.now, program.seed), access)
+            let zone = tidemark_sql::setting::time_zone(program.calls.last().and_then(|it| it.settings.as_deref()))?;
+            zone.apply(|| run.engine.check_deferred(grantee, &mut Context::new(program.now, program.seed), access))
         };
         report.end = Error::apart(crate::catch_panic(check))?.map_or_else(End::Failed, |()| End::Done);
     }

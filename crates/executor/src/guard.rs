@@ -9,8 +9,9 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use minicbor::{Decode, Encode};
 use tidemark_base::{
-    Access, CatalogKeys, CatalogMark, Changes, CopyState, Direction, Fragment, Keeper, LaneTerms, Page, Placement,
-    Position, Row, SchemaBarrier, Scratch, SiteId, Span, Spill, Stop, Summary, TableId, adapter,
+    Access, CatalogKeys, CatalogMark, Changes, CopyState, Direction, FixedPosition, Fragment, Keeper, LaneTerms,
+    PackedPage, Packing, Page, Placement, Position, Row, SchemaBarrier, Scratch, SiteId, Span, Spill, Stop, Summary,
+    TableId, adapter,
 };
 use tidemark_sql::{Group, Rights};
 use tidemark_value::SqlError;
@@ -174,6 +175,20 @@ impl Access for Guard<'_> {
         Ok(page)
     }
 
+    fn scan_packed(
+        &mut self,
+        scan: (&Span, Direction, usize),
+        summary: Option<&Summary>,
+        packing: Packing,
+    ) -> Result<Option<PackedPage>, Stop> {
+        let page = in_storage(|| self.inner.scan_packed(scan, summary, packing))?;
+        if let Some((page, Notes { reads, .. })) = page.as_ref().zip(self.notes.as_mut()) {
+            let rows = page.rows().take(READS_MAX.saturating_sub(reads.len()));
+            reads.extend(rows.map(|row| Read { key: Bytes::copy_from_slice(row.key), written: Some(row.position) }));
+        }
+        Ok(page)
+    }
+
     fn mark_catalog(&self, keys: &CatalogKeys) -> Option<CatalogMark> {
         in_storage(|| self.inner.mark_catalog(keys))
     }
@@ -216,6 +231,10 @@ impl Access for Guard<'_> {
 
     fn put(&mut self, key: Bytes, value: Bytes) -> Result<u64, Stop> {
         in_storage(|| self.writable_at(&key)?.put(key, value))
+    }
+
+    fn put_new(&mut self, key: Bytes, value: Bytes) -> Result<(), Stop> {
+        in_storage(|| self.writable_at(&key)?.put_new(key, value))
     }
 
     fn delete(&mut self, key: Bytes) -> Result<(), Stop> {
@@ -293,6 +312,14 @@ impl Access for Guard<'_> {
 
     fn spill(&self) -> Option<Box<dyn Spill>> {
         in_storage(|| self.inner.spill())
+    }
+
+    fn fix_position(&mut self, fragments: &[Fragment]) -> Option<FixedPosition> {
+        in_storage(|| self.inner.fix_position(fragments))
+    }
+
+    fn pause(&mut self) {
+        in_storage(|| self.inner.pause());
     }
 
     fn elapsed(&self) -> Duration {

@@ -10,6 +10,7 @@ mod guard;
 mod panics;
 mod program;
 mod quota;
+mod remainder;
 mod request_id;
 mod rights;
 mod run;
@@ -19,10 +20,12 @@ pub use copy_reader::{BINARY_SIGNATURE, CopyReader};
 pub use executor::SqlExecutor;
 pub use guard::{Guard, Notes, Read, culprit};
 pub use panics::{Layer, catch_panic, current_layer};
+pub use program::partial_digest;
 pub use program::{
     Answer, Call, CopyData, Digest, End, Input, Nesting, Program, Report, Statement, error_digest, footprint,
     sent_digest,
 };
+pub use remainder::Remainder;
 pub use request_id::{DroppedCalls, EarlyAnswers, RequestId};
 pub use rights::{Identity, grantee_of, rights_of};
 pub use run::Run;

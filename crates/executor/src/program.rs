@@ -14,13 +14,13 @@ use tidemark_base::encoding::{self, Encodable};
 use tidemark_base::{Position, adapter};
 use tidemark_sql::advisory::{Claim, ClaimResult, Lock, LockCall};
 use tidemark_sql::{
-    Column, CopyOptions, CountersSeen, Demand, Guesses, LastValues, Notice, Reserved, RowVersion, SetCounters,
-    Shortfall, Spool, Supply, Tag, Validation, ValidationStep,
+    Column, CopyOptions, CountersSeen, Cut, Demand, Guesses, LastValues, Notice, Reserved, RowVersion, SetCounters,
+    Shortfall, Spool, Supply, Tag, Tally, Validation, ValidationStep,
 };
 use tidemark_value::{ChangedSettings, SqlError, Timestamp, Type, Value};
 
 use crate::guard::{Notes, Read};
-use crate::{Identity, RequestId};
+use crate::{Identity, Remainder, RequestId};
 
 /// A program with more calls than this is sent with each statement only once.
 const UNSHARED_CALLS_MAX: usize = 256;
@@ -85,6 +85,12 @@ pub struct Call {
     /// What the run that gave that answer was planned by. Another plan might give the same rows in another order.
     #[n(18)]
     pub guesses: Option<Box<Guesses>>,
+    /// Set if that answer is computed in portions: how many of its rows have been, or `u64::MAX` once its end has.
+    #[n(19)]
+    pub rows_seen: Option<u64>,
+    /// Whether its session can go on with a [`Remainder`].
+    #[cbor(skip)]
+    pub may_be_cut: bool,
     /// The session's settings when it was made, if any differ from their defaults.
     #[cbor(n(12), with = "adapter", default)]
     pub settings: Option<Arc<ChangedSettings>>,
@@ -243,7 +249,7 @@ pub enum End {
     Prepared(#[n(0)] Vec<Type>, #[n(1)] Option<Vec<Column>>),
 }
 
-#[derive(Debug, Encode, Decode)]
+#[derive(Debug, Default, Encode, Decode)]
 pub struct Answer {
     #[n(0)]
     pub columns: Option<Vec<Column>>,
@@ -277,6 +283,11 @@ pub struct Answer {
     /// If it is set, it has all the rows. See [`crate::Run::may_spool`].
     #[cbor(skip)]
     pub spool: Option<Arc<Spool>>,
+    /// Set if it has only the first rows, or only stands for them.
+    #[cbor(skip)]
+    pub cut: Option<Box<Cut>>,
+    #[cbor(skip)]
+    pub remainder: Option<Box<Remainder>>,
     /// Whether its statement can write or draw from a sequence, whatever it did.
     #[cbor(skip)]
     pub can_write: bool,
@@ -427,6 +438,8 @@ impl Call {
             seen: None,
             won: None,
             guesses: None,
+            rows_seen: None,
+            may_be_cut: false,
             settings: None,
             has_cursors: false,
             is_in_block: None,
@@ -484,13 +497,22 @@ impl Answer {
         columns + footprint(&self.rows) + self.notices.iter().map(|notice| notice.fields.footprint()).sum::<usize>()
     }
 
-    /// What it would take in a request id's record. Rows that are on disk are never encoded, so those count as more than any limit.
+    /// Only what the statistics count.
+    pub fn counts(&self) -> Self {
+        Self { tag: self.tag, rows_written: self.rows_written, ..Self::default() }
+    }
+
+    /// What it would take in a request id's record. Rows that are on disk or yet to come are never encoded, so those count as more than any limit.
     pub fn bytes_to_record(&self) -> usize {
-        self.footprint() + if self.spool.is_some() { crate::executor::ANSWER_BYTES_MAX + 1 } else { 0 }
+        self.footprint()
+            + if self.spool.is_some() || self.cut.is_some() { crate::executor::ANSWER_BYTES_MAX + 1 } else { 0 }
     }
 
     /// A cryptographic hash, because a collision would commit a transaction on an answer that no longer holds.
     pub fn digest(&self) -> Digest {
+        if let Some(cut) = &self.cut {
+            return partial_digest(self.columns.as_deref().unwrap_or_default(), &cut.tally);
+        }
         let last_values = self.last_values.as_ref().and_then(|values| values.lasting());
         // Their origins are left out. A table that the transaction makes has another OID if anything else has taken one meanwhile.
         let columns =
@@ -501,6 +523,11 @@ impl Answer {
         let shown = large.map_or(shown, |large| digest(&(shown, large)));
         self.changed_rows.as_ref().map_or(shown, |changed| digest(&(shown, changed)))
     }
+}
+
+/// What stands for as much of an answer as has been computed.
+pub fn partial_digest(columns: &[Column], tally: &Tally) -> Digest {
+    digest(&("part", Vec::from_iter(columns.iter().map(|it| (&it.name, it.of, it.modifier))), tally.digest()))
 }
 
 /// What stands for the answer of a call that failed, if its transaction goes on from a savepoint.
@@ -535,7 +562,7 @@ mod tests {
     #[test]
     fn the_data_of_a_copy_is_held_once_while_its_program_is_encoded() {
         let (format, null, data) = (CopyFormat::Text, String::new(), Bytes::from("1\n".repeat(1000)));
-        let options = CopyOptions { format, delimiter: b'\t', null, header: false, quote: b'"', escape: b'"' };
+        let options = CopyOptions { null, ..CopyOptions::of(format) };
         let input = Input::Copy(Box::new(CopyData { table: "t".into(), options, data: data.clone() }));
         let mut program = Program::of(Call::new(Statement::plain("INSERT INTO t VALUES ($1)"), input));
         let encoded = program.encode_and_share();

@@ -18,7 +18,7 @@ use tidemark_base::encoding::Encodable;
 use tidemark_base::{Access, Fragment, OwnerId, Position, Row, Stop, adapter, encoding};
 use tidemark_sql::Shortfall;
 use tidemark_sql::advisory::LockCall;
-use tidemark_sql::setting::{AT, KNOWN_DUMP_EDITION, inherited};
+use tidemark_sql::setting::{AT, KNOWN_DUMP_EDITION, ZONE_UNLIKE_UTC, inherited};
 use tidemark_value::{Type, Value};
 
 use crate::executor::ANSWER_BYTES_MAX;
@@ -617,13 +617,14 @@ fn short_hash(text: &str) -> u32 {
     u32::from_be_bytes(*digest(&text).first_chunk().expect("a digest has 16 bytes"))
 }
 
-/// `search_path`, and the settings with a dot in their names. Timeouts and the like may differ between attempts. RESET leaves a
+/// `search_path`, the time zone, and the settings with a dot in their names. Timeouts and the like may differ between attempts. RESET leaves a
 /// custom setting empty, where a new connection has none. What a session inherits can change between attempts without its client's doing.
 /// A position is kept for only seconds, so a repeat must be free to read at another.
 fn meaningful_settings(call: &Call) -> Vec<&(String, String)> {
     let may_differ = |name: &str| [AT, KNOWN_DUMP_EDITION].contains(&name) || inherited(name).is_some();
     let is_meaningful = |(name, value): &&(String, String)| {
-        name == "search_path" || name.contains('.') && !value.is_empty() && !may_differ(name)
+        ["search_path", ZONE_UNLIKE_UTC].contains(&name.as_str())
+            || name.contains('.') && !value.is_empty() && !may_differ(name)
     };
     let mut settings = Vec::from_iter(call.settings.iter().flat_map(|settings| settings.iter()).filter(is_meaningful));
     settings.sort_unstable();

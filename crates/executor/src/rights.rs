@@ -18,6 +18,9 @@ pub struct Identity {
     pub name: String,
     #[n(1)]
     pub serial: u32,
+    /// Whether the login would have been refused, had the role been an administrator then.
+    #[n(2)]
+    pub lacks_certificate: Option<bool>,
 }
 
 impl Identity {
@@ -36,7 +39,11 @@ pub fn rights_of(identity: Option<&Identity>, access: &mut dyn Access) -> Result
     if !role.may_work_at(access.placement(), access.site()) {
         return Err(refuse("may not work at this site").into());
     }
-    Rights::of(role, access)
+    let rights = Rights::of(role, access)?;
+    if identity.lacks_certificate == Some(true) && rights.level == Rights::ADMINISTRATOR.level {
+        return Err(refuse("has become an administrator, and must log in again with its client certificate").into());
+    }
+    Ok(rights)
 }
 
 /// What a role's statements are checked against, if its `rights` are limited. The grants are those of the position that `access`

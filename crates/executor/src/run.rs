@@ -2,14 +2,16 @@
 
 use bytes::Bytes;
 use tidemark_base::{Access, Fragment, Stop};
-use tidemark_sql::setting::{RESTORING, USE_UNACCEPTED_ROWS, WITHOUT_SITES, changed};
-use tidemark_sql::{Caller, Draws, Engine, Error, Group, Notice, Rights, Severity, Tag, take_changed_rows};
+use tidemark_sql::setting::{RESTORING, USE_UNACCEPTED_ROWS, WITHOUT_SITES, changed, time_zone};
+use tidemark_sql::{
+    Caller, Cut, Draws, Engine, Error, Group, Notice, Portion, Rights, Severity, Tag, take_changed_rows,
+};
 use tidemark_value::{Context, SessionFacts, SqlError, Timestamp, Type, Value, wire};
 
 use super::guard::{Guard, Notes};
 use super::{Answer, Call, End, Input, Program, Report, error_digest, rights};
 use crate::panics::catch_panic;
-use crate::{CopyReader, errors};
+use crate::{CopyReader, Remainder, errors};
 
 /// Compiling cannot be interrupted, so it is paid for beforehand: a unit for this many bytes of a call.
 const BYTES_PER_UNIT: usize = 4;
@@ -91,8 +93,8 @@ impl Run<'_> {
                 (Err(error), None) => End::Failed(error),
                 (Ok(answer), None) => {
                     let rows_written = Some(guard.rows_written).filter(|&rows| rows >= REPORTED_ROWS_MIN);
-                    let guesses = guesses.filter(|_| self.is_on_snapshot || !program.commit);
-                    answers.push(Answer { rows_written, notes: guard.into_notes(), guesses, ..answer });
+                    let answer = Answer { rows_written, notes: guard.into_notes(), guesses, ..answer };
+                    answers.push(self.for_session(answer, (program, index), access));
                     continue;
                 }
             };
@@ -119,6 +121,25 @@ impl Run<'_> {
         Ok(Report::new(answers, End::Done))
     }
 
+    /// Gives an answer its remainder if it has been cut, and drops its guesses if no replay will need them.
+    #[inline]
+    fn for_session(self, mut answer: Answer, (program, index): (&Program, usize), access: &mut dyn Access) -> Answer {
+        if let Some(Cut { tally, position: Some(position) }) = answer.cut.as_deref() {
+            answer.remainder = Some(Box::new(Remainder {
+                index,
+                position: position.clone(),
+                tally: tally.clone(),
+                rights: self.rights,
+                call: Call { guesses: answer.guesses.clone(), ..program.calls[index].clone() },
+                // A query that has read the clock is not cut, so this is as it was when the call began.
+                context: context_of(program, index, access),
+                identity: program.identity.clone(),
+            }));
+        }
+        answer.guesses.take_if(|_| program.commit && !self.is_on_snapshot);
+        answer
+    }
+
     fn caller<'call>(
         self,
         program: &Program,
@@ -128,7 +149,12 @@ impl Run<'_> {
     ) -> Caller<'call> {
         // An answer that has been seen is only compared. One under a request id may have to be kept.
         let may_spool = call.seen.is_some() || self.may_spool && program.request_id.is_none();
-        Caller { grantee, guesses: Some(guesses), may_spool, ..Caller::default() }
+        let portion = match call.rows_seen {
+            Some(count) => Portion::Seen(count),
+            None if call.may_be_cut && call.seen.is_none() && may_spool => Portion::Start,
+            None => Portion::Whole,
+        };
+        Caller { grantee, guesses: Some(guesses), may_spool, portion, ..Caller::default() }
     }
 
     fn guard<'access>(self, call: &Call, access: &'access mut dyn Access) -> Guard<'access> {
@@ -151,7 +177,7 @@ impl Run<'_> {
         if !is_mending && access.placement().is_retired(access.site()) { Err(Stop::Retired) } else { Ok(()) }
     }
 
-    fn call(
+    pub(crate) fn call(
         self,
         call: &Call,
         index: usize,
@@ -181,8 +207,8 @@ impl Run<'_> {
         {
             return Err(errors::parameter_types_changed().into());
         }
-        let tidemark_sql::Answer { description, rows, spool, tag, notices, won, unvalidated } =
-            self.execute(call, caller, context, access)?;
+        let tidemark_sql::Answer { description, rows, spool, cut, tag, notices, won, unvalidated } =
+            time_zone(call.settings.as_deref())?.apply(|| self.execute(call, caller, context, access))?;
         let last_values = draws.end_statement(access).map(Box::new);
         if let Some(clock) = context.clock_reached {
             access.scratch().set(Bytes::from_static(CLOCK), Some(clock.0.to_be_bytes().to_vec().into()));
@@ -203,6 +229,8 @@ impl Run<'_> {
             columns,
             rows,
             spool,
+            cut,
+            remainder: None,
             tag,
             notices,
             last_values,
@@ -318,7 +346,16 @@ fn fence_change(access: &mut dyn Access) -> Result<(), Stop> {
 /// For a call whose answer no client sees.
 fn empty_answer() -> tidemark_sql::Answer {
     let (description, rows, notices, unvalidated) = Default::default();
-    tidemark_sql::Answer { description, rows, spool: None, tag: Tag::CreateIndex, notices, won: None, unvalidated }
+    tidemark_sql::Answer {
+        description,
+        rows,
+        spool: None,
+        cut: None,
+        tag: Tag::CreateIndex,
+        notices,
+        won: None,
+        unvalidated,
+    }
 }
 
 /// Carries out any ROLLBACK TO that follows the last of `calls`. Doing so twice does no harm, so a run may begin anywhere.

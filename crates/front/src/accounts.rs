@@ -84,7 +84,7 @@ impl Accounts {
         let Role { name, serial, verifier, connections_max, statement_time_max, settings, .. } = role;
         let verifier =
             verifier.unwrap_or_else(|| Verifier::decoy(salt(&salt_key(&self.secrets.borrow().shared_secret), user)));
-        let identity = Some(Identity { name, serial });
+        let identity = Some(Identity { name, serial, lacks_certificate: None });
         let is_confined = rights.is_limited || !rights.may_write();
         Ok(Account {
             verifier,

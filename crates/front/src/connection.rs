@@ -9,7 +9,7 @@ use bytes::Bytes;
 use tidemark_base::{Moment, Plan, Workload};
 use tidemark_core::{Awaited, Budget, LockerId, Outcome, Refusal, Request, View, Wait};
 use tidemark_executor::{Call, Program};
-use tidemark_session::{Cancelled, Host, Interruption, Location, Login, Metric, Ran, Session, Submission};
+use tidemark_session::{Cancelled, Coroutine, Host, Interruption, Location, Login, Metric, Ran, Session, Submission};
 use tidemark_sql::Validation;
 use tidemark_sql::activity::{Listing, Signal, Topic};
 use tidemark_value::{SqlError, Timestamp, sqlstate};
@@ -298,6 +298,13 @@ impl Host for Connection {
         }
     }
 
+    fn start_coroutine<T: Send + 'static>(
+        &mut self,
+        work: impl FnOnce(&dyn Fn(T) -> bool) + Send + 'static,
+    ) -> Option<Coroutine<T>> {
+        self.front.coroutines.start(self.front.threads.first(), work)
+    }
+
     fn admits(&mut self, now: Moment, is_under_way: bool) -> bool {
         self.front.shedding.admits(now) || is_under_way
     }
@@ -360,6 +367,9 @@ impl Host for Connection {
     }
 
     fn note_ran(&mut self, ran: &Ran, plan: &Plan) {
+        if ran.answers.iter().any(|answer| answer.tag == tidemark_sql::Tag::CreateIndex) {
+            self.front.new_index.notify_one();
+        }
         self.ledger.end(&self.registration, ran, &self.front.registry.statements, &plan.settings);
     }
 

@@ -16,7 +16,8 @@ use tidemark_executor::{Call, End, Input, Program, Report, Statement};
 use tidemark_session::{errors, validation_step};
 use tidemark_sql::{ALL_ROWS, Validation, ValidationStep, unbuilt_indexes};
 use tidemark_value::{SqlError, Timestamp, Type, Value, sqlstate};
-use tokio::time::sleep;
+use tokio::sync::Notify;
+use tokio::time::{sleep, timeout};
 
 use crate::Backend;
 
@@ -24,20 +25,20 @@ const LOOK_INTERVAL: Duration = Duration::from_millis(250);
 /// A page writes as much as a hundred bookings do, on every node that holds the rows. So a step has one page at a site
 /// with this many writes a second, and more in proportion at a quieter one.
 const BUSY_RATE: f64 = 1000.0;
-const PAGES_MAX: f64 = 32.0;
+const PAGES_MAX: f64 = 128.0;
 /// After a step of one page. Larger ones get less.
 const BUSY_PAUSE: Duration = Duration::from_millis(25);
 /// A failover or a pause at a site that a step needs is over sooner.
 const REFUSED_FOR_MAX: Duration = Duration::from_secs(10);
 const STEP: &str = "SELECT rows_built, advanced FROM tidemark.build_index($1, $2, $3, $4)";
 
-/// Never returns.
-pub async fn build_indexes(backend: Arc<dyn Backend>) {
+/// Never returns. It looks for work now and then, and at once when a client of this node has made an index.
+pub async fn build_indexes(backend: Arc<dyn Backend>, new_index: Arc<Notify>) {
     let (mut load, mut refused_since) = (Load::default(), BTreeMap::new());
     // The parts of which a step has run out of time, as one may with a costly rule. They go on a page at a time.
     let mut slow = BTreeSet::new();
     loop {
-        sleep(LOOK_INTERVAL).await;
+        let is_asked = timeout(LOOK_INTERVAL, new_index.notified()).await.is_ok();
         load.measure(&*backend);
         let parts = backend.list(unbuilt_indexes);
         refused_since.retain(|part, _| parts.contains(part));
@@ -49,6 +50,8 @@ pub async fn build_indexes(backend: Arc<dyn Backend>) {
                 let pages = if slow.contains(&part) { 1 } else { load.pages().into() };
                 match step(&*backend, index, owner, rows_built, pages).await {
                     Ok(Some((rows, advanced))) => {
+                        // The statement itself may have built the first rows, and then no other node is at work yet.
+                        let advanced = advanced || is_asked && rows_built == 0 && rows != 0 && rows != ALL_ROWS;
                         rows_built = rows;
                         refused_since.remove(&part);
                         sleep(if advanced { BUSY_PAUSE / load.pages() } else { 2 * LOOK_INTERVAL }).await;

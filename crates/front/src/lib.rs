@@ -11,6 +11,7 @@ mod activity;
 mod backend;
 mod config;
 mod connection;
+mod coroutine;
 mod index_builder;
 mod ledger;
 mod listener;

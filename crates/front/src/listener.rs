@@ -13,7 +13,7 @@ use std::time::Duration;
 use socket2::{SockRef, TcpKeepalive};
 use tidemark_base::{Position, Workload};
 use tidemark_core::{Attempt, Freshness, Leadership, Outcome, ReadRequest, Refusal};
-use tidemark_executor::Program;
+use tidemark_executor::{Identity, Program};
 use tidemark_session::{Location, Login, Watch};
 use tidemark_sql::DATABASE_NAME;
 use tidemark_sql::setting::{LOG_MIN_DURATION, LOG_STATEMENT, only_for_administrators};
@@ -64,7 +64,7 @@ pub async fn serve(
     let front = Arc::new(Front::new(backend, executor, config));
     // It ends when the set is dropped.
     let mut background = JoinSet::new();
-    background.spawn(build_indexes(front.backend.clone()));
+    background.spawn(build_indexes(front.backend.clone(), front.new_index.clone()));
     background.spawn(clean_up_schema(front.backend.clone()));
     background.spawn(end_abandoned_validations(front.backend.clone()));
     background.spawn(close_sessions_while_not_serving(front.clone()));
@@ -209,7 +209,8 @@ async fn log_in(
         tracing::warn!(target: AUDIT, %origin, user, "a login is refused: {message}");
         Hangup::from(SqlError::new(code, message))
     };
-    if is_administrator && tls.is_some_and(|tls| !tls.admits_administrator(&user, certificate.as_deref())) {
+    let lacks_certificate = tls.is_some_and(|tls| !tls.admits_administrator(&user, certificate.as_deref()));
+    if is_administrator && lacks_certificate {
         // It must not be told that it is authenticated.
         socket.output.clear();
         let message = format!("administrator \"{user}\" needs its own client certificate: give sslcert and sslkey");
@@ -229,7 +230,7 @@ async fn log_in(
     if Box::pin(is_cut_off(&*front.backend)).await {
         settings.report_as_standby();
     }
-    let identity = identity.map(Arc::new);
+    let identity = identity.map(|it| Arc::new(Identity { lacks_certificate: lacks_certificate.then_some(true), ..it }));
     let for_node = connections_max_for(front, workload, identity.is_none());
     let watch = Arc::<Watch>::default();
     let caller = Caller { user: user.clone(), address, logged_in: front.backend.now(), watch: watch.clone() };

@@ -4,10 +4,11 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, Weak};
 
 use tidemark_session::Shared;
-use tokio::sync::Semaphore;
+use tokio::sync::{Notify, Semaphore};
 
 use crate::accounts::Accounts;
 use crate::activity::Inquirer;
+use crate::coroutine::Coroutines;
 use crate::memory::client_pools;
 use crate::protocol::login::Gate;
 use crate::registry::Registry;
@@ -31,6 +32,9 @@ pub struct Front {
     pub confined_threads: Arc<Semaphore>,
     /// For each role that is connected. None is the founder.
     role_threads: parking_lot::Mutex<BTreeMap<Option<u32>, Weak<RoleThreads>>>,
+    pub coroutines: Coroutines,
+    /// Wakes the builder of indexes.
+    pub new_index: Arc<Notify>,
     pub spare_core: SpareCore,
     /// A run on that needs one of these, beside its role's own permit.
     pub spare_threads: Arc<Semaphore>,
@@ -86,6 +90,8 @@ impl Front {
             background_threads: PerWorkload { read: threads, write: threads }.map(Semaphore::new).map(Arc::new),
             confined_threads: Arc::new(Semaphore::new(threads.div_ceil(2))),
             role_threads: Default::default(),
+            coroutines: Coroutines::default(),
+            new_index: Arc::default(),
             spare_core: SpareCore::default(),
             spare_threads: Arc::new(Semaphore::new(SPARE_THREADS)),
             role_threads_max: (threads - 1).max(1),

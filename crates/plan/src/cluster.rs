@@ -25,7 +25,8 @@ pub struct Cluster {
     pub homes: BTreeMap<String, String>,
     /// Each site under `[retired]`, with its heir. Those names are still owners of rows, but no longer sites.
     pub heirs: BTreeMap<String, String>,
-    /// Each owner under `[standby]`, with the site that stands by for it.
+    /// Each owner under `[standby]`, with the site that stands by for it. A lost port then costs only what was on its way. There
+    /// is none by default, since only the operator knows which port one disaster spares. Give each port one. See journal/standby.md.
     pub standbys: BTreeMap<String, String>,
     pub goal: Goal,
     /// An order that the file fixes, in place of the one that the planner would look for.
@@ -61,7 +62,8 @@ pub enum Nodes {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum Goal {
-    /// The fewest backedges, and every lazy stream on one tree.
+    /// The fewest backedges, and every lazy stream on one tree. It is not the default, since the worst wait was up to 3.5 times as
+    /// long on 14 ports. Choose it to compare with the paper, or if eager peers matter more than waits. See journal/site-order.md.
     Paper,
     /// The shortest waits, and streams leave the tree where it would delay them.
     #[default]

@@ -43,15 +43,15 @@ pub struct NodeArguments {
     #[arg(long, value_name = "MIB", default_value_t = 1024, value_parser = clap::value_parser!(u64).range(1..1 << 30))]
     pub stream_kept_mib: u64,
 
-    /// How fast the node reads its own files back from the disk, to find damage. 0 turns that off
-    #[arg(long, value_name = "KIB", default_value_t = 2048, env = "TIDEMARK_SCRUB_KIB_PER_SECOND",
+    /// How fast the node reads its own files back from the disk, to find damage. 0 turns that off [default: 2048, and less from 64 nodes on one machine]
+    #[arg(long, value_name = "KIB", env = "TIDEMARK_SCRUB_KIB_PER_SECOND",
           value_parser = clap::value_parser!(u64).range(..1 << 40))]
-    pub scrub_kib_per_second: u64,
+    pub scrub_kib_per_second: Option<u64>,
 
     /// How fast the node, while it leads, has its site's rows compared with their other copies. 0 leaves that to
-    /// `tidemark check`
-    #[arg(long, value_name = "ROWS", default_value_t = 5000, env = "TIDEMARK_COMPARE_ROWS_PER_SECOND")]
-    pub compare_rows_per_second: u64,
+    /// `tidemark check` [default: 5000, and less from 64 nodes on one machine]
+    #[arg(long, value_name = "ROWS", env = "TIDEMARK_COMPARE_ROWS_PER_SECOND")]
+    pub compare_rows_per_second: Option<u64>,
 
     /// The pause between two passes of scrubbing, and between two of comparing. The first begins after a tenth of it
     #[arg(long, value_name = "SECONDS", default_value_t = 600, env = "TIDEMARK_CHECK_INTERVAL_SECONDS")]

@@ -13,6 +13,9 @@ use crate::listeners::{UNENCRYPTED, is_loopback};
 use crate::memory::MemoryBudget;
 use crate::{Certificates, NodeArguments, NodeSecrets};
 
+/// However many nodes a machine has, together they scrub and compare about as fast as this many would.
+const NODES_AT_FULL_PACE: u64 = 32;
+
 pub struct Config {
     /// From the cluster file, with every node's addresses. The cluster may have gone on to another since.
     pub plan: Arc<Plan>,
@@ -91,10 +94,18 @@ impl Config {
 
     /// This node's share of the cores. Threads beyond it would only wake each other.
     pub fn client_threads_default(&self) -> usize {
-        let host = &self.own_addresses().peer.host;
-        let nodes_here = self.plan.addresses.values().filter(|addresses| &addresses.peer.host == host).count();
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
-        (cores / nodes_here).clamp(1, 8)
+        (cores / self.nodes_here()).clamp(1, 8)
+    }
+
+    /// This node's share of the `usual` pace of a check that runs in the background.
+    pub fn check_pace_default(&self, usual: u64) -> u64 {
+        usual.div_ceil((self.nodes_here() as u64 / NODES_AT_FULL_PACE).max(1))
+    }
+
+    fn nodes_here(&self) -> usize {
+        let host = &self.own_addresses().peer.host;
+        self.plan.addresses.values().filter(|addresses| &addresses.peer.host == host).count()
     }
 }
 

@@ -13,6 +13,8 @@ use tracing::{debug, warn};
 use crate::disk::Disk;
 use crate::{ScrubStatus, process};
 
+pub const KIB_PER_SECOND_DEFAULT: u64 = 2048;
+
 pub struct Scrubber {
     /// 0 if it is turned off.
     bytes_per_second: u64,

@@ -141,7 +141,7 @@ impl Parts {
             views: views.clone(),
             disk: disk_watch,
             backup,
-            scrubber: Scrubber::start(disk.clone(), arguments.scrub_kib_per_second << 10, check_interval(&arguments))?,
+            scrubber: Scrubber::start(disk.clone(), scrub_pace(&arguments, &config), check_interval(&arguments))?,
             clients: front_config.connections.clone(),
             stopping: stopping.subscribe(),
             release,
@@ -211,7 +211,8 @@ impl Parts {
 fn tuning(arguments: &NodeArguments, config: &Config) -> Tuning {
     let mut tuning = Tuning::default();
     config.memory.limit_core(&mut tuning);
-    tuning.upkeep.compare_rows_per_second = arguments.compare_rows_per_second;
+    tuning.upkeep.compare_rows_per_second =
+        arguments.compare_rows_per_second.unwrap_or(config.check_pace_default(tuning.upkeep.compare_rows_per_second));
     tuning.upkeep.compare_interval = check_interval(arguments);
     let sizes = &mut tuning.sizes;
     sizes.log_bytes_max = arguments.log_kept_mib << 20;
@@ -220,6 +221,11 @@ fn tuning(arguments: &NodeArguments, config: &Config) -> Tuning {
     sizes.reserve_bytes = arguments.disk_reserve_mib << 20;
     sizes.stream_bytes_max = arguments.stream_kept_mib << 20;
     tuning
+}
+
+/// In bytes a second.
+fn scrub_pace(arguments: &NodeArguments, config: &Config) -> u64 {
+    arguments.scrub_kib_per_second.unwrap_or(config.check_pace_default(crate::scrub::KIB_PER_SECOND_DEFAULT)) << 10
 }
 
 fn check_interval(arguments: &NodeArguments) -> Duration {

@@ -276,3 +276,9 @@ fn stopped(stop: &Stop, placement: &Placement, here: &str, table: impl Fn(Fragme
         Stop::Disk(error) => SqlError::new(sqlstate::IO_ERROR, format!("could not read the disk: {error}")),
     }
 }
+
+/// Whether a prepared statement no longer compiles, or no longer fits its description. PostgreSQL finds that at Bind.
+pub fn belongs_to_bind(error: &SqlError) -> bool {
+    let is_of_compiling = error.code.as_str().starts_with("42") && error.code != sqlstate::INSUFFICIENT_PRIVILEGE;
+    is_stale_statement(error) || is_of_compiling && error.context.is_none()
+}

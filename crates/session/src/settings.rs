@@ -8,14 +8,14 @@ use std::time::Duration;
 use tidemark_base::{LoggedDuration, LoggedKinds, Position};
 use tidemark_core::Freshness;
 use tidemark_sql::setting::{
-    AT, AWAIT_STANDBY, DIRECT_CONNECTION, HOLD_WRITES, INHERITED, KNOWN_DUMP_EDITION, Kind, Known, LOG_MIN_DURATION,
-    LOG_STATEMENT, LOGIN_TIME_ZONE, PREFER_LEADER, RESTORING, TEXT_KEYS_NAME_OWNERS, TRUST_EXISTING_ROWS,
-    USE_UNACCEPTED_ROWS, WITHOUT_SITES, WRITE_OWNERS, changed, check_free, inherited, known, logged_duration,
-    parse_duration, show_duration,
+    AT, AWAIT_STANDBY, CHECK_WHOLE_BODIES, DIRECT_CONNECTION, HOLD_WRITES, INHERITED, KNOWN_DUMP_EDITION, Kind, Known,
+    LOG_MIN_DURATION, LOG_STATEMENT, PREFER_LEADER, RESTORING, TEXT_KEYS_NAME_OWNERS, TIME_ZONE, TRUST_EXISTING_ROWS,
+    USE_UNACCEPTED_ROWS, WITHOUT_SITES, WRITE_OWNERS, ZONE_UNLIKE_UTC, changed, check_free, inherited, known,
+    logged_duration, parse_duration, show_duration,
 };
 pub use tidemark_sql::setting::{KNOWN, parse_bool, unrecognized};
 use tidemark_sql::{Column, SettingCall};
-use tidemark_value::{ChangedSettings, Result, SqlError, Type, sqlstate};
+use tidemark_value::{ChangedSettings, Result, SqlError, Type, Zone, sqlstate};
 
 pub const VALUE_BYTES_MAX: usize = 1024;
 const NAME_BYTES_MAX: usize = 256;
@@ -42,14 +42,21 @@ pub struct Settings {
     pub default_read_only: bool,
     /// `client_min_messages`.
     pub notice_level: NoticeLevel,
-    /// `IntervalStyle`, which bears only on how results are sent.
-    pub has_iso_intervals: bool,
+    pub text_style: TextStyle,
     pub logged_kinds: LoggedKinds,
     pub logged_duration: LoggedDuration,
     /// Those that no code here acts on, by lower-case name, where they differ from the default.
     others: BTreeMap<Cow<'static, str>, String>,
     /// What goes with each statement, for `current_setting` and `pg_settings`. Most connections have nothing to send.
     pub changed: Option<Arc<ChangedSettings>>,
+}
+
+/// How values are written as text, and read from it.
+#[derive(Clone, Debug, Default)]
+pub struct TextStyle {
+    /// `IntervalStyle`, which bears only on how results are sent.
+    pub has_iso_intervals: bool,
+    pub zone: Zone,
 }
 
 /// The least severity of the notices that a client wants, as an index into [`SEVERITIES`].
@@ -111,17 +118,7 @@ impl Settings {
             settings.set(&name.to_ascii_lowercase(), value)?;
         }
         for (name, value) in direct.filter(|(name, _)| !name.eq_ignore_ascii_case(PREFER_LEADER)) {
-            match settings.set(&name.to_ascii_lowercase(), value) {
-                // Some drivers always send the machine's zone. They are told that it is UTC, and read offsets anyway. Only
-                // what depends on the zone is refused.
-                Err(error)
-                    if error.code == sqlstate::FEATURE_NOT_SUPPORTED && name.eq_ignore_ascii_case("timezone") =>
-                {
-                    settings.others.insert(LOGIN_TIME_ZONE.into(), value.clone());
-                    settings.note_change(LOGIN_TIME_ZONE);
-                }
-                result => result?,
-            }
+            settings.set(&name.to_ascii_lowercase(), value)?;
         }
         if settings.has_stray_request_id() { Err(crate::errors::stray_request_id()) } else { Ok(settings) }
     }
@@ -159,7 +156,7 @@ impl Settings {
                 let style = INTERVAL_STYLES.iter().position(|style| style.eq_ignore_ascii_case(value));
                 let style = style
                     .ok_or_else(|| SqlError::unsupported(format_args!("setting IntervalStyle to \"{value}\""), hint))?;
-                self.has_iso_intervals = style == 1;
+                self.text_style.has_iso_intervals = style == 1;
             }
             "client_min_messages" if NoticeLevel::wanted(value).0.is_none() && !is_debug_level(value) => {
                 return Err(invalid(name, value));
@@ -171,14 +168,18 @@ impl Settings {
             "extra_float_digits" if value.trim().parse::<f64>().is_ok_and(|digits| digits < 1.0) => {
                 return Err(SqlError::unsupported("extra_float_digits below 1", "Use round()."));
             }
-            "timezone" => {
-                self.set_other(name, value)?;
-                self.others.remove(LOGIN_TIME_ZONE);
-                self.note_change(LOGIN_TIME_ZONE);
+            TIME_ZONE => {
+                let zone = Zone::of_setting(value)?;
+                match zone.is_like_utc() {
+                    true => self.others.remove(ZONE_UNLIKE_UTC),
+                    false => self.others.insert(ZONE_UNLIKE_UTC.into(), zone.name().to_owned()),
+                };
+                self.text_style.zone = zone;
+                self.note_change(ZONE_UNLIKE_UTC);
             }
             "lock_timeout" => self.set_other(name, &show_duration(parse_duration(name, value)?))?,
             "check_function_bodies" => self.set_other(name, &show_bool(parse_bool(name, value)?))?,
-            RESTORING | TEXT_KEYS_NAME_OWNERS | TRUST_EXISTING_ROWS | USE_UNACCEPTED_ROWS => {
+            CHECK_WHOLE_BODIES | RESTORING | TEXT_KEYS_NAME_OWNERS | TRUST_EXISTING_ROWS | USE_UNACCEPTED_ROWS => {
                 let value = given.map(|value| parse_bool(name, value)).transpose()?;
                 self.set_other(name, &value.map(show_bool).unwrap_or_default())?
             }
@@ -199,7 +200,7 @@ impl Settings {
             _ => {}
         }
         if !name.starts_with("tidemark.")
-            || [AT, KNOWN_DUMP_EDITION].contains(&name)
+            || [AT, CHECK_WHOLE_BODIES, KNOWN_DUMP_EDITION].contains(&name)
             || inherited(name).is_some() && ![AWAIT_STANDBY, DIRECT_CONNECTION].contains(&name)
             || [RESTORING, TEXT_KEYS_NAME_OWNERS, TRUST_EXISTING_ROWS, USE_UNACCEPTED_ROWS, WITHOUT_SITES, WRITE_OWNERS]
                 .contains(&name)
@@ -212,10 +213,6 @@ impl Settings {
     /// Whether an id waits where another client's query could take it.
     pub fn has_stray_request_id(&self) -> bool {
         self.request_id.is_some() && !self.is_direct_connection
-    }
-
-    pub fn login_time_zone(&self) -> Option<&str> {
-        changed(self.changed.as_deref(), LOGIN_TIME_ZONE)
     }
 
     /// None is the default.
@@ -239,11 +236,6 @@ impl Settings {
     /// Gives a setting the value that it has in `initial`.
     pub fn reset(&mut self, name: &str, initial: &Self) -> Result<()> {
         match initial.show(name) {
-            _ if let Some(zone) = initial.others.get(LOGIN_TIME_ZONE).filter(|_| name == "timezone") => {
-                self.others.insert(LOGIN_TIME_ZONE.into(), zone.clone());
-                self.note_change(LOGIN_TIME_ZONE);
-                Ok(())
-            }
             Some(value) => self.set(name, &value),
             None => self.set(name, ""),
         }
@@ -263,7 +255,8 @@ impl Settings {
             "idle_in_transaction_session_timeout" => {
                 show_duration(self.idle_in_transaction_timeout.unwrap_or_default())
             }
-            "intervalstyle" => INTERVAL_STYLES[usize::from(self.has_iso_intervals)].to_owned(),
+            TIME_ZONE => self.text_style.zone.name().to_owned(),
+            "intervalstyle" => INTERVAL_STYLES[usize::from(self.text_style.has_iso_intervals)].to_owned(),
             "default_transaction_read_only" => show_bool(self.default_read_only),
             _ => self.others.get(name).map(String::as_str).or_else(|| known(name)?.default())?.to_owned(),
         })

@@ -51,6 +51,8 @@ pub(crate) struct Retiring {
     last_in_lane: BTreeMap<(SiteId, Fragment), [Position; 2]>,
     /// By site and key: the lost site's last write from while that site had no copy, and none was being added.
     before_copy: BTreeMap<(SiteId, Bytes), Position>,
+    /// Those of them after which the site was given a copy, and the last placement that has been looked at for that.
+    before_fill: (BTreeMap<(SiteId, Bytes), Position>, u32),
     /// Once the stream ends have been agreed.
     pub loss: Option<Loss>,
     /// When it is to be lost, once the change of placement has got far enough.
@@ -135,16 +137,25 @@ impl Simulation {
     /// A site that later becomes a holder is filled after these writes, so it must reflect them even if it is sent no trace of them.
     fn note_writes_before_copies(&mut self, node: NodeId, batch: &Batch) {
         let is_doomed = self.mix.departure.as_ref().is_some_and(|it| it.is_lost && it.site == node.site);
-        if !is_doomed || batch.versions.is_empty() {
+        let Some(process) = self.machine(node).process.as_ref().filter(|_| is_doomed) else { return };
+        let plan = process.node.plan().clone();
+        let (placement, sites) = (&plan.placement, Vec::from_iter(self.placement().sites()));
+        if !placement.has_site(node.site) {
+            return;
+        }
+        let Retiring { before_copy, before_fill: (before_fill, number), .. } = &mut self.retiring;
+        if placement.spec().number > *number {
+            *number = placement.spec().number;
+            let is_fed = |(site, key): &(SiteId, Bytes)| {
+                placement.holding(node.site, Fragment::of(key)).is_some_and(|it| it.audience.contains(site))
+            };
+            before_fill.extend(before_copy.clone().into_iter().filter(|(it, _)| is_fed(it)));
+        }
+        if batch.versions.is_empty() {
             return;
         }
         // The survivors may never follow it to the switch, and would then keep the copies that it has ceased to feed.
         if self.status(node).is_none_or(|it| it.placement.change.is_some_and(|change| change.stage == Stage::Switch)) {
-            return;
-        }
-        let plan = self.process(node).node.plan().clone();
-        let (placement, sites) = (&plan.placement, Vec::from_iter(self.placement().sites()));
-        if !placement.has_site(node.site) {
             return;
         }
         for (key, version) in batch.versions.iter().filter(|(_, it)| placement.is_committer(node.site, it.position)) {
@@ -166,7 +177,10 @@ impl Simulation {
         };
         let stored = self.retiring.newest.iter().filter(|((site, key), _)| counts(*site, key));
         let filled = self.retiring.before_copy.iter().filter(|((site, key), _)| is_clean(*site) && holds(*site, key));
-        for ((_, key), &position) in stored.chain(filled) {
+        // A copy that was being dropped has those from before its fill, but not those from after it ceased to be fed.
+        let is_left = |site, key| self.retiring.sudden.iter().any(|it| it.has_leftover(site, Fragment::of(key)));
+        let left = self.retiring.before_fill.0.iter().filter(|((site, key), _)| is_clean(*site) && is_left(*site, key));
+        for ((_, key), &position) in stored.chain(filled).chain(left) {
             let newest = newest.entry(key.clone()).or_default();
             *newest = position.max(*newest);
         }
@@ -349,6 +363,9 @@ impl Simulation {
                 self.retiring.plans.extend(plans.map(|it| Arc::new(it.to_plan())));
             }
         }
+        // The acceptance may follow at once, between two looks.
+        let last = self.retiring.plans.iter().rfind(|it| it.placement.spec().loss.is_some()).cloned();
+        let in_force = last.as_deref().filter(|_| in_force.placement.spec().loss.is_none()).unwrap_or(in_force);
         if let Some(loss) = in_force.placement.spec().loss.as_ref().filter(|loss| loss.ends.is_some()) {
             self.coverage.reach_if(self.retiring.loss.is_none() && !loss.leftovers.is_empty(), Path::LeftoverKept);
             self.retiring.loss = Some(loss.clone());

@@ -34,10 +34,12 @@ pub struct Description {
     pub reads_sequences: bool,
     /// Whether it calls a user's function, or one that reads the schema. In PostgreSQL those find what a name means at each row.
     pub looks_up_names: bool,
-    /// Whether it is right only in UTC, or in the default `IntervalStyle`.
+    /// Whether it depends on the time zone, or is right only in the default `IntervalStyle`.
     pub assumes_formats: bool,
     /// The tables in its own `FROM` clauses and those of its views.
     pub tables: BTreeSet<String>,
+    /// For `COPY FROM`: the column that each parameter fills.
+    pub copied_columns: Vec<String>,
 }
 
 #[derive(Clone, Debug, Encode, Decode)]
@@ -62,6 +64,8 @@ pub struct Answer {
     pub rows: Vec<Vec<Value>>,
     /// If it is set, it has all the rows. See [`crate::Caller::may_spool`].
     pub spool: Option<Arc<crate::Spool>>,
+    /// Set if the run has stopped short. See [`crate::Portion`].
+    pub cut: Option<Box<crate::Cut>>,
     pub tag: Tag,
     pub notices: Vec<Notice>,
     /// Set if it was a compare-and-set that matched, and can give this answer only while that key has that version.
@@ -208,6 +212,12 @@ impl Severity {
             Self::Notice => "NOTICE",
             Self::Warning => "WARNING",
         }
+    }
+}
+
+impl Default for Tag {
+    fn default() -> Self {
+        Self::Select(0)
     }
 }
 

@@ -12,7 +12,7 @@ use std::sync::Arc;
 use quick_cache::sync::Cache;
 use quick_cache::{Equivalent, OptionsBuilder, Weighter};
 use tidemark_base::{Access, CatalogUses, FunctionUses, Stop};
-use tidemark_value::{Context, Type, Value};
+use tidemark_value::{Context, Type, Value, Zone};
 
 use crate::catalog::{Catalog, Dependencies, Dependency, Function};
 use crate::compile::{Compiled, compile_function, compile_statement, failing_routine};
@@ -54,6 +54,7 @@ pub struct Caller<'run> {
     pub level: Option<Group>,
     /// Whether a query's rows may be left on this node's disk, if they are many.
     pub may_spool: bool,
+    pub portion: crate::Portion<'run>,
     /// If they are set, the statement is planned by these. Otherwise they are set to what it was planned by, if that is anything.
     pub guesses: Option<&'run mut Option<Box<Guesses>>>,
 }
@@ -205,18 +206,31 @@ impl Engine {
     }
 
     pub(crate) fn plan(&self, text: &str, types: &[Type], access: &mut dyn Access) -> Result<Arc<Plan>> {
-        if let Some(plan) = self.plans.get(&PlanKey(text, types))
-            && plan.dependencies.hold(access)?
-            && !plan.wear.iter().any(|wear| wear.is_worn_out())
+        if let Some(plan) = self.cached_plan(text, types, access)? {
+            return Ok(plan);
+        }
+        // A plan that is right in only one zone is kept under its name, so that sessions in two zones do not take turns to compile.
+        let zone = Zone::in_force();
+        let marked = (zone.name() != Zone::UTC.name()).then(|| format!("{}\0{text}", zone.name()));
+        if let Some(marked) = &marked
+            && let Some(plan) = self.cached_plan(marked, types, access)?
         {
             return Ok(plan);
         }
         let plan = self.compile(None, text, types, access)?;
         let may_hold_password = matches!(plan.action, Action::Role(_));
         if !may_hold_password && !plan.dependencies.all().iter().any(Dependency::is_uncommitted) {
+            let is_of_zone = plan.dependencies.all().iter().any(|it| matches!(it, Dependency::TimeZone(_)));
+            let text = marked.as_deref().filter(|_| is_of_zone).unwrap_or(text);
             self.plans.insert((text.into(), types.into()), plan.clone());
         }
         Ok(plan)
+    }
+
+    #[inline]
+    fn cached_plan(&self, text: &str, types: &[Type], access: &mut dyn Access) -> Result<Option<Arc<Plan>>> {
+        let Some(plan) = self.plans.get(&PlanKey(text, types)) else { return Ok(None) };
+        Ok((plan.dependencies.hold(access)? && !plan.wear.iter().any(|wear| wear.is_worn_out())).then_some(plan))
     }
 
     /// The plan that any node makes of these `guesses`.
@@ -291,11 +305,15 @@ impl Engine {
                 && routines.iter().any(|(it, links)| it.volatile && (reads(it) || !links.is_empty()));
             description.reads_sequences = unit.reads_sequences;
             description.looks_up_names = unit.looks_up_names || !routines.is_empty();
-            description.assumes_formats = unit.assumes.utc || unit.assumes.interval_style;
+            description.assumes_formats = unit.assumes.time_zone || unit.assumes.interval_style;
             let has_effects = description.can_write || unit.draws || unit.calls_advisory_locks || unit.signals;
             description.is_lookup =
                 unit.reads_system_tables && unit.requirements.is_empty() && routines.is_empty() && !has_effects;
         }
+        let has_effects = description.can_write || unit.draws || unit.calls_advisory_locks || unit.signals;
+        let reads_only_rows = !(unit.reads_node || unit.reads_system_tables || unit.reads_sequences);
+        let is_query = matches!(action, Action::Data(crate::plan::Data::Select(_)));
+        let may_stream = is_query && reads_only_rows && !has_effects && !description.looks_up_names;
         let (description, frame_slots, bytes) =
             (Arc::new(description), unit.frame_slots, unit.bytes + bytes_of(dependencies.all()));
         Ok(Plan {
@@ -309,6 +327,7 @@ impl Engine {
             requirements: unit.requirements,
             guesses,
             wear: unit.wear,
+            streamed_tables: if may_stream { unit.tables.scanned } else { Vec::new() },
             bytes,
         })
     }

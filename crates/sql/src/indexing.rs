@@ -123,13 +123,14 @@ pub fn build(
     if progress.stage != Stage::Building {
         return Ok(());
     }
-    let (had_duplicate, mut bytes) = (progress.duplicate.is_some(), 0);
+    let (had_duplicate, mut entries, mut bytes) = (progress.duplicate.is_some(), Vec::new(), 0);
     for _ in 0..pages {
-        bytes += build_page(table, index, owner, progress, access)?;
+        bytes += gather_page((table, index, owner), progress, &mut entries, access)?;
         if progress.stage != Stage::Building || bytes >= STEP_BYTES {
             break;
         }
     }
+    write_entries((table, index), entries, progress, access)?;
     if index.is_validating() && progress.stage == Stage::Built {
         // Writes may have added duplicates meanwhile, or removed those that were found.
         progress.duplicate = first_duplicate(table, index, owner, access)?;
@@ -199,34 +200,53 @@ pub fn entries_by_scan(
     Ok(())
 }
 
-/// Returns the size of the entries that it wrote.
-fn build_page(
-    table: &Table,
-    index: &Index,
-    owner: OwnerId,
+/// Adds the entries of the next page, each with its row's key, and returns their size.
+fn gather_page(
+    (table, index, owner): (&Table, &Index, OwnerId),
     progress: &mut Progress,
+    entries: &mut Vec<(IndexEntry, Bytes)>,
     access: &mut dyn Access,
 ) -> Result<usize> {
     let page = next_page(table, owner, progress, access)?;
     let (mut row, mut bytes) = (vec![Value::Null; table.columns.len()], 0);
-    for (key, stored) in &page.rows {
-        access.spend(4 + row.len() as u32)?;
-        table.decode(key, &stored.value, access.placement(), &mut row)?;
+    for (key, stored) in page.rows {
+        access.spend(6 + row.len() as u32)?;
+        table.decode(&key, &stored.value, access.placement(), &mut row)?;
         let entry = index.entry(owner, &row);
         if !entry.fits() {
             progress.stage = Stage::Failed;
             break;
         }
-        if rival(table, index, &entry, Some(key), access)?.is_some() {
-            progress.duplicate.get_or_insert_with(|| table.describe_values(&index.columns, &row));
+        bytes += entry.key.len() + key.len();
+        entries.push((entry, key));
+    }
+    Ok(bytes)
+}
+
+/// Writes them in order, since the store finds each key sooner beside the last.
+fn write_entries(
+    (table, index): (&Table, &Index),
+    mut entries: Vec<(IndexEntry, Bytes)>,
+    progress: &mut Progress,
+    access: &mut dyn Access,
+) -> Result {
+    entries.sort_unstable_by(|(one, _), (other, _)| one.key.cmp(&other.key));
+    for (entry, key) in entries {
+        if rival(table, index, &entry, Some(&key), access)?.is_some() {
+            if progress.duplicate.is_none()
+                && let Some(stored) = access.get(&key)?
+            {
+                let mut row = vec![Value::Null; table.columns.len()];
+                table.decode(&key, &stored.value, access.placement(), &mut row)?;
+                progress.duplicate = Some(table.describe_values(&index.columns, &row));
+            }
             if index.is_validating() {
                 note_suspect(index, &entry, access)?;
             }
         }
-        bytes += entry.key.len() + key.len();
-        access.put(entry.key, IndexEntry::value(key))?;
+        access.put(entry.key, IndexEntry::value(&key))?;
     }
-    Ok(bytes)
+    Ok(())
 }
 
 /// The next of an owner's older rows, which then count as done.

@@ -48,7 +48,8 @@ pub use answer::{Answer, Column, Description, Notice, RowVersion, Severity, Tag}
 pub use catalog::{Series, begin_new_history, literal, quoted, summarize, table_ids, unfenced};
 pub use cleanup::{clean_up, garbage};
 pub use command::{
-    Argument, Command, CopyFormat, CopyOptions, Declaration, Discard, Modes, Motion, SettingCall, Statement, Way,
+    Argument, Command, CopyColumns, CopyEncoding, CopyFormat, CopyOptions, Declaration, Discard, Modes, Motion,
+    SettingCall, Statement, Way,
 };
 pub use compile::spend_on_statement;
 pub use drawing::{CountersSeen, Demand, Draws, LastValues, Reserved, SetCounters, Shortfall, Supply};
@@ -60,6 +61,7 @@ pub use indexing::{ALL_ROWS, unbuilt_indexes};
 pub use naming::{describe_key, describe_key_to, table_homes, table_layouts, table_name, table_names};
 pub use role::{Grantee, Group, Rights, Role, Verifier};
 pub use run::take_changed_rows;
+pub use run::{Cut, Portion, Tally, Tap};
 pub use sampling::Guesses;
 pub use spool::Spool;
 pub use syntax::request_id::request_id_in;

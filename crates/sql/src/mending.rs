@@ -1,13 +1,16 @@
-//! Makes the indexes of a lost site's incomplete rows agree with those rows again.
+//! Makes the indexes of incomplete rows agree with those rows again, and finds the rows that break a constraint.
 //!
 //! A reseed or a fill brings a table's rows first, and its indexes' entries afterwards. If the writer is lost in between, the copy
-//! that is kept has entries for values that its rows no longer have, and lacks others. So until such rows are accepted, readers do
-//! without their entries, and `tidemark retire` first goes through them with `tidemark.mend_indexes`.
+//! that is kept has entries for values that its rows no longer have, and lacks others. So does a group that is restored without one
+//! member's last writes, and restored rows may be older than a constraint. Until such rows are accepted, readers do without their
+//! entries, and the command that accepts them first goes through them with `tidemark.mend_indexes`.
 //!
 //! That follows the order of the keys. Each row gets the entries that it lacks, and then each entry that fits no row is removed.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
-use tidemark_base::{Access, Direction, Fragment, OwnerId, Span};
+use tidemark_base::{Access, Direction, Fragment, OwnerId, Row, Span};
 use tidemark_value::Value;
 
 use crate::catalog::{Catalog, Index, IndexEntry, Table};
@@ -20,6 +23,9 @@ pub struct Step {
     pub next: Bytes,
     /// In words, the values of unique indexes that it found in two rows. One of the two is then older than the other.
     pub duplicates: Vec<String>,
+    pub table: Arc<Table>,
+    /// Those of `table` that it has been through, by their keys. It is for the caller to try the other constraints on them.
+    pub rows: Vec<(Bytes, Row)>,
 }
 
 /// Takes a step from the key `from` on, unless nothing is left for this site to do. A group's part falls to its first member.
@@ -27,7 +33,7 @@ pub fn step(from: &[u8], access: &mut dyn Access) -> Result<Option<Step>> {
     let tables = Catalog::new(access).tables()?;
     let (placement, site) = (access.placement(), access.site());
     let mut parts = Vec::new();
-    for table in tables.iter().filter(|table| in_force(table).next().is_some()) {
+    for table in &tables {
         for owner in table.owners(placement) {
             let rows = Fragment { table: table.id, owner };
             if placement.may_be_torn(rows) && placement.writers(owner).first() == Some(&site) {
@@ -41,8 +47,8 @@ pub fn step(from: &[u8], access: &mut dyn Access) -> Result<Option<Step>> {
     let Some((span, table, owner, index)) = left.min_by_key(|(span, ..)| span.start.clone()) else { return Ok(None) };
     let span = Span { start: span.start.max(Bytes::copy_from_slice(from)), ..span };
     let page = access.scan(&span, Direction::Forward, 4 * PAGE_ROWS)?;
-    let (mut step, mut bytes) = (Step { next: span.end, duplicates: Vec::new() }, 0);
-    let mut row = vec![Value::Null; table.columns.len()];
+    let mut step = Step { next: span.end, duplicates: Vec::new(), table: table.clone(), rows: Vec::new() };
+    let (mut row, mut bytes) = (vec![Value::Null; table.columns.len()], 0);
     for (key, stored) in &page.rows {
         access.spend(4 + row.len() as u32)?;
         if let Some(index) = index {
@@ -51,6 +57,7 @@ pub fn step(from: &[u8], access: &mut dyn Access) -> Result<Option<Step>> {
         } else {
             table.decode(key, &stored.value, access.placement(), &mut row)?;
             bytes += add_entries(table, owner, key, &row, access)?;
+            step.rows.push((key.clone(), stored.clone()));
         }
         step.next = Span::after(key);
         if bytes >= STEP_BYTES {
@@ -100,5 +107,10 @@ fn check_entry(
     if earlier.is_empty() || access.scan(&earlier, Direction::Forward, 1)?.rows.is_empty() {
         return Ok(None);
     }
-    Ok(Some(format!("{}: {}", table.name, table.describe_values(&index.columns, row))))
+    Ok(Some(format!(
+        "{}: {} is in two rows, against {}",
+        table.name,
+        table.describe_values(&index.columns, row),
+        index.name
+    )))
 }

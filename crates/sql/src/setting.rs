@@ -1,12 +1,12 @@
 //! The settings that every connection has, and the values that each accepts. A session keeps their values, and the engine
 //! shows them in `pg_settings`.
 //!
-//! A setting that would change what SQL means, such as the time zone, accepts only the value that is implemented.
+//! A setting that would change what SQL means, such as `DateStyle`, accepts only the value that is implemented.
 
 use std::time::Duration;
 
 use tidemark_base::{LoggedDuration, Scope, Settings};
-use tidemark_value::ChangedSettings;
+use tidemark_value::{ChangedSettings, Zone};
 
 use crate::error::{SqlError, fail, sqlstate};
 
@@ -86,16 +86,22 @@ pub fn only_for_administrators(name: &str) -> SqlError {
     fail(sqlstate::INSUFFICIENT_PRIVILEGE, format!("permission denied to set parameter \"{name}\""))
 }
 
-/// Holds the answer to a write until the site's standby has it.
+/// Holds the answer to a write until the site's standby has it, so that it survives the whole port. It is off, since it costs a round
+/// trip, and gives `40003` while the standby is away. Turn it on for writes that cannot be made again. See journal/standby.md.
 pub const AWAIT_STANDBY: &str = "tidemark.await_standby";
 
-/// Says that no pooler shares the connection, so that a request id may be set for the next transaction.
+/// Says that no pooler shares the connection, so that a request id may be set for the next transaction. It is off, since behind a
+/// pooler another client would get the id. Turn it on for programs that SET it alone. See journal/ids-with-their-transactions.md.
 pub const DIRECT_CONNECTION: &str = "tidemark.direct_connection";
 
-/// Given at login, it has a node send the client on to its next host if another node leads the site.
+/// Given at login, it has a node send the client on to its next host if another node leads the site. That saves each write a trip
+/// between nodes. It is off, since a client that cannot reach every node could not log in. Turn it on for terminals that list them
+/// all. See journal/a-short-path.md.
 pub const PREFER_LEADER: &str = "tidemark.prefer_leader";
 
 /// While it is on, a long write whose rows keep changing may make any number of other writes wait, instead of being refused.
+/// It is off, since bookings would stand still for up to a second. Turn it on for a job that must commit beside them. See
+/// journal/long-writes-and-hostages.md.
 pub const HOLD_WRITES: &str = "tidemark.hold_writes";
 
 /// See [`Scope`].
@@ -109,14 +115,20 @@ pub const WRITE_OWNERS: &str = "tidemark.write_owners";
 /// its role's counts, then the database's, and then `on`.
 pub const TEXT_KEYS_NAME_OWNERS: &str = "tidemark.text_keys_name_owners";
 
-/// While it is on, a new foreign key counts as valid without a look at the rows. A restore uses it.
+/// While it is on, a new foreign key counts as valid without a look at the rows. A restore uses it. It is off, since it can
+/// admit orphans. Turn it on for rows that another database has checked. See journal/relations.md.
 pub const TRUST_EXISTING_ROWS: &str = "tidemark.trust_existing_rows";
+
+/// While it is on, `CREATE FUNCTION` refuses a body that would get `0A000` only when some part of it is reached. It is off, since
+/// that part may never run. An import turns it on, to name such functions beforehand. See journal/moving.md.
+pub const CHECK_WHOLE_BODIES: &str = "tidemark.check_whole_bodies";
 
 /// While it is on, DDL and COPY accept what earlier releases accepted and their backups may therefore hold, such as two primary
 /// keys of one name.
 pub const RESTORING: &str = "tidemark.restoring";
 
-/// While it is on, an administrator may write, and so mend, the rows of a lost site that have yet to be accepted.
+/// While it is on, an administrator may write, and so mend, the rows of a lost site that have yet to be accepted. It is off, since
+/// they may have part of a transaction. Turn it on only to mend them. See journal/retiring.md.
 pub const USE_UNACCEPTED_ROWS: &str = "tidemark.use_unaccepted_rows";
 
 /// Names of sites, with commas between. Together with [`USE_UNACCEPTED_ROWS`], a group's rows are read without what those have yet
@@ -129,27 +141,16 @@ pub const AT: &str = "tidemark.at";
 /// The latest [edition](crate::DUMP_EDITION) of the dump that the client can save in full.
 pub const KNOWN_DUMP_EDITION: &str = "tidemark.known_dump_edition";
 
-/// Among a session's changed settings: a zone other than UTC that its driver has sent at login. SET cannot name it.
-pub const LOGIN_TIME_ZONE: &str = "TimeZone at login";
+pub const TIME_ZONE: &str = "timezone";
+
+/// Among a session's changed settings: its zone again, if that is unlike UTC. SET cannot name it. A leader of format 9 computes in
+/// UTC, and knows by this name that it must refuse whatever depends on the zone.
+pub const ZONE_UNLIKE_UTC: &str = "TimeZone at login";
 
 const ISOLATION: Kind = Kind::OneOf(&["serializable", "repeatable read", "read committed", "read uncommitted"]);
 const ON: Kind = Kind::OneOf(&["on", "true", "yes", "1"]);
 const OFF: Kind = Kind::OneOf(&["off", "false", "no", "0"]);
 const LOCALE: Kind = Kind::OneOf(&["C", "POSIX", "C.UTF-8"]);
-const UTC: Kind = Kind::OneOf(&[
-    "UTC",
-    "Etc/UTC",
-    "GMT",
-    "Etc/GMT",
-    "Z",
-    "Zulu",
-    "UCT",
-    "Universal",
-    "0",
-    "+00:00",
-    "-00:00",
-    "00:00",
-]);
 
 pub const KNOWN: &[Known] = &[
     reported("application_name", Kind::Free("")),
@@ -222,6 +223,7 @@ pub const KNOWN: &[Known] = &[
     quiet("tidemark.after", Kind::Field("")),
     quiet(AT, Kind::Field("")),
     quiet(AWAIT_STANDBY, Kind::Field("off")),
+    quiet(CHECK_WHOLE_BODIES, Kind::Free("")),
     quiet(DIRECT_CONNECTION, Kind::Field("off")),
     quiet(KNOWN_DUMP_EDITION, Kind::Free("")),
     quiet("tidemark.lag_ms", Kind::Session),
@@ -239,7 +241,7 @@ pub const KNOWN: &[Known] = &[
     quiet("tidemark.waited_for", Kind::Session),
     quiet(WITHOUT_SITES, Kind::Free("")),
     quiet(WRITE_OWNERS, Kind::Free("")),
-    reported("TimeZone", UTC),
+    reported("TimeZone", Kind::Field("UTC")),
     quiet("transaction_deferrable", Kind::Free("off")),
     quiet("transaction_isolation", ISOLATION),
     quiet("transaction_read_only", Kind::Session),
@@ -349,10 +351,10 @@ pub fn show_duration(duration: Duration) -> String {
     unit.map_or_else(|| "0".into(), |(unit, size)| format!("{}{unit}", milliseconds / size))
 }
 
-/// For what depends on the time zone, in a session with a [`LOGIN_TIME_ZONE`].
-pub fn needs_utc(zone: &str) -> SqlError {
-    let hint = "Write an offset or AT TIME ZONE. Or SET TIME ZONE 'UTC', if local times are to be those of UTC.";
-    SqlError::unsupported(format_args!("a local time in the time zone \"{zone}\", which was given at login,"), hint)
+/// The zone of a session with these `settings`.
+#[inline]
+pub fn time_zone(settings: Option<&ChangedSettings>) -> Result<Zone, SqlError> {
+    changed(settings, TIME_ZONE).or_else(|| changed(settings, ZONE_UNLIKE_UTC)).map_or(Ok(Zone::UTC), Zone::of_setting)
 }
 
 pub fn unrecognized(name: &str) -> SqlError {

@@ -29,6 +29,13 @@ use crate::release::RELEASE;
 #[global_allocator]
 static ALLOCATOR: MeasuringAllocator<Jemalloc> = MeasuringAllocator::new(Jemalloc);
 
+/// An arena keeps freed pages for its own threads, so several would each keep what a large statement has used. One has
+/// four locks for each size of small block instead. By default a freed range is not split for a request under a 64th of its
+/// size, so a statement of many small blocks would take new pages beside those that the last one has just freed.
+#[expect(unsafe_code, reason = "jemalloc reads this symbol, and `cargo install --git` ignores .cargo/config.toml")]
+#[unsafe(export_name = "malloc_conf")]
+static ALLOCATOR_OPTIONS: &u8 = &b"narenas:1,bin_shards:1-14336:4,lg_extent_max_active_fit:63\0"[0];
+
 /// A replicated SQL store for sites that are far apart. Start with `tidemark demo`.
 #[derive(Parser)]
 #[command(name = "tidemark", version = &*RELEASE.to_string().leak())]

@@ -112,3 +112,22 @@ fn another_heir_is_filled_from_the_standby_and_its_own_standby_follows() {
     assert_eq!([slots(&cluster, "B"), slots(&cluster, "S")], [[1, 2].into(), [1, 2].into()]);
     cluster.run("check");
 }
+
+#[test]
+fn a_takeover_ends_although_its_command_is_cut_short() {
+    let ports = PORTS.replace("B = { S = 20 }", "B = { S = 200 }");
+    let cluster = Cluster::start_as_written(&format!("{ports}standby = {{ A = 'S', S = 'B' }}"), SCHEMA);
+    cluster.try_sql("B", "INSERT INTO room VALUES ('B', 9)").unwrap();
+    cluster.try_sql("A", &format!("{AWAIT}; {}", booking(1))).unwrap();
+    cluster.run("fault kill A");
+    let begin = || {
+        cluster.check_fails("retire A --heir S --yes --lost --timeout 1", "is unfinished");
+        cluster.node_status("B-1")["placement"]["last_decided"].as_u64()
+    };
+    eventually(begin, |&number| number > Some(0));
+    let reads_copy = "INSERT INTO slots SELECT 'A', free FROM room WHERE port = 'B' ON CONFLICT DO NOTHING";
+    cluster.await_rows("S", reads_copy, "");
+    eventually(|| slots(&cluster, "B"), |held| *held == [1, 9].into());
+    assert!(cluster.run("retire A --heir S --yes --timeout 120").contains("A has already been retired"));
+    cluster.run("check");
+}

@@ -174,6 +174,9 @@ pub(crate) fn function_error(name: &str, types: &[Type], miss: Miss) -> SqlError
     match miss {
         Miss::Ambiguous => SqlError::new(sqlstate::AMBIGUOUS_FUNCTION, format!("{call} is not unique"))
             .with_hint("Could not choose a best candidate function. You might need to add explicit type casts."),
+        Miss::NoneFits if name == "pg_notify" || name.starts_with("pg_") && name.contains("_logical_") => {
+            SqlError::unsupported(call, "Poll tidemark.changes(table_name, owner, after_seq, max_rows).")
+        }
         Miss::NoneFits if is_known_to_be_missing(name) => {
             SqlError::unsupported(call, "Compute this in the client, or write a PL/pgSQL function for it.")
         }

@@ -4,7 +4,7 @@
 Correct: `55T01`, as for any other change of the schema while a site is away (P129).
 """
 import os, signal, subprocess, time
-from common import BIN, attempt, cluster, connect, not_staged, status, tidemark, verdict
+from common import BIN, attempt, await_step, cluster, connect, not_staged, status, tidemark, verdict
 
 TOML = "[sites]\nA = 1\nB = 1\nC = 1\n[links]\nA = { B = 20, C = 20 }\nB = { C = 20 }\n"
 
@@ -24,9 +24,7 @@ with cluster(TOML, "--memory", "128") as (folder, sites):
         not_staged(f"the table got {made}, or the fault failed")
     command = [BIN, "retire", "B", "--heir", "A", "--yes", "--timeout", "30", "--dir", folder]
     with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True) as handover:
-        if not any(line.rstrip().endswith("fence") for line in handover.stdout):
-            not_staged("the step was missed")
-        time.sleep(0.15)
+        await_step(sites["A"], "switch", handover)
         os.kill(sites["B"]["nodes"][0]["pid"], signal.SIGKILL)
         handover.kill()
     time.sleep(2)

@@ -169,6 +169,11 @@ impl Placement {
             || self.is_leftover(site.id, fragment)
     }
 
+    /// Whether the writers at `site` may read `fragment` in the placement that this stage's transactions do not go by.
+    pub fn is_user_in_other(&self, site: SiteId, fragment: Fragment) -> bool {
+        self.site(site).change.standby.get(&self.key_of(fragment)).is_some_and(|it| it.mode != Mode::Report)
+    }
+
     /// Whether `site` keeps `fragment` as a [leftover](super::Loss::leftovers).
     pub fn is_leftover(&self, site: SiteId, fragment: Fragment) -> bool {
         let leftovers = &self.site(site).change.leftovers;

@@ -408,14 +408,16 @@ impl Placement {
             loss.ends.is_none() || loss.earlier.contains(&key) || loss.source(key).or(loss.source(exact)).is_some()
         };
         self.withheld_by_loss(fragment).is_some() && self.spec.losses().any(is_torn)
+            || self.is_withheld_by_restore(fragment)
     }
 
-    /// The owners of which some rows have been gathered, and [may be torn](Self::may_be_torn).
+    /// The owners of which some rows have been gathered or restored, and [may be torn](Self::may_be_torn).
     pub fn torn_owners(&self) -> impl Iterator<Item = OwnerId> {
         let gathered = self.spec.losses().filter(|loss| loss.ends.is_some());
         let keys = gathered.flat_map(|loss| loss.holders.keys().chain(loss.leftovers.keys()).chain(&loss.earlier));
         let fragments = keys.map(|&(layout, owner)| Fragment { table: TableId { layout, serial: 0 }, owner });
-        fragments.filter(|&fragment| self.may_be_torn(fragment)).map(|fragment| fragment.owner)
+        let owners = fragments.filter(|&fragment| self.may_be_torn(fragment)).map(|fragment| fragment.owner);
+        owners.chain(self.spec.restored_unaccepted.iter().flatten().copied())
     }
 
     /// The mode that an operator is shown. An heir holds a retired site's rows as its own.

@@ -194,6 +194,9 @@ impl Leader {
 
     pub(super) fn describe_change(&self, now: Moment, replica: &Replica, status: &mut PlacementStatus) {
         status.refused.clone_from(&self.driver.refused);
+        let unheard = self.contacts.unheard(now);
+        status.unheard_ms =
+            unheard.map(|(site, span)| (self.context.name(site).into(), span.as_millis() as u64)).collect();
         let (Some(change), context) = (&mut status.change, &replica.context) else { return };
         change.waiting_for = self.readiness.describe(replica, &self.sender);
         change.waiting_for.extend(match self.unheard_writer(now) {

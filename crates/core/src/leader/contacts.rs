@@ -284,6 +284,13 @@ impl Contacts {
             .map(|(&site, _)| site)
     }
 
+    /// For how long no ping has come from each site, as far as this leader was there to listen.
+    pub fn unheard(&self, now: Moment) -> impl Iterator<Item = (SiteId, Duration)> {
+        let since = |it: &Contact| it.heard.iter().fold(it.answered_at.max(self.woke_at), |at, heard| at.max(heard.at));
+        let known = self.sites.iter().filter(move |(_, it)| it.heard.is_some() || now < it.needed_until);
+        known.map(move |(&site, contact)| (site, now.since(since(contact))))
+    }
+
     /// When each site that is needed last answered.
     pub fn answers(&self, now: Moment) -> impl Iterator<Item = (SiteId, Moment)> {
         let needed = self.sites.iter().filter(move |(_, contact)| now < contact.needed_until);

@@ -15,9 +15,9 @@ use crate::leader::{Host, Leader};
 use crate::{DiskError, Term};
 
 impl Node {
-    /// Whether it runs its site's transactions.
-    pub fn is_leading(&self) -> bool {
-        self.leader.is_some()
+    /// Whether it leads, and so many clients write that their entries wait for company.
+    pub fn is_gathering(&self) -> bool {
+        self.leader.as_ref().is_some_and(Leader::is_gathering)
     }
 
     pub(super) fn start_leading(&mut self, now: Moment) {

@@ -96,6 +96,12 @@ impl Snapshot {
         Self { anchor, exactly: Some(at), ..Self::new(request, false) }
     }
 
+    /// For one that goes on with what was begun under this `plan`, and so must find the same copies.
+    pub fn begun_under(mut self, plan: Arc<Plan>) -> Self {
+        self.anchor.plan = Some(plan);
+        self
+    }
+
     /// Has a new snapshot begin just after commits that may yet be lost. While it [is ahead](Self::is_ahead_of), its client
     /// must be told nothing final.
     pub fn begin_after(&mut self, proposed: Proposed) {
@@ -128,6 +134,13 @@ impl Snapshot {
     /// Empties it for a replay, and keeps its position.
     pub fn forget_writes(&mut self) {
         (self.writes, self.usage) = (WriteSet::default(), Usage::Undecided);
+    }
+
+    /// More rows have been read at its position, by a run of their own. So it cannot move back without a replay.
+    pub fn note_other_reads(&mut self) {
+        if let Some(position) = self.anchor.position {
+            (self.newest_seen, self.anchor.newest_answered) = (position, position);
+        }
     }
 
     /// Runs one statement, on the newest view. After anything but [`Step::Done`] the snapshot is empty.

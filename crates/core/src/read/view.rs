@@ -1,7 +1,7 @@
 //! A node's committed state at one log entry.
 
 use std::collections::BTreeSet;
-use std::sync::{Arc, Weak};
+use std::sync::{Arc, OnceLock, Weak};
 
 use bytes::Bytes;
 use tidemark_base::{CopyState, Fragment, Keys, Moment, Plan, Position, SiteId, Tick, Workload};
@@ -33,6 +33,8 @@ pub struct View {
     pub(crate) requests_ended: u64,
     /// See [`Readers::purges`].
     pub(crate) purges: u64,
+    /// See [`View::limits`].
+    pub(crate) limits: OnceLock<Vec<Position>>,
 }
 
 /// How far the reads at a node or a site see, for the writers that wait for it.
@@ -126,9 +128,14 @@ impl View {
     /// to the copy that is furthest behind.
     pub(crate) fn sight(&self, now: Moment) -> Sight {
         let last_tick = |at: Position| if at == Position::end_of(at.tick) { at.tick } else { at.tick.previous() };
-        let ticks = limits(self.context.placement(), &self.frontier).into_iter().map(last_tick);
+        let ticks = self.limits().map(last_tick);
         let own = Sight { through: self.frontier.own.marks.late, straggler: None };
         ticks.fold(own, |sight, tick| self.narrow(now, sight, tick))
+    }
+
+    /// Its [`limits`], which every hello and ping needs, and which take a look at every writer.
+    fn limits(&self) -> impl Iterator<Item = Position> {
+        self.limits.get_or_init(|| limits(self.context.placement(), &self.frontier)).iter().copied()
     }
 
     /// Takes in a copy or a node that stands at `tick`.
@@ -143,7 +150,7 @@ impl View {
     /// Keeps every snapshot to which a copy could send back a read that stands at `at`.
     pub(crate) fn pin_limits(&self, at: Position) -> Vec<Pin> {
         let gaps = self.frontier.inboxes.iter().filter_map(|inbox| Some(inbox.gap?.0));
-        let below = limits(self.context.placement(), &self.frontier).into_iter().chain(gaps).filter(|&it| it < at);
+        let below = self.limits().chain(gaps).filter(|&it| it < at);
         let snapshots: BTreeSet<_> = below.filter_map(|limit| self.retention.readable_at_or_before(limit)).collect();
         snapshots.into_iter().filter_map(|position| self.readers.pin(position)).collect()
     }

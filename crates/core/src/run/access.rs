@@ -1,14 +1,18 @@
 //! A run as SQL sees it.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 use tidemark_base::{
-    Access, CatalogKeys, CatalogMark, Changes, CopyState, Direction, Fragment, Keeper, LaneTerms, Mode, Page,
-    Placement, Position, Row, SchemaBarrier, Scratch, SiteId, Span, Spill, Stop, Summary,
+    Access, CatalogKeys, CatalogMark, Changes, CopyState, Direction, FixedPosition, Fragment, Keeper, Keys, LaneTerms,
+    Mode, PackedPage, Packing, Page, Placement, Position, Row, SchemaBarrier, Scratch, SiteId, Span, Spill, Stop,
+    Summary,
 };
 
 use super::memo::Scan;
-use super::{Discipline, GET_UNITS, Run, SCANNED_ROW_UNITS, UNITS_BETWEEN_CHECKS, units_to_read};
+use super::{Discipline, GET_UNITS, Run, SCANNED_ROW_UNITS, UNITS_BETWEEN_CHECKS, Usage, units_to_read};
 use crate::Version;
+use crate::rules::Read;
 
 impl Access for Run<'_> {
     fn placement(&self) -> &Placement {
@@ -47,6 +51,15 @@ impl Access for Run<'_> {
         summary: &Summary,
     ) -> Result<Page<(Bytes, Row)>, Stop> {
         self.scan_part(Scan { span: span.clone(), direction, limit }, Some(summary))
+    }
+
+    fn scan_packed(
+        &mut self,
+        scan: (&Span, Direction, usize),
+        summary: Option<&Summary>,
+        packing: Packing,
+    ) -> Result<Option<PackedPage>, Stop> {
+        self.packed_part(scan, summary, packing)
     }
 
     fn mark_catalog(&self, keys: &CatalogKeys) -> Option<CatalogMark> {
@@ -104,11 +117,15 @@ impl Access for Run<'_> {
     }
 
     fn put(&mut self, key: Bytes, value: Bytes) -> Result<u64, Stop> {
-        self.write(key, Some(value))
+        self.write(key, Some(value), false)
+    }
+
+    fn put_new(&mut self, key: Bytes, value: Bytes) -> Result<(), Stop> {
+        self.write(key, Some(value), true).map(drop)
     }
 
     fn delete(&mut self, key: Bytes) -> Result<(), Stop> {
-        self.write(key, None).map(drop)
+        self.write(key, None, false).map(drop)
     }
 
     fn scratch(&mut self) -> &mut Scratch {
@@ -232,6 +249,30 @@ impl Access for Run<'_> {
 
     fn spill(&self) -> Option<Box<dyn Spill>> {
         self.rows.store.spill()
+    }
+
+    fn fix_position(&mut self, fragments: &[Fragment]) -> Option<FixedPosition> {
+        let is_complete = |&fragment: &Fragment| {
+            let (span, holding) = (fragment.span(), self.view.context.holding(fragment));
+            let whole = Read::whole(Keys::Span(&span.start, &span.end));
+            holding.is_none_or(|holding| self.frontier.limit(self.placement(), holding, whole, self.at).is_none())
+        };
+        let sees_only_the_log = self.discipline == Discipline::Snapshot
+            && self.usage != Usage::Writes
+            && self.writes.is_empty()
+            && self.rows.overlay.is_none();
+        if !sees_only_the_log || self.may_use_unaccepted || !fragments.iter().all(is_complete) {
+            return None;
+        }
+        Some(FixedPosition {
+            at: self.at,
+            plan: self.view.plan().clone(),
+            pin: Arc::new(self.view.readers.pin(self.at)?),
+        })
+    }
+
+    fn pause(&mut self) {
+        self.writes.reservation = None;
     }
 
     fn hold(&mut self, bytes: usize) -> Result<(), Stop> {

@@ -10,12 +10,15 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use tidemark_base::{Fragment, Keys, Position};
+use bytes::Bytes;
+use smallvec::SmallVec;
+use tidemark_base::{Executor, Fragment, Keys, Moment, Position};
 use tidemark_wire::event::Event;
 
 use super::changed::Abridged;
-use super::{Memo, Ran};
-use crate::LogIndex;
+use super::{Discipline, Memo, Overlay, Ran, Rows, Run};
+use crate::site::Frontier;
+use crate::{Budget, DiskError, LogIndex, View};
 
 /// A run ahead is of use for at most this many entries.
 const ENTRIES_KEPT: u64 = 32;
@@ -31,6 +34,7 @@ pub(crate) struct RunAhead {
     memo: Memo,
     /// All else that came of it, if that is small and the memo has all that it rests on.
     rest: Option<Ran>,
+    pub(super) hot_keys: SmallVec<[Bytes; 1]>,
 }
 
 /// The keys that the leader's latest entries write. They are noted only while runs are being made ahead.
@@ -47,24 +51,75 @@ pub(crate) struct Rewritten {
 }
 
 impl RunAhead {
-    pub fn new(basis: Basis, mut ran: Ran) -> Self {
+    /// `view` has every entry up to the `basis`, and so had that of the run which has left `memo`.
+    pub fn make(view: &View, now: Moment, program: &[u8], basis: Basis, memo: Memo) -> Result<Box<Self>, DiskError> {
+        let budget =
+            Budget { units: view.context.tuning.limits.serial_units_max, interrupted: &|| false, sender: None };
+        let run = Run::new(view, &view.frontier, None, (Discipline::Optimistic, Position::MAX), now, budget);
+        let mut ran = run.with_memo(memo).execute(program)?;
         let memo = ran.memo.take().expect("a run ahead has a memo");
         let is_plain = ran.schema_change.is_none() && ran.writes.reservation.is_none();
-        let is_kept = is_plain && ran.result.is_ok() && memo.is_whole_with(ran.bytes());
-        Self { basis, memo, rest: is_kept.then_some(ran) }
+        let has_ended = ran.result.as_ref().is_ok_and(|verdict| verdict.commit || !memo.has_guess());
+        let is_kept = is_plain && has_ended && memo.is_whole_with(ran.bytes());
+        Ok(Box::new(Self { basis, memo, rest: is_kept.then_some(ran), hot_keys: SmallVec::new() }))
+    }
+
+    /// The first of the rows that it writes and that others have written since. If there is one, it is worth making again in a [chain](super::chain).
+    pub fn find_hot_rows(&mut self, rewritten: &Rewritten, executor: &dyn Executor) -> Option<&Bytes> {
+        let is_hot = |key: &&Bytes| {
+            rewritten.has_any_after(Keys::One(key), *self.basis.0) && executor.ignores_positions_in(Fragment::of(key))
+        };
+        self.hot_keys = self.writes().map(|(key, ..)| key).filter(is_hot).cloned().collect();
+        self.hot_keys.first()
+    }
+
+    /// Reads a little of each of its parts. They are in another core's cache, and these trips overlap, unlike those that would come later.
+    pub fn touch(&self) {
+        let Some(ran) = &self.rest else { return };
+        let first = |bytes: &Bytes| bytes.first().map_or(0, |&byte| usize::from(byte));
+        let writes = ran.writes.iter().map(|(key, _, value)| first(key) + value.map_or(0, first)).sum::<usize>();
+        let answer = ran.result.as_ref().map_or(0, |verdict| first(&verdict.answer));
+        std::hint::black_box(self.memo.touch() + ran.reads.touch() + writes + answer);
+    }
+
+    /// Whether it has waited for a good part of the time for which it is of any use.
+    pub fn is_old(&self, rewritten: &Rewritten) -> bool {
+        self.basis.0.0 + ENTRIES_KEPT / 8 < rewritten.stored.0
+    }
+
+    /// In the units of a [`Budget`].
+    pub fn spent(&self) -> u64 {
+        self.rest.as_ref().map_or(0, |ran| ran.spent)
+    }
+
+    pub(super) fn writes(&self) -> impl Iterator<Item = (&Bytes, u64, Option<&Bytes>)> {
+        self.rest.iter().flat_map(|ran| ran.writes.iter())
+    }
+
+    pub(super) fn into_reads(self) -> (Basis, Memo) {
+        (self.basis, self.memo)
     }
 
     /// The run at `at`, of which the read rule has yet to be checked. Or else the reads that hold there.
-    pub fn validate(self, at: Position, rewritten: &Rewritten) -> Result<Box<Ran>, Memo> {
+    pub fn validate(
+        self,
+        at: Position,
+        rewritten: &Rewritten,
+        (view, frontier, overlay): (&View, &Frontier, &Overlay),
+    ) -> Result<Box<Ran>, Memo> {
         let (basis, Self { mut memo, rest, .. }) = (*self.basis.0, self);
         let is_recent = basis >= rewritten.floor;
         let is_unwritten = |keys: Keys| is_recent && !rewritten.has_any_after(keys, basis);
         #[cfg(debug_assertions)]
         let is_unwritten = |keys: Keys| is_unwritten(keys) || crate::Mistake::TrustRunAhead.is_planted();
-        let all_hold = memo.bring_back(at, is_unwritten);
+        let mut newest_seen = rest.as_ref().map_or(Position::MAX, |ran| ran.newest_seen);
+        // After an error the leader runs it again, and so meets that error itself.
+        let read = |key: &[u8]| Rows::new(view, frontier, Some(overlay)).get(key, at).ok().flatten();
+        let read = |key: &[u8]| read(key).inspect(|version| newest_seen = newest_seen.max(version.position));
+        let all_hold = memo.bring_back(at, is_unwritten, read);
         // The memo has no reads of the schema. A change of it may have come ahead of the clock.
-        match rest.filter(|ran| is_recent && all_hold && ran.newest_seen < at) {
-            Some(ran) => Ok(Box::new(Ran { memo: Some(memo), ..ran })),
+        match rest.filter(|_| is_recent && all_hold && newest_seen < at) {
+            Some(ran) => Ok(Box::new(Ran { memo: Some(memo), newest_seen, ..ran })),
             None => Err(memo),
         }
     }

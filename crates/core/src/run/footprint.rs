@@ -74,6 +74,12 @@ impl Reads {
         self.lengths.push((start.len() as u32, end.len() as u32, summary));
     }
 
+    /// See [`super::RunAhead::touch`].
+    pub(super) fn touch(&self) -> usize {
+        let bytes = self.bytes.iter().step_by(64).map(|&byte| usize::from(byte));
+        bytes.chain(self.lengths.iter().step_by(5).map(|it| it.0 as usize)).sum()
+    }
+
     /// A statement that is described and then run asks for the same keys twice.
     pub(super) fn push_catalog(&mut self, keys: &CatalogKeys) {
         let lengths = || keys.lengths.iter().map(|&length| (length, 0, None));
@@ -428,6 +434,11 @@ impl WriteSet {
         self.rows.keys()
     }
 
+    /// Each row's key, `_version` and value afterwards.
+    pub(super) fn iter(&self) -> impl Iterator<Item = (&Bytes, u64, Option<&Bytes>)> {
+        self.rows.iter().map(|(key, pending)| (key, pending.number, pending.value.as_ref()))
+    }
+
     /// Its writes to `fragment`, by rising key: whether the row existed before, and its value afterwards.
     pub fn within(&self, fragment: Fragment) -> impl Iterator<Item = (&Bytes, bool, Option<&Bytes>)> {
         let within = self.rows_from(&fragment.prefix()).take_while(move |(key, _)| Fragment::of(key) == fragment);
@@ -477,7 +488,13 @@ impl WriteSet {
 
     /// The row as this transaction has left it, if it has touched it.
     pub(super) fn get(&self, key: &[u8]) -> Option<Option<Row>> {
-        self.rows.get(key).map(Pending::row).or_else(|| Some(self.shelved(key)?.row()))
+        self.unshelved(key).map(Pending::row).or_else(|| Some(self.shelved(key)?.row()))
+    }
+
+    /// A bulk write mostly asks for a key beyond all that it has written.
+    #[inline]
+    fn unshelved(&self, key: &[u8]) -> Option<&Pending> {
+        self.rows.last_key_value().filter(|(last, _)| key <= &last[..]).and_then(|_| self.rows.get(key))
     }
 
     #[inline]
@@ -492,8 +509,9 @@ impl WriteSet {
 
     /// The row's `_version` before this transaction, if it is known without reading.
     pub(super) fn version_before(&self, key: &[u8]) -> Option<Option<u64>> {
-        let written = self.rows.get(key).map(|pending| pending.before).or_else(|| Some(self.shelved(key)?.before));
-        written.or((self.last_read.0 == key).then_some(self.last_read.1))
+        let written = || self.unshelved(key).map(|pending| pending.before).or_else(|| Some(self.shelved(key)?.before));
+        // A key is read only while it is not among the writes, so any write since has gone by that read.
+        (self.last_read.0 == key).then_some(self.last_read.1).or_else(written)
     }
 
     pub(super) fn insert(&mut self, key: Bytes, before: Option<u64>, number: u64, value: Option<Bytes>) {
@@ -534,6 +552,11 @@ impl WriteSet {
             self.index_entries = self.index_entries + self.len() - rows_before;
         }
         replaced
+    }
+
+    pub(super) fn may_have_any_in(&self, span: &Span) -> bool {
+        self.rows_from(&span.start).next().is_some_and(|(key, _)| *key < span.end)
+            || !self.shelves.is_empty() && is_index_entry(&span.start)
     }
 
     /// The rows of `span` as this transaction sees them, given all its `committed` ones.

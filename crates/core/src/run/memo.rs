@@ -8,7 +8,7 @@ use smallvec::SmallVec;
 use tidemark_base::{Direction, Keys, Position, Span};
 
 use super::Changed;
-use super::rows::Page;
+use super::page::Page;
 use crate::Version;
 
 /// A memo is searched from end to end, and every waiting transaction has one.
@@ -28,7 +28,7 @@ pub(crate) struct Memo {
 }
 
 enum Read {
-    Get { key: SmallVec<[u8; 24]>, found: Option<Version> },
+    Get { key: SmallVec<[u8; 24]>, found: Option<Version>, is_guess: bool },
     Scan(Box<(Scan, Page)>),
 }
 
@@ -51,12 +51,49 @@ impl Memo {
     }
 
     /// Moves reads of the newest versions back to `at`. It keeps those whose keys are still `is_unwritten`, and whose versions are
-    /// below `at`. Returns whether that is all of them.
-    pub(super) fn bring_back(&mut self, at: Position, is_unwritten: impl Fn(Keys) -> bool) -> bool {
+    /// below `at`. A guess is kept if `read` finds a row like it at `at`. Returns whether that is all of them.
+    pub(super) fn bring_back(
+        &mut self,
+        at: Position,
+        is_unwritten: impl Fn(Keys) -> bool,
+        mut read: impl FnMut(&[u8]) -> Option<Version>,
+    ) -> bool {
         let count = self.reads.len();
         self.at = at;
-        self.reads.retain(|read| read.newest() < at && is_unwritten(read.keys()));
+        self.reads.retain_mut(|kept| match kept {
+            Read::Get { key, found: Some(guess), is_guess: is_guess @ true } => {
+                let is_alike = |row: &Version| row.number == guess.number && row.value == guess.value;
+                #[cfg(debug_assertions)]
+                let is_alike = |row: &Version| is_alike(row) || crate::Mistake::TrustGuess.is_planted();
+                read(key).filter(is_alike).map(|row| (*guess, *is_guess) = (row, false)).is_some()
+            }
+            _ => kept.newest() < at && is_unwritten(kept.keys()),
+        });
         self.reads.len() == count
+    }
+
+    /// Replaces what was found of each row for which there is a `guess`. See [`super::chain`].
+    pub(super) fn guess(&mut self, guess: impl Fn(&[u8]) -> Option<Version>) {
+        for read in &mut self.reads {
+            if let Read::Get { key, found, is_guess } = read
+                && let Some(guess) = guess(key)
+            {
+                (*found, *is_guess) = (Some(guess), true);
+            }
+        }
+    }
+
+    /// See [`super::RunAhead::touch`].
+    pub(super) fn touch(&self) -> usize {
+        let first = |read: &Read| match read {
+            Read::Get { found, .. } => found.as_ref()?.value.as_ref()?.first().copied(),
+            Read::Scan(scan) => scan.1.covered.end.first().copied(),
+        };
+        self.reads.iter().filter_map(first).map(usize::from).sum()
+    }
+
+    pub(super) fn has_guess(&self) -> bool {
+        self.reads.iter().any(|read| matches!(read, Read::Get { is_guess: true, .. }))
     }
 
     /// Whether it has all that the last run read, and would still be small with `bytes` more.
@@ -71,7 +108,7 @@ impl Memo {
 
     fn found(&self, key: &[u8]) -> Option<&Option<Version>> {
         self.reads.iter().find_map(|read| match read {
-            Read::Get { key: known, found } if &known[..] == key => Some(found),
+            Read::Get { key: known, found, .. } if &known[..] == key => Some(found),
             _ => None,
         })
     }
@@ -102,7 +139,7 @@ impl Memo {
             Read::Get { .. } => None,
         });
         let found = scanned.map_or_else(read, |(_, version)| Ok(Some(version.clone())))?;
-        self.push(|| Read::Get { key: SmallVec::from_slice(key), found: found.clone() });
+        self.push(|| Read::Get { key: SmallVec::from_slice(key), found: found.clone(), is_guess: false });
         Ok(found)
     }
 
@@ -157,7 +194,7 @@ impl Read {
             key.len() + size_of::<Version>() + version.and_then(|it| it.value.as_ref()).map_or(0, |value| value.len())
         };
         match self {
-            Self::Get { key, found } => row(key, found.as_ref()),
+            Self::Get { key, found, .. } => row(key, found.as_ref()),
             Self::Scan(scan) => scan.1.versions.iter().map(|(key, version)| row(key, Some(version))).sum(),
         }
     }
@@ -177,8 +214,27 @@ mod tests {
             let gap = Page { versions: Vec::new(), covered: scan.span.clone(), bytes: 0, newest_left_out: at(5) };
             let mut memo = Memo::default();
             memo.scan(&scan, || Ok::<_, ()>(gap)).unwrap();
-            memo.bring_back(position, |_| true)
+            memo.bring_back(position, |_| true, |_| None)
         };
         assert_eq!([at(4), at(5), at(6)].map(holds_at), [false, false, true]);
+    }
+
+    #[test]
+    fn a_guess_holds_only_if_the_row_is_like_it_even_if_nothing_has_written_it() {
+        let at = |tick| Position::end_of(Tick(tick));
+        let row =
+            |tick, number, value: &'static str| Some(Version { position: at(tick), number, value: Some(value.into()) });
+        let kept = |found: Option<Version>| {
+            let mut memo = Memo::default();
+            memo.get(b"a hot row", || Ok::<_, ()>(row(1, 1, "old"))).unwrap();
+            memo.guess(|_| row(1, 2, "new"));
+            let holds = memo.bring_back(at(9), |_| true, |_| found.clone());
+            assert_eq!(holds, memo.found(b"a hot row").is_some());
+            memo.found(b"a hot row").cloned().flatten()
+        };
+        assert_eq!(kept(row(5, 2, "new")), row(5, 2, "new"));
+        assert!(
+            [row(1, 1, "old"), row(5, 3, "new"), row(5, 2, "other"), None].into_iter().all(|it| kept(it).is_none())
+        );
     }
 }

@@ -8,6 +8,7 @@
 mod access;
 mod ahead;
 mod catalog;
+mod chain;
 mod changed;
 mod feed;
 mod footprint;
@@ -15,25 +16,30 @@ mod holdings;
 mod memo;
 mod memory;
 mod overlay;
+mod page;
 mod ran;
 mod reading;
 mod rows;
 mod shelf;
+mod sort_key;
 mod summary_changes;
 mod unfinished_reseed;
+mod windows;
 
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
-use tidemark_base::{Access, Fragment, Moment, Position, SiteId, Stop, Workload, allocated};
+use tidemark_base::{Access, Fragment, Mode, Moment, Position, SiteId, Stop, Workload, allocated};
 
 pub(crate) use self::ahead::{Basis, Rewritten, RunAhead};
+pub(crate) use self::chain::ChainJob;
 pub(crate) use self::changed::Changed;
 pub(crate) use self::footprint::{ReadIndex, Reads, WriteSet};
 pub(crate) use self::memo::Memo;
 pub(crate) use self::overlay::Overlay;
 pub(crate) use self::ran::{ChangesSchema, Packed, Ran};
 use self::rows::Rows;
+pub(crate) use self::sort_key::SortKey;
 pub(crate) use self::summary_changes::SummaryChanges;
 use crate::read::{Pin, ReadRequest, View};
 use crate::site::{Frontier, Limit, UnstoredChanges};
@@ -170,15 +176,7 @@ impl<'a> Run<'a> {
         Self {
             view,
             frontier,
-            rows: Rows {
-                placement: view.context.placement(),
-                store: &*view.store,
-                schema: &frontier.schema,
-                overlay,
-                large_updates: &view.large_updates,
-                tuning: &view.context.tuning,
-                is_bulk: false,
-            },
+            rows: Rows::new(view, frontier, overlay),
             discipline,
             workload: Workload::Write,
             now,
@@ -277,7 +275,8 @@ impl<'a> Run<'a> {
         Ok(UnstoredChanges::new(self.rows.placement, fragment, changes))
     }
 
-    fn write(&mut self, key: Bytes, value: Option<Bytes>) -> Result<u64, Stop> {
+    /// See [`Access::put_new`] for `is_new`.
+    fn write(&mut self, key: Bytes, value: Option<Bytes>, is_new: bool) -> Result<u64, Stop> {
         let fragment = Fragment::of(&key);
         if !self.can_write {
             return Err(Stop::ReadOnly);
@@ -295,6 +294,7 @@ impl<'a> Run<'a> {
         self.has_fenced_write |= self.fences_catalog_writes && fragment.is_catalog();
         let before = match self.writes.version_before(&key) {
             Some(known) => known,
+            None if is_new && self.rows.is_bulk && holding.mode == Mode::Own && !self.may_be_torn(fragment) => None,
             None => self.committed(holding, &key, None)?.map(|row| row.version),
         };
         self.spend(SCANNED_ROW_UNITS + (value.as_ref().map_or(0, Bytes::len) / 256) as u32)?;

@@ -1,7 +1,10 @@
 //! How a run reads rows, and keeps the read rule as its discipline says.
 
 use bytes::Bytes;
-use tidemark_base::{Access, Direction, Fragment, Holding, Keys, LayoutId, Mode, Page, Position, Row, Stop, Summary};
+use tidemark_base::{
+    Access, Direction, Fragment, Holding, Keys, LayoutId, Mode, PackedPage, Packing, Page, Position, Row, Span, Stop,
+    Summary,
+};
 
 use super::memo::Scan;
 use super::{
@@ -171,7 +174,45 @@ impl<'a> Run<'a> {
         Ok(Page { rows, is_full: false })
     }
 
-    pub(super) fn committed_page(&mut self, scan: &Scan) -> Result<rows::Page, Stop> {
+    /// See [`Access::scan_packed`]. A pack has only the store's newest versions, so it serves where this run sees just those.
+    pub(super) fn packed_part(
+        &mut self,
+        (span, direction, limit): (&Span, Direction, usize),
+        summary: Option<&Summary>,
+        packing: Packing,
+    ) -> Result<Option<PackedPage>, Stop> {
+        let (fragment, holding) = (span.fragment(), self.readable(span.fragment())?);
+        if fragment.is_schema() || !self.away.is_empty() || self.rows.store.gap(span, direction).is_some() {
+            return Ok(None);
+        }
+        let may_pack = packing != Packing::Nothing && !self.rows.is_being_installed(span, self.at);
+        let onward = (may_pack && packing == Packing::Onward && direction == Direction::Forward)
+            .then(|| Span { start: span.start.clone(), end: fragment.span().end });
+        let pack = self
+            .rows
+            .store
+            .pack(onward.as_ref().unwrap_or(span), direction, may_pack)
+            .map_err(|error| self.fail(error))?;
+        let Some(page) = pack.map(|pack| pack.page(span, direction, limit)) else { return Ok(None) };
+        let (newest, covered) = (page.newest(), &page.covered);
+        if newest > self.at || !self.rows.is_only_stored(covered, self.at) || self.writes.may_have_any_in(covered) {
+            return Ok(None);
+        }
+        // To pack them may have taken as long as to scan them.
+        self.spend(GET_UNITS + if may_pack { SCANNED_ROW_UNITS * page.version_count() as u32 } else { 0 })?;
+        self.check_still_held(fragment)?;
+        self.memo.iter_mut().for_each(|memo| memo.note_gap());
+        self.newest_seen = self.newest_seen.max(newest);
+        if let Some(seen) = &mut self.seen {
+            let rows = page.rows().take(SEEN_MAX.saturating_sub(seen.len()));
+            seen.extend(rows.map(|row| (Bytes::copy_from_slice(row.key), row.position)));
+        }
+        let summary = summary.filter(|_| holding.mode != Mode::Own);
+        self.note_read(holding, Read { keys: Keys::Span(&covered.start, &covered.end), summary })?;
+        Ok(Some(page))
+    }
+
+    pub(super) fn committed_page(&mut self, scan: &Scan) -> Result<super::page::Page, Stop> {
         // What lies beneath a reseed's deletions is found from those.
         let scan_rows = if self.away.is_empty() { rows::Rows::scan_past_gaps } else { rows::Rows::scan };
         let read = || scan_rows(&self.rows, &scan.span, self.at, scan.direction, scan.limit);

@@ -1,6 +1,7 @@
 //! Finds the newest version of a row among the places that have them: the store, the large updates that are still being
 //! written to it, the leader's overlay, and for the schema, memory.
 
+use std::cell::RefCell;
 use std::cmp::Ordering;
 use std::collections::BTreeMap;
 use std::ops::ControlFlow;
@@ -10,9 +11,12 @@ use bytes::Bytes;
 use tidemark_base::{Direction, Fragment, Placement, Position, Span};
 
 use super::Overlay;
+use super::page::Page;
+use super::windows::Windows;
 use crate::large_update::LargeUpdate;
 use crate::memory::{newest, range};
-use crate::{DiskError, Store, Tuning, Version};
+use crate::site::Frontier;
+use crate::{DiskError, Store, Tuning, Version, View};
 
 /// A scan that begins with this many deletions tells the store.
 const GAP_VERSIONS_MIN: usize = 32;
@@ -27,28 +31,38 @@ pub(super) struct Rows<'a> {
     pub tuning: &'a Tuning,
     /// Set once the run has written so much that what it reads would only push other rows out of the store's cache.
     pub is_bulk: bool,
+    /// Only used then.
+    pub windows: RefCell<Windows>,
 }
 
-#[derive(Clone)]
-pub(super) struct Page {
-    /// Deletions included.
-    pub versions: Vec<(Bytes, Version)>,
-    /// The part of the span in which there are no others.
-    pub covered: Span,
-    /// The size of the keys and values.
-    pub bytes: usize,
-    /// If deletions have been left out after all, none is later than this.
-    pub newest_left_out: Position,
-}
+impl<'a> Rows<'a> {
+    /// `overlay` has what `frontier` has seen and `view` has not.
+    pub fn new(view: &'a View, frontier: &'a Frontier, overlay: Option<&'a Overlay>) -> Self {
+        Self {
+            placement: view.context.placement(),
+            store: &*view.store,
+            schema: &frontier.schema,
+            overlay,
+            large_updates: &view.large_updates,
+            tuning: &view.context.tuning,
+            is_bulk: false,
+            windows: Default::default(),
+        }
+    }
 
-impl Rows<'_> {
     pub fn get(&self, key: &[u8], at: Position) -> Result<Option<Version>, DiskError> {
         let fragment = Fragment::of(key);
         if fragment.is_schema() {
             return Ok(self.schema.get(key).and_then(|versions| newest(versions, at)));
         }
+        if self.is_bulk
+            && let Some(found) = self.in_window((key, None), at, |all| all.first().map(|it| it.1.clone()))?
+        {
+            return Ok(found);
+        }
         let found = match self.overlay.and_then(|overlay| overlay.get(key, at)) {
-            None if self.is_bulk => self.store.get_once(key, at)?,
+            // A request id is seldom asked for twice.
+            None if self.is_bulk || fragment == Fragment::requests(fragment.owner) => self.store.get_once(key, at)?,
             None => self.store.get(key, at)?,
             // One writer's versions arrive in order. Several writers' do not, and a reseed may repeat old ones.
             Some(ahead) if self.placement.writers(fragment.owner).len() == 1 && ahead.position.rank == at.rank => {
@@ -68,17 +82,21 @@ impl Rows<'_> {
         limit: usize,
     ) -> Result<Page, DiskError> {
         // A version in memory may be older than the deletion that hides it.
-        let is_only_stored = |gap: &Span| {
-            self.overlay.is_none_or(|overlay| overlay.scan(&gap.start, &gap.end, at, direction).next().is_none())
-                && self.large_updates_through(at).all(|update| update.scan(gap, direction).next().is_none())
+        let adds_no_row = |gap: &Span| {
+            let proposed = self.overlay.map_or(&[][..], |overlay| &overlay.large_updates);
+            !self.is_overlaid(gap, at)
+                && proposed.iter().all(|update| update.scan(gap, direction).next().is_none())
+                && self.large_updates.iter().all(|update| update.position > at || update.only_deletes(gap))
         };
         if span.fragment().is_schema() {
             return self.scan(span, at, direction, limit);
         }
         if let Some((covered, newest)) =
-            self.store.gap(span, direction).filter(|(gap, newest)| *newest <= at && is_only_stored(gap))
+            self.store.gap(span, direction).filter(|(gap, newest)| *newest <= at && adds_no_row(gap))
         {
-            return Ok(Page { versions: Vec::new(), covered, bytes: 0, newest_left_out: newest });
+            let deleting = self.large_updates_through(at).filter(|it| it.scan(&covered, direction).next().is_some());
+            let newest_left_out = deleting.map(|update| update.position).fold(newest, Position::max);
+            return Ok(Page { versions: Vec::new(), covered, bytes: 0, newest_left_out });
         }
         let page = self.scan(span, at, direction, limit)?;
         let deletions = page.versions.iter().take_while(|(_, version)| version.value.is_none()).count();
@@ -89,8 +107,13 @@ impl Rows<'_> {
                 (Some((row, _)), Direction::Backward) => gap.start = [row, &[0][..]].concat().into(),
                 (None, _) => {}
             }
-            if is_only_stored(&gap) {
-                self.store.look_for_gap(&gap)?;
+            if adds_no_row(&gap) {
+                let deletions = &page.versions[..deletions];
+                let order = |one: &[u8], other: &[u8]| {
+                    if direction == Direction::Forward { one.cmp(other) } else { other.cmp(one) }
+                };
+                let place = |key: &[u8]| deletions.binary_search_by(|(other, _)| order(other, key)).ok();
+                self.store.look_for_gap(&gap, &|key| Some(deletions[place(key)?].1.position))?;
             }
         }
         Ok(page)
@@ -98,8 +121,53 @@ impl Rows<'_> {
 
     /// Scans from one end of `span` until it has `limit` rows that exist, or as many versions or bytes as a page may have.
     pub fn scan(&self, span: &Span, at: Position, direction: Direction, limit: usize) -> Result<Page, DiskError> {
+        if self.is_bulk && direction == Direction::Forward && limit <= 2 && !span.is_empty() {
+            let first_rows = |versions: &[(Bytes, Version)]| {
+                let mut page = PageBuilder::new(limit, self.tuning);
+                let _ = versions.iter().cloned().try_for_each(|(key, version)| page.push(key, version));
+                page.finish(span, direction)
+            };
+            // Such a scan looks for a rival in a unique index.
+            if let Some(page) = self.in_window((&span.start, Some(&span.end)), at, first_rows)? {
+                return Ok(page);
+            }
+        }
+        self.scan_afresh(span, at, direction, limit)
+    }
+
+    #[inline(never)]
+    fn in_window<T>(
+        &self,
+        keys: (&[u8], Option<&[u8]>),
+        at: Position,
+        take: impl FnOnce(&[(Bytes, Version)]) -> T,
+    ) -> Result<Option<T>, DiskError> {
+        let scan = |span: &Span, limit| self.scan_afresh(span, at, Direction::Forward, limit);
+        Ok(self.windows.borrow_mut().versions(keys, at, scan)?.map(take))
+    }
+
+    fn scan_afresh(&self, span: &Span, at: Position, direction: Direction, limit: usize) -> Result<Page, DiskError> {
+        // A large update that is deleting the store's first rows would otherwise leave a page with as few versions as the limit.
+        let deletes_first = |first: &Bytes| {
+            self.large_updates_through(at).any(|update| update.get(first).is_some_and(|it| it.value.is_none()))
+        };
+        let page = self.scan_through(limit, (span, direction, limit), at)?;
+        let is_hidden = page.versions.len() < GAP_VERSIONS_MIN
+            && page.covered != *span
+            && page.versions.iter().all(|(_, version)| version.value.is_none())
+            && page.versions.first().is_some_and(|(first, _)| deletes_first(first));
+        if is_hidden { self.scan_through(usize::MAX, (span, direction, limit), at) } else { Ok(page) }
+    }
+
+    /// Merges what is in memory with up to `stored_rows` of the store's.
+    fn scan_through(
+        &self,
+        stored_rows: usize,
+        (span, direction, limit): (&Span, Direction, usize),
+        at: Position,
+    ) -> Result<Page, DiskError> {
         let is_schema = span.fragment().is_schema();
-        let mut stored = PageBuilder::new(limit, self.tuning);
+        let mut stored = PageBuilder::new(stored_rows, self.tuning);
         if !is_schema {
             self.store
                 .scan(span, at, direction, &mut |key, version| stored.push(Bytes::copy_from_slice(key), version))?;
@@ -126,6 +194,19 @@ impl Rows<'_> {
             Some(overlay) => self.merge(stored, overlay.scan(&start, &end, at, direction), direction, limit),
             None => stored,
         })
+    }
+
+    /// Whether the store has every version in `span` that a read `at` that position may see.
+    pub fn is_only_stored(&self, span: &Span, at: Position) -> bool {
+        !self.is_overlaid(span, at) && !self.is_being_installed(span, at)
+    }
+
+    pub fn is_being_installed(&self, span: &Span, at: Position) -> bool {
+        self.large_updates_through(at).any(|update| update.scan(span, Direction::Forward).next().is_some())
+    }
+
+    fn is_overlaid(&self, span: &Span, at: Position) -> bool {
+        self.overlay.is_some_and(|it| it.scan(&span.start, &span.end, at, Direction::Forward).next().is_some())
     }
 
     fn large_updates_through(&self, at: Position) -> impl Iterator<Item = &Arc<LargeUpdate>> {

@@ -7,7 +7,7 @@
 use tidemark_base::{Direction, Fragment, Position, Span};
 
 use super::Run;
-use super::rows::Page;
+use super::page::Page;
 use crate::{DiskError, Version};
 
 impl Run<'_> {

@@ -413,6 +413,15 @@ impl Frontier {
         placement.homes_written_by(site).any(|home| self.schema.contains_key(&Fragment::home_marker(home)))
     }
 
+    /// The sites for which [`Self::is_home`] holds, without a search of the schema for each.
+    pub fn homes(&self, placement: &Placement) -> impl Iterator<Item = SiteId> {
+        let markers = self.schema.range(Fragment::home_marker(SiteId(0))..=Fragment::home_marker(SiteId(u16::MAX)));
+        let may_be_home = move |home: SiteId| markers.clone().any(|(key, _)| key.ends_with(&home.0.to_be_bytes()));
+        placement
+            .sites()
+            .filter(move |&site| placement.homes_written_by(site).any(&may_be_home) && self.is_home(placement, site))
+    }
+
     pub fn add_schema_version(&mut self, key: Bytes, version: Version) {
         // They may be kept for good, and may be slices of a whole log entry.
         let (key, value) = (Bytes::copy_from_slice(&key), version.value.as_deref().map(Bytes::copy_from_slice));

@@ -123,7 +123,7 @@ fn members_ends(placement: &Placement, frontier: &Frontier, within: Range<Positi
 /// Every position at which a mark or a fence now stops some read. All that can still arrive is after the lowest.
 pub(crate) fn limits(placement: &Placement, frontier: &Frontier) -> Vec<Position> {
     let mut marked = placement.marked_writers(frontier.site());
-    marked.extend(placement.sites().filter(|&site| site != frontier.site() && frontier.is_home(placement, site)));
+    marked.extend(frontier.homes(placement).filter(|&site| site != frontier.site()));
     // A lazy writer that has never been heard from has no inbox, and stops every read.
     let writers: BTreeSet<_> = frontier.inboxes.by_writer().map(|(writer, _)| writer).chain(marked.clone()).collect();
     let of_others =

@@ -23,6 +23,9 @@ pub struct PlacementStatus {
     pub stream_ends: BTreeMap<String, StreamEnd>,
     /// Known only to the leader: the sites that it has just had a ping from.
     pub sites_heard: Vec<String>,
+    /// Known only to the leader: for how long it has had no ping from each site that it has dealt with.
+    #[serde(default)]
+    pub unheard_ms: BTreeMap<String, u64>,
     /// The number of the last change of the schema that it has adopted, and the sites that this names to decide the next.
     pub schema_change: u64,
     pub voters: Vec<String>,

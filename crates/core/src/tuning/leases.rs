@@ -22,6 +22,9 @@ pub struct LeaseTuning {
     /// The same for a late clock whose next stop is overdue. Other sites' turns begin only when it gets there, so they would hold
     /// their own clocks later still.
     pub overdue_hold_max: Duration,
+    /// A late clock that leases have put this far behind grants no more. If clients are slow, each stop would otherwise take longer than
+    /// the time to the next, and every site that reads this one's rows would wait for it.
+    pub arrears_max: Duration,
 }
 
 impl Default for LeaseTuning {
@@ -35,6 +38,7 @@ impl Default for LeaseTuning {
             contended_for: Duration::from_millis(500),
             lease_hold_max: Duration::from_millis(50),
             overdue_hold_max: Duration::from_millis(5),
+            arrears_max: Duration::from_millis(250),
         }
     }
 }

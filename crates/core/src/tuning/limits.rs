@@ -8,7 +8,8 @@ use tidemark_base::PerWorkload;
 pub struct Limits {
     /// The work, in units of [`tidemark_base::Access::spend`], that a transaction may do on the node's own thread.
     pub serial_units_max: u64,
-    /// Whether to prefetch the rows of every transaction, even though the store is not waiting for its disk.
+    /// Whether to prefetch the rows of every transaction, even though the store is not waiting for its disk. That gains a real
+    /// node nothing. Only the simulator turns it on, to reach that path. See journal/full-scale.md.
     pub always_prefetches: bool,
     /// How long a long transaction without a timeout of its own may compute.
     pub background_time_max: Duration,

@@ -6,8 +6,8 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use tidemark_base::{Direction, Position, Span};
-use tidemark_core::{DiskError, Store, Version, Visit};
+use tidemark_base::{Direction, Pack, Position, Span};
+use tidemark_core::{DeletedAt, DiskError, Store, Version, Visit};
 use tidemark_store::DiskStore;
 
 use super::Disk;
@@ -44,8 +44,12 @@ impl Store for WatchedStore {
         self.store.gap(span, direction)
     }
 
-    fn look_for_gap(&self, span: &Span) -> Result<(), DiskError> {
-        self.store.look_for_gap(span).inspect_err(|error| self.report(error))
+    fn pack(&self, span: &Span, direction: Direction, may_pack: bool) -> Result<Option<Arc<Pack>>, DiskError> {
+        self.store.pack(span, direction, may_pack).inspect_err(|error| self.report(error))
+    }
+
+    fn look_for_gap(&self, span: &Span, deleted_at: DeletedAt) -> Result<(), DiskError> {
+        self.store.look_for_gap(span, deleted_at).inspect_err(|error| self.report(error))
     }
 
     fn is_waiting_for_disk(&self) -> bool {

@@ -33,6 +33,10 @@ const ACCEPT_TIMEOUT: Duration = Duration::from_secs(5);
 const HANDSHAKES_MAX: usize = 128;
 const SNAPSHOTS_SENT_MAX: usize = 2;
 const INQUIRIES_ANSWERED_MAX: usize = 32;
+/// Most connections between sites are only kept ready, and their number grows with the square of the sites'. So the more sites there are, the
+/// longer one may be idle before the kernel probes it. Routers forget none this soon, and a node that restarts dials its neighbours itself.
+const SITES_PER_IDLE_SECOND: u64 = 4;
+const IDLE_SECONDS_MAX: u64 = 25;
 
 pub struct Switchboard {
     config: Arc<Config>,
@@ -247,7 +251,14 @@ impl Switchboard {
     }
 
     fn hand_to_core(&self, peer: NodeId, wire: Wire, event: fn(NodeId, Wire) -> Event) -> anyhow::Result<()> {
-        SockRef::from(&wire.socket).set_tcp_user_timeout(Some(self.patience(peer)))?;
+        let socket = SockRef::from(&wire.socket);
+        socket.set_tcp_user_timeout(Some(self.patience(peer)))?;
+        let idle_seconds =
+            (self.config.directory.plan().placement.site_count() as u64 / SITES_PER_IDLE_SECOND).min(IDLE_SECONDS_MAX);
+        if peer.site != self.config.node.site && idle_seconds > 1 {
+            let seldom = TcpKeepalive::new().with_time(Duration::from_secs(idle_seconds));
+            socket.set_tcp_keepalive(&seldom.with_interval(self.patience(peer)))?;
+        }
         self.mailbox.post(event(peer, wire));
         Ok(())
     }

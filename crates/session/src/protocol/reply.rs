@@ -12,6 +12,7 @@ pub const NO_DATA: u8 = b'n';
 pub const PORTAL_SUSPENDED: u8 = b's';
 pub const EMPTY_QUERY: u8 = b'I';
 pub const COPY_DONE: u8 = b'c';
+const ROW_DESCRIPTION: u8 = b'T';
 pub const COPY_IN: u8 = b'G';
 pub const COPY_OUT: u8 = b'H';
 
@@ -50,6 +51,20 @@ pub fn message(out: &mut Vec<u8>, tag: u8, body: impl FnOnce(&mut Vec<u8>)) {
 /// A message with no body.
 pub fn bare(out: &mut Vec<u8>, tag: u8) {
     message(out, tag, |_| ());
+}
+
+/// Removes the BindComplete that `out` ends in, if it does, with any description of the portal after it.
+pub fn take_back_bind(out: &mut Vec<u8>) {
+    let (mut at, mut bind) = (0, None);
+    while let Some([tag, length @ ..]) = out.get(at..).and_then(<[u8]>::first_chunk::<5>) {
+        match *tag {
+            BIND_COMPLETE => bind = Some(at),
+            ROW_DESCRIPTION | NO_DATA => {}
+            _ => bind = None,
+        }
+        at += 1 + u32::from_be_bytes(*length) as usize;
+    }
+    out.truncate(bind.unwrap_or(at));
 }
 
 pub fn authentication(out: &mut Vec<u8>, code: u32, data: &[u8]) {
@@ -105,7 +120,7 @@ pub fn result_description(out: &mut Vec<u8>, columns: Option<&[Column]>, formats
 }
 
 pub fn row_description(out: &mut Vec<u8>, columns: &[Column], formats: &Formats) {
-    message(out, b'T', |out| {
+    message(out, ROW_DESCRIPTION, |out| {
         out.put_u16(columns.len() as u16);
         for (index, column) in columns.iter().enumerate() {
             string(out, &column.name);

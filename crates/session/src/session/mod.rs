@@ -11,6 +11,7 @@ mod parameter_types;
 mod repeats;
 mod rollback;
 mod simple;
+mod streams;
 mod whole_call;
 
 use std::collections::BTreeSet;
@@ -23,7 +24,7 @@ use tidemark_core::{Sender, Wait};
 use tidemark_executor::{Call, Identity, Input, Nesting, Program, Statement, catch_panic};
 use tidemark_sql::Description;
 use tidemark_sql::SetCounters;
-use tidemark_sql::setting::LOGIN_TIME_ZONE;
+use tidemark_sql::setting::TIME_ZONE;
 use tidemark_value::{ChangedSettings, Result, SqlError, SqlState, sqlstate};
 
 use self::extended::Unsent;
@@ -377,14 +378,8 @@ impl<H: Host> Session<H> {
             statements: self.statements.savepoint(),
             cursors_closed: self.cursors.provisional_closes(),
         };
-        let Settings { notice_level, has_iso_intervals, .. } = *self.settings;
-        self.replies.leave_gap(AnswerGap {
-            style,
-            notice_level,
-            has_iso_intervals,
-            checkpoint,
-            confirms_commit: false,
-        });
+        let (notice_level, text_style) = (self.settings.notice_level, self.settings.text_style.clone());
+        self.replies.leave_gap(AnswerGap { style, notice_level, text_style, checkpoint, confirms_commit: false });
         Ok(())
     }
 
@@ -410,7 +405,7 @@ impl<H: Host> Session<H> {
             self.note_change(Change::Setting, None);
             match name.as_str() {
                 "search_path" => self.note_change(Change::Names, None),
-                "intervalstyle" | LOGIN_TIME_ZONE => self.note_change(Change::Format, None),
+                "intervalstyle" | TIME_ZONE => self.note_change(Change::Format, None),
                 _ => {}
             }
         }
@@ -549,6 +544,9 @@ impl<H: Host> Session<H> {
             self.block.spare = Some(transaction.update_spare(self.block.spare.take(), memory));
         }
         let limit = TimeLimit { began: self.host().now(), timeout: transaction.timeout(&self.settings) };
+        if self.may_stream(ending) {
+            transaction.allow_stream();
+        }
         let request = (!self.block.has_begun()).then(|| transaction.request()).flatten();
         let is_replayed = ending == Ending::Commit && transaction.has_written();
         self.runner.host.note_running(transaction.unanswered(), &self.settings, &self.runner.location.plan);
@@ -564,7 +562,7 @@ impl<H: Host> Session<H> {
         {
             self.statements.note_outdated(statement);
         }
-        let (results, mut error) = match conclusion {
+        let (results, error) = match conclusion {
             _ if self.settings.awaits_standby && !conclusion.absent().is_empty() => {
                 (None, Some(errors::not_at_standby(conclusion.absent(), &self.runner.location.plan.placement)))
             }
@@ -600,6 +598,23 @@ impl<H: Host> Session<H> {
         if let Some(error) = &error {
             self.host().record(Metric::Failed { is_write, code: error.code });
         }
+        self.report(results, error, ending, limit).await
+    }
+
+    /// Tells the host and the client what has come of the calls.
+    async fn report(
+        &mut self,
+        results: Option<Results>,
+        mut error: Option<SqlError>,
+        ending: Ending,
+        limit: TimeLimit,
+    ) -> Result<()> {
+        let results = match results {
+            Some(results) if error.is_none() && results.answers.last().is_some_and(|it| it.remainder.is_some()) => {
+                return Box::pin(self.report_with_stream(results, ending, limit)).await;
+            }
+            other => other,
+        };
         let goes_on = self.block.transaction.is_some() || self.block.spare.is_some() && ending == Ending::StayOpen;
         let (standing, wait) = ((goes_on, ending == Ending::Commit), self.host().now().since(limit.began));
         let ran = Ran::new((results.as_ref(), error.as_ref()), standing, wait, &self.settings);

@@ -35,6 +35,7 @@ mod nested;
 mod refresh;
 mod retry_hint;
 mod states;
+mod streamed;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -403,6 +404,7 @@ impl Transaction {
             interactive.note_answered(answer);
             (call.seen, call.won) = (Some(answer.digest()), answer.won.take().map(Box::new));
             call.guesses = answer.guesses.take();
+            call.rows_seen = answer.cut.as_ref().map(|cut| cut.tally.rows);
             if let Some(seen) = answer.counters_seen.take() {
                 call.supply.get_or_insert_default().counters_seen = Some(seen);
             }

@@ -255,7 +255,7 @@ impl Simulation {
 }
 
 fn reader() -> Identity {
-    Identity { name: READER.into(), serial: 1 }
+    Identity { name: READER.into(), serial: 1, lacks_certificate: None }
 }
 
 fn making_schema(site: SiteId) -> Request {

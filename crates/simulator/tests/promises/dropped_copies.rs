@@ -643,3 +643,30 @@ fn changes_that_only_an_undone_copy_had_are_not_counted_when_they_grow_old() -> 
     }
     Ok(())
 }
+
+/// TOP settles when MIDDLE has been sent only the start of a long value, and then sends it only the rest of the update.
+#[test]
+fn a_value_that_is_cut_short_with_its_copy_does_not_spoil_the_next_tables_row() -> Script {
+    let [old, new] = moving_copy(BTreeMap::new());
+    let mut mix = Mix::quiet(new.clone()).founded_with(old);
+    let sizes = &mut mix.tuning.sizes;
+    (sizes.piece_bytes, sizes.entry_bytes, sizes.packet_bytes, sizes.in_flight_bytes_max) = (500, 1000, 1000, 2000);
+    let mut cluster = start_with(mix)?;
+    hold_back_steps(|_, step| step == (1, Stage::Settled));
+    cluster.change_plan(TOP, &new);
+    assert!(cluster.run_until(millis(20_000), |it| it.stage_at(LOW) == Some((1, Stage::Switch)))?);
+    cluster.run_for(millis(2000))?;
+    let [berths, notes] = ["berths", "notes"].map(|table| cluster.place(table, "TOP"));
+    let ops = vec![Op::Put { place: berths, key: 1, padding: 20_000 }, Op::put(notes, 1)];
+    let id = cluster.submit(members(TOP)[0], ops)?;
+    cluster.run_for(millis(300))?;
+    assert_eq!([TOP, MIDDLE].map(|site| keys(&cluster.scan(members(site)[0], notes)).len()), [1, 0]);
+    settle_only_at(TOP);
+    assert!(matches!(cluster.await_outcome(id)?, Outcome::Finished(_)));
+    let_steps_go();
+    cluster.run_for(millis(3000))?;
+    let read = cluster.scan(members(MIDDLE)[0], notes);
+    let [Observation::Scanned { rows, .. }] = &read.transcript[..] else { panic!("not a scan: {read:?}") };
+    assert_eq!(rows[0].1.value, format!("T{id}"));
+    cluster.finish().map(drop)
+}

@@ -152,3 +152,31 @@ fn an_heir_sells_before_its_own_standby_has_been_filled() -> Script {
     assert_eq!(seen_at(&mut cluster, &[B, E], slots), vec![Vec::from_iter(0..=ROWS); 2]);
     Ok(())
 }
+
+/// Without a standby of its own, A leaves tables that no site has, and only the operator can accept that.
+#[test]
+fn the_heirs_standby_is_filled_although_the_operator_asks_for_nothing_more() -> Script {
+    for has_standby in [true, false] {
+        let mut plan = plan_of(5, &NAMES);
+        let mut spec = plan.placement.spec().clone();
+        spec.standbys = [("B".into(), "E".into())].into();
+        spec.standbys.extend(has_standby.then(|| ("A".into(), "B".into())));
+        plan.placement = Placement::new(spec);
+        let last = plan.with_placement(Placement::new(plan.placement.spec().inherited("A", "B").without("A")), &plan);
+        let (mut cluster, retirement) = (start_with(Mix::quiet(plan))?, retirement(&last, &[("A", "B")]));
+        let slots = cluster.place("slots", "A");
+        lose(&mut cluster, A)?;
+        cluster.retire(C, &retirement, RetirementStep::Seal, true);
+        cluster.run_for(millis(5000))?;
+        if !has_standby {
+            assert_eq!(retirement.next_step(&cluster.plan_in_force(C), true), Some(RetirementStep::Accept));
+            cluster.retire(C, &retirement, RetirementStep::Accept, true);
+        }
+        cluster.run_for(millis(8000))?;
+        assert_eq!(retirement.next_step(&cluster.plan_in_force(C), true), None, "{has_standby}");
+        cluster.commit(members(B)[0], slots, 1)?;
+        cluster.run_for(millis(1000))?;
+        assert_eq!(seen_at(&mut cluster, &[E], slots), [[1]]);
+    }
+    Ok(())
+}

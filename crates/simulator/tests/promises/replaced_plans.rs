@@ -157,6 +157,45 @@ fn a_holder_that_is_heard_again_is_told_what_it_has_missed() -> Script {
     cluster.finish().map(drop)
 }
 
+/// LOW's copy of TOP's berths changes its kind. `trailing` stays at the fence, so only LOW goes by the plan in which it may book.
+#[cfg(debug_assertions)]
+fn replan_and_book_while_a_copy_changes_kind(trailing: SiteId) -> Script {
+    use tidemark_base::{Placement, PlacementSpec, Plan, Stage};
+    let copy = || [("berths".into(), [("TOP".into(), ["LOW".into()].into())].into())].into();
+    let bare = PlacementSpec { copies: [].into(), ..plan().placement.spec().clone() };
+    let [usable, reporting] =
+        [PlacementSpec { copies: copy(), ..bare.clone() }, PlacementSpec { report_copies: copy(), ..bare }]
+            .map(|spec| Plan { placement: Placement::new(spec), relays: [].into(), ..plan() });
+    let (old, new, ahead) = if trailing == TOP { (reporting, usable, LOW) } else { (usable, reporting, TOP) };
+    let mut cluster = start_with(tidemark_simulator::Mix::quiet(new.clone()).founded_with(old))?;
+    tidemark_core::hold_back_steps(move |site, (_, stage)| site == trailing && stage == Stage::Switch);
+    let number = cluster.change_plan(MIDDLE, &new);
+    cluster.run_for(millis(5000))?;
+    let stages = [trailing, ahead].map(|site| cluster.stage_at(site));
+    assert_eq!(stages, [Some((number, Stage::Fence)), Some((number, Stage::Switch))]);
+    let (top, low) = (cluster.roles(TOP)[0], cluster.roles(LOW)[0]);
+    let (replan, booking) = (replan(&cluster), booking(&cluster, "LOW", "notes"));
+    for _ in 0..4 {
+        time(&mut cluster, top, replan.clone())?;
+        time(&mut cluster, low, booking.clone())?;
+    }
+    tidemark_core::hold_back_steps(|_, _| false);
+    cluster.run_for(millis(3000))?;
+    cluster.finish().map(drop)
+}
+
+#[test]
+#[cfg(debug_assertions)]
+fn a_replan_waits_for_a_report_copy_that_its_holder_already_books_from() -> Script {
+    replan_and_book_while_a_copy_changes_kind(TOP)
+}
+
+#[test]
+#[cfg(debug_assertions)]
+fn a_replan_waits_for_a_report_copy_that_its_holder_still_books_from() -> Script {
+    replan_and_book_while_a_copy_changes_kind(LOW)
+}
+
 #[test]
 #[cfg(debug_assertions)]
 fn each_part_of_the_wait_for_holders_is_needed() {

@@ -77,12 +77,17 @@ pub fn retire_all(cluster: &mut Simulation, retirement: &Retirement, at: SiteId)
     let mut gathered = PlacementSpec::default();
     while let Some(step) = retirement.next_step(&cluster.plan_in_force(at), true) {
         gathered = cluster.plan_in_force(at).placement.spec().clone();
-        let number = cluster.retire(at, retirement, step, true);
+        let (number, end) = (cluster.retire(at, retirement, step, true), cluster.now() + millis(30_000));
         let standing = |it: &Simulation| it.status(it.leader(at)?).map(|it| it.placement);
         let is_over = |it: &Simulation| {
             standing(it).and_then(|it| it.change).is_some_and(|it| it.number >= number && it.has_ended)
         };
-        assert!(cluster.run_until(millis(30_000), is_over)?, "{step:?}: {:?}", standing(cluster));
+        // If no row is incomplete, the acceptance may follow the gathering unasked.
+        let has_gathered = |it: &Simulation| it.stage_at(at) == Some((number + 1, Stage::Settled));
+        if step == RetirementStep::Seal && cluster.run_until(millis(30_000), |it| has_gathered(it) || is_over(it))? {
+            gathered = cluster.plan_in_force(at).placement.spec().clone();
+        }
+        assert!(cluster.run_until(end - cluster.now(), is_over)?, "{step:?}: {:?}", standing(cluster));
     }
     cluster.run_for(millis(1000))?;
     Ok(gathered)

@@ -202,6 +202,21 @@ fn a_site_behind_a_fence_reads_from_before_it_however_long_that_lasts_and_says_s
 }
 
 #[test]
+fn a_write_does_not_wait_for_a_fence_that_a_cut_has_long_kept_standing() -> Script {
+    let mut cluster = start()?;
+    cluster.submit(members(TOP)[0], vec![toggle(&cluster, CHANGED)])?;
+    cluster.run_for(millis(140))?;
+    cluster.inject(Fault::Cut(everyone_but(LOW), members(LOW)))?;
+    cluster.run_for(millis(5000))?;
+    let began = cluster.now();
+    let outcome = cluster.write(members(LOW)[0], vec![Op::put(own(&cluster, LOW, CHANGED), 0)])?;
+    assert!(matches!(outcome, Outcome::Refused(Refusal::Behind { site: TOP, .. })), "{outcome:?}");
+    assert!(cluster.now() - began < millis(100), "it took {:?}", cluster.now() - began);
+    cluster.heal()?;
+    cluster.finish().map(drop)
+}
+
+#[test]
 fn the_majority_lifts_the_fences_of_an_author_that_has_died_or_can_only_speak() -> Script {
     // MIDDLE hears of no fence in the last case, and LOW cannot decide.
     for fault in ["dead", "deaf", "dead, and never heard at MIDDLE"] {

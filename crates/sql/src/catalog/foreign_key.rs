@@ -26,6 +26,9 @@ pub struct ForeignKey {
     /// validated, and are kept so that a later change of copies cannot hide a child.
     #[n(6)]
     pub crossings: Vec<(OwnerId, OwnerId)>,
+    /// Those of its `columns` that `ON DELETE SET NULL` or `SET DEFAULT` sets. None means all.
+    #[n(7)]
+    pub set_on_delete: Option<Vec<usize>>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Encode, Decode)]
@@ -75,20 +78,22 @@ impl ForeignKey {
         let list =
             |table: &Table, columns| Vec::from_iter(table.column_names(columns).into_iter().map(quoted)).join(", ");
         let (columns, parent_columns) = (list(child, &self.columns), list(parent, &self.parent_columns));
-        let (clauses, validity) = (self.rules.clauses(), if self.is_valid { "" } else { " NOT VALID" });
+        let set = self.set_on_delete.as_deref().map(|columns| list(child, columns));
+        let (clauses, validity) = (self.rules.clauses(set), if self.is_valid { "" } else { " NOT VALID" });
         format!("FOREIGN KEY ({columns}) REFERENCES {}({parent_columns}){clauses}{validity}", shown_name(&parent.name))
     }
 }
 
 impl ReferenceRules {
-    /// With a space before each.
-    pub fn clauses(self) -> String {
+    /// With a space before each. `set_on_delete` is a list of columns.
+    pub fn clauses(self, set_on_delete: Option<String>) -> String {
         let mut clauses = String::from(if self.matches_fully { " MATCH FULL" } else { "" });
         for (event, action) in [("UPDATE", self.on_update), ("DELETE", self.on_delete)] {
             if action != ReferentialAction::NoAction {
                 clauses += &format!(" ON {event} {}", action.words());
             }
         }
+        clauses.extend(set_on_delete.map(|columns| format!(" ({columns})")));
         clauses
             + match self.deferral {
                 Deferral::NotDeferrable => "",

@@ -9,11 +9,11 @@
 use bytes::Bytes;
 use minicbor::{Decode, Encode};
 use tidemark_base::{Fragment, OwnerId, Span, TableId};
-use tidemark_value::{SqlError, Type, Value, key};
+use tidemark_value::{SqlError, Type, Value, Zone, key};
 
 use super::Table;
 use super::layout::KEY_BYTES_MAX;
-use crate::error::{fail, sqlstate};
+use crate::error::{Checked, fail, sqlstate};
 use crate::syntax::schema_tree::IndexKind;
 
 /// Sorts after every entry of a fragment, as no column's encoding starts with it.
@@ -104,6 +104,27 @@ pub struct RowRule {
     /// What it calls the table.
     #[n(4)]
     pub table_name: Option<String>,
+    /// That of the session which asks for it, unless that is UTC.
+    #[n(5)]
+    pub time_zone: Option<String>,
+}
+
+impl RowRule {
+    pub fn zone(&self) -> Checked<Zone> {
+        self.time_zone.as_deref().map_or(Ok(Zone::UTC), Zone::of_setting)
+    }
+
+    pub fn new(table: &Table, predicate: &str) -> Self {
+        let names = table.columns.iter().map(|column| if column.is_hidden { "" } else { &column.name });
+        Self {
+            predicate: predicate.to_owned(),
+            column_names: names.map(str::to_owned).collect(),
+            column_types: table.columns.iter().map(|column| column.of).collect(),
+            table_name: Some(table.name.clone()),
+            kept_columns: vec![],
+            time_zone: None,
+        }
+    }
 }
 
 /// Where one row is in one index.
@@ -161,12 +182,13 @@ impl Index {
 
     pub fn entry(&self, owner: OwnerId, row: &[Value]) -> IndexEntry {
         let (declared, rest) = self.key.split_at(self.width);
-        let mut key = Fragment { table: self.id, owner }.prefix().to_vec();
+        let mut key = Vec::with_capacity(64);
+        key.extend(Fragment { table: self.id, owner }.prefix());
         declared[1..].iter().for_each(|&column| key::encode(&row[column], &mut key));
         let is_bound = self.is_unique() && !declared.iter().any(|&column| row[column].is_null());
         let unique_bytes = is_bound.then_some(key.len());
         rest.iter().for_each(|&column| key::encode(&row[column], &mut key));
-        IndexEntry { key: key.into(), unique_bytes }
+        IndexEntry { key: Bytes::copy_from_slice(&key), unique_bytes }
     }
 
     /// Where an owner records how much of its part is built.

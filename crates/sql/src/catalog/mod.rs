@@ -73,8 +73,8 @@ pub struct Catalog<'run> {
     pub decoded_bytes: usize,
     /// See [`crate::setting::RESTORING`].
     pub is_restoring: bool,
-    /// In DDL, the session's [`crate::setting::LOGIN_TIME_ZONE`].
-    pub login_time_zone: Option<String>,
+    /// In DDL, whether [`crate::setting::CHECK_WHOLE_BODIES`] is on.
+    pub checks_whole_bodies: bool,
     /// In DDL, the statement's [`tidemark_value::Context::seed`].
     pub statement_seed: u64,
     /// In DDL, the session's.
@@ -119,7 +119,7 @@ impl<'run> Catalog<'run> {
             fixed_search_path: None,
             decoded_bytes: 0,
             is_restoring: false,
-            login_time_zone: None,
+            checks_whole_bodies: false,
             statement_seed: 0,
             scope: Default::default(),
         }

@@ -13,11 +13,13 @@ const VERSION_STEP: u64 = 1 << 40;
 
 /// Afterwards no `_version`, `seq` or feed cursor that a client may have from an earlier cluster means anything here. `seed` tells
 /// this cluster from all others, and `generation` is higher than in any earlier restore of the same catalog.
+/// If rows `may_lack_parents`, foreign keys become `NOT VALID`.
 pub fn begin_new_history(
     catalog: &mut BTreeMap<Bytes, Bytes>,
     placement: &Placement,
     seed: u64,
     generation: u16,
+    may_lack_parents: bool,
 ) -> Checked<()> {
     let tables = Fragment::SCHEMA.key(&[TABLE]);
     for (_, value) in catalog.iter_mut().filter(|(key, _)| key.starts_with(&tables)) {
@@ -26,6 +28,7 @@ pub fn begin_new_history(
         (table.made_by, table.follows_other_feed, table.earlier_floors) = (Some(seed), true, None);
         // The feeds lack the restored rows, so they must not pass for whole with a consumer that starts from nothing.
         table.feed_bases = placement.owners().map(|owner| (owner, 1)).collect();
+        table.foreign_keys.iter_mut().for_each(|key| key.is_valid &= !may_lack_parents);
         *value = encoding::encode(&Entry::Table { table, absent }).into();
     }
     catalog.insert(key(FORMER_NAME, ""), encoding::encode(&0u32).into());

@@ -43,7 +43,7 @@ const SEQUENCE_BLOCKS: [(&str, Type); 4] =
     [("sequence_name", Type::Text), ("site", Type::Text), ("first_value", Type::Int8), ("last_value", Type::Int8)];
 const BUILD_INDEX_ARGUMENTS: [Type; 4] = [Type::Text, Type::Text, Type::Int8, Type::Int8];
 const BUILD_INDEX: [(&str, Type); 2] = [("rows_built", Type::Int8), ("advanced", Type::Bool)];
-const MEND_INDEXES: [(&str, Type); 2] = [("next_key", Type::Bytea), ("duplicate", Type::Text)];
+const MEND_INDEXES: [(&str, Type); 2] = [("next_key", Type::Bytea), ("breach", Type::Text)];
 
 const SCHEMA_DUMP: [(&str, Type); 3] = [("kind", Type::Text), ("name", Type::Text), ("text", Type::Text)];
 const REQUEST_IDS: [(&str, Type); 4] =
@@ -60,6 +60,7 @@ impl Compiler<'_> {
     ) -> Result<(Source, Relation)> {
         let (source, mut relation) = match source {
             tree::Source::Table(name) if let Some((generator, all)) = view(name) => {
+                self.unit.reads_node = true;
                 let source = Source::Function { generator, arguments: vec![], ordinality: false };
                 (source, Relation { schema: name.qualifier.clone(), ..self.relation(&name.name, columns(all)) })
             }
@@ -226,6 +227,7 @@ impl Compiler<'_> {
         if is_ours(name, "changes") {
             let after = if has_feed_cursor(&arguments) { Type::Text } else { Type::Int8 };
             let arguments = self.convert_arguments(arguments, &[Type::Text, Type::Text, after, Type::Int8], missing)?;
+            self.unit.reads_node = true;
             return Ok((Generator::Changes { with_rows: true }, arguments, columns(&CHANGES)));
         }
         if is_ours(name, "feed_cursor") {
@@ -240,6 +242,7 @@ impl Compiler<'_> {
         }
         if is_ours(name, "request_ids") {
             let arguments = self.convert_arguments(arguments, &[Type::Text, Type::Bytea], missing)?;
+            self.unit.reads_node = true;
             return Ok((Generator::RequestIds, arguments, columns(&REQUEST_IDS)));
         }
         if is_ours(name, "build_index") {
@@ -295,7 +298,7 @@ impl Compiler<'_> {
             }
             of => (of, of),
         };
-        self.unit.assumes.utc |= of == Type::Timestamptz;
+        self.unit.assumes.time_zone |= of == Type::Timestamptz;
         if arguments.len() == 2 {
             arguments.push(Typed::constant(1, Type::Int4));
         }

@@ -76,6 +76,7 @@ impl Compiler<'_> {
         }
         self.volatile_calls += usize::from(operation.is_volatile());
         self.unit.calls_advisory_locks |= matches!(operation, Operation::Lock(_));
+        self.unit.reads_node |= operation != Operation::LocalSite;
         self.unit.signals |= matches!(operation, Operation::Signal { .. } | Operation::ResetStatistics);
         self.uses.sequence_calls +=
             usize::from(matches!(operation, Operation::NextValue | Operation::CurrentValue | Operation::LastValue));

@@ -53,19 +53,21 @@ mod write;
 use std::collections::{BTreeMap, BTreeSet};
 
 use tidemark_base::{Access, TableId};
-use tidemark_value::{Cast, CastContext, Context, Modifier, Timestamp, Type, Value, work};
+use tidemark_value::{Cast, CastContext, Context, Modifier, Timestamp, Type, Value, Zone, work};
 
 pub use routine::{compile_function, failing_routine};
 use scope::Scope;
 pub use stored::{
     Binding, Meaning, Setting, calls_in_argument_default, identity_sequence, literals_of_argument, literals_of_table,
-    literals_of_view, meaning, sequences_in_default,
+    literals_of_view, meaning, meaning_as_written, sequences_in_default,
 };
 use variable::Variable;
 pub use view::compile_view;
-pub use write::{check_table, compile_check_when_absent, compile_rule, compile_steady_default, writable_column};
+pub use write::{
+    CompiledRule, check_table, compile_check_when_absent, compile_rule, compile_steady_default, writable_column,
+};
 
-use crate::catalog::{Catalog, Privilege, Table};
+use crate::catalog::{Catalog, Dependency, Privilege, Table};
 use crate::error::{Error, Result, SqlError, fail, sqlstate, too_complex};
 use crate::plan::{Action, Data, Expr, Slot, Unit};
 use crate::role::Requirement;
@@ -139,6 +141,12 @@ struct Compiler<'run> {
     memos: Option<Vec<Slot>>,
     /// In a `CHECK` or a `DEFAULT`.
     refuses_subqueries: bool,
+    /// In one of those, or in a view. Its literals were read when it was made, so the session's zone has no bearing on them.
+    in_stored_text: bool,
+    /// The zone for those literals. A text is stored in words that mean in UTC what they meant to its author.
+    authors_zone: Zone,
+    /// [`Zone::uses`] at the start. If there are more at the end, the plan is right only in this zone.
+    zone_uses: u64,
     in_argument_default: bool,
     in_identity_default: bool,
     /// Whether the latest statement of a SQL function is a query that calls users' functions.
@@ -201,6 +209,7 @@ pub fn compile_statement<'run>(
         compiler.request_id = crate::request_id_in(text);
         compiler.parameters = types.into_iter().map(|of| (compiler.allocate(1), of)).collect();
     }
+    let mut copied_columns = Vec::new();
     let (action, columns) = match statement {
         Statement::Explain(data, is_run) => {
             let action = if is_run { Action::Analyze } else { Action::Explain };
@@ -210,8 +219,11 @@ pub fn compile_statement<'run>(
             let (plan, columns) = compiler.statement(&data, &[])?;
             match data {
                 tree::Data::Insert(insert) if insert.rows == InsertRows::Parameters => {
-                    let is_moment = |&(_, of): &(Slot, Type)| of.element().unwrap_or(of) == Type::Timestamptz;
-                    compiler.unit.assumes.utc |= compiler.parameters.iter().any(is_moment);
+                    copied_columns.clone_from(&insert.columns);
+                    if copied_columns.is_empty() {
+                        let table = compiler.catalog.existing_table(&insert.target.table)?;
+                        copied_columns.extend(table.visible_columns().map(|(_, column)| column.name.clone()));
+                    }
                     (Action::Copy(plan), None)
                 }
                 _ => (Action::Data(plan), columns),
@@ -240,7 +252,7 @@ pub fn compile_statement<'run>(
     let tables = std::mem::take(&mut compiler.table_names);
     let unit = compiler.finish(text);
     // What it may do is known only once its functions are linked in.
-    let description = Description { parameters, columns, tables, ..Description::default() };
+    let description = Description { parameters, columns, tables, copied_columns, ..Description::default() };
     Ok(Compiled { action, description, unit })
 }
 
@@ -272,6 +284,9 @@ impl<'run> Compiler<'run> {
             uses: Uses::default(),
             memos: None,
             refuses_subqueries: false,
+            in_stored_text: false,
+            authors_zone: Zone::UTC,
+            zone_uses: Zone::uses(),
             in_argument_default: false,
             in_identity_default: false,
             ends_in_query_with_calls: false,
@@ -293,7 +308,15 @@ impl<'run> Compiler<'run> {
         self.unit.requirements.push(Requirement::new(privilege, "table", &table.name, &table.grants));
     }
 
+    /// Comes last, before the dependencies are taken.
+    fn note_zone(&mut self) {
+        if Zone::uses() > self.zone_uses {
+            self.catalog.dependencies.insert(Dependency::TimeZone(Zone::in_force().name().to_owned()));
+        }
+    }
+
     fn finish(mut self, source: &str) -> Unit {
+        self.note_zone();
         self.unit.requirements.sort_unstable();
         self.unit.requirements.dedup();
         self.unit.bytes += self.unit.requirements.iter().map(Requirement::bytes).sum::<usize>();
@@ -416,7 +439,11 @@ impl<'run> Compiler<'run> {
                     literal = self.fixed_relation(text)?.map_or(literal, Value::text);
                 }
                 let access = &mut *self.catalog.access;
-                let value = work::metered(|| cast.apply(literal.clone()), |nanoseconds| pay(access, nanoseconds))?;
+                let mut read = || work::metered(|| cast.apply(literal.clone()), |nanoseconds| pay(access, nanoseconds));
+                let value = if self.in_stored_text { self.authors_zone.apply(read) } else { read() }?;
+                if to.element().unwrap_or(to) == Type::Timestamptz {
+                    self.bind_moment(&literal, &value);
+                }
                 // Its text has been counted, but an array is many times as large, and jsonb can be hundreds of times.
                 self.count_nodes(value.footprint().saturating_sub(literal.footprint()) / NODE_BYTES)?;
                 Expr::Constant(value)

@@ -28,6 +28,7 @@ pub fn compile_function<'run>(
     compiler.planning.oracle = oracle;
     compiler.catalog.fixed_search_path = function.search_path.clone().map(Some);
     let compiled = compiler.function(function);
+    compiler.note_zone();
     dependencies.extend(std::mem::take(&mut compiler.catalog.dependencies));
     dependencies.sort_unstable();
     dependencies.dedup();

@@ -44,7 +44,8 @@ pub fn add(mut table: Table, written: &ColumnDefinition, statement: &mut Stateme
     add_column(&mut table, written, catalog)?;
     table.stored.push(added);
     if let Some(source) = table.columns[added].default.as_ref().filter(|_| written.generator.is_none()) {
-        table.columns[added].default = Some(texts::pin_to_table(source, &Setting::Value, &table, catalog)?);
+        table.columns[added].default =
+            Some(texts::pin_to_table(source, &Setting::NewValue(table.columns[added].of), &table, catalog)?);
     }
     check_table(&Arc::new(table.clone()), catalog.access)?;
     let Some((default, unit)) = compile_steady_default(&table, added, catalog.access)? else {
@@ -122,8 +123,9 @@ pub fn change(
         }
         ColumnChange::SetDefault(default) => {
             let source = default.as_ref().filter(|source| !is_null(source));
-            table.columns[at].default =
-                source.map(|it| texts::pin_to_table(it, &Setting::Value, &table, catalog)).transpose()?;
+            table.columns[at].default = source
+                .map(|it| texts::pin_to_table(it, &Setting::NewValue(table.columns[at].of), &table, catalog))
+                .transpose()?;
         }
         ColumnChange::SetNotNull if not_null => {}
         ColumnChange::SetNotNull => {

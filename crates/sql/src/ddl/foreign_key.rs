@@ -20,6 +20,7 @@ pub fn add(
     catalog: &mut Catalog,
 ) -> Result<String> {
     let (child, parent) = (catalog.named_table(child)?, catalog.existing_table(&written.parent)?);
+    let set_on_delete = set_on_delete(&child, written)?;
     let (columns, parent_columns) = (columns(&child, &written.columns)?, parent_columns(&parent, written)?);
     if columns.len() != parent_columns.len() {
         let message = "number of referencing and referenced columns for foreign key disagree";
@@ -33,8 +34,16 @@ pub fn add(
         return Err(fail(sqlstate::DUPLICATE_OBJECT, message).into());
     }
     let (rules, is_valid) = (written.rules, written.is_valid);
-    let mut key =
-        ForeignKey { name, columns, parent: parent.name.clone(), parent_columns, rules, is_valid, crossings: vec![] };
+    let mut key = ForeignKey {
+        name,
+        columns,
+        parent: parent.name.clone(),
+        parent_columns,
+        rules,
+        is_valid,
+        crossings: vec![],
+        set_on_delete,
+    };
     admit_copies(&mut key, &child, &parent, catalog.access.placement());
     // A key that is restored may be older than the loss of the copy that it was made with.
     if is_trusted(statement) && child.home.is_some() && parent.home.is_some() && child.home != parent.home {
@@ -181,6 +190,17 @@ fn parent_columns(parent: &Arc<Table>, written: &ForeignKeyDefinition) -> Checke
     let message =
         || format!("there is no unique constraint matching given keys for referenced table \"{}\"", parent.name);
     parent.is_unique(&columns).then_some(columns).ok_or_else(|| fail(sqlstate::INVALID_FOREIGN_KEY, message()))
+}
+
+fn set_on_delete(child: &Table, written: &ForeignKeyDefinition) -> Checked<Option<Vec<usize>>> {
+    let mut set = columns(child, &written.set_on_delete)?;
+    if let Some(name) = written.set_on_delete.iter().find(|name| !written.columns.contains(name)) {
+        let message = format!("column \"{name}\" referenced in ON DELETE SET action must be part of foreign key");
+        return Err(fail(sqlstate::INVALID_COLUMN_REFERENCE, message));
+    }
+    let mut seen = std::collections::BTreeSet::new();
+    set.retain(|&column| seen.insert(column));
+    Ok((!set.is_empty()).then_some(set))
 }
 
 fn columns(table: &Table, names: &[String]) -> Checked<Vec<usize>> {

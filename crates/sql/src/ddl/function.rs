@@ -5,9 +5,7 @@ use std::sync::Arc;
 use tidemark_value::{Type, is_aggregate, is_function};
 
 use super::texts::{self, Holder, Watch};
-use crate::catalog::{
-    Argument, Catalog, Function, Grants, Language, Signature, Table, own_name, resolve_type, search_path,
-};
+use crate::catalog::{Argument, Catalog, Function, Grants, Language, Signature, Table, own_name, resolve_type};
 use crate::compile::{Setting, calls_in_argument_default, compile_function, literals_of_argument};
 use crate::error::{Checked, Result, fail, sqlstate, unsupported};
 use crate::syntax::schema_tree::CreateFunction;
@@ -23,9 +21,15 @@ pub fn create(written: &CreateFunction, checks_body: bool, catalog: &mut Catalog
         "sql" => Language::Sql,
         other => return Err(unsupported(format!("language {other:.63}"), "Use plpgsql or sql.").into()),
     };
-    let (mut arguments, path) = (arguments(written)?, search_path(catalog.access));
-    for source in arguments.iter_mut().filter_map(|argument| argument.default.as_mut()) {
-        *source = texts::pin(source, &Setting::Value, path.as_deref(), None, catalog)?;
+    for argument in &written.arguments {
+        if returned_table(Some(&argument.type_name), catalog)?.is_some() {
+            return Err(unsupported("a table's row as an argument", "Pass its key, or its columns.").into());
+        }
+    }
+    let mut arguments = arguments(written)?;
+    for argument in &mut arguments {
+        let Some(source) = &argument.default else { continue };
+        argument.default = Some(texts::pin_written(source, &Setting::NewValue(argument.of), None, catalog)?);
     }
     let table = returned_table(written.returns.as_ref().filter(|_| arguments.iter().all(|one| !one.output)), catalog)?;
     let results = match &table {
@@ -82,8 +86,11 @@ pub fn create(written: &CreateFunction, checks_body: bool, catalog: &mut Catalog
             return Err(unsupported("a default that calls its own function", "Pass the argument.").into());
         }
     }
-    if checks_body && written.checks_body {
-        compile_function(&function, Default::default(), catalog.access, &mut vec![])?;
+    if checks_body && written.checks_body || catalog.checks_whole_bodies {
+        let routine = compile_function(&function, Default::default(), catalog.access, &mut vec![])?;
+        if let Some(refusal) = routine.unit.unsupported_step.filter(|_| catalog.checks_whole_bodies) {
+            return Err(refusal.into());
+        }
     }
     Ok(())
 }

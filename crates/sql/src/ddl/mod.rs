@@ -33,7 +33,7 @@ pub use self::index::add as add_index;
 pub use self::ownership::{id_sequence, require_forward};
 use crate::catalog::{Catalog, Table, full_name, name_beside, own_name};
 use crate::error::{Checked, Result, SqlError, fail, sqlstate, unsupported};
-use crate::setting::{LOGIN_TIME_ZONE, RESTORING, SCOPE, TEXT_KEYS_NAME_OWNERS, changed};
+use crate::setting::{CHECK_WHOLE_BODIES, RESTORING, SCOPE, TEXT_KEYS_NAME_OWNERS, changed};
 use crate::syntax::NAME_BYTES_MAX;
 use crate::syntax::schema_tree::{RelationKind, Renaming, Schema};
 use crate::syntax::tree::Name;
@@ -53,8 +53,8 @@ pub fn run(written: &Schema, statement: &mut Statement, access: &mut dyn Access)
     let mut run = |access: &mut dyn Access| {
         let catalog = &mut Catalog::new(access);
         catalog.is_restoring = changed(statement.context.session.settings.as_deref(), RESTORING) == Some("on");
-        catalog.login_time_zone =
-            changed(statement.context.session.settings.as_deref(), LOGIN_TIME_ZONE).map(Into::into);
+        catalog.checks_whole_bodies =
+            changed(statement.context.session.settings.as_deref(), CHECK_WHOLE_BODIES) == Some("on");
         catalog.scope = crate::scope::of_session(statement.context.session.settings.as_deref());
         catalog.statement_seed = statement.context.seed();
         if written.may_skip_what_is_missing() {

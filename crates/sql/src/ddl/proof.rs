@@ -6,10 +6,10 @@
 //! [`Validation`].
 
 use tidemark_base::{Fragment, OwnerId, Stop};
-use tidemark_value::{SqlError, Value};
+use tidemark_value::{SqlError, Value, Zone};
 
 use super::{Statement, texts};
-use crate::catalog::{Catalog, RowRule, Table, TableColumn, literal, quoted, search_path, written_name};
+use crate::catalog::{Catalog, RowRule, Table, literal, quoted, search_path, written_name};
 use crate::compile::{Setting, compile_rule};
 use crate::error::{Result, fail, sqlstate, unsupported};
 use crate::validation::{Finding, Validation};
@@ -70,7 +70,7 @@ pub fn keep_keys(
     if owners.is_empty() || hold_if_here(table, catalog)? {
         return Ok(());
     }
-    let rule = RowRule { kept_columns: columns.to_vec(), ..row_rule(table, "true") };
+    let rule = RowRule { kept_columns: columns.to_vec(), ..RowRule::new(table, "true") };
     let never_fails = fail(sqlstate::INTERNAL_ERROR, "an owner has not promised to keep its keys");
     let validation = Validation {
         changed: table.owners(catalog.access.placement()).into_iter().filter(|owner| !owners.contains(owner)).collect(),
@@ -123,9 +123,11 @@ fn for_older_rows(table: &Table, rule: &Rule, statement: &Statement, catalog: &m
     if !rule.is_of_one_row {
         return Ok(None);
     }
-    let mut on_trial = row_rule(table, &rule.predicate);
+    let mut on_trial = RowRule::new(table, &rule.predicate);
     let compiled = compile_rule(table, &on_trial, catalog.access)?;
-    // The owners go by the default settings.
+    // The owners go by the default settings, but for this one.
+    let zone = Some(Zone::in_force().name().to_owned());
+    on_trial.time_zone = zone.filter(|name| compiled.assumes.time_zone && name != Zone::UTC.name());
     compiled.assumes.check(statement.context.session.settings.as_deref())?;
     let new_columns = compiled.columns.range(table.older_columns..).count();
     if new_columns > 0 {
@@ -133,14 +135,6 @@ fn for_older_rows(table: &Table, rule: &Rule, statement: &Statement, catalog: &m
         on_trial.predicate = "false".to_owned();
     }
     Ok((compiled.is_steady && (new_columns == 0 || new_columns == compiled.columns.len())).then_some(on_trial))
-}
-
-fn row_rule(table: &Table, predicate: &str) -> RowRule {
-    let name = |column: &TableColumn| if column.is_hidden { String::new() } else { column.name.clone() };
-    let column_names = table.columns.iter().map(name).collect();
-    let column_types = table.columns.iter().map(|column| column.of).collect();
-    let table_name = Some(table.name.clone());
-    RowRule { predicate: predicate.to_owned(), column_names, column_types, table_name, kept_columns: vec![] }
 }
 
 /// Whether this statement sees every row that the table has. If so, nobody adds to those until the change is in force.

@@ -22,7 +22,8 @@ pub fn create(name: String, written: &CreateTable, statement: &mut Statement, ca
     }
     for at in (0..table.columns.len()).filter(|&at| written.columns[at].generator.is_none()) {
         let Some(source) = &table.columns[at].default else { continue };
-        table.columns[at].default = Some(texts::pin_new(source, &Setting::Value, &table, catalog)?);
+        table.columns[at].default =
+            Some(texts::pin_new(source, &Setting::NewValue(table.columns[at].of), &table, catalog)?);
     }
     let primary_key = match &written.constraints.primary_keys[..] {
         [] => None,

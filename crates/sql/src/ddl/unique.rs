@@ -1,8 +1,7 @@
 //! `UNIQUE` on a table that may have rows. It commits only if no owner has two rows with the same values, and if from
 //! then on the entries alone can tell a write whether its values are taken.
 
-use std::collections::HashSet;
-
+use foldhash::HashSet;
 use tidemark_base::{Access, Fragment, OwnerId};
 use tidemark_value::Value;
 
@@ -10,7 +9,7 @@ use super::{Statement, index, proof};
 use crate::catalog::{Catalog, Index, Table};
 use crate::error::{Result, unsupported};
 use crate::indexing::{self, Progress, Stage};
-use crate::syntax::schema_tree::IndexDefinition;
+use crate::syntax::schema_tree::{IndexDefinition, IndexKind};
 use crate::validation::{Finding, Validation, duplicated};
 
 /// How much of one owner's keys the statement itself compares. A validation does the rest.
@@ -78,10 +77,10 @@ pub fn add(
 
 /// Fails if two of an owner's rows have the same values. Returns whether it saw all the rows.
 fn compare_rows(table: &Table, index: &Index, owner: OwnerId, access: &mut dyn Access) -> Result<bool> {
-    let (mut seen, mut rows, mut bytes, mut complete) = (HashSet::new(), 0, 0, true);
+    let (mut seen, mut rows, mut bytes, mut complete) = (HashSet::default(), 0, 0, true);
     indexing::entries_by_scan(table, index, owner, access, |entry, _, row| {
         (rows, bytes) = (rows + 1, bytes + entry.key.len());
-        if entry.unique_bytes.is_some_and(|length| !seen.insert(entry.key.slice(..length))) {
+        if entry.unique_bytes.is_some_and(|length| !seen.insert(Box::<[u8]>::from(&entry.key[..length]))) {
             return Err(duplicated(&index.name, table, &table.describe_values(&index.columns, row)).into());
         }
         complete = rows <= COMPARED_ROWS_MAX && bytes <= COMPARED_BYTES_MAX;
@@ -90,15 +89,13 @@ fn compare_rows(table: &Table, index: &Index, owner: OwnerId, access: &mut dyn A
     Ok(complete)
 }
 
-/// Builds every part that this site writes, to its end.
+/// Builds every part that this site writes, to its end. The rows have been compared already.
 fn build_here(table: &Table, index: &Index, owners: &[OwnerId], access: &mut dyn Access) -> Result {
+    let index = &Index { kind: IndexKind::Plain, ..index.clone() };
     for &owner in owners {
         let mut progress = Progress::default();
         while progress.stage == Stage::Building {
             indexing::build(table, index, owner, usize::MAX, &mut progress, access)?;
-            if let Some(values) = &progress.duplicate {
-                return Err(duplicated(&index.name, table, values).into());
-            }
         }
         if progress.stage == Stage::Failed {
             return Err(index.too_long().into());

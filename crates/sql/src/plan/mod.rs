@@ -35,7 +35,7 @@ use crate::catalog::Dependency;
 use crate::error::{Checked, SqlError, unsupported};
 use crate::role::{Requirement, RoleStatement};
 use crate::sampling::{Guesses, Wear};
-use crate::setting::{LOGIN_TIME_ZONE, changed, needs_utc};
+use crate::setting::changed;
 use crate::syntax::schema_tree::Schema;
 use crate::syntax::tree::Name;
 use crate::{Description, Tag};
@@ -58,6 +58,8 @@ pub struct Plan {
     pub guesses: Guesses,
     /// Of the samples that it and its functions were planned from.
     pub wear: Vec<Arc<Wear>>,
+    /// [`TableUses::scanned`], if its answer depends only on rows and so can be computed in [portions](crate::Portion). Otherwise none.
+    pub streamed_tables: Vec<(tidemark_base::TableId, Option<Expr>)>,
     /// Roughly the memory that it keeps alive.
     pub bytes: usize,
 }
@@ -150,11 +152,15 @@ pub struct Unit {
     /// Whether it cancels statements or ends connections.
     pub signals: bool,
     pub reads_system_tables: bool,
+    /// Whether it uses a view or a function of Tidemark's own, whose answer at one position may change.
+    pub reads_node: bool,
     pub reads_settings: bool,
     pub reads_sequences: bool,
     pub looks_up_names: bool,
     /// Whether a part of a PL/pgSQL body did not compile, and fails if it is reached.
     pub has_failing_step: bool,
+    /// The error of the first such part that PostgreSQL might run.
+    pub unsupported_step: Option<SqlError>,
     pub assumes: Assumptions,
     pub literals: Literals,
     /// Whether it calls `nextval`, and the sequences that it names.
@@ -169,22 +175,22 @@ pub struct Unit {
 /// The literals that PostgreSQL reads once, when a view, a default or a check is made, and that we could read otherwise later.
 #[derive(Clone, Copy, Default)]
 pub struct Literals {
-    /// A `timestamptz` without an offset.
-    pub has_local_time: bool,
     /// A name of an object that no rename or DROP would notice, as in `'f'::regproc`.
     pub has_loose_name: bool,
 }
 
-/// The settings at whose defaults alone a statement gives the right result.
+/// The settings that a statement's result depends on.
 #[derive(Clone, Copy, Default)]
 pub struct Assumptions {
-    pub utc: bool,
+    /// Any zone will do, but it must not change under a cursor.
+    pub time_zone: bool,
+    /// Only the default is implemented.
     pub interval_style: bool,
 }
 
 impl Assumptions {
     pub fn add(&mut self, other: Self) {
-        self.utc |= other.utc;
+        self.time_zone |= other.time_zone;
         self.interval_style |= other.interval_style;
     }
 
@@ -195,7 +201,7 @@ impl Assumptions {
             let hint = "Select the interval itself, use to_char, or SET LOCAL IntervalStyle = postgres.";
             return Err(unsupported("an interval as text or JSON in this IntervalStyle", hint));
         }
-        self.utc.then(|| changed(settings, LOGIN_TIME_ZONE)).flatten().map_or(Ok(()), |zone| Err(needs_utc(zone)))
+        Ok(())
     }
 }
 

@@ -101,8 +101,8 @@ impl Reference {
                 format!("{} = ${}", quoted(name), types.len())
             }
         };
-        let assignments: Vec<_> =
-            self.child.column_names(&self.key.columns).into_iter().enumerate().map(&mut assign).collect();
+        let assigned = self.key.set_on_delete.as_ref().filter(|_| is_delete).unwrap_or(&self.key.columns);
+        let assignments: Vec<_> = self.child.column_names(assigned).into_iter().enumerate().map(&mut assign).collect();
         (format!("UPDATE {child} SET {} WHERE {condition}", assignments.join(", ")), types)
     }
 

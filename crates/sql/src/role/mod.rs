@@ -8,6 +8,7 @@
 
 mod change;
 mod grantee;
+mod saslprep;
 mod syntax;
 mod verifier;
 

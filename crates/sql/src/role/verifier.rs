@@ -28,8 +28,7 @@ impl Verifier {
     pub(super) const COST: u32 = 50_000;
 
     pub fn new(password: &str, salt: [u8; 16]) -> Self {
-        // As in PostgreSQL and its clients, a password that cannot be normalised is used as it is.
-        let password = stringprep::saslprep(password).unwrap_or(password.into());
+        let password = super::saslprep::prepared(password);
         let mut salted = [0; 32];
         pbkdf2::derive(pbkdf2::PBKDF2_HMAC_SHA256, ITERATIONS, &salt, password.as_bytes(), &mut salted);
         let salted = hmac::Key::new(hmac::HMAC_SHA256, &salted);

@@ -3,8 +3,7 @@
 //! Once there are too many for the memory, the rows of any further groups are [sorted](super::sorter) instead, and those groups are
 //! worked out one at a time at the end. Either way a group gets its rows in the order in which they came.
 
-use std::collections::{HashMap, HashSet};
-
+use foldhash::{HashMap, HashSet};
 use smallvec::SmallVec;
 use tidemark_base::Direction;
 use tidemark_value::{Accumulator, Value};
@@ -55,7 +54,7 @@ impl<'run> Machine<'run> {
         let (width, calls) = (grouping.keys.len(), grouping.aggregates.len());
         let ascending =
             Vec::from_iter((0..width).map(|index| SortKey { index, descending: false, nulls_first: false }));
-        let (mut places, mut states, mut held) = (HashMap::<Key, usize>::new(), Vec::new(), Held::new(self.memory));
+        let (mut places, mut states, mut held) = (HashMap::<Key, usize>::default(), Vec::new(), Held::new(self.memory));
         let (mut key, mut further) = (Values::new(), None::<Sorter>);
         let mut add = |machine: &mut Self| {
             key.clear();

@@ -1,9 +1,9 @@
 //! Finds the rows of a join's input in a hash table, which is filled when it is first searched, and counts against the statement's memory.
 
 use std::cell::Cell;
-use std::collections::HashMap;
 use std::collections::hash_map::Entry;
 
+use foldhash::HashMap;
 use tidemark_value::Value;
 
 use super::{ALL, Follow, Held, Machine};

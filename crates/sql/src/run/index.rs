@@ -1,7 +1,7 @@
 //! Reads rows through an index, and shows and advances the building of indexes.
 //!
 //! The planner chooses an index only once it is built. A run at an older position, such as that of a stalled copy, may still
-//! meet a part that is not, and then scans the owner's rows for the same answer. So does one that reads a lost site's incomplete rows.
+//! meet a part that is not, and then scans the owner's rows for the same answer. So does one that reads incomplete rows.
 
 use bytes::Bytes;
 use tidemark_base::{Direction, Fragment, OwnerId, SchemaBarrier, Span};
@@ -119,7 +119,7 @@ impl<'run> Machine<'run> {
         Ok(())
     }
 
-    /// `tidemark.mend_indexes`. It gives a row, and one more for each duplicate, unless there was nothing left to do.
+    /// `tidemark.mend_indexes`. It gives a row, and one more for each broken constraint, unless there was nothing left to do.
     pub fn mend_indexes(&mut self, from: &[u8], offer: Offer<'_, 'run>) -> Result {
         if self.snapshots.is_any_kept() {
             return Err(
@@ -127,8 +127,9 @@ impl<'run> Machine<'run> {
             );
         }
         let Some(step) = mending::step(from, self.access)? else { return Ok(()) };
-        for duplicate in [Value::Null].into_iter().chain(step.duplicates.iter().map(Value::text)) {
-            if !offer(self, &mut [Value::Bytea(step.next[..].into()), duplicate])? {
+        let breaches = self.breaches(&step.table, &step.rows)?;
+        for breach in [Value::Null].into_iter().chain(step.duplicates.iter().chain(&breaches).map(Value::text)) {
+            if !offer(self, &mut [Value::Bytea(step.next[..].into()), breach])? {
                 break;
             }
         }

@@ -38,6 +38,10 @@ impl Machine<'_> {
     pub fn add_entries(&mut self, write: &Write, key: &Bytes, entries: &Entries) -> Result {
         for (at, entry) in entries {
             match &write.table.indexes[*at] {
+                // Where all is as usual, an entry is there only if its row had these values before.
+                index if entry.fits() && !index.is_unbuilt && !index.is_validating() && !self.is_restoring_rows() => {
+                    self.put_new_entry(entry.key.clone(), IndexEntry::value(key))?
+                }
                 _ if entry.fits() => drop(self.put_key(entry.key.clone(), IndexEntry::value(key))?),
                 index if index.is_retired => indexing::give_up(index, Fragment::of(key).owner, self.access)?,
                 index => return Err(index.too_long().into()),

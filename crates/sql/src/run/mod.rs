@@ -13,6 +13,7 @@
 //! - Writes: `write` and `joined_write`, with `constraints`, `references` and `index_upkeep`.
 //! - `snapshot` stands between all of these and the store, and hides from a statement what was written since it began.
 //!   `locked_rows` notices writes to the rows that a `FOR UPDATE` has yet to hand out.
+//! - `portion` collects the answer, or cuts it short and hands the rest out later.
 //! - `expr` evaluates expressions, and `routine` the steps of a function, with `cursor` for some of its loops.
 
 mod activity;
@@ -33,6 +34,7 @@ mod join;
 mod joined_write;
 mod locked_rows;
 mod memory;
+mod portion;
 mod profile;
 mod reach;
 mod references;
@@ -61,6 +63,7 @@ use tidemark_value::{Cast, CastContext, Context, Modifier, Type, Value, work};
 pub use expr::evaluate_constant;
 pub use locked_rows::{note_all_rows_gone, take_changed_rows};
 use memory::{Buffer, Held, LARGE_VALUE_BYTES, LargeValues};
+pub use portion::{Cut, Portion, Tally, Tap};
 use references::KeyChanges;
 pub use references::{
     has_deferred_checks, move_deferred_checks, note_copied, note_retyped, require_no_deferred_checks, require_no_mode,
@@ -139,9 +142,13 @@ struct Machine<'run> {
     /// Set under `EXPLAIN ANALYZE`, which also shows how many rows and entries have been read.
     profile: Option<Box<profile::Profile>>,
     rows_read: u64,
+    /// How often it has lately looked for a pack in vain.
+    unpacked_pages: u32,
     /// See [`Caller::may_spool`]. Once there is a spool, it has the rows of the answer.
     may_spool: bool,
     spool: Option<Box<Spool>>,
+    portion: Portion<'run>,
+    cut: Option<Box<Cut>>,
     large_values: LargeValues,
     /// For encoding keys and rows. Whoever uses it must not evaluate anything meanwhile.
     scratch: Vec<u8>,
@@ -170,7 +177,7 @@ pub fn run(
     plan: &Plan,
     engine: &Engine,
     parameter_sets: impl IntoIterator<Item = impl AsRef<[Value]>>,
-    Caller { rows_max, call_number, draws, grantee, level, may_spool, .. }: Caller,
+    Caller { rows_max, call_number, draws, grantee, level, may_spool, portion, .. }: Caller,
     context: &mut Context,
     access: &mut dyn Access,
 ) -> Result<Answer> {
@@ -193,6 +200,7 @@ pub fn run(
     }
     let mut result = Buffer::new(&memory);
     machine.may_spool = may_spool && matches!(plan.action, Action::Data(Data::Select(_)));
+    machine.portion = portion;
     let (mut count, mut tag) = (0, Tag::Copy(0));
     let run_all = |machine: &mut Machine<'_>| {
         for parameters in parameter_sets {
@@ -221,7 +229,7 @@ pub fn run(
     if ran.is_ok() && !machine.key_changes.notes.is_empty() {
         ran = stack::with_stack(|| machine.enforce_references(0));
     }
-    plan.wear.iter().for_each(|wear| wear.add(RUN_UNITS + ROW_UNITS * machine.rows_read + machine.spent));
+    plan.wear.iter().for_each(|wear| wear.add(RUN_UNITS + machine.work()));
     if let Err(Error::Sql(error)) = &mut ran
         && machine.rows_left == Some(0)
         && (!result.rows.is_empty() || machine.spool.is_some())
@@ -236,11 +244,14 @@ pub fn run(
         error.notices.get_or_insert_default().splice(..0, earlier);
     }
     ran?;
+    if result.bytes() > ANSWER_BYTES_MAX && machine.may_spool && machine.cut.is_none() {
+        machine.begin_spool(&mut result)?;
+    }
     machine.settle()?;
     let won = machine.compared.filter(|_| matches!(tag, Tag::Update(1) | Tag::Delete(1)));
-    let Machine { notices, unvalidated, spool, .. } = machine;
+    let Machine { notices, unvalidated, spool, cut, .. } = machine;
     let spool = spool.map(|mut spool| spool.flush().map(|_| Arc::from(spool))).transpose()?;
-    Ok(Answer { description: plan.description.clone(), rows: result.rows, spool, tag, notices, won, unvalidated })
+    Ok(Answer { description: plan.description.clone(), rows: result.rows, spool, cut, tag, notices, won, unvalidated })
 }
 
 /// PostgreSQL would have given the earlier rows, and this `error` only to a client that fetches more. Limits keep their codes.
@@ -290,6 +301,7 @@ fn bare_plan(frame_slots: usize) -> Plan {
         requirements: vec![],
         guesses: Default::default(),
         wear: vec![],
+        streamed_tables: vec![],
         bytes: 0,
     }
 }
@@ -322,8 +334,11 @@ impl<'run> Machine<'run> {
             spill_above: access.spill_above(),
             profile: None,
             rows_read: 0,
+            unpacked_pages: 0,
             may_spool: false,
             spool: None,
+            portion: Portion::Whole,
+            cut: None,
             access,
             context,
             slots,
@@ -358,18 +373,7 @@ impl<'run> Machine<'run> {
             Action::Data(data) | Action::Copy(data) => {
                 // As in PostgreSQL, a write with RETURNING runs to its end however few rows are fetched.
                 self.rows_left = self.rows_left.filter(|_| matches!(data, Data::Select(_)));
-                *count += self.data_unchecked(data, ALL, &mut |machine, row| {
-                    machine.rows_left = machine.rows_left.map(|left| left.saturating_sub(1));
-                    if machine.spool.is_none() {
-                        result.push(row)?;
-                        return if result.bytes() > ANSWER_BYTES_MAX && machine.may_spool {
-                            machine.begin_spool(result)
-                        } else {
-                            Ok(())
-                        };
-                    }
-                    machine.spool_row(row)
-                })?;
+                *count += self.answer(data, result)?;
                 if let Data::Select(Select { locks: Some(locks), .. }) = data
                     && self.rows_left == Some(0)
                 {

@@ -2,12 +2,13 @@
 
 use std::cell::Cell;
 
-use tidemark_base::{Fragment, OwnerId};
-use tidemark_value::Value;
+use bytes::Bytes;
+use tidemark_base::{Fragment, OwnerId, Row};
+use tidemark_value::{Value, Zone};
 
 use super::{Machine, bare_plan};
-use crate::catalog::{Index, Table};
-use crate::compile::compile_rule;
+use crate::catalog::{Index, RowRule, Table, quoted};
+use crate::compile::{CompiledRule, compile_rule};
 use crate::error::{Error, Result};
 use crate::indexing::{self, Progress, Stage};
 use crate::plan::Write;
@@ -17,7 +18,8 @@ impl Machine<'_> {
     /// Tries the row in the slots. The rules' expressions follow those of the table's checks.
     pub(super) fn try_rules(&mut self, write: &Write) -> Result {
         for (expr, trial) in write.checks.iter().skip(write.table.checks.len()).zip(&write.table.rules_on_trial) {
-            if !Error::apart(self.truth(expr))?.is_ok_and(|truth| truth != Some(false)) {
+            let zone = trial.rule.as_ref().map_or(Ok(Zone::UTC), RowRule::zone)?;
+            if !Error::apart(zone.apply(|| self.truth(expr)))?.is_ok_and(|truth| truth != Some(false)) {
                 let owner = Fragment::of(&self.encode_key(write)?).owner;
                 validation::note_breaking_write(&write.table, trial, owner, self.context, self.access)?;
             }
@@ -46,6 +48,33 @@ impl Machine<'_> {
         Ok(())
     }
 
+    /// In words, each `NOT NULL` and `CHECK` that one of `rows` breaks. A check that may have held only when it was made, or in its writer's zone, is left out.
+    pub(super) fn breaches(&mut self, table: &Table, rows: &[(Bytes, Row)]) -> Result<Vec<String>> {
+        let required = table.visible_columns().filter(|(_, column)| column.not_null);
+        let not_null = required.map(|(_, column)| format!("{} IS NOT NULL", quoted(&column.name)));
+        let checks = table.checks.iter().filter(|check| !check.is_not_valid).map(|check| check.source.clone());
+        let mut breaches = Vec::new();
+        for predicate in not_null.chain(checks) {
+            let compiled = compile_rule(table, &RowRule::new(table, &predicate), self.access)?;
+            let (plan, memory) = (bare_plan(compiled.frame_slots), Cell::new(0));
+            let mut machine = Machine::new(&plan, self.context, self.access, &memory);
+            for (key, stored) in rows.iter().filter(|_| compiled.is_steady && !compiled.assumes.time_zone) {
+                if !machine.obeys(&compiled, table, key, stored)? {
+                    let row = table.describe_values(&table.key, &machine.slots[compiled.row..]);
+                    breaches.push(format!("{}: {row} breaks {predicate}", table.name));
+                }
+            }
+        }
+        Ok(breaches)
+    }
+
+    /// Leaves the row in the slots.
+    fn obeys(&mut self, rule: &CompiledRule, table: &Table, key: &Bytes, stored: &Row) -> Result<bool> {
+        self.access.spend(4 + table.columns.len() as u32)?;
+        table.decode(key, &stored.value, self.access.placement(), &mut self.slots[rule.row..])?;
+        Ok(Error::apart(self.truth(&rule.expr))?.is_ok_and(|truth| truth != Some(false)))
+    }
+
     /// As [`indexing::build`], for the validation of a rule. It ends at the first row that breaks the rule.
     pub(super) fn try_older_rows(
         &mut self,
@@ -54,7 +83,7 @@ impl Machine<'_> {
         progress: &mut Progress,
     ) -> Result {
         let Some(rule) = trial.rule.as_ref().filter(|_| progress.stage == Stage::Building) else { return Ok(()) };
-        let compiled = compile_rule(table, rule, self.access)?;
+        let (compiled, zone) = (compile_rule(table, rule, self.access)?, rule.zone()?);
         let (plan, memory) = (bare_plan(compiled.frame_slots), Cell::new(0));
         let mut machine = Machine::new(&plan, self.context, self.access, &memory);
         'pages: for _ in 0..pages {
@@ -63,9 +92,7 @@ impl Machine<'_> {
                 break;
             }
             for (key, stored) in indexing::next_page(table, owner, progress, machine.access)?.rows {
-                machine.access.spend(4 + table.columns.len() as u32)?;
-                table.decode(&key, &stored.value, machine.access.placement(), &mut machine.slots[compiled.row..])?;
-                if !Error::apart(machine.truth(&compiled.expr))?.is_ok_and(|truth| truth != Some(false)) {
+                if !zone.apply(|| machine.obeys(&compiled, table, &key, &stored))? {
                     progress.stage = Stage::Failed;
                     break 'pages;
                 }

@@ -15,6 +15,7 @@ mod cursor;
 mod keywords;
 mod long_insert;
 mod lower;
+mod newer;
 mod parser;
 mod procedure;
 pub mod procedure_tree;

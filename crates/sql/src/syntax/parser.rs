@@ -10,8 +10,9 @@ use pg_query::protobuf::ScanToken;
 use pg_query::{NodeEnum, ParserOptions};
 
 use super::cost::check_size;
+use super::newer::{with_newer_keywords_quoted, without_newer_escapes};
 use super::scan::{self, Piece};
-use crate::error::{Checked, SqlError, fail, sqlstate, syntax_error, too_complex};
+use crate::error::{Checked, SqlError, fail, sqlstate, syntax_error, too_complex, unsupported};
 use crate::stack;
 
 /// One byte can add a level to the tree, as in `-+-+1`.
@@ -57,12 +58,16 @@ fn with_trees<T>(text: &str, grammar: Grammar, read: impl FnOnce(Vec<NodeEnum>) 
     MEASURED_STACK.with(|()| {});
     let bytes = (stack::ROOM_BYTES + text.len() * STACK_BYTES_PER_BYTE).min(STACK_BYTES_MAX);
     stacker::maybe_grow(bytes, bytes, || {
-        let parsed = match grammar {
+        let parse = |text: &str| match grammar {
             Grammar::Statement => pg_query::parse(text, ParserOptions::DEFAULT),
             Grammar::Expression => pg_query::parse(text, ParserOptions::PLPGSQL_EXPR),
             Grammar::TypeName => pg_query::parse(&format!("NULL::{text}"), ParserOptions::PLPGSQL_EXPR),
         };
-        let statements = parsed.map_err(|error| translate(text, error))?.protobuf.stmts;
+        let explain = |error| match with_newer_keywords_quoted(text).filter(|(_, quoted)| parse(quoted).is_ok()) {
+            Some((word, _)) => unsupported(format!("the bare name {word}"), &format!("Write it as \"{word}\".")),
+            None => translate(text, error),
+        };
+        let statements = parse(&without_newer_escapes(text)).map_err(explain)?.protobuf.stmts;
         read(statements.into_iter().filter_map(|statement| statement.stmt?.node).collect())
     })
 }

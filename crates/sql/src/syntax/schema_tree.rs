@@ -129,6 +129,8 @@ pub struct ForeignKeyDefinition {
     /// Empty for the parent's primary key.
     pub parent_columns: Vec<String>,
     pub rules: ReferenceRules,
+    /// Those after `ON DELETE SET NULL` or `SET DEFAULT`.
+    pub set_on_delete: Vec<String>,
     pub is_valid: bool,
 }
 

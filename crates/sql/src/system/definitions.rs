@@ -5,7 +5,7 @@
 
 use std::collections::HashMap;
 
-use tidemark_value::{Modifier, Type, Value, wire};
+use tidemark_value::{Modifier, Type, Value, Zone, wire};
 
 use super::names::{full_name, relation_name, type_name};
 use super::objects::{Constraint, Index, Objects, Relation, Routine};
@@ -25,7 +25,9 @@ pub fn default_text(source: &str, of: Type) -> String {
     let is_one_string = scan::pieces(source).count() == 1 && source.starts_with('\'');
     let literal = match source.strip_prefix('\'').and_then(|rest| rest.strip_suffix('\'')) {
         _ if source.len() > LITERAL_BYTES_MAX => None,
-        Some(inside) if is_one_string => wire::read_text(of, &inside.replace("''", "'")).ok().map(|value| (value, of)),
+        Some(inside) if is_one_string => {
+            Zone::UTC.apply(|| wire::read_text(of, &inside.replace("''", "'"))).ok().map(|value| (value, of))
+        }
         _ if source.starts_with(|first| matches!(first, '0'..='9' | '-' | '.')) => {
             wire::read_number_literal(source).ok()
         }
@@ -87,7 +89,9 @@ pub fn constraint(objects: &Objects, constraint: &Constraint, is_pretty: bool) -
         (_, Some(foreign)) => {
             let table = objects.relation(foreign.table)?;
             let target = format!("{}({})", relation_name(objects, table), list(table, &foreign.columns));
-            format!("FOREIGN KEY ({columns}) REFERENCES {target}{}", foreign.rules.clauses())
+            let child = objects.relation(constraint.table)?;
+            let clauses = foreign.rules.clauses(foreign.set_on_delete.as_ref().map(|set| list(child, set)));
+            format!("FOREIGN KEY ({columns}) REFERENCES {target}{clauses}")
         }
         _ => format!("{} ({columns})", constraint_kind(constraint)),
     };

@@ -140,6 +140,8 @@ pub struct Foreign {
     pub table: u32,
     pub columns: Vec<i32>,
     pub rules: ReferenceRules,
+    /// Columns of the child.
+    pub set_on_delete: Option<Vec<i32>>,
 }
 
 pub struct Routine {

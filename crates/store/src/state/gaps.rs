@@ -12,7 +12,7 @@ use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use bytes::Bytes;
 use parking_lot::RwLock;
 use tidemark_base::{Direction, Position, Span};
-use tidemark_core::{DiskError, Store};
+use tidemark_core::{DeletedAt, DiskError, Store, Version};
 
 /// Beyond these, all are forgotten. Those that still matter are soon found again.
 const GAPS_MAX: usize = 256;
@@ -63,15 +63,20 @@ impl Gaps {
     }
 
     /// See [`Store::look_for_gap`].
-    pub fn look_for(&self, span: &Span, store: &dyn Store) -> Result<(), DiskError> {
+    pub fn look_for(&self, span: &Span, deleted_at: DeletedAt, store: &dyn Store) -> Result<(), DiskError> {
         let Some((span, number)) = self.announce(span) else { return Ok(()) };
-        let mut found = None::<(Position, [Bytes; 2])>;
+        let (mut newest, mut first, mut last) = (Some(Position::MIN), None, Vec::new());
         let scanned = store.scan(&span, Position::MAX, Direction::Forward, &mut |key, version| {
-            let key = Bytes::copy_from_slice(key);
-            let (position, [first, _]) = found.take().unwrap_or((version.position, [key.clone(), Bytes::new()]));
-            found = version.value.is_none().then(|| (position.max(version.position), [first, key]));
-            if found.is_some() { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
+            let deleted = match version.value {
+                None => Some(version.position),
+                Some(_) => deleted_at(key).filter(|&deleted| deleted > version.position),
+            };
+            first.get_or_insert_with(|| Bytes::copy_from_slice(key));
+            key.clone_into(&mut last);
+            newest = deleted.and(newest.max(deleted));
+            if newest.is_some() { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
         });
+        let found = newest.zip(first.map(|first| [first, last.into()]));
         let mut all = self.all.write();
         if all.gaps.get(&span.start).is_some_and(|gap| matches!(gap.state, State::Announced(own) if own == number)) {
             all.gaps.remove(&span.start);
@@ -83,14 +88,17 @@ impl Gaps {
         scanned
     }
 
-    /// Must follow each write of these keys, even one that has failed.
-    pub fn note_written<'key>(&self, keys: impl Iterator<Item = &'key Bytes>) {
+    /// Must follow each write of these versions, even one that has failed.
+    pub fn note_written(&self, versions: &[(Bytes, Version)]) {
         if !self.has_any.load(SeqCst) {
             return;
         }
         let mut all = self.all.write();
-        for key in keys {
+        for (key, version) in versions {
             let Some((start, gap)) = all.around(key).map(|(start, gap)| (start.clone(), gap.clone())) else { continue };
+            if version.value.is_none() && matches!(gap.state, State::Known(newest, _) if version.position <= newest) {
+                continue;
+            }
             all.gaps.remove(&start);
             // A part without deletions saves nothing.
             let State::Known(position, [first, last]) = gap.state else { continue };

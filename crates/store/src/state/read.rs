@@ -10,10 +10,11 @@ use std::cmp::{Ordering, Reverse};
 use std::collections::BTreeMap;
 use std::iter::Peekable;
 use std::ops::ControlFlow;
+use std::sync::Arc;
 
 use bytes::Bytes;
-use tidemark_base::{Direction, Position, Span, allocated};
-use tidemark_core::{DiskError, Store, Version, Visit};
+use tidemark_base::{Direction, Pack, Position, Span, allocated};
+use tidemark_core::{DeletedAt, DiskError, Store, Version, Visit};
 
 use super::cache::Lookup;
 use super::generation::Generations;
@@ -32,12 +33,19 @@ impl Store for DiskStore {
         self.find(key, at, false)
     }
 
+    fn pack(&self, span: &Span, direction: Direction, may_pack: bool) -> Result<Option<Arc<Pack>>, DiskError> {
+        match self.packs.at_end_of(span, direction) {
+            None if may_pack && direction == Direction::Forward => allocated::apart(|| self.packs.make(span, self)),
+            kept => Ok(kept),
+        }
+    }
+
     fn gap(&self, span: &Span, direction: Direction) -> Option<(Span, Position)> {
         self.gaps.at_end_of(span, direction)
     }
 
-    fn look_for_gap(&self, span: &Span) -> Result<(), DiskError> {
-        allocated::apart(|| self.gaps.look_for(span, self))
+    fn look_for_gap(&self, span: &Span, deleted_at: DeletedAt) -> Result<(), DiskError> {
+        allocated::apart(|| self.gaps.look_for(span, deleted_at, self))
     }
 
     fn scan(&self, span: &Span, at: Position, direction: Direction, visit: Visit<Version>) -> Result<(), DiskError> {
@@ -116,6 +124,9 @@ impl DiskStore {
             Lookup::Exact(version) => return Ok(version),
             Lookup::Partial(cached, miss) => (cached, miss.filter(|_| fills_cache)),
         };
+        if let Some(packed) = self.packs.get(key, at) {
+            return Ok(packed);
+        }
         let stored = self.database.iterators.with(Kind::Row, |iterator| {
             let mut newest_through = |position| {
                 self.database.waits.time(|| iterator.seek(encoding::version_key(encoding::row(key), position)));

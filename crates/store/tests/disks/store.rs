@@ -112,8 +112,22 @@ impl Model {
                         self.read(&self.store, &span, position, limit)
                     );
                 }
+                // Earlier reads have left packs, and the writes since must have dropped them.
+                for direction in [Direction::Backward, Direction::Forward].into_iter().filter(|_| !span.is_empty()) {
+                    let Some(pack) = store.pack(&span, direction, true).unwrap() else { continue };
+                    let (page, mut due) = (pack.page(&span, direction, limit), Vec::new());
+                    let note = &mut |key: &[u8], Version { position, value, .. }| {
+                        due.extend(value.map(|value| (key.to_vec(), value.to_vec(), position)));
+                        std::ops::ControlFlow::Continue(())
+                    };
+                    self.store.scan(&page.covered, Position::MAX, direction, note).unwrap();
+                    let is_kept = |(key, _, at): &(Vec<u8>, _, _)| !self.retention.is_obsolete(key, *at, None);
+                    let rows = page.rows().map(|row| (row.key.to_vec(), row.value.to_vec(), row.position));
+                    assert!(rows.filter(is_kept).eq(due.into_iter().filter(is_kept)), "{:?}", page.covered);
+                    assert!(page.rows().all(|row| row.position <= page.newest()));
+                }
                 // Earlier reads have left gaps too, and the writes since must have cut them.
-                store.look_for_gap(&span).unwrap();
+                store.look_for_gap(&span, &|_| None).unwrap();
                 let spans = FRAGMENTS
                     .map(|fragment| fragment.span())
                     .into_iter()
@@ -364,7 +378,7 @@ fn a_gap_grows_with_its_neighbours_and_is_cut_by_a_write() {
     write(1, 1, 1..100, Some("row"));
     write(2, 2, 1..60, None);
     for (start, end) in [(1, 30), (30, 60), (60, 70)] {
-        store.look_for_gap(&span(start, end)).unwrap();
+        store.look_for_gap(&span(start, end), &|_| None).unwrap();
     }
     assert_eq!(store.gap(&span(5, 99), Direction::Forward), Some((span(5, 60), at(2))));
     assert_eq!(store.gap(&span(0, 50), Direction::Backward), Some((span(1, 50), at(2))));
@@ -373,4 +387,12 @@ fn a_gap_grows_with_its_neighbours_and_is_cut_by_a_write() {
     assert_eq!(store.gap(&span(5, 99), Direction::Forward), Some((span(5, 20), at(2))));
     assert_eq!(store.gap(&span(20, 99), Direction::Forward), None);
     assert_eq!(store.gap(&span(21, 99), Direction::Forward), Some((span(21, 60), at(2))));
+
+    // These deletions are committed, and reach the store afterwards.
+    store.look_for_gap(&span(60, 80), &|_| Some(at(4))).unwrap();
+    write(4, 4, 60..70, None);
+    assert_eq!(store.gap(&span(21, 99), Direction::Forward), Some((span(21, 80), at(4))));
+    write(5, 5, 85..86, Some("later"));
+    store.look_for_gap(&span(80, 90), &|_| Some(at(4))).unwrap();
+    assert_eq!(store.gap(&span(80, 99), Direction::Forward), None);
 }

@@ -113,8 +113,8 @@ pub fn read_files(folder: &Path) -> Files {
             files.extend(read_files(&entry.path()).into_iter().map(|(path, bytes)| (name.join(path), bytes)));
         } else {
             match fs::read(entry.path()) {
-                // An open log prepares its next segment on another thread, and then renames it.
-                Err(error) if error.kind() == std::io::ErrorKind::NotFound && name == Path::new("draft") => {}
+                // An open log prepares its next segment on another thread, and then renames it. An open store deletes old files.
+                Err(error) if error.kind() == std::io::ErrorKind::NotFound => {}
                 bytes => drop(files.insert(name, bytes.unwrap())),
             }
         }

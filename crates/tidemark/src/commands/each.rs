@@ -31,7 +31,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     };
     let folder = arguments.folder.open()?;
     let (endpoints, topology) = (folder.endpoints()?, folder.topology()?);
-    let id = arguments.resume.unwrap_or_else(|| format!("{:016x}", rand::random::<u64>()));
+    let id = run_id(arguments.resume, &topology)?;
     say!("Run {id}");
     let targets = topology.sites.iter().map(|site| endpoints.direct(site)).collect::<anyhow::Result<Vec<_>>>()?;
     let mut runs = Vec::new();
@@ -64,6 +64,20 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
         failed.join(", ")
     );
     Ok(())
+}
+
+/// It ends in a checksum of the shares. Only the site that did a share knows of that, so another would do it again.
+fn run_id(resumed: Option<String>, topology: &Topology) -> anyhow::Result<String> {
+    let mut shares = Vec::from_iter(topology.owners().map(|owner| format!("{owner}={}", topology.writers(owner)[0])));
+    shares.sort();
+    let checksum = format!("{:08x}", crc32fast::hash(shares.join(",").as_bytes()));
+    let id = resumed.unwrap_or_else(|| format!("{:016x}-{checksum}", rand::random::<u64>()));
+    ensure!(
+        id.split_once('-').is_none_or(|(_, then)| then == checksum),
+        "the sites or the groups have changed since that run, so some rows could be written twice. Nothing was done. Run \
+         the statement yourself for the owners at which it failed"
+    );
+    Ok(id)
 }
 
 /// An owner that the folder has not heard of would be in no site's share.

@@ -166,6 +166,10 @@ fn terminals_change_no_schema_and_a_password_alone_makes_no_administrator() {
         }
     }
     assert_eq!(psql(&cluster, "data", &cluster.dsn("A")), "tidemark");
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let mut without_certificate = runtime.block_on(a.connect(0)).unwrap();
+    await_value(&first, "ALTER ROLE \"terminal_A\" SUPERUSER; SELECT 1", "1");
+    assert_eq!(runtime.block_on(without_certificate.query("DROP TABLE t")).err().unwrap().code(), "42501");
 
     // The first password changes with no restart.
     let file = cluster.path("out/authority/secrets.toml");

@@ -27,6 +27,7 @@ mod schema_changes;
 mod scope;
 mod sequences;
 mod settings;
+mod streams;
 #[path = "../support/mod.rs"]
 mod support;
 mod trailing;

@@ -177,7 +177,7 @@ fn a_driver_that_prepares_a_statement_again_sends_it_under_the_same_id() {
     other.check("ALTER TABLE stock ADD note text", "ALTER TABLE; idle");
     let mut rerun = |id: &str, next: &str| {
         wire.check(&format!("SET tidemark.request_id = '{id}'"), "SET; idle");
-        wire.bind("", "s", &[], false).execute("", 0).check_sync("bound; !0A000; idle");
+        wire.bind("", "s", &[], false).execute("", 0).check_sync("!0A000; idle");
         assert_eq!(wire.error[&'R'], "RevalidateCachedQuery");
         wire.statement(next, &[]).message(b'S', &[]).replies()
     };

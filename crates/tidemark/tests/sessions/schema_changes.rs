@@ -31,7 +31,7 @@ fn a_prepared_statement_is_refused_once_its_columns_have_other_names() {
     wire.check(&define("free int, sold int"), "CREATE FUNCTION; idle");
     wire.parse("f", "SELECT * FROM f()").check_sync("parsed; idle");
     wire.check(&format!("DROP FUNCTION f; {}", define("sold int, free int")), "DROP FUNCTION; CREATE FUNCTION; idle");
-    wire.bind("", "f", &[], false).execute("", 0).check_sync("bound; !0A000; idle");
+    wire.bind("", "f", &[], false).execute("", 0).check_sync("!0A000; idle");
 }
 
 #[test]
@@ -65,9 +65,9 @@ fn a_stalled_copy_stays_readable_after_the_schema_has_changed() {
     wire.bind("", "", &[], false).check_sync("!26000; idle");
 
     // One that has is told to prepare the statement again, and that helps.
-    for (columns, replies) in [("<owner,id,body,extra>", "!0A000"), ("<owner,id,body>", "[A,1,]; SELECT 1")] {
+    for (columns, replies) in [("<owner,id,body,extra>", "!0A000"), ("<owner,id,body>", "bound; [A,1,]; SELECT 1")] {
         wire.parse("", READ_COPY).message(b'D', &[b"S\0"]).check_sync(&format!("parsed; (); {columns}; idle"));
-        wire.bind("", "", &[], false).execute("", 0).check_sync(&format!("bound; {replies}; idle"));
+        wire.bind("", "", &[], false).execute("", 0).check_sync(&format!("{replies}; idle"));
     }
 }
 
@@ -120,7 +120,7 @@ fn parameters_that_were_read_as_an_older_type_are_not_stored() {
     other.check("ALTER TABLE t ALTER code TYPE bigint", "ALTER TABLE; idle");
     wire.bind("", "s", &["1", "007"], false).execute("", 0).check_sync("bound; INSERT 0 1; idle");
     other.check("ALTER TABLE t ALTER code TYPE text", "ALTER TABLE; idle");
-    wire.bind("", "s", &["2", "007"], false).execute("", 0).check_sync("bound; !0A000; idle");
+    wire.bind("", "s", &["2", "007"], false).execute("", 0).check_sync("!0A000; idle");
     wire.statement("INSERT INTO t VALUES ($1, $2)", &["2", "007"]).check_sync("parsed; bound; INSERT 0 1; idle");
     assert_eq!(wire.value("SELECT code FROM t WHERE id = 2"), "007");
 }
@@ -148,8 +148,8 @@ fn a_statement_whose_client_was_told_no_types_follows_their_change() {
     wire.check_sync("parsed; parsed; (23,23); no data; idle");
     other.check("ALTER TABLE t ALTER code TYPE text", "ALTER TABLE; idle");
     // A client that has been told the old types may send their binary forms.
-    for (name, second_try) in [("untold", "bound; INSERT 0 1; idle"), ("told", "bound; !0A000; idle")] {
-        wire.bind("", name, &["1", "007"], false).execute("", 0).check_sync("bound; !0A000; idle");
+    for (name, second_try) in [("untold", "bound; INSERT 0 1; idle"), ("told", "!0A000; idle")] {
+        wire.bind("", name, &["1", "007"], false).execute("", 0).check_sync("!0A000; idle");
         wire.bind("", name, &["1", "007"], false).execute("", 0).check_sync(second_try);
     }
     assert_eq!(wire.value("SELECT code FROM t"), "007");

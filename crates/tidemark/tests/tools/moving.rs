@@ -98,6 +98,24 @@ fn a_database_moves_in_and_out_again_and_is_equal() {
     assert!(psql(&cluster.dsn("A"), "INSERT INTO bookings VALUES (1, 'A')").contains("giving the id"));
 }
 
+#[test]
+fn a_dry_run_names_each_function_that_could_not_run() {
+    let cluster = Cluster::start("[sites]\nA = 1\n", "");
+    let dump = "SET check_function_bodies = false;
+SELECT pg_catalog.set_config('search_path', '', false);
+CREATE FUNCTION public.tell() RETURNS void LANGUAGE plpgsql AS $$BEGIN PERFORM pg_notify('jobs', name) FROM jobs; END$$;
+CREATE FUNCTION public.take() RETURNS text LANGUAGE sql AS $$SELECT name FROM jobs FOR UPDATE SKIP LOCKED$$;
+CREATE FUNCTION public.stale() RETURNS text LANGUAGE sql AS $$SELECT name FROM dropped$$;
+CREATE TABLE public.jobs (name text);
+";
+    cluster.write("dump.sql", dump);
+    let output = cluster.command("import dump.sql --dry-run").output().unwrap();
+    let said = String::from_utf8_lossy(&output.stdout) + String::from_utf8_lossy(&output.stderr);
+    for due in ["line 3: ", "function pg_notify", "line 4: ", "SKIP LOCKED is not supported", "2 of the statements"] {
+        assert!(said.contains(due), "{said}");
+    }
+}
+
 fn run(program: &str, arguments: &[&str]) -> String {
     let output = Command::new(format!("{PROGRAMS}/{program}")).args(arguments).output().unwrap();
     assert!(output.status.success(), "{program}: {}", String::from_utf8_lossy(&output.stderr));

@@ -1,7 +1,7 @@
 //! Operators and functions on bytea, and digests.
 
 use base64::Engine;
-use base64::engine::general_purpose::STANDARD;
+use base64::engine::general_purpose::{GeneralPurpose, PAD, STANDARD};
 use md5::Md5;
 use sha2::{Digest, Sha224, Sha256, Sha384, Sha512};
 
@@ -94,7 +94,8 @@ fn decode(_: &mut Context, a: &[Value]) -> Result<Value> {
     let bytes = match a[1].str()?.to_ascii_lowercase().as_str() {
         "hex" => wire::read_hex(text),
         "escape" => wire::read_bytea_escaped(text),
-        "base64" => STANDARD
+        // PostgreSQL ignores the spare bits of the last character.
+        "base64" => GeneralPurpose::new(&base64::alphabet::STANDARD, PAD.with_decode_allow_trailing_bits(true))
             .decode(text.replace(wire::is_space, ""))
             .map_err(|error| SqlError::invalid_parameter("invalid base64 sequence").with_detail(error.to_string())),
         _ => Err(unknown_encoding(&a[1])),

@@ -83,9 +83,9 @@ impl Execution {
         transaction: &mut Transaction,
         limit: Option<Limit>,
     ) -> Result<Ran, DiskError> {
-        let Pending { frontier, overlay, changed, rewritten, .. } = pending;
+        let Pending { frontier, overlay, .. } = pending;
         let at = frontier.next_position(transaction.lane);
-        let memo = match std::mem::take(&mut transaction.last_run).resume(at, changed, rewritten) {
+        let memo = match std::mem::take(&mut transaction.last_run).resume(at, view, pending) {
             Resumed::Same(ran) => return Ok(Ran { limit, ..*ran }),
             Resumed::Ahead(mut ran) => {
                 ran.check_reads(&self.context, frontier, at);

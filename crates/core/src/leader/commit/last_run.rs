@@ -4,7 +4,9 @@ use std::mem::take;
 
 use tidemark_base::Position;
 
-use crate::run::{Changed, Memo, Ran, Reads, Rewritten, RunAhead};
+use crate::View;
+use crate::leader::pending::Pending;
+use crate::run::{Memo, Ran, Reads, RunAhead};
 
 #[derive(Default)]
 pub(in crate::leader) struct LastRun {
@@ -42,9 +44,12 @@ impl LastRun {
     }
 
     /// What it is worth at the later position `at`.
-    pub fn resume(mut self, at: Position, changed: &Changed, rewritten: &Rewritten) -> Resumed {
+    pub fn resume(mut self, at: Position, view: &View, pending: &Pending) -> Resumed {
+        let Pending { frontier, overlay, changed, rewritten, .. } = pending;
         if let Some(ahead) = self.ahead {
-            return ahead.validate(at, rewritten).map_or_else(Resumed::Again, Resumed::Ahead);
+            return ahead
+                .validate(at, rewritten, (view, frontier, overlay))
+                .map_or_else(Resumed::Again, Resumed::Ahead);
         }
         let is_same = self.memo.advance(at, changed);
         match self.rest {

@@ -11,6 +11,7 @@
 //!
 //! Leases only save retries, and every wait for one ends by time alone. A clock that leases have held for
 //! [`crate::Tuning::lease_hold_max`] must move before another is granted, and much sooner if that would make other sites late.
+//! A late clock that they have put far behind grants none until it has caught up.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -36,6 +37,8 @@ pub(in crate::leader) struct Leases {
     /// For each lane: the last tick at which its clock was held for a lease, and since when.
     early_held: Option<(Tick, Moment)>,
     late_held: Option<(Tick, Moment)>,
+    /// When the late clock was last kept from a step.
+    late_held_at: Moment,
     /// Until when the early clock stays at a tide for a client that has just committed, and is expected straight back.
     lingers_until: Option<Moment>,
 }
@@ -69,7 +72,14 @@ struct Lease {
 
 impl Leases {
     pub fn new(context: Arc<Context>) -> Self {
-        Self { context, leases: BTreeMap::new(), early_held: None, late_held: None, lingers_until: None }
+        Self {
+            context,
+            leases: BTreeMap::new(),
+            early_held: None,
+            late_held: None,
+            late_held_at: Moment(0),
+            lingers_until: None,
+        }
     }
 
     /// Gives a lease to the block that `join` speaks for, which has just run and read `reads`. The lease takes over the
@@ -268,6 +278,17 @@ impl Leases {
         held.is_some_and(|(tick, since)| tick == clock && now.since(since) > span)
     }
 
+    /// Whether the late clock, whose `arrears` are how far it could move, must make up for leases before `join` may have one.
+    ///
+    /// The second of two stops is always the later, so a block that needs that one could be passed over for ever.
+    pub fn must_catch_up(&self, env: &Environment, join: &Transaction, arrears: Duration) -> bool {
+        let Tuning { leases, clocks, .. } = &self.context.tuning;
+        let has_waited_long = env.time.since(join.began) > clocks.hold_max;
+        !join.is_last_try()
+            && arrears > leases.arrears_max * if has_waited_long { 2 } else { 1 }
+            && env.now.since(self.late_held_at) < arrears
+    }
+
     /// Whether moving the early clock to `step` would cost a block its chance. Standing fences are postponed when the
     /// clock leaves a tide.
     pub fn holds_early_clock(&mut self, now: Moment, frontier: &Frontier, step: Tick, is_at_tide: bool) -> bool {
@@ -298,6 +319,9 @@ impl Leases {
         let holds = self.leases.values().filter(|lease| lease.lane == Lane::Late).any(|lease| {
             lease.stops_clock || lease.is_awaited || lease.reads.limit(&self.context, frontier, at).is_some()
         });
+        if holds {
+            self.late_held_at = now;
+        }
         holds && note_hold(&mut self.late_held, now, frontier.clock(Lane::Late))
     }
 

@@ -3,11 +3,13 @@
 //! No other room knows of this one.
 
 mod admission;
+mod chains;
 mod currency;
 pub(super) mod deduplicator;
 mod early;
 pub(super) mod environment;
 mod execution;
+mod glut;
 mod handover;
 mod key_hold;
 mod last_run;

@@ -38,6 +38,14 @@ impl Outlook<'_> {
         if let Some(refusal) = transaction.intent.intent.and_then(|_| self.lost_witnesses()) {
             return Some(refusal);
         }
+        // Those before it have waited for this fence in vain. A long write would keep its memory from all the others meanwhile.
+        if let &State::Waiting(Blocker::CatalogFence(site, start)) = transaction.state()
+            && !transaction.has_timeout
+            && self.time.since(start) > 2 * self.context.tuning.timeouts.wait_max
+            && self.contacts.active(self.now).any(|other| self.contacts.is_silent(self.now, other))
+        {
+            return Some(Refusal::Behind { owner: None, site, lag: self.time_of(transaction).since(start) });
+        }
         let limit = transaction.limit?;
         // No clock follows a fence or a late mark, so for those it is the link that tells. Nor does one wait for keys in doubt.
         let is_carried =

@@ -24,10 +24,12 @@ use tidemark_wire::message::{Forwarded, Origin};
 use tidemark_wire::schema::ChangeNumber;
 
 use super::admission::Admission;
+use super::chains::Chains;
 use super::currency::Currency;
 use super::early::lane::EarlyLane;
 use super::environment::Environment;
 use super::execution::Execution;
+use super::glut::Glut;
 use super::handover::Handover;
 use super::late::lane::LateLane;
 use super::leases::Leases;
@@ -50,11 +52,13 @@ pub(in crate::leader) struct Scheduler {
     admission: Admission,
     transactions: Transactions,
     prefetch: Prefetch,
+    chains: Chains,
     execution: Execution,
     stager: Stager,
     early: EarlyLane,
     late: LateLane,
     row_queues: RowQueues,
+    glut: Glut,
     leases: Leases,
     pub handover: Handover,
     pub sampler: Sampler,
@@ -71,6 +75,7 @@ impl Scheduler {
             admission: Admission::new(&context.tuning),
             transactions: Transactions::default(),
             prefetch: Prefetch::new(term),
+            chains: Chains::new(term),
             execution: Execution::new(context.clone(), term),
             stager: Stager::new(context.clone(), term),
             early: EarlyLane::new(context.clone(), tide),
@@ -81,6 +86,7 @@ impl Scheduler {
             spreading: Spreading::new(context.clone()),
             schema_queue: SchemaQueue::new(context.clone(), schema),
             row_queues: RowQueues::new(context.clone()),
+            glut: Glut::default(),
             leases: Leases::new(context.clone()),
             handover: Handover::new(term),
             sweep_at: Moment(0),
@@ -162,7 +168,8 @@ impl Scheduler {
     }
 
     fn admits(&mut self, now: Moment, request: &Request) -> bool {
-        let (open, queued) = (self.transactions.len(), self.transactions.queued_count() + self.prefetch.len());
+        let (open, queued) =
+            (self.transactions.len(), self.transactions.queued_count() + self.prefetch.len() + self.chains.len());
         if !self.row_queues.admits(now, request) {
             self.admission.shed += 1;
             return false;
@@ -228,6 +235,8 @@ impl Scheduler {
             self.carry_out(env, taken, decision);
             self.note_released_keys();
         }
+        let chains = self.chains.start_jobs(env.view, env.pending, &self.transactions);
+        env.outputs.extend(chains.map(Output::RunInBackground));
         if !self.transactions.waiting.has_woken() {
             self.late.fences.release_unclaimed(env.pending, &mut self.transactions.waiting);
         }

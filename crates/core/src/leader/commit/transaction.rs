@@ -153,6 +153,16 @@ impl Transaction {
         &self.state
     }
 
+    /// How long its client has waited, if it is in line behind other blocks. While turns `are_scarce`, a wait for one counts as that.
+    pub fn time_in_line(&self, time: Tick, are_scarce: bool) -> Option<Duration> {
+        let is_in_line = match self.state {
+            State::Waiting(Blocker::RowQueue(_) | Blocker::Lease(_)) => true,
+            State::Waiting(Blocker::LateClock(_) | Blocker::Mark(_)) => are_scarce && self.joining().is_some(),
+            _ => false,
+        };
+        is_in_line.then(|| time.since(self.began))
+    }
+
     /// Moves to `next`, and returns the state that it leaves.
     pub fn enter(&mut self, next: State) -> State {
         use State::*;

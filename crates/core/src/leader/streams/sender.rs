@@ -15,7 +15,8 @@ use std::sync::Arc;
 use tidemark_base::{Fragment, Moment, SiteId, Tick};
 use tidemark_wire::message::{Body, Progress};
 use tidemark_wire::promises::Marks;
-use tidemark_wire::stream::{Destination, Item, Packet, Record, StreamNumber};
+use tidemark_wire::stream::{Destination, Item, Notice, Packet, Record, StreamNumber};
+use tidemark_wire::witness::Witnessing;
 
 use self::cursor::{Cursor, Milestone};
 pub(in crate::leader) use self::recent::Recent;
@@ -41,12 +42,14 @@ pub(in crate::leader) struct Sender {
     doubt: Option<(SiteId, Option<LogIndex>)>,
     /// The next tide, to announce.
     tide: Tick,
+    /// Whether the next late mark is at most one of the shortest steps away.
+    is_at_full_pace: bool,
 }
 
 impl Sender {
     pub fn new(context: Arc<Context>, term: Term) -> Self {
         let (cursors, due, milestone, recent) = Default::default();
-        Self { context, term, cursors, due, milestone, recent, doubt: None, tide: Tick(0) }
+        Self { context, term, cursors, due, milestone, recent, doubt: None, tide: Tick(0), is_at_full_pace: false }
     }
 
     /// Takes in the committed `marks`.
@@ -58,6 +61,7 @@ impl Sender {
             summary: if marks.summary > marks.late { marks.summary } else { Tick(0) },
         };
         self.tide = clocks.tides.next;
+        self.is_at_full_pace = clocks.late.as_ref().is_some_and(|late| late.is_at_full_pace());
         if std::mem::replace(&mut self.milestone, milestone) != milestone || is_beat {
             self.look_at_all();
         }
@@ -91,9 +95,11 @@ impl Sender {
 
     pub fn note_record(&mut self, index: LogIndex, record: Record) {
         for item in &record.items {
-            let Item::Notice { to, .. } = item else { continue };
+            let Item::Notice { to, notice, .. } = item else { continue };
+            // A busy site's intents go with its marks, and their receipts then come back together too. See journal/carrying.md.
+            let may_wait = self.is_at_full_pace && matches!(notice, Notice::Witnessing(Witnessing::Intend { .. }));
             for site in to {
-                if let Some(cursor) = self.cursors.get_mut(site) {
+                if let Some(cursor) = self.cursors.get_mut(site).filter(|cursor| !(may_wait && cursor.holds_late)) {
                     cursor.urgent = record.number;
                     self.due.insert(*site);
                 }

@@ -150,3 +150,32 @@ fn a_row_with_too_many_lockers_refuses_some_and_serves_the_rest_in_time_at_its_f
     assert!(none == 0 && refused > 0 && commits * 10 >= best * 9, "{best} {none} {commits} {refused}");
     assert!(left <= commits / 3, "{left} are in a line that served {commits} in 3 s");
 }
+
+/// No line is long enough to refuse anyone by itself.
+#[test]
+fn many_rows_that_all_fall_behind_answer_or_refuse_within_a_second_at_their_full_pace() {
+    const ROWS: u8 = 4;
+    let commits_with = |clients_each: usize| {
+        let (mut it, spoiler) = start(ONE_SITE);
+        it.ask(spoiler, "INSERT INTO pools VALUES ('A', 3, 0), ('A', 4, 0)");
+        let commits = Rc::new(Cell::new(0));
+        for id in (1..=ROWS).cycle().take(clients_each * usize::from(ROWS)) {
+            let (commits, mut steps) = (commits.clone(), 0);
+            it.add_client("A", move |replies| {
+                commits.update(|count| count + usize::from(replies == "COMMIT"));
+                steps = if replies.is_empty() || replies == "COMMIT" { 0 } else { steps + 1 };
+                match steps {
+                    _ if replies.ends_with("!53T01") => None,
+                    0 => Some(on(id, &format!("BEGIN; {} FOR UPDATE", read()))),
+                    20 => Some("COMMIT".into()),
+                    _ => Some(on(id, &add_one("A"))),
+                }
+            });
+        }
+        it.pass(millis(3000));
+        (commits.get(), it.others.len())
+    };
+    let ((best, all), (commits, left)) = (commits_with(10), commits_with(100));
+    assert!(all == 40 && commits * 10 >= best * 9, "{all} {best} {commits}");
+    assert!(left <= commits / 3, "{left} are in lines that served {commits} in 3 s");
+}

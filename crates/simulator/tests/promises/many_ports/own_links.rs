@@ -39,3 +39,26 @@ fn among_many_ports_a_quiet_one_logs_one_entry_and_sends_each_holder_one_packet_
     assert!(counts.iter().all(|count| (99..=105).contains(count)), "{counts:?} in 100 phases");
     ports.cluster.finish().map(drop)
 }
+
+#[test]
+fn many_ports_step_one_after_another_and_still_only_once_in_a_phase() -> Script {
+    let ports = Ports::new(6, |mix| {
+        mix.tuning.clocks.many_sites = 5;
+        for (from, round_trips) in Arc::make_mut(&mut mix.plan).round_trips.iter_mut().enumerate() {
+            round_trips.iter_mut().enumerate().for_each(|(to, it)| *it = millis(from.abs_diff(to) as u64 * 32));
+        }
+    })?;
+    let mut ports = ports.split_lanes()?;
+    ports.cluster.run_for(millis(15_000))?;
+    let log_ends = |ports: &Ports| (0..6).map(|it| ports.cluster.status(node_of(SiteId(it))).unwrap().log_last).sum();
+    let mut entries: Vec<u64> = Vec::new();
+    // Ten phases.
+    for _ in 0..1000 {
+        let before: u64 = log_ends(&ports);
+        ports.cluster.run_for(millis(1))?;
+        entries.push(log_ends(&ports) - before);
+    }
+    // The two ends of the line have no time to spare.
+    assert_eq!((entries.iter().sum(), entries.iter().max()), (60u64, Some(&2)));
+    ports.cluster.finish().map(drop)
+}

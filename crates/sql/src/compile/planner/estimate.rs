@@ -17,6 +17,8 @@ pub const SORTED_ROW: f64 = 0.6;
 const UNNAMED_OWNERS_HANDICAP: f64 = 1e7;
 /// For a function's rows, or an array's elements, where nothing says how many there are.
 const UNKNOWN_ROWS: f64 = 30.0;
+/// The more rows are wanted, the less it matters where the first few lie.
+const UNEVEN_ROWS_MAX: f64 = 1000.0;
 /// Estimates are multiplied, and must stay finite.
 const ESTIMATE_MAX: f64 = 1e30;
 
@@ -76,7 +78,7 @@ impl Estimate {
 
 /// How much of a plan of so many `rows` must run for the first `wanted`. Those are seldom spread evenly, so it errs on the high side.
 pub fn share_of(wanted: f64, rows: f64) -> f64 {
-    (2.0 * wanted / rows.max(f64::MIN_POSITIVE)).min(1.0)
+    ((wanted + wanted.min(UNEVEN_ROWS_MAX)) / rows.max(f64::MIN_POSITIVE)).min(1.0)
 }
 
 impl Compiler<'_> {

@@ -340,6 +340,9 @@ impl<'body, 'run> Body<'body, 'run> {
                 self.compiler.scopes.clear();
                 self.compiler.memos = None;
                 self.compiler.unit.has_failing_step = true;
+                if error.code == sqlstate::FEATURE_NOT_SUPPORTED {
+                    self.compiler.unit.unsupported_step.get_or_insert_with(|| error.clone());
+                }
                 Ok(Err(error))
             }
             compiled => compiled.map(Ok),

@@ -81,7 +81,14 @@ impl Lowering<'_> {
             (AlterTableType::AtDropIdentity, _) => ColumnChange::DropIdentity { if_exists },
             (other, _) => {
                 let action = refused::words_of(other.as_str_name().trim_start_matches("AT_"));
-                return Err(unsupported(format!("ALTER TABLE ... {}", action.to_uppercase()), ALTER_HINT));
+                let hints = [
+                    ("row security", refused::ROW_SECURITY_HINT),
+                    ("replica identity", refused::REPLICATION_HINT),
+                    ("partition", "Keep all the rows in one table."),
+                    ("trig", "Leave it out: there are no triggers."),
+                ];
+                let hint = hints.iter().find(|(words, _)| action.contains(words)).map_or(ALTER_HINT, |it| it.1);
+                return Err(unsupported(format!("ALTER TABLE ... {}", action.to_uppercase()), hint));
             }
         };
         Ok(Alteration::Column(name, change))

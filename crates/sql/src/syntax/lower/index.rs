@@ -8,7 +8,8 @@ use crate::catalog::ColumnStyle;
 use crate::error::Checked;
 use crate::syntax::schema_tree::{IndexDefinition, IndexKind, Schema};
 
-const INDEX_HINT: &str = "An index is a list of columns.";
+const INDEX_HINT: &str =
+    "An index is a list of columns. Keep an expression's value in a column, with a CHECK that they are equal.";
 
 impl Lowering<'_> {
     pub fn create_index(self, written: &pg::IndexStmt) -> Checked<Schema> {
@@ -18,7 +19,8 @@ impl Lowering<'_> {
             idxname, relation, access_method, table_space, index_params, index_including_params, options, where_clause,
             unique, nulls_not_distinct, concurrent, if_not_exists, ..
         } = written;
-        refuse(&[(access_method != "btree", "an index method other than btree")], "Leave out USING.")?;
+        let hint = "Leave the index out, or keep the part that you search for in a column of its own, and index that.";
+        refuse(&[(access_method != "btree", "an index method other than btree")], hint)?;
         let hint = "Leave out WHERE. For a partial UNIQUE, index a column that is NULL in the rows that do not count.";
         refuse(&[(where_clause.is_some(), "a partial index")], hint)?;
         let clauses = [

@@ -213,7 +213,11 @@ fn locking(written: &[Node]) -> Checked<Option<Locking>> {
     }
     let has = |policy| locks.iter().any(|lock| lock.wait_policy() == policy);
     refuse(
-        &[(has(LockWaitPolicy::LockWaitError), "NOWAIT"), (has(LockWaitPolicy::LockWaitSkip), "SKIP LOCKED")],
+        &[(has(LockWaitPolicy::LockWaitSkip), "SKIP LOCKED")],
+        "Take a job in one statement, which needs no lock: UPDATE ... WHERE id = (SELECT id ... LIMIT 1) RETURNING *.",
+    )?;
+    refuse(
+        &[(has(LockWaitPolicy::LockWaitError), "NOWAIT")],
         "Use a plain FOR UPDATE, with a statement_timeout to bound its wait. After waiting, it selects its rows afresh.",
     )?;
     Ok((!locks.is_empty()).then_some(Locking { tables }))

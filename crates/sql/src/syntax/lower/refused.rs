@@ -8,6 +8,10 @@ use super::{alter, role};
 use crate::error::{SqlError, unsupported};
 use crate::syntax::scan::{self, Piece};
 
+pub const ROW_SECURITY_HINT: &str = "Grant the role a view that has the condition, and nothing on the table.";
+pub const REPLICATION_HINT: &str =
+    "Leave it out. Copies come from the cluster file, and other systems read tidemark.changes().";
+
 /// First words, and a hint for each row of them.
 #[rustfmt::skip]
 const STATEMENTS: &[(&[&str], &str)] = &[
@@ -17,8 +21,9 @@ const STATEMENTS: &[(&[&str], &str)] = &[
     (&["listen", "notify"], "Poll tidemark.changes(table_name, owner, after_seq, max_rows)."),
     (&["lock"], "Every transaction is serializable without it. SELECT ... FOR UPDATE queues for rows."),
     (&["merge"], "Use INSERT ... ON CONFLICT."),
+    (&["refresh"], "Use a view, or fill a table again by DELETE and INSERT in one transaction."),
     (&["call"], "Make it a function, and SELECT it."),
-    (&["comment", "import", "load", "reassign", "refresh", "security"], "Leave it out."),
+    (&["comment", "import", "load", "reassign", "security"], "Leave it out."),
     // Each of these works as a statement of its own.
     (&["abort", "begin", "close", "commit", "copy", "deallocate", "declare", "discard", "explain", "fetch", "move", "grant",
         "release", "reset", "revoke", "rollback", "savepoint", "set", "show", "start", "truncate", "unlisten"],
@@ -31,7 +36,9 @@ const OBJECTS: &[(&[&str], &str)] = &[
     (&["materialized"], "Use a view, or a table."),
     (&["type", "domain"], "Use a plain type with a CHECK."),
     (&["procedure"], "Use a function."),
-    (&["trigger", "rule"], "Write through a function."),
+    (&["trigger", "rule", "constraint"], "Write through a function."),
+    (&["policy"], ROW_SECURITY_HINT),
+    (&["publication", "subscription"], REPLICATION_HINT),
     (&["database"], "There is one database, tidemark."),
     (&["extension"], "gen_random_uuid(), md5() and sha256() are built in."),
 ];
@@ -59,7 +66,10 @@ pub fn statement(text: &str) -> SqlError {
         _ => {
             let hint =
                 hint_in(OBJECTS, &object).unwrap_or("The schema has tables, indexes, views, sequences and functions.");
-            return unsupported(what.replace("MATERIALIZED", "MATERIALIZED VIEW"), hint);
+            return unsupported(
+                what.replace("MATERIALIZED", "MATERIALIZED VIEW").replace("CONSTRAINT", "CONSTRAINT TRIGGER"),
+                hint,
+            );
         }
     };
     unsupported(format!("this use of {what}"), other_form)

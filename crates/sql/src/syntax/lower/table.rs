@@ -170,7 +170,18 @@ impl Lowering<'_> {
                 table.checks.push(Check { name: conname.clone(), source, is_not_valid: written.skip_validation });
             }
             ConstrType::ConstrForeign if *is_enforced => table.foreign_keys.push(foreign_key(written, column)?),
-            other => return Err(unsupported(constraint_words(other), CONSTRAINTS_HINT)),
+            other => {
+                let hint = match other {
+                    ConstrType::ConstrGenerated => {
+                        "Compute it in a view, or write it yourself and add a CHECK that it is right."
+                    }
+                    ConstrType::ConstrExclusion => {
+                        "Look for a clash in the transaction that writes. It is serializable, so that is safe."
+                    }
+                    _ => CONSTRAINTS_HINT,
+                };
+                return Err(unsupported(constraint_words(other), hint));
+            }
         }
         refuse(&clauses, CONSTRAINTS_HINT)?;
         let is_deferrable = (*deferrable || *initdeferred) && written.contype() != ConstrType::ConstrForeign;
@@ -193,9 +204,7 @@ fn foreign_key(written: &pg::Constraint, column: Option<&str>) -> Checked<Foreig
         conname, deferrable, initdeferred, pktable, fk_attrs, pk_attrs, fk_with_period, pk_with_period, fk_matchtype,
         fk_upd_action, fk_del_action, fk_del_set_cols, ..
     } = written;
-    let clauses =
-        [(*fk_with_period || *pk_with_period, "PERIOD"), (!fk_del_set_cols.is_empty(), "columns after ON DELETE SET")];
-    refuse(&clauses, "Leave it out.")?;
+    refuse(&[(*fk_with_period || *pk_with_period, "PERIOD")], "Leave it out.")?;
     let action = |letter: &str| match letter {
         "r" => ReferentialAction::Restrict,
         "c" => ReferentialAction::Cascade,
@@ -214,6 +223,7 @@ fn foreign_key(written: &pg::Constraint, column: Option<&str>) -> Checked<Foreig
             deferral: deferral(*deferrable, *initdeferred),
             matches_fully: fk_matchtype == "f",
         },
+        set_on_delete: identifiers(fk_del_set_cols)?,
         is_valid: true,
     })
 }

@@ -226,6 +226,7 @@ fn constraints(objects: &Objects, rows: &mut Rows) {
             conbin: constraint.check.as_ref().map(|source| definitions::expression(source, false)),
             confrelid: foreign.map_or(0, |foreign| foreign.table),
             confkey: foreign.map(|foreign| array(foreign.columns.iter().copied())),
+            confdelsetcols: foreign.and_then(|it| it.set_on_delete.as_ref()).map(|set| array(set.iter().copied())),
             confupdtype: foreign.map_or(' ', |foreign| letter(foreign.rules.on_update)),
             confdeltype: foreign.map_or(' ', |foreign| letter(foreign.rules.on_delete)),
             confmatchtype: foreign.map_or(' ', |foreign| if foreign.rules.matches_fully { 'f' } else { 's' }));

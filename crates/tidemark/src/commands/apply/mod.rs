@@ -106,6 +106,7 @@ fn describe(standing: &Standing, target: &Target) {
     let lines = tidemark_plan::describe_change(&standing.in_force, &target.plan);
     match &standing.unfinished {
         Some(change) if !target.is_new => say!("Change {} to this file is already under way.", change.number),
+        Some(change) if change.stage == Stage::Settled => {}
         Some(change) if lines.is_empty() => say!("Undo change {}, which is under way.", change.number),
         Some(change) => say!("Give up change {}, which is under way.", change.number),
         None if !target.is_new => say!("The cluster already goes by this file."),

@@ -157,7 +157,7 @@ async fn show_waits(roster: &Roster, change: &ChangeStatus) {
 }
 
 /// A client may go to any node next, so each that is up should have caught up with its leader.
-async fn await_nodes(roster: &Roster, number: u32) {
+pub async fn await_nodes(roster: &Roster, number: u32) {
     let (start, mut behind) = (Instant::now(), Vec::from_iter(&roster.members));
     while !behind.is_empty() && start.elapsed() < PATIENCE {
         let is_behind = ask_each(behind.iter().copied(), move |member| async move {
@@ -166,6 +166,8 @@ async fn await_nodes(roster: &Roster, number: u32) {
             status.core.leader.is_some() && !(is_settled && status.core.serving)
         });
         behind = behind.iter().zip(is_behind.await).filter_map(|(&member, is)| is.then_some(member)).collect();
-        tokio::time::sleep(POLL_INTERVAL).await;
+        if !behind.is_empty() {
+            tokio::time::sleep(POLL_INTERVAL).await;
+        }
     }
 }

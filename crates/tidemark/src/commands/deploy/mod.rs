@@ -152,7 +152,9 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let keys = Keys::load(&home, flags.injects_faults())?;
     // The only record of the order of sites, and of the ids, that a later `deploy` can find.
     private_files::replace(&home.join("cluster.toml"), &cluster.to_toml())?;
-    let roster = Roster::new(cluster, keys.secrets_of_operators().clone(), None)?;
+    let mut roster = Roster::new(cluster, keys.secrets_of_operators().clone(), None)?;
+    // libpq takes the first host that answers, and tries no other after a certificate that it does not trust.
+    roster.members.sort_by_key(|member| arguments.without.contains(&member.name));
     for member in &roster.members {
         let folder = out.join("nodes").join(&member.name);
         let written = write_node(&folder, &flags, &keys, &roster, member);

@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, anyhow, ensure};
 use tidemark_harness::Topology;
 use tidemark_sql::ConstraintParts;
-use tidemark_sql::setting::USE_UNACCEPTED_ROWS;
+use tidemark_sql::setting::{TRUST_EXISTING_ROWS, USE_UNACCEPTED_ROWS};
 
 use crate::commands::backup::manifest::{Manifest, Table};
 use crate::commands::backup::requests;
@@ -230,7 +230,8 @@ impl Backup {
             false => anyhow::Ok(()),
         };
         accept_ids(cluster, "on")?;
-        let statement = format!("SET {USE_UNACCEPTED_ROWS} = on; {}", table.copy_statement());
+        let statement =
+            format!("SET {USE_UNACCEPTED_ROWS} = on; SET {TRUST_EXISTING_ROWS} = on; {}", table.copy_statement());
         let loaded = cluster.load(table, &parts, statement, rows, true);
         accept_ids(cluster, "off").and(loaded)
     }

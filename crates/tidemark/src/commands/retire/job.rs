@@ -64,7 +64,7 @@ impl Job {
 
     /// Returns whether nothing is left to accept. If it `is_last` of the command's jobs, it does not wait for the heir's standby.
     pub async fn carry_out(&self, may_accept: bool, is_last: bool) -> anyhow::Result<bool> {
-        let mut has_request_ids = false;
+        let (mut has_request_ids, mut has_taken_over) = (false, false);
         let (outlook, unaccepted) = loop {
             let outlook = self.look().await?;
             let Outlook { standing, step, survivors, .. } = &outlook;
@@ -75,6 +75,13 @@ impl Job {
             if !is_news && placement.sites().all(|site| survivors.cluster.site(placement.site_name(site)).is_some()) {
                 self.record(standing)?;
             }
+            let is_stocking = *step == Some(RetirementStep::Stock) && standing.aim.placement.spec().deferred.is_empty();
+            if is_stocking && has_taken_over && is_last {
+                self.announce(RetirementStep::Stock);
+                progress::await_nodes(survivors, placement.spec().number).await;
+                break (outlook, None);
+            }
+            has_taken_over |= *step != Some(RetirementStep::Stock);
             // A removal replaces whatever was waiting for the lost sites.
             if let Some(change) = standing.unfinished.as_ref().filter(|_| *step != Some(RetirementStep::Seal)) {
                 self.follow(&outlook, change.number).await?;
@@ -95,12 +102,7 @@ impl Job {
                     losses.show();
                     bail!("that is not what was shown at the start, so nothing has been accepted");
                 }
-                Some(step) => {
-                    self.ask_for(step, &outlook).await?;
-                    if step == RetirementStep::Stock && is_last {
-                        break (outlook, None);
-                    }
-                }
+                Some(step) => self.ask_for(step, &outlook).await?,
                 None => break (outlook, None),
             }
         };
@@ -149,7 +151,10 @@ impl Job {
         let named = self.heirs.iter().filter(|(site, _)| in_force.placement.site_named(site).is_some());
         let (spec, is_gathered) = (in_force.placement.spec(), in_force.placement.sealed_sites().next().is_none());
         // A lost site's copies come only with the acceptance, and the order must suit the placement without them until then.
-        let present = match self.is_lost && (!is_gathered || named.clone().next().is_some()) {
+        // But a standby usually lacks nothing, and the cluster then goes on to the acceptance with the same plan.
+        let goes_to_standby =
+            named.clone().next().is_some() && named.clone().all(|(site, heir)| spec.standbys.get(site) == Some(heir));
+        let present = match self.is_lost && (!is_gathered || named.clone().next().is_some() && !goes_to_standby) {
             true => named.fold(spec.as_in_file(), |spec, (site, heir)| spec.handed_over(site, heir).without(site)),
             false => {
                 named.fold(spec.with_loss_accepted(), |spec, (site, heir)| spec.inherited(site, heir).without(site))
@@ -261,7 +266,7 @@ impl Job {
         if step == RetirementStep::Gather {
             self.load_request_ids(outlook).await?;
         }
-        let has_sequel = step == RetirementStep::HandOver || step == RetirementStep::Seal && self.backup.is_none();
+        let has_sequel = step != RetirementStep::Seal || self.backup.is_none();
         let request = RetirementRequest { retirement: outlook.retirement.clone(), step, has_sequel };
         let Err(error) = progress::begin_retirement(&outlook.survivors, &outlook.standing, &request).await else {
             return Ok(());
@@ -281,12 +286,13 @@ impl Job {
             {}
         };
         let needs_site = matches!(outlook.step, Some(RetirementStep::HandOver | RetirementStep::Remove));
+        let is_sealing = outlook.standing.aim.placement.sealed_sites().next().is_some();
         let (site, mut no_nodes) = (list(self.heirs.keys()), []);
         tokio::select! {
             ended = progress::follow_unless_replaced(&outlook.survivors, number, &mut no_nodes) => {
                 match ended?.and(outlook.step) {
                     Some(RetirementStep::HandOver | RetirementStep::Remove) => self.announce(RetirementStep::Remove),
-                    Some(RetirementStep::Gather) => self.announce(RetirementStep::Gather),
+                    Some(RetirementStep::Gather) if is_sealing => self.announce(RetirementStep::Gather),
                     _ => {}
                 }
                 Ok(())
@@ -309,9 +315,9 @@ impl Job {
         }
         if !losses.older.is_empty() {
             let survivors = self.topology(outlook)?;
-            let duplicates = indexes::mend(&self.folder.endpoints()?, &survivors).await?;
+            let breaches = indexes::mend(&self.folder.endpoints()?, &survivors).await?;
             if may_accept || losses.is_empty() {
-                indexes::require_none(&duplicates)?;
+                indexes::require_none(&breaches)?;
                 moved_rows::require_none(&self.folder.endpoints()?, &survivors, &losses.older).await?;
             }
         }

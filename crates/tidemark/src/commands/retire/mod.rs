@@ -9,7 +9,7 @@
 //! retirement, and is removed afterwards. The folder lists both until that is done.
 
 mod from_backup;
-mod indexes;
+pub mod indexes;
 mod job;
 mod losses;
 pub mod moved_rows;
@@ -26,15 +26,17 @@ use tidemark_base::{Heirs, Stage};
 use self::from_backup::Backup;
 use self::job::Job;
 use super::apply::standing::leaders;
-use crate::commands::backup::continuous::lost_port::extract_sites;
+use crate::commands::backup::continuous::lost_port::{extract_sites, extracted_folder};
 use crate::local::{Folder, FolderArgument};
 use crate::output::say;
-use crate::survey::Roster;
+use crate::survey::{Roster, ask_each};
 
 /// A site counts as lost only if no other has heard from it for this long. That is ample for an election.
 const WATCHED_FOR: Duration = Duration::from_secs(3);
 /// By then the pings that a site sent before it died have arrived, and no longer count as recent.
 const ECHOES_FOR: Duration = Duration::from_millis(1500);
+/// A node that has just been started answers the operator by then.
+const STARTS_WITHIN: Duration = Duration::from_secs(1);
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(clap::Args)]
@@ -84,6 +86,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let (folder, names) = (arguments.folder.open()?, arguments.sites.join(", "));
     let unchanged = || format!("cannot retire {names}; nothing has been changed");
     let (lost, live) = sort_out(&folder, arguments.heirs().with_context(unchanged)?).await.with_context(unchanged)?;
+    let mut extracted = Scratch { path: extracted_folder(&folder, lost.keys()), is_kept: false };
     let backup = arguments.open_backup(&folder, &lost).await.with_context(unchanged)?;
     let turns =
         [lost.clone()].into_iter().filter(|it| !it.is_empty()).chain(live.into_iter().map(|it| Heirs::from([it])));
@@ -105,16 +108,31 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
             "{sites} cannot hand over, and nothing has been changed. Bring it back, and run this again. If it is gone for good, \
              make sure that it is stopped, and add --lost to give up its last writes"
         );
-        has_begun = true;
+        (has_begun, extracted.is_kept) = (true, is_lost);
         let outcome = tokio::time::timeout_at(deadline, job.carry_out(arguments.accept, turns.peek().is_none())).await;
         let outcome =
             outcome.with_context(|| format!("it has not ended within {}s", arguments.timeout.unwrap_or(0))).flatten();
+        extracted.is_kept &= !matches!(outcome, Ok(true));
         let unfinished = |sites| format!("the retirement of {sites} is unfinished; run this again to go on with it");
         if !outcome.with_context(|| unfinished(sites))? && turns.peek().is_some() {
             anyhow::bail!("{}, with --accept", unfinished(list(Heirs::from_iter(turns.flatten()).keys())));
         }
     }
     Ok(())
+}
+
+/// A folder that is removed when this is dropped, unless it is kept for the next run.
+struct Scratch {
+    path: PathBuf,
+    is_kept: bool,
+}
+
+impl Drop for Scratch {
+    fn drop(&mut self) {
+        if !self.is_kept {
+            let _ = std::fs::remove_dir_all(&self.path);
+        }
+    }
 }
 
 impl Arguments {
@@ -130,9 +148,11 @@ impl Arguments {
     async fn open_backup(&self, folder: &Folder, lost: &Heirs) -> anyhow::Result<Option<Arc<Backup>>> {
         let Some(mut path) = self.backup.clone() else { return Ok(None) };
         if let Some(url) = path.to_str().filter(|it| it.contains("://")) {
-            let Some(first) = lost.keys().next() else { return Ok(None) };
-            let has_begun = job::ask_others(folder, lost).await?.1.aim.placement.site_named(first).is_none();
-            path = extract_sites(url, self.key_file.clone(), folder, lost.keys().cloned().collect(), has_begun).await?;
+            if lost.is_empty() {
+                return Ok(None);
+            }
+            let (sites, aim) = (lost.keys().cloned().collect(), job::ask_others(folder, lost).await?.1.aim);
+            path = extract_sites(url, self.key_file.clone(), folder, sites, &aim.placement).await?;
         }
         let backup = Backup::open(&path, self.sites.iter(), self.other_cluster)?;
         if !self.other_cluster {
@@ -151,9 +171,32 @@ async fn sort_out(folder: &Folder, heirs: Heirs) -> anyhow::Result<(Heirs, Heirs
     let is_needed =
         |site| !placement.is_retired(site) || is_at_switch || placement.spec().loss.is_some() || heirs.len() > 1;
     let watched = heirs.keys().filter(|name| placement.site_named(name).is_some_and(is_needed));
-    let silent = find_silent(&others, watched.cloned().collect(), WATCHED_FOR).await;
+    let (watched, roster) = (BTreeSet::from_iter(watched.cloned()), folder.roster()?);
+    let silent = tokio::select! {
+        silent = find_silent(&others, watched.clone(), WATCHED_FOR) => silent,
+        () = until_known_gone(&roster, &others, &watched) => watched.clone(),
+    };
     let is_sealed = |name: &str| placement.spec().losses().any(|loss| placement.site_name(loss.site) == name);
     Ok(heirs.into_iter().partition(|(site, _)| silent.contains(site) || is_sealed(site)))
+}
+
+/// Ends once the `others` have themselves watched `sites` for long enough, which they often have before the operator comes. If any
+/// node of those answers, it may be on its way back, and this never ends.
+async fn until_known_gone(roster: &Roster, others: &Roster, sites: &BTreeSet<String>) {
+    tokio::time::sleep(STARTS_WITHIN).await;
+    loop {
+        let leaders = leaders(others.members.iter()).await;
+        let unheard_ms = |site| leaders.iter().filter_map(|(_, it)| it.core.placement.unheard_ms.get(site)).min();
+        let is_silent = |site| unheard_ms(site).is_some_and(|&ms| Duration::from_millis(ms) >= WATCHED_FOR);
+        if leaders.len() == others.cluster.sites.len() && sites.iter().all(is_silent) {
+            break;
+        }
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
+    let nodes = roster.members.iter().filter(|member| sites.contains(&member.site));
+    if ask_each(nodes, async |member| member.admin.status().await.is_ok()).await.contains(&true) {
+        std::future::pending().await
+    }
 }
 
 /// Those of `sites` that no leader of `others` hears from for as long as `patience`.

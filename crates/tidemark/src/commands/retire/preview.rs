@@ -46,16 +46,13 @@ impl Job {
                 );
                 for (id, site, heir) in present() {
                     if placement.is_retired(id) {
+                        let heir = &spec.heirs[site];
                         say!(
                             "No site hears from {site}, but {heir} has all its rows. It is removed, and can never rejoin."
                         );
                         continue;
                     }
-                    say!(
-                        "No site hears from {site}, so it is retired as lost, and can never rejoin. {heir} is its heir."
-                    );
-                    say!("All that it has committed and that has reached no other site will be LOST.");
-                    show_inheritance(spec, site, heir);
+                    self.announce_loss(spec, site, heir);
                     match advice_of(site).await {
                         Some(Some(advice)) => note!("warning: {site} is running: {advice}"),
                         Some(None) => note!(
@@ -91,6 +88,20 @@ impl Job {
         self.shown = Losses::of(&gathered, standing, self.backup.as_deref());
         self.shown.show();
         Ok(())
+    }
+
+    fn announce_loss(&self, spec: &PlacementSpec, site: &str, heir: &String) {
+        say!("No site hears from {site}, so it is retired as lost, and can never rejoin. {heir} is its heir.");
+        say!("All that it has committed and that has reached no other site will be LOST.");
+        let standby = spec.standbys.get(site).filter(|it| !self.heirs.contains_key(*it));
+        if standby != Some(heir) && self.backup.is_none() {
+            let way = standby.map(|it| format!(", or make its standby {it} the heir")).unwrap_or_default();
+            note!(
+                "warning: {heir} will lack the request ids of {site}, so a repeat there can take effect twice. To \
+                 keep them, give --backup{way}."
+            );
+        }
+        show_inheritance(spec, site, heir);
     }
 }
 

@@ -124,8 +124,10 @@ impl Scheduler {
                 && !self.row_queues.has_backlog(it);
             let tuning = &self.context.tuning.leases;
             let hold_max = if is_overdue { tuning.overdue_hold_max } else { tuning.lease_hold_max };
-            let is_too_late =
-                self.leases.has_held_for(hold_max, env.now, it.lane, clock) && !self.leases.has_deferred(locker);
+            let late_clock = env.clocks.late.as_ref().filter(|_| it.lane == Lane::Late);
+            let must_move = self.leases.has_held_for(hold_max, env.now, it.lane, clock)
+                || late_clock.is_some_and(|late| self.leases.must_catch_up(env, it, late.arrears(clock)));
+            let is_too_late = must_move && !self.leases.has_deferred(locker);
             if !is_too_late && it.lane == Lane::Late {
                 self.late.fences.take_over(locker, &mut it.late_claim);
             }

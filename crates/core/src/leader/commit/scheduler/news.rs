@@ -1,20 +1,24 @@
 //! Wakes the transactions that were waiting for what the leader has just learned.
 
-use tidemark_base::{SiteId, Tick};
+use tidemark_base::{Moment, SiteId, Tick};
 use tidemark_wire::stream::Notice;
 use tidemark_wire::witness::Witnessing;
 
 use super::Scheduler;
 use crate::Tuning;
 use crate::leader::commit::environment::Environment;
-use crate::leader::commit::waiting::{Blocker, TransactionId};
+use crate::leader::commit::waiting::Blocker;
 use crate::leader::pending::Pending;
 use crate::run::RunAhead;
 
 impl Scheduler {
-    pub fn note_prefetched(&mut self, runs: Vec<(u64, Box<RunAhead>)>) {
+    pub fn note_prefetched(&mut self, now: Moment, pending: &Pending, runs: Vec<(u64, Box<RunAhead>)>) {
         self.prefetch.note_finished();
-        runs.into_iter().for_each(|(id, ahead)| self.transactions.note_prefetched(TransactionId(id), ahead));
+        self.chains.sort(now, runs, &self.context, pending, &mut self.transactions);
+    }
+
+    pub fn note_chained(&mut self, track: usize, runs: Vec<(u64, Box<RunAhead>)>) {
+        self.chains.finish(track, runs, &mut self.transactions);
     }
 
     pub fn note_clock(&mut self, tick: Tick) {

@@ -51,12 +51,17 @@ impl Scheduler {
             let taken = self.transactions.take(id).expect("it leaves the queue when it ends");
             self.carry_out(env, taken, Decision::End(Outcome::Refused(refusal)));
         }
+        let (time, are_scarce) = (env.time, self.late.turns.are_scarce(env.time));
+        let line_max =
+            self.glut.review(env.now, self.transactions.iter().filter_map(|(_, it)| it.time_in_line(time, are_scarce)));
         self.refuse_where(env, |this, outlook, it| {
+            let is_excess = line_max.is_some_and(|most| it.time_in_line(time, are_scarce) > Some(most));
             let has_queued_too_long = || outlook.now >= it.deadline && this.stager.is_overdue(outlook.now, it.origin);
             outlook
                 .hopeless(it)
                 .or_else(|| outlook.overdue(it))
                 .or_else(|| has_queued_too_long().then_some(Refusal::TimedOut))
+                .or(is_excess.then_some(Refusal::Overloaded))
         });
         self.execution.long.note_time(env.now);
         for id in self.execution.long.overdue(env.now) {

@@ -213,13 +213,8 @@ impl Driver {
         };
         retirement.check(*step, &context.base_plan)?;
         let Some(remains) = self.remains(*step, lost, context, (host, contacts)) else { return Ok(None) };
-        begin(
-            context,
-            &retirement.plan_after(*step, &context.base_plan, &remains, wish.number()),
-            agreed,
-            has_sequel.then_some(&retirement.last),
-        )
-        .map(Some)
+        let plan = retirement.plan_after(*step, &context.base_plan, &remains, wish.number());
+        begin(context, &plan, agreed, retirement.sequel(*step, &plan).filter(|_| *has_sequel)).map(Some)
     }
 
     /// What `step` of a retirement is made of, once all the survivors have told that. `context` is that of the log's last step.
@@ -265,7 +260,7 @@ impl Driver {
         let (retirement, next) = Retirement::under_way(&context.base_plan, last.to_plan())?;
         let Some(remains) = self.remains(next, &[], context, (host, contacts)) else { return Some(None) };
         let plan = retirement.plan_after(next, &context.base_plan, &remains, step.change.number.checked_add(1)?);
-        self.sequel = Some((step, begin(context, &plan, None, None).ok()?));
+        self.sequel = Some((step, begin(context, &plan, None, retirement.sequel(next, &plan)).ok()?));
         self.sequel(step, host, contacts)
     }
 

@@ -94,12 +94,15 @@ impl Workload {
         let Some((&commonest, _)) = counts.iter().max_by(|one, other| one.1.total_cmp(other.1)) else {
             return current.clone();
         };
-        let tables: BTreeSet<_> = counts.keys().flat_map(|writes| writes.iter().copied()).collect();
-        let all: LateTables = tables.iter().map(|&table| (table, self.summary_for(table, current))).collect();
+        let written = counts.keys().flat_map(|writes| writes.iter().copied());
+        let mut all = current.clone();
+        all.extend(BTreeSet::from_iter(written.clone()).into_iter().map(|it| (it, self.summary_for(it, current))));
+        // A table that has not been written lately stays where it is, unless its readers gain by its going early.
+        let read = self.shapes.keys().flat_map(|shape| &shape.remote_reads).map(|read| read.table);
+        let tables: BTreeSet<_> = written.chain(read.filter(|table| current.contains_key(table))).collect();
         let singles = tables.iter().map(std::slice::from_ref);
         let moves: Vec<_> = counts.keys().copied().chain(singles).collect();
-        // A table that has not been written lately stays where it is.
-        let mut best: LateTables = current.clone().into_iter().chain(all.clone()).collect();
+        let mut best = all.clone();
         let mut least = self.cost(&best, delays);
         for _ in 0..2 * tables.len() {
             let moved = |(&tables, to_late): (&&[TableId], bool)| {
@@ -253,6 +256,14 @@ mod tests {
         let (booking, _) = workload.shapes.iter().find(|(shape, _)| shape.remote_reads.len() == 2).unwrap();
         workload.shapes.insert(Shape { holds_rows: true, ..booking.clone() }, 4.0);
         assert!(gain(&workload, Delays { period: 100.0, ..FAR }) < 0.7);
+    }
+
+    #[test]
+    fn a_table_that_became_late_while_it_was_loaded_goes_early_once_it_is_only_consulted() {
+        let mut workload = shipping(read(SAILINGS, Some(has_room()), false));
+        workload.shapes.retain(|shape, _| shape.writes.contains(&SAILINGS));
+        let late = workload.best_lanes(&[(PLANS, None), (SAILINGS, None), (LEASES, None)].into(), FAR);
+        assert_eq!(late, [(SAILINGS, Some(has_room())), (BOOKINGS, None), (LEASES, None)].into());
     }
 
     #[test]

@@ -90,7 +90,7 @@ impl Lateness {
         (choice != *current).then_some(choice)
     }
 
-    /// The late tables, if they may have changed. Each comes with whether only the samples show it.
+    /// The late tables, if they may have changed. Each comes with whether it was learned, and not declared.
     pub fn review(&mut self, host: &mut Host, term: Term, choice: &LaneChoice) -> Option<BTreeMap<LayoutId, bool>> {
         let context = &host.replica.view.context;
         // Which of a function's reads count depends on the placement.
@@ -103,7 +103,7 @@ impl Lateness {
         }
         self.listed_for = Some((context.clone(), choice.made));
         let learned = all_verdicts(choice, &self.by_catalog).into_iter().filter(|&(_, is_late)| is_late);
-        let mut late: BTreeMap<_, _> = learned.map(|(it, _)| (it, self.by_catalog.get(&it) != Some(&true))).collect();
+        let mut late: BTreeMap<_, _> = learned.map(|(it, _)| (it, true)).collect();
         let (settings, placement) = (&context.plan.settings, context.placement());
         late.extend(settings.late_tables.iter().map(|name| (placement.layout(name), false)));
         late.retain(|&table, _| placement.layout_name(table).is_none_or(|name| !settings.await_holders.contains(name)));

@@ -26,6 +26,8 @@ pub(in crate::leader) struct LateClock {
     pub phases: Phases,
     pub writers: Following,
     upstream: BTreeSet<SiteId>,
+    /// The time from which the writers' marks must be looked at again.
+    look_at: Tick,
     /// No write may run before this tick. See [`Following::is_in_doubt`].
     pub floor: Tick,
     /// How long the summary mark should take to reach the furthest holder, and how much longer it does.
@@ -59,6 +61,7 @@ impl LateClock {
             phases: Phases::new(&context),
             writers,
             upstream,
+            look_at: Tick(0),
             floor: Tick::MAX,
             reach: context.plan.longest_link_from(site) + context.tuning.clocks.late_slack,
             mark_delay: Duration::ZERO,
@@ -101,7 +104,12 @@ impl LateClock {
     pub fn watch(&mut self, now: Moment, time: Tick, frontier: &Frontier, contacts: &Contacts) {
         self.pace.watch(self.phases, self.phases.keeping_time(time));
         let marks_of = |it| (mark_of(&self.context, frontier, &self.upstream, it), pulse_of(frontier, it));
-        self.writers.watch(now, time, frontier.clock(Lane::Late), contacts, marks_of);
+        // Marks that are ahead of the time hold nothing back, so they need no look at every poll.
+        if time >= self.look_at || self.writers.is_in_doubt() {
+            self.writers.watch(now, time, frontier.clock(Lane::Late), contacts, marks_of);
+            let usual = time + self.context.tuning.clocks.late_mark_interval;
+            self.look_at = self.writers.lowest_mark().map_or(usual, |mark| mark.min(usual));
+        }
         let free = self.phases.keeping_time(time - self.writers.drag().unwrap_or_default());
         self.target = self.writers.lowest_mark().map_or(free, |mark| mark.min(free));
         self.is_held_back = self.target.min(frontier.own.marks.early) < free;
@@ -151,6 +159,15 @@ impl LateClock {
     /// The start and the end of the step that `tick` is in, at the present pace.
     pub fn step_around(&self, tick: Tick) -> (Tick, Tick) {
         self.phases.step_around(tick, self.pace.stride(self.phases))
+    }
+
+    pub fn is_at_full_pace(&self) -> bool {
+        self.pace.stride(self.phases) == 1
+    }
+
+    /// How far it could move from `clock`, if no turn or lease held it.
+    pub fn arrears(&self, clock: Tick) -> Duration {
+        self.target.since(clock)
     }
 
     /// Since when it has been waiting at `stop`.

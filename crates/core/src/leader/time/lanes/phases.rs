@@ -38,6 +38,8 @@ pub(in crate::leader) struct Phases {
     head_start: u64,
     /// Turns are taken in one phase in this many. It is odd, so that those phases alternate too.
     spacing: u64,
+    /// By how much this site's steps are [later than the phases](crate::stagger). It is a whole number of grains.
+    stagger: u64,
 }
 
 /// Which way the stops must run in the phase in which a transaction takes its turn.
@@ -60,6 +62,7 @@ impl Phases {
             step,
             head_start: 0,
             spacing: 1,
+            stagger: if context.has_many_sites() { context.stagger.as_micros() as u64 / GRAIN * GRAIN } else { 0 },
         }
     }
 
@@ -95,11 +98,15 @@ impl Phases {
     }
 
     /// The start and the end of the step that `tick` is in, if each is `stride` of the shortest. They are counted from the end
-    /// of the phase, and none reaches into another.
+    /// of the phase, as staggered, and none reaches into another.
     pub fn step_around(self, tick: Tick, stride: u64) -> (Tick, Tick) {
-        let (phase_start, step) = (tick.0 / self.length * self.length, self.step * stride.min(self.step_count()));
-        let end = self.length - (self.length - 1 - (tick.0 - phase_start)) / step * step;
-        (Tick(phase_start + end.saturating_sub(step)), Tick(phase_start.saturating_add(end)))
+        let into_phase = (tick.0 % self.length + self.length - self.stagger) % self.length;
+        let step = self.step * stride.min(self.step_count());
+        let end = self.length - (self.length - 1 - into_phase) / step * step;
+        (
+            Tick(tick.0.saturating_sub(into_phase - end.saturating_sub(step))),
+            Tick(tick.0.saturating_add(end - into_phase)),
+        )
     }
 
     /// The shortest lead of at least `least` with which the early clock moves just as a step ends, so that one packet takes both marks.
@@ -108,9 +115,10 @@ impl Phases {
         Duration::from_micros(lead)
     }
 
-    /// The same, but it may fall short by the head start. With whole phases, both clocks then move in one entry.
+    /// The same, but it may fall short by the head start and the stagger. With whole phases, both clocks then move in one entry.
     pub fn lead_in_whole_steps(self, steps: Duration) -> Duration {
         self.lead_from(steps.saturating_sub(Duration::from_micros(self.head_start)))
+            - Duration::from_micros(self.stagger)
     }
 
     /// This site's last stop at or before `tick`.
@@ -170,7 +178,8 @@ impl Phases {
 mod tests {
     use super::*;
 
-    const MIDDLE: Phases = Phases { index: 1, site_count: 3, length: 100_000, step: 20_000, head_start: 0, spacing: 1 };
+    const MIDDLE: Phases =
+        Phases { index: 1, site_count: 3, length: 100_000, step: 20_000, head_start: 0, spacing: 1, stagger: 0 };
 
     #[test]
     fn a_transaction_runs_in_the_next_phase_in_which_its_site_comes_before_its_partners() {
@@ -194,6 +203,15 @@ mod tests {
         assert_eq!([200_000, 219_999].map(|tick| step(tick, 2)), [(Tick(200_000), Tick(220_000)); 2]);
         assert_eq!([260_000, 299_999].map(|tick| step(tick, 2)), [(Tick(260_000), Tick(300_000)); 2]);
         assert_eq!([5, u64::MAX].map(|stride| step(250_000, stride)), [(Tick(200_000), Tick(300_000)); 2]);
+    }
+
+    #[test]
+    fn a_stagger_moves_the_steps_of_both_clocks_and_no_stop() {
+        let later = Phases { stagger: 30_000, ..MIDDLE };
+        let steps = [229_999, 230_000].map(|tick| later.step_around(Tick(tick), 5));
+        assert_eq!(steps, [(Tick(130_000), Tick(230_000)), (Tick(230_000), Tick(330_000))]);
+        assert_eq!(later.lead_in_whole_steps(2 * later.length()), Duration::from_millis(170));
+        assert_eq!(later.last_stop(Tick(210_000)), MIDDLE.last_stop(Tick(210_000)));
     }
 
     #[test]

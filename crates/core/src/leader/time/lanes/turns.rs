@@ -89,6 +89,11 @@ impl Turns {
         }
     }
 
+    /// Whether some phases get no turns, because the clock has fallen behind.
+    pub fn are_scarce(&self, time: Tick) -> bool {
+        self.stride.0 > 1 && time < self.stride.1
+    }
+
     pub fn is_due_at(&self, clock: Tick) -> bool {
         self.due.contains_key(&clock)
     }

@@ -28,8 +28,8 @@ const PAGE_BYTES: usize = 256 << 10;
 pub enum Wanted<'a> {
     /// With its schema, as SQL writes it.
     Table(&'a str),
-    /// The rows that only these sites write, and their request ids if so said.
-    Sites { names: &'a [String], with_request_ids: bool },
+    /// The rows of these `owners`, and all that none of the `survivors` could write. Also their request ids, if so said.
+    Lost { owners: &'a [String], survivors: &'a BTreeSet<String>, with_request_ids: bool },
 }
 
 /// Replaces the folder `out`. The manifest has yet to be sealed.
@@ -48,11 +48,12 @@ pub fn extract(bucket: &Bucket, choice: &Choice, wanted: &Wanted, out: &Path) ->
             manifest.tables.retain(|table| table.qualified_name() == name);
             ensure!(!manifest.tables.is_empty(), "there was no table {name} at {}", choice.position);
         }
-        Wanted::Sites { names, .. } => owners.retain(|&owner| {
-            placement.writers(owner).iter().all(|&site| names.iter().any(|name| name == placement.site_name(site)))
+        Wanted::Lost { owners: names, survivors, .. } => owners.retain(|&owner| {
+            names.iter().any(|name| name == placement.owner_name(owner))
+                || placement.writers(owner).iter().all(|&site| !survivors.contains(placement.site_name(site)))
         }),
     }
-    let with_request_ids = matches!(wanted, Wanted::Sites { with_request_ids: true, .. });
+    let with_request_ids = matches!(wanted, Wanted::Lost { with_request_ids: true, .. });
     let id_of = |table: &Table| ids.get(&table.qualified_name()).copied().context("a table has no id");
     let tables: Vec<TableId> = manifest.tables.iter().map(id_of).collect::<Result<_, _>>()?;
 

@@ -77,7 +77,12 @@ pub fn run(url: &str, arguments: &Arguments, folder: &FolderArgument, only_check
     let at = shown(point.choice.position);
     if only_checks {
         tidemark_archive::restore(&bucket, &point.choice, &|_| Ok(()))?;
-        say!("{url} is whole as of {at}.");
+        let behind = Vec::from_iter(point.choice.incomplete.iter().cloned());
+        let advice = super::unaccepted::advice(&behind, "tidemark restore --accept");
+        match behind.is_empty() {
+            true => say!("{url} is whole as of {at}."),
+            false => say!("{url} is undamaged, but incomplete as of {at}.{advice}"),
+        }
     } else if let Some(names) = arguments.table.as_deref().zip(arguments.new_name.as_deref()) {
         table::restore(&bucket, &point, names, &folder.open()?)?;
     } else if let Some(path) = &arguments.write_cluster {

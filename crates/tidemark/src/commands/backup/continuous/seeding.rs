@@ -1,6 +1,6 @@
 //! Writes the first data of a restored cluster's nodes straight into their folders.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
 
 use anyhow::Context;
@@ -11,6 +11,9 @@ use tidemark_core::Batch;
 use tidemark_core::archive::Seed;
 use tidemark_plan::Cluster;
 use tidemark_server::{DataFolder, Identity};
+use tidemark_sql::table_ids;
+
+use crate::output::note;
 
 /// For all the stores that are written at once.
 const MEMORY_BYTES: usize = 2 << 30;
@@ -46,19 +49,28 @@ pub fn fill(
         }
         Ok(())
     };
-    let mut catalog = tidemark_archive::restore(bucket, choice, &write)?;
+    let (earlier, mut catalog) = tidemark_archive::restore_with_catalogs(bucket, choice, &write)?;
+    let ids = BTreeSet::from_iter(table_ids(&catalog)?.into_values());
+    for (name, _) in table_ids(&earlier)?.into_iter().filter(|(_, id)| !ids.contains(id)) {
+        note!(
+            "warning: {name} was dropped, emptied or rewritten after a site's backup ended, so it lacks that site's rows. \
+             `tidemark restore URL --table {name} --as NAME` brings them back as they were."
+        );
+    }
 
     let random = |purpose: &str| {
         let digest = digest(&SHA256, format!("{:?} {purpose}", cluster.id).as_bytes());
         u64::from_be_bytes(*digest.as_ref().first_chunk().expect("a digest has 32 bytes"))
     };
     let generation = cluster.restored.as_ref().map_or(1, |it| it.generation);
-    tidemark_sql::begin_new_history(&mut catalog, placement, random(""), generation)?;
+    tidemark_sql::begin_new_history(&mut catalog, placement, random(""), generation, !choice.incomplete.is_empty())?;
     let catalog = Vec::from_iter(catalog);
+    // A site may have left a group, or handed rows over, after its backup ended. So only the other sites' own rows are surely whole.
     let is_closed = |&owner: &OwnerId| {
-        choice.unaccepted.contains(placement.owner_name(owner))
-            || choice.incomplete.contains(placement.owner_name(owner))
-            || placement.writers(owner).iter().any(|&site| choice.incomplete.contains(placement.site_name(site)))
+        let name = placement.owner_name(owner);
+        let is_whole = |site| placement.writers(owner) == [site] && !choice.incomplete.contains(name);
+        choice.unaccepted.contains(name)
+            || !choice.incomplete.is_empty() && !placement.site_named(name).is_some_and(is_whole)
     };
     let closed = Vec::from_iter(placement.owners().filter(is_closed));
     let restored_unaccepted = (!closed.is_empty()).then(|| closed.iter().copied().collect());
