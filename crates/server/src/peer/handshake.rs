@@ -73,7 +73,7 @@ pub struct Handshake {
     formats: Formats,
     placement_number: u32,
     site_size: u8,
-    address: Address,
+    address: Option<Address>,
     directory: Arc<Directory>,
     tls: Option<Arc<Certificates>>,
 }
@@ -123,7 +123,7 @@ impl Handshake {
             formats: Formats::KNOWN,
             placement_number: spec.number,
             site_size: config.plan.placement.nodes(config.node.site).len() as u8,
-            address: config.own_addresses().peer.clone(),
+            address: config.plan.addresses.get(&config.node).map(|own| own.peer.clone()),
             directory: config.directory.clone(),
             tls: config.tls.clone(),
         }
@@ -210,7 +210,7 @@ impl Handshake {
             placement_number: self.placement_number,
             removed: self.directory.removed_sites().into_iter().take(REMOVED_MAX).collect(),
             site_size: self.site_size,
-            address: Some(self.address.clone()),
+            address: self.address.clone(),
         };
         if encoding::encode(&greeting).len() > u8::MAX.into() {
             greeting.address = None;
