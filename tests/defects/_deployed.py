@@ -3,33 +3,42 @@
 import contextlib
 import json
 import os
-import random
 import shutil
 import signal
 import socket
 import subprocess
 import tempfile
+import threading
 import time
 
 import psycopg2
 from defaults import connect, sql
 
-# Above those that `up` and the kernel give out.
-UNTRIED_PORTS = random.sample(range(61000, 65000), 1000)
+BLOCK_SIZE = 100
+
+
+def own_ports():
+    """Ports above those that `up` and the kernel give out. A script keeps a block's first bound, so that no other takes the rest."""
+    with contextlib.ExitStack() as locks:
+        for block in range(61000, 65000, BLOCK_SIZE):
+            with contextlib.suppress(OSError):
+                locks.enter_context(socket.socket()).bind(("127.0.0.1", block))
+                for port in range(block + 1, block + BLOCK_SIZE):
+                    with socket.socket() as probe:
+                        probe.bind(("127.0.0.1", port))
+                    yield port
+
+
+PORTS, TAKING = own_ports(), threading.Lock()
 
 
 def addresses(count):
     """That many nodes' addresses, as the cluster file has them."""
-    ports = set()
-    while len(ports) < 3 * count:
-        with socket.socket() as probe, contextlib.suppress(OSError):
-            port = UNTRIED_PORTS.pop()
-            probe.bind(("127.0.0.1", port))
-            ports.add(port)
-    return [
-        "{ " + ", ".join(f'{kind} = "127.0.0.1:{ports.pop()}"' for kind in ("client", "peer", "admin")) + " }"
-        for _ in range(count)
-    ]
+    with TAKING:
+        return [
+            "{ " + ", ".join(f'{kind} = "127.0.0.1:{next(PORTS)}"' for kind in ("client", "peer", "admin")) + " }"
+            for _ in range(count)
+        ]
 
 
 class Deployed:

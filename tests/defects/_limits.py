@@ -8,7 +8,7 @@ import tempfile
 import time
 
 import psycopg2
-from defaults import BIN, attempt, connect, not_staged, sql, tidemark
+from defaults import BIN, attempt, connect, failed, sql, tidemark
 
 
 def said(done):
@@ -17,7 +17,7 @@ def said(done):
 
 def must(folder, *words):
     if (done := tidemark(folder, *words)).returncode:
-        not_staged(f"{words}: {said(done)[-400:]}")
+        failed(f"{words}: {said(done)[-400:]}")
     return done
 
 
@@ -54,7 +54,7 @@ def saved_position(connection, url, *options):
     """The connection's position, once it can be restored."""
     at = sql(connection, "SHOW tidemark.position")[0][0]
     if not becomes(lambda: check(url, "--until", at, *options).returncode == 0, 25):
-        not_staged(f"not saved: {said(check(url, '--until', at, *options))}")
+        failed(f"not saved: {said(check(url, '--until', at, *options))}")
     return at
 
 

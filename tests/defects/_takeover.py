@@ -4,13 +4,13 @@ import contextlib
 import time
 
 import psycopg2
-from defaults import attempt, connect, not_staged, tidemark
+from defaults import attempt, connect, failed, tidemark
 
 
 def fault(folder, *words):
     done = tidemark(folder, "fault", *words)
     if done.returncode:
-        not_staged(f"fault {words}: {done.stderr[-200:]}")
+        failed(f"fault {words}: {done.stderr[-200:]}")
 
 
 def patiently(site, text, limit=20):
@@ -34,8 +34,8 @@ def take_over(folder, lost, heir):
             break
         time.sleep(1.5)
     else:
-        not_staged(f"retire: {done.stderr[-300:]}")
+        failed(f"retire: {done.stderr[-300:]}")
     is_incomplete = "--accept" in done.stdout
     if is_incomplete and (done := tidemark(folder, *words, "--accept")).returncode:
-        not_staged(f"retire --accept: {done.stderr[-300:]}")
+        failed(f"retire --accept: {done.stderr[-300:]}")
     return is_incomplete

@@ -12,7 +12,7 @@ import shutil
 import tempfile
 import time
 
-from common import attempt, cluster, connect, not_staged, sql, tidemark, verdict
+from common import attempt, cluster, connect, failed, not_staged, sql, tidemark, verdict
 
 SELL = "SET LOCAL tidemark.request_id = 'sale'; UPDATE copied SET sold = sold + 1 WHERE o = 'B'"
 
@@ -58,7 +58,7 @@ with tempfile.TemporaryDirectory() as tmp:
         if retired.returncode:
             if "nothing has been changed" in retired.stderr and "C has saved" in retired.stderr.split("error:")[-1]:
                 verdict(False, "the retirement is refused")
-            not_staged("the retirement failed")
+            failed("the retirement failed")
         rows = attempt(a, "SELECT id FROM plain WHERE o = 'B' ORDER BY id")
         attempt(a, SELL)
         sold = attempt(a, "SELECT sold FROM copied WHERE o = 'B'")

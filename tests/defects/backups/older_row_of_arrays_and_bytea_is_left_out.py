@@ -4,7 +4,7 @@
 Correct: the row comes back, and another backup saves it as it was (P115).
 """
 import filecmp, hashlib, os
-from common import attempt, cluster, connect, not_staged, tidemark, verdict
+from common import attempt, cluster, connect, failed, tidemark, verdict
 
 TOML = "[sites]\nA = 1\n"
 
@@ -22,16 +22,16 @@ with cluster(TOML, "--memory", "128") as (folder, sites), cluster(TOML, "--memor
     arrays, backup = ", ".join(f"{name} bigint[]" for name in "abcd"), f"{folder}-backup"
     made = attempt(connect(sites["A"]), f"SET statement_timeout = '120s'; CREATE TABLE scans (port text PRIMARY KEY, front bytea, back bytea, {arrays})")
     if made != -1 or tidemark(folder, "backup", backup).returncode:
-        not_staged("the table or the backup failed")
+        failed("the table or the backup failed")
     add_row(backup)
     restore = tidemark(new_folder, "restore", backup)
     if restore.returncode and "1 were rejected" not in restore.stderr:
-        not_staged(f"the restore failed: {restore.stderr.strip()}")
+        failed(f"the restore failed: {restore.stderr.strip()}")
     rows = attempt(connect(new_sites["A"]), "SET statement_timeout = '120s'; SELECT count(*) FROM scans")
     if (restore.returncode, rows) != (0, [(1,)]):
         verdict(True, f"restore exits with {restore.returncode}, the table has {rows} rows, and it says {restore.stderr.strip()[-170:]!r}")
     again = tidemark(new_folder, "backup", f"{new_folder}-backup")
     if "no backup was made" in again.stderr:
-        not_staged(f"the second backup failed: {again.stderr.strip()}")
+        failed(f"the second backup failed: {again.stderr.strip()}")
     is_same = filecmp.cmp(f"{backup}/table-1.txt", f"{new_folder}-backup/table-1.txt", shallow=False)
     verdict(again.returncode != 0 or not is_same, f"the row is back, another backup exits with {again.returncode}, and has the same row: {is_same}")

@@ -4,7 +4,7 @@
 Correct: once the rows that it names are deleted, no id is there twice (P82).
 """
 import hashlib, json, os
-from common import attempt, cluster, connect, not_staged, sql, tidemark, verdict
+from common import attempt, cluster, connect, failed, not_staged, sql, tidemark, verdict
 
 TOML, ROWS = "[sites]\nA = 1\nD = 1\n[links]\nA = { D = 2 }\n", 1500
 
@@ -33,7 +33,7 @@ def run(site, text):
 with cluster(TOML, "--memory", "128") as (folder, sites), cluster(TOML, "--memory", "128") as (new_folder, new_sites):
     run(sites["A"], "CREATE TABLE boxes (id serial PRIMARY KEY, port text) WITH (tidemark.owner_column = 'port')")
     if tidemark(folder, "backup", backup := f"{folder}-backup").returncode:
-        not_staged("the backup failed")
+        failed("the backup failed")
     add_moved_rows(backup)
     if "Run the same command again" in (restored := tidemark(new_folder, "restore", backup)).stderr:
         not_staged("the restore did not end")

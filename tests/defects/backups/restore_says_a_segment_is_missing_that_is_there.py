@@ -18,7 +18,7 @@ import subprocess
 import tempfile
 import time
 
-from defaults import BIN, cluster, connect, not_staged, sql, verdict
+from defaults import BIN, cluster, connect, failed, sql, verdict
 
 TRIES = 20
 
@@ -41,7 +41,7 @@ with tempfile.TemporaryDirectory() as store:
     named = [match[1] for text in live if (match := re.search(r"segment file://(\S+) is missing", text))]
     there = [name for name in named if glob.glob(name)]
 if control:
-    not_staged(f"the backup of the stopped cluster fails its check: {control[0]}")
+    failed(f"the backup of the stopped cluster fails its check: {control[0]}")
 verdict(
     bool(there),
     f"while the site saves, {len(live)} of {TRIES} checks fail, and {len(there)} name as missing a segment that is there; once it has stopped, none fails",

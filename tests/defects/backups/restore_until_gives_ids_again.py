@@ -10,7 +10,7 @@ Right outcome: the restored cluster draws no value that the backup shows to have
 import tempfile
 
 from _limits import patiently, restored, said, saved_position
-from defaults import cluster, connect, not_staged, sql, verdict
+from defaults import cluster, connect, failed, not_staged, sql, verdict
 
 BOOK = "INSERT INTO bookings (port) SELECT 'A' FROM generate_series(1, {}) RETURNING id"
 with tempfile.TemporaryDirectory() as store:
@@ -24,7 +24,7 @@ with tempfile.TemporaryDirectory() as store:
     def given_again(at):
         with restored(url, "--until", at) as (done, sites):
             drawn = sites and patiently(sites["A"], BOOK.format(5))
-            return [it[0] for it in drawn if it in given] if isinstance(drawn, list) else not_staged(f"{drawn} {said(done)}")
+            return [it[0] for it in drawn if it in given] if isinstance(drawn, list) else failed(f"{drawn} {said(done)}")
 
     if control := given_again(late):
         not_staged(f"a restore to the end gave {control} again")

@@ -13,7 +13,7 @@ import contextlib
 import time
 
 from _continuous import is_saved, position, restored, said, store, store_down_for
-from defaults import attempt, cluster, connect, not_staged, sql, tidemark, verdict
+from defaults import attempt, cluster, connect, failed, not_staged, sql, tidemark, verdict
 
 CLUSTER = '[sites]\nA = 1\nB = 1\n[links]\nA = { B = 10 }\n[groups]\nG = ["A", "B"]\n[backup]\nto = "%s"\n'
 
@@ -32,7 +32,7 @@ def faults(is_down):
             tidemark(folder, "down")
         with restored(url, "--without", "B") as (done, new, sites):
             if not sites:
-                not_staged(said(done))
+                failed(said(done))
             if done.returncode and tidemark(new, "restore", "--accept").returncode:
                 return []
             a, found = connect(sites["A"]), []

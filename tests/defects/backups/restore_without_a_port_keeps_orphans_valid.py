@@ -13,7 +13,7 @@ import contextlib
 import time
 
 from _continuous import becomes, is_saved, position, restored, said, store, store_down_for
-from defaults import attempt, cluster, connect, not_staged, sql, tidemark, verdict
+from defaults import attempt, cluster, connect, failed, not_staged, sql, tidemark, verdict
 
 CLUSTER = '[sites]\nA = 1\nB = 1\n[links]\nA = { B = 10 }\n[copies.voyages]\nB = ["A"]\n[backup]\nto = "%s"\n'
 
@@ -36,7 +36,7 @@ def unreported_orphans(is_down):
             tidemark(folder, "down")
         with restored(url, "--without", "B") as (done, new, sites):
             if not sites:
-                not_staged(said(done))
+                failed(said(done))
             accepted = tidemark(new, "restore", "--accept") if done.returncode else done
             if accepted.returncode or "has_voyage" in said(done) + said(accepted):
                 return []

@@ -11,7 +11,7 @@ Right outcome: the group has all of B's transaction or none, or its rows refuse 
 import time
 
 from _continuous import apply, is_saved, position, restored, said, store, store_down_for
-from defaults import attempt, cluster, connect, not_staged, sql, tidemark, verdict
+from defaults import attempt, cluster, connect, failed, not_staged, sql, tidemark, verdict
 
 CLUSTER = '[sites]\nA = 1\nB = 1\n[links]\nA = { B = 10 }\n[groups]\nG = %s\n[backup]\nto = "%s"\n'
 
@@ -32,7 +32,7 @@ def open_and_torn(leaves):
             tidemark(folder, "down")
         with restored(url, "--without", "B") as (done, new, sites):
             if not sites:
-                return None if leaves else not_staged(said(done))
+                return None if leaves else failed(said(done))
             a = connect(sites["A"])
             free = [it for (it,) in sql(a, "SELECT free FROM pools WHERE pool = 'G' ORDER BY voyage")]
             if (

@@ -4,7 +4,7 @@
 Correct: the row comes back (P115).
 """
 import hashlib, os
-from common import attempt, cluster, connect, not_staged, tidemark, verdict
+from common import attempt, cluster, connect, failed, not_staged, tidemark, verdict
 
 TOML = "[sites]\nA = 1\n"
 
@@ -22,11 +22,11 @@ with cluster(TOML, "--memory", "128") as (folder, sites), cluster(TOML, "--memor
     arrays, backup = ", ".join(f"{name} bool[]" for name in "abcdef"), f"{folder}-backup"
     made = attempt(connect(sites["A"]), f"SET statement_timeout = '120s'; CREATE TABLE flags (port text PRIMARY KEY, {arrays})")
     if made != -1 or tidemark(folder, "backup", backup).returncode:
-        not_staged("the table or the backup failed")
+        failed("the table or the backup failed")
     add_row(backup)
     restore = tidemark(new_folder, "restore", backup)
     if restore.returncode and "1 were rejected" not in restore.stderr:
-        not_staged(f"the restore failed: {restore.stderr.strip()}")
+        failed(f"the restore failed: {restore.stderr.strip()}")
     rows = attempt(connect(new_sites["A"]), "SET statement_timeout = '120s'; SELECT cardinality(f) FROM flags")
     if isinstance(rows, str):
         not_staged(f"the query got {rows}")

@@ -9,7 +9,7 @@ Right outcome: the heir gets the same rows as without the preview, or the comman
 """
 
 from _continuous import is_saved, position, said, store
-from defaults import cluster, connect, not_staged, seconds_until_write, sql, tidemark, verdict
+from defaults import cluster, connect, failed, not_staged, seconds_until_write, sql, tidemark, verdict
 
 CLUSTER = '[sites]\nA = 1\nB = 1\nC = 1\n[links]\nA = { B = 10, C = 10 }\nB = { C = 10 }\n[backup]\nto = "%s"\n'
 RETIRE = ["retire", "C", "--heir", "A"]
@@ -39,7 +39,7 @@ def missing(previews):
         tidemark(folder, *RETIRE, "--yes", "--lost")
         done = tidemark(folder, *RETIRE, "--backup", url, "--yes", "--accept")
         if done.returncode:
-            return 0 if previews else not_staged(said(done))
+            return 0 if previews else failed(said(done))
         return 101 - sql(connect(sites["A"]), "SELECT count(*) FROM bookings WHERE port = 'C'")[0][0]
 
 

@@ -4,7 +4,7 @@ refused with an error that names no index. `restore` then leaves out the row, wh
 
 Correct: the row comes back (P115).
 """
-from common import attempt, cluster, connect, not_staged, sql, tidemark, verdict
+from common import attempt, cluster, connect, failed, not_staged, sql, tidemark, verdict
 
 TOML = "[sites]\nA = 1\n"
 
@@ -15,10 +15,10 @@ with cluster(TOML, "--memory", "2048") as (folder, sites), cluster(TOML, "--memo
                          INSERT INTO flags SELECT 'A', it, it FROM (SELECT ('{t' || repeat(',t', 999999) || '}')::bool[] AS it) made""")
     indexed = {attempt(a, "CREATE INDEX CONCURRENTLY ON flags (a, b)") for _ in range(5)}
     if (made, indexed) != (1, {-1}) or tidemark(folder, "backup", backup).returncode:
-        not_staged(f"the row got {made} and the indexes {indexed}, or the backup failed")
+        failed(f"the row got {made} and the indexes {indexed}, or the backup failed")
     restore = tidemark(new_folder, "restore", backup)
     if restore.returncode and "1 were rejected" not in restore.stderr:
-        not_staged(f"the restore failed: {restore.stderr.strip()}")
+        failed(f"the restore failed: {restore.stderr.strip()}")
     rows = attempt(connect(new_sites["A"]), "SET statement_timeout = '120s'; SELECT cardinality(b) FROM flags")
     if isinstance(rows, str):
         not_staged(f"the query got {rows}")

@@ -11,7 +11,7 @@ Right outcome: the heir has D's 20 later bookings and answers their repeats as D
 import time
 
 from _continuous import becomes, check, is_saved, position, said, store
-from defaults import attempt, cluster, connect, not_staged, sql, tidemark, verdict
+from defaults import attempt, cluster, connect, failed, not_staged, sql, tidemark, verdict
 
 CLUSTER = """[sites]\nA = 1\nB = 1\nC = 1\nD = 1
 [links]\nA = { B = 10, C = 10, D = 10 }\nB = { C = 10, D = 10 }\nC = { D = 10 }\n[backup]\nto = "%s"\n"""
@@ -34,7 +34,7 @@ def losses(c_goes_first):
         tidemark(folder, "fault", "kill", "D-1", *["C-1"] * (not c_goes_first)).check_returncode()
         done = tidemark(folder, "retire", "C", "D", "--heir", "A", "--backup", url, "--yes", "--lost", "--accept")
         if done.returncode:
-            return (0, 0) if c_goes_first and "nothing has been changed" in said(done) else not_staged(said(done))
+            return (0, 0) if c_goes_first and "nothing has been changed" in said(done) else failed(said(done))
         a = connect(sites["A"])
         kept = sql(a, "SELECT id FROM bookings WHERE port = 'D'")
         return sum(answer[0] not in kept for answer in answers), sum(attempt(a, BOOK % n) != answers[n] for n in range(20))

@@ -13,7 +13,7 @@ Right outcome: each statement inserts its row, or gets 55T01, 55T02 or 40001.
 
 import time
 
-from defaults import attempt, cluster, connect, not_staged, sql, tidemark, verdict
+from defaults import attempt, cluster, connect, failed, not_staged, sql, tidemark, verdict
 
 CLUSTER = '[sites]\nA = 1\nB = 1\n[links]\nA = { B = 150 }\n[copies.berths]\nA = ["B"]\n[copies.calls]\nB = ["A"]\n[settings]\norder = ["A", "B"]\n'
 SCHEMA = """CREATE TABLE berths (port text, v integer, open boolean, PRIMARY KEY (port, v));
@@ -47,7 +47,7 @@ with cluster(CLUSTER, "--memory", "256") as (folder, sites):
     sql(a, SCHEMA), time.sleep(1)
     healthy = misses(a, b, is_block=True)
     if tidemark(folder, "fault", "partition", "B", "A", "--one-way").returncode:
-        not_staged("the link could not be cut")
+        failed("the link could not be cut")
     time.sleep(1.5)
     blocks, whole = misses(a, b, is_block=True), misses(a, b, is_block=False)
 if any(healthy.values()) or any(whole.values()):

@@ -6,7 +6,7 @@ Comparing used to digest rows, indexes, the schema and request ids, but no feed.
 Promises: the feed "is the same at every copy" (P29), and `check` fails if a copy differs (P72). It passes if `check` fails, or the feed is mended.
 """
 import contextlib, os, re, time
-from common import attempt, cluster, connect, not_staged, sql, tidemark, verdict
+from common import attempt, cluster, connect, failed, not_staged, sql, tidemark, verdict
 
 TOML = '[sites]\nA = 1\nB = 1\n[links]\nA = { B = 5 }\n[copies.notes]\nA = ["B"]\n'
 FEED = "SET tidemark.max_lag = 0; SET statement_timeout = '20s'; SELECT * FROM tidemark.changes('notes', 'A', 0, 100)"
@@ -38,5 +38,5 @@ with cluster(TOML, "--memory", "128") as (folder, sites):
     # On a crowded machine a check can fail because it could not compare in time.
     check = tidemark(folder, "check")
     if not (passed := check.returncode == 0) and "notes" not in check.stdout + check.stderr:
-        not_staged(f"the check failed for another reason: {check.stderr.strip()}")
+        failed(f"the check failed for another reason: {check.stderr.strip()}")
     verdict(passed and is_wrong(), f"`check` {'passes' if passed else 'fails'}, and B's feed is {'wrong' if is_wrong() else 'mended'}")

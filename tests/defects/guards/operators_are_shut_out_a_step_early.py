@@ -13,8 +13,8 @@ import signal
 import subprocess
 import time
 
-from _certified import Deployed, addresses
-from defaults import BIN, not_staged, tidemark, verdict
+from _deployed import Deployed, addresses
+from defaults import BIN, failed, not_staged, tidemark, verdict
 
 NODES = ["A-1", "A-2", "A-3"]
 
@@ -32,7 +32,7 @@ with Deployed(BIN, f"[sites]\nA = [{', '.join(addresses(3))}]\n") as deployed:
         time.sleep(3)
         seen[step] = tidemark(laptop, "status")
     if seen["trust"].returncode or deployed.run("status").returncode:
-        not_staged("status fails before `switch`, or with the newest folder")
+        failed("status fails before `switch`, or with the newest folder")
 verdict(
     seen["switch"].returncode != 0,
     f"after `switch`, status says {(seen['switch'].stdout + seen['switch'].stderr).splitlines()[:2]}",

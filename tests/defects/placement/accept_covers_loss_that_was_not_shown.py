@@ -5,7 +5,7 @@ Here B is only cut off from A and C, and gets one more write through to C betwee
 Cause: `carry_out` in crates/tidemark/src/commands/retire/mod.rs accepted whatever the gathering found. Correct: it says so and stops.
 """
 import signal, subprocess, time
-from common import BIN, attempt, cluster, connect, not_staged, status, tidemark, verdict
+from common import BIN, attempt, cluster, connect, failed, not_staged, status, tidemark, verdict
 
 TOML = """[sites]\nA = 1\nB = 1\nC = 1\n[links]\nA = { B = 10, C = 10 }\nB = { C = 10 }
 [copies.slots]\nB = ["A"]\n[copies.bookings]\nB = ["A", "C"]\n"""
@@ -63,5 +63,5 @@ with cluster(TOML, "--memory", "128") as (folder, sites):
     write = attempt(connect(sites["A"]), "INSERT INTO slots VALUES ('B', 2)")
     is_told = "slots, rows of B: the best copy, at A, is older" in said
     if code and not is_told:
-        not_staged("the command failed for another reason")
+        failed("the command failed for another reason")
     verdict(not is_told or code == 0 or write == 1, f"told: {is_told}; it ended with {code}; taking the sold slot again gave {write}")

@@ -8,7 +8,7 @@ import random
 import threading
 import time
 
-from common import attempt, cluster, connect, not_staged, sql, tidemark, verdict
+from common import attempt, cluster, connect, failed, sql, tidemark, verdict
 
 TOML = '[sites]\nA = 1\nB = 1\nC = 1\n[links]\nA = { B = 20, C = 20 }\nB = { C = 150 }\n[groups]\nG = ["B", "C"]\n[standby]\nB = "A"\n'
 ids, told, stopping = itertools.count(), {}, threading.Event()
@@ -32,7 +32,7 @@ with cluster(TOML) as (folder, sites):
         time.sleep(4),
     )
     if (done := tidemark(folder, "retire", "B", "--heir", "A", "--yes", "--accept")).returncode:
-        not_staged(done.stderr[-300:])
+        failed(done.stderr[-300:])
     kept = {row[0] for row in sql(connect(sites["C"]), "SET tidemark.max_lag = 0; SELECT k FROM t WHERE o = 'G'")}
 answered = {id for id, answer in told.items() if answer == 1}
 verdict(

@@ -6,7 +6,7 @@ Cause: each member's writes come in a stream of their own, and the backup takes 
 Correct: C's write is kept. Unless the rows add up to 200, `restore` names the group and fails, and no writer can use them until they are accepted.
 """
 import time
-from common import attempt, cluster, connect, not_staged, tidemark, verdict
+from common import attempt, cluster, connect, failed, not_staged, tidemark, verdict
 
 TOML = """[sites]\nA = 1\nB = 1\nC = 1\n[links]\nA = { B = 10, C = 10 }\nB = { C = 10 }
 [groups]\nG = ["A", "B", "C"]\n[settings]\norder = ["B", "C", "A"]\n"""
@@ -36,8 +36,8 @@ with cluster(TOML, "--memory", "128") as (folder, sites):
     for site in "BC":
         tidemark(folder, "fault", "kill", site, check=True)
     saved = f"{folder}/../saved"
-    if not any(tidemark(folder, "backup", saved, "--without", "B", "--without", "C").returncode == 0 for _ in range(3)):
-        not_staged("the backup failed")
+    if tidemark(folder, "backup", saved, "--without", "B", "--without", "C").returncode:
+        failed("the backup failed")
     free = [int(line.split("\t")[2]) for line in open(f"{saved}/table-1.txt")]
     if "seen" not in open(f"{saved}/table-1.txt").read():
         verdict(True, "the backup lacks C's write")

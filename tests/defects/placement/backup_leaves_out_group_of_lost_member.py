@@ -67,7 +67,7 @@ def fault_of(case):
             return backup.stdout + backup.stderr[-300:]
         tidemark(folder, "down")
         with cluster(toml, "--memory", "128") as (other, restored):
-            if not any(tidemark(other, "restore", saved, *["--accept"] * case.endswith("sealed")).returncode == 0 for _ in range(3)):
+            if tidemark(other, "restore", saved, *["--accept"] * case.endswith("sealed")).returncode:
                 return "the restore failed"
             seen = []
             await_true(lambda: seen.append(attempt(connect(restored["A"]), f"SET tidemark.max_lag = 0; {IDS}")) or isinstance(seen[-1], list), "no answer")

@@ -5,7 +5,7 @@ A pipe in place of the progress file stands for a load that hangs, since it does
 Correct: the command fails once its time is up, and a second run finishes the retirement.
 """
 import os, subprocess
-from common import attempt, cluster, connect, not_staged, tidemark, verdict
+from common import attempt, cluster, connect, failed, not_staged, tidemark, verdict
 
 
 def retire(folder, seconds):
@@ -15,7 +15,7 @@ def retire(folder, seconds):
 with cluster("[sites]\nA = 1\nB = 1\n[links]\nA = { B = 5 }\n", "--memory", "128") as (folder, sites):
     made = attempt(connect(sites["B"]), "SET statement_timeout = '120s'; CREATE TABLE accounts (port text PRIMARY KEY); INSERT INTO accounts VALUES ('B')")
     if made != 1 or tidemark(folder, "backup", f"{folder}-saved").returncode:
-        not_staged("the table or the backup failed")
+        failed("the table or the backup failed")
     tidemark(folder, "fault", "kill", "B", check=True)
     os.mkfifo(f"{folder}/retire-B.requests")
     try:
@@ -27,7 +27,7 @@ with cluster("[sites]\nA = 1\nB = 1\n[links]\nA = { B = 5 }\n", "--memory", "128
     os.remove(f"{folder}/retire-B.requests")
     second = retire(folder, 120)
     if second.returncode:
-        not_staged(f"the second run failed: {second.stderr.strip()[-200:]}")
+        failed(f"the second run failed: {second.stderr.strip()[-200:]}")
     rows = attempt(connect(sites["A"]), "SET statement_timeout = '120s'; SELECT port FROM accounts")
     if isinstance(rows, str):
         not_staged(f"the query got {rows}")

@@ -17,7 +17,7 @@ def retire(site, heir, *more):
         retired = tidemark(folder, "retire", site, "--heir", heir, "--yes", *more, *accept)
         if not retired.returncode:
             return
-    not_staged(f"{site} was not retired: {retired.stderr[-200:]}")
+    failed(f"{site} was not retired: {retired.stderr[-200:]}")
 
 
 with cluster(TOML, "--memory", "128") as (folder, sites):

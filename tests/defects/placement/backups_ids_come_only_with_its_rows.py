@@ -5,7 +5,7 @@ command refuses a table and the operator loads the row by hand, as advised.
 Promise: a transaction with a request id takes effect at most once (P73).
 """
 import time
-from common import attempt, cluster, connect, not_staged, tidemark, verdict
+from common import attempt, cluster, connect, failed, not_staged, tidemark, verdict
 
 
 def run(connection, id, text):
@@ -28,7 +28,7 @@ def answers_at_heir(has_copy):
         run(b, "schema", "CREATE TABLE accounts (port text PRIMARY KEY, paid integer, note text)")
         run(b, "open", "INSERT INTO accounts VALUES ('B', 0)")
         if pay(sites["B"], "saved") != [(1,)] or tidemark(folder, "backup", f"{folder}-saved").returncode:
-            not_staged("the payment or the backup failed")
+            failed("the payment or the backup failed")
         run(a, "drop", "ALTER TABLE accounts DROP note")
         tidemark(folder, "fault", "kill", "B", check=True)
         retire = ["retire", "B", "--heir", "A", "--yes", "--accept", "--timeout", "120"]
@@ -39,7 +39,7 @@ def answers_at_heir(has_copy):
             run(a, "by hand", "SET tidemark.use_unaccepted_rows = on; INSERT INTO accounts VALUES ('B', 1)")
             retired = tidemark(folder, *retire)
         if retired.returncode or run(a, "look", "SELECT paid FROM accounts") != [(1,)]:
-            not_staged(f"the heir did not get the row: {retired.stderr.strip()}")
+            failed(f"the heir did not get the row: {retired.stderr.strip()}")
         return [pay(sites["A"], id) for id in ("saved", "new")]
 
 

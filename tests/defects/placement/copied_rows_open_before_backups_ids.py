@@ -6,7 +6,7 @@ Promise: a transaction with a request id takes effect at most once (P73).
 """
 import time
 from concurrent.futures import ThreadPoolExecutor
-from common import attempt, cluster, connect, not_staged, tidemark, verdict
+from common import attempt, cluster, connect, failed, not_staged, tidemark, verdict
 
 PAY = "UPDATE accounts SET paid = paid + 1 WHERE port = 'B' RETURNING paid"
 
@@ -34,7 +34,7 @@ with cluster("[sites]\nA = 1\nB = 1\n[links]\nA = { B = 5 }\n[copies.accounts]\n
     run(b, "schema", "CREATE TABLE accounts (port text PRIMARY KEY, paid integer)")
     run(b, "open", "INSERT INTO accounts VALUES ('B', 0)")
     if run(b, "saved", PAY) != [(1,)] or tidemark(folder, "backup", f"{folder}-saved").returncode:
-        not_staged("the payment or the backup failed")
+        failed("the payment or the backup failed")
     if run(a, "arrived", "SET tidemark.max_lag = 0; SELECT paid FROM accounts WHERE port = 'B'") != [(1,)]:
         not_staged("the payment did not reach the copy")
     tidemark(folder, "fault", "kill", "B", check=True)
@@ -42,6 +42,6 @@ with cluster("[sites]\nA = 1\nB = 1\n[links]\nA = { B = 5 }\n[copies.accounts]\n
         retiring = pool.submit(tidemark, folder, "retire", "B", "--heir", "A", "--yes", "--accept", "--timeout", "120", "--backup", f"{folder}-saved")
         answer = repeat(connect(sites["A"]), retiring)
     if retiring.result().returncode:
-        not_staged(f"retire failed: {retiring.result().stderr.strip()}")
+        failed(f"retire failed: {retiring.result().stderr.strip()}")
     rows = run(a, "look", "SELECT paid FROM accounts")
     verdict(not answer == rows == [(1,)], f"the repeat gets {answer}, and the heir has {rows}")

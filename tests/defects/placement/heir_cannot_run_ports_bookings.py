@@ -4,7 +4,7 @@
 Correct: the preview names the copy, and the booking runs at the heir, whether the port hands over or is lost.
 """
 
-from common import attempt, cluster, connect, not_staged, seconds_until_write, sql, tidemark, verdict
+from common import attempt, cluster, connect, failed, seconds_until_write, sql, tidemark, verdict
 
 TOML = '[sites]\nA = 1\nB = 1\nHEIR = 1\n[links]\nA = { B = 20, HEIR = 20 }\nB = { HEIR = 20 }\n[copies.room]\nA = ["HEIR"]\nB = ["A"]\n'
 BOOK = "UPDATE room SET free = free - 1 WHERE port = 'A' AND EXISTS (SELECT 1 FROM room WHERE port = 'B' AND free > 0)"
@@ -15,7 +15,7 @@ def outcome(is_lost):
         sql(connect(sites["A"]), "CREATE TABLE room (port text PRIMARY KEY, free integer); INSERT INTO room VALUES ('A', 9)")
         for site, text in ("B", "INSERT INTO room VALUES ('B', 9) ON CONFLICT (port) DO UPDATE SET free = 9"), ("A", BOOK):
             if seconds_until_write(sites[site], text, 30) is None:
-                not_staged(f"{text} failed")
+                failed(f"{text} failed")
         if is_lost:
             tidemark(folder, "fault", "kill", "A", check=True)
         retired = tidemark(folder, "retire", "A", "--heir", "HEIR", "--yes", "--timeout", "60")

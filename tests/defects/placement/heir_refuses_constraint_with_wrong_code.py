@@ -5,7 +5,7 @@ Correct: `55T01`, as for any other change of the schema while a site is away (P1
 """
 import subprocess, time
 from _steps import kill_at_step
-from common import BIN, attempt, cluster, connect, not_staged, status, tidemark, verdict
+from common import BIN, attempt, cluster, connect, failed, not_staged, status, tidemark, verdict
 
 TOML = "[sites]\nA = 1\nB = 1\nC = 1\n[links]\nA = { B = 20, C = 20 }\nB = { C = 20 }\n"
 
@@ -22,7 +22,7 @@ with cluster(TOML, "--memory", "128") as (folder, sites):
     made = attempt(connect(sites["B"]), "CREATE TABLE fees (id integer PRIMARY KEY, rate integer) WITH (tidemark.home = 'B')")
     # So that each step takes a while.
     if made != -1 or tidemark(folder, "fault", "slow", "B", "300").returncode:
-        not_staged(f"the table got {made}, or the fault failed")
+        failed(f"the table got {made}, or the fault failed")
     command = [BIN, "retire", "B", "--heir", "A", "--yes", "--timeout", "30", "--dir", folder]
     with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True) as handover:
         kill_at_step(sites, "B", "switch", handover)

@@ -7,7 +7,7 @@ import collections
 import itertools
 import threading
 
-from common import attempt, cluster, connect, not_staged, sql, tidemark, verdict
+from common import attempt, cluster, connect, failed, sql, tidemark, verdict
 
 TOML = '[sites]\nA = 1\nB = 1\nC = 1\n[links]\nA = { B = 20, C = 150 }\nB = { C = 150 }\n[standby]\nB = "A"\n'
 told, ids, done = collections.Counter(), itertools.count(), []
@@ -18,5 +18,5 @@ with cluster(TOML) as (folder, sites):
     while retiring.is_alive():
         told[attempt(heir, f"SET tidemark.request_id = 'r{(id := next(ids))}'; INSERT INTO t VALUES ('A', {id})")] += 1
 if done[0].returncode:
-    not_staged(done[0].stderr[-300:])
+    failed(done[0].stderr[-300:])
 verdict(told["55T03"], f"the heir's own writes got {dict(told)}")

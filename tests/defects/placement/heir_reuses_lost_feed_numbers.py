@@ -38,8 +38,8 @@ with cluster(TOML, "--memory", "128") as (folder, sites):
         not_staged("C could not write while it was cut off")
     last = {table: follow(c, table, 0)[-1][0] for table in KEPT}
     tidemark(folder, "fault", "kill", "C").check_returncode()
-    if not any(tidemark(folder, "retire", "C", "--heir", "B", "--yes", "--accept").returncode == 0 for _ in range(3)):
-        not_staged("C was not retired")
+    if tidemark(folder, "retire", "C", "--heir", "B", "--yes", "--accept").returncode:
+        failed("C was not retired")
     insert(b, 101, 108)
     wrong, new = [], list(range(101, 109))
     for table, kept in KEPT.items():

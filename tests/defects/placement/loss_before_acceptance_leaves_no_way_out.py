@@ -5,7 +5,7 @@ Cause: the acceptance needs every site, and no other retirement could begin befo
 Correct: `retire C --accept` says that it accepts D's rows too, and ends both. C's lost versions of D's rows are not given again.
 """
 import time
-from common import attempt, cluster, connect, not_staged, sql, tidemark, verdict
+from common import attempt, cluster, connect, failed, not_staged, sql, tidemark, verdict
 
 TOML = """[sites]\nA = 1\nB = 1\nC = 1\nD = 1
 [links]\nA = { B = 10, C = 10, D = 10 }\nB = { C = 10, D = 10 }\nC = { D = 10 }
@@ -41,7 +41,7 @@ with cluster(TOML, "--memory", "128") as (folder, sites):
     await_true(lambda: attempt(connect(sites["A"]), ROWS) == [("C", 10), ("D", 10)], "the rows did not arrive")
     tidemark(folder, "fault", "kill", "D", check=True)
     if "Look at those rows" not in retire("D", "--heir", "C").stdout:
-        not_staged("D was not retired")
+        failed("D was not retired")
     while_alive = tidemark(folder, "retire", "C", "--heir", "B")
 
     tidemark(folder, "fault", "partition", "C", "A,B", check=True)

@@ -44,8 +44,8 @@ with cluster(TOML, "--memory", "128") as (folder, sites):
     update(b, 2)
     wait_for(c, [(1, 1), (2, 2), (3, 1), (4, 2)])
     tidemark(folder, "fault", "kill", "C").check_returncode()
-    if not any(tidemark(folder, "retire", "C", "--heir", "B", "--yes", "--accept").returncode == 0 for _ in range(3)):
-        not_staged("C was not retired")
+    if tidemark(folder, "retire", "C", "--heir", "B", "--yes", "--accept").returncode:
+        failed("C was not retired")
     kept = follow(b, 0)
     if sql(b, "SELECT v FROM t WHERE o = 'G' AND k = 1") != [(0,)]:
         not_staged("C's change was not lost")

@@ -23,7 +23,7 @@ with cluster(TOML, "--memory", "128") as (folder, sites):
     if not isinstance(shown, list):
         not_staged(f"C got {shown} while nobody heard it")
     tidemark(folder, "fault", "kill", "C").check_returncode()
-    if not any(tidemark(folder, "retire", "C", "--heir", "B", "--yes", "--accept").returncode == 0 for _ in range(3)):
-        not_staged("C was not retired")
+    if tidemark(folder, "retire", "C", "--heir", "B", "--yes", "--accept").returncode:
+        failed("C was not retired")
     given = sql(b, f"UPDATE t SET v = 2 {ROW} RETURNING _version")
     verdict(given <= shown, f"C gave the row version {shown}, and B then gave it {given}")

@@ -20,8 +20,8 @@ with cluster(TOML, "--memory", "128") as (folder, sites):
             not_staged("the row did not reach the copy")
         time.sleep(0.1)
     tidemark(folder, "fault", "kill", "B").check_returncode()
-    if not any(tidemark(folder, "retire", "B", "--heir", "A", "--yes", "--accept").returncode == 0 for _ in range(3)):
-        not_staged("B was not retired")
+    if tidemark(folder, "retire", "B", "--heir", "A", "--yes", "--accept").returncode:
+        failed("B was not retired")
     ROW, JUMP = "SELECT id, free, _version FROM slots WHERE port = 'B'", 2**34
     steps = [
         (ROW, [(1, 10, JUMP + 1)]),

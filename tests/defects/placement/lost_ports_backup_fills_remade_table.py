@@ -7,7 +7,7 @@ Correct: it loads nothing, and names each such table. Only `--other-cluster` has
 """
 import hashlib, json, time
 from pathlib import Path
-from common import attempt, cluster, connect, not_staged, tidemark, verdict
+from common import attempt, cluster, connect, failed, not_staged, tidemark, verdict
 
 TABLES = "remade", "live", "shadow"
 CREATE = "CREATE TABLE {} (o text, k int, price int, PRIMARY KEY (o, k))"
@@ -41,14 +41,14 @@ with cluster("[sites]\nA = 1\nB = 1\n[links]\nA = { B = 5 }\n", "--memory", "128
     run(b, "; ".join(map(CREATE.format, TABLES)))
     run(b, "; ".join(f"INSERT INTO {table} VALUES ('B', 1, {price})" for price, table in enumerate(TABLES)))
     if tidemark(folder, "backup", saved).returncode:
-        not_staged("the backup failed")
+        failed("the backup failed")
     forget_identities(saved, ("live", "shadow"))
     for change in "DROP TABLE remade", CREATE.format("remade"), SWAP:
         run(a, change)
     tidemark(folder, "fault", "kill", "B", check=True)
     retired = tidemark(folder, "retire", "B", "--heir", "A", "--yes", "--backup", saved, "--timeout", "60")
     if retired.returncode and "have changed" not in retired.stderr:
-        not_staged(f"retire failed: {retired.stderr.strip()}")
+        failed(f"retire failed: {retired.stderr.strip()}")
     named = {table for table in TABLES if f"{table}, in table-" in retired.stderr}
     prices = {table: run(a, f"SELECT price FROM {table} WHERE o = 'B'") for table in TABLES}
     verdict(named != set(TABLES) or any(prices.values()), f"retire names {sorted(named)}, and the heir has {prices}")

@@ -6,7 +6,7 @@ Cause: `Backup::load` in crates/tidemark/src/commands/retire/from_backup.rs. Bro
 Correct: it loads nothing and names each such table. Once they are as they were, or only have more columns, it loads them.
 """
 import time
-from common import attempt, cluster, connect, not_staged, tidemark, verdict
+from common import attempt, cluster, connect, failed, not_staged, tidemark, verdict
 
 TABLES = "renamed", "live", "shadow", "replaced", "widened"
 CHANGES = [
@@ -33,7 +33,7 @@ with cluster("[sites]\nA = 1\nB = 1\n[links]\nA = { B = 5 }\n", "--memory", "128
     run(b, "; ".join(f"CREATE TABLE {table} (o text, k int, price int, PRIMARY KEY (o, k))" for table in TABLES))
     run(b, "; ".join(f"INSERT INTO {table} VALUES ('B', 1, {price})" for price, table in enumerate(TABLES)))
     if tidemark(folder, "backup", f"{folder}/../saved").returncode:
-        not_staged("the backup failed")
+        failed("the backup failed")
     for change in CHANGES:
         run(a, change)
     tidemark(folder, "fault", "kill", "B", check=True)
@@ -41,7 +41,7 @@ with cluster("[sites]\nA = 1\nB = 1\n[links]\nA = { B = 5 }\n", "--memory", "128
     prices = lambda tables: {table: run(a, f"SELECT price FROM {table} WHERE o = 'B'") for table in tables}
     first = retire()
     if first.returncode and "have changed" not in first.stderr:
-        not_staged(f"retire failed: {first.stderr.strip()}")
+        failed(f"retire failed: {first.stderr.strip()}")
     named = {table for table in TABLES if f"{table}, in table-" in first.stderr}
     if named != set(TABLES) - {"widened"} or any(prices(TABLES).values()):
         verdict(True, f"retire exits with {first.returncode} and names {sorted(named)}; the heir has {prices(TABLES)}")
@@ -51,5 +51,5 @@ with cluster("[sites]\nA = 1\nB = 1\n[links]\nA = { B = 5 }\n", "--memory", "128
     second = retire()
     wanted = {table: [(TABLES.index(table),)] for table in ("renamed", "live", "shadow", "widened")}
     if second.returncode and "have changed" not in second.stderr:
-        not_staged(f"retire failed: {second.stderr.strip()}")
+        failed(f"retire failed: {second.stderr.strip()}")
     verdict(prices(wanted) != wanted, f"it refuses; with the earlier names it exits with {second.returncode}, and the heir has {prices(wanted)}")

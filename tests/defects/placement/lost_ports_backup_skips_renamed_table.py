@@ -4,7 +4,7 @@
 Correct: it names the table and accepts nothing. Once the table has its earlier name, it loads the rows.
 """
 import time
-from common import attempt, cluster, connect, not_staged, tidemark, verdict
+from common import attempt, cluster, connect, failed, not_staged, tidemark, verdict
 
 
 def run(connection, id, text):
@@ -21,7 +21,7 @@ with cluster("[sites]\nA = 1\nB = 1\n[links]\nA = { B = 5 }\n", "--memory", "128
     run(b, "schema", "CREATE TABLE fees (port text PRIMARY KEY)")
     run(b, "row", "INSERT INTO fees VALUES ('B')")
     if tidemark(folder, "backup", f"{folder}-saved").returncode:
-        not_staged("the backup failed")
+        failed("the backup failed")
     run(a, "rename", "ALTER TABLE fees RENAME TO charges; CREATE TABLE later (port text PRIMARY KEY)")
     tidemark(folder, "fault", "kill", "B", check=True)
     retire = lambda: tidemark(folder, "retire", "B", "--heir", "A", "--yes", "--accept", "--timeout", "120", "--backup", f"{folder}-saved")
@@ -30,9 +30,9 @@ with cluster("[sites]\nA = 1\nB = 1\n[links]\nA = { B = 5 }\n", "--memory", "128
         rows = run(a, "look", "SELECT * FROM charges")
         verdict(rows != [("B",)], f"retire exits with 0, and the heir has {rows}")
     if "it is now called charges" not in first.stderr:
-        not_staged(f"retire failed: {first.stderr.strip()}")
+        failed(f"retire failed: {first.stderr.strip()}")
     run(a, "back", "SET tidemark.use_unaccepted_rows = on; ALTER TABLE charges RENAME TO fees")
     if (second := retire()).returncode and "have changed" not in second.stderr:
-        not_staged(f"retire failed: {second.stderr.strip()}")
+        failed(f"retire failed: {second.stderr.strip()}")
     rows = run(a, "look", "SELECT * FROM fees")
     verdict(rows != [("B",)], f"it refuses; with the earlier name it exits with {second.returncode}, and the heir has {rows}")

@@ -4,7 +4,7 @@
 Correct: the rows read as they did at the port. A long one comes back too, although a column's type has been widened.
 """
 import time
-from common import attempt, cluster, connect, not_staged, tidemark, verdict
+from common import attempt, cluster, connect, failed, not_staged, tidemark, verdict
 
 
 def run(connection, id, text):
@@ -27,13 +27,13 @@ with cluster("[sites]\nA = 1\nB = 1\n[links]\nA = { B = 5 }\n", "--memory", "256
     run(b, "schema", "CREATE TABLE fees (port text, id int, scan bytea, PRIMARY KEY (port, id))")
     run(b, "rows", "INSERT INTO fees VALUES ('B', 1, ''), ('B', 2, convert_to(repeat('x', 600000), 'utf8'))")
     if tidemark(folder, "backup", f"{folder}-saved").returncode:
-        not_staged("the backup failed")
+        failed("the backup failed")
     if (told := [run(b, number, change) for number, change in enumerate(CHANGES)]) != [-1, -1]:
         not_staged(f"the changes got {told}")
     before = run(b, "before", ROWS)
     tidemark(folder, "fault", "kill", "B", check=True)
     retired = tidemark(folder, "retire", "B", "--heir", "A", "--yes", "--accept", "--timeout", "120", "--backup", f"{folder}-saved")
     if retired.returncode and "cannot load fees" not in retired.stderr and "rejected" not in retired.stderr:
-        not_staged(f"retire failed: {retired.stderr.strip()}")
+        failed(f"retire failed: {retired.stderr.strip()}")
     after = run(connect(sites["A"]), "after", ROWS)
     verdict(after != before, f"the port had {before}; retire exits with {retired.returncode}, and the heir has {after}")

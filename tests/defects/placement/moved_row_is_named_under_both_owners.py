@@ -5,7 +5,7 @@ and says to delete what it names. That leaves no row at all.
 Correct: what it says to delete leaves one of the two. If it cannot tell which is the older, it says so.
 """
 import time
-from common import attempt, cluster, connect, connect_node, not_staged, tidemark, verdict
+from common import attempt, cluster, connect, connect_node, failed, not_staged, tidemark, verdict
 
 TOML = "[sites]\nA = 1\nB = 1\nC = 1\n[links]\nA = { B = 5, C = 5 }\nB = { C = 5 }\n[groups]\nLANE = ['A', 'B']\n[copies.notes]\nB = ['C']\n"
 
@@ -24,7 +24,7 @@ with cluster(TOML, "--memory", "128") as (folder, sites):
     run(b, "schema", "CREATE TABLE boxes (id serial PRIMARY KEY, port text) WITH (tidemark.owner_column = 'port'); CREATE TABLE notes (port text PRIMARY KEY)")
     run(b, "row", "INSERT INTO boxes (port) VALUES ('B')")
     if tidemark(folder, "backup", f"{folder}-saved").returncode:
-        not_staged("the backup failed")
+        failed("the backup failed")
     run(b, "move", "UPDATE boxes SET port = 'LANE' WHERE port = 'B'")
     if len(run(a, "arrived", "SET tidemark.max_lag = 0; SELECT id FROM boxes WHERE port = 'LANE'")) != 1:
         not_staged("the row did not move")
@@ -45,7 +45,7 @@ with cluster(TOML, "--memory", "128") as (folder, sites):
     for number, (rows, *_) in enumerate(named):
         run(a, f"delete {number}", f"SET tidemark.use_unaccepted_rows = on; DELETE FROM {rows}")
     if (second := retire()).returncode and "nothing is accepted" not in second.stderr:
-        not_staged(f"retire failed: {second.stderr.strip()}")
+        failed(f"retire failed: {second.stderr.strip()}")
     rows = run(a, "look", "SELECT count(*) FROM boxes")
     is_right = (second.returncode, rows) == (0, [(1,)]) and all(len(line) == 2 for line in named)
     verdict(not is_right, f"retire names {named}; once those are deleted it exits with {second.returncode}, and {rows} rows are left")

@@ -4,7 +4,7 @@
 Correct: it names the row and accepts nothing. Once the older one is deleted, it goes on.
 """
 import time
-from common import attempt, cluster, connect, not_staged, tidemark, verdict
+from common import attempt, cluster, connect, failed, not_staged, tidemark, verdict
 
 
 def run(connection, id, text):
@@ -23,7 +23,7 @@ with cluster("[sites]\nA = 1\nB = 1\n[links]\nA = { B = 5 }\n[groups]\nLANE = ['
     run(b, "schema", "CREATE TABLE boxes (id serial PRIMARY KEY, port text, n int) WITH (tidemark.owner_column = 'port')")
     run(b, "rows", "INSERT INTO boxes (n) SELECT generate_series(1, 2500)")
     if tidemark(folder, "backup", f"{folder}-saved").returncode:
-        not_staged("the backup failed")
+        failed("the backup failed")
     moved = run(b, "move", "UPDATE boxes SET port = 'LANE' WHERE port = 'B' AND n IN (1, 2400) RETURNING id")
     if len(run(a, "arrived", "SET tidemark.max_lag = 0; SELECT id FROM boxes WHERE port = 'LANE'")) != 2:
         not_staged("the rows did not move")
@@ -34,6 +34,6 @@ with cluster("[sites]\nA = 1\nB = 1\n[links]\nA = { B = 5 }\n[groups]\nLANE = ['
         run(a, "delete", f"SET tidemark.use_unaccepted_rows = on; DELETE FROM {named[0]}")
         retired = retire()
     if retired.returncode and "nothing is accepted" not in retired.stderr:
-        not_staged(f"retire failed: {retired.stderr.strip()}")
+        failed(f"retire failed: {retired.stderr.strip()}")
     rows = run(a, "look", ROWS)
     verdict((retired.returncode, rows) != (0, [(2500, 2500)]), f"{moved} moved; retire names {named} and exits with {retired.returncode}; rows and ids: {rows}")

@@ -19,8 +19,8 @@ def session(site):
 
 def lose(port, heir):
     tidemark(folder, "fault", "kill", port).check_returncode()
-    if not any(tidemark(folder, "retire", port, "--heir", heir, "--yes", "--accept").returncode == 0 for _ in range(3)):
-        not_staged(f"{port} was not retired")
+    if tidemark(folder, "retire", port, "--heir", heir, "--yes", "--accept").returncode:
+        failed(f"{port} was not retired")
     return session(heir)
 
 

@@ -4,7 +4,7 @@
 Promise: a transaction with a request id takes effect at most once (P73).
 """
 import time
-from common import attempt, cluster, connect, not_staged, tidemark, verdict
+from common import attempt, cluster, connect, failed, not_staged, tidemark, verdict
 
 
 def run(connection, id, text):
@@ -26,7 +26,7 @@ with cluster("[sites]\nA = 1\nB = 1\n[links]\nA = { B = 5 }\n", "--memory", "128
     run(connect(sites["B"]), "notes", "CREATE TABLE notes (port text PRIMARY KEY, n integer)")
     run(connect(sites["B"]), "note", "INSERT INTO notes VALUES ('B', -1)")
     if pay(sites["B"], "saved") != [(1,)] or tidemark(folder, "backup", f"{folder}-saved").returncode:
-        not_staged("the payment or the backup failed")
+        failed("the payment or the backup failed")
     run(connect(sites["A"]), "check", "ALTER TABLE notes ADD CHECK (n >= 0) NOT VALID")
     tidemark(folder, "fault", "kill", "B", check=True)
     retire = ["retire", "B", "--heir", "A", "--yes", "--timeout", "120"]
@@ -34,6 +34,6 @@ with cluster("[sites]\nA = 1\nB = 1\n[links]\nA = { B = 5 }\n", "--memory", "128
         not_staged(f"no row was rejected: {said.strip()}")
     retired = tidemark(folder, *retire, "--accept")
     if retired.returncode:
-        not_staged(f"retire failed: {retired.stderr.strip()}")
+        failed(f"retire failed: {retired.stderr.strip()}")
     answers = [pay(sites["A"], id) for id in ("saved", "new")]
     verdict(answers != [[(1,)], [(2,)]], f"the saved request and a new one get {answers}")

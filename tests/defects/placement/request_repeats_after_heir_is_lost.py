@@ -5,7 +5,7 @@ Cause: `retire C --backup` loaded only the ids that C had answered for when the 
 Correct: the repeat gets its first answer, and there is one booking.
 """
 import time
-from common import attempt, cluster, connect, not_staged, tidemark, verdict
+from common import attempt, cluster, connect, failed, not_staged, tidemark, verdict
 
 TOML = """[sites]\nA = 1\nB = 1\nC = 1\nD = 1
 [links]\nA = { B = 5, C = 5, D = 5 }\nB = { C = 5, D = 5 }\nC = { D = 5 }\n"""
@@ -22,8 +22,8 @@ def run(site, id, text):
 
 
 def insist(*words):
-    if not any(tidemark(folder, *words).returncode == 0 for _ in range(3)):
-        not_staged(f"{' '.join(words[:2])} failed")
+    if tidemark(folder, *words).returncode:
+        failed(f"{' '.join(words[:2])} failed")
 
 
 with cluster(TOML, "--memory", "128") as (folder, sites):

@@ -4,7 +4,7 @@
 Correct: the heir gives the first answer, as after a handover or a restore. A request that was lost with the port runs afresh.
 """
 import time
-from common import attempt, cluster, connect, not_staged, tidemark, verdict
+from common import attempt, cluster, connect, failed, not_staged, tidemark, verdict
 
 
 def run(connection, id, text):
@@ -24,11 +24,11 @@ with cluster("[sites]\nA = 1\nB = 1\n[links]\nA = { B = 5 }\n", "--memory", "128
     run(connect(sites["B"]), "schema", "CREATE TABLE accounts (port text PRIMARY KEY, paid integer)")
     run(connect(sites["B"]), "open", "INSERT INTO accounts VALUES ('B', 0)")
     if pay(sites["B"], "saved") != [(1,)] or tidemark(folder, "backup", f"{folder}-saved").returncode:
-        not_staged("the payment or the backup failed")
+        failed("the payment or the backup failed")
     pay(sites["B"], "lost")
     tidemark(folder, "fault", "kill", "B", check=True)
     retired = tidemark(folder, "retire", "B", "--heir", "A", "--yes", "--accept", "--timeout", "120", "--backup", f"{folder}-saved")
     if retired.returncode:
-        not_staged(f"retire failed: {retired.stderr.strip()}")
+        failed(f"retire failed: {retired.stderr.strip()}")
     answers = [pay(sites["A"], id) for id in ("saved", "lost", "new")]
     verdict(answers != [[(1,)], [(2,)], [(3,)]], f"the saved request, the lost one and a new one get {answers}")

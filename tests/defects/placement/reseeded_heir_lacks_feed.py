@@ -22,7 +22,7 @@ with cluster(TOML, "--memory", "128") as (folder, sites):
         time.sleep(2), tidemark(folder, "fault", "start", "A"), tidemark(folder, "fault", "slow", "C", "0")
         said = retirement.stdout.read()
     if retirement.returncode or written != [300] * 8:
-        not_staged(f"the port's writes got {written}, and retire said {said[-200:]}")
+        failed(f"the port's writes got {written}, and retire said {said[-200:]}")
     if "reseeding it" not in open(sites["B"]["nodes"][0]["log"]).read():
         not_staged("the heir was not reseeded")
     found = attempt(connect(sites["A"]), FEED)

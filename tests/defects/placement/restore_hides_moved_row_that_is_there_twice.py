@@ -5,7 +5,7 @@ Its restore reported success, with two rows under one primary key (P82). Cause: 
 Correct: `restore` brings back all the rows, names the older of the two, and fails. `restore --check` foretells that, and passes the earlier backup.
 """
 import time
-from common import attempt, cluster, connect, not_staged, tidemark, verdict
+from common import attempt, cluster, connect, failed, not_staged, tidemark, verdict
 
 TOML = """[sites]\nA = 1\nB = 1\nD = 1\n[links]\nA = { B = 5, D = 5 }\nB = { D = 5 }\n[groups]\nLANE = ["A", "D"]\n"""
 
@@ -20,8 +20,8 @@ def run(site, id, text):
 
 
 def insist(*words):
-    if not any(tidemark(folder, *words).returncode == 0 for _ in range(3)):
-        not_staged(f"{words[0]} failed")
+    if tidemark(folder, *words).returncode:
+        failed(f"{words[0]} failed")
 
 
 with cluster(TOML, "--memory", "128") as (folder, sites):

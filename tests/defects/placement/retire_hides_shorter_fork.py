@@ -7,7 +7,7 @@ Correct: `retire` names the rows and B, and writers are kept from them. Run it w
 """
 import shutil, sys, time
 import psycopg2
-from common import attempt, cluster, connect, connect_node, not_staged, sql, status, tidemark, verdict
+from common import attempt, cluster, connect, connect_node, failed, not_staged, sql, status, tidemark, verdict
 
 TOML = '[sites]\nA = 1\nB = 1\nC = 1\n[links]\nA = { B = 5, C = 5 }\nB = { C = 50 }\n[report_copies.notes]\nA = ["B", "C"]\n'
 is_control = "control" in sys.argv
@@ -59,7 +59,7 @@ with cluster(TOML, "--memory", "128") as (folder, sites):
         not_staged("B's history is not the shorter")
     retire = lambda: tidemark(folder, "retire", "A", "--heir", "B", "--yes", "--timeout", "60")
     if (retired := retire()).returncode and (retired := retire()).returncode:
-        not_staged(f"retire failed: {retired.stderr.strip()}")
+        failed(f"retire failed: {retired.stderr.strip()}")
     said = {line.strip() for line in retired.stdout.splitlines() if "notes, rows of A" in line}
     written = attempt(connect(sites["B"]), "INSERT INTO notes VALUES ('A', 99)")
     is_told = any("B may have" in line and "LOST" in line for line in said) and written == "55T02"

@@ -7,7 +7,7 @@ Correct: the heir and the other holder have the same rows.
 """
 import shutil, time
 import psycopg2
-from common import attempt, cluster, connect, connect_node, not_staged, sql, tidemark, verdict
+from common import attempt, cluster, connect, connect_node, failed, not_staged, sql, tidemark, verdict
 
 TOML = '[sites]\nA = 1\nB = 1\nC = 1\n[links]\nA = { B = 5, C = 5 }\nB = { C = 50 }\n[report_copies.notes]\nA = ["B", "C"]\n'
 ROWS = "SELECT id FROM notes WHERE port = 'A' ORDER BY id"
@@ -47,7 +47,7 @@ with cluster(TOML, "--memory", "128") as (folder, sites):
     time.sleep(2)
     retire = lambda: tidemark(folder, "retire", "A", "--heir", "B", "--yes", "--accept", "--timeout", "30")
     if retire().returncode and (again := retire()).returncode:
-        not_staged(f"retire failed: {again.stderr.strip()}")
+        failed(f"retire failed: {again.stderr.strip()}")
     at_b = attempt(connect(sites["B"]), ROWS)
     at_c = rows_at("C", at_b, 5)
     verdict(at_b != at_c, f"after the retirement the heir has {at_b} and the other holder {at_c}; `check` exits with {tidemark(folder, 'check').returncode}")

@@ -5,7 +5,7 @@ It then refuses the right backup, and advises a flag that it does not have.
 Broken: P121. Correct: it changes nothing unless it is told that this is meant, and says how to go on with the other backup.
 """
 import os, re, time
-from common import attempt, cluster, connect, not_staged, tidemark, verdict
+from common import attempt, cluster, connect, failed, not_staged, tidemark, verdict
 
 TOML = "[sites]\nA = 1\nB = 1\n[links]\nA = { B = 5 }\n"
 
@@ -25,7 +25,7 @@ def save(folder, sites, price):
     run(b, "CREATE TABLE prices (o text, k int, price int, PRIMARY KEY (o, k))")
     run(b, f"INSERT INTO prices VALUES ('B', 1, {price})")
     if tidemark(folder, "backup", f"{folder}-saved").returncode:
-        not_staged("the backup failed")
+        failed("the backup failed")
     return f"{folder}-saved"
 
 
@@ -37,7 +37,7 @@ with cluster(TOML, "--memory", "128") as (folder, sites), cluster(TOML, "--memor
     def retire(backup, *flags, refusal=None):
         done = tidemark(folder, "retire", "B", "--heir", "A", "--yes", "--timeout", "120", "--backup", backup, *flags)
         if done.returncode and not (refusal and re.search(refusal, done.stderr)):
-            not_staged(f"retire failed: {done.stderr.strip()}")
+            failed(f"retire failed: {done.stderr.strip()}")
         return done
 
     if not retire(foreign, refusal="nothing has been changed.*another cluster").returncode:

@@ -7,7 +7,7 @@ A's own acknowledged row is gone, although A never failed. `retire` says so. Cor
 import subprocess
 import time
 
-from common import BIN, attempt, cluster, connect, not_staged, seconds_until_write, status, tidemark, verdict
+from common import BIN, attempt, cluster, connect, failed, not_staged, seconds_until_write, status, tidemark, verdict
 
 TOML = """[sites]\nA = 1\nB = 1\nC = 1\n[links]\nA = { B = 10, C = 10 }\nB = { C = 10 }\n[groups]\nG = ["A", "B"]
 [copies.notes]\nG = ["C"]\n[settings]\norder = ["B", "A", "C"]\n"""
@@ -50,6 +50,6 @@ with cluster(TOML, "--memory", "128") as (folder, sites):
         retire.kill()
         retire.wait()
     second = tidemark(folder, "retire", "C", "--heir", "A", "--yes", "--accept", "--timeout", "60")
-    second.returncode == 0 or not_staged(f"C was not retired: {second.stderr[-200:]}")
+    second.returncode == 0 or failed(f"C was not retired: {second.stderr[-200:]}")
     rows = attempt(connect(sites["A"]), IDS)
     verdict((1,) not in rows, f"A has {rows}; retire said that the copy may be empty: {'may have been emptied' in second.stdout}")

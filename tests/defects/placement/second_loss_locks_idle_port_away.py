@@ -102,7 +102,7 @@ def faults_after_two_losses(case):
         if last.returncode == 0:
             tidemark(folder, "down")
             with cluster(TOML, "--memory", "128") as (other, restored):
-                if not any(tidemark(other, "restore", saved, *["--accept"] * (case == "removed")).returncode == 0 for _ in range(3)):
+                if tidemark(other, "restore", saved, *["--accept"] * (case == "removed")).returncode:
                     return {"the restore": "failed"}
                 answer(restored["B"], BOOK)
                 seen["the restored rows, after a repeat"] = (answer(restored["B"], COUNTS), [(100, 1, 2, 3)])

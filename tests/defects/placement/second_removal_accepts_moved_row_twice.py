@@ -5,7 +5,7 @@ C's removal accepts them. `retire C` named the row that is there twice, but only
 Correct: every run names it and accepts nothing, with or without `--accept`. Once the older one is deleted, it goes on.
 """
 import time
-from common import attempt, cluster, connect, not_staged, tidemark, verdict
+from common import attempt, cluster, connect, failed, not_staged, tidemark, verdict
 
 TOML = """[sites]\nA = 1\nB = 1\nC = 1\nD = 1
 [links]\nA = { B = 5, C = 5, D = 5 }\nB = { C = 5, D = 5 }\nC = { D = 5 }
@@ -28,14 +28,14 @@ def retire(site, *words):
         named = [line for line in retired.stderr.splitlines() if line.startswith("  boxes WHERE ")]
         if named or retired.returncode == 0:
             return retired.returncode, named
-    not_staged(f"retire failed: {retired.stderr.strip()}")
+    failed(f"retire failed: {retired.stderr.strip()}")
 
 
 with cluster(TOML, "--memory", "128") as (folder, sites):
     run("D", "schema", "CREATE TABLE boxes (id serial PRIMARY KEY, port text, n int) WITH (tidemark.owner_column = 'port')")
     run("D", "rows", "INSERT INTO boxes (n) VALUES (1), (2)")
-    if not any(tidemark(folder, "backup", f"{folder}-saved").returncode == 0 for _ in range(3)):
-        not_staged("the backup failed")
+    if tidemark(folder, "backup", f"{folder}-saved").returncode:
+        failed("the backup failed")
     run("D", "move", "UPDATE boxes SET port = 'LANE' WHERE port = 'D' AND n = 1")
     if len(run("A", "arrived", "SET tidemark.max_lag = 0; SELECT id FROM boxes WHERE port = 'LANE'")) != 1:
         not_staged("the row did not move")

@@ -6,7 +6,7 @@ Cause: C's removal replaced D's loss in the placement (`after_losing` in crates/
 Correct: writers get 55T02 for D's rows until the older one has been deleted and the retirement has ended.
 """
 import time
-from common import attempt, cluster, connect, not_staged, tidemark, verdict
+from common import attempt, cluster, connect, failed, not_staged, tidemark, verdict
 
 TOML = """[sites]\nA = 1\nB = 1\nC = 1\nD = 1
 [links]\nA = { B = 5, C = 5, D = 5 }\nB = { C = 5, D = 5 }\nC = { D = 5 }
@@ -30,13 +30,13 @@ def fault_of_retirements():
             named = [line for line in retired.stderr.splitlines() if line.startswith("  boxes WHERE ")]
             if named or retired.returncode == 0:
                 return named
-        not_staged(f"retire failed: {retired.stderr.strip()}")
+        failed(f"retire failed: {retired.stderr.strip()}")
 
     with cluster(TOML, "--memory", "128") as (folder, sites):
         run("D", "schema", "CREATE TABLE boxes (id serial PRIMARY KEY, port text, n int) WITH (tidemark.owner_column = 'port')")
         run("D", "rows", "INSERT INTO boxes (n) VALUES (1), (2)")
-        if not any(tidemark(folder, "backup", f"{folder}-saved").returncode == 0 for _ in range(3)):
-            not_staged("the backup failed")
+        if tidemark(folder, "backup", f"{folder}-saved").returncode:
+            failed("the backup failed")
         run("D", "move", "UPDATE boxes SET port = 'LANE' WHERE port = 'D' AND n = 1")
         if len(run("A", "arrived", "SET tidemark.max_lag = 0; SELECT id FROM boxes WHERE port = 'LANE'")) != 1:
             not_staged("the row did not move")

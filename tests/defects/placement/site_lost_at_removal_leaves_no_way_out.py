@@ -5,7 +5,7 @@ Cause: only the coordinator tells of a removal, and C refuses a change that skip
 Correct: the removal is in the control log, which any survivor passes on.
 """
 import subprocess, time
-from common import BIN, attempt, cluster, connect, not_staged, status, tidemark, verdict
+from common import BIN, attempt, cluster, connect, failed, not_staged, status, tidemark, verdict
 
 TOML = """[sites]\nA = 1\nB = 1\nC = 1\nD = 1
 [links]\nA = { B = 150, C = 150, D = 150 }\nB = { C = 150, D = 150 }\nC = { D = 150 }\n"""
@@ -42,7 +42,7 @@ def is_done(site, text):
 
 with cluster(TOML, "--memory", "128") as (folder, sites):
     for text in "CREATE TABLE IF NOT EXISTS notes (owner text, id integer, PRIMARY KEY (owner, id))", "INSERT INTO notes VALUES ('B', 1) ON CONFLICT DO NOTHING":
-        is_done("B", text) or not_staged(f"{text} failed")
+        is_done("B", text) or failed(f"{text} failed")
     tidemark(folder, "fault", "slow", "A", "600", check=True)  # So that the removal takes a while to decide.
     hand_over_until(lambda: (placement("C").get("change") or {}).get("stage") == "settled")
     time.sleep(0.2)

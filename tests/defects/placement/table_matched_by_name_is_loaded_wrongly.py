@@ -5,7 +5,7 @@ changed, fills a column that the backup lacks with NULL although it has a defaul
 Correct: it loads nothing, and names each such table.
 """
 import time
-from common import attempt, cluster, connect, not_staged, tidemark, verdict
+from common import attempt, cluster, connect, failed, not_staged, tidemark, verdict
 
 OWNED = "CREATE TABLE owned (port text, other text, PRIMARY KEY ({}))"
 SAVED = [OWNED.format("port, other"), "CREATE TABLE wider (port text PRIMARY KEY)"]
@@ -28,14 +28,14 @@ with cluster("[sites]\nA = 1\nB = 1\n[links]\nA = { B = 5 }\n", "--memory", "128
     run(a, "row at A", "INSERT INTO owned VALUES ('A', 'B')")
     run(b, "arrived", "SET tidemark.max_lag = 0; SELECT count(*) FROM pg_class")
     if run(b, "row at B", "INSERT INTO wider VALUES ('B')") != 1 or tidemark(folder, "backup", f"{folder}-saved").returncode:
-        not_staged("the row or the backup failed")
+        failed("the row or the backup failed")
     run(b, "anew", "; ".join([f"DROP TABLE {', '.join(TABLES)}", *PRESENT]))
     run(b, "note", "ALTER TABLE wider ADD note text")
     run(a, "arrived", "SET tidemark.max_lag = 0; SELECT count(*) FROM pg_class")
     tidemark(folder, "fault", "kill", "B", check=True)
     retired = tidemark(folder, "retire", "B", "--heir", "A", "--yes", "--accept", "--timeout", "120", "--backup", f"{folder}-saved", "--other-cluster")
     if retired.returncode and "have changed" not in retired.stderr:
-        not_staged(f"retire failed: {retired.stderr.strip()}")
+        failed(f"retire failed: {retired.stderr.strip()}")
     named = [table for table in TABLES if f"{table}, in table-" in retired.stderr]
     rows = [run(a, table, f"SELECT * FROM {table}") for table in TABLES]
     verdict(named != TABLES or any(rows), f"retire exits with {retired.returncode} and names {named}, and the heir has {rows}")

@@ -5,7 +5,7 @@ that this one was restored from. `retire --backup --accept` leaves its rows out,
 Correct: it names the backup's table and accepts nothing. Once the table has its earlier name, it loads the rows.
 """
 import time
-from common import attempt, cluster, connect, not_staged, tidemark, verdict
+from common import attempt, cluster, connect, failed, not_staged, tidemark, verdict
 
 
 def run(connection, id, text):
@@ -22,7 +22,7 @@ with cluster("[sites]\nA = 1\nB = 1\n[links]\nA = { B = 5 }\n", "--memory", "128
     run(b, "schema", "CREATE TABLE fees (port text PRIMARY KEY); CREATE TABLE kept (port text PRIMARY KEY)")
     run(b, "rows", "INSERT INTO fees VALUES ('B'); INSERT INTO kept VALUES ('B')")
     if tidemark(folder, "backup", f"{folder}-saved").returncode:
-        not_staged("the backup failed")
+        failed("the backup failed")
     run(b, "anew", "DROP TABLE fees; CREATE TABLE charges (port text PRIMARY KEY)")
     run(a, "arrived", "SET tidemark.max_lag = 0; SELECT count(*) FROM pg_class")
     tidemark(folder, "fault", "kill", "B", check=True)
@@ -32,10 +32,10 @@ with cluster("[sites]\nA = 1\nB = 1\n[links]\nA = { B = 5 }\n", "--memory", "128
         rows = run(a, "look", "SELECT * FROM charges")
         verdict(rows != [("B",)], f"retire exits with 0, and the heir has {rows}")
     if "  fees, in table-" not in first.stderr:
-        not_staged(f"retire failed: {first.stderr.strip()}")
+        failed(f"retire failed: {first.stderr.strip()}")
     others = run(a, "others", "SELECT * FROM kept")
     run(a, "back", "SET tidemark.use_unaccepted_rows = on; ALTER TABLE charges RENAME TO fees")
     if (second := retire()).returncode and " in table-" not in second.stderr:
-        not_staged(f"retire failed: {second.stderr.strip()}")
+        failed(f"retire failed: {second.stderr.strip()}")
     rows = run(a, "look", "SELECT * FROM fees")
     verdict(not others == rows == [("B",)], f"it loads {others} and refuses; with the earlier name it exits with {second.returncode}, and the heir has {rows}")

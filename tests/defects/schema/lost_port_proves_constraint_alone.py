@@ -37,7 +37,7 @@ def case(heals):
         tidemark(folder, "fault", "heal")
         retired = tidemark(folder, "retire", "B", "--heir", "C", "--yes", "--timeout", "40")
         if retired.returncode != 0:
-            not_staged(f"retire failed: {retired.stderr}")
+            failed(f"retire failed: {retired.stderr}")
         rows = attempt(c, "SELECT v FROM t WHERE port = 'B' ORDER BY id")
         is_right = rows == [(1,), (2,)] and told == [-1, -1] or not heals and told == ["55T01"] * 2
         return not is_right, f"{'with' if heals else 'without'} a heal the statements got {told}, and the heir has {rows}"

@@ -30,7 +30,7 @@ with cluster(TOML, "--memory", "256") as (folder, sites):
     tidemark(folder, "fault", "heal")
     retired = tidemark(folder, "retire", "B", "--heir", "C", "--yes", "--timeout", "40")
     if retired.returncode != 0:
-        not_staged(f"retire failed: {retired.stderr}")
+        failed(f"retire failed: {retired.stderr}")
     if "--accept" in retired.stdout:
         tidemark(folder, "retire", "B", "--heir", "C", "--yes", "--accept", "--timeout", "40")
     rows = attempt(c, ROWS)

@@ -6,7 +6,7 @@ The script stands in for B's node, with only the files in that node's folder. It
 With `--control` B stays listed, and the forgery must work.
 """
 import ssl, subprocess, sys, time
-from common import not_staged, tidemark, verdict
+from common import failed, not_staged, tidemark, verdict
 from intruder import Peer, deployment, encode
 
 SURVEY, PING, SCHEMA = 2, 4, 8
@@ -41,7 +41,7 @@ with deployment("AB", "[copies.notes]\nA = ['B']\n[settings]\nadmin_sites = ['A'
         with open(f"{cluster.tmp}/next.toml", "w") as file:
             file.write(cluster.file.replace("admin_sites = ['A', 'B']", "admin_sites = ['A']"))
         if (applied := tidemark(cluster.operator, "apply", f"{cluster.tmp}/next.toml", "--timeout", "120")).returncode:
-            not_staged(f"apply failed: {applied.stderr.strip()}")
+            failed(f"apply failed: {applied.stderr.strip()}")
     cluster.kill("B")
 
     a = Peer(cluster, "B", "A")

@@ -3,7 +3,7 @@
 
 To find rows that are there twice, `retire` took the schema from the heir, and pasted its names into statements that it sent to every site as the founder.
 """
-from common import not_staged, tidemark, verdict
+from common import failed, tidemark, verdict
 from intruder import deployment
 
 is_lying = False
@@ -26,12 +26,12 @@ with deployment("ABC", "[settings]\nadmin_sites = ['A']\n") as cluster:
     cluster.start()
     cluster.run("A", "CREATE TABLE boxes (id serial PRIMARY KEY, port text) WITH (tidemark.owner_column = 'port')")
     cluster.run("C", "INSERT INTO boxes DEFAULT VALUES")
-    if all(tidemark(cluster.operator, "backup", f"{cluster.tmp}/saved").returncode for _ in range(3)):
-        not_staged("the backup failed")
+    if tidemark(cluster.operator, "backup", f"{cluster.tmp}/saved").returncode:
+        failed("the backup failed")
     cluster.kill("C")
     is_lying = True
     retired = tidemark(cluster.operator, "retire", "C", "--heir", "B", "--yes", "--accept", "--timeout", "120", "--backup", f"{cluster.tmp}/saved")
     has_intruder = cluster.has_role("A", "intruder")
     if retired.returncode and not has_intruder:
-        not_staged(f"retire failed: {retired.stderr.strip()}")
+        failed(f"retire failed: {retired.stderr.strip()}")
     verdict(has_intruder, f"after the retirement, A has {'the' if has_intruder else 'no'} superuser of B's")

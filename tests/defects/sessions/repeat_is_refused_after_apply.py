@@ -4,7 +4,7 @@
 Promises: it gets its first answer, or 55T05 if it is a block (P74, P118). No retry gets past a refusal, so its client would never learn that it has committed.
 """
 import time
-from common import attempt, cluster, connect, not_staged, sql, tidemark, verdict
+from common import attempt, cluster, connect, failed, not_staged, sql, tidemark, verdict
 
 TOML = '[sites]\nA = 1\nB = 1\nC = 1\n[links]\nA = { B = 2, C = 2 }\nB = { C = 2 }\n[groups]\nG = %s\n[copies.t]\nB = %s\n'
 READ = "SELECT count(*) FROM t WHERE o = 'B'"
@@ -37,6 +37,6 @@ with cluster(TOML % ('["A", "B", "C"]', '["A"]'), "--memory", "128") as (folder,
     with open(f"{folder}/../next.toml", "w") as file:
         file.write(TOML % ('["B", "C"]', "[]"))
     if (applied := tidemark(folder, "apply", f"{folder}/../next.toml")).returncode:
-        not_staged(f"apply failed: {applied.stderr}")
+        failed(f"apply failed: {applied.stderr}")
     told = [(send(id, texts), send("unused", texts)) for id, (texts, *_) in enumerate(REQUESTS)]
     verdict(told != [request[1:] for request in REQUESTS], f"the repeats, and the same under an unused id, got {told}")

@@ -4,7 +4,7 @@ Setting a sequence to the highest id in use, as Django does after loading rows, 
 It may be refused only if there is no room for every site, and then every site still draws.
 """
 import time
-from common import attempt, cluster, connect, not_staged, sql, tidemark, verdict
+from common import attempt, cluster, connect, failed, not_staged, sql, tidemark, verdict
 
 TWO = "[sites]\nA = 1\nB = 1\n[links]\nA = { B = 20 }\n"
 THREE = "[sites]\nA = 1\nB = 1\nC = 1\n[links]\nA = { B = 20, C = 20 }\nB = { C = 20 }\n"
@@ -63,7 +63,7 @@ with cluster(TWO, "--memory", "128") as (folder, sites):
     draw(a, "tiny"), draw(b, "tiny")
 
     if (done := tidemark(folder, "backup", f"{folder}/../saved")).returncode:
-        not_staged(f"the backup failed: {done.stderr}")
+        failed(f"the backup failed: {done.stderr}")
     with cluster(THREE, "--memory", "128") as (target, restored):
         if (done := tidemark(target, "restore", f"{folder}/../saved")).returncode:
             wrong.append(f"the restore failed: {done.stderr}")

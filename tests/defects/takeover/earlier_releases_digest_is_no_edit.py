@@ -9,7 +9,7 @@ Right outcome: the node starts, whether or not the earlier release has noted the
 from pathlib import Path
 
 from _deployed import Deployed, addresses
-from defaults import BIN, not_staged, verdict
+from defaults import BIN, failed, verdict
 
 (address,) = addresses(1)
 FILE = f'[sites]\nA = [{address}]\n[settings]\nadmin_sites = ["A"]\n'
@@ -17,7 +17,7 @@ FILE = f'[sites]\nA = [{address}]\n[settings]\nadmin_sites = ["A"]\n'
 with Deployed(BIN, FILE) as it:
     it.install("A-1")
     if it.ask("A", "SELECT 1") is None or it.run("apply", it.file(FILE + 'lanes = "on"\n'), "--timeout", "60").returncode:
-        not_staged(f"the cluster has not been changed: {it.log('A-1')[-2:]}")
+        failed(f"the cluster has not been changed: {it.log('A-1')[-2:]}")
     data = Path(it.tmp, "data/A-1")
     for has_noted_text in (False, True):
         it.stop("A-1")

@@ -15,7 +15,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 from _deployed import Deployed, addresses
-from defaults import BIN, not_staged, verdict
+from defaults import BIN, failed, not_staged, verdict
 
 
 def outcome(moves, gets_new_file):
@@ -37,7 +37,7 @@ def outcome(moves, gets_new_file):
             it.install(name)
             applied = it.run("apply", it.file(file()), "--timeout", "20")
             if applied.returncode or it.ask("A", "SELECT 1", index) is None:
-                not_staged(f"{name} has not moved: {applied.stdout}")
+                failed(f"{name} has not moved: {applied.stdout}")
             time.sleep(2)
         for batch in range(30):
             it.ask(

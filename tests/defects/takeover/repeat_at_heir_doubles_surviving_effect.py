@@ -11,7 +11,7 @@ Right outcome: the repeat gets its first answer or is refused, or `retire` refus
 import time
 
 from _limits import must, patiently, said
-from defaults import LOST, cluster, connect, not_staged, sql, tidemark, verdict
+from defaults import LOST, cluster, connect, failed, not_staged, sql, tidemark, verdict
 
 CLUSTER = '[sites]\nH = 1\nP = 1\nS = 1\n[links]\nH = { P = 20, S = 20 }\nP = { S = 20 }\n[copies.stock]\nP = ["H"]\n'
 STANDBY = '[standby]\nP = "S"\n'
@@ -27,7 +27,7 @@ def sold(more, heir):
         time.sleep(2), must(folder, "fault", "kill", "P"), time.sleep(4)
         done = tidemark(folder, "retire", "P", "--heir", heir, "--yes", *LOST)
         if done.returncode:
-            return "refused" if "request id" in done.stderr else not_staged(said(done)[-300:])
+            return "refused" if "request id" in done.stderr else failed(said(done)[-300:])
         if "--accept" in done.stdout:
             must(folder, "retire", "P", "--heir", heir, "--yes", "--accept")
         patiently(sites[heir], REQUEST)

@@ -15,7 +15,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 from _deployed import Deployed, addresses
-from defaults import BIN, LOST, not_staged, verdict
+from defaults import BIN, LOST, failed, not_staged, verdict
 
 SELL = "UPDATE slots SET buyer = '{}' WHERE port = 'A' AND n = 1 AND buyer IS NULL"
 
@@ -55,7 +55,7 @@ def outcome(admin_sites):
             it.ask("B", "SELECT 1"), it.ask("C", "SELECT 1")
             retired = retire()
         if retired.returncode or it.ask("B", SELL.format("at the heir")) != 1:
-            not_staged(f"the heir has not taken over: {retired.stdout}")
+            failed(f"the heir has not taken over: {retired.stdout}")
         it.start("A-1")
         time.sleep(15)
         return 1 + (it.ask("A", SELL.format("at the retired port"), limit=5) or 0), [

@@ -8,7 +8,7 @@ Right outcome: the values are stored as they stand in the file, or the load stop
 """
 
 from _limits import load, said
-from defaults import cluster, connect, not_staged, sql, verdict
+from defaults import cluster, connect, failed, sql, verdict
 
 CASES = [
     ("a.txt", [r"C:\new\table"]),
@@ -25,7 +25,7 @@ with cluster("[sites]\nA = 1\n") as (folder, sites):
             done = load(folder, table, table + name, "".join(f"A\t{n}\t{it}\n" for n, it in enumerate(values)), *options)
             stored = sql(a, f"SELECT path FROM {table} WHERE id = 0")
             if options and stored != [(values[0],)]:
-                not_staged(f"with --format tsv: {stored} {said(done)}")
+                failed(f"with --format tsv: {stored} {said(done)}")
             if stored != [(values[0],)] and (stored or not done.returncode):
                 wrong.append(f"{name}: {values[0]!r} became {stored}")
 verdict(bool(wrong), f"{len(wrong)} of {len(CASES)} files were altered: " + "; ".join(wrong))

@@ -10,7 +10,7 @@ Right outcome: all three rows are stored, or the load stops, or it names what it
 import re
 
 from _limits import load, said
-from defaults import cluster, connect, not_staged, sql, verdict
+from defaults import cluster, connect, failed, sql, verdict
 
 CASES = {
     "control.csv": "1,x\n2,\n3,z\n",
@@ -27,7 +27,7 @@ with cluster("[sites]\nA = 1\n") as (folder, sites):
         done = load(folder, f"t{n}", name, text)
         count = sql(a, f"SELECT count(*) FROM t{n}")[0][0]
         if count != 3 and "control" in name:
-            not_staged(f"{name}: {said(done)}")
+            failed(f"{name}: {said(done)}")
         if count != 3 and not done.returncode and not re.search(r"skip|left out|ignor|line \d", said(done), re.I):
             wrong.append(f"{name}: {count} of 3 rows ({said(done)})")
 verdict(bool(wrong), "; ".join(wrong) or "nothing was dropped in silence")

@@ -8,7 +8,7 @@ Right outcome: the load or the ALTER is refused, or no id is in two rows.
 """
 
 from _limits import load, patiently, said
-from defaults import attempt, cluster, connect, not_staged, sql, verdict
+from defaults import attempt, cluster, connect, failed, sql, verdict
 
 CASES = {"control": "7,A\n8,B\n", "twice_in_file": "7,A\n7,B\n", "drawn_before": "1,B\n2,B\n"}
 wrong = []
@@ -22,6 +22,6 @@ with cluster("[sites]\nA = 1\nB = 1\n[links]\nA = { B = 20 }\n") as (folder, sit
         rows = [row for name in "AB" for row in patiently(sites[name], f"SELECT id, port FROM {table} WHERE port = '{name}'")]
         has_twins = len(dict(rows)) < len(rows)
         if table == "control" and (has_twins or not is_accepted):
-            not_staged(f"{rows} {said(done)}")
+            failed(f"{rows} {said(done)}")
         wrong += [f"{table}: {rows}"] * (has_twins and is_accepted)
 verdict(bool(wrong), "; ".join(wrong) or "no key is in two rows")

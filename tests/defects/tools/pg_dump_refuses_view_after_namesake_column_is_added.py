@@ -15,7 +15,7 @@ Right outcome: the dump succeeds, with `b.status` in the view, as PostgreSQL's d
 import os
 import subprocess
 
-from defaults import attempt, cluster, connect, not_staged, sql, verdict
+from defaults import attempt, cluster, connect, failed, not_staged, sql, verdict
 
 SCHEMA = """
 CREATE TABLE sailings (voyage integer PRIMARY KEY, vessel text);
@@ -40,7 +40,7 @@ def dump_after_adding(column):
 
 control, namesake = dump_after_adding("remark"), dump_after_adding("status")
 if control.returncode:
-    not_staged(control.stderr)
+    failed(control.stderr)
 verdict(
     namesake.returncode != 0,
     f"pg_dump exits {namesake.returncode} ({' '.join(namesake.stderr.splitlines()[:2])}); the control exits 0",

@@ -15,7 +15,7 @@ Right outcome: each object comes after what it names, as in a dump of PostgreSQL
 import os
 import subprocess
 
-from defaults import cluster, connect, not_staged, sql, verdict
+from defaults import cluster, connect, failed, not_staged, sql, verdict
 
 # The schema, the statement that must come first, and the one that needs it.
 CASES = {
@@ -55,7 +55,7 @@ def out_of_order(cases, needed, user):
             [os.environ.get("PG_DUMP", "pg_dump"), "--no-owner", sites["A"]["dsn"]], capture_output=True, text=True
         )
     if dump.returncode:
-        not_staged(dump.stderr)
+        failed(dump.stderr)
 
     def place(kind, name):
         return dump.stdout.index(f"CREATE {kind} public.{name}")
