@@ -14,6 +14,7 @@ mod random;
 mod random_plans;
 mod random_schemas;
 mod random_scope;
+mod random_values;
 mod reads;
 mod scope;
 mod scripts;

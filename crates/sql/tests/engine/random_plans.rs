@@ -32,17 +32,15 @@ const SCHEMA: &str = "
     CREATE VIEW joined AS SELECT a.id, b.port, a.x, b.y, a.z, b.flag, a.day, b.note FROM a JOIN b ON b.id = a.y";
 const COLUMNS: &str = "id, port, x, y, z, flag, day, note";
 const OUT_OF_SCOPE: &str = "55T03";
-const PLANS: usize = 6;
+pub const PLANS: usize = 6;
 
 #[test]
 fn every_plan_gives_the_answer_of_postgres() {
-    let setting = |name, default| std::env::var(name).map_or(default, |text: String| text.parse::<u64>().unwrap());
     let server = Server::start();
     let (mut postgres, mut database) = (server.connect().0, Database::new(SCHEMA));
     postgres.batch_execute(SCHEMA).unwrap();
     database.memory.copy_from([&["BEANR", "NLRTM", "USLAX"]; 3]);
-    let seed = [setting("SEED", 1).to_be_bytes(); 4].concat();
-    let mut queries = Queries { random: TestRng::from_seed(RngAlgorithm::ChaCha, &seed), names: 0 };
+    let mut queries = Queries::new();
     let (count, mut plans, mut refused) = (setting("QUERIES", 1200), 0, 0);
     for _ in 0..count {
         let (query, is_ordered) = queries.statement();
@@ -57,10 +55,7 @@ fn every_plan_gives_the_answer_of_postgres() {
         let mut expected = tidy(&messages.iter().filter_map(brief).collect::<Vec<_>>().join(";"));
         let mut shown = std::collections::BTreeSet::new();
         for plan in 0..PLANS {
-            let highest = [40, 80, 160][plan % 3];
-            let guesses = Vec::from_iter((0..400).map(|_| queries.below(highest) as u8));
-            database.guesses = Some((plan > 0).then(|| Box::new(Guesses(vec![guesses.into()]))));
-            database.memory.spill_above = (plan % 2 == 1).then(|| queries.below(3000));
+            queries.mislead(&mut database, plan);
             let answer = undone(&mut database, &query);
             if plan == 0 {
                 // Then every plan must be refused.
@@ -84,7 +79,11 @@ fn every_plan_gives_the_answer_of_postgres() {
     assert!(plans > 2 * count, "the guesses led to only {plans} plans for {count} queries");
 }
 
-fn undone(database: &mut Database, statement: &str) -> String {
+pub fn setting(name: &str, default: u64) -> u64 {
+    std::env::var(name).map_or(default, |text| text.parse().unwrap())
+}
+
+pub fn undone(database: &mut Database, statement: &str) -> String {
     let answer = database.execute(statement, &[]);
     database.memory.roll_back();
     match answer {
@@ -95,17 +94,31 @@ fn undone(database: &mut Database, statement: &str) -> String {
     }
 }
 
-struct Queries {
+pub struct Queries {
     random: TestRng,
     names: usize,
 }
 
 impl Queries {
-    fn below(&mut self, count: usize) -> usize {
+    /// `SEED` in the environment gives others.
+    pub fn new() -> Self {
+        let seed = [setting("SEED", 1).to_be_bytes(); 4].concat();
+        Self { random: TestRng::from_seed(RngAlgorithm::ChaCha, &seed), names: 0 }
+    }
+
+    /// Has the next statements planned by the statistics if `plan` is 0, and otherwise by random guesses.
+    pub fn mislead(&mut self, database: &mut Database, plan: usize) {
+        let highest = [40, 80, 160][plan % 3];
+        let guesses = Vec::from_iter((0..400).map(|_| self.below(highest) as u8));
+        database.guesses = Some((plan > 0).then(|| Box::new(Guesses(vec![guesses.into()]))));
+        database.memory.spill_above = (plan % 2 == 1).then(|| self.below(3000));
+    }
+
+    pub fn below(&mut self, count: usize) -> usize {
         self.random.next_u32() as usize % count
     }
 
-    fn of<T: Clone>(&mut self, choices: &[T]) -> T {
+    pub fn of<T: Clone>(&mut self, choices: &[T]) -> T {
         choices[self.below(choices.len())].clone()
     }
 
@@ -172,7 +185,7 @@ impl Queries {
         }
     }
 
-    fn way(&mut self) -> &'static str {
+    pub fn way(&mut self) -> &'static str {
         self.of(&["", "", "", "DESC", "DESC", "NULLS FIRST", "DESC NULLS LAST"])
     }
 

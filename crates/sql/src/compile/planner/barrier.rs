@@ -7,6 +7,8 @@ use std::ops::Range;
 
 use tidemark_value::Type;
 
+use super::clauses::Clause::*;
+use super::clauses::has_only;
 use crate::plan::{Expr, Joined, Part, Select, Slot, Source};
 
 /// Whether a view's query may leave out some rows of its tables.
@@ -14,7 +16,7 @@ pub fn hides_rows(query: &Select) -> bool {
     let is_table = |joined: &Joined| matches!(joined.part, Part::Source(Source::Table(_)));
     let is_one_table =
         matches!(&query.source, Source::Unplanned(sources) if matches!(&sources.list[..], [only] if is_table(only)));
-    !is_one_table || query.filter.is_some() || query.grouping.as_ref().is_some_and(|grouping| grouping.having.is_some())
+    !is_one_table || !has_only(query, &[Groups, Windows, Distinct, Order, Lock, Memos])
 }
 
 /// Whether `expr` tells nothing of the values in `row` but its result, once those are computed by `columns`.

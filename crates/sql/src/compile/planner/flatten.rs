@@ -6,6 +6,8 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 
 use super::barrier::is_discreet;
+use super::clauses::Clause::*;
+use super::clauses::has_only;
 use crate::compile::Compiler;
 use crate::compile::join::SOURCES_MAX;
 use crate::compile::terms::conjunction;
@@ -68,14 +70,12 @@ impl Compiler<'_> {
 fn simple_query(sources: &Sources, at: usize, first_slot: Slot) -> Option<&Select> {
     let joined @ Joined { part: Part::Source(Source::Select(inner)), .. } = &sources.list[at] else { return None };
     let Source::Unplanned(members) = &inner.source else { return None };
-    let is_plain = inner.grouping.is_none() && inner.expansion.is_none() && !inner.distinct && inner.sort.is_empty();
-    let is_whole = inner.limit.is_none() && inner.offset.is_none() && !inner.for_update && inner.memos.is_empty();
     let is_lateral = joined.reads.iter().any(|slot| (first_slot..inner.first_slot).contains(slot));
     let is_read = sources.list.iter().flat_map(|other| &other.reads).any(|slot| joined.row.contains(slot));
     // Its rows could be kept for the whole statement, and so must theirs.
     let loses = joined.may_be_kept && !members.list.iter().all(|member| member.may_be_kept);
     let fits = !loses && !members.list.is_empty() && sources.count() + members.count() <= SOURCES_MAX;
-    (is_plain && is_whole && joined.is_repeatable && !joined.optional && !is_lateral && !is_read && fits)
+    (has_only(inner, &[Where]) && joined.is_repeatable && !joined.optional && !is_lateral && !is_read && fits)
         .then_some(inner)
 }
 

@@ -13,6 +13,7 @@
 //! as in a booking, no statistics are asked for.
 
 mod barrier;
+mod clauses;
 mod estimate;
 mod flatten;
 mod input;

@@ -7,6 +7,8 @@ use tidemark_value::Value;
 
 use super::Goal;
 use super::barrier::{is_discreet, never_fails};
+use super::clauses::Clause::{self, *};
+use super::clauses::has_only;
 use super::flatten::{nodes_added, substitute};
 use crate::compile::Compiler;
 use crate::compile::terms::{conjunction, having_to_where};
@@ -28,8 +30,6 @@ impl Compiler<'_> {
         }
         let is_bag = is_union_all(source) || matches!(source, Source::Select(_));
         let is_union = is_union_all(source);
-        // One branch decides which rows of another remain, so a term must neither fail on them nor tell equal ones apart.
-        let matches_rows = matches!(source, Source::Combination(both) if both.operator != SetOperator::Union);
         let mut queries: Vec<(&mut Select, Vec<Expr>)> = match source {
             Source::Select(inner) => vec![with_columns(inner, &[])],
             Source::Combination(both) => {
@@ -43,11 +43,11 @@ impl Compiler<'_> {
             term.add_slots_read(&mut slots);
             let read = Vec::from_iter(slots.range(row.clone()).map(|slot| slot - row.start));
             let nodes = queries.iter().map(|(query, columns)| {
-                // A volatile term would be tested more often below what removes duplicates.
-                let fits = !term.is_volatile() || is_bag && !query.distinct && query.expansion.is_none();
+                // Where rows are merged or compared, a term must neither tell equal ones apart nor fail on one that is dropped.
+                let merges_rows = !is_bag || !has_only(query, Clause::ROW_BY_ROW);
+                let fits = !merges_rows || !term.is_volatile() && is_discreet(&term, row, &[]);
                 let fits = fits && read.iter().all(|&at| may_test_early(query, at)) && !picks_rows(query);
                 let fits = fits && (!query.hides_rows || is_discreet(&term, row, columns));
-                let fits = fits && (!matches_rows || is_discreet(&term, row, &[]));
                 nodes_added([&term].into_iter(), row, columns).filter(|_| fits)
             });
             let Some(added) = nodes.sum::<Option<usize>>() else {
@@ -101,7 +101,12 @@ pub fn move_having(select: &mut Select) {
         is_computed_key || aggregates.iter().any(|call| call.result == slot)
     };
     if !keys.is_empty() {
-        [select.filter, *having] = having_to_where(select.filter.take(), having.take(), needs_group);
+        // Any other term may tell a group's equal keys apart, and so drop only some of its rows.
+        let terms = having.iter().flat_map(crate::compile::terms::terms_of).cloned();
+        let (plain, others): (Vec<_>, Vec<_>) =
+            terms.partition(|term| is_discreet(term, &(select.first_slot..Slot::MAX), &[]));
+        let [filter, left] = having_to_where(select.filter.take(), conjunction(plain), needs_group);
+        (select.filter, *having) = (filter, conjunction(left.into_iter().chain(others).collect()));
         return;
     }
     // Without keys there is a group even if no row passes, so they must stay in `HAVING` too.
@@ -129,8 +134,8 @@ fn with_columns<'query>(
 
 /// Whether dropping one of its rows earlier could let another into its result, whatever the condition.
 fn picks_rows(query: &Select) -> bool {
-    let has_sets = query.expansion.as_ref().is_some_and(|expansion| !expansion.sets.is_empty());
-    query.limit.is_some() || query.offset.is_some() || has_sets || !matches!(query.source, Source::Unplanned(_))
+    !has_only(query, &[Where, Groups, Having, Windows, Distinct, DistinctOn, Order, Lock, Memos])
+        || !matches!(query.source, Source::Unplanned(_))
 }
 
 /// Whether a condition on this output drops either all or none of the rows that bear on each other.
@@ -176,9 +181,9 @@ fn take_order(query: &mut Select, columns: &[Expr], row: &Range<Slot>, goal: Goa
         // A cast may change the order.
         Some(key).filter(|_| !matches!(columns[index], Expr::Cast(..)))
     };
-    let has_effects = query.for_update || query.exprs().any(Expr::is_volatile);
+    let is_plain = has_only(query, &[Where, Groups, Having, Windows, Memos]) && !query.exprs().any(Expr::is_volatile);
     match order.iter().map(key).collect::<Option<Vec<_>>>() {
-        Some(sort) if !picks_rows(query) && query.sort.is_empty() && !query.distinct && !has_effects => {
+        Some(sort) if !picks_rows(query) && is_plain => {
             (query.sort, query.stops_early, query.limit) = (sort, false, Some(limit.clone()));
             true
         }

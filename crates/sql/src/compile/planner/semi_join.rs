@@ -7,6 +7,8 @@ use std::sync::Arc;
 
 use tidemark_value::Type;
 
+use super::clauses::Clause::*;
+use super::clauses::has_only;
 use super::estimate::share_of;
 use super::flatten::substitute;
 use super::input::key_of;
@@ -23,13 +25,11 @@ const HANDICAP: f64 = 1_000.0;
 impl Compiler<'_> {
     /// Keeps a subquery as it is before it is planned, if it is simple enough to be turned round.
     pub fn note_semi_join(&mut self, select: &Select, kind: SubqueryKind) {
-        let is_plain = select.grouping.is_none() && select.expansion.is_none() && select.distinct_on.is_empty();
-        let is_whole =
-            select.limit.is_none() && select.offset.is_none() && !select.for_update && select.memos.is_empty();
+        let is_plain = has_only(select, &[Where, Distinct, Order]);
         // Its output would become a condition.
         let is_plain = is_plain && (!select.hides_rows || select.outputs.iter().all(super::barrier::never_fails));
         let has_sources = matches!(&select.source, Source::Unplanned(sources) if !sources.list.is_empty());
-        if matches!(kind, SubqueryKind::Exists | SubqueryKind::SortedArray) && is_plain && is_whole && has_sources {
+        if matches!(kind, SubqueryKind::Exists | SubqueryKind::SortedArray) && is_plain && has_sources {
             let plain = Select { distinct: false, sort: vec![], stops_early: true, ..select.clone() };
             self.planning.semi_joins.insert(select.outline, (kind, plain));
         }
