@@ -21,14 +21,19 @@ pub struct Formats {
 }
 
 impl Format {
+    /// The last real one. A new cluster begins in it.
+    pub const ELEVEN: Self = Self(11);
+
     /// A made-up next format, with a log event and a stored field of its own. Only `tests/upgrade/run` builds it.
-    pub const REHEARSAL: Self = Self(11);
+    pub const REHEARSAL: Self = Self(12);
 }
 
 impl Formats {
     /// This program's.
-    pub const KNOWN: Self =
-        Self { oldest: Format(10), newest: if cfg!(feature = "next-format") { Format::REHEARSAL } else { Format(10) } };
+    pub const KNOWN: Self = Self {
+        oldest: Format(10),
+        newest: if cfg!(feature = "next-format") { Format::REHEARSAL } else { Format::ELEVEN },
+    };
 }
 
 impl fmt::Display for Format {

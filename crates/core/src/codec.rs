@@ -59,7 +59,7 @@ mod tests {
             Write { key: Fragment::SCHEMA.key(b"k"), operation: Operation::Update, number: 5, value: "v".into() };
         let seconds = Duration::from_secs;
         vec![
-            Event::Found(StreamId(7)),
+            Event::Found(StreamId(7), None),
             Event::Admit { member: 1, incarnation: Incarnation(9) },
             Event::Advance(Tick(300)),
             Event::Publish(Item::Update(Update::whole(position, vec![write]))),

@@ -89,7 +89,7 @@ impl Replica {
             }
             _ => {}
         }
-        let saves = events.iter().any(|event| matches!(event, Event::CollectGarbage(_) | Event::Found(_)));
+        let saves = events.iter().any(|event| matches!(event, Event::CollectGarbage(_) | Event::Found(..)));
         self.requests_ended += events.iter().filter(|event| matches!(event, Event::Conclude { .. })).count() as u64;
         let cleared = Vec::from_iter(events.iter().flat_map(Event::cleared).copied());
         let record = self.state.apply(self.context.placement(), id, events, batch);
@@ -232,8 +232,12 @@ mod tests {
             let table = TableId { layout: if has_copy { &old } else { &new }.layout("berths"), serial: 1 };
             let berths = Fragment { table, owner: old.owner_of(old.site_named("B").unwrap()) };
             let (first, store) = (context_at("A", old), Arc::<MemoryStore>::default());
-            let change =
-                Arc::new(Change { old: PlanSpec::of(&first.plan), new: PlanSpec::of(&plan_of(new)), sequel: None });
+            let change = Arc::new(Change {
+                old: PlanSpec::of(&first.plan),
+                new: PlanSpec::of(&plan_of(new)),
+                sequel: None,
+                format: None,
+            });
             Self { replica: load(&first, &store), first, change, berths, store, retention: Retention::default() }
         }
 

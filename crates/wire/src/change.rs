@@ -34,6 +34,9 @@ pub struct Change {
     /// If the next change of a retirement is to follow without an operator's word: the plan whose order and routes it takes.
     #[n(2)]
     pub sequel: Option<PlanSpec>,
+    /// The one in force, for a site that joins. No decree names the format in which a cluster has begun.
+    #[n(3)]
+    pub format: Option<tidemark_base::Format>,
 }
 
 /// One stage of one change. Later steps are greater.

@@ -18,9 +18,9 @@ use crate::traffic::LaneChoice;
 
 #[derive(Clone, Debug, Encode, Decode)]
 pub enum Event {
-    /// The site's first event.
+    /// The site's first event. One of a cluster's first sites names the format in which it begins.
     #[n(0)]
-    Found(#[n(0)] StreamId),
+    Found(#[n(0)] StreamId, #[n(1)] Option<tidemark_base::Format>),
     /// Proposed after this run of a member started. See the restart rule.
     #[n(1)]
     Admit {

@@ -49,7 +49,7 @@ impl Seed {
         });
         let adopt = |change| Event::Schema(SchemaEvent::Adopt(Attested { change: Arc::new(change), signature: None }));
         let mut events = vec![Event::BeginWith(Box::new(placement.spec().clone())), adopt(change)];
-        events.extend(raising.map(adopt).into_iter().chain([Event::Found(StreamId(stream_id))]));
+        events.extend(raising.map(adopt).into_iter().chain([Event::Found(StreamId(stream_id), None)]));
         let mut state = SiteState::load(&MemoryStore::default(), placement, site).expect("an empty store is sound");
         let mut batch = Batch::default();
         state.apply(placement, entry, events, &mut batch);

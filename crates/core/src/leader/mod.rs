@@ -96,7 +96,9 @@ impl Leader {
         let mut pending = Pending::new(context.clone(), state);
         if state.frontier.stream_id.is_none() {
             pending.record(Event::BeginWith(Box::new(context.placement().spec().clone())));
-            pending.record(Event::Found(stream_id));
+            // A site that joins learns the format from the control log.
+            let format = (context.placement().spec().number == 0).then_some(tidemark_base::Format::ELEVEN);
+            pending.record(Event::Found(stream_id, format));
         }
         let keeper = crate::site::choose_keeper(context.base_plan.placement.spec(), &context.base_plan.settings);
         // Amid a change, its next step names one.

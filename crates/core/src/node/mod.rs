@@ -402,7 +402,7 @@ impl Node {
             };
             self.gateway.note_term(now, id.term);
             for event in &events {
-                if let Event::Found(stream_id) = event {
+                if let Event::Found(stream_id, _) = event {
                     self.consensus.identify(LogId(stream_id.0))?;
                 }
                 self.observe(now, id, event);

@@ -16,8 +16,10 @@ pub(crate) struct Course {
     pub driver: Option<SiteId>,
     /// Whether every site is known to have taken the last step of the last change.
     pub has_ended: bool,
-    /// The last that a decree has named. Zero if none has.
+    /// The one in force, or zero for the program's oldest.
     pub format: Format,
+    /// The last that a decree of its own has named.
+    decreed: Format,
 }
 
 impl Course {
@@ -35,7 +37,7 @@ impl Course {
                 last < Some(*step) && (change.is_some() || last.is_some_and(|last| last.change == step.change))
             }
             (Decree::End, last) => last.is_some_and(|last| last.stage == Stage::Settled),
-            (Decree::Format(format), _) => *format > self.format,
+            (Decree::Format(format), _) => *format > self.decreed,
         }
     }
 
@@ -87,8 +89,11 @@ impl Course {
 
     pub(super) fn append(&mut self, origin: SiteId, decree: &Decree) {
         if let Decree::Format(format) = decree {
-            self.format = *format;
+            (self.format, self.decreed) = (self.format.max(*format), *format);
             return;
+        }
+        if let Decree::Step(_, Some(change)) = decree {
+            self.format = self.format.max(change.format.unwrap_or_default());
         }
         let known = self.last().map(|(_, change)| change.clone());
         let must_be_taken = |(step, change): &(Step, Arc<Change>)| {

@@ -273,7 +273,10 @@ impl Frontier {
     /// Takes in an event. The grants that it makes are added to `grants`.
     pub fn apply(&mut self, placement: &Placement, event: &Event, grants: &mut Vec<Item>) {
         match event {
-            Event::Found(stream_id) => self.stream_id = self.stream_id.or(Some(*stream_id)),
+            Event::Found(stream_id, format) => {
+                self.stream_id = self.stream_id.or(Some(*stream_id));
+                Arc::make_mut(&mut self.changes).begin_in(*format);
+            }
             Event::BeginWith(_) => self.early.rank = placement.rank(self.site),
             Event::NameKeeper(keeper) => self.keeping.begin(*keeper),
             Event::Advance(tick) => self.advance(*tick, placement.rank(self.site)),

@@ -157,7 +157,7 @@ impl SiteState {
                 Event::BeginWith(first) => batch.records.push(Placing::begin_with(&first)),
                 Event::Lead(tenure) => self.outbox.begin_tenure(tenure),
                 Event::Schema(SchemaEvent::Adopt(decided)) => batch.records.push(schema::record_of(&decided)),
-                Event::Found(_) => is_founded_now = true,
+                Event::Found(..) => is_founded_now = true,
                 #[cfg(feature = "next-format")]
                 Event::Rehearse => {
                     *self.rehearsals.get_or_insert(0) += 1;

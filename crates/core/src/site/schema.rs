@@ -44,6 +44,9 @@ pub(crate) struct SchemaState {
     /// with the first decree that shows that every site has taken that step.
     #[cbor(n(5), default)]
     demoted: BTreeMap<SiteId, Tick>,
+    /// The format in which the site was founded.
+    #[n(10)]
+    first_format: Option<tidemark_base::Format>,
     /// Every adopted change. Their positions rise, but for those that are void.
     #[cbor(skip)]
     log: Arc<Vec<Attested>>,
@@ -57,6 +60,11 @@ pub(crate) struct SchemaState {
 }
 
 impl SchemaState {
+    pub(super) fn begin_in(&mut self, format: Option<tidemark_base::Format>) {
+        self.first_format = format;
+        self.course.format = self.course.format.max(format.unwrap_or_default());
+    }
+
     /// Reads back the changes, which the saved state only counts. Replaying the log will add any later ones.
     pub fn load(&mut self, store: &dyn Store) -> Result<(), DiskError> {
         let (end, mut decoded) = (key(self.adopted.next()), Ok(()));
@@ -65,6 +73,7 @@ impl SchemaState {
             if decoded.is_ok() { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
         })?;
         decoded?;
+        self.begin_in(self.first_format);
         if self.log.len() as u64 != self.adopted.0 {
             return Err(DiskError::Corrupt(format!("the store lacks some of {} schema changes", self.adopted.0)));
         }

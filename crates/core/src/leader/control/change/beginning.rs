@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use tidemark_base::{Plan, PlanSpec, Stage, Tick};
+use tidemark_base::{Format, Plan, PlanSpec, Stage, Tick};
 use tidemark_wire::change::{Change, ChangeId, Decree, Step};
 
 use crate::context::Context;
@@ -11,6 +11,7 @@ use crate::context::Context;
 /// which all the others may settle. An error is for the operator.
 pub(super) fn begin(
     context: &Context,
+    format: Format,
     plan: &Plan,
     agreed: Option<Tick>,
     sequel: Option<&Plan>,
@@ -37,7 +38,8 @@ pub(super) fn begin(
     let placement = old.placement.followed_by(plan.placement.spec().clone());
     let (old, new) = (PlanSpec::of(old), PlanSpec::of(&Plan { placement, ..plan.clone() }));
     let new = if new.is_same_as(&old) { old.renewed_as(&new) } else { new };
-    let change = Change { old, new, sequel: sequel.map(PlanSpec::of) };
+    let change =
+        Change { old, new, sequel: sequel.map(PlanSpec::of), format: Some(format).filter(|&it| it >= Format::ELEVEN) };
     if !change.is_well_formed() {
         return Err("the plan is not one that a node can run by".into());
     }

@@ -133,7 +133,7 @@ impl Driver {
     }
 
     fn pursue_upgrade(&mut self, host: &Host) -> Option<Motion> {
-        let in_force = host.replica.state.frontier.changes.course.format;
+        let in_force = format_in_force(host);
         self.upgrade.take_if(|&mut (format, made)| format <= in_force || host.now.since(made) >= REQUEST_LIFE);
         self.upgrade.map(|(format, _)| Motion { decree: Decree::Format(format), lost: Vec::new() })
     }
@@ -208,13 +208,14 @@ impl Driver {
         let ahead = last.filter(|(step, _)| Some(*step) != context.step());
         let context = &ahead.map_or_else(|| context.clone(), |(step, it)| context.at_step(*step, Some(it.clone())));
         let RetirementRequest { retirement, step, has_sequel } = match wish {
-            Wish::Plan(plan) => return begin(context, plan, agreed, None).map(Some),
+            Wish::Plan(plan) => return begin(context, format_in_force(host), plan, agreed, None).map(Some),
             Wish::Retirement(request) => &**request,
         };
         retirement.check(*step, &context.base_plan)?;
         let Some(remains) = self.remains(*step, lost, context, (host, contacts)) else { return Ok(None) };
         let plan = retirement.plan_after(*step, &context.base_plan, &remains, wish.number());
-        begin(context, &plan, agreed, retirement.sequel(*step, &plan).filter(|_| *has_sequel)).map(Some)
+        begin(context, format_in_force(host), &plan, agreed, retirement.sequel(*step, &plan).filter(|_| *has_sequel))
+            .map(Some)
     }
 
     /// What `step` of a retirement is made of, once all the survivors have told that. `context` is that of the log's last step.
@@ -260,7 +261,8 @@ impl Driver {
         let (retirement, next) = Retirement::under_way(&context.base_plan, last.to_plan())?;
         let Some(remains) = self.remains(next, &[], context, (host, contacts)) else { return Some(None) };
         let plan = retirement.plan_after(next, &context.base_plan, &remains, step.change.number.checked_add(1)?);
-        self.sequel = Some((step, begin(context, &plan, None, retirement.sequel(next, &plan)).ok()?));
+        self.sequel =
+            Some((step, begin(context, format_in_force(host), &plan, None, retirement.sequel(next, &plan)).ok()?));
         self.sequel(step, host, contacts)
     }
 
@@ -375,4 +377,8 @@ fn check_quorum(host: &Host, log: &SchemaState, lost: &[SiteId], contacts: &Cont
 fn clock_limit(host: &Host) -> Tick {
     let tuning = &host.replica.context.tuning;
     host.time.at(host.now) + tuning.upkeep.window + tuning.clocks.lead_max
+}
+
+fn format_in_force(host: &Host) -> Format {
+    host.replica.state.frontier.changes.course.format
 }
