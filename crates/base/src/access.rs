@@ -105,6 +105,17 @@ pub trait Access {
 
     fn delete(&mut self, key: Bytes) -> Result<(), Stop>;
 
+    /// Uses a request id up. It is the transaction's last write.
+    fn put_request(&mut self, record: RequestRecord) -> Result<(), Stop> {
+        self.put(record.key, record.value).map(drop)
+    }
+
+    /// What has become of the transaction that used the request id with this key, at a retired site whose heir this is. `None` if
+    /// the rows here show no sign of one.
+    fn trace_request(&mut self, _key: &[u8]) -> Result<Option<Trace>, Stop> {
+        Ok(None)
+    }
+
     /// What the transaction remembers between its statements, besides its writes.
     fn scratch(&mut self) -> &mut Scratch;
 
@@ -335,6 +346,31 @@ pub struct Row {
     pub version: u64,
     /// Where it was written, or [`Position::MAX`] if by this very transaction.
     pub position: Position,
+}
+
+/// The row of a used request id.
+pub struct RequestRecord {
+    pub key: Bytes,
+    pub value: Bytes,
+    /// How much of the value tells which request it is. The rest is the answers.
+    pub header_bytes: usize,
+}
+
+/// See [`Access::trace_request`].
+pub struct Trace {
+    pub position: Position,
+    /// The value of its [`RequestRecord`], only the header, or nothing.
+    pub record: Bytes,
+    pub fate: Fate,
+}
+
+/// Whether a transaction's writes have outlived its site.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Fate {
+    Kept,
+    Lost,
+    /// Only some have, or this site cannot tell.
+    InDoubt,
 }
 
 /// One batch of a scan or of the change feed. It is bounded in bytes as well as in rows, so a page that is shorter than

@@ -41,6 +41,9 @@ pub struct Fragment {
 impl Fragment {
     pub const BYTES: usize = 8;
 
+    /// With a layout, the serial of that layout's [receipts](Self::receipts).
+    const RECEIPTS: u32 = 1 << 16;
+
     /// Where the SQL layer keeps its catalog. Every node has it in memory, so reading it is cheap.
     pub const SCHEMA: Self = Self { table: TableId { layout: LayoutId::SCHEMA, serial: 0 }, owner: OwnerId(0) };
 
@@ -58,6 +61,21 @@ impl Fragment {
     /// Where a site, named as an owner, remembers request ids.
     pub fn requests(owner: OwnerId) -> Self {
         Self { table: TableId { layout: LayoutId::REQUESTS, serial: 0 }, owner }
+    }
+
+    /// Where requests that have written the rows of a layout and owner leave their receipts. It is placed like those rows, and
+    /// is otherwise treated like request ids.
+    pub fn receipts((layout, owner): (LayoutId, OwnerId)) -> Self {
+        Self { table: TableId { layout: LayoutId::REQUESTS, serial: Self::RECEIPTS | u32::from(layout.0) }, owner }
+    }
+
+    pub fn is_receipts(self) -> bool {
+        self.table.layout == LayoutId::REQUESTS && self.table.serial & !u32::from(u16::MAX) == Self::RECEIPTS
+    }
+
+    /// The layout and owner that decide who holds it.
+    pub fn placed_as(self) -> (LayoutId, OwnerId) {
+        (if self.is_receipts() { LayoutId(self.table.serial as u16) } else { self.table.layout }, self.owner)
     }
 
     /// Stands for the rows of `owner` in the tables that have no copies, which only its writers hold.

@@ -26,8 +26,8 @@ mod summary;
 mod time;
 
 pub use access::{
-    Access, CatalogUses, Change, Changes, CopyState, Direction, Executor, FunctionUses, Keeper, LaneTerms, Operation,
-    Page, Row, SchemaBarrier, Spill, Stop, Verdict,
+    Access, CatalogUses, Change, Changes, CopyState, Direction, Executor, Fate, FunctionUses, Keeper, LaneTerms,
+    Operation, Page, RequestRecord, Row, SchemaBarrier, Spill, Stop, Trace, Verdict,
 };
 pub use address::{Address, NodeAddresses};
 pub use backup::BackupSettings;
@@ -38,8 +38,8 @@ pub use logging::{LoggedDuration, LoggedKinds};
 pub use memory::{MemoryPool, PerWorkload, Reservation, SHARE_PER_FREE, Workload};
 pub use names::{Ids, LayoutId, NodeId, OwnerId, Rank, SiteId};
 pub use placement::{
-    Copies, EarlierTenures, Heirs, Holding, Lineage, Loss, Mode, Placement, PlacementSpec, Remains, Stage, StreamEnd,
-    Survivor, Withheld,
+    Copies, Cut, EarlierTenures, Heirs, Holding, LastUpdates, Lineage, Loss, Mode, Placement, PlacementSpec, Remains,
+    Stage, StreamEnd, Survivor, Withheld,
 };
 pub use plan::{FencePolicy, LanePolicy, OutagePolicy, Plan, Settings};
 pub use plan_spec::PlanSpec;

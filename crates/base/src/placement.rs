@@ -2,6 +2,7 @@
 
 mod bequests;
 mod changing;
+mod cuts;
 mod lineage;
 mod losing;
 mod retiring;
@@ -14,6 +15,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::bequests::Bequest;
 pub use self::changing::Stage;
+pub use self::cuts::{Cut, LastUpdates};
 pub use self::lineage::Lineage;
 pub use self::losing::{Heirs, Remains, Survivor};
 pub use self::retiring::{Copies, EarlierTenures, Loss, StreamEnd, Withheld};
@@ -446,7 +448,7 @@ impl Placement {
 
     /// Where [`Holdings`] have `fragment`.
     pub fn key_of(&self, fragment: Fragment) -> (LayoutId, OwnerId) {
-        self.listed((fragment.table.layout, fragment.owner))
+        self.listed(fragment.placed_as())
     }
 
     fn listed(&self, (layout, owner): (LayoutId, OwnerId)) -> (LayoutId, OwnerId) {

@@ -19,6 +19,15 @@ pub fn internal(what: &str) -> SqlError {
         .with_hint("This is a bug in Tidemark. Please report it, with the node's log.")
 }
 
+pub fn request_in_doubt(position: tidemark_base::Position) -> SqlError {
+    let message = "this request ran at a port that has been lost, and may have taken effect only in part or not at all";
+    SqlError::new(sqlstate::REQUEST_IN_DOUBT, message)
+        .with_detail(format!("It committed there at position {position}."))
+        .with_hint(
+            "It has not been run again. Look at the rows that it writes, and send what they lack under a new id.",
+        )
+}
+
 /// For a role that lacks the rights that are `needed`.
 pub fn denied(needed: Group) -> SqlError {
     needed.denied()

@@ -67,14 +67,14 @@ impl SqlExecutor {
         }
         let report = replay(run, program, access)?;
         if program.commit && matches!(report.end, End::Done) {
-            let record = request_id.record(&report.answers);
+            let record = request_id.record(program.identity.as_deref(), &report.answers, access);
             if let Some(identity) = program.identity.as_deref().filter(|_| rights.is_limited)
                 && let Err(error) =
-                    crate::quota::charge(identity, request_id.charged_bytes(&record), program.now, access)?
+                    crate::quota::charge(identity, request_id.charged_bytes(&record.value), program.now, access)?
             {
                 return Ok(Report::failed(error));
             }
-            access.put(request_id.key(program.identity.as_deref(), access), record)?;
+            access.put_request(record)?;
         }
         Ok(report)
     }

@@ -1,9 +1,11 @@
 //! Request ids: idempotency keys, which let a client repeat a transaction whose outcome it does not know.
 //!
 //! A used id is an ordinary row, read and written inside the transaction that it names. So the id is used up exactly
-//! when that transaction commits, it survives whatever the transaction survives, and two attempts that race are put in
+//! when that transaction commits, and two attempts that race are put in
 //! order like any two writers of one row. The row holds the answers, for a repeat, and a [`Fingerprint`] of the
 //! statements, so that another request under the same id is told so and does not get those answers.
+//!
+//! A lost site's rows may survive without that row, or only some of them. So its heir [traces](Access::trace_request) each id.
 //!
 //! The schema may have changed by the time of a repeat, which may then have other values, or not compile at all. So the row also
 //! has fingerprints that depend less on types, and the [`Signature`]s by which a session can read a repeat as it read the first.
@@ -15,7 +17,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use minicbor::{Decode, Encode};
 use tidemark_base::encoding::Encodable;
-use tidemark_base::{Access, Fragment, OwnerId, Position, Row, Stop, adapter, encoding};
+use tidemark_base::{Access, Fate, Fragment, OwnerId, Position, RequestRecord, Stop, Trace, adapter, encoding};
 use tidemark_sql::Shortfall;
 use tidemark_sql::advisory::LockCall;
 use tidemark_sql::setting::{AT, KNOWN_DUMP_EDITION, inherited};
@@ -359,30 +361,35 @@ impl RequestId {
         tidemark_sql::request_keys(home, identity.map_or(0, |identity| identity.serial), &self.name)
     }
 
-    /// Where its [record](Self::record) goes.
-    pub(crate) fn key(&self, identity: Option<&Identity>, access: &dyn Access) -> Bytes {
-        self.keys(identity, access.placement().owner_of(access.site())).next().expect("an id has a key")
-    }
-
     /// As far as `access` shows, which may be a follower's view.
     pub fn is_used(&self, identity: Option<&Identity>, access: &mut dyn Access) -> Result<bool, Stop> {
-        Ok(self.find(identity, access)?.is_some())
+        Ok(!self.uses(identity, access)?.is_empty())
     }
 
-    /// Looks among this site's own ids, and then among those that it has inherited from retired ones.
-    fn find(&self, identity: Option<&Identity>, access: &mut dyn Access) -> Result<Option<Row>, Stop> {
+    /// This site's own use of the id, and then those of the retired sites whose heir it is. Each had ids of its own.
+    fn uses(&self, identity: Option<&Identity>, access: &mut dyn Access) -> Result<Vec<Trace>, Stop> {
         let (placement, site) = (access.placement(), access.site());
-        let (own, inherited) = (placement.owner_of(site), placement.homes_written_by(site).skip(1));
         // A standby has a copy of them before they are its own.
-        let is_held = |home| placement.holding(site, Fragment::requests(home)).is_some_and(|it| it.is_writable());
-        let inherited =
-            Vec::from_iter(inherited.map(|it| placement.owner_of(it)).filter(|&it| it != own && is_held(it)));
-        for key in [own].into_iter().chain(inherited).flat_map(|home| self.keys(identity, home)) {
-            if let Some(row) = access.get(&key)? {
-                return Ok(Some(row));
+        let is_held = |&home: &_| placement.holding(site, Fragment::requests(home)).is_some_and(|it| it.is_writable());
+        let own = placement.owner_of(site);
+        let homes = placement.homes_written_by(site).map(|it| placement.owner_of(it));
+        let inherited = Vec::from_iter(homes.filter(|&it| it != own).filter(is_held));
+        let mut uses = Vec::new();
+        for home in [own].into_iter().chain(inherited) {
+            for key in self.keys(identity, home) {
+                let row =
+                    access.get(&key)?.map(|it| Trace { position: it.position, record: it.value, fate: Fate::Kept });
+                let trace = if home == own { None } else { access.trace_request(&key)? };
+                let found = match (row, trace) {
+                    (Some(row), Some(trace)) if row.position == trace.position => {
+                        Some(Trace { fate: trace.fate, ..row })
+                    }
+                    (row, trace) => trace.or(row),
+                };
+                uses.extend(found.filter(|it| it.fate != Fate::Lost));
             }
         }
-        Ok(None)
+        Ok(uses)
     }
 
     /// The report for an attempt whose id is used already, if it is.
@@ -395,9 +402,18 @@ impl RequestId {
         commits: bool,
         access: &mut dyn Access,
     ) -> Result<Option<Report>, Stop> {
-        let Some(row) = self.find(identity, access)? else { return Ok(None) };
-        let Ok((first, answers)) = encoding::decode_first::<Header>(&row.value) else {
-            return Ok(Some(Report::failed(errors::internal("the record of this request id cannot be read"))));
+        let is_other = |report: &Report| matches!(report.end, End::RequestIdTaken(_));
+        let report_on = |used: Trace| {
+            let report = (!used.record.is_empty()).then(|| self.compare(&used, commits));
+            let sure = report.filter(|report| used.fate == Fate::Kept || is_other(report));
+            sure.unwrap_or_else(|| Report::failed(errors::request_in_doubt(used.position)))
+        };
+        Ok(self.uses(identity, access)?.into_iter().map(report_on).min_by_key(is_other))
+    }
+
+    fn compare(&self, row: &Trace, commits: bool) -> Report {
+        let Ok((first, answers)) = encoding::decode_first::<Header>(&row.record) else {
+            return Report::failed(errors::internal("the record of this request id cannot be read"));
         };
         let around_name = first.name_at.and_then(|place| answers.split_at_checked(place));
         let with_name = around_name.map(|(before, after)| [before, self.name.as_bytes(), after].concat());
@@ -408,7 +424,7 @@ impl RequestId {
         let in_first = |own: &Signature| by_text.get(&own.text);
         if let ([], [asked]) = (&self.fingerprint.0[..], &self.signatures[..]) {
             let end = in_first(asked).map_or(End::RequestIdTaken(position), |it| it.recalled(answers));
-            return Ok(Some(Report::new(Vec::new(), end)));
+            return Report::new(Vec::new(), end);
         }
         let mut signatures = self.signatures.iter().chain(self.with_dropped.iter().flat_map(|it| &it.signatures));
         let has_other_types = signatures.any(|own| in_first(own).is_some_and(|it| it.parameters != own.parameters));
@@ -443,10 +459,10 @@ impl RequestId {
         let mut answers: Vec<Answer> = answers.unwrap_or_default();
         answers.truncate(self.fingerprint.0.len());
         if let Some(needs_lock) = self.check_locks(&first.locks, may_go_on, &mut answers) {
-            return Ok(Some(Report::new(Vec::new(), needs_lock)));
+            return Report::new(Vec::new(), needs_lock);
         }
         let end = if is_repeat { End::Repeat(position, first.lag_micros) } else { End::RequestIdTaken(position) };
-        Ok(Some(Report::new(answers, end)))
+        Report::new(answers, end)
     }
 
     /// A repeat must not be told that it has taken or released a lock unless it has. So this asks its session to make the next call
@@ -469,7 +485,8 @@ impl RequestId {
     }
 
     /// The row that uses the id up.
-    pub(crate) fn record(&self, answers: &[Answer]) -> Bytes {
+    pub(crate) fn record(&self, identity: Option<&Identity>, answers: &[Answer], access: &dyn Access) -> RequestRecord {
+        let key = self.keys(identity, access.placement().owner_of(access.site())).next().expect("an id has a key");
         let read = self.read.as_deref();
         let answers = read.map_or_else(|| self.encode_kept(answers), |read| read.encoded_answers.clone());
         let name = self.name.as_bytes();
@@ -491,7 +508,9 @@ impl RequestId {
             lag_micros: read.and_then(|read| read.lag_micros),
         };
         let cut = name_at.map_or(0..0, |place| place..place + name.len());
-        [&encode(&header), &answers[..cut.start], &answers[cut.end..]].concat().into()
+        let header = encode(&header);
+        let value = [&header, &answers[..cut.start], &answers[cut.end..]].concat().into();
+        RequestRecord { key, value, header_bytes: header.len() }
     }
 
     /// How much of its `record` counts towards a role's quota. A block did not ask for its short answers to be kept.

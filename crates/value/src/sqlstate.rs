@@ -66,6 +66,7 @@ conditions! {
     ALREADY_COMMITTED = b"55T05",
     /// The request id was used by a transaction with other statements or parameters.
     REQUEST_ID_TAKEN = b"55T06",
+    REQUEST_IN_DOUBT = b"55T07",
 
     SUCCESSFUL_COMPLETION = b"00000",
     WARNING = b"01000",

@@ -177,7 +177,7 @@ impl Placement {
     /// Whether `site` keeps `fragment` as a [leftover](super::Loss::leftovers).
     pub fn is_leftover(&self, site: SiteId, fragment: Fragment) -> bool {
         let leftovers = &self.site(site).change.leftovers;
-        [self.key_of(fragment), (fragment.table.layout, fragment.owner)].iter().any(|key| leftovers.contains(key))
+        [self.key_of(fragment), fragment.placed_as()].iter().any(|key| leftovers.contains(key))
     }
 
     /// All that `site` holds only in the old placement.
@@ -216,8 +216,7 @@ impl Placement {
     }
 
     fn sources_of_copy(&self, site: SiteId, fragment: Fragment) -> Option<&Vec<SiteId>> {
-        let (SiteChange { new_copies, kept, .. }, exact) =
-            (&self.site(site).change, (fragment.table.layout, fragment.owner));
+        let (SiteChange { new_copies, kept, .. }, exact) = (&self.site(site).change, fragment.placed_as());
         new_copies.get(&exact).or_else(|| new_copies.get(&self.key_of(fragment))).filter(|_| !kept.contains(&exact))
     }
 

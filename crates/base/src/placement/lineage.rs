@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use minicbor::{Decode, Encode};
 
+use super::cuts::{Cut, Cuts};
 use super::{Loss, Placement, PlacementSpec};
 use crate::{Fragment, LayoutId, OwnerId, Rank, SiteId};
 
@@ -22,6 +23,9 @@ pub struct Lineage {
     /// For each owner, how many sites have been lost while they could write its rows. `None` until one has.
     #[n(3)]
     losses: Option<BTreeMap<OwnerId, u16>>,
+    /// By lost site, from the gathering of its rows on.
+    #[n(4)]
+    cuts: Option<BTreeMap<SiteId, Cuts>>,
 }
 
 impl Lineage {
@@ -82,7 +86,16 @@ impl Placement {
                 *count = count.saturating_add(1);
             }
         }
+        for (site, cuts) in spec.losses().filter_map(|loss| Some((loss.site, loss.cuts()?))) {
+            lineage.cuts.get_or_insert_default().insert(site, cuts);
+        }
         Self::with_lineage(spec, lineage)
+    }
+
+    /// Where the copy ends that was kept of some rows, if `site` could write them when it was lost.
+    pub fn cut(&self, site: SiteId, (layout, owner): (LayoutId, OwnerId)) -> Option<Cut> {
+        let cuts = self.lineage.cuts.as_ref()?.get(&site)?;
+        cuts.get(&(layout, owner)).or_else(|| cuts.get(&(layout.unless_named(), owner))).copied()
     }
 
     /// What is added to the stored version of each row of `fragment`, and to the numbers of its feed, wherever a client sees

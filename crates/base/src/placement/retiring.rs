@@ -26,7 +26,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 
-use super::{Bequest, Heirs, Holding, Mode, Placement, PlacementSpec, Remains};
+use super::{Bequest, Heirs, Holding, LastUpdates, Mode, Placement, PlacementSpec, Remains};
 use crate::{Fragment, LayoutId, OwnerId, SiteId, TableId};
 
 /// What is unsettled about a site that has been lost.
@@ -102,6 +102,10 @@ pub struct StreamEnd {
     #[cbor(n(6), default)]
     #[serde(default)]
     pub has_settled: bool,
+    #[cbor(n(7), encode_with = "Encode::encode", is_nil = "LastUpdates::is_nil")]
+    #[cbor(decode_with = "Decode::decode", nil = "LastUpdates::nil")]
+    #[serde(skip)]
+    pub last_updates: LastUpdates,
 }
 
 /// See [`StreamEnd::earlier_tenures`].
@@ -126,6 +130,7 @@ impl StreamEnd {
         earlier_tenures: [None; 8],
         record_of_dropped: 0,
         has_settled: false,
+        last_updates: LastUpdates(None),
     };
 
     /// Whether both survivors are known to have had all of the same records, and nothing else.
@@ -404,7 +409,7 @@ impl Placement {
     /// Whether `fragment` comes from a copy that may have part of a transaction, such as a row without its index entries.
     pub fn may_be_torn(&self, fragment: Fragment) -> bool {
         let is_torn = |loss: &Loss| {
-            let (key, exact) = (self.key_of(fragment), (fragment.table.layout, fragment.owner));
+            let (key, exact) = (self.key_of(fragment), fragment.placed_as());
             loss.ends.is_none() || loss.earlier.contains(&key) || loss.source(key).or(loss.source(exact)).is_some()
         };
         self.withheld_by_loss(fragment).is_some() && self.spec.losses().any(is_torn)

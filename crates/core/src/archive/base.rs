@@ -113,6 +113,7 @@ impl BaseScan {
             let fragment = Fragment::of(key);
             if current.replace(fragment) != Some(fragment) {
                 let is_written = !fragment.is_schema()
+                    && !fragment.is_receipts()
                     && owners.contains_key(&fragment.owner)
                     && !view.frontier.is_dropped_by(fragment.table, *position);
                 if !is_written && !fragment.is_catalog() {

@@ -17,6 +17,8 @@ pub fn excerpt(entry: &LogEntry) -> Result<Option<Bytes>, DiskError> {
     let events: Vec<Event> = if entry.data.is_empty() { Vec::new() } else { decode_sharing(&entry.data)? };
     let items = Vec::from_iter(events.into_iter().filter_map(|event| match event {
         Event::Publish(Item::Notice { .. }) => None,
+        // A receipt speaks of the copies of this history.
+        Event::Publish(Item::Update(update)) => update.part_in(|it| !it.is_receipts()).map(Item::Update),
         Event::Publish(item) => Some(item),
         Event::Schema(SchemaEvent::Adopt(it)) => Some(Item::Update(it.change.catalog.clone())),
         _ => None,

@@ -2,8 +2,8 @@
 
 use bytes::Bytes;
 use tidemark_base::{
-    Access, CatalogKeys, CatalogMark, Changes, CopyState, Direction, Fragment, Keeper, LaneTerms, Mode, Page,
-    Placement, Position, Row, SchemaBarrier, Scratch, SiteId, Span, Spill, Stop, Summary,
+    Access, CatalogKeys, CatalogMark, Changes, CopyState, Direction, Fate, Fragment, Keeper, LaneTerms, Mode, Page,
+    Placement, Position, RequestRecord, Row, SchemaBarrier, Scratch, SiteId, Span, Spill, Stop, Summary, Trace,
 };
 
 use super::memo::Scan;
@@ -109,6 +109,18 @@ impl Access for Run<'_> {
 
     fn delete(&mut self, key: Bytes) -> Result<(), Stop> {
         self.write(key, None).map(drop)
+    }
+
+    fn put_request(&mut self, record: RequestRecord) -> Result<(), Stop> {
+        // It may have found the id of a try whose writes are lost.
+        (self.receipts, self.repeats) = (self.receipts_for(&record), None);
+        self.put(record.key, record.value).map(drop)
+    }
+
+    fn trace_request(&mut self, key: &[u8]) -> Result<Option<Trace>, Stop> {
+        let trace = self.trace(key)?;
+        self.repeats = self.repeats.max(trace.as_ref().filter(|it| it.fate == Fate::Kept).map(|it| it.position));
+        Ok(trace)
     }
 
     fn scratch(&mut self) -> &mut Scratch {

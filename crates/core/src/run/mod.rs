@@ -17,6 +17,7 @@ mod memory;
 mod overlay;
 mod ran;
 mod reading;
+mod receipts;
 mod rows;
 mod shelf;
 mod summary_changes;
@@ -33,6 +34,7 @@ pub(crate) use self::footprint::{ReadIndex, Reads, WriteSet};
 pub(crate) use self::memo::Memo;
 pub(crate) use self::overlay::Overlay;
 pub(crate) use self::ran::{ChangesSchema, Packed, Ran};
+pub(crate) use self::receipts::issuer_of;
 use self::rows::Rows;
 pub(crate) use self::summary_changes::SummaryChanges;
 use crate::read::{Pin, ReadRequest, View};
@@ -128,6 +130,7 @@ pub(crate) struct Run<'a> {
     /// See [`Access::read_without`].
     away: Vec<SiteId>,
     repeats: Option<Position>,
+    receipts: Vec<tidemark_wire::stream::Write>,
     /// The fragments that it keeps others from, whether or not it writes them.
     held_fragments: BTreeSet<Fragment>,
     /// What the executor has last said that it holds.
@@ -203,6 +206,7 @@ impl<'a> Run<'a> {
             may_use_unaccepted: false,
             away: Vec::new(),
             repeats: None,
+            receipts: Vec::new(),
             held_fragments: BTreeSet::new(),
             held_bytes: 0,
             held_bytes_peak: 0,
@@ -239,7 +243,7 @@ impl<'a> Run<'a> {
         let mut discarded = Vec::new();
         if !result.as_ref().is_ok_and(|verdict| verdict.commit) {
             discarded.extend(self.writes.keys().take(DISCARDED_MAX).cloned());
-            self.writes = WriteSet::default();
+            (self.writes, self.receipts) = Default::default();
         }
         let (needs_all_sites, ran_under) = (self.needs_all_sites, self.frontier.changes.adopted);
         let schema_change = ChangesSchema { ran_under, needs_all_sites, is_fenced: self.has_fenced_write };
@@ -254,6 +258,7 @@ impl<'a> Run<'a> {
             ranges,
             schema_change,
             repeats: self.repeats,
+            receipts: self.receipts,
             summary_changes,
             reads,
             memo,

@@ -32,6 +32,8 @@ pub(crate) struct Ran {
     pub schema_change: Option<ChangesSchema>,
     /// If it has found its request id used: where the transaction that used it committed.
     pub repeats: Option<Position>,
+    /// They are [written with it](super::receipts), by rising key.
+    pub receipts: Vec<tidemark_wire::stream::Write>,
     pub summary_changes: SummaryChanges,
     pub reads: Reads,
     pub memo: Option<Memo>,

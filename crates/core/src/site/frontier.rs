@@ -3,7 +3,7 @@
 //! This is all that the read rule needs, and [`Frontier::limit`] applies it. Every member has one for the
 //! committed log; the leader has a second that runs ahead, through the entries that it has proposed.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::ControlFlow;
 use std::sync::Arc;
 
@@ -62,6 +62,9 @@ pub(crate) struct Frontier {
     pub(super) is_changing: bool,
     #[cbor(n(17), default)]
     pub keeping: Keeping,
+    /// The fragments in which receipts of each other site have come.
+    #[n(20)]
+    receipts: Option<Receipts>,
     /// The versions of every row of the schema that a read may need, oldest first. The store has them all.
     #[cbor(skip)]
     pub schema: Arc<BTreeMap<Bytes, Vec<Version>>>,
@@ -69,6 +72,10 @@ pub(crate) struct Frontier {
     #[cbor(skip)]
     pub newest_schema_change: Position,
 }
+
+#[derive(Clone, Debug, Default, Encode, Decode)]
+#[cbor(transparent)]
+struct Receipts(#[cbor(n(0), with = "adapter")] Arc<BTreeSet<(SiteId, Fragment)>>);
 
 /// Why a copy is not complete at some position.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -97,6 +104,7 @@ impl Frontier {
             suspended: Sites::new(),
             is_changing: false,
             keeping: Keeping::default(),
+            receipts: None,
             deleted: Arc::default(),
             new_copies: Arc::default(),
             schema: Arc::default(),
@@ -403,7 +411,14 @@ impl Frontier {
     /// How far the stream of `writer` has got here. That is final once the writer has been removed.
     pub fn stream_end(&self, writer: SiteId) -> tidemark_base::StreamEnd {
         let inbox = self.inbox(writer);
-        inbox.stream_end(inbox.inheritance.or_else(|| self.new_copies.inheritance(writer, inbox)))
+        let inheritance = inbox.inheritance.or_else(|| self.new_copies.inheritance(writer, inbox));
+        inbox.stream_end(inheritance, self.changes.course.format)
+    }
+
+    /// The fragments that may have receipts of `issuer`.
+    pub fn receipts_from(&self, issuer: SiteId) -> impl Iterator<Item = Fragment> {
+        let from_first = self.receipts.iter().flat_map(move |it| it.0.range((issuer, Fragment::SCHEMA)..));
+        from_first.take_while(move |it| it.0 == issuer).map(|it| it.1)
     }
 
     /// The highest `_version` that a deletion has had, for each fragment that has had any.
@@ -598,6 +613,11 @@ impl Frontier {
             let fragment = Fragment::of(&write.key);
             if fragment.is_schema() {
                 self.add_schema_version(write.key.clone(), write.version(update.position));
+            }
+            if let Some(issuer) = crate::run::issuer_of(&write.key).filter(|&issuer| issuer != self.site)
+                && self.receipts.as_ref().is_none_or(|it| !it.0.contains(&(issuer, fragment)))
+            {
+                Arc::make_mut(&mut self.receipts.get_or_insert_default().0).insert((issuer, fragment));
             }
             if write.operation == Operation::Delete && write.number >= self.first_version_number(fragment) {
                 Arc::make_mut(&mut self.deleted).insert(fragment, write.number);

@@ -5,7 +5,9 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, LazyLock};
 
 use minicbor::{Decode, Encode};
-use tidemark_base::{EarlierTenures, Fragment, Lane, Moment, Placement, Position, SiteId, Stage, StreamEnd, adapter};
+use tidemark_base::{
+    EarlierTenures, Format, Fragment, Lane, LastUpdates, Moment, Placement, Position, SiteId, Stage, StreamEnd, adapter,
+};
 use tidemark_consensus::Term;
 use tidemark_wire::promises::{Fence, Promises};
 use tidemark_wire::schema::SchemaChange;
@@ -127,7 +129,7 @@ impl Inbox {
     }
 
     /// How far the stream has got. That is final once its writer has been removed.
-    pub(super) fn stream_end(&self, inheritance: Option<Inheritance>) -> StreamEnd {
+    pub(super) fn stream_end(&self, inheritance: Option<Inheritance>, format: Format) -> StreamEnd {
         #[cfg(debug_assertions)]
         if crate::Mistake::TakeCopiesForEqual.is_planted() {
             return StreamEnd::NOTHING;
@@ -145,6 +147,7 @@ impl Inbox {
             earlier_tenures,
             record_of_dropped,
             has_settled,
+            last_updates: LastUpdates((format >= Format::ELEVEN).then_some(self.last_update)),
         }
     }
 

@@ -50,7 +50,7 @@ const CALL_OVERHEAD_BYTES: usize = 192;
 
 /// The errors that speak of a whole transaction, unless a function raised them. When statements come together with
 /// their COMMIT, one of these ends the block, as a failed COMMIT does. Any other leaves it failed.
-const COMMIT_ERRORS: [SqlState; 8] = [
+const COMMIT_ERRORS: [SqlState; 9] = [
     sqlstate::SERIALIZATION_FAILURE,
     sqlstate::STATEMENT_COMPLETION_UNKNOWN,
     sqlstate::DISK_FULL,
@@ -59,6 +59,7 @@ const COMMIT_ERRORS: [SqlState; 8] = [
     sqlstate::COPY_TOO_STALE,
     sqlstate::ALREADY_COMMITTED,
     sqlstate::REQUEST_ID_TAKEN,
+    sqlstate::REQUEST_IN_DOUBT,
 ];
 
 /// What is known of a client once it has proved its password.

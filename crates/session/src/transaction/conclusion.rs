@@ -101,6 +101,7 @@ impl Conclusion {
                 let refusals = [
                     sqlstate::FEATURE_NOT_SUPPORTED,
                     sqlstate::REQUEST_ID_TAKEN,
+                    sqlstate::REQUEST_IN_DOUBT,
                     sqlstate::STATEMENT_COMPLETION_UNKNOWN,
                 ];
                 results.answers.len() + usize::from(matches!(cause, Cause::Error(it) if !refusals.contains(&it.code)))

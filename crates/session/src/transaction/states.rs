@@ -266,6 +266,9 @@ impl CheckingRequestId {
                 Ok(report @ Report { end: End::Repeat(..) | End::RequestIdTaken(_), .. }) => {
                     return execution.conclude(FinishedRun { report, receipt: Receipt::of_leader(finished) });
                 }
+                Ok(Report { end: End::Failed(error), .. }) if error.code == sqlstate::REQUEST_IN_DOUBT => {
+                    return State::failed(error);
+                }
                 // A repeat is to take a lock that the first attempt took.
                 Ok(Report { end: End::NeedsValues(shortfalls), .. }) => {
                     execution.transaction.is_repeating = true;

@@ -66,7 +66,7 @@ impl Contacts {
         let late = assurances.received.as_ref().map_or(&[][..], |(assurance, _)| &assurance.late);
         for item in items {
             if let Item::Update(update) = item
-                && update.fragments().any(|it| !late.contains(&it.table.layout))
+                && update.fragments().any(|it| !it.is_receipts() && !late.contains(&it.table.layout))
                 && awaited.back().is_none_or(|&last| last < update.position.tick)
             {
                 awaited.truncate(AWAITED_MAX - 1);

@@ -1,6 +1,6 @@
 //! Judges a run by the two rules, and commits it if they allow it.
 
-use tidemark_base::{Lane, Span, Stop};
+use tidemark_base::{Fragment, Lane, LayoutId, Span, Stop};
 use tidemark_wire::piece::Manifest;
 use tidemark_wire::stream::Update;
 
@@ -152,10 +152,12 @@ impl Scheduler {
         env.pending.keep_until_stored(ran.writes.reservation.take());
         let manifest = ran.packed.map(|packed| Manifest { stage: self.stager.finish(id), fragments: packed.fragments });
         let manifest = manifest.filter(|manifest| !manifest.fragments.is_empty()).map(Box::new);
-        let writes = ran.writes.into_writes();
+        let mut writes = ran.writes.into_writes();
         if held.is_none() && manifest.is_none() && !self.row_queues.is_empty() {
             self.handover.note_commit(env.pending, position, &writes);
         }
+        let users_from = writes.partition_point(|it| Fragment::of(&it.key).table.layout < LayoutId::PRIVATE);
+        writes.splice(users_from..users_from, ran.receipts);
         match held {
             None => env.pending.commit(covered, writes, manifest),
             Some(held) => {

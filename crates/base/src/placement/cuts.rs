@@ -1,0 +1,86 @@
+//! How far the copies got that were kept of a lost site's rows. A site that holds no such copy cannot see that for itself.
+
+use std::cmp::Ordering;
+use std::collections::BTreeMap;
+
+use minicbor::{Decode, Encode};
+
+use super::Loss;
+use crate::{LayoutId, OwnerId, Position};
+
+/// By lane: the last update that a survivor has had of a stream, where the format in force tells that.
+///
+/// It depends on what the survivor holds, and so says nothing about who got further. All values compare as equal.
+#[derive(Clone, Copy, Debug, Default, Encode, Decode)]
+#[cbor(transparent)]
+pub struct LastUpdates(pub Option<[Position; 2]>);
+
+/// Where one kept copy ends.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct Cut {
+    /// By lane.
+    #[n(0)]
+    through: [Position; 2],
+    /// Whether it may have part of a later transaction.
+    #[n(1)]
+    pub is_torn: bool,
+}
+
+pub(super) type Cuts = BTreeMap<(LayoutId, OwnerId), Cut>;
+
+impl Cut {
+    /// Whether the copy is sure to have all that the lost site wrote to it at `position`.
+    pub fn covers(self, position: Position) -> bool {
+        position <= self.through[position.lane() as usize]
+    }
+}
+
+impl Loss {
+    /// Once the ends are agreed.
+    pub(super) fn cuts(&self) -> Option<Cuts> {
+        let ends = self.ends.as_ref().filter(|ends| ends.values().any(|end| end.last_updates.0.is_some()))?;
+        let cut = |key| {
+            let end = self.source(key).and_then(|source| ends.get(&source));
+            let is_torn = end.is_some_and(|end| !end.is_clean);
+            let follows_stream = !self.leftovers.contains_key(&key) && self.fork_beside(key).is_none();
+            let through = match end.and_then(|end| end.last_updates.0).filter(|_| follows_stream) {
+                _ if self.is_whole(key) => [Position::MAX; 2],
+                // The rows of a change of the schema may have come without the stream before them.
+                Some(last) => last.map(|it| if is_torn && it.is_prepared() { Position::MIN } else { it }),
+                None => [Position::MIN; 2],
+            };
+            Cut { through, is_torn }
+        };
+        Some(self.holders.keys().chain(self.leftovers.keys()).map(|&key| (key, cut(key))).collect())
+    }
+}
+
+impl LastUpdates {
+    pub(super) fn is_nil(&self) -> bool {
+        self.0.is_none()
+    }
+
+    pub(super) fn nil() -> Option<Self> {
+        Some(Self(None))
+    }
+}
+
+impl PartialEq for LastUpdates {
+    fn eq(&self, _: &Self) -> bool {
+        true
+    }
+}
+
+impl Eq for LastUpdates {}
+
+impl Ord for LastUpdates {
+    fn cmp(&self, _: &Self) -> Ordering {
+        Ordering::Equal
+    }
+}
+
+impl PartialOrd for LastUpdates {
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
+}

@@ -1,0 +1,111 @@
+//! Receipts, by which the heir of a lost site tells what has become of a request.
+//!
+//! A transaction's rows go to different sites, by layout and owner, and each such *part* may outlive its writer or not. So a commit
+//! under a request id leaves a receipt in each part, which lists all of them. A receipt is [placed like the rows](Fragment::receipts)
+//! of its part. Whatever streams, reseeds, fills or gathers those takes it along, and so it is in a copy exactly if they are.
+//! Only an unfinished reseed can have a receipt without its rows, and a [cut](tidemark_base::Cut) tells of that.
+//!
+//! Receipts are under neither rule, since nobody reads them while their writer can commit.
+
+use std::collections::BTreeSet;
+
+use bytes::Bytes;
+use minicbor::{Decode, Encode};
+use tidemark_base::{
+    Access, Fate, Format, Fragment, LayoutId, Operation, OwnerId, Position, RequestRecord, SiteId, Stop, Trace, adapter,
+};
+use tidemark_wire::stream::Write;
+
+use super::{Discipline, GET_UNITS, Run};
+use crate::codec::{decode, encode};
+
+/// Receipts stay in the commit record, also of a large update. So only this much of an id's record goes into all of them.
+const RECORD_BYTES_MAX: usize = 64 << 10;
+
+#[derive(Encode, Decode)]
+struct Receipt {
+    #[n(0)]
+    parts: BTreeSet<(LayoutId, OwnerId)>,
+    /// All of the id's record, its header, or nothing.
+    #[cbor(n(1), with = "adapter")]
+    record: Bytes,
+}
+
+/// The site that has left the receipt with this key, if it is one's.
+pub(crate) fn issuer_of(key: &[u8]) -> Option<SiteId> {
+    let issuer = key[Fragment::BYTES..].first_chunk().filter(|_| Fragment::of(key).is_receipts())?;
+    Some(SiteId(u16::from_be_bytes(*issuer)))
+}
+
+fn key_in(receipts: Fragment, id_key: &[u8]) -> Bytes {
+    [&receipts.prefix()[..], &Fragment::of(id_key).owner.0.to_be_bytes(), &id_key[Fragment::BYTES..]].concat().into()
+}
+
+impl Run<'_> {
+    /// For the writes so far, by rising key.
+    pub(super) fn receipts_for(&self, RequestRecord { key, value, header_bytes }: &RequestRecord) -> Vec<Write> {
+        if self.frontier.changes.course.format < Format::ELEVEN {
+            return Vec::new();
+        }
+        let written = self.writes.fragments().filter(|it| it.table.layout != LayoutId::REQUESTS);
+        let parts = BTreeSet::from_iter(written.map(Fragment::placed_as));
+        // Answers may show any of the site's rows, so they go only to a standby, which holds all of those.
+        let private = Fragment::private(Fragment::of(key).owner);
+        let at_standby = (!self.view.context.holders_of_rows(private).is_empty()).then(|| private.placed_as());
+        let places = BTreeSet::from_iter(parts.iter().copied().filter(|it| it.0 != LayoutId::SCHEMA).chain(at_standby));
+        let write = |&place| {
+            let length = match () {
+                () if Some(place) == at_standby && value.len() <= RECORD_BYTES_MAX => value.len(),
+                () if header_bytes * places.len() <= RECORD_BYTES_MAX => *header_bytes,
+                () => 0,
+            };
+            let value = encode(&Receipt { parts: parts.clone(), record: value.slice(..length) });
+            Write { key: key_in(Fragment::receipts(place), key), operation: Operation::Insert, number: 1, value }
+        };
+        places.iter().map(write).collect()
+    }
+
+    /// See [`Access::trace_request`].
+    pub(super) fn trace(&mut self, id_key: &[u8]) -> Result<Option<Trace>, Stop> {
+        let (frontier, home) = (self.frontier, Fragment::of(id_key).owner);
+        let mut found = Vec::new();
+        for receipts in frontier.receipts_from(SiteId(home.0)) {
+            found.extend(self.receipt_in(receipts, id_key)?.map(|(position, it)| (position, receipts.placed_as(), it)));
+        }
+        let Some(&(position, _, ref receipt)) = found.iter().max_by_key(|(at, _, it)| (*at, it.record.len())) else {
+            return Ok(None);
+        };
+        let placement = self.placement();
+        let mut concerned = receipt.parts.iter().map(|it| it.1).chain([home]).map(Fragment::private);
+        if let Some(sealed) = concerned.find(|&it| placement.is_sealed(it)) {
+            return Err(Stop::Withheld(sealed));
+        }
+        let fate_of = |&part: &(LayoutId, OwnerId)| {
+            let beyond = placement.cut(SiteId(home.0), part).filter(|cut| !cut.covers(position));
+            let is_here = found.iter().any(|it| (it.0, it.1) == (position, part));
+            match beyond {
+                // A majority has decided it.
+                _ if part.0 == LayoutId::SCHEMA => Fate::Kept,
+                Some(cut) if is_here && cut.is_torn => Fate::InDoubt,
+                _ if is_here => Fate::Kept,
+                _ if self.view.context.holding(Fragment::receipts(part)).is_some() => Fate::Lost,
+                Some(_) => Fate::InDoubt,
+                None => Fate::Kept,
+            }
+        };
+        let fate =
+            receipt.parts.iter().map(fate_of).reduce(|one, other| if one == other { one } else { Fate::InDoubt });
+        Ok(Some(Trace { position, record: receipt.record.clone(), fate: fate.unwrap_or(Fate::Kept) }))
+    }
+
+    fn receipt_in(&mut self, receipts: Fragment, id_key: &[u8]) -> Result<Option<(Position, Receipt)>, Stop> {
+        self.spend(GET_UNITS)?;
+        let at = if self.discipline == Discipline::Snapshot { self.at } else { Position::MAX };
+        let version = self.rows.get(&key_in(receipts, id_key), at).map_err(|error| self.fail(error))?;
+        // The store removes those that have expired one by one.
+        let version = version.filter(|it| it.position >= self.view.retention.requests_from);
+        let Some((position, value)) = version.and_then(|it| Some((it.position, it.value?))) else { return Ok(None) };
+        self.newest_seen = self.newest_seen.max(position);
+        decode(&value).map(|receipt| Some((position, receipt))).map_err(|error| self.fail(error))
+    }
+}
