@@ -14,21 +14,25 @@ and otherwise gives the new `55T07`. A port with a standby leaves one more among
 Receipts do not decide in two cases: the heir does not hold a group's rows, or the copy was amid a reseed, which sends receipts first. So each survivor reports its last update, and the
 lineage keeps where each kept copy ends (`base/src/placement/cuts.rs`). Beyond that the request is in doubt.
 
+An id's own row lists its site and parts too, for when it comes from a backup. The heir confirms it only if it has the receipt of each part that came from a copy.
+
 | given up on paper | why |
 | --- | --- |
 | Send all ids to every holder, and keep the furthest | Every partner would get every id, and a home sends to all. Positions alone also say nothing after a second loss. |
 | Write receipts as ordinary rows of the run | Each would need a fence at every eager peer, and terms in the late lane. They are added at the commit instead. |
-| List the parts in the id's own row | A restored id has no receipts, so its request would have looked lost, and run again. |
+| List the parts only in the id's own row | A restored id has no receipts, so its request would have looked lost, and run again. |
 | Leave none in rows that have no copy | A copy that is added later would have the rows without them. |
 | Put the answers into every receipt | An answer may show rows that the holder was never given. |
 
 Format 10 would reject a receipt, so they wait for format 11. A new cluster used to begin in its program's older format, which would have left the default unsafe. Its sites now begin in 11,
 and each change of placement names the format for those that join.
 
+The simulator found one mistake in the first build. The comparison of copies walked on from the request ids into receipts that the site did not hold, and panicked. It now leaves receipts out.
+
 **Cost.** One more row for 24 hours in each table and owner that a request writes, at every holder: the id and its fingerprints. With a standby the id's record is kept twice. At an heir, each request with an id takes one more look-up for
 each table and owner that a retired port wrote. Throughput was not measured. With no standby the repeat gets `55T05`, and not its answer. A request of which part was kept must be mended by hand.
 
-**What it does not cover.** By reading: backups have no receipts. So an id from a backup is confirmed even if a copy that is kept ends before that backup, and a restored request can run again if its port is lost
+**What it does not cover.** By reading: backups have no receipts. So a restored request can run again if its port is lost
 within 24 hours of the restore, with no standby as its heir and no `--backup`.
 
-**Test.** `repeat_at_heir_doubles_surviving_effect.py` and `heir_runs_half_kept_request_again.py` in `tests/defects/takeover`. `tests/promises/takeovers.py` draws clusters at random.
+**Test.** `repeat_at_heir_doubles_surviving_effect.py`, `backup_confirms_write_that_copy_lacks.py` and `heir_runs_half_kept_request_again.py` in `tests/defects/takeover`. `tests/promises/takeovers.py` draws clusters at random.

@@ -105,6 +105,17 @@ pub trait Access {
 
     fn delete(&mut self, key: Bytes) -> Result<(), Stop>;
 
+    /// That of the writes so far, if they will leave receipts.
+    fn provenance(&self) -> Option<Provenance> {
+        None
+    }
+
+    /// What has become of a transaction whose request id has come from a backup, and now has this key. The copies that were kept
+    /// of a lost site's rows may end before its backup does.
+    fn fate_of_restored(&mut self, _key: &[u8], _provenance: &Provenance) -> Result<Fate, Stop> {
+        Ok(Fate::Kept)
+    }
+
     /// Uses a request id up. It is the transaction's last write.
     fn put_request(&mut self, record: RequestRecord) -> Result<(), Stop> {
         self.put(record.key, record.value).map(drop)
@@ -354,6 +365,15 @@ pub struct RequestRecord {
     pub value: Bytes,
     /// How much of the value tells which request it is. The rest is the answers.
     pub header_bytes: usize,
+}
+
+/// Where a transaction ran, and the layouts and owners that it wrote.
+#[derive(Encode, Decode)]
+pub struct Provenance {
+    #[n(0)]
+    pub site: SiteId,
+    #[n(1)]
+    pub parts: BTreeSet<(LayoutId, OwnerId)>,
 }
 
 /// See [`Access::trace_request`].

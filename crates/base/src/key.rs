@@ -73,6 +73,17 @@ impl Fragment {
         self.table.layout == LayoutId::REQUESTS && self.table.serial & !u32::from(u16::MAX) == Self::RECEIPTS
     }
 
+    /// For the request id that has `id_key`.
+    pub fn receipt_key(self, id_key: &[u8]) -> Bytes {
+        [&self.prefix()[..], &Self::of(id_key).owner.0.to_be_bytes(), &id_key[Self::BYTES..]].concat().into()
+    }
+
+    /// The site that has left the receipt with this key, if it is one's.
+    pub fn issuer_of(key: &[u8]) -> Option<SiteId> {
+        let issuer = key[Self::BYTES..].first_chunk().filter(|_| Self::of(key).is_receipts())?;
+        Some(SiteId(u16::from_be_bytes(*issuer)))
+    }
+
     /// The layout and owner that decide who holds it.
     pub fn placed_as(self) -> (LayoutId, OwnerId) {
         (if self.is_receipts() { LayoutId(self.table.serial as u16) } else { self.table.layout }, self.owner)

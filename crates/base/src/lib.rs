@@ -27,7 +27,7 @@ mod time;
 
 pub use access::{
     Access, CatalogUses, Change, Changes, CopyState, Direction, Executor, Fate, FunctionUses, Keeper, LaneTerms,
-    Operation, Page, RequestRecord, Row, SchemaBarrier, Spill, Stop, Trace, Verdict,
+    Operation, Page, Provenance, RequestRecord, Row, SchemaBarrier, Spill, Stop, Trace, Verdict,
 };
 pub use address::{Address, NodeAddresses};
 pub use backup::BackupSettings;

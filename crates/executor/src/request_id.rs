@@ -17,7 +17,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use minicbor::{Decode, Encode};
 use tidemark_base::encoding::Encodable;
-use tidemark_base::{Access, Fate, Fragment, OwnerId, Position, RequestRecord, Stop, Trace, adapter, encoding};
+use tidemark_base::{
+    Access, Fate, Fragment, OwnerId, Position, Provenance, RequestRecord, Stop, Trace, adapter, encoding,
+};
 use tidemark_sql::Shortfall;
 use tidemark_sql::advisory::LockCall;
 use tidemark_sql::setting::{AT, KNOWN_DUMP_EDITION, inherited};
@@ -272,6 +274,8 @@ struct Header {
     /// Where the id itself has been cut out of the encoded answers. `tidemark.request_id` returns it, and the key has it already.
     #[n(13)]
     name_at: Option<usize>,
+    #[n(14)]
+    provenance: Option<Provenance>,
 }
 
 impl RequestId {
@@ -377,8 +381,7 @@ impl RequestId {
         let mut uses = Vec::new();
         for home in [own].into_iter().chain(inherited) {
             for key in self.keys(identity, home) {
-                let row =
-                    access.get(&key)?.map(|it| Trace { position: it.position, record: it.value, fate: Fate::Kept });
+                let row = row_at(&key, access)?;
                 let trace = if home == own { None } else { access.trace_request(&key)? };
                 let found = match (row, trace) {
                     (Some(row), Some(trace)) if row.position == trace.position => {
@@ -408,7 +411,11 @@ impl RequestId {
             let sure = report.filter(|report| used.fate == Fate::Kept || is_other(report));
             sure.unwrap_or_else(|| Report::failed(errors::request_in_doubt(used.position)))
         };
-        Ok(self.uses(identity, access)?.into_iter().map(report_on).min_by_key(is_other))
+        Ok(self
+            .uses(identity, access)?
+            .into_iter()
+            .map(report_on)
+            .min_by_key(|it| (is_other(it), matches!(it.end, End::Failed(_)))))
     }
 
     fn compare(&self, row: &Trace, commits: bool) -> Report {
@@ -494,6 +501,7 @@ impl RequestId {
             .find(|&place| name.first() == Some(&answers[place]) && answers[place..].starts_with(name));
         let header = Header {
             name_at,
+            provenance: access.provenance(),
             fingerprint: self.fingerprint.clone(),
             read_at: read.map(|read| read.position),
             rollbacks: self.rollbacks,
@@ -524,6 +532,15 @@ impl RequestId {
         let leaves_answers = self.repeats_answers || self.leaves_short_answers && early.is_short_with(answers);
         early.encode_with(if has_all && leaves_answers { answers } else { &[] })
     }
+}
+
+/// The row of a used id. One that another site has made has come from a backup.
+fn row_at(key: &[u8], access: &mut dyn Access) -> Result<Option<Trace>, Stop> {
+    let Some(row) = access.get(key)? else { return Ok(None) };
+    let provenance = encoding::decode_first::<Header>(&row.value).ok().and_then(|(header, _)| header.provenance);
+    let restored = provenance.filter(|it| access.placement().owner_of(it.site) != Fragment::of(key).owner);
+    let fate = restored.map_or(Ok(Fate::Kept), |it| access.fate_of_restored(key, &it))?;
+    Ok(Some(Trace { position: row.position, record: row.value, fate }))
 }
 
 impl Fingerprint {

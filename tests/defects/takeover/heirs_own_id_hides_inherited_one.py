@@ -10,7 +10,8 @@ from defaults import cluster, not_staged, tidemark, verdict
 
 
 def send(site, port):
-    return patiently(site, f"SET tidemark.request_id = '1'; INSERT INTO sales VALUES ('{port}', gen_random_uuid()) RETURNING id", 60)
+    insert = f"INSERT INTO sales VALUES ('{port}', gen_random_uuid()) RETURNING id"
+    return patiently(site, f"SET tidemark.request_id = '1'; {insert}", 60)
 
 
 with cluster("[sites]\nH = 1\nP = 1\n[links]\nH = { P = 5 }\n", "--memory", "128") as (folder, sites):

@@ -24,6 +24,9 @@ pub struct Cut {
     /// Whether it may have part of a later transaction.
     #[n(1)]
     pub is_torn: bool,
+    /// False if no survivor had any.
+    #[n(2)]
+    pub has_copy: bool,
 }
 
 pub(super) type Cuts = BTreeMap<(LayoutId, OwnerId), Cut>;
@@ -49,7 +52,7 @@ impl Loss {
                 Some(last) => last.map(|it| if is_torn && it.is_prepared() { Position::MIN } else { it }),
                 None => [Position::MIN; 2],
             };
-            Cut { through, is_torn }
+            Cut { through, is_torn, has_copy: end.is_some() }
         };
         Some(self.holders.keys().chain(self.leftovers.keys()).map(|&key| (key, cut(key))).collect())
     }

@@ -319,7 +319,8 @@ impl Walk {
         let current = self.span.as_ref()?.fragment().table.layout;
         let kind = next.layout.unless_named();
         if next.layout == current {
-            return Some(next);
+            // Receipts end the layout of the request ids. They come from other sites, and under no read rule.
+            return Some(next).filter(|&table| !Fragment { table, owner: self.owner }.is_receipts());
         }
         let is_held = |&table: &TableId| context.holding(Fragment { table, owner: self.owner }).is_some();
         let later = (next.layout.0..u16::MAX).map(|layout| TableId { layout: LayoutId(layout + 1), serial: 0 });

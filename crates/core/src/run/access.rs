@@ -3,7 +3,8 @@
 use bytes::Bytes;
 use tidemark_base::{
     Access, CatalogKeys, CatalogMark, Changes, CopyState, Direction, Fate, Fragment, Keeper, LaneTerms, Mode, Page,
-    Placement, Position, RequestRecord, Row, SchemaBarrier, Scratch, SiteId, Span, Spill, Stop, Summary, Trace,
+    Placement, Position, Provenance, RequestRecord, Row, SchemaBarrier, Scratch, SiteId, Span, Spill, Stop, Summary,
+    Trace,
 };
 
 use super::memo::Scan;
@@ -109,6 +110,14 @@ impl Access for Run<'_> {
 
     fn delete(&mut self, key: Bytes) -> Result<(), Stop> {
         self.write(key, None).map(drop)
+    }
+
+    fn provenance(&self) -> Option<Provenance> {
+        self.own_provenance()
+    }
+
+    fn fate_of_restored(&mut self, key: &[u8], provenance: &Provenance) -> Result<Fate, Stop> {
+        self.judge_restored(key, provenance)
     }
 
     fn put_request(&mut self, record: RequestRecord) -> Result<(), Stop> {

@@ -12,7 +12,8 @@ use std::collections::BTreeSet;
 use bytes::Bytes;
 use minicbor::{Decode, Encode};
 use tidemark_base::{
-    Access, Fate, Format, Fragment, LayoutId, Operation, OwnerId, Position, RequestRecord, SiteId, Stop, Trace, adapter,
+    Access, Fate, Format, Fragment, LayoutId, Operation, OwnerId, Position, Provenance, RequestRecord, SiteId, Stop,
+    Trace, adapter,
 };
 use tidemark_wire::stream::Write;
 
@@ -31,24 +32,37 @@ struct Receipt {
     record: Bytes,
 }
 
-/// The site that has left the receipt with this key, if it is one's.
-pub(crate) fn issuer_of(key: &[u8]) -> Option<SiteId> {
-    let issuer = key[Fragment::BYTES..].first_chunk().filter(|_| Fragment::of(key).is_receipts())?;
-    Some(SiteId(u16::from_be_bytes(*issuer)))
-}
-
-fn key_in(receipts: Fragment, id_key: &[u8]) -> Bytes {
-    [&receipts.prefix()[..], &Fragment::of(id_key).owner.0.to_be_bytes(), &id_key[Fragment::BYTES..]].concat().into()
-}
-
 impl Run<'_> {
+    pub(super) fn own_provenance(&self) -> Option<Provenance> {
+        let written = self.writes.fragments().filter(|it| it.table.layout != LayoutId::REQUESTS);
+        let provenance = || Provenance { site: self.site(), parts: written.map(Fragment::placed_as).collect() };
+        (self.frontier.changes.course.format >= Format::ELEVEN).then(provenance)
+    }
+
+    /// See [`Access::fate_of_restored`]. The parts of which no copy was left come from the same backup as the id.
+    pub(super) fn judge_restored(
+        &mut self,
+        id_key: &[u8],
+        Provenance { site, parts }: &Provenance,
+    ) -> Result<Fate, Stop> {
+        let (placement, home) = (self.rows.placement, OwnerId(site.0));
+        if placement.is_sealed_site(*site) {
+            return Err(Stop::Withheld(Fragment::private(home)));
+        }
+        let id_key = Fragment::requests(home).key(&id_key[Fragment::BYTES..]);
+        for &part in parts {
+            let Some(cut) = placement.cut(*site, part).filter(|cut| cut.has_copy) else { continue };
+            let receipt = self.receipt_in(Fragment::receipts(part), &id_key)?;
+            if receipt.is_none_or(|(position, _)| cut.is_torn && !cut.covers(position)) {
+                return Ok(Fate::InDoubt);
+            }
+        }
+        Ok(Fate::Kept)
+    }
+
     /// For the writes so far, by rising key.
     pub(super) fn receipts_for(&self, RequestRecord { key, value, header_bytes }: &RequestRecord) -> Vec<Write> {
-        if self.frontier.changes.course.format < Format::ELEVEN {
-            return Vec::new();
-        }
-        let written = self.writes.fragments().filter(|it| it.table.layout != LayoutId::REQUESTS);
-        let parts = BTreeSet::from_iter(written.map(Fragment::placed_as));
+        let Some(Provenance { parts, .. }) = self.own_provenance() else { return Vec::new() };
         // Answers may show any of the site's rows, so they go only to a standby, which holds all of those.
         let private = Fragment::private(Fragment::of(key).owner);
         let at_standby = (!self.view.context.holders_of_rows(private).is_empty()).then(|| private.placed_as());
@@ -60,7 +74,7 @@ impl Run<'_> {
                 () => 0,
             };
             let value = encode(&Receipt { parts: parts.clone(), record: value.slice(..length) });
-            Write { key: key_in(Fragment::receipts(place), key), operation: Operation::Insert, number: 1, value }
+            Write { key: Fragment::receipts(place).receipt_key(key), operation: Operation::Insert, number: 1, value }
         };
         places.iter().map(write).collect()
     }
@@ -101,7 +115,7 @@ impl Run<'_> {
     fn receipt_in(&mut self, receipts: Fragment, id_key: &[u8]) -> Result<Option<(Position, Receipt)>, Stop> {
         self.spend(GET_UNITS)?;
         let at = if self.discipline == Discipline::Snapshot { self.at } else { Position::MAX };
-        let version = self.rows.get(&key_in(receipts, id_key), at).map_err(|error| self.fail(error))?;
+        let version = self.rows.get(&receipts.receipt_key(id_key), at).map_err(|error| self.fail(error))?;
         // The store removes those that have expired one by one.
         let version = version.filter(|it| it.position >= self.view.retention.requests_from);
         let Some((position, value)) = version.and_then(|it| Some((it.position, it.value?))) else { return Ok(None) };

@@ -614,7 +614,7 @@ impl Frontier {
             if fragment.is_schema() {
                 self.add_schema_version(write.key.clone(), write.version(update.position));
             }
-            if let Some(issuer) = crate::run::issuer_of(&write.key).filter(|&issuer| issuer != self.site)
+            if let Some(issuer) = Fragment::issuer_of(&write.key).filter(|&issuer| issuer != self.site)
                 && self.receipts.as_ref().is_none_or(|it| !it.0.contains(&(issuer, fragment)))
             {
                 Arc::make_mut(&mut self.receipts.get_or_insert_default().0).insert((issuer, fragment));

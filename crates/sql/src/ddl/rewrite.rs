@@ -96,7 +96,8 @@ pub fn truncate(
 fn renew(old: &Table, new: &mut Table, layout: LayoutId, catalog: &mut Catalog) -> Result {
     // A site that went on under the older schema would read the old rows, or add some that are then lost.
     if !proof::hold_if_here(old, catalog)? {
-        return Err(match &old.home {
+        let heirs = &catalog.access.placement().spec().heirs;
+        return Err(match old.home.as_ref().map(|home| heirs.get(home).unwrap_or(home)) {
             Some(home) => fail(sqlstate::INSUFFICIENT_PRIVILEGE, format!("only {home} can rewrite table {}", old.name))
                 .with_hint(format!("This changes every row. Run it at {home}, the table's home.")),
             None => unsupported(

@@ -109,6 +109,10 @@ fn show_inheritance(spec: &PlacementSpec, site: &str, heir: &str) {
         say!("{heir} gets the copies that {site} holds:\n{}", gained.join("\n"));
     }
     say!("The roles that may log in at {site} may then log in at {heir}.");
+    let is_exposed = |owner: &&String| spec.standbys[*owner] == site && with.standby_of(owner).is_none();
+    for owner in spec.standbys.keys().filter(is_exposed) {
+        note!("warning: {owner} loses its standby, {site}. Give it another with `tidemark apply`.");
+    }
     let left =
         spec.groups.iter().filter(|(group, members)| members.contains(site) && !with.groups[*group].contains(heir));
     for (group, _) in left {
