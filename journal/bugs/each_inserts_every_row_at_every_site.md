@@ -8,6 +8,6 @@
 
 **Fix.** An INSERT that reads owners' rows and leaves the owner to its default gets `0A000` at every site.
 
-**Cost.** A constant default is refused too. An owner that is written out as `tidemark.local_site()` still gives a row at each site.
+**Cost.** A constant default is refused too. This missed an owner that is written out as `tidemark.local_site()`, and [a wider check](each_calls_function_for_other_sites_rows.md) replaced it.
 
 **Test.** `tests/defects/tools/each_inserts_every_row_at_every_site.py`.

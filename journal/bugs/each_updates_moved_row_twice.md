@@ -8,6 +8,6 @@
 
 **Fix.** A part that would move a row out of its share gets `0A000`.
 
-**Cost.** Such a move needs a plain UPDATE. The other sites keep their parts, as after any failure.
+**Cost.** Such a move needs a plain UPDATE. The other sites kept their parts, so [a check of the plan](each_calls_function_for_other_sites_rows.md) replaced this one.
 
 **Test.** `tests/defects/tools/each_updates_moved_row_twice.py`.

@@ -23,7 +23,7 @@ pub struct ForeignKey {
     pub is_valid: bool,
     /// Each pair of different owners, the parent's and the child's, between whose rows there may be a reference. A delete
     /// must look at all of those children. They follow from the copies that there were when the constraint was made or
-    /// validated, and are kept so that a later change of copies cannot hide a child.
+    /// validated, and are kept so that a later change of copies cannot hide a child. Rows that were there unchecked may refer to any owner.
     #[n(6)]
     pub crossings: Vec<(OwnerId, OwnerId)>,
 }

@@ -296,6 +296,7 @@ impl<'run> Compiler<'run> {
     }
 
     fn finish(mut self, source: &str) -> Unit {
+        self.unit.has_volatile_call = self.volatile_calls > 0;
         self.unit.requirements.sort_unstable();
         self.unit.requirements.dedup();
         self.unit.bytes += self.unit.requirements.iter().map(Requirement::bytes).sum::<usize>();

@@ -36,11 +36,14 @@ pub fn add(
     let mut key =
         ForeignKey { name, columns, parent: parent.name.clone(), parent_columns, rules, is_valid, crossings: vec![] };
     admit_copies(&mut key, &child, &parent, catalog.access.placement());
-    // A key that is restored may be older than the loss of the copy that it was made with.
-    if is_trusted(statement) && child.home.is_some() && parent.home.is_some() && child.home != parent.home {
-        let placement = catalog.access.placement();
-        key.crossings = parent.owners(placement).into_iter().zip(child.owners(placement)).collect();
-    }
+    // No copy vouches for rows that nobody checks. A backup lists the crossings of its keys, unless both tables have a home.
+    let have_homes = child.home.is_some() && parent.home.is_some();
+    let unchecked = match (is_trusted(statement), have_homes) {
+        (true, true) => child.owners(catalog.access.placement()),
+        (is_trusted, false) if (is_trusted || !is_valid) && !catalog.is_restoring => may_refer(&key, &child, catalog),
+        _ => vec![],
+    };
+    admit(&mut key, &child, &parent, catalog.access.placement(), |child_owner, _| unchecked.contains(&child_owner));
     if let (Some(home), Some(other)) = (&child.home, &parent.home)
         && home != other
         && key.crossings.is_empty()
@@ -153,19 +156,38 @@ fn prove(reference: &Reference, statement: &mut Statement, catalog: &mut Catalog
     )
 }
 
+/// The owners that may already have a row with values in the key's columns.
+fn may_refer(key: &ForeignKey, child: &Table, catalog: &mut Catalog) -> Vec<OwnerId> {
+    let mut owners = child.owners(catalog.access.placement());
+    if child.is_new() || key.columns.iter().any(|&at| child.is_null_in_older_rows(at)) {
+        owners.retain(|&owner| !catalog.access.keys_written(Fragment { table: child.id, owner }).is_empty());
+    }
+    owners
+}
+
 /// Adds the pairs of owners between whose rows the present copies allow a reference.
 fn admit_copies(key: &mut ForeignKey, child: &Table, parent: &Table, placement: &Placement) {
+    admit(key, child, parent, placement, |child_owner, owner| {
+        let holding = |&site| placement.holding(site, Fragment { table: parent.id, owner });
+        placement.writers(child_owner).iter().filter_map(holding).any(|holding| holding.mode != Mode::Report)
+    });
+}
+
+/// `may_cross` is given the child's owner, and then the parent's.
+fn admit(
+    key: &mut ForeignKey,
+    child: &Table,
+    parent: &Table,
+    placement: &Placement,
+    may_cross: impl Fn(OwnerId, OwnerId) -> bool,
+) {
     let mut pairs = key.columns.iter().zip(&key.parent_columns);
     if pairs.any(|pair| pair == (&child.key[0], &parent.key[0])) {
         return;
     }
-    let may_read = |child_owner: OwnerId, owner| {
-        let holding = |&site| placement.holding(site, Fragment { table: parent.id, owner });
-        placement.writers(child_owner).iter().filter_map(holding).any(|holding| holding.mode != Mode::Report)
-    };
     for child_owner in child.owners(placement) {
         let others = parent.owners(placement).into_iter().filter(|&owner| owner != child_owner);
-        key.crossings.extend(others.filter(|&owner| may_read(child_owner, owner)).map(|owner| (owner, child_owner)));
+        key.crossings.extend(others.filter(|&owner| may_cross(child_owner, owner)).map(|owner| (owner, child_owner)));
     }
     key.crossings.sort_unstable();
     key.crossings.dedup();

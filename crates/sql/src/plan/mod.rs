@@ -145,6 +145,7 @@ pub struct Unit {
     pub requirements: Vec<Requirement>,
     pub tables: TableUses,
     pub writes: bool,
+    pub has_volatile_call: bool,
     pub locks_rows: bool,
     pub calls_advisory_locks: bool,
     /// Whether it cancels statements or ends connections.

@@ -93,6 +93,16 @@ impl Test {
         matches!(self, Self::Always(Match::Unnamed))
     }
 
+    /// Whether only the owners of the rows that the statement writes can pass it.
+    pub fn keeps_to_written(&self) -> bool {
+        match self {
+            Self::Written { .. } => true,
+            Self::All(tests) => tests.iter().any(Self::keeps_to_written),
+            Self::Any(tests) => tests.iter().all(Self::keeps_to_written),
+            _ => false,
+        }
+    }
+
     /// Whether it can give more than [`Match::Unnamed`].
     pub fn may_name(&self) -> bool {
         match self {

@@ -30,6 +30,10 @@ impl TableUses {
         }
     }
 
+    pub fn reads(&self, table: TableId) -> bool {
+        self.reads.iter().any(|(read, ..)| *read == table)
+    }
+
     pub fn note_write(&mut self, table: &Table, kind: &WriteKind) {
         let owner = match kind {
             WriteKind::Update(scan, _) | WriteKind::Delete(scan, _) => owner_slot(scan),

@@ -15,7 +15,6 @@ const LARGE_ENTRIES_BYTES: usize = 1 << 20;
 
 impl Machine<'_> {
     pub fn check(&mut self, write: &Write) -> Result {
-        self.require_row_in_share(write)?;
         let table = &write.table;
         // Many columns can share one large value, which is about to be copied for each of them and for each index.
         let bytes = self.row(write).iter().map(Value::footprint).sum::<usize>();

@@ -33,6 +33,7 @@ mod join;
 mod joined_write;
 mod locked_rows;
 mod memory;
+mod parts;
 mod profile;
 mod reach;
 mod references;

@@ -10,7 +10,7 @@ use super::seek::choices;
 use super::{ALL, Machine};
 use crate::catalog::Table;
 use crate::error::{Checked, Error, Result, SqlError, unsupported};
-use crate::plan::{Action, Choice, Data, KeyTest, Match, Reach, RowTest, Scan, Slot, Test, Write, WriteKind};
+use crate::plan::{Action, Choice, Data, KeyTest, Match, Reach, RowTest, Scan, Slot, Test};
 use crate::setting::{WRITE_OWNERS, changed};
 use crate::{scope, stack};
 
@@ -52,17 +52,6 @@ impl Machine<'_> {
         owner.is_none_or(|owner| self.is_in_share(row, owner))
     }
 
-    /// The other site's part would change a row that has come into its share a second time.
-    #[inline]
-    pub fn require_row_in_share(&self, write: &Write) -> Checked<()> {
-        if self.share.is_none() || self.is_name_in_share(write.row, self.slot(write.row + write.table.key[0]).as_str())
-        {
-            return Ok(());
-        }
-        let hint = "Change the owner by a plain UPDATE, at a site that writes both owners' rows.";
-        Err(unsupported("moving a row into another site's part under `tidemark each`", hint))
-    }
-
     /// Takes the scope and the share from the session's settings.
     pub fn enter_scope(&mut self) -> Checked<()> {
         let settings = self.context.session.settings.as_deref();
@@ -76,20 +65,14 @@ impl Machine<'_> {
             let hint = "Give one INSERT, UPDATE or DELETE, with no other write in its WITH.";
             return Err(unsupported(format!("this statement under `tidemark each` or {WRITE_OWNERS}"), hint));
         };
-        // The default is the site itself, so every site would keep every row that it reads.
-        if let WriteKind::Insert(insert) = &write.kind
-            && write.table.home.is_none()
-            && !insert.columns.contains(&write.table.key[0])
-            && write.reaches.iter().any(|reach| !reach.is_written)
-        {
-            let hint = "Give the owner column a value, such as the owner of the row that is read.";
-            return Err(unsupported("leaving the owner of copied rows to its default under `tidemark each`", hint));
-        }
         let owner = |name: &str| {
             let unknown = || SqlError::invalid_parameter(format!("\"{name}\" in {WRITE_OWNERS} is no site or group"));
             self.access.placement().owner_named(name.trim()).ok_or_else(unknown)
         };
-        let owners = names.split(',').map(owner).collect::<Checked<_>>()?;
+        let owners: Vec<_> = names.split(',').map(owner).collect::<Checked<_>>()?;
+        if self.access.placement().owners().any(|owner| !owners.contains(&owner)) {
+            super::parts::require_independent(write, self.plan)?;
+        }
         self.share = Some(Box::new(Share { row: write.row, owners }));
         Ok(())
     }

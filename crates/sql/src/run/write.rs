@@ -58,10 +58,10 @@ impl<'run> Machine<'run> {
     /// Gives `sink` the rows of `RETURNING`, and returns how many rows were written.
     pub fn write(&mut self, write: &Write, sink: Sink<'_, 'run>) -> Result<u64> {
         self.access.check_may_write()?;
+        if self.share.is_some() && !self.is_name_in_share(write.row, super::parts::sole_owner(write)) {
+            return Ok(0);
+        }
         if let Some(home) = &write.table.home {
-            if !self.is_name_in_share(write.row, Some(home)) {
-                return Ok(0);
-            }
             self.require_home(write, home)?;
         }
 

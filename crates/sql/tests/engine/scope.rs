@@ -241,16 +241,58 @@ fn a_share_narrows_only_the_table_that_is_written() {
         ("UPDATE private SET n = n WHERE port IN ('SGSIN', 'USLAX') RETURNING n", "4"),
         ("UPDATE copied c SET n = p.n FROM private p WHERE p.port = c.port RETURNING c.n", "4"),
         ("UPDATE private p SET n = (SELECT max(n) FROM private q WHERE q.port = p.port) RETURNING n", "4"),
-        ("UPDATE private SET n = (SELECT max(n) FROM private)", REFUSED),
-        ("UPDATE private SET n = total()", REFUSED),
+        ("UPDATE copied SET n = (SELECT max(n) FROM private)", REFUSED),
+        ("UPDATE copied SET n = total()", REFUSED),
         ("INSERT INTO copied SELECT port, 2, n FROM private RETURNING n", "4"),
-        ("INSERT INTO private SELECT port, 2, private_n(port) FROM sailings RETURNING n", "4"),
+        ("INSERT INTO copied SELECT port, 4, private_n(port) FROM sailings RETURNING n", "4"),
         ("INSERT INTO copied SELECT port, 3, n FROM private LIMIT 1", REFUSED),
         ("INSERT INTO copied VALUES ('nobody', 1)", "42501"),
         ("WITH d AS (DELETE FROM private RETURNING n) INSERT INTO homed SELECT n FROM d", "0A000"),
     ] {
         assert_eq!(under(&mut database, All, write), answer, "{write}");
     }
+}
+
+#[test]
+fn a_write_is_cut_into_shares_only_if_they_cannot_bear_on_each_other() {
+    let mut database = ports();
+    let schema = "CREATE TABLE made (id serial PRIMARY KEY, port varchar(9), n float8) WITH (tidemark.owner_column = 'port');
+        CREATE FUNCTION take() RETURNS int LANGUAGE sql AS $$ UPDATE private SET n = n + 1 WHERE port = 'SGSIN' RETURNING n $$;
+        CREATE FUNCTION here() RETURNS text LANGUAGE sql STABLE AS 'SELECT tidemark.local_site()';
+        CREATE FUNCTION same(text) RETURNS text LANGUAGE sql STABLE AS 'SELECT $1';
+        CREATE FUNCTION other() RETURNS int LANGUAGE sql STABLE AS $$ SELECT max(n) FROM copied WHERE port = 'AE1' $$";
+    database.run(schema).unwrap();
+    database.settings = vec![(WRITE_OWNERS.to_owned(), "SGSIN".to_owned())];
+    let refused = [
+        "INSERT INTO made (port, n) VALUES ('SGSIN', take()), ('NLRTM', take())",
+        "UPDATE copied SET n = (SELECT take())",
+        "UPDATE copied SET port = 'AE1' WHERE port = 'NLRTM'",
+        "UPDATE copied SET n = (SELECT max(n) FROM copied WHERE port = 'AE1')",
+        "UPDATE copied SET n = other()",
+        "INSERT INTO copied SELECT upper(port), id + 9, n FROM copied WHERE port = 'AE1'",
+        "INSERT INTO made (n) SELECT 1 FROM homed",
+        "INSERT INTO made (port) SELECT tidemark.local_site() FROM homed",
+        "INSERT INTO made (port) SELECT here() FROM homed",
+        "INSERT INTO made (port) SELECT p FROM homed, (SELECT tidemark.local_site() AS p) s",
+        "WITH s AS (SELECT tidemark.local_site() AS p) INSERT INTO made (port) SELECT p FROM s",
+        "INSERT INTO made (port) SELECT port FROM private UNION ALL SELECT here()",
+        "INSERT INTO made (port) VALUES (CASE WHEN random() < 0.5 THEN 'SGSIN' ELSE 'NLRTM' END)",
+        "INSERT INTO made (port) SELECT p FROM unnest(ARRAY['SGSIN', 'NLRTM']) p ORDER BY random() LIMIT 1",
+    ];
+    let accepted = [
+        "INSERT INTO made (port, n) VALUES ('SGSIN', take())",
+        "INSERT INTO made (port) VALUES (tidemark.local_site())",
+        "INSERT INTO made (n) VALUES (random())",
+        "INSERT INTO made (port, n) SELECT port, n FROM private WHERE random() < 0.5",
+        "INSERT INTO made (port, n) SELECT p, random() FROM unnest(ARRAY['SGSIN', 'NLRTM']) p",
+        "INSERT INTO made (port) SELECT same(p) FROM unnest(ARRAY['SGSIN', 'NLRTM']) p",
+        "INSERT INTO made (port, n) SELECT port, n FROM made",
+        "INSERT INTO copied SELECT * FROM private ON CONFLICT (port, id) DO UPDATE SET port = excluded.port",
+        "DELETE FROM made a USING made b WHERE a.port = b.port AND a.n = b.n AND a.id > b.id",
+    ];
+    let cases = refused.map(|write| (write, "0A000")).into_iter().chain(accepted.map(|write| (write, "")));
+    let wrong = Vec::from_iter(cases.filter(|(write, answer)| under(&mut database, All, write) != *answer));
+    assert_eq!(wrong, []);
 }
 
 #[test]

@@ -1,6 +1,9 @@
 //! `tidemark each`: one write at every site, each for its share of the owners. A group's rows are in one member's share.
 
-use anyhow::{anyhow, ensure};
+use std::collections::BTreeSet;
+
+use anyhow::{Context, anyhow, ensure};
+use jiff::Timestamp;
 use tidemark_harness::{Failure, Outcome, Topology, Writer};
 use tidemark_sql::setting::{SCOPE, WRITE_OWNERS};
 use tidemark_sql::{Command, Statement, literal};
@@ -10,6 +13,8 @@ use crate::output::say;
 
 const NOT_READY: &str = "55000";
 const ALREADY_COMMITTED: &str = "55T05";
+/// A site keeps a request id for a day. This leaves time for the retries of a run.
+const RESUMABLE_SECONDS: i64 = 24 * 3600 - 300;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -31,7 +36,9 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     };
     let folder = arguments.folder.open()?;
     let (endpoints, topology) = (folder.endpoints()?, folder.topology()?);
-    let id = arguments.resume.unwrap_or_else(|| format!("{:016x}", rand::random::<u64>()));
+    let shares =
+        BTreeSet::from_iter(topology.owners().map(|owner| format!("{owner}={}\n", topology.writers(owner)[0])));
+    let id = run_id(arguments.resume, &(String::from_iter(shares) + text), Timestamp::now().as_second())?;
     say!("Run {id}");
     let targets = topology.sites.iter().map(|site| endpoints.direct(site)).collect::<anyhow::Result<Vec<_>>>()?;
     let mut runs = Vec::new();
@@ -66,6 +73,20 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     Ok(())
 }
 
+/// Only the site that did a part knows of that, and only for a day. So an id has the time of its run, and a checksum that
+/// covers the `work`: the statement, and who does which share.
+fn run_id(resumed: Option<String>, work: &str, now: i64) -> anyhow::Result<String> {
+    let sealed = |start: &str| format!("{start}-{:08x}", crc32fast::hash(format!("{start} {work}").as_bytes()));
+    let Some(id) = resumed else { return Ok(sealed(&format!("{now:x}-{:016x}", rand::random::<u64>()))) };
+    let advice = "Nothing was done. If need be, run the statement yourself for the owners whose parts are not done";
+    let start = id.rsplit_once('-').map(|it| it.0).filter(|start| sealed(start) == id);
+    let began = start.and_then(|start| i64::from_str_radix(start.split_once('-')?.0, 16).ok()).with_context(|| {
+        format!("that is not the id of a run of this statement, or the sites or groups have changed since. {advice}")
+    })?;
+    ensure!(now - began < RESUMABLE_SECONDS, "that run is a day old, so the sites may have forgotten it. {advice}");
+    Ok(id)
+}
+
 /// An owner that the folder has not heard of would be in no site's share.
 async fn write(site: &mut Writer, topology: &Topology, request_id: &str, sql: &str) -> Result<Outcome, Failure> {
     let owners = site.read("SELECT name FROM tidemark.schema_state WHERE kind = 'writer'").await?.rows;
@@ -78,4 +99,20 @@ async fn write(site: &mut Writer, topology: &Topology, request_id: &str, sql: &s
 
 fn share_of<'topology>(site: &str, topology: &'topology Topology) -> Vec<&'topology str> {
     topology.owners().filter(|owner| topology.writers(owner)[0] == site).map(String::as_str).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::run_id;
+
+    #[test]
+    fn only_the_same_work_is_resumed_and_only_for_a_day() {
+        let id = run_id(None, "work", 1000).unwrap();
+        let resumed = |id: &str, work, hours: i64| run_id(Some(id.to_owned()), work, 1000 + hours * 3600).ok();
+        assert_eq!(resumed(&id, "work", 23).as_ref(), Some(&id));
+        assert_eq!(resumed(&id, "work", 24), None);
+        assert_eq!(resumed(&id, "other work", 0), None);
+        assert_eq!(resumed(&id.replacen('-', "-0", 1), "work", 0), None);
+        assert_eq!(resumed("6f1c0e52a97d3b48", "work", 0), None);
+    }
 }

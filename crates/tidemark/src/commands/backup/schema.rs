@@ -142,7 +142,8 @@ impl<'backup, D: Destination> Rebuild<'backup, D> {
     /// It is not called valid if some of its parents may be missing.
     fn foreign_key(&mut self, key: &Definition, lacking_rows: &[&str]) -> anyhow::Result<()> {
         let (Definition { name, statement, crossings, .. }, manifest) = (key, self.manifest);
-        let mut statements = format!("SET LOCAL {TRUST_EXISTING_ROWS} = on; {statement}");
+        let mut statements =
+            format!("SET LOCAL tidemark.restoring = on; SET LOCAL {TRUST_EXISTING_ROWS} = on; {statement}");
         let parts = ConstraintParts::of(statement);
         let parent = parts.as_ref().and_then(|parts| parts.parent.as_deref());
         let may_lack_parents = parent.is_some_and(|parent| lacking_rows.contains(&parent))
