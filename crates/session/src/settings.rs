@@ -9,9 +9,9 @@ use tidemark_base::{LoggedDuration, LoggedKinds, Position};
 use tidemark_core::Freshness;
 use tidemark_sql::setting::{
     AT, AWAIT_STANDBY, DIRECT_CONNECTION, HOLD_WRITES, INHERITED, KNOWN_DUMP_EDITION, Kind, Known, LOG_MIN_DURATION,
-    LOG_STATEMENT, LOGIN_TIME_ZONE, PREFER_LEADER, RESTORING, TEXT_KEYS_NAME_OWNERS, TRUST_EXISTING_ROWS,
-    USE_UNACCEPTED_ROWS, WITHOUT_SITES, WRITE_OWNERS, changed, check_free, inherited, known, logged_duration,
-    parse_duration, show_duration,
+    LOG_STATEMENT, LOGIN_TIME_ZONE, PREFER_LEADER, RESTORING, ROW_SECURITY, SCOPE, TEXT_KEYS_NAME_OWNERS,
+    TRUST_EXISTING_ROWS, USE_UNACCEPTED_ROWS, WITHOUT_SITES, WRITE_OWNERS, changed, check_free, inherited, known,
+    logged_duration, parse_duration, show_duration,
 };
 pub use tidemark_sql::setting::{KNOWN, parse_bool, unrecognized};
 use tidemark_sql::{Column, SettingCall};
@@ -33,6 +33,8 @@ pub struct Settings {
     pub is_direct_connection: bool,
     /// Whether the client has chosen the scope, and not its role or the cluster.
     has_own_scope: bool,
+    has_own_max_lag: bool,
+    inherited_scope: tidemark_base::Scope,
     pub may_hold_writes: bool,
     pub awaits_standby: bool,
     pub statement_timeout: Option<Duration>,
@@ -88,6 +90,8 @@ impl Settings {
             let value = of_role.get(setting.name).map_or((setting.of_cluster)(cluster), String::as_str);
             settings.set(setting.name, value)?;
         }
+        settings.inherited_scope =
+            settings.show(SCOPE).as_deref().and_then(tidemark_base::Scope::named).unwrap_or_default();
         Ok(settings)
     }
 
@@ -177,7 +181,7 @@ impl Settings {
                 self.note_change(LOGIN_TIME_ZONE);
             }
             "lock_timeout" => self.set_other(name, &show_duration(parse_duration(name, value)?))?,
-            "check_function_bodies" => self.set_other(name, &show_bool(parse_bool(name, value)?))?,
+            "check_function_bodies" | ROW_SECURITY => self.set_other(name, &show_bool(parse_bool(name, value)?))?,
             RESTORING | TEXT_KEYS_NAME_OWNERS | TRUST_EXISTING_ROWS | USE_UNACCEPTED_ROWS => {
                 let value = given.map(|value| parse_bool(name, value)).transpose()?;
                 self.set_other(name, &value.map(show_bool).unwrap_or_default())?
@@ -186,14 +190,9 @@ impl Settings {
             _ => self.set_other(name, value)?,
         }
         match name {
-            tidemark_sql::setting::SCOPE => self.has_own_scope = true,
-            // This is how `pg_dump` says that it wants every row or an error.
-            "row_security" if !parse_bool(name, value)? => {
-                self.freshness.max_lag.get_or_insert(Duration::ZERO);
-                if !self.has_own_scope {
-                    self.set(tidemark_sql::setting::SCOPE, "all")?;
-                }
-            }
+            SCOPE => self.has_own_scope = true,
+            "tidemark.max_lag" => self.has_own_max_lag = given.is_some(),
+            ROW_SECURITY => self.follow_row_security()?,
             LOG_STATEMENT => self.logged_kinds = LoggedKinds::named(value).unwrap_or_default(),
             LOG_MIN_DURATION => self.logged_duration = logged_duration(value),
             _ => {}
@@ -247,8 +246,23 @@ impl Settings {
             Some(value) => self.set(name, &value),
             None => self.set(name, ""),
         }?;
-        if name == tidemark_sql::setting::SCOPE {
-            self.has_own_scope = initial.has_own_scope;
+        match name {
+            SCOPE => self.has_own_scope = initial.has_own_scope,
+            "tidemark.max_lag" => self.has_own_max_lag = initial.has_own_max_lag,
+            _ => return Ok(()),
+        }
+        self.follow_row_security()
+    }
+
+    /// [`ROW_SECURITY`] decides the scope and the lag, unless the client has.
+    fn follow_row_security(&mut self) -> Result<()> {
+        let wants_every_row = self.show(ROW_SECURITY).as_deref() == Some("off");
+        if !self.has_own_max_lag {
+            self.freshness.max_lag = wants_every_row.then_some(Duration::ZERO);
+        }
+        if !self.has_own_scope {
+            self.set_other(SCOPE, if wants_every_row { "all" } else { self.inherited_scope.as_str() })?;
+            self.note_change(SCOPE);
         }
         Ok(())
     }

@@ -104,6 +104,8 @@ pub const SCOPE: &str = "tidemark.scope";
 /// A list of owners, with commas. A write then changes or adds only their rows, and skips the others. `tidemark each` gives every
 /// site its share in this way.
 pub const WRITE_OWNERS: &str = "tidemark.write_owners";
+/// `pg_dump` turns it off, to say that it wants every row or an error.
+pub const ROW_SECURITY: &str = "row_security";
 
 /// Whether a new table whose primary key starts with a `text` column has that as its owner column. If the session has no value,
 /// its role's counts, then the database's, and then `on`.
@@ -205,7 +207,7 @@ pub const KNOWN: &[Known] = &[
     quiet("quote_all_identifiers", OFF),
     quiet("random_page_cost", Kind::Free("4")),
     quiet("role", Kind::Constant("none")),
-    quiet("row_security", Kind::Free("on")),
+    quiet(ROW_SECURITY, Kind::Free("on")),
     quiet("search_path", Kind::Free("\"$user\", public")),
     reported("server_encoding", Kind::Constant("UTF8")),
     reported("server_version", Kind::Constant(concat!("15.0 (Tidemark ", env!("CARGO_PKG_VERSION"), ")"))),

@@ -368,6 +368,13 @@ impl Sequence {
     }
 }
 
+impl Block {
+    /// In SQL, as is `number`.
+    pub fn as_condition_on(self, number: &str) -> String {
+        format!("{number} BETWEEN {} AND {}", self.first.min(self.last), self.first.max(self.last))
+    }
+}
+
 impl Series {
     pub fn last(self) -> i64 {
         self.nth(self.count - 1)

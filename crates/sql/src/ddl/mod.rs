@@ -39,6 +39,7 @@ use crate::syntax::schema_tree::{RelationKind, Renaming, Schema};
 use crate::syntax::tree::Name;
 use crate::{Engine, Notice, Severity, Tag, Validation};
 pub use ownership::LOCAL_SITE;
+pub use ownership::{id_as_number, is_string};
 pub use texts::pin;
 
 /// What a statement has besides the catalog: its time and random numbers, and the parts of its answer.

@@ -233,13 +233,8 @@ pub fn require_drawn_ids(table: &Table, statement: &mut Statement, catalog: &mut
     let (here, counter) = (catalog.access.site(), drawing::counter(&sequence, catalog.access)?);
     let (placement, id) = (catalog.access.placement(), &table.columns[table.key_columns()[0]]);
     let undrawn = placement.sites().flat_map(|site| sequence.undrawn(site, counter.filter(|_| site == here)));
-    let number = if is_string(id.of) {
-        format!("CASE WHEN {0} ~ '^-?[0-9]+$' THEN {0}::numeric END", quoted(&id.name))
-    } else {
-        quoted(&id.name)
-    };
-    let within =
-        |block: Block| format!("{number} BETWEEN {} AND {}", block.first.min(block.last), block.first.max(block.last));
+    let number = id_as_number(id);
+    let within = |block: Block| block.as_condition_on(&number);
     let mut tests: Vec<_> = undrawn.chain(sequence.unclaimed(placement)).map(within).collect();
     // What has yet to be divided.
     tests.push(format!("{number} {} {}", if sequence.increment > 0 { ">" } else { "<" }, sequence.divided_through));
@@ -260,6 +255,12 @@ pub fn require_drawn_ids(table: &Table, statement: &mut Statement, catalog: &mut
     proof::prove(&mut table.clone(), &rule, statement, catalog)?;
     // The counter is past the values that nodes have in stock, and a row may have one of those. Setting it ends the stocks.
     counter.map_or(Ok(()), |_| drawing::set_counter(&sequence, counter, catalog.access))
+}
+
+/// In SQL. It is NULL for a string that no sequence gives.
+pub fn id_as_number(id: &TableColumn) -> String {
+    let name = quoted(&id.name);
+    if is_string(id.of) { format!("CASE WHEN {name} ~ '^-?[0-9]+$' THEN {name}::numeric END") } else { name }
 }
 
 fn may_repeat_ids(table: &Table, what: &str) -> SqlError {

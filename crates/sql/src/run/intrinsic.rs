@@ -13,6 +13,7 @@ use crate::compile::{identity_sequence, writable_column};
 use crate::error::{Result, fail, sqlstate, unsupported};
 use crate::plan::{Intrinsic, Operation};
 use crate::role::Requirement;
+use crate::setting::{ROW_SECURITY, changed};
 use crate::{Group, Notice, Severity, drawing};
 
 impl<'run> Machine<'run> {
@@ -81,9 +82,12 @@ impl<'run> Machine<'run> {
         }
     }
 
-    /// The one row of `SELECT * FROM sequence`, which shows this site's counter.
+    /// The one row of `SELECT * FROM sequence`, which shows this site's counter, except to `pg_dump`.
     pub fn sequence_state(&mut self, sequence: &Sequence, offer: Offer<'_, 'run>) -> Result {
-        let counter = self.counter_in_row(sequence)?;
+        let mut counter = self.counter_in_row(sequence)?;
+        if changed(self.context.session.settings.as_deref(), ROW_SECURITY) == Some("off") {
+            counter = self.dumped_counter(sequence, counter)?;
+        }
         offer(self, &mut [counter.value.into(), Value::Int(0), counter.is_called.into()]).map(drop)
     }
 

@@ -19,6 +19,7 @@ mod activity;
 mod combination;
 mod constraints;
 mod cursor;
+mod dumped_counter;
 mod expansion;
 mod explain;
 mod expr;
@@ -427,6 +428,16 @@ impl<'run> Machine<'run> {
     /// Runs a statement for a foreign key, which sees all that has been written so far. Returns how many rows it selected or
     /// wrote. What it does to other foreign keys is added to this statement's notes.
     fn run_inner(&mut self, text: &str, types: &[Type], values: &[Value]) -> Result<u64> {
+        self.run_inner_into(text, types, values, &mut |_| {})
+    }
+
+    fn run_inner_into(
+        &mut self,
+        text: &str,
+        types: &[Type],
+        values: &[Value],
+        take: &mut dyn FnMut(&[Value]),
+    ) -> Result<u64> {
         self.spend(64)?;
         self.settle()?;
         // What this machine holds stays held meanwhile.
@@ -440,7 +451,12 @@ impl<'run> Machine<'run> {
         if records {
             inner.begin_recording();
         }
-        let count = stack::with_stack(|| inner.data_unchecked(data, ALL, &mut |_, _| Ok(())))?;
+        let count = stack::with_stack(|| {
+            inner.data_unchecked(data, ALL, &mut |_, row| {
+                take(row);
+                Ok(())
+            })
+        })?;
         inner.settle()?;
         let (earlier, changes) = (inner.end_recording(), std::mem::take(&mut inner.key_changes.notes));
         drop(inner);

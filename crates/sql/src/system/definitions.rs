@@ -53,14 +53,26 @@ pub fn columns_mentioned(source: &str, table: &Relation) -> Vec<i32> {
     words.filter_map(|(_, range)| unseen.remove(identifiers(&source[range], '.')?.last()?.as_str())).collect()
 }
 
-/// The OIDs of the sequences that a default which calls `nextval` names in its strings.
-pub fn sequences_drawn(objects: &Objects, source: &str) -> impl Iterator<Item = u32> {
-    let source = if mentions(source, "nextval") { source } else { "" };
-    scan::pieces(source).filter_map(move |(_, range)| {
-        let name = parse_name(&source[range].strip_prefix('\'')?.strip_suffix('\'')?.replace("''", "'")).ok()?;
+/// The OIDs of the relations that a stored text names in strings, as in `nextval('a')`, `pg_table_size('a')` and `'a'::regclass`.
+pub fn relations_in_strings(objects: &Objects, source: &str) -> Vec<u32> {
+    let pieces = Vec::from_iter(scan::pieces(source).map(|(_, range)| &source[range]));
+    let has_cast = mentions(source, "regclass");
+    let takes_relation = |function: &str| function.ends_with("val") || function.starts_with("pg_");
+    let relation = |(at, piece): (usize, &&str)| {
+        let text = piece.strip_prefix('\'')?.strip_suffix('\'')?;
+        let is_argument = matches!(pieces[..at], [.., function, "("] if takes_relation(&function.to_ascii_lowercase()));
+        let name = (has_cast || is_argument).then(|| parse_name(&text.replace("''", "'")))?.ok()?;
         let schema = objects.schema_named(name.qualifier.as_deref().unwrap_or(PUBLIC))?;
-        objects.relation_named(Some(schema), &name.name).filter(|it| it.kind == 'S').map(|it| it.oid)
-    })
+        objects.relation_named(Some(schema), &name.name).map(|it| it.oid)
+    };
+    pieces.iter().enumerate().filter_map(relation).collect()
+}
+
+/// The names that stand before a parenthesis, without their schemas.
+pub fn names_called(source: &str) -> impl Iterator<Item = String> {
+    let pairs = scan::pieces(source).zip(scan::pieces(source).skip(1));
+    let calls = pairs.filter(|((name, _), (next, _))| *name == Piece::Atom && *next == Piece::Symbol(b'('));
+    calls.filter_map(|((_, range), _)| identifiers(&source[range], '.')?.pop())
 }
 
 /// Whether `name` is one of the words of `source`.

@@ -59,6 +59,9 @@ pub fn load(caller: Caller, access: &mut dyn Access) -> Result<Objects> {
         loader.add_table(table, catalog.access)?;
     }
     for mut view in catalog.views()? {
+        if qualifies {
+            qualified::columns(&mut view, &mut catalog)?;
+        }
         let is_outgrown = qualifies && qualified::is_outgrown(&view, &mut catalog)?;
         if qualifies {
             qualified::view(&mut view, &mut catalog)?;

@@ -2,12 +2,14 @@
 //!
 //! That is how `pg_dump` reads them, and its output is loaded under such a path too. A text that no longer compiles is left as it is.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use crate::catalog::{Catalog, Function, Table, View, quoted};
 use crate::compile::{Setting, compile_view, meaning};
 use crate::ddl::{LOCAL_SITE, pin};
 use crate::error::{Error, Result};
+use crate::syntax::{Word, words};
 
 const NO_SCHEMAS: Option<&str> = Some("\"\"");
 
@@ -33,6 +35,35 @@ pub fn view(view: &mut View, catalog: &mut Catalog) -> Result {
     let names = |view: &View| Vec::from_iter(view.columns.iter().map(|column| quoted(&column.name))).join(", ");
     if Error::apart(compile_view(view, catalog.access))?.is_ok_and(|own| names(&own) != names(view)) {
         view.source = format!("SELECT * FROM ({}\n) AS named ({})", view.source, names(view));
+    }
+    Ok(())
+}
+
+/// Writes its table before each column that has gained a namesake since the view was made.
+pub fn columns(view: &mut View, catalog: &mut Catalog) -> Result {
+    let mut newer = BTreeSet::new();
+    for (table, width) in &view.widths {
+        newer.extend(
+            catalog.table(table)?.iter().flat_map(|it| it.columns.iter().skip(*width)).map(|it| it.name.clone()),
+        );
+    }
+    if newer.is_empty() || !is_outgrown(view, catalog)? {
+        return Ok(());
+    }
+    let (setting, words) = (Setting::Query(view.clone().into()), words(&view.source)?);
+    let mut meaning = |source: &str| meaning(source, &setting, view.search_path.as_deref(), catalog.access);
+    let names = words
+        .iter()
+        .filter_map(|(range, word)| if let Word::Name(name) = word { Some((range.start, name)) } else { None });
+    let (wanted, tables) = (meaning(&view.source)?, BTreeSet::from_iter(names.clone().map(|(_, name)| name)));
+    for (start, _) in names.rev().filter(|(_, name)| newer.contains(*name)) {
+        for table in &tables {
+            let tried = format!("{} {}.{}", &view.source[..start], quoted(table), &view.source[start..]);
+            if meaning(&tried)? == wanted {
+                view.source = tried;
+                break;
+            }
+        }
     }
     Ok(())
 }

@@ -234,6 +234,12 @@ pub static TABLES: &[SystemTable] = &[
         rows: none,
     },
     SystemTable {
+        name: "pg_shseclabel",
+        oid: 3592,
+        columns: "objoid:oid classoid:oid provider:text label:text",
+        rows: none,
+    },
+    SystemTable {
         name: "pg_seclabels",
         oid: 12099,
         columns: "objoid:oid classoid:oid objsubid:int4 objtype:text objnamespace:oid objname:text provider:text \

@@ -75,6 +75,7 @@ pub static TABLES: &[SystemTable] = &[
         rows: |objects, rows| {
             dependencies(objects, rows);
             dependencies_on_keys(objects, rows);
+            dependencies_of_texts(objects, rows);
             dependencies_with_functions(objects, rows)
         },
     },
@@ -290,9 +291,8 @@ fn dependencies(objects: &Objects, rows: &mut Rows) {
         index.columns.iter().for_each(|&column| add(class::RELATION, relation.oid, index.table, column, 'a'));
     }
     for (table, column) in objects.tables().flat_map(|table| table.columns.iter().map(move |column| (table, column))) {
-        let Some((oid, source)) = &column.default else { continue };
+        let Some((oid, _)) = &column.default else { continue };
         add(class::DEFAULT, *oid, table.oid, column.number, 'a');
-        definitions::sequences_drawn(objects, source).for_each(|sequence| add(class::DEFAULT, *oid, sequence, 0, 'n'));
     }
 }
 
@@ -319,10 +319,32 @@ fn dependencies_with_functions(objects: &Objects, rows: &mut Rows) {
     for routine in objects.routines.iter().filter(|routine| routine.function.returned_table.is_some()) {
         row!(rows, classid: class::ROUTINE, objid: routine.oid, refclassid: class::TYPE, refobjid: routine.result,
             deptype: 'n');
-        for view in objects.relations.iter().filter(|view| view.uses.contains(&routine.function.name)) {
-            row!(rows, classid: class::RULE, objid: rule_oid(view), refclassid: class::ROUTINE, refobjid: routine.oid,
-                deptype: 'n');
+    }
+}
+
+/// A view, a default or a check needs the relations that it names in strings, and every function with a name that it calls.
+fn dependencies_of_texts(objects: &Objects, rows: &mut Rows) {
+    let mut routines = std::collections::HashMap::<&str, Vec<u32>>::new();
+    objects.routines.iter().for_each(|routine| routines.entry(routine.name.as_str()).or_default().push(routine.oid));
+    let mut add = |class: u32, oid: u32, source: &str| {
+        let relations = definitions::relations_in_strings(objects, source).into_iter().map(|it| (class::RELATION, it));
+        let called = definitions::names_called(source).filter_map(|name| routines.get(name.as_str())).flatten();
+        let needed = std::collections::BTreeSet::from_iter(relations.chain(called.map(|&it| (class::ROUTINE, it))));
+        for (other_class, other) in needed.into_iter().filter(|&it| it != (class, oid)) {
+            row!(rows, classid: class, objid: oid, refclassid: other_class, refobjid: other, deptype: 'n');
         }
+    };
+    for relation in &objects.relations {
+        relation.query.iter().for_each(|query| add(class::RULE, rule_oid(relation), query));
+        let defaults = relation.columns.iter().filter_map(|column| column.default.as_ref());
+        defaults.for_each(|(oid, source)| add(class::DEFAULT, *oid, source));
+    }
+    for constraint in &objects.constraints {
+        constraint.check.iter().for_each(|source| add(class::CONSTRAINT, constraint.oid, source));
+    }
+    for routine in &objects.routines {
+        let defaults = routine.function.arguments.iter().filter_map(|argument| argument.default.as_ref());
+        defaults.for_each(|source| add(class::ROUTINE, routine.oid, source));
     }
 }
 

@@ -1,0 +1,67 @@
+//! What `pg_dump` is shown of a sequence. The other sites' counters are not known here, so their rows stand in for them.
+
+use tidemark_value::{Type, Value};
+
+use super::Machine;
+use crate::catalog::{Block, Catalog, Counter, Privilege, Sequence, Table, literal, quoted, written_name};
+use crate::compile::sequences_in_default;
+use crate::ddl::{id_as_number, is_string};
+use crate::error::Result;
+use crate::role::Requirement;
+use crate::scope;
+
+impl Machine<'_> {
+    /// This site's `own` counter, unless a row that the session could dump has a later value that another site may have drawn.
+    pub fn dumped_counter(&mut self, sequence: &Sequence, own: Counter) -> Result<Counter> {
+        let (tables, here) = (Catalog::new(self.access).tables()?, self.access.site());
+        let mut columns = Vec::new();
+        for table in &tables {
+            for (at, column) in table.visible_columns() {
+                let is_owner = sequence.owned_by.as_ref().is_some_and(|it| it.0 == table.name && it.1 == at);
+                let keeps_ids = column.of.is_integer() || column.of == Type::Numeric || is_string(column.of);
+                if keeps_ids && (is_owner || sequences_in_default(table, column, self.access)?.contains(&sequence.name))
+                {
+                    columns.push((table, at));
+                }
+            }
+        }
+        let (mut among, own_blocks) =
+            (vec![Block { first: sequence.min, last: sequence.max }], sequence.blocks_of(here));
+        // Then programs draw the ids themselves, for any key. A key may have other numbers too, so only likely ones count.
+        if columns.is_empty() {
+            columns.extend(tables.iter().flat_map(|table| table.key.iter().map(move |&at| (table, at))));
+            columns.retain(|&(table, at)| table.columns[at].of.is_integer());
+            let sites = self.access.placement().sites();
+            among = sites.filter_map(|site| sequence.undrawn(site, None).first().copied()).collect();
+        }
+        let mut reached = Vec::from_iter(sequence.floor.is_called.then_some(sequence.floor));
+        for (table, at) in columns {
+            let id = id_as_number(&table.columns[at]);
+            let condition = format!("({}) AND NOT ({})", within(&id, &among), within(&id, &own_blocks));
+            let furthest = format!("{}({id})::int8", if sequence.increment > 0 { "max" } else { "min" });
+            let value = self.over_dumped_rows(table, &furthest, &condition)?.as_int();
+            reached.extend(value.map(|value| Counter { value, is_called: true }));
+        }
+        Ok(reached.into_iter().fold(own, |last, next| if sequence.is_behind(last, next) { next } else { last }))
+    }
+
+    fn over_dumped_rows(&mut self, table: &Table, aggregate: &str, condition: &str) -> Result<Value> {
+        let mut owners = self.access.owners(table.id);
+        owners.retain(|&owner| table.home.is_some() || scope::covers(self.scope, table, owner, self.access));
+        let owners = Vec::from_iter(owners.iter().map(|&owner| literal(self.access.placement().owner_name(owner))));
+        let reading = Requirement::new(Privilege::Select, "table", &table.name, &table.grants);
+        let mut result = Value::Null;
+        if !owners.is_empty() && self.grantee.is_none_or(|grantee| grantee.check([&reading]).is_ok()) {
+            let (name, owner) = (written_name(&table.name), quoted(&table.columns[table.key[0]].name));
+            let held =
+                if table.home.is_some() { "true".to_owned() } else { format!("{owner} IN ({})", owners.join(", ")) };
+            let query = format!("SELECT {aggregate} FROM {name} WHERE {held} AND {condition}");
+            self.run_inner_into(&query, &[], &[], &mut |row| result = row[0].clone())?;
+        }
+        Ok(result)
+    }
+}
+
+fn within(id: &str, blocks: &[Block]) -> String {
+    Vec::from_iter(blocks.iter().map(|block| block.as_condition_on(id)).chain(["false".to_owned()])).join(" OR ")
+}
