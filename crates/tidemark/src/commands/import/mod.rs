@@ -1,7 +1,7 @@
 //! `tidemark import`: brings in what `pg_dump` has written. docs/moving.md is its manual.
 //!
 //! Nothing is changed until the whole file has been read and its schema has been tried. Then come the tables with their keys and
-//! indexes, in one transaction; the rows, as [`load`] sends them; and last the sequences and the foreign keys. Each of those has a
+//! indexes, in one transaction; the sequences; the rows, as [`load`] sends them; and last the foreign keys. Each of those has a
 //! request id and a note in the progress file, so an import that is run again repeats none.
 
 mod dump;
@@ -21,7 +21,7 @@ use tokio::runtime::Runtime;
 
 use self::dump::{Kind, Spread, Statement};
 use super::load::destination::Destination;
-use super::load::ids::GivenIds;
+use super::load::ids::{self, IdColumn};
 use super::load::{self, ALREADY_COMMITTED, CannotResume, Job, Origin, Progress, digest_of};
 use crate::local::FolderArgument;
 use crate::output::say;
@@ -63,6 +63,7 @@ struct Import {
     statements: Vec<Statement>,
     settings: Vec<Step>,
     before_rows: Vec<Step>,
+    counters: Vec<Step>,
     after_rows: Vec<Step>,
     runtime: Runtime,
 }
@@ -127,27 +128,46 @@ impl Import {
         });
         let settings = steps(|kind| matches!(kind, Kind::Setting)).chain(ours).collect();
         let before_rows = steps(|kind| matches!(kind, Kind::Schema)).chain(owners).collect();
+        let counters = steps(|kind| matches!(kind, Kind::Counter { .. })).collect();
         let after_rows = steps(|kind| matches!(kind, Kind::Late { .. })).collect();
         let runtime = Runtime::new()?;
-        Ok(Self { arguments, endpoints, topology, home, statements, settings, before_rows, after_rows, runtime })
+        Ok(Self {
+            arguments,
+            endpoints,
+            topology,
+            home,
+            statements,
+            settings,
+            before_rows,
+            counters,
+            after_rows,
+            runtime,
+        })
     }
 
     fn rehearse(&self) -> anyhow::Result<()> {
         let site = self.endpoints.sites.get(&self.home).context("the folder has no address for the home")?;
-        let steps = self.settings.iter().chain(&self.before_rows).chain(&self.after_rows);
+        let steps = self.settings.iter().chain(&self.before_rows).chain(&self.counters).chain(&self.after_rows);
         self.runtime.block_on(rehearsal::rehearse(&site.dsn, steps))
     }
 
     fn carry_out(&self, progress: &Arc<Progress>) -> anyhow::Result<()> {
         self.once(progress, &joined(&self.before_rows)).context("cannot make the schema")?;
         let (mut home, mut given_ids) = (Writer::new(self.endpoints.direct(&self.home)?, 0), Vec::new());
-        for Statement { text, kind, .. } in &self.statements {
-            let &Kind::Rows { ref table, ref columns, start, first_line, count: count @ 1.. } = kind else { continue };
-            let destination = self.runtime.block_on(Destination::ask(&mut home, table))?;
-            if destination.has_owner_outside_key(&self.runtime.block_on(key_columns(&mut home, table))?) {
+        for (table, _) in self.statements.iter().filter_map(rows_in).filter(|(_, count)| *count > 0) {
+            if self.id_column(&mut home, table)?.is_some() {
                 self.once(progress, &format!("ALTER TABLE {table} SET (tidemark.accepts_ids = on)"))?;
                 given_ids.push(table);
             }
+        }
+        for Statement { line, text, kind } in &self.statements {
+            let Kind::Counter { sequence, value, is_called } = kind else { continue };
+            self.set_counter(progress, text, sequence, is_called.then_some(*value))
+                .with_context(|| format!("line {line}"))?;
+        }
+        for Statement { text, kind, .. } in &self.statements {
+            let &Kind::Rows { ref table, ref columns, start, first_line, count: count @ 1.. } = kind else { continue };
+            let destination = self.runtime.block_on(Destination::ask(&mut home, table))?;
             let job = Job {
                 statement: text.clone(),
                 table: table.clone(),
@@ -160,16 +180,20 @@ impl Import {
             load::send_file(job, &self.endpoints, &self.topology, progress).with_context(|| table.clone())?;
             say!("{table}: {count} rows");
         }
-        for Statement { line, text, kind } in &self.statements {
-            let Kind::Counter { sequence, value, is_called } = kind else { continue };
-            self.set_counter(progress, text, sequence, is_called.then_some(*value))
-                .with_context(|| format!("line {line}"))?;
-        }
         self.once(progress, &joined(&self.after_rows)).context("cannot add the foreign keys and the comments")?;
         given_ids.into_iter().try_for_each(|table| {
-            self.once(progress, &format!("ALTER TABLE {table} SET (tidemark.accepts_ids = off)"))
+            // In PostgreSQL too, a sequence may have been behind its table's ids.
+            let pass = |ids: &IdColumn| self.runtime.block_on(ids.pass_stored(&self.endpoints, &self.topology));
+            self.id_column(&mut home, table)?
+                .iter()
+                .try_for_each(pass)
+                .and_then(|()| self.once(progress, &format!("ALTER TABLE {table} SET (tidemark.accepts_ids = off)")))
                 .with_context(|| format!("cannot make sure that new ids in {table} will differ from the file's"))
         })
+    }
+
+    fn id_column(&self, home: &mut Writer, table: &str) -> anyhow::Result<Option<IdColumn>> {
+        self.runtime.block_on(async { Destination::ask(home, table).await?.id_column(home, table).await })
     }
 
     /// Other sites may have blocks of the sequence that begin before its `last` value.
@@ -177,9 +201,7 @@ impl Import {
         self.once(progress, call)?;
         let passed = progress.request_id(&format!("past {call}"));
         let Some(last) = last.filter(|_| !progress.is_done(&passed)) else { return Ok(()) };
-        let ids = GivenIds::new(0, sequence.to_owned());
-        ids.note(last.to_string().as_bytes());
-        self.runtime.block_on(ids.pass(&self.endpoints, &self.topology))?;
+        self.runtime.block_on(ids::pass(sequence, Some((last, last)), &self.endpoints, &self.topology))?;
         progress.note_done(&passed)
     }
 
@@ -195,15 +217,6 @@ impl Import {
             _ => progress.note_done(&request_id),
         }
     }
-}
-
-async fn key_columns(site: &mut Writer, table: &str) -> anyhow::Result<Vec<String>> {
-    let query = format!(
-        "SELECT attname FROM pg_constraint JOIN pg_attribute ON attrelid = conrelid AND attnum = ANY (conkey) \
-         WHERE contype = 'p' AND conrelid = {}::regclass",
-        literal(table)
-    );
-    Ok(site.read(&query).await?.rows.into_iter().flatten().flatten().collect())
 }
 
 /// Foreign keys are taken on trust, which a dump that leaves out a table's rows has not earned.

@@ -41,7 +41,7 @@ fn encode(record: &[u8], types: &[Type], packs_arrays: bool) -> anyhow::Result<V
     Ok(data)
 }
 
-fn unescape(field: &[u8]) -> Vec<u8> {
+pub fn unescape(field: &[u8]) -> Vec<u8> {
     let (mut bytes, mut plain) = (field.iter().copied(), Vec::with_capacity(field.len()));
     while let Some(byte) = bytes.next() {
         plain.push(match (byte == b'\\').then(|| bytes.next()).flatten() {

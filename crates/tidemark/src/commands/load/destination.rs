@@ -6,6 +6,7 @@ use tidemark_sql::{literal, quoted};
 use tidemark_value::Type;
 
 use super::batches::RowOwner;
+use super::ids::IdColumn;
 use super::layout::{Column, Owner, Target};
 
 /// So that the count stays quick, however much has been loaded.
@@ -17,8 +18,7 @@ pub struct Destination {
     /// None for a table that has a home.
     owner_column: Option<String>,
     home: Option<String>,
-    /// If the owner is outside the key: the name of the key's column, and the sequence that keeps its values apart.
-    pub id_source: Option<(String, String)>,
+    id_sequence: Option<String>,
 }
 
 impl Destination {
@@ -28,8 +28,7 @@ impl Destination {
         let rows = site.read(&query).await.with_context(|| format!("cannot look up {table}"))?.rows;
         let text = |kind: &str| rows.iter().find(|row| row[0].as_deref() == Some(kind))?[1].clone();
         let Some(identity) = text("identity") else { bail!("42P01: there is no table {table}") };
-        let id_source = text("id column").zip(text("id sequence"));
-        Ok(Self { identity, owner_column: text("owner column"), home: text("home"), id_source })
+        Ok(Self { identity, owner_column: text("owner column"), home: text("home"), id_sequence: text("id sequence") })
     }
 
     /// `listed` are the columns that the command names, if any. One that the table lacks is left for the site to refuse, which
@@ -42,7 +41,7 @@ impl Destination {
         topology: &Topology,
     ) -> anyhow::Result<Target> {
         let query = format!(
-            "SELECT attname, atttypid FROM pg_attribute WHERE attrelid = {}::regclass AND attnum > 0 AND NOT attisdropped \
+            "SELECT attname, atttypid, attnotnull FROM pg_attribute WHERE attrelid = {}::regclass AND attnum > 0 AND NOT attisdropped \
              ORDER BY attnum",
             literal(table)
         );
@@ -50,7 +49,11 @@ impl Destination {
         let mut all = Vec::from_iter(rows.iter().map(|row| {
             let of = row[1].as_ref().and_then(|oid| Type::from_oid(oid.parse().ok()?));
             let has_fractions = matches!(of, Some(Type::Numeric | Type::Real | Type::Float8));
-            Column { name: row[0].clone().unwrap_or_default(), has_fractions }
+            Column {
+                name: row[0].clone().unwrap_or_default(),
+                has_fractions,
+                may_be_null: row[2].as_deref() == Some("f"),
+            }
         }));
         let owner = match all.iter().find(|column| Some(quoted(&column.name)) == self.owner_column) {
             Some(column) => Owner::NamedIn(column.name.clone()),
@@ -75,9 +78,19 @@ impl Destination {
         owner.with_context(|| format!("the rows lack the owner column of {table}"))
     }
 
-    /// `key` has the columns of the primary key.
-    pub fn has_owner_outside_key(&self, key: &[String]) -> bool {
-        self.home.is_none() && !key.is_empty() && self.owner_field(key).is_none()
+    /// None unless the table's owner is outside its key.
+    pub async fn id_column(&self, site: &mut Writer, table: &str) -> anyhow::Result<Option<IdColumn>> {
+        let Some(owner_column) = self.owner_column.clone().filter(|_| self.home.is_none()) else { return Ok(None) };
+        let query = format!(
+            "SELECT attname, atttypid FROM pg_constraint JOIN pg_attribute ON attrelid = conrelid AND attnum = ANY (conkey) \
+             WHERE contype = 'p' AND conrelid = {}::regclass",
+            literal(table)
+        );
+        let key = site.read(&query).await.with_context(|| format!("cannot look up the key of {table}"))?.rows.concat();
+        let [Some(name), Some(oid)] = &key[..] else { return Ok(None) };
+        let of = Type::from_oid(oid.parse()?).context("the key has an unknown type")?;
+        let (table, name, sequence) = (table.to_owned(), name.clone(), self.id_sequence.clone());
+        Ok((quoted(&name) != owner_column).then_some(IdColumn { table, name, of, owner_column, sequence }))
     }
 
     fn owner_field(&self, columns: &[String]) -> Option<usize> {

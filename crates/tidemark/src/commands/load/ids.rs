@@ -1,48 +1,152 @@
-//! Moves a sequence past the ids that a file gives, where nothing else would keep a later INSERT from repeating one.
+//! Keeps the ids that a file gives apart from all others, in a table whose owner is outside its key.
 //!
-//! That is so in a table whose owner is outside its key: the row that has the id may be at another site.
+//! No site can see to that, since the row that has the id may be at another.
 
-use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
+use std::fs::File;
+use std::io::{BufReader, Seek, SeekFrom};
 
-use anyhow::Context;
+use anyhow::{Context, bail};
 use tidemark_harness::{Endpoints, Topology, Writer};
-use tidemark_sql::literal;
+use tidemark_sql::{literal, quoted};
+use tidemark_value::{Type, Value, wire};
 
-/// The range of the ids in a file, as far as that has been read.
-pub struct GivenIds {
-    pub field: usize,
-    /// As SQL, with its schema.
-    sequence: String,
-    lowest: AtomicI64,
-    highest: AtomicI64,
+use super::source::Source;
+
+const PAGE_ROWS: usize = 50_000;
+
+/// The primary key of such a table. All but its own `name` are as SQL.
+pub struct IdColumn {
+    pub table: String,
+    pub name: String,
+    pub of: Type,
+    pub owner_column: String,
+    /// Only while the table accepts ids.
+    pub sequence: Option<String>,
 }
 
-impl GivenIds {
-    pub fn new(field: usize, sequence: String) -> Self {
-        Self { field, sequence, lowest: i64::MAX.into(), highest: i64::MIN.into() }
-    }
+/// A file's ids in their order, each with its line and its owner.
+pub struct GivenIds<'topology>(Vec<(Value, u64, &'topology String)>);
 
-    /// No sequence gives what is not an integer, but a `numeric` one may be written as `7.0`.
-    pub fn note(&self, id: &[u8]) {
-        if let Some(id) = str::from_utf8(id.trim_ascii()).ok().and_then(|id| id.split('.').next()?.parse().ok()) {
-            self.lowest.fetch_min(id, Relaxed);
-            self.highest.fetch_max(id, Relaxed);
+impl IdColumn {
+    /// Reads the rest of `file`, and leaves it where it was. A pipe is replaced by a copy. A line that cannot be read is left
+    /// for the load to stop at.
+    pub fn read<'topology>(
+        &self,
+        source: &Source,
+        file: &mut File,
+        topology: &'topology Topology,
+    ) -> anyhow::Result<GivenIds<'topology>> {
+        let (mut ids, rest) = (Vec::new(), SeekFrom::Start(source.head_bytes()));
+        let Some(field) = source.layout.field_of(&self.name) else { return Ok(GivenIds(ids)) };
+        if file.stream_position().is_err() {
+            let mut pipe = std::mem::replace(file, tempfile::tempfile()?);
+            file.seek(rest)?;
+            std::io::copy(&mut pipe, file).context("cannot copy the input to a temporary file")?;
+            file.seek(rest)?;
         }
+        source.each_value(BufReader::new(&*file), field, |line, owner, text| {
+            let owner = topology.owners().find(|known| known.as_bytes() == owner);
+            ids.extend(wire::read_text(self.of, text).ok().zip(owner).map(|(id, owner)| (id, line, owner)));
+        });
+        file.seek(rest)?;
+        ids.sort_unstable();
+        if let Some([(id, first, _), (_, line, _)]) = ids.windows(2).find(|it| it[0].0 == it[1].0 && it[0].2 != it[1].2)
+        {
+            bail!("line {line}: 23505: line {first} has the {} {id} too; nothing was sent", self.name);
+        }
+        Ok(GivenIds(ids))
     }
 
-    /// Only a site knows its own counter, so each is asked. One that is past the ids already does nothing.
-    pub async fn pass(&self, endpoints: &Endpoints, topology: &Topology) -> anyhow::Result<()> {
-        let (lowest, highest, name) = (self.lowest.load(Relaxed), self.highest.load(Relaxed), literal(&self.sequence));
-        let statement = format!(
-            "SELECT setval({name}, CASE WHEN seqincrement > 0 THEN {highest} ELSE {lowest} END) FROM pg_sequence \
-             WHERE seqrelid = {name}::regclass AND EXISTS (SELECT 1 FROM tidemark.sequence_blocks WHERE sequence_name = {name} \
-             AND CASE WHEN seqincrement > 0 THEN first_value <= {highest} ELSE first_value >= {lowest} END)"
-        );
-        let others = topology.sites.iter().filter(|site| !topology.admin_sites.contains(site));
-        for site in topology.admin_sites.iter().chain(others).filter(|_| lowest <= highest) {
-            let moved = Writer::new(endpoints.direct(site)?, 0).read(&statement).await;
-            moved.with_context(|| format!("cannot move {} past the file's ids at {site}", self.sequence))?;
+    /// Fails if another owner has one of the ids. A row's own site refuses a repeat.
+    pub async fn require_unused(
+        &self,
+        given: &GivenIds<'_>,
+        endpoints: &Endpoints,
+        topology: &Topology,
+    ) -> anyhow::Result<()> {
+        let (GivenIds(ids), name) = (given, quoted(&self.name));
+        let Some(((lowest, ..), (highest, ..))) = ids.first().zip(ids.last()) else { return Ok(()) };
+        let within = format!("{name} BETWEEN {} AND {}", literal(&lowest.to_string()), literal(&highest.to_string()));
+        for owner in topology.owners().filter(|&owner| ids.iter().any(|it| it.2 != owner)) {
+            let check = |id: Value| match ids.binary_search_by(|it| it.0.cmp(&id)).map(|at| &ids[at]) {
+                Ok((_, line, own)) if *own != owner => {
+                    bail!("line {line}: 23505: a row of {owner} has the {name} {id} too")
+                }
+                _ => Ok(()),
+            };
+            self.each_stored(owner, &within, endpoints, topology, check).await?;
         }
         Ok(())
     }
+
+    pub async fn pass_given(
+        &self,
+        given: &GivenIds<'_>,
+        endpoints: &Endpoints,
+        topology: &Topology,
+    ) -> anyhow::Result<()> {
+        let Some(sequence) = &self.sequence else { return Ok(()) };
+        pass(sequence, given.0.iter().fold(None, |range, (id, ..)| widened(range, id)), endpoints, topology).await
+    }
+
+    pub async fn pass_stored(&self, endpoints: &Endpoints, topology: &Topology) -> anyhow::Result<()> {
+        let Some(sequence) = &self.sequence else { return Ok(()) };
+        let mut range = None;
+        for owner in topology.owners() {
+            let note = |id| {
+                range = widened(range, &id);
+                Ok(())
+            };
+            self.each_stored(owner, "true", endpoints, topology, note).await?;
+        }
+        pass(sequence, range, endpoints, topology).await
+    }
+
+    async fn each_stored(
+        &self,
+        owner: &String,
+        condition: &str,
+        endpoints: &Endpoints,
+        topology: &Topology,
+        mut take: impl FnMut(Value) -> anyhow::Result<()>,
+    ) -> anyhow::Result<()> {
+        let (Self { table, owner_column, .. }, name) = (self, quoted(&self.name));
+        let all = format!("SELECT {name} FROM {table} WHERE {owner_column} = {} AND {condition}", literal(owner));
+        let (mut site, mut after) = (Writer::new(endpoints.direct(&topology.writers(owner)[0])?, 0), String::new());
+        loop {
+            let page = site.read(&format!("{all}{after} ORDER BY {name} LIMIT {PAGE_ROWS}")).await;
+            let rows = page.with_context(|| format!("cannot read the ids of {owner}"))?.rows;
+            let ids = || rows.iter().flatten().flatten();
+            ids().try_for_each(|id| take(wire::read_text(self.of, id)?))?;
+            let Some(last) = ids().nth(PAGE_ROWS - 1) else { return Ok(()) };
+            after = format!(" AND {name} > {}", literal(last));
+        }
+    }
+}
+
+/// No sequence gives what is not an integer, but a `numeric` one may be written as `7.0`.
+fn widened(range: Option<(i64, i64)>, id: &Value) -> Option<(i64, i64)> {
+    let Some(Ok(id)) = id.to_string().split('.').next().map(str::parse::<i64>) else { return range };
+    Some(range.map_or((id, id), |(lowest, highest)| (lowest.min(id), highest.max(id))))
+}
+
+/// Moves `sequence` past a range of ids. Only a site knows its own counter, so each is asked. One that is past them does nothing.
+pub async fn pass(
+    sequence: &str,
+    range: Option<(i64, i64)>,
+    endpoints: &Endpoints,
+    topology: &Topology,
+) -> anyhow::Result<()> {
+    let (Some((lowest, highest)), name) = (range, literal(sequence)) else { return Ok(()) };
+    let statement = format!(
+        "SELECT setval({name}, CASE WHEN seqincrement > 0 THEN {highest} ELSE {lowest} END) FROM pg_sequence \
+         WHERE seqrelid = {name}::regclass AND EXISTS (SELECT 1 FROM tidemark.sequence_blocks WHERE sequence_name = {name} \
+         AND CASE WHEN seqincrement > 0 THEN first_value <= {highest} ELSE first_value >= {lowest} END)"
+    );
+    let others = topology.sites.iter().filter(|site| !topology.admin_sites.contains(site));
+    for site in topology.admin_sites.iter().chain(others) {
+        let moved = Writer::new(endpoints.direct(site)?, 0).read(&statement).await;
+        moved.with_context(|| format!("cannot move {sequence} past the file's ids at {site}"))?;
+    }
+    Ok(())
 }

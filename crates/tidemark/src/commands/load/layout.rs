@@ -21,6 +21,7 @@ pub struct Target {
 pub struct Column {
     pub name: String,
     pub has_fractions: bool,
+    pub may_be_null: bool,
 }
 
 /// Who owns a row.

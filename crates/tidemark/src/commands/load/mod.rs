@@ -36,7 +36,7 @@ use tokio::task::JoinSet;
 
 use self::batches::{BATCH_BYTES, Batch, CopyRows, RowOwner};
 use self::destination::Destination;
-use self::ids::GivenIds;
+use self::ids::IdColumn;
 use self::layout::Target;
 use self::progress::{Outcome, Part};
 pub use self::progress::{Progress, digest_of};
@@ -142,15 +142,22 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     let endpoints = folder.endpoints()?;
     let topology = folder.topology()?;
     let (path, began) = (&arguments.file, Instant::now());
-    let file = File::open(path).with_context(|| format!("cannot read {}", path.display()))?;
+    let mut file = File::open(path).with_context(|| format!("cannot read {}", path.display()))?;
     let table = tidemark_sql::qualified_name(&arguments.table)?;
     let listed = tidemark_sql::listed_columns(&arguments.table)?;
     let runtime = Runtime::new()?;
-    let (Destination { id_source, .. }, target) = runtime.block_on(look_up(&table, listed, &endpoints, &topology))?;
-    let mut source =
-        Source::open(path, &file, arguments.options, target).with_context(|| path.display().to_string())?;
-    source.ids =
-        id_source.and_then(|(column, sequence)| Some(GivenIds::new(source.layout.field_of(&column)?, sequence)));
+    let (id_column, target) = runtime.block_on(look_up(&table, listed, &endpoints, &topology))?;
+    let source = Source::open(path, &file, arguments.options, target).with_context(|| path.display().to_string())?;
+    let ids = id_column.as_ref().map(|column| column.read(&source, &mut file, &topology)).transpose();
+    let ids = id_column.zip(ids.with_context(|| path.display().to_string())?);
+    let require_unused =
+        || ids.iter().try_for_each(|(column, ids)| runtime.block_on(column.require_unused(ids, &endpoints, &topology)));
+    // The sequence goes first, so that no INSERT takes one of the ids after they have been looked for.
+    let passed =
+        ids.iter().try_for_each(|(column, ids)| runtime.block_on(column.pass_given(ids, &endpoints, &topology)));
+    passed
+        .and_then(|()| require_unused())
+        .map_err(|error| anyhow!("{}: {error:#}; nothing was sent", path.display()))?;
     source.remarks().iter().for_each(|remark| note!("{remark}"));
     let (statement, source) = (source.statement(&table, &arguments.table), Arc::new(source));
     let progress_file = arguments.progress.clone().unwrap_or_else(|| path.with_added_extension("progress"));
@@ -160,15 +167,14 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
         statement,
         table,
         file,
-        origin: Origin::User(source.clone()),
+        origin: Origin::User(source),
         connections: arguments.connections,
         column_types: None,
         allows_deletions: false,
     };
     let loaded = send_file(job, &endpoints, &topology, &progress);
-    // A load that has stopped may have left rows too.
-    let passed = source.ids.as_ref().map_or(Ok(()), |ids| runtime.block_on(ids.pass(&endpoints, &topology)));
-    let Loaded { rows, .. } = loaded.and_then(|loaded| passed.map(|()| loaded)).map_err(|error| {
+    // Another load may have given the same ids meanwhile.
+    let Loaded { rows, .. } = loaded.and_then(|loaded| require_unused().map(|()| loaded)).map_err(|error| {
         let advice = match error.is::<CannotResume>() {
             true => format!(
                 "To begin again, take this file's rows out of the table, and remove {}.",
@@ -190,7 +196,7 @@ async fn look_up(
     listed: Vec<String>,
     endpoints: &Endpoints,
     topology: &Topology,
-) -> anyhow::Result<(Destination, Target)> {
+) -> anyhow::Result<(Option<IdColumn>, Target)> {
     let mut answers = JoinSet::new();
     for site in &topology.sites {
         let (mut site, table) = (Writer::new(endpoints.direct(site)?, 0), table.to_owned());
@@ -199,7 +205,7 @@ async fn look_up(
     let (destination, mut site) = answers.join_next().await.context("the cluster has no site")??;
     let destination = destination?;
     let target = destination.target(&mut site, table, listed, topology).await?;
-    Ok((destination, target))
+    Ok((destination.id_column(&mut site, table).await?, target))
 }
 
 /// Several jobs may share one `progress`.

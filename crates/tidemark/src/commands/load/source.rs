@@ -7,8 +7,8 @@ use std::path::Path;
 use anyhow::ensure;
 
 use super::batches::{Row, Rows};
+use super::binary::unescape;
 use super::dialect::{Decimal, Dialect, EmptyQuotes, Format, Lines, Options};
-use super::ids::GivenIds;
 use super::layout::{Layout, Owner, Target, is_number, listed, repeats};
 use super::records::{BYTE_ORDER_MARK, Line, is_blank, shown, unquoted};
 use crate::output::say;
@@ -23,7 +23,6 @@ pub struct Source {
     pub layout: Layout,
     options: Options,
     target: Target,
-    pub ids: Option<GivenIds>,
 }
 
 struct SourceRows<'source> {
@@ -35,6 +34,7 @@ struct SourceRows<'source> {
     data: Vec<u8>,
     /// The first line that may have been a row of NULLs, and how many there were.
     skipped: Option<(u64, u64)>,
+    is_quiet: bool,
 }
 
 impl Source {
@@ -44,7 +44,7 @@ impl Source {
         input.take(HEAD_BYTES).read_to_end(&mut head)?;
         let dialect = Dialect::of(path, &head, &options, &target)?;
         let layout = Layout::of(&head, &dialect, &options, &target)?;
-        Ok(Self { head, dialect, layout, options, target, ids: None })
+        Ok(Self { head, dialect, layout, options, target })
     }
 
     /// How much [`Self::open`] has read.
@@ -75,12 +75,39 @@ impl Source {
 
     /// `rest` is what [`Self::open`] has left of the file.
     pub fn rows<'source>(&'source self, rest: impl Read + 'source) -> impl Rows {
+        self.reader(rest)
+    }
+
+    /// Gives each row's line, its owner and the value of one field, as far as the file can be read.
+    pub fn each_value(&self, rest: impl Read, field: usize, mut take: impl FnMut(u64, &[u8], &str)) {
+        let mut rows = SourceRows { is_quiet: true, ..self.reader(rest) };
+        while let Ok(Some(Row { line, owner, .. })) = rows.next() {
+            let (owner, cell) = (owner.to_vec(), rows.line.cell(field));
+            let text = |bytes: &[u8]| String::from_utf8_lossy(bytes).into_owned();
+            let value = match if rows.is_padded { cell.trim_ascii() } else { cell } {
+                cell if self.dialect.format == Format::Text => text(&unescape(cell)),
+                [b'"', inside @ .., b'"'] => text(inside).replace("\"\"", "\""),
+                cell => text(cell),
+            };
+            take(line, &owner, &value);
+        }
+    }
+
+    fn reader<'source>(&'source self, rest: impl Read + 'source) -> SourceRows<'source> {
         let is_padded = self.layout.header.as_ref().is_some_and(|header| {
             let mut pairs = header.cells().zip(header.cells().skip(1));
             header.cells.len() > 1 && pairs.all(|(left, right)| left.ends_with(b" ") || right.starts_with(b" "))
         });
         let lines = self.dialect.lines(self.head.as_slice().chain(rest));
-        SourceRows { source: self, lines, line: Line::default(), is_padded, data: Vec::new(), skipped: None }
+        SourceRows {
+            source: self,
+            lines,
+            line: Line::default(),
+            is_padded,
+            data: Vec::new(),
+            skipped: None,
+            is_quiet: false,
+        }
     }
 
     fn check(&self, line: &Line) -> anyhow::Result<()> {
@@ -171,6 +198,14 @@ impl SourceRows<'_> {
             }
             if line.is_blank() && (!keeps_blanks || end_marker.is_some()) {
                 if line.cells.len() == layout.columns.len() {
+                    ensure!(
+                        line.cells.len() == 1
+                            || matches!(layout.owner, Owner::NamedIn(_))
+                            || !layout.columns.iter().flatten().all(|column| column.may_be_null),
+                        "line {}: all its fields are empty, so it may be a row or a gap. Remove it, or else load the file with \
+                         psql's \\copy, which takes it for a row",
+                        line.number
+                    );
                     self.skipped.get_or_insert((line.number, 0)).1 += 1;
                 }
                 continue;
@@ -184,7 +219,7 @@ impl SourceRows<'_> {
                 None => return Ok(true),
             }
         }
-        if let Some((first, count)) = self.skipped.take() {
+        if let Some((first, count)) = self.skipped.take().filter(|_| !self.is_quiet) {
             say!("Lines whose fields are all empty were skipped: {count}, from line {first} on.");
         }
         Ok(false)
@@ -227,7 +262,6 @@ impl Rows for SourceRows<'_> {
         }
         data.pop();
         data.push(b'\n');
-        source.ids.iter().for_each(|ids| ids.note(unquoted(cell(ids.field))));
         let owner = match &source.layout.owner {
             Owner::NamedIn(field) => unquoted(cell(*field)),
             Owner::Home(home) => home.as_bytes(),

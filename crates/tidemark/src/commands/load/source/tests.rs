@@ -16,7 +16,10 @@ struct Command {
 }
 
 fn table(names: &str) -> Target {
-    let columns = names.split(' ').map(|name| Column { name: name.into(), has_fractions: name == "tons" }).collect();
+    let columns = names
+        .split(' ')
+        .map(|name| Column { name: name.into(), has_fractions: name == "tons", may_be_null: false })
+        .collect();
     let owner = if names.contains("port") { Owner::NamedIn("port".into()) } else { Owner::Home("A".into()) };
     Target { columns, unlisted: None, owner, owners: vec!["A".into(), "B".into()] }
 }
