@@ -242,7 +242,7 @@ fn a_share_narrows_only_the_table_that_is_written() {
         ("UPDATE copied c SET n = p.n FROM private p WHERE p.port = c.port RETURNING c.n", "4"),
         ("UPDATE private p SET n = (SELECT max(n) FROM private q WHERE q.port = p.port) RETURNING n", "4"),
         ("UPDATE copied SET n = (SELECT max(n) FROM private)", REFUSED),
-        ("UPDATE copied SET n = total()", REFUSED),
+        ("UPDATE sailings SET n = total()", REFUSED),
         ("INSERT INTO copied SELECT port, 2, n FROM private RETURNING n", "4"),
         ("INSERT INTO copied SELECT port, 4, private_n(port) FROM sailings RETURNING n", "4"),
         ("INSERT INTO copied SELECT port, 3, n FROM private LIMIT 1", REFUSED),

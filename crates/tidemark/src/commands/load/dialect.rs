@@ -17,7 +17,7 @@ use super::sheet::Sheet;
 
 /// So many lines are searched for the header, and tried with each delimiter.
 const FIRST_LINES: usize = 30;
-const DELIMITERS: [u8; 4] = *b",;\t|";
+pub const DELIMITERS: [u8; 4] = *b",;\t|";
 
 #[derive(Clone, Default, clap::Args)]
 pub struct Options {

@@ -3,7 +3,7 @@
 use anyhow::{Context, bail, ensure};
 use tidemark_sql::quoted;
 
-use super::dialect::{Dialect, Options};
+use super::dialect::{DELIMITERS, Dialect, Options};
 use super::records::{BYTE_ORDER_MARK, Line, is_blank, shown, unquoted};
 
 /// The table that a file is for.
@@ -76,9 +76,20 @@ impl Target {
         line.cells().filter_map(|cell| named(&self.columns, cell)).count()
     }
 
+    /// Whether a line of one cell would name a column if it had another delimiter. None is tried for a table of one column.
+    fn has_name_among_fields(&self, line: &Line) -> bool {
+        let mut fields = line.cell(0).split(|byte| DELIMITERS.contains(byte));
+        line.cells.len() == 1 && self.names_in(line) == 0 && fields.any(|field| named(&self.columns, field).is_some())
+    }
+
     /// Only titles may stand above it, each alone in its line.
     fn find_header<'lines>(&self, lines: &'lines [Line], options: &Options) -> anyhow::Result<Option<&'lines Line>> {
         let Some(first) = lines.first().filter(|_| !options.no_header) else { return Ok(None) };
+        ensure!(
+            self.columns.len() > 1 || !self.has_name_among_fields(first),
+            "line {} may be a header of several fields; give --format csv and --delimiter, or --no-header",
+            first.number
+        );
         let found = lines.iter().position(|line| self.is_header(line) && self.names_in(line) > 1);
         let above = lines[..found.unwrap_or(0)].iter().find(|line| line.filled() > 1);
         match (found, above) {
@@ -93,8 +104,11 @@ impl Target {
                 first.number,
                 below.number
             ),
+            _ if matches!(unquoted(first.text.trim_ascii_end()), [b's', b'e', b'p', b'=', _]) => {
+                bail!("line {} names a delimiter, and is no row. Remove it, or give --no-header", first.number)
+            }
             _ if options.header => Ok(Some(first)),
-            _ if self.is_header(first) => {
+            _ if self.is_header(first) || self.names_in(first) > 0 && !self.has_values(first) => {
                 bail!("line {} may be a header or a row; give --header or --no-header", first.number)
             }
             _ => Ok(None),

@@ -144,7 +144,10 @@ impl Source {
                     Owner::NamedIn(_) => {
                         cells.any(|cell| self.target.is_owner(cell.strip_suffix(b"\"").unwrap_or(cell)))
                     }
-                    Owner::Home(_) => cells.next().map(is_number) == line.cells().next().map(is_number),
+                    Owner::Home(_) => {
+                        cells.clone().any(|cell| cell == b"\"") && line.cells.len() > 1
+                            || cells.next().map(is_number) == line.cells().next().map(is_number)
+                    }
                 }
         };
         let mut parts = line.text.trim_ascii_end().split(|&byte| byte == b'\n' || byte == b'\r');

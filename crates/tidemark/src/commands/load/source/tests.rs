@@ -170,3 +170,13 @@ fn a_file_that_can_be_read_in_two_ways_stops_the_load() {
     check("f.csv", format!("{ROWS}\u{feff}{ROWS}"), Err("line 3 begins with the byte order mark"));
     check_in(table("name"), "f.csv --header", "Ships\nIn March\nName\nStar\n", Err("line 3 the header"));
 }
+
+#[test]
+fn a_table_of_text_takes_no_doubtful_line_for_a_row() {
+    check_in(table("code"), "f.csv", "code;note\nx;y\n", Err("line 1 may be a header of several fields"));
+    check_in(table("code"), "f.csv --delimiter ; --skip note --header", "code;note\nx;y\n", Ok("x\n"));
+    check_in(table("code note"), "f.csv", "sep=;\nx;y\n", Err("line 1 names a delimiter"));
+    check_in(table("code note"), "f.csv", "sep=;\ncode;note\nx;y\n", Ok("x,y\n"));
+    check_in(table("code note kind"), "f.csv", "code,remark,sort\nx,y,z\n", Err("line 1 may be a header or a row"));
+    check_in(table("code note"), "f.csv", "20,\"\n40HC,\"\n", Err("line 1: a quote opens"));
+}
