@@ -30,7 +30,7 @@ impl Machine<'_> {
         // Then programs draw the ids themselves, for any key. A key may have other numbers too, so only likely ones count.
         if columns.is_empty() {
             columns.extend(tables.iter().flat_map(|table| table.key.iter().map(move |&at| (table, at))));
-            columns.retain(|&(table, at)| table.columns[at].of.is_integer());
+            columns.retain(|&(table, at)| table.columns[at].of.is_integer() && table.columns[at].identity.is_none());
             let sites = self.access.placement().sites();
             among = sites.filter_map(|site| sequence.undrawn(site, None).first().copied()).collect();
         }

@@ -326,11 +326,15 @@ fn dependencies_with_functions(objects: &Objects, rows: &mut Rows) {
 fn dependencies_of_texts(objects: &Objects, rows: &mut Rows) {
     let mut routines = std::collections::HashMap::<&str, Vec<u32>>::new();
     objects.routines.iter().for_each(|routine| routines.entry(routine.name.as_str()).or_default().push(routine.oid));
+    // Two overloads whose defaults both call a third must not be taken to need each other.
+    let mut noted = std::collections::HashSet::new();
     let mut add = |class: u32, oid: u32, source: &str| {
         let relations = definitions::relations_in_strings(objects, source).into_iter().map(|it| (class::RELATION, it));
         let called = definitions::names_called(source).filter_map(|name| routines.get(name.as_str())).flatten();
-        let needed = std::collections::BTreeSet::from_iter(relations.chain(called.map(|&it| (class::ROUTINE, it))));
-        for (other_class, other) in needed.into_iter().filter(|&it| it != (class, oid)) {
+        let needed = relations.chain(called.map(|&it| (class::ROUTINE, it)));
+        let is_new =
+            |&other: &(u32, u32)| noted.insert(((class, oid), other)) && !noted.contains(&(other, (class, oid)));
+        for (other_class, other) in needed.filter(is_new) {
             row!(rows, classid: class, objid: oid, refclassid: other_class, refobjid: other, deptype: 'n');
         }
     };
