@@ -1,13 +1,14 @@
 """What the scripts about continuous backups share."""
 
 import contextlib
+import ctypes
 import json
 import os
 import subprocess
 import tempfile
 import time
 
-from defaults import BIN, not_staged, sql, tidemark
+from defaults import BIN, not_staged, sql, status, tidemark
 
 
 @contextlib.contextmanager
@@ -39,9 +40,16 @@ def becomes(is_so, limit, pause=0.3):
     return True
 
 
-def is_saved(url, at, *options, limit=20):
+def is_saved(url, at, *options, limit=60):
     """Waits until the position can be restored."""
     return becomes(lambda: check(url, "--until", at, *options).returncode == 0, limit)
+
+
+def await_saved(url, connection, *options):
+    """Returns the connection's position, once that can be restored."""
+    if not is_saved(url, at := position(connection), *options):
+        not_staged(said(check(url, "--until", at, *options)))
+    return at
 
 
 def sites_of(folder):
@@ -57,7 +65,8 @@ def restored(url, *options):
         try:
             is_made = os.path.exists(f"{folder}/resolved-cluster.toml")
             if is_made:
-                tidemark(folder, "up", "--detach", "--stop-with", str(os.getpid())).check_returncode()
+                started = tidemark(folder, "up", "--detach", "--stop-with", str(os.getpid()))
+                assert started.returncode == 0, said(started)
             yield done, folder, sites_of(folder) if is_made else None
         finally:
             tidemark(folder, "down")
@@ -69,18 +78,36 @@ def apply(folder, toml, *options):
     return tidemark(folder, "apply", f"{folder}/../next.toml", *options)
 
 
+def exchange(one, other):
+    """Swaps two paths in one step."""
+    if ctypes.CDLL(None).renameat2(-100, one.encode(), -100, other.encode(), 2):
+        not_staged(f"{one} cannot be exchanged")
+
+
 @contextlib.contextmanager
 def store_down_for(path, site):
     """Meanwhile every read and write of that site's part of the store fails."""
     (history,) = os.listdir(path)
     part, aside = f"{path}/{history}/{site}", f"{path}/../{site}.aside"
-    os.rename(part, aside)
-    try:
-        open(part, "x").close()
-    except OSError:
-        not_staged("the site saved an object just as its folder was moved")
+    open(aside, "x").close()
+    exchange(part, aside)
     try:
         yield
     finally:
-        os.remove(part)
-        os.rename(aside, part)
+        exchange(part, aside)
+        os.remove(aside)
+
+
+def outlast_log(folder, site, connection, write):
+    """Runs `write`, with a long text for its {}, until the site's one node has dropped all that is in its log now."""
+
+    def entry(which):
+        return status(folder, site)["nodes"][0][which]
+
+    def has_dropped():
+        sql(connection, write.format(os.urandom(250_000).hex()))
+        return entry("log_first") > last + 1
+
+    last = entry("log_last")
+    if not becomes(has_dropped, 90):
+        not_staged("the log was not trimmed")

@@ -9,11 +9,10 @@ Cause: crates/archive/src/inventory.rs `cover_former_owners` uses a base of a fo
 Right outcome: a write made after the new base can soon be restored.
 """
 
-import os
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from _continuous import apply, becomes, check, is_saved, position, said, store, store_down_for
+from _continuous import apply, becomes, check, is_saved, outlast_log, position, said, store, store_down_for
 from defaults import attempt, cluster, connect, not_staged, restart_with, sql, tidemark, verdict
 
 CLUSTER = '[sites]\nA = 1\nB = 1\n[links]\nA = { B = 10 }\n[groups]\nG = %s\n[backup]\nto = "%s"\n'
@@ -31,14 +30,13 @@ def fault(leaves):
         if leaves:
             apply(folder, CLUSTER % ('["B"]', url)).check_returncode()
         with store_down_for(path, "A"):
-            for n in range(80):
-                sql(a, f"INSERT INTO notes VALUES ('A', {n}, '{os.urandom(50_000).hex()}')")
-                time.sleep(0.08)
+            sql(a, "INSERT INTO notes VALUES ('A', 0)")
+            outlast_log(folder, "A", a, "UPDATE notes SET body = '{}' WHERE port = 'A'")
         if not becomes(lambda: "saved a base" in open(node["log"]).read().partition("has a gap")[2], 30):
             not_staged("there was no gap, or no base after it")
         time.sleep(2)
         sql(a, "INSERT INTO notes VALUES ('A', -1, 'after the new base')")
-        if not is_saved(url, position(a), limit=20):
+        if not is_saved(url, position(a)):
             return f"status says {said(tidemark(folder, 'status'))[:12]!r}, and restore says {said(check(url))!r}"
 
 

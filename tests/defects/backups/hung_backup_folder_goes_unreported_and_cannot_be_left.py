@@ -14,9 +14,9 @@ Right outcome: `status` says that the backup is behind, and after the `apply` th
 import glob
 import os
 import tempfile
-import time
 from concurrent.futures import ThreadPoolExecutor
 
+from _continuous import becomes
 from defaults import cluster, connect, not_staged, sql, tidemark, verdict
 
 
@@ -27,15 +27,15 @@ def run(spoil):
     ):
         a = connect(sites["A"])
         sql(a, "CREATE TABLE notes (port text, id integer, PRIMARY KEY (port, id))")
-        time.sleep(3)
+        becomes(lambda: glob.glob(f"{store}/old/*/A/head"), 60)
         [head] = glob.glob(f"{store}/old/*/A/head")
         spoil(f"{head}.new"), os.rename(f"{head}.new", head)
-        time.sleep(45)
+        becomes(lambda: "BACKUP" in tidemark(folder, "status").stdout, 90, pause=1)
         report = tidemark(folder, "status")
         open(f"{store}/next.toml", "w").write(f'[sites]\nA = 1\n[backup]\nto = "file://{store}/new"\n')
         applied = tidemark(folder, "apply", f"{store}/next.toml", "--timeout", "10").returncode
         sql(a, "INSERT INTO notes VALUES ('A', 1)")
-        time.sleep(35)
+        becomes(lambda: glob.glob(f"{store}/new/*/A/*/log/*"), 90)
         is_told, segments = "BACKUP" in report.stdout, len(glob.glob(f"{store}/new/*/A/*/log/*"))
         said = (
             "says that the backup is behind"
@@ -44,7 +44,7 @@ def run(spoil):
         )
         return (
             is_told and segments > 0,
-            f"after 45 s status {said}; apply exits {applied}, and 35 s later the new place has {segments} segments",
+            f"status {said}; apply exits {applied}, and the new place has {segments} segments",
         )
 
 

@@ -19,6 +19,7 @@ import time
 import urllib.parse
 from concurrent.futures import ThreadPoolExecutor
 
+from _continuous import await_saved
 from defaults import cluster, connect, not_staged, sql, tidemark, verdict
 
 BYTES_PER_SECOND = 1_500_000
@@ -125,7 +126,7 @@ with cluster('[sites]\nA = 1\n[backup]\nto = "s3://fast/t"\n') as (folder, sites
     for batch in range(140):
         values = [value for n in range(10) for value in (10 * batch + n, os.urandom(50_000))]
         a.cursor().execute("INSERT INTO scans VALUES " + ", ".join(["('A', %s, %s)"] * 10), values)
-    time.sleep(4)
+    await_saved("s3://fast/t", a)
 saved = sum(map(len, Store.objects.values()))
 control = restore("fast")
 if control[0] or saved < 70_000_000:

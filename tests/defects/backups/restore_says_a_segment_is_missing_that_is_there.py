@@ -16,8 +16,8 @@ import os
 import re
 import subprocess
 import tempfile
-import time
 
+from _continuous import await_saved
 from defaults import BIN, cluster, connect, not_staged, sql, verdict
 
 TRIES = 20
@@ -30,8 +30,8 @@ def checks(url):
 
 with tempfile.TemporaryDirectory() as store:
     with cluster(f'[sites]\nA = 1\n[backup]\nto = "file://{store}"\nevery = "100ms"\n') as (folder, sites):
-        sql(connect(sites["A"]), "CREATE TABLE notes (port text, id integer, PRIMARY KEY (port, id))")
-        time.sleep(2)
+        sql(a := connect(sites["A"]), "CREATE TABLE notes (port text, id integer, PRIMARY KEY (port, id))")
+        await_saved(f"file://{store}", a)
         first = min(glob.glob(f"{store}/*/A/*/log/*"))
         log = os.path.dirname(first)
         for n in range(60_000):

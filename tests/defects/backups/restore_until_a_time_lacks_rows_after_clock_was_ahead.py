@@ -10,13 +10,13 @@ Segments record no wall time. So the restore goes to a point that is earlier by 
 Right outcome: the restore has every row that was acknowledged well before TIME, or it refuses a time and asks for a position.
 """
 
-import json
 import os
 import subprocess
-import tempfile
 import time
 from concurrent.futures import ThreadPoolExecutor
 
+from _continuous import becomes, check, restored, said, store
+from _limits import patiently
 from defaults import cluster, connect, not_staged, sql, tidemark, verdict
 
 SHIM = """
@@ -41,27 +41,22 @@ def restart(folder, ahead=0):
 
 
 def run(ahead):
-    with tempfile.TemporaryDirectory() as tmp:
-        with cluster(f'[sites]\nA = 1\n[backup]\nto = "file://{tmp}/store"\n') as (folder, sites):
+    with store() as (_, url):
+        with cluster(f'[sites]\nA = 1\n[backup]\nto = "{url}"\n') as (folder, sites):
             sql(connect(sites["A"]), "CREATE TABLE bookings (port text, id integer, PRIMARY KEY (port, id))")
             restart(folder, ahead), time.sleep(2), restart(folder)
-            a = connect(sites["A"])
-            sql(a, "INSERT INTO bookings SELECT 'A', n FROM generate_series(1, 100) n")
+            patiently(sites["A"], "INSERT INTO bookings SELECT 'A', n FROM generate_series(1, 100) n")
             time.sleep(15)
+            a = connect(sites["A"])
             until = sql(a, "SELECT now()::text")[0][0]
-            time.sleep(4)
-        done = tidemark(f"{tmp}/new", "restore", f"file://{tmp}/store", "--until", until, "--no-start")
-        if done.returncode:
-            return None, f"is refused: {done.stderr.strip()}"
-        tidemark(f"{tmp}/new", "up", "--detach", "--stop-with", str(os.getpid())).check_returncode()
-        try:
-            [(count,)] = sql(connect(json.load(open(f"{tmp}/new/endpoints.json"))["sites"]["A"]), "SELECT count(*) FROM bookings")
-        finally:
-            tidemark(f"{tmp}/new", "down")
-        return (
-            count,
-            f"has {count} of 100 rows that were acknowledged 15 s before (asked for {until}, told {done.stdout.split('(')[1].split(')')[0]})",
-        )
+            if not becomes(lambda: "only through" not in said(check(url, "--until", until)), 60):
+                not_staged("that time was not saved")
+        with restored(url, "--until", until) as (done, _, new):
+            if not new:
+                return None, f"is refused: {said(done)}"
+            rows = patiently(new["A"], "SELECT id FROM bookings")
+            count = len(rows) if isinstance(rows, list) else 0
+            return count, f"has {count} of 100 rows that were acknowledged 15 s before {until}"
 
 
 control, jumped = ThreadPoolExecutor().map(run, [0, 3600])

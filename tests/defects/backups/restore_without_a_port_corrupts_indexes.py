@@ -10,9 +10,8 @@ Right outcome: once the rows are accepted, a query gives the same rows with and 
 """
 
 import contextlib
-import time
 
-from _continuous import is_saved, position, restored, said, store, store_down_for
+from _continuous import await_saved, is_saved, position, restored, said, store, store_down_for
 from defaults import attempt, cluster, connect, not_staged, sql, tidemark, verdict
 
 CLUSTER = '[sites]\nA = 1\nB = 1\n[links]\nA = { B = 10 }\n[groups]\nG = ["A", "B"]\n[backup]\nto = "%s"\n'
@@ -28,7 +27,7 @@ def faults(is_down):
         with store_down_for(path, "B") if is_down else contextlib.nullcontext():
             sql(b, "UPDATE slots SET box = 'new' WHERE pool = 'G' AND n = 1")
             sql(a, "UPDATE slots SET note = 'loaded' WHERE pool = 'G' AND n = 1")
-            time.sleep(3)
+            await_saved(url, a, *["--without", "B"] * is_down)
             tidemark(folder, "down")
         with restored(url, "--without", "B") as (done, new, sites):
             if not sites:

@@ -10,10 +10,10 @@ Right outcome: B's next ids differ from all that the restored rows have, or its 
 """
 
 import contextlib
-import time
 
-from _continuous import is_saved, position, restored, said, store, store_down_for
-from defaults import attempt, cluster, connect, not_staged, sql, tidemark, verdict
+from _continuous import await_saved, is_saved, position, restored, said, store, store_down_for
+from _limits import must, patiently
+from defaults import cluster, connect, not_staged, sql, tidemark, verdict
 
 CLUSTER = '[sites]\nA = 1\nB = 1\n[links]\nA = { B = 10 }\n[groups]\nG = ["A", "B"]\n[backup]\nto = "%s"\n'
 
@@ -27,18 +27,19 @@ def bookings(is_down):
         with store_down_for(path, "B") if is_down else contextlib.nullcontext():
             sql(b, "INSERT INTO bookings (port, note) VALUES ('G', 'made')")
             sql(a, "UPDATE bookings SET note = 'confirmed' WHERE port = 'G'")
-            time.sleep(3)
+            await_saved(url, a, *["--without", "B"] * is_down)
             tidemark(folder, "down")
         with restored(url, "--without", "B") as (done, new, sites):
             if not sites:
                 not_staged(said(done))
             if done.returncode:
-                tidemark(new, "restore", "--accept")
-            b = connect(sites["B"])
-            if sql(b, "SELECT note FROM bookings WHERE port = 'G'") != [("confirmed",)]:
+                must(new, "restore", "--accept")
+            b = sites["B"]
+            if patiently(b, "SELECT note FROM bookings WHERE port = 'G'") != [("confirmed",)]:
                 not_staged("A's write was not restored")
-            attempt(b, "INSERT INTO bookings (port, note) VALUES ('B', 'another customer')")
-            return sql(b, "SELECT id, port, note FROM bookings WHERE port IN ('B', 'G')")
+            patiently(b, "SET tidemark.request_id = 'x'; INSERT INTO bookings (port, note) VALUES ('B', 'another customer')")
+            rows = patiently(b, "SELECT id, port, note FROM bookings WHERE port IN ('B', 'G')")
+            return rows if isinstance(rows, list) else not_staged(rows)
 
 
 control = bookings(False)

@@ -10,9 +10,8 @@ Right outcome: the key is NOT VALID, or the restore names it, or the acceptance 
 """
 
 import contextlib
-import time
 
-from _continuous import becomes, is_saved, position, restored, said, store, store_down_for
+from _continuous import await_saved, becomes, is_saved, position, restored, said, store, store_down_for
 from defaults import attempt, cluster, connect, not_staged, sql, tidemark, verdict
 
 CLUSTER = '[sites]\nA = 1\nB = 1\n[links]\nA = { B = 10 }\n[copies.voyages]\nB = ["A"]\n[backup]\nto = "%s"\n'
@@ -32,7 +31,7 @@ def unreported_orphans(is_down):
             sql(b, "INSERT INTO voyages VALUES ('B', 1)")
             if not becomes(lambda: attempt(a, "INSERT INTO legs VALUES ('A', 1, 'B', 1)") == 1, 10):
                 not_staged("the child was refused")
-            time.sleep(3)
+            await_saved(url, a, *["--without", "B"] * is_down)
             tidemark(folder, "down")
         with restored(url, "--without", "B") as (done, new, sites):
             if not sites:

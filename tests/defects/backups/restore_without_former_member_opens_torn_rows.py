@@ -8,9 +8,7 @@ Cause: crates/tidemark/src/commands/backup/continuous/seeding.rs `fill`: `is_clo
 Right outcome: the group has all of B's transaction or none, or its rows refuse writes until they are accepted, or the restore is refused.
 """
 
-import time
-
-from _continuous import apply, is_saved, position, restored, said, store, store_down_for
+from _continuous import apply, await_saved, is_saved, position, restored, said, store, store_down_for
 from defaults import attempt, cluster, connect, not_staged, sql, tidemark, verdict
 
 CLUSTER = '[sites]\nA = 1\nB = 1\n[links]\nA = { B = 10 }\n[groups]\nG = %s\n[backup]\nto = "%s"\n'
@@ -28,7 +26,8 @@ def open_and_torn(leaves):
             sql(a, "UPDATE pools SET free = free - 1 WHERE pool = 'G' AND voyage = 2")
             if leaves:
                 apply(folder, CLUSTER % ('["A"]', url)).check_returncode()
-            time.sleep(3)
+                sql(a, "INSERT INTO pools VALUES ('A', 1, 0)")
+            await_saved(url, a, "--without", "B")
             tidemark(folder, "down")
         with restored(url, "--without", "B") as (done, new, sites):
             if not sites:

@@ -11,21 +11,15 @@ Cause: crates/archive/src/bucket.rs `put` makes any missing folders, so segments
 Right outcome: a write made after the store is back can soon be restored.
 """
 
-import ctypes
 import os
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from _continuous import check, is_saved, position, said, store
+from _continuous import check, exchange, is_saved, position, said, store
 from defaults import cluster, connect, not_staged, sql, tidemark, verdict
 
 CLUSTER = '[sites]\nA = 1\nB = 1\n[links]\nA = { B = 10 }\n[backup]\nto = "%s"\n'
 CASES = [(0, ""), (1.2, ""), (9, ""), (9, 'base_every = "3s"')]
-
-
-def exchange(one, other):
-    if ctypes.CDLL(None).renameat2(-100, one.encode(), -100, other.encode(), 2):
-        not_staged("the folders cannot be exchanged")
 
 
 def fault(case):

@@ -130,7 +130,8 @@ fn make_folder(bucket: &Bucket, point: &Point, folder: &Folder) -> anyhow::Resul
     let closed = seeding::fill(bucket, &point.choice, &cluster, &nodes);
     let closed = closed.inspect_err(|_| drop(std::fs::remove_dir_all(&draft))).context("nothing was restored")?;
     cluster.restored = None;
-    drop(fill_in_ports(&mut cluster, folder)?);
+    // The claim on the ports counts only once the cluster file is there.
+    let _reservation = fill_in_ports(&mut cluster, folder)?;
     std::fs::rename(&draft, folder.nodes())?;
     folder.replace(&lock, &folder.cluster_file(), &cluster.to_toml())?;
     Ok(closed)
