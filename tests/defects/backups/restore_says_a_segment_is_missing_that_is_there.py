@@ -16,9 +16,9 @@ import os
 import re
 import subprocess
 import tempfile
-import time
 
-from defaults import BIN, cluster, connect, not_staged, sql, verdict
+from _continuous import await_saved
+from defaults import BIN, cluster, connect, failed, sql, verdict
 
 TRIES = 20
 
@@ -30,8 +30,8 @@ def checks(url):
 
 with tempfile.TemporaryDirectory() as store:
     with cluster(f'[sites]\nA = 1\n[backup]\nto = "file://{store}"\nevery = "100ms"\n') as (folder, sites):
-        sql(connect(sites["A"]), "CREATE TABLE notes (port text, id integer, PRIMARY KEY (port, id))")
-        time.sleep(2)
+        sql(a := connect(sites["A"]), "CREATE TABLE notes (port text, id integer, PRIMARY KEY (port, id))")
+        await_saved(f"file://{store}", a)
         first = min(glob.glob(f"{store}/*/A/*/log/*"))
         log = os.path.dirname(first)
         for n in range(60_000):
@@ -41,7 +41,7 @@ with tempfile.TemporaryDirectory() as store:
     named = [match[1] for text in live if (match := re.search(r"segment file://(\S+) is missing", text))]
     there = [name for name in named if glob.glob(name)]
 if control:
-    not_staged(f"the backup of the stopped cluster fails its check: {control[0]}")
+    failed(f"the backup of the stopped cluster fails its check: {control[0]}")
 verdict(
     bool(there),
     f"while the site saves, {len(live)} of {TRIES} checks fail, and {len(there)} name as missing a segment that is there; once it has stopped, none fails",

@@ -160,7 +160,7 @@ impl SiteState {
                     self.placing.conduct = conduct;
                 }
                 Event::Schema(SchemaEvent::Adopt(decided)) => batch.records.push(schema::record_of(&decided)),
-                Event::Found(_) => is_founded_now = true,
+                Event::Found(..) => is_founded_now = true,
                 #[cfg(feature = "next-format")]
                 Event::Rehearse => {
                     *self.rehearsals.get_or_insert(0) += 1;
