@@ -12,7 +12,7 @@ in their heartbeats. A leader that hears of such a majority stands again, so a t
 Two other rules failed on paper. "The last edit wins" lets a machine that is replaced from an old folder end the backup. "Only `apply` may change them" breaks the restart that the manual allows.
 
 **Cost.** An edit counts only once most of a site's nodes have it, and may take one more election. Heartbeats carry the seven settings.
-A heartbeat, `Event::Lead` and the saved state each have a new optional field. There is no gate, since a new cluster begins in the older format and would keep the bug. An older program skips
-the fields and goes by its file. While it leads, so do the others, and the next leader starts from its own file.
+It needs format 11, so an upgraded cluster keeps the bug until `tidemark upgrade`. The conduct was first a field of `Event::Lead`. Behind the gate, that would have left
+the first failover after an upgrade unguarded, so it is an event of its own, which the sitting leader logs as soon as the format is in force.
 
 **Test.** `tests/defects/core/failover_to_older_file_stops_backup.py`.

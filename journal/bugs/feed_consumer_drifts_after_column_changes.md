@@ -9,6 +9,6 @@
 **Fix.** They change the table's `made_by`, which is in that history already. So there is no new field, older programs refuse the cursors too, and the cursors of other tables hold.
 A column with no default ends no cursor, since the consumer's rows lack only a NULL. Nor does a wider type.
 
-**Cost.** A consumer reads the table afresh after such a change. One that goes by `seq` is [not told](feed_by_seq_misses_what_takes_no_number.md).
+**Cost.** A consumer reads the table afresh after such a change. It needs format 11, so that a statement means the same at every leader. One that goes by `seq` is [not told](feed_by_seq_misses_what_takes_no_number.md).
 
 **Test.** `tests/defects/core/feed_consumer_drifts_after_column_changes.py`, and `a_cursor_ends_with_a_change_of_columns_that_changes_what_rows_read_as`.

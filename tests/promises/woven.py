@@ -203,11 +203,9 @@ def follow():
     while not stopping.wait(0.3):
         for t, o in list(stale):
             stale.discard((t, o))
-            for ahead in [skip + more for skip in (0, SKIP)[:1 + len(lost)] for more in (0, 1, 3, 10, 30, 100, 600, 2000, 6000)]:
-                got = patiently(choice(group) if o == "G" else o, f"SELECT max(seq) FROM tidemark.changes('{t}', '{o}', {ends[t, o] + ahead}, 100000)", limit=0)
-                if got != "55T04":
-                    ends[t, o] = int(got[0][0] or ends[t, o] + ahead) if isinstance(got, list) else ends[t, o]
-                    break
+            got = patiently(choice(group) if o == "G" else o, f"SELECT tidemark.feed_cursor('{t}', '{o}')", limit=0)
+            if isinstance(got, list):
+                ends[t, o] = max(ends[t, o], int(got[0][0].split(":")[1], 16))
 
 
 def migrate():

@@ -93,9 +93,9 @@ impl Replica {
         let saves = events.iter().any(|event| matches!(event, Event::CollectGarbage(_) | Event::Found(..)));
         self.requests_ended += events.iter().filter(|event| matches!(event, Event::Conclude { .. })).count() as u64;
         let cleared = Vec::from_iter(events.iter().flat_map(Event::cleared).copied());
-        let begins_tenure = events.iter().any(|event| matches!(event, Event::Lead(..)));
+        let has_conduct = events.iter().any(|event| matches!(event, Event::Conduct(_)));
         let record = self.state.apply(self.context.placement(), id, events, batch);
-        if begins_tenure {
+        if has_conduct {
             self.context = self.state.placing.with_conduct(self.context.clone());
         }
         if !cleared.is_empty() {
@@ -111,7 +111,9 @@ impl Replica {
     fn adopt(&mut self, id: EntryId, adoption: &Adoption, batch: &mut Batch) -> Option<Record> {
         let next = self.context.at_step(adoption.step, adoption.change.clone());
         self.state.frontier.keeping.adopt(&next);
-        self.state.placing.conduct = Some(Box::new(Conduct::of(&next.plan)));
+        let keeps_conduct = self.state.frontier.changes.course.format >= tidemark_base::Format::ELEVEN;
+        self.state.placing.conduct = keeps_conduct.then(|| Box::new(Conduct::of(&next.plan)));
+        let next = self.state.placing.with_conduct(next);
         let (record, purged) = self.state.adopt(self.context.placement(), next.placement(), id, adoption, batch);
         self.view.readers.note_purged(purged);
         // A node that gets a snapshot of this store serves while it replays the log from the saved state. That state must not be
@@ -291,6 +293,17 @@ mod tests {
         assert!(is_held(&member) && member.has_row());
         member.adopt(1, Stage::Settled);
         assert!(!member.has_row() && !is_held(&member));
+    }
+
+    /// An older member would drop it, and the two would then go by different settings.
+    #[test]
+    fn a_step_stores_no_conduct_before_format_11() {
+        for format in [None, Some(tidemark_base::Format::ELEVEN)] {
+            let mut member = Member::new(true);
+            member.apply(Event::Found(tidemark_wire::stream::StreamId(1), format));
+            member.adopt(1, Stage::Settled);
+            assert_eq!(load(&member.first, &member.store).state.placing.conduct.is_some(), format.is_some());
+        }
     }
 
     /// A fill sends a row's newest version first, and may be over before the site's next collection.

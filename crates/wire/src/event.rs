@@ -140,9 +140,12 @@ pub enum Event {
         #[n(1)]
         is_suspended: bool,
     },
-    /// A leader takes office. It is in that leader's first entry. One of an earlier release names no conduct, and goes by its file.
+    /// A leader takes office. It is in that leader's first entry.
     #[n(30)]
-    Lead(#[n(0)] Tenure, #[n(1)] Option<Box<Conduct>>),
+    Lead(#[n(0)] Tenure),
+    /// What the leader goes by. It logs this once, as soon as format 11 is in force.
+    #[n(61)]
+    Conduct(#[n(0)] Box<Conduct>),
     /// The placement with which the site begins. It comes just before [`Self::Found`], so that the log means the same
     /// whichever cluster file a node replays it with.
     #[n(40)]

@@ -5,7 +5,6 @@
 
 use tidemark_base::{Moment, Tick};
 use tidemark_consensus::MemberSet;
-use tidemark_wire::conduct::Conduct;
 use tidemark_wire::event::Event;
 use tidemark_wire::message::GatewayMessage;
 use tidemark_wire::stream::{Item, Tenure};
@@ -40,9 +39,8 @@ impl Node {
         self.time.lead(now, clock);
         let edited = self.conduct_of_most_files(now).and_then(|wanted| self.context.going_by(wanted));
         let context = edited.unwrap_or_else(|| self.context.clone());
-        let conduct = Box::new(Conduct::of(&context.plan));
         let mut leader = Leader::new(context, now, self.time.at(now), &self.replica.state, self.stream_id);
-        leader.propose(Event::Lead(Tenure(self.consensus.incarnation().0.wrapping_add(applied.term.0)), Some(conduct)));
+        leader.propose(Event::Lead(Tenure(self.consensus.incarnation().0.wrapping_add(applied.term.0))));
         self.leader = Some(leader);
         self.detours.begin_to_lead();
         if self.consensus.wants_admission() {

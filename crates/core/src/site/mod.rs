@@ -155,10 +155,8 @@ impl SiteState {
                 Event::KeepCopy(fragment, kept) => self.history.keep_copy(fragment, kept),
                 Event::ReleaseCopy(fragment) => drop(self.history.kept_copies.remove(&fragment)),
                 Event::BeginWith(first) => batch.records.push(Placing::begin_with(&first)),
-                Event::Lead(tenure, conduct) => {
-                    self.outbox.begin_tenure(tenure);
-                    self.placing.conduct = conduct;
-                }
+                Event::Lead(tenure) => self.outbox.begin_tenure(tenure),
+                Event::Conduct(conduct) => self.placing.conduct = Some(conduct),
                 Event::Schema(SchemaEvent::Adopt(decided)) => batch.records.push(schema::record_of(&decided)),
                 Event::Found(..) => is_founded_now = true,
                 #[cfg(feature = "next-format")]

@@ -26,7 +26,7 @@ pub(crate) struct Placing {
     #[n(1)]
     pub adopted_at: StreamNumber,
     // The number 2 is spent.
-    /// As the last leader or the last step has left it. With none, each node goes by its own file.
+    /// As the last leader or the last step has left it. Before format 11 there is none, and each node goes by its own file.
     #[n(3)]
     pub conduct: Option<Box<Conduct>>,
 }

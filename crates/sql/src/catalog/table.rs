@@ -235,7 +235,10 @@ impl Table {
     }
 
     /// For a change of columns after which the rows read otherwise, although their feeds have no change for that.
-    pub fn end_feed_cursors(&mut self) {
+    pub fn end_feed_cursors(&mut self, format: tidemark_base::Format) {
+        if format < tidemark_base::Format::ELEVEN {
+            return;
+        }
         self.follows_other_feed = !self.takes_bare_seq();
         self.made_by = Some(self.made_by.unwrap_or(0).wrapping_add(1));
     }

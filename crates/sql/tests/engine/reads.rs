@@ -181,3 +181,17 @@ fn seeks_give_the_answers_of_full_scans() {
         prop_assert_eq!(answer("copied"), answer("(SELECT * FROM copied) whole"));
     });
 }
+
+#[test]
+fn a_change_of_columns_ends_cursors_from_format_11_on() {
+    for format in [10, 11] {
+        let mut database = Database::new("CREATE TABLE t (port text PRIMARY KEY, a int, b int)");
+        database.memory.format = tidemark_base::Format(format);
+        for change in ["ADD c int DEFAULT 1", "DROP a", "RENAME b TO d"] {
+            let cursor = "SELECT tidemark.feed_cursor('t', 'SGSIN')";
+            let before = database.answer(cursor);
+            database.run(&format!("ALTER TABLE t {change}")).unwrap();
+            assert_eq!(database.answer(cursor) != before, format == 11, "{change}");
+        }
+    }
+}
