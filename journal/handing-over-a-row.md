@@ -1,5 +1,7 @@
 # A crowded row goes to the next block ahead of the log
 
+This was [taken out again](bugs/for_update_shows_commit_that_is_lost.md), since it showed clients commits that could be lost.
+
 **The problem.** [Bookings from an ORM collapse at peak](blocks-at-peak.md). On a real machine the hot row and the CPU could not be told apart, since each
 makes the other worse. So `crates/simulator/examples/blocks.rs` runs the real sessions on the three busiest voyages of `dense`, each at its rate in a mix of
 25,000 a second, with free CPU. Those are 22% of all bookings and the slowest, so its p99 is about the whole mix's p99.8.

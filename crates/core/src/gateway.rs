@@ -232,13 +232,6 @@ impl Gateway {
         }
     }
 
-    /// A turn has come ahead of the log. It is the request's answer if `view` is near enough to it.
-    pub fn take_turn(&mut self, sequence: u64, finished: Finished, view: &View) -> Option<Output> {
-        finished.turn.as_ref()?.proposed.as_ref().filter(|it| view.is_followed_by(it.term, it.schema, it.after))?;
-        self.sent.get(&sequence).filter(|sent| sent.open.request.takes_proposed)?;
-        Some(Output::Answer { ticket: self.sent.remove(&sequence)?.open.ticket, outcome: Outcome::Finished(finished) })
-    }
-
     /// The site has adopted `change`. A prepared transaction at any other position has lost its number to that one, and has
     /// had no effect. So it is sent again, with time for another turn.
     pub fn note_adopted(&mut self, now: Moment, change: &SchemaChange) {

@@ -53,6 +53,8 @@ pub use read::{Answer, Attempt, Awaited, ReadRequest, RowClaim, SchemaVersion, S
 pub use remains::advice_on_lost_disks;
 pub use retention::Retention;
 pub use run::Budget;
+#[cfg(debug_assertions)]
+pub use run::audit::audit_reused_runs;
 pub use status::{
     ChangeStatus, ClockOffset, CopyStatus, DetourStatus, FenceStatus, LaneStatus, LateTable, LeaderStatus,
     OutageStatus, PlacementStatus, Pulse, Status, StorageStatus, StreamStatus, TideStatus,
@@ -63,8 +65,8 @@ pub use tidemark_consensus::{
     Term,
 };
 pub use tidemark_wire::client::{
-    Finished, Freshness, LockerId, Outcome, Proposed, Queueing, Refusal, Request, RowRequest, RowTurn, RowUses, Sender,
-    Ticket,
+    CopiesRead, Finished, Freshness, LockerId, Outcome, Queueing, Refusal, Reliance, Request, RowRequest, RowTurn,
+    RowUses, Sender, Ticket,
 };
 pub use tidemark_wire::stream::Version;
 pub use tidemark_wire::traffic::LateTables;

@@ -21,6 +21,14 @@ pub enum Mistake {
     IgnoreFormat,
     /// A new leader lets go the answers that were waiting for holders.
     AnswerAtTakeOver,
+    /// A new leader answers writes to late tables at once, whatever its predecessor has assured.
+    ForgetEarlierAssurances,
+    /// A write that leaves a summary as it was is answered before the write that made it so.
+    AnswerSecondClosing,
+    /// A transaction uses any part of another site's late rows without waiting.
+    TrustUnwatchedRows,
+    /// A transaction that waits for its clock takes every other site's to show the same.
+    TrustWallClocks,
     /// A writer uses a fence as soon as it is granted, without waiting for its clock to reach the start.
     SkipClockWait,
     /// A holder takes a stream that has gone around its relays to be complete a little past its mark.
@@ -31,8 +39,8 @@ pub enum Mistake {
     KeepPlanAcrossSchemas,
     /// A run that was made ahead, on another thread, counts although its rows have been written since.
     TrustRunAhead,
-    /// A block that has read proposed writes takes them for committed, although another leader has taken over.
-    TrustProposedWrites,
+    /// A run that was kept counts although a deletion has since passed the versions of its new rows.
+    OverlookDeletions,
     /// A run is told where a feed ends in the store, and not at its own position.
     EndFeedPastSnapshot,
     /// A compare-and-set believes any version in the store, unless its frontier knows of a reseed.
@@ -218,6 +226,10 @@ impl Mistake {
             Self::WaitForSuccessorWhenDamaged => ConsensusMistake::WaitForSuccessorWhenDamaged,
             _ => return None,
         })
+    }
+
+    pub(crate) fn is_any_planted() -> bool {
+        PLANTED.get().is_some()
     }
 
     pub fn is_planted(self) -> bool {

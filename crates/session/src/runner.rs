@@ -156,7 +156,7 @@ impl<H: Host> Runner<H> {
                     }
                 }
                 State::Confirming(confirming) => {
-                    let submission = Box::pin(self.submit(confirming.request(), limit)).await;
+                    let submission = Box::pin(self.submit(confirming.request(self.queue_id), limit)).await;
                     limit.restart_defaults(self.host.now());
                     confirming.resume(submission)
                 }

@@ -104,6 +104,8 @@ impl Simulation {
     pub fn new(mix: Mix, seed: u64) -> Result<Self, Violation> {
         #[cfg(debug_assertions)]
         tidemark_core::hold_back_steps(|_, _| false);
+        #[cfg(debug_assertions)]
+        tidemark_core::audit_reused_runs();
         Self::founded_at(mix, seed, None)
     }
 

@@ -1,14 +1,11 @@
 //! What a client asks of its site, and what it gets back.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bytes::Bytes;
 use minicbor::{Decode, Encode};
-use tidemark_base::{OwnerId, Position, Rank, SiteId, Stop, Tick, adapter};
-use tidemark_consensus::Term;
-
-use crate::schema::ChangeNumber;
-use crate::stream::Write;
+use tidemark_base::{Fragment, OwnerId, Position, Rank, SiteId, Stop, Summary, Tick, adapter};
 
 /// The driver's name for a request. It must not repeat while the node runs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Encode, Decode)]
@@ -48,7 +45,7 @@ pub struct Request {
     /// If it is long and meets conflicts, it would rather be refused than hold up many other writes.
     #[cbor(n(9), default)]
     pub yields: bool,
-    /// With [`Queueing::Join`]: its turn may come ahead of the log, with [`Finished::proposed`].
+    /// Always false. It keeps its place for a leader of d253b174, which would send commits that it has only proposed.
     #[cbor(n(10), default)]
     pub takes_proposed: bool,
     /// Whose share of the leader's threads a long run counts against. None is the founder, or the node itself.
@@ -57,6 +54,42 @@ pub struct Request {
     /// Whether the answer waits for the standby. If that has not confirmed it, [`Finished::absent`] is not empty.
     #[cbor(n(21), default)]
     pub awaits_standby: bool,
+    #[n(24)]
+    pub reliance: Option<Box<Reliance>>,
+}
+
+/// What an open block has read on its own node. The request's position must be as recent as if its program had read that.
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct Reliance {
+    #[n(0)]
+    pub reads: CopiesRead,
+    /// The block, if it has a place in the queues for rows. The clock may be standing still for it.
+    #[n(1)]
+    pub locker: Option<LockerId>,
+}
+
+/// Fragments that other sites write, each with a summary that was read of its rows, or none for whole rows.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Encode, Decode)]
+pub struct CopiesRead(#[n(0)] BTreeSet<(Fragment, Option<Summary>)>);
+
+impl CopiesRead {
+    /// With this many listed, a read counts as one of whole rows.
+    const SUMMARIES_MAX: usize = 64;
+
+    pub fn add(&mut self, fragment: Fragment, summary: Option<&Summary>) {
+        self.0.insert((fragment, summary.filter(|_| self.0.len() < Self::SUMMARIES_MAX).cloned()));
+    }
+
+    /// Returns whether any of `other` is new.
+    pub fn merge(&mut self, other: &Self) -> bool {
+        let count = self.0.len();
+        self.0.extend(other.0.iter().cloned());
+        self.0.len() > count
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = (Fragment, Option<&Summary>)> {
+        self.0.iter().map(|(fragment, summary)| (*fragment, summary.as_ref()))
+    }
 }
 
 /// What a failed block did with some of the rows that it wrote. It only bears on who waits for whom.
@@ -76,9 +109,6 @@ pub struct RowTurn {
     /// The rows that a retry has not been given with its lease. See [`RowUses::deferrable`].
     #[cbor(n(0), with = "adapter")]
     pub deferred: Vec<Bytes>,
-    /// Only if the turn has come ahead of the log. It is never logged.
-    #[n(1)]
-    pub proposed: Option<Proposed>,
 }
 
 /// A role, as far as sharing goes. It has no bearing on what the transaction may do.
@@ -171,21 +201,6 @@ pub struct Finished {
     pub absent: Vec<SiteId>,
     #[n(5)]
     pub turn: Option<Box<RowTurn>>,
-}
-
-/// Commits that the leader of `term` has decided on, and that may yet be lost.
-#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
-pub struct Proposed {
-    #[n(0)]
-    pub term: Term,
-    /// The last change that the leader has adopted.
-    #[n(1)]
-    pub schema: ChangeNumber,
-    #[n(2)]
-    pub after: Position,
-    /// The writes at each of the positions that come next, in the same tick.
-    #[n(3)]
-    pub commits: Vec<Vec<Write>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use minicbor::{Decode, Encode};
-use tidemark_base::{Fragment, LayoutId, Moment, Position, Tick};
+use tidemark_base::{Fragment, LayoutId, Moment, Position, Summary, TableId, Tick};
 use tidemark_consensus::{Envelope, Incarnation, Term};
 
 use crate::change::{FillChunk, PlacementReport};
@@ -130,6 +130,9 @@ pub struct Ping {
     pub lanes_made: Position,
     #[cbor(n(19), default)]
     pub has_late_lane: bool,
+    /// What the sender's writers read of the receiver's late tables, and would like it to [watch](Assurance::watched).
+    #[n(23)]
+    pub wishes: Option<Vec<(TableId, Summary)>>,
 }
 
 /// A writer's word to a holder that, for a while, it answers no write that the holder has not confirmed.
@@ -138,9 +141,12 @@ pub struct Assurance {
     /// It does not cover the writes in or before this tick...
     #[n(0)]
     pub floor: Tick,
-    /// ...nor those to these tables.
+    /// ...nor those to these tables...
     #[n(1)]
     pub late: Vec<LayoutId>,
+    /// ...unless they change one of these summaries, after the tick that goes with it.
+    #[n(2)]
+    pub watched: Option<Vec<(TableId, Summary, Tick)>>,
 }
 
 /// What sites tell each other of the timetable. Merging takes the greater of everything.
@@ -254,14 +260,7 @@ pub enum GatewayMessage {
         #[n(1)]
         queued: Option<Vec<u64>>,
     },
-    /// The outcome of a request to queue for rows, ahead of the log.
-    #[n(3)]
-    Turn {
-        #[n(0)]
-        sequence: u64,
-        #[n(1)]
-        turn: Box<crate::client::Finished>,
-    },
+    // Number 3 has been used.
 }
 
 #[derive(Clone, Debug, Encode, Decode)]

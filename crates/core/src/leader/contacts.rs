@@ -6,12 +6,14 @@ mod clock_offset;
 mod interest;
 mod pings;
 mod proof;
+pub(super) mod watches;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidemark_base::{Fragment, LayoutId, Moment, NodeId, Position, SiteId, Tick};
+use bytes::Bytes;
+use tidemark_base::{Fragment, LayoutId, Moment, NodeId, Position, SiteId, Summary, TableId, Tick};
 use tidemark_wire::message::Assurance;
 use tidemark_wire::schema::ChangeNumber;
 
@@ -54,6 +56,8 @@ struct Contact {
     returned_at: Moment,
     round_trip: Option<Duration>,
     clock_offset: ClockOffset,
+    /// The same for the network's time.
+    time_offset: ClockOffset,
     visible_through: Tick,
     straggler: Option<Tick>,
     schema_in_force: ChangeNumber,
@@ -90,6 +94,32 @@ struct Assurances {
     late: Option<BTreeMap<LayoutId, Moment>>,
     /// When the last that an earlier leader can have given ends.
     inherited_until: Moment,
+    watches: Watches,
+}
+
+/// The writer's side of [`watches`].
+#[derive(Default)]
+struct Watches {
+    watches: Vec<Watch>,
+    /// Until then, an earlier leader's assurances may name any of them.
+    inherited_until: Moment,
+    of_catalog: Vec<(TableId, Summary)>,
+    last_written: BTreeMap<LayoutId, Tick>,
+    /// The last change of each row, until no holder can miss it any more. A fragment's prefix stands for all its rows.
+    spreading: BTreeMap<Bytes, (Tick, Moment)>,
+}
+
+struct Watch {
+    table: TableId,
+    summary: Summary,
+    /// No later change of it has been answered at once.
+    floor: Tick,
+    is_offered: bool,
+    /// When the last assurance that named it ends.
+    binds_until: Moment,
+    debt: u32,
+    forgiven_at: Moment,
+    wanted_at: Moment,
 }
 
 /// Both sides of [`assurances`], with one other site.
@@ -102,6 +132,8 @@ struct Exchanged {
     passed_over: Tick,
     /// With when it ends.
     received: Option<(Assurance, Moment)>,
+    /// What this site asks the other to watch, newest first.
+    wishes: Vec<(TableId, Summary)>,
 }
 
 /// A site's latest ping.
@@ -134,7 +166,13 @@ impl Contacts {
     /// Earlier leaders have committed nothing above `clock`.
     pub fn new(context: Arc<Context>, term: Term, now: Moment, clock: Tick) -> Self {
         let inherited_until = now + context.tuning.timeouts.assurance_at_writer();
-        let given = Assurances { floor: clock, recent: VecDeque::new(), late: None, inherited_until };
+        let given = Assurances {
+            floor: clock,
+            recent: VecDeque::new(),
+            late: None,
+            inherited_until,
+            watches: Watches::new(inherited_until),
+        };
         let neighbours = context.plan.neighbours(context.site);
         let (sites, due, far, interest, woke_at) = Default::default();
         let mut contacts = Self { context, term, sites, due, far, interest, assurances: given, woke_at };
@@ -307,6 +345,15 @@ impl Contacts {
             Some(crate::ClockOffset { site: self.context.name(site).to_owned(), ahead_ms })
         };
         self.sites.iter().filter_map(describe).collect()
+    }
+
+    /// How far the network's time at `site` is ahead of this one's. Each ping brings this one's up to it, so that is less than a trip.
+    pub fn time_lead(&self, now: Moment, site: SiteId) -> Duration {
+        let ahead_ms = self.sites.get(&site).and_then(|contact| contact.time_offset.ahead_ms(now));
+        #[cfg(debug_assertions)]
+        let ahead_ms = ahead_ms.filter(|_| !crate::Mistake::TrustWallClocks.is_planted());
+        Duration::from_millis(-ahead_ms.unwrap_or_default() as u64)
+            .min(self.context.plan.round_trip(self.context.site, site))
     }
 
     pub fn is_active(&self, now: Moment, site: SiteId) -> bool {

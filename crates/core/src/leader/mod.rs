@@ -254,7 +254,7 @@ impl Leader {
         ping.lanes.iter().for_each(|choice| self.adopt(host, choice));
         self.scheduler.note_ping(from.site);
         self.schema.note_adopted_at(from.site, ping.schema);
-        let Some(progress) = self.contacts.hear(host.now, host.time.wall(host.now), from, ping) else { return Ok(()) };
+        let Some(progress) = self.contacts.hear(host.now, host.time, from, ping) else { return Ok(()) };
         self.hear_placement(host, from.site, &ping.placement);
         // An emptied site says why it waits. The progress of its lost stream would only make it stop.
         if !self.recognition.is_waiting() && !may_forget_us(&host.replica.context, ping) {
@@ -314,7 +314,8 @@ impl Leader {
         self.agree_on_schema(host);
         let frontier = &self.pending.frontier;
         if let Some(late) = self.lateness.review(host, self.term, &frontier.choice) {
-            self.contacts.set_late_tables(now, frontier.clock(Lane::Early), late.into_iter());
+            self.contacts.set_late_tables(now, frontier, late.into_iter());
+            self.contacts.foresee_summaries(now, frontier, self.lateness.summaries.clone());
         }
         self.review_outages(host);
         self.with_scheduler(host, Scheduler::begin_poll);
@@ -371,11 +372,6 @@ impl Leader {
     pub fn gathers_until(&self, entry_interval: Duration) -> Option<Moment> {
         let is_in_chain = self.clocks.late.is_none() && self.scheduler.open_count() > 0;
         self.pending.cadence.gathers_until(entry_interval).filter(|_| !is_in_chain && !self.scheduler.has_crowded_row())
-    }
-
-    /// The turns at crowded rows that are to go to their gateways ahead of the log.
-    pub fn take_turns(&mut self) -> Vec<(Origin, crate::Finished)> {
-        std::mem::take(&mut self.scheduler.handover.turns)
     }
 
     /// How long other sites' messages can wait for company while few clients write.

@@ -102,9 +102,7 @@ impl Node {
         if let Some(time) = self.leader.as_ref().map(Leader::earliest_time).filter(is_far) {
             self.time.lead(now, time);
         }
-        let events = self.with_leader(now, Leader::poll).transpose()?.flatten();
-        self.send_turns(now);
-        let Some(events) = events else { return Ok(()) };
+        let Some(events) = self.with_leader(now, Leader::poll).transpose()?.flatten() else { return Ok(()) };
         self.check_format()?;
         let leader = self.leader.as_mut().expect("it has just been polled");
         let index = match leader.is_gathering() {
@@ -137,15 +135,6 @@ impl Node {
             outputs: &mut self.outbox,
         };
         Some(act(leader, &mut host))
-    }
-
-    fn send_turns(&mut self, now: Moment) {
-        for (origin, turn) in self.leader.as_mut().map(Leader::take_turns).unwrap_or_default() {
-            if self.consensus.incarnation_of(origin.member) == Some(origin.incarnation) {
-                let message = GatewayMessage::Turn { sequence: origin.sequence, turn: Box::new(turn) };
-                self.send_gateway_message(now, origin.member, message);
-            }
-        }
     }
 
     /// Gives the requests that have not run back to their gateways, which can refuse them for certain or try elsewhere.

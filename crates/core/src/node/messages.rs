@@ -97,8 +97,6 @@ impl Node {
             for cancellation in self.gateway.note_queued(now, &queued.unwrap_or_default()) {
                 self.send_gateway_message(now, member, cancellation);
             }
-        } else if let GatewayMessage::Turn { sequence, turn } = message {
-            self.outbox.extend(self.gateway.take_turn(sequence, *turn, &self.replica.view));
         } else if self.leader.is_some() {
             let reply =
                 self.with_leader(now, |leader, host| leader.handle_gateway_message(host, member, incarnation, message));

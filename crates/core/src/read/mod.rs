@@ -3,7 +3,6 @@
 //! A reader starts at its node's position and moves back until all that it reads is complete. What it then sees is a
 //! prefix of the serial order. It waits only if that prefix is older than its client will accept.
 
-mod ahead_of_log;
 mod attempt;
 mod awaited;
 mod readers;

@@ -8,11 +8,10 @@ use bytes::Bytes;
 use tidemark_base::{Access, Moment, Placement, Plan, Position, SiteId, Stop, Workload};
 use tidemark_wire::schema::ChangeNumber;
 
-use super::ahead_of_log::{AheadOfLog, Fate};
 use super::{Answer, Awaited, Pin, ReadRequest, View};
 use crate::run::{Run, Usage, WriteSet};
 use crate::site::Limit;
-use crate::{Budget, Freshness, Proposed, Refusal};
+use crate::{Budget, CopiesRead, Freshness, Refusal};
 
 /// Statements that all read at one position, whose versions are kept for as long as this is.
 pub struct Snapshot {
@@ -23,12 +22,11 @@ pub struct Snapshot {
     usage: Usage,
     newest_seen: Position,
     seen: Vec<(Bytes, Position)>,
+    copies_read: CopiesRead,
     may_miss_commit: bool,
     hold_until: Moment,
     /// The only position at which it may read, if the client has named one.
     exactly: Option<Position>,
-    /// Until a view has shown what became of it.
-    ahead: Option<Box<AheadOfLog>>,
 }
 
 /// Where a snapshot stands. Unlike what it has read and written, this outlasts a wait.
@@ -80,10 +78,10 @@ impl Snapshot {
             usage: Usage::Undecided,
             newest_seen: Position::MIN,
             seen: Vec::new(),
+            copies_read: CopiesRead::default(),
             may_miss_commit: false,
             hold_until: Moment::MAX,
             exactly: None,
-            ahead: None,
         }
     }
 
@@ -94,17 +92,6 @@ impl Snapshot {
             ReadRequest { began, freshness: Default::default(), previous: Position::MIN, workload: Workload::Read };
         let anchor = Anchor { position: Some(at), ..Anchor::default() };
         Self { anchor, exactly: Some(at), ..Self::new(request, false) }
-    }
-
-    /// Has a new snapshot begin just after commits that may yet be lost. While it [is ahead](Self::is_ahead_of), its client
-    /// must be told nothing final.
-    pub fn begin_after(&mut self, proposed: Proposed) {
-        self.ahead = Some(Box::new(AheadOfLog::new(proposed)));
-    }
-
-    /// Whether it rests on commits of which `view` cannot tell yet if they are lost. Otherwise its next run on `view` acts on that.
-    pub fn is_ahead_of(&self, view: &View) -> bool {
-        self.ahead.as_ref().is_some_and(|it| matches!(it.fate(view), Fate::Open | Fate::OutOfReach))
     }
 
     /// Rather than change an earlier answer, a statement waits for a copy that is only a little behind to become
@@ -141,37 +128,9 @@ impl Snapshot {
         if let Some(at) = self.exactly {
             return self.run_exactly_at(at, view, now, budget, statement);
         }
-        let ahead = self.ahead.take_if(|it| it.fate(view) != Fate::Committed);
-        let step = match ahead.as_ref().map(|it| it.fate(view)) {
-            Some(Fate::Overtaken) => {
-                self.take();
-                return Step::Replay;
-            }
-            Some(Fate::OutOfReach) => {
-                self.forget_writes();
-                Step::Wait(Refusal::Unreachable(view.site()), None)
-            }
-            _ => self.run_over(ahead.as_deref(), view, now, budget, statement),
-        };
-        self.ahead = ahead;
-        step
-    }
-
-    /// Leaves it empty, and with no position.
-    fn take(&mut self) -> Self {
-        std::mem::replace(self, Self { hold_until: self.hold_until, ..Self::new(self.request, self.can_write) })
-    }
-
-    fn run_over<T>(
-        &mut self,
-        ahead: Option<&AheadOfLog>,
-        view: &View,
-        now: Moment,
-        budget: Budget,
-        statement: &mut dyn FnMut(&mut dyn Access) -> Result<T, Stop>,
-    ) -> Step<T> {
-        let before = self.take();
-        let at = before.anchor.position.unwrap_or(ahead.map_or(view.position(), |it| it.position));
+        let before =
+            std::mem::replace(self, Self { hold_until: self.hold_until, ..Self::new(self.request, self.can_write) });
+        let at = before.anchor.position.unwrap_or(view.position());
         // A new store, from a snapshot of another node, knows nothing of the old pin.
         let Some(pin) = view.readers.pin(at) else {
             let refusal = view.accept(now, self.request, at, before.anchor.limit).err();
@@ -186,10 +145,11 @@ impl Snapshot {
             self.anchor = Anchor { pin: Some(pin), schema: None, plan: None, ..before.anchor };
             return Step::Replay;
         }
-        let mut run = Run::on_snapshot(view, now, at, self.request.workload, budget).under(ahead.map(|it| &it.overlay));
+        let mut run = Run::on_snapshot(view, now, at, self.request.workload, budget);
         (run.can_write, run.pin, run.limit) = (self.can_write, Some(pin), before.anchor.limit);
         (run.writes, run.newest_seen, run.seen) = (before.writes, before.newest_seen, Some(before.seen));
         (run.usage, run.request) = (before.usage, Some(self.request));
+        run.copies_read = self.can_write.then_some(before.copies_read);
         let result = statement(&mut run);
         // An open block may last for minutes, and must not keep others waiting. Its session answers for its memory.
         run.writes.reservation = None;
@@ -228,7 +188,7 @@ impl Snapshot {
                     schema: schema_at(run.at),
                     plan: Some(view.plan().clone()),
                 };
-                self.usage = run.usage;
+                (self.usage, self.copies_read) = (run.usage, run.copies_read.unwrap_or_default());
                 self.may_miss_commit = run.may_miss_commit && run.at.tick < view.time.at(self.request.began);
                 (self.writes, self.newest_seen, self.seen) =
                     (run.writes, run.newest_seen, run.seen.unwrap_or_default());
@@ -246,6 +206,10 @@ impl Snapshot {
     /// before the transaction began.
     pub fn may_miss_commit(&self) -> bool {
         self.may_miss_commit
+    }
+
+    pub fn copies_read(&self) -> &CopiesRead {
+        &self.copies_read
     }
 
     pub fn has_writes(&self) -> bool {

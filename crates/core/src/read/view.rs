@@ -12,7 +12,7 @@ use crate::large_update::LargeUpdate;
 use crate::network_time::NetworkTime;
 use crate::rules::Read;
 use crate::site::{Frontier, limits};
-use crate::{Retention, Sender, Store, Term};
+use crate::{Retention, Sender, Store};
 
 /// A node's committed state at one log entry, with its store. Any thread may read from it.
 ///
@@ -23,8 +23,6 @@ pub struct View {
     pub(crate) store: Arc<dyn Store>,
     pub(crate) readers: Arc<Readers>,
     pub(crate) wanted_rows: Arc<WantedRows>,
-    /// Of its log entry.
-    pub(crate) term: Term,
     pub(crate) frontier: Frontier,
     /// Committed, though the store may not have all their rows yet.
     pub(crate) large_updates: Vec<Arc<LargeUpdate>>,

@@ -14,8 +14,7 @@ impl Run<'_> {
     pub(super) fn read_changes(&mut self, fragment: Fragment, after_seq: u64, limit: usize) -> Result<Changes, Stop> {
         let mut feed = self.open_feed(fragment)?;
         let after_position = feed.last.filter(|&(seq, _)| seq == after_seq).map(|(_, position)| position);
-        let is_ahead_of_log = self.discipline == Discipline::Snapshot && self.rows.overlay.is_some();
-        let through = if is_ahead_of_log { self.at } else { self.at.min(self.frontier.newest_version()) };
+        let through = self.at.min(self.frontier.newest_version());
         let changes = self.ask_feed(&feed, |store, all, charge| {
             read_feed(store, &FeedRequest { through, after_seq, after_position, limit, ..all }, charge)
         })?;

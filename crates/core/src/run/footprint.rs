@@ -210,8 +210,13 @@ impl Reads {
     }
 
     pub fn fragments(&self) -> impl Iterator<Item = Fragment> {
-        let listed = self.iter().take_while(|_| self.hulls.is_empty()).map(|read| read.keys.fragment());
-        listed.chain(self.hulls.iter().map(Span::fragment))
+        self.outline().map(|read| read.keys.fragment())
+    }
+
+    /// The reads, or the hulls of a list that has been condensed.
+    pub fn outline(&self) -> impl Iterator<Item = Read<'_>> {
+        let listed = self.iter().take_while(|_| self.hulls.is_empty());
+        listed.chain(self.hulls.iter().map(|hull| Read::whole(Keys::Span(&hull.start, &hull.end))))
     }
 
     pub fn iter(&self) -> impl Iterator<Item = Read<'_>> {
@@ -476,7 +481,7 @@ impl WriteSet {
     }
 
     /// The row as this transaction has left it, if it has touched it.
-    pub(super) fn get(&self, key: &[u8]) -> Option<Option<Row>> {
+    pub fn get(&self, key: &[u8]) -> Option<Option<Row>> {
         self.rows.get(key).map(Pending::row).or_else(|| Some(self.shelved(key)?.row()))
     }
 

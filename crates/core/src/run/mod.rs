@@ -7,6 +7,8 @@
 
 mod access;
 mod ahead;
+#[cfg(debug_assertions)]
+pub(crate) mod audit;
 mod catalog;
 mod changed;
 mod feed;
@@ -14,6 +16,7 @@ mod footprint;
 mod holdings;
 mod memo;
 mod memory;
+mod numbering;
 mod overlay;
 mod ran;
 mod reading;
@@ -31,13 +34,14 @@ pub(crate) use self::ahead::{Basis, Rewritten, RunAhead};
 pub(crate) use self::changed::Changed;
 pub(crate) use self::footprint::{ReadIndex, Reads, WriteSet};
 pub(crate) use self::memo::Memo;
+pub(crate) use self::numbering::Numbering;
 pub(crate) use self::overlay::Overlay;
 pub(crate) use self::ran::{ChangesSchema, Packed, Ran};
 use self::rows::Rows;
 pub(crate) use self::summary_changes::SummaryChanges;
 use crate::read::{Pin, ReadRequest, View};
 use crate::site::{Frontier, Limit, UnstoredChanges};
-use crate::{DiskError, Sender};
+use crate::{CopiesRead, DiskError, Sender};
 
 /// What reads and writes cost, in units of [`Access::spend`].
 const GET_UNITS: u32 = 20;
@@ -102,12 +106,15 @@ pub(crate) struct Run<'a> {
     pub at: Position,
     pub writes: WriteSet,
     pub reads: Reads,
+    numbering: Numbering,
     /// Only for a run that may have to be repeated.
     memo: Option<Memo>,
     /// The newest version that was read, deletions included. The run would have gone the same at any position since.
     pub newest_seen: Position,
     /// The users' rows that were read, if anyone wants to know.
     pub seen: Option<Vec<(Bytes, Position)>>,
+    /// Likewise what it has read that other sites write.
+    pub copies_read: Option<CopiesRead>,
     /// Whether a snapshot has read a group's rows that another site may have changed since, and said so to its client.
     pub may_miss_commit: bool,
     /// What last made a snapshot move back.
@@ -188,9 +195,11 @@ impl<'a> Run<'a> {
             at,
             writes: WriteSet::default(),
             reads: Reads::default(),
+            numbering: Numbering::default(),
             memo: None,
             newest_seen: Position::MIN,
             seen: None,
+            copies_read: None,
             may_miss_commit: false,
             limit: None,
             pin: None,
@@ -210,12 +219,6 @@ impl<'a> Run<'a> {
             feed: None,
             failure: None,
         }
-    }
-
-    /// Has a snapshot read the site's own commits that its view lacks.
-    pub fn under(mut self, overlay: Option<&'a Overlay>) -> Self {
-        self.rows.overlay = overlay;
-        self
     }
 
     /// Has the run read from `memo` what it can, and add to it what it cannot.
@@ -255,6 +258,7 @@ impl<'a> Run<'a> {
             schema_change,
             repeats: self.repeats,
             summary_changes,
+            numbering: self.numbering,
             reads,
             memo,
             newest_seen,
@@ -298,7 +302,7 @@ impl<'a> Run<'a> {
             None => self.committed(holding, &key, None)?.map(|row| row.version),
         };
         self.spend(SCANNED_ROW_UNITS + (value.as_ref().map_or(0, Bytes::len) / 256) as u32)?;
-        let number = before.map_or_else(|| self.frontier.first_version_number(fragment), |number| number + 1);
+        let number = before.map_or_else(|| self.numbering.first_number(self.frontier, fragment), |number| number + 1);
         self.writes.insert(key, before, number, value);
         self.rows.is_bulk = self.writes.len() >= BULK_WRITES_MIN;
         let tuning = &self.view.context.tuning;

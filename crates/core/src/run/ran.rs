@@ -8,7 +8,7 @@ use tidemark_base::{Fragment, Position, Span, Stop, Verdict};
 use tidemark_wire::piece::{FragmentSummary, Packer, Piece, ROW_WEIGHT, RowRef};
 use tidemark_wire::schema::ChangeNumber;
 
-use super::{Memo, Reads, SummaryChanges, WriteSet};
+use super::{Memo, Numbering, Reads, SummaryChanges, WriteSet};
 use crate::Tuning;
 use crate::context::Context;
 use crate::site::{Frontier, Limit};
@@ -33,6 +33,7 @@ pub(crate) struct Ran {
     /// If it has found its request id used: where the transaction that used it committed.
     pub repeats: Option<Position>,
     pub summary_changes: SummaryChanges,
+    pub numbering: Numbering,
     pub reads: Reads,
     pub memo: Option<Memo>,
     pub newest_seen: Position,
@@ -85,6 +86,10 @@ impl Ran {
 
     pub fn ranges(&self) -> &[Span] {
         &self.ranges
+    }
+
+    pub fn fragments_written(&self) -> impl Iterator<Item = Fragment> {
+        self.writes.fragments().chain(self.ranges.iter().map(Span::fragment))
     }
 
     /// Each key of the catalog that it writes, rising.

@@ -17,13 +17,24 @@ impl<'a> Run<'a> {
         let may_be_carried =
             self.discipline == Discipline::Snapshot && holding.mode != Mode::Own && self.away.is_empty();
         if may_be_carried && self.frontier.is_carried(self.rows.placement, holding, read, self.at) {
+            self.note_copy_read(holding, read);
             return Ok(());
         }
         self.note_read_by_marks(holding, read)
     }
 
+    fn note_copy_read(&mut self, holding: &Holding, Read { keys, summary }: Read) {
+        if let Some(copies) = &mut self.copies_read
+            && holding.mode != Mode::Own
+            && keys.fragment().table.layout >= LayoutId::PRIVATE
+        {
+            copies.add(keys.fragment(), summary);
+        }
+    }
+
     /// The same, but a snapshot goes only by what the rows' writers have promised themselves.
     pub(super) fn note_read_by_marks(&mut self, holding: &Holding, read: Read) -> Result<(), Stop> {
+        self.note_copy_read(holding, read);
         match self.discipline {
             Discipline::Snapshot if holding.mode == Mode::Own && self.frontier.own.prepared.is_none() => {}
             Discipline::Serial | Discipline::Optimistic => self.reads.push(read),

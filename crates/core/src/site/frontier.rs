@@ -158,6 +158,10 @@ impl Frontier {
         self.deleted.get(&fragment).unwrap_or(&0) + 1
     }
 
+    pub fn skip_version_numbers(&mut self, fragment: Fragment, count: u64) {
+        *Arc::make_mut(&mut self.deleted).entry(fragment).or_default() += count;
+    }
+
     /// Applies the read rule: `None` if this site's copy is complete through `at` for `read`, or else the lowest obstacle.
     /// `at` must be no later than the early lane's next position.
     pub fn limit(&self, placement: &Placement, holding: &Holding, read: Read, at: Position) -> Option<Limit> {

@@ -5,7 +5,7 @@
 
 use bytes::Bytes;
 use tidemark_base::{Access, Position, SiteId, Stop, Workload};
-use tidemark_core::{ReadRequest, Refusal, RowTurn, RowUses, Snapshot, Step, View};
+use tidemark_core::{CopiesRead, ReadRequest, Refusal, RowTurn, RowUses, Snapshot, Step};
 use tidemark_executor::{Answer, Program, Read, Report, Run, culprit};
 
 use super::{Demands, Receipt};
@@ -116,6 +116,10 @@ impl Interactive {
         self.snapshot.may_miss_commit()
     }
 
+    pub fn copies_read(&self) -> &CopiesRead {
+        self.snapshot.copies_read()
+    }
+
     pub fn position(&self) -> Option<Position> {
         self.snapshot.position()
     }
@@ -145,15 +149,9 @@ impl Interactive {
         uses
     }
 
-    /// See [`Snapshot::is_ahead_of`].
-    pub fn is_ahead_of(&self, view: &View) -> bool {
-        self.snapshot.is_ahead_of(view)
-    }
-
     /// It has its turn, and has been restarted.
     pub fn note_turn(&mut self, turn: Option<RowTurn>) {
-        let (deferred, proposed) = turn.map(|it| (it.deferred, it.proposed)).unwrap_or_default();
-        proposed.into_iter().for_each(|it| self.snapshot.begin_after(it));
+        let deferred = turn.map(|it| it.deferred).unwrap_or_default();
         self.queued_rows.retain(|key| !deferred.contains(key));
         self.answered_rows = self.answered_rows.min(self.queued_rows.len());
         (self.has_had_turn, self.deferred_rows) = (true, deferred);

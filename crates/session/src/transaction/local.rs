@@ -141,12 +141,6 @@ impl Transaction {
         if is_on_wrong_thread {
             return Progress::MoveTo(pool);
         }
-        // What it has read may yet be lost. Its client must hear nothing that it could act on without a COMMIT at the leader.
-        let is_ahead = self.interactive.as_ref().is_some_and(|it| it.is_ahead_of(attempt.view));
-        let await_log = Progress::Wait(Refusal::Unreachable(self.location.site), None);
-        if is_ahead && ending != Ending::StayOpen {
-            return await_log;
-        }
         // Only a snapshot notes which rows were read.
         let needs_notes = matches!(self.remedy, Some(Remedy::CompareAndSet(_)));
         let is_one_piece = ending != Ending::StayOpen && self.interactive.is_none() && !needs_notes;
@@ -154,10 +148,6 @@ impl Transaction {
             true => self.run_on_view(rights, attempt),
             false => self.run_on_snapshot(rights, pool, attempt),
         };
-        if is_ahead && self.may_be_final(&ran, attempt) {
-            self.interactive.iter_mut().for_each(|it| it.require_replay());
-            return await_log;
-        }
         let (report, receipt) = match ran {
             // At the older position that it moved back to, one of its functions writes.
             Progress::Refused(Refusal::Stopped(Stop::ReadOnly)) if may_leave => {
@@ -193,19 +183,6 @@ impl Transaction {
             Err(_) if bytes > bytes_max => Err(errors::too_large("the writes of this open block", bytes_max)
                 .with_hint("Send them in fewer statements, or together with their COMMIT.")),
             held => held,
-        }
-    }
-
-    /// Whether a run that leaves its block open has an error to tell, or another result that no COMMIT may come to check.
-    fn may_be_final(&self, ran: &Progress<(Report, Receipt)>, attempt: &Attempt) -> bool {
-        match ran {
-            Progress::Done((Report { end: End::Changed { .. }, .. }, _)) => false,
-            Progress::Done((Report { end: End::NeedsValues(shortfalls), .. }, _)) => {
-                shortfalls.iter().any(|(_, it)| it.lock.is_some() || it.errand.is_some())
-            }
-            Progress::Done((report, _)) => !matches!(report.end, End::Done) || self.is_fruitless_write(report, attempt),
-            Progress::Refused(_) => true,
-            Progress::Wait(..) | Progress::MoveTo(_) => false,
         }
     }
 

@@ -40,7 +40,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidemark_base::{Moment, Position, Workload};
-use tidemark_core::{Freshness, ReadRequest};
+use tidemark_core::{CopiesRead, Freshness, ReadRequest};
 use tidemark_executor::{Answer, Call, DroppedCalls, EarlyAnswers, Program, Read, Statement, errors};
 use tidemark_sql::advisory::{Lock, LockCall};
 use tidemark_value::{Result, SqlError, Timestamp, sqlstate};
@@ -88,6 +88,8 @@ pub struct Transaction {
     has_gone_back: bool,
     /// Whether its `demands` keep it at or after all that its site had acknowledged when it began.
     has_seen_present: bool,
+    /// The reads for which they do the same with all that other sites had.
+    confirmed_reads: CopiesRead,
     /// Whether it has gone on after an error that came from other sites' rows, which no replay here can check.
     has_unchecked_error: bool,
     /// When its first call arrived.
@@ -173,6 +175,7 @@ impl Transaction {
             is_repeating: false,
             has_gone_back: false,
             has_seen_present: false,
+            confirmed_reads: CopiesRead::default(),
             has_unchecked_error: false,
             began: now,
             answered_at: None,

@@ -70,6 +70,7 @@ impl Transaction {
             (self.is_repeating, self.calls_before_block.min(self.answered));
         (spare.answered, spare.demands.read) = (self.answered, self.demands.read);
         (spare.has_seen_present, spare.has_unchecked_error) = (self.has_seen_present, self.has_unchecked_error);
+        spare.confirmed_reads.clone_from(&self.confirmed_reads);
         spare.interactive = Some(Box::new(Interactive::new(&spare.demands, true)));
         spare
     }

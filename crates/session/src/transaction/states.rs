@@ -5,7 +5,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tidemark_base::{Fragment, Moment, Position, encoding};
-use tidemark_core::{Finished, Freshness, Outcome, ReadRequest, Refusal, Request, RowUses, Wait};
+use tidemark_core::{
+    CopiesRead, Finished, Freshness, LockerId, Outcome, ReadRequest, Refusal, Reliance, Request, RowUses, Wait,
+};
 use tidemark_executor::{Answer, End, Program, Report, RequestId, Statement, errors::is_accidental};
 use tidemark_sql::activity::{Errand, ErrandsDone};
 use tidemark_sql::advisory::{Lock, LockCall};
@@ -50,9 +52,10 @@ pub struct Running(Execution);
 /// It names something that this node does not know. The node gets a moment to reach the present before that is believed.
 pub struct CatchingUp(Execution);
 
-/// A statement that can write has failed on this node, or has changed nothing. Such a statement must see all that its site has
-/// acknowledged. So the leader is asked for its present, and the transaction runs again, and stays, at or after that.
-pub struct Confirming(Execution);
+/// A statement that can write has failed on this node, or has changed nothing. Such a statement must see all that any site has
+/// acknowledged. So the leader is asked for a position that is recent enough for these reads, and the transaction runs again, and
+/// stays, at or after that.
+pub struct Confirming(Execution, CopiesRead);
 
 /// It has run on this node. Only the leader knows whether its request id has been used, and only it can use the id up.
 pub struct CheckingRequestId {
@@ -185,12 +188,16 @@ impl Running {
     pub fn resume(mut self, result: LocalResult) -> State {
         match result {
             LocalResult::Ran { report, receipt, rights, is_fruitless_write } => {
-                let Transaction { has_seen_present, interactive, .. } = &*self.0.transaction;
+                let Transaction { has_seen_present, confirmed_reads, interactive, .. } = &*self.0.transaction;
                 // A turn comes from the leader too, and its clock may be standing still for this block.
                 let is_at_turn =
                     interactive.as_ref().is_some_and(|it| it.has_had_turn) && receipt.went_back_for.is_none();
-                if is_fruitless_write && !has_seen_present && !is_at_turn {
-                    return State::Confirming(Confirming(self.0));
+                if is_fruitless_write {
+                    let mut reads = confirmed_reads.clone();
+                    let has_read_more = interactive.as_ref().is_some_and(|it| reads.merge(it.copies_read()));
+                    if has_read_more || !has_seen_present && !is_at_turn {
+                        return State::Confirming(Confirming(self.0, reads));
+                    }
                 }
                 self.0.is_fruitless_write = is_fruitless_write;
                 self.0.check_request_id(FinishedRun { report, receipt }, rights)
@@ -227,8 +234,9 @@ impl CatchingUp {
 }
 
 impl Confirming {
-    pub fn request(&self) -> Request {
-        Request { is_under_way: self.0.transaction.has_answered(), ..request_for(&Program::empty()) }
+    pub fn request(&self, locker: Option<LockerId>) -> Request {
+        let reliance = Some(Box::new(Reliance { reads: self.1.clone(), locker }));
+        Request { is_under_way: self.0.transaction.has_answered(), reliance, ..request_for(&Program::empty()) }
     }
 
     pub fn resume(mut self, submission: Submission) -> State {
@@ -242,7 +250,7 @@ impl Confirming {
         // Unlike the connection's last position, this holds when a copy has stalled.
         let freshness = &mut transaction.demands.read.freshness;
         *freshness = freshness.and(Freshness { max_lag: None, after: Some(present) });
-        transaction.has_seen_present = true;
+        (transaction.has_seen_present, transaction.confirmed_reads) = (true, self.1);
         transaction.restart_from(present);
         State::Running(Running(self.0))
     }
@@ -309,7 +317,6 @@ impl Queueing {
     /// The request that shows the leader what the transaction reads, so that its turn comes when all of that is complete.
     pub fn request(&self) -> Request {
         let transaction = &self.execution.transaction;
-        let takes_proposed = !self.is_for_next_transaction() && transaction.demands.exactly_at.is_none();
         match transaction.leased_retry() {
             Some(it) => {
                 let uses = match (&it.uses, &self.run) {
@@ -318,13 +325,13 @@ impl Queueing {
                     }
                     (uses, _) => uses.clone(),
                 };
-                Request { is_retry: true, lease: Some(it.lease), uses, takes_proposed, ..request_for(&it.program) }
+                Request { is_retry: true, lease: Some(it.lease), uses, ..request_for(&it.program) }
             }
             None => {
                 // With what the client has seen, so that the leader can tell if the block has lost already.
                 let calls = transaction.is_short().then(|| transaction.program.calls.clone());
                 let program = calls.map_or_else(Program::empty, |calls| transaction.program.with_calls(calls));
-                Request { is_retry: self.is_for_next_transaction(), takes_proposed, ..request_for(&program) }
+                Request { is_retry: self.is_for_next_transaction(), ..request_for(&program) }
             }
         }
     }

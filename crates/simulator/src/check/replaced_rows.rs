@@ -1,11 +1,10 @@
 //! No transaction went by a row whose replacement had been acknowledged, at any site, before it began.
 //!
-//! Clients cannot tell which tables the sites take to be late. So this judges what is promised for every table: the reads of a
-//! transaction that writes only other tables.
+//! Only the tables under `late_tables` are exempt. One that reads only a summary may lack a write that has left that as it was.
 //!
 //! A block begins before its COMMIT is sent. That is allowed for only where a lease has held the clock for it ever since.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::ops::Bound::{Excluded, Included};
 use std::time::Duration;
 
@@ -14,7 +13,7 @@ use tidemark_core::{Outcome, Queueing};
 
 use super::{Violation, ensure};
 use crate::history::{History, Submission};
-use crate::program::{Observation, transcript_of};
+use crate::program::{Observation, summarize, transcript_of};
 use crate::retiring::Remains;
 
 /// The cluster has had any of `plans`. The writes of a lost site may have been lost with it.
@@ -34,25 +33,20 @@ pub fn check(
         let transcript = history.receipts.get(&id).filter(|_| is_promised).into_iter().flat_map(|it| &it.transcript);
         let last_writes: BTreeMap<_, _> = transcript.filter_map(|seen| Some((seen.written_key()?, seen))).collect();
         // A deletion may have found no row.
-        for (key, _) in last_writes.into_iter().filter(|(_, seen)| matches!(seen, Observation::Put { .. })) {
-            acknowledged.entry(key).or_default().push((id, ended, finished.position));
+        for (key, seen) in last_writes {
+            let Observation::Put { value, .. } = seen else { continue };
+            acknowledged.entry(key).or_default().push((id, ended, finished.position, key, value));
         }
     }
     for (id, receipt) in &history.receipts {
         let (submission, transcript) = (&history.submissions[id], &receipt.transcript);
-        let last_writes: BTreeMap<_, _> =
-            transcript.iter().filter_map(|seen| Some((seen.written_key()?, seen))).collect();
         let layout = |seen: &Observation| Some(seen.fragment().table.layout).filter(|&it| it >= LayoutId::PRIVATE);
-        let written: BTreeSet<_> = last_writes.values().filter_map(|seen| layout(seen)).collect();
-        if !last_writes.values().any(|seen| matches!(seen, Observation::Put { .. }) && layout(seen).is_some()) {
-            continue;
-        }
         // No write waits for a site that has been given up, and whatever that commits from then on is discarded.
         let promised_until =
             remains.filter(|it| it.site == submission.node.site).map_or(Duration::MAX, |it| it.given_up_at);
         let began = lease_asked_at(history, plans, submission, receipt.position).unwrap_or(submission.began);
-        let is_consulted = |table| !written.contains(&table) && !plans.iter().any(|plan| plan.declares_late(table));
-        for seen in transcript.iter().filter(|seen| layout(seen).is_some_and(is_consulted)) {
+        let is_promised = |table| !plans.iter().any(|plan| plan.declares_late(table));
+        for seen in transcript.iter().filter(|seen| layout(seen).is_some_and(is_promised)) {
             let keys = match seen {
                 Observation::Got { key, .. } => (Included(key), Included(key)),
                 Observation::Scanned { span, limit, rows, .. } if rows.len() < *limit && !span.is_empty() => {
@@ -61,8 +55,13 @@ pub fn check(
                 Observation::Summarized { span, .. } => (Included(&span.start), Excluded(&span.end)),
                 _ => continue,
             };
-            for (writer, ended, position) in acknowledged.range::<&bytes::Bytes, _>(keys).flat_map(|(_, writes)| writes)
-            {
+            let writes = acknowledged.range::<&bytes::Bytes, _>(keys).flat_map(|(_, writes)| writes);
+            for (writer, ended, position, key, value) in writes {
+                if let Observation::Summarized { summary, rows, .. } = seen
+                    && rows.contains(&((*key).clone(), summarize(value, summary)))
+                {
+                    continue;
+                }
                 ensure!(
                     *position <= receipt.position || *ended + clock_error > began || *ended >= promised_until,
                     Freshness,

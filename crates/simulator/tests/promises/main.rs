@@ -38,4 +38,5 @@ mod stalls;
 mod standbys;
 mod tides;
 mod upgrades;
+mod versions;
 mod within_a_site;

@@ -3,12 +3,13 @@
 
 use std::collections::BTreeMap;
 
-use tidemark_base::{Fragment, LayoutId, Mode, SiteId, Span, Tick};
+use tidemark_base::{Keys, LayoutId, Mode, SiteId, Tick};
 
 use super::environment::Environment;
 use super::transaction::Transaction;
 use super::waiting::{Blocker, Waiting};
 use crate::context::Context;
+use crate::leader::contacts::watches::watched_after;
 use crate::run::Ran;
 
 #[derive(Default)]
@@ -26,59 +27,57 @@ impl Currency {
     pub fn blocker(
         &mut self,
         context: &Context,
-        env: &Environment,
+        env: &mut Environment,
         it: &Transaction,
         ran: &Ran,
         at: Tick,
         clock_stopped_at: Option<Tick>,
     ) -> Option<Blocker> {
         let arrival = env.arrival_of(it);
-        if at >= arrival {
-            return None;
-        }
         // Sites that stay with a stalled one have chosen to go on writing at an old position.
         let goes_on_stale = !context.plan.settings.leave_behind;
         if goes_on_stale && arrival.since(at) > context.plan.lag(context.site) + context.tuning.timeouts.stall / 2 {
             return None;
         }
-        let written = || {
-            let large = ran.ranges().iter().map(Span::fragment);
-            // A block that lost at a `FOR UPDATE` had not come to its writes yet.
-            let queued = it.joining().filter(|_| it.is_retry).into_iter().flat_map(|(_, rows)| rows);
-            let rehearsed =
-                ran.discarded.iter().filter(|_| it.joining().is_some()).chain(queued).map(|key| Fragment::of(key));
-            ran.writes
-                .fragments()
-                .chain(large)
-                .chain(rehearsed)
-                .map(|it| it.table.layout)
-                .filter(|&it| it >= LayoutId::PRIVATE)
+        // No other site can have a later version of a row that this writes, since that would have had to read this one.
+        // A block that lost at a `FOR UPDATE` had not come to its writes yet.
+        let is_written = |keys| {
+            let Keys::One(key) = keys else { return false };
+            let mut rehearsed = it.joining().into_iter().flat_map(|(_, rows)| rows.iter().chain(&ran.discarded));
+            ran.writes.get(key).is_some() || rehearsed.any(|row| row == key)
         };
-        let consults = |table| written().next().is_some() && written().all(|other| other != table);
         // A block whose lease stops the clock counts from when it asked for that. The request will have waited here, unless
         // it rehearsed other reads. The write of a compare-and-set, which asks to linger, has its lease from an earlier transaction.
-        let began = clock_stopped_at.filter(|_| it.lease.is_zero() || it.joining().is_some()).unwrap_or(arrival);
+        let leased_at = clock_stopped_at.filter(|_| it.lease.is_zero() || it.joining().is_some());
+        let own_reads = ran.reads.outline().map(|read| (read.keys.fragment(), read.summary, Some(read.keys)));
+        let blocks_reads = it.reliance.iter().flat_map(|it| it.reads.iter()).map(|(it, summary)| (it, summary, None));
         let (mut awaited, mut unassured) = (at, None);
-        for fragment in ran.reads.fragments().filter(|it| it.table.layout >= LayoutId::PRIVATE) {
-            let table = fragment.table.layout;
+        for (fragment, summary, keys) in own_reads.chain(blocks_reads) {
+            let table = fragment.table;
+            if table.layout < LayoutId::PRIVATE
+                || context.holding(fragment).is_none_or(|holding| matches!(holding.mode, Mode::Own | Mode::Report))
+                || context.plan.declares_late(table.layout)
+            {
+                continue;
+            }
             for &writer in context.placement().writers(fragment.owner).iter().filter(|&&writer| writer != context.site)
             {
+                let began = leased_at.unwrap_or_else(|| arrival + env.contacts.time_lead(env.now, writer));
                 let assurance = env.contacts.assurance_from(writer, it.arrived);
-                let needed = match assurance {
-                    Some(assurance) if assurance.late.contains(&table) => {
-                        if consults(table) {
-                            began
-                        } else {
-                            at
-                        }
-                    }
-                    _ if goes_on_stale => at,
-                    Some(assurance) => assurance.floor.min(began.previous()).next(),
-                    None => began,
+                let is_late =
+                    assurance.is_some_and(|it| it.late.contains(&table.layout)) && !keys.is_some_and(is_written);
+                // Every later write that bears on the read waits for this site.
+                let floor = match assurance {
+                    Some(assurance) if is_late => watched_after(assurance, table, summary),
+                    _ if goes_on_stale => continue,
+                    _ => assurance.map(|it| it.floor),
                 };
-                let is_report = || context.holding(fragment).is_none_or(|holding| holding.mode == Mode::Report);
-                if needed > awaited && !context.plan.declares_late(table) && !is_report() {
+                let needed = floor.map_or(began, |floor| floor.min(began.previous()).next());
+                if needed > awaited {
                     (awaited, unassured) = (needed, assurance.is_none().then_some(writer));
+                }
+                if let Some(summary) = summary.filter(|_| is_late) {
+                    env.contacts.wish(writer, table, summary);
                 }
             }
         }

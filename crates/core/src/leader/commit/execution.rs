@@ -85,23 +85,33 @@ impl Execution {
     ) -> Result<Ran, DiskError> {
         let Pending { frontier, overlay, changed, rewritten, .. } = pending;
         let at = frontier.next_position(transaction.lane);
-        let memo = match std::mem::take(&mut transaction.last_run).resume(at, changed, rewritten) {
-            Resumed::Same(ran) => return Ok(Ran { limit, ..*ran }),
+        let resumed = std::mem::take(&mut transaction.last_run).resume(at, changed, rewritten);
+        let run_with = |memo| {
+            let budget = Budget {
+                units: self.context.tuning.limits.serial_units_max,
+                interrupted: &|| false,
+                sender: transaction.sender,
+            };
+            let mut run =
+                Run::new(view, frontier, Some(overlay), (Discipline::Serial, at), now, budget).with_memo(memo);
+            if let Some((_, keys)) = transaction.joining() {
+                keys.iter().for_each(|key| run.reads.push(Read::whole(Keys::One(key))));
+            }
+            run.execute(&transaction.program)
+        };
+        let kept = match resumed {
+            Resumed::Again(memo) => return run_with(memo),
+            Resumed::Same(ran) | Resumed::Ahead(ran) if !ran.numbering.holds(frontier) => {
+                return run_with(ran.memo.unwrap_or_default());
+            }
+            Resumed::Same(ran) => Ran { limit, ..*ran },
             Resumed::Ahead(mut ran) => {
                 ran.check_reads(&self.context, frontier, at);
-                return Ok(*ran);
+                *ran
             }
-            Resumed::Again(memo) => memo,
         };
-        let budget = Budget {
-            units: self.context.tuning.limits.serial_units_max,
-            interrupted: &|| false,
-            sender: transaction.sender,
-        };
-        let mut run = Run::new(view, frontier, Some(overlay), (Discipline::Serial, at), now, budget).with_memo(memo);
-        if let Some((_, keys)) = transaction.joining() {
-            keys.iter().for_each(|key| run.reads.push(Read::whole(Keys::One(key))));
-        }
-        run.execute(&transaction.program)
+        #[cfg(debug_assertions)]
+        crate::run::audit::compare(&kept, run_with);
+        Ok(kept)
     }
 }

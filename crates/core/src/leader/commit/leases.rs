@@ -183,8 +183,12 @@ impl Leases {
         self.leases.get(&it.locker()?).filter(|lease| lease.is_retry && lease.has_commit_arrived)?.asked_at
     }
 
-    /// The same, if that lease stops the clock. A request for deferred rows counts as a COMMIT does.
+    /// The same, if that lease stops the clock. A request for deferred rows counts as a COMMIT does. One that confirms a block's
+    /// reads must not wait for the clock under any lease.
     pub fn clock_stopped_at(&self, it: &Transaction) -> Option<Tick> {
+        if let Some(reliance) = &it.reliance {
+            return self.leases.get(&reliance.locker?)?.asked_at;
+        }
         let lease = self.leases.get(&it.locker()?).filter(|lease| lease.stops_clock)?;
         if it.joining().is_some() && lease.has_deferred { lease.asked_at } else { self.retry_asked_at(it) }
     }

@@ -51,10 +51,6 @@ impl Lines {
         Self { width, lines: BTreeMap::new(), limits: BTreeMap::new(), places: BTreeMap::new() }
     }
 
-    pub fn is_empty(&self) -> bool {
-        self.places.is_empty()
-    }
-
     pub fn place(&self, locker: LockerId) -> Option<&Place> {
         self.places.get(&locker)
     }

@@ -44,7 +44,7 @@ use super::waiting::TransactionId;
 use crate::background::{Job, LongJob, LongResult};
 use crate::context::Context;
 use crate::leader::pending::{Pending, Written};
-use crate::run::{Ran, ReadIndex};
+use crate::run::{Numbering, Ran, ReadIndex};
 use crate::site::Limit;
 use crate::{BackgroundJob, Refusal, Sender, Term, Tuning, View};
 
@@ -61,6 +61,8 @@ const ORDINARY_BYTES_MAX: usize = 256 << 10;
 const PAUSE_PER_INTERRUPTION: u32 = 9;
 /// The first may have been slow only because its rows were not in memory.
 const OVERLONG_RUNS_MAX: u32 = 2;
+/// How often a run is repeated only for the versions of its new rows, before that counts as a conflict.
+const RENUMBERINGS_MAX: u32 = 2;
 /// After one has had to yield, those that would do the same are refused without a try for this long. So even a statement
 /// that is sent in a loop holds up under one write in a hundred.
 const WARY_FOR: Duration = Duration::from_secs(5);
@@ -143,6 +145,9 @@ struct Long {
     /// How long that run took, and about how many writes it met.
     took: Duration,
     conflicts: usize,
+    /// What deletions have overtaken in its runs, and in how many.
+    overtaken: Numbering,
+    renumberings: u32,
 }
 
 /// The terms on which a run starts.
@@ -345,6 +350,11 @@ impl LongRuns {
                     long.keys_to_hold = Some(std::mem::take(reads)).filter(|_| long.may_hold_keys);
                     long.stage = Stage::Conflicted;
                 }
+                Stage::Prepared(Some(ran), _) if !ran.numbering.holds(&pending.frontier) => {
+                    long.overtaken.add_overtaken(&ran.numbering, &pending.frontier);
+                    long.renumberings += 1;
+                    long.stage = if long.renumberings > RENUMBERINGS_MAX { Stage::Conflicted } else { Stage::New };
+                }
                 _ => {}
             }
         }
@@ -479,13 +489,15 @@ impl LongRuns {
         (long.started_at, long.has_gone_first) = (now, goes_first);
         // A run that has noticed its deadline may still take a while to come back, on a busy machine.
         long.abandon_at = Some(deadline + tuning.limits.exclusive_time_max);
+        let mut frontier = pending.frontier.clone();
+        long.overtaken.leave_headroom(&mut frontier);
         let job = Job::Long(Box::new(LongJob {
             id: id.0,
             program: transaction.program.clone(),
             sender,
             is_spare,
             view: view.clone(),
-            frontier: pending.frontier.clone(),
+            frontier,
             overlay: is_alone.then(|| pending.overlay.clone()),
             holds_writes,
             lane: transaction.lane,

@@ -8,7 +8,6 @@ pub(super) mod deduplicator;
 mod early;
 pub(super) mod environment;
 mod execution;
-mod handover;
 mod key_hold;
 mod last_run;
 mod late;

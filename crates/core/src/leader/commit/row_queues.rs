@@ -161,10 +161,6 @@ impl RowQueues {
         self.holders.next_after(locker).or_else(|| self.approaches.next_after(locker)).is_some()
     }
 
-    pub fn is_empty(&self) -> bool {
-        self.holders.is_empty() && self.approaches.is_empty()
-    }
-
     pub fn has_had_turn(&self, locker: LockerId) -> bool {
         [&self.holders, &self.approaches].iter().any(|lines| lines.place(locker).is_some_and(|it| it.has_had_turn))
     }

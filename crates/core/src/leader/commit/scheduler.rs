@@ -28,7 +28,6 @@ use super::currency::Currency;
 use super::early::lane::EarlyLane;
 use super::environment::Environment;
 use super::execution::Execution;
-use super::handover::Handover;
 use super::late::lane::LateLane;
 use super::leases::Leases;
 use super::pacing::Stager;
@@ -56,7 +55,6 @@ pub(in crate::leader) struct Scheduler {
     late: LateLane,
     row_queues: RowQueues,
     leases: Leases,
-    pub handover: Handover,
     pub sampler: Sampler,
     tally: Tally,
     spreading: Spreading,
@@ -82,7 +80,6 @@ impl Scheduler {
             schema_queue: SchemaQueue::new(context.clone(), schema),
             row_queues: RowQueues::new(context.clone()),
             leases: Leases::new(context.clone()),
-            handover: Handover::new(term),
             sweep_at: Moment(0),
             context,
         }

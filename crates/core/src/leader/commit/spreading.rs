@@ -1,7 +1,8 @@
 //! Commits whose answers wait until other sites can see them.
 //!
 //! A write to a table that is not [late](crate::leader::time::chooser::lateness) waits for each holder whose writers may read it,
-//! or until they [can no longer miss it](crate::leader::contacts::assurances).
+//! or until they [can no longer miss it](crate::leader::contacts::assurances). So does one that changes what is
+//! [watched](crate::leader::contacts::watches) of a late table.
 //!
 //! A change of the schema waits for every site, and a write under `await_holders` for report copies too. For those, a site that is
 //! out of reach is not waited for, one that is merely slow gets as long as any other wait may take, and the answer names each that
@@ -17,7 +18,8 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidemark_base::{Fragment, LayoutId, Moment, Position, SiteId, TableId, Tick};
+use bytes::Bytes;
+use tidemark_base::{Access, Fragment, LayoutId, Moment, Position, SiteId, TableId, Tick};
 use tidemark_wire::event::Event;
 use tidemark_wire::promises::Sites;
 use tidemark_wire::schema::{ChangeNumber, SchemaChange};
@@ -26,7 +28,13 @@ use tidemark_wire::stream::Update;
 use super::environment::Environment;
 use crate::context::Context;
 use crate::leader::contacts::Contacts;
+use crate::leader::contacts::watches::RowChange;
 use crate::leader::pending::Pending;
+use crate::run::{Discipline, Ran, Run};
+use crate::{Budget, View};
+
+/// A transaction that writes more rows than this is taken to change every summary.
+const COMPARED_ROWS_MAX: usize = 256;
 
 pub(in crate::leader) struct Spreading {
     context: Arc<Context>,
@@ -104,15 +112,21 @@ impl Spreading {
         }
     }
 
-    /// A transaction has written to `fragments`. If its answer must wait, returns the sites to name as absent
+    /// `ran` is about to commit. If its answer must wait, returns the sites to name as absent
     /// until more is known, which they stay if this leader is lost.
-    pub fn note_commit(
-        &mut self,
-        env: &mut Environment,
-        committer: Committer,
-        fragments: impl Iterator<Item = Fragment>,
-    ) -> Option<Vec<SiteId>> {
-        self.begin(env, committer, Commit { tick: committer.position.tick, ..Commit::default() }, fragments)
+    pub fn note_commit(&mut self, env: &mut Environment, committer: Committer, ran: &Ran) -> Option<Vec<SiteId>> {
+        let position = committer.position;
+        let watched = |env: &mut Environment, fragment| {
+            let rows = || changed_rows(env.now, env.view, env.pending, (ran, position), fragment);
+            env.contacts.note_write(env.now, position.tick, fragment, rows)
+        };
+        self.begin(
+            env,
+            committer,
+            Commit { tick: position.tick, ..Commit::default() },
+            ran.fragments_written(),
+            watched,
+        )
     }
 
     /// The same for a transaction that repeats the one at `first`.
@@ -128,7 +142,16 @@ impl Spreading {
         let change = first.is_prepared().then(|| env.pending.frontier.changes.in_force_at(first));
         // Nothing says what the first try wrote, so it may have been any table.
         let context = self.context.clone();
-        self.begin(env, committer, Commit { tick: first.tick, change, ..Commit::default() }, writable(&context))
+        let watched = |env: &mut Environment, it: Fragment| {
+            env.contacts.is_watching(env.now, it.table.layout).then_some(first.tick)
+        };
+        self.begin(
+            env,
+            committer,
+            Commit { tick: first.tick, change, ..Commit::default() },
+            writable(&context),
+            watched,
+        )
     }
 
     /// A change of the schema that this site ran has been decided.
@@ -140,6 +163,7 @@ impl Spreading {
             Committer { position, ..Committer::default() },
             commit,
             change.rows.iter().flat_map(Update::fragments),
+            |env, fragment| env.contacts.note_write(env.now, position.tick, fragment, || any_rows(fragment)),
         );
     }
 
@@ -190,12 +214,14 @@ impl Spreading {
         );
     }
 
+    /// `watched` gives the tick that the holders of a fragment must see even if its table is late.
     fn begin(
         &mut self,
         env: &mut Environment,
         Committer { position, haste, awaits_standby }: Committer,
         mut commit: Commit,
         fragments: impl Iterator<Item = Fragment>,
+        watched: impl Fn(&mut Environment, Fragment) -> Option<Tick>,
     ) -> Option<Vec<SiteId>> {
         let context = &*self.context;
         if commit.change.is_some() {
@@ -215,8 +241,11 @@ impl Spreading {
                     None => commit.straggling.push(context.site),
                 }
             }
-            let may_miss =
-                |&user: &_| env.contacts.counts_on(env.now, user, table) && !env.contacts.can_see(user, commit.tick);
+            let watched = context.users_of_rows(fragment).next().and_then(|_| watched(env, fragment));
+            let may_miss = |&user: &_| {
+                let due = if env.contacts.counts_on(env.now, user, table) { Some(commit.tick) } else { watched };
+                due.is_some_and(|tick| !env.contacts.can_see(user, tick))
+            };
             commit.users.extend(context.users_of_rows(fragment).filter(may_miss));
         }
         #[cfg(debug_assertions)]
@@ -240,6 +269,34 @@ impl Spreading {
         self.look_at = env.now;
         Some(absent)
     }
+}
+
+fn any_rows(fragment: Fragment) -> Vec<RowChange> {
+    vec![RowChange { key: Bytes::copy_from_slice(&fragment.prefix()), values: None }]
+}
+
+/// What a run that is about to commit `at` a position does to `fragment`.
+fn changed_rows(
+    now: Moment,
+    view: &View,
+    pending: &Pending,
+    (ran, at): (&Ran, Position),
+    fragment: Fragment,
+) -> Vec<RowChange> {
+    if ran.writes.len() > COMPARED_ROWS_MAX || !ran.ranges().is_empty() {
+        return any_rows(fragment);
+    }
+    let stored = |key: &[u8]| {
+        let budget = Budget { units: u64::MAX, interrupted: &|| false, sender: None };
+        let mut run = Run::new(view, &pending.frontier, Some(&pending.overlay), (Discipline::Serial, at), now, budget);
+        run.peek(key).ok().flatten()
+    };
+    let before = |key: &[u8]| ran.memo.as_ref().and_then(|memo| memo.value_of(key).cloned()).or_else(|| stored(key));
+    let rows = ran.writes.within(fragment).map(|(key, existed, value)| RowChange {
+        key: key.clone(),
+        values: value.filter(|_| existed).and_then(|after| Some((before(key)?, after.clone()))),
+    });
+    rows.collect()
 }
 
 /// One for each kind of table and each owner.

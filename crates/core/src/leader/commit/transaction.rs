@@ -24,7 +24,7 @@ use super::late::fences::LateClaim;
 use super::waiting::Blocker;
 use crate::leader::intents::IntentClaim;
 use crate::site::Limit;
-use crate::{LockerId, Queueing, RowUses, Sender};
+use crate::{LockerId, Queueing, Reliance, RowUses, Sender};
 
 const LAST_TRIES_AWAITED_MAX: u8 = 3;
 
@@ -50,7 +50,7 @@ pub(in crate::leader) struct Transaction {
     /// See [`crate::Request::is_retry`].
     pub is_retry: bool,
     pub awaits_standby: bool,
-    pub takes_proposed: bool,
+    pub reliance: Option<Box<Reliance>>,
     /// See [`crate::Request::lease`].
     pub lease: Duration,
     /// See [`crate::Request::yields`].
@@ -122,7 +122,7 @@ impl Transaction {
             may_wait_for_room_until: now,
             is_retry: request.is_retry,
             awaits_standby: request.awaits_standby,
-            takes_proposed: request.takes_proposed,
+            reliance: request.reliance,
             lease: request.lease.unwrap_or_default(),
             uses: request.uses.map(|uses| *uses).unwrap_or_default(),
             deferred: Vec::new(),

@@ -2,7 +2,8 @@
 //! the holder, or the holder's transaction waits for its own clock.
 //!
 //! With each ping a writer gives an [`Assurance`], which is a lease: for a while, it will answer no write above a floor
-//! until that holder has confirmed it, late tables apart. Under it, the holder's transactions run at once, however far their clock
+//! until that holder has confirmed it. Of late tables it covers only what is [watched](super::watches).
+//! Under it, the holder's transactions run at once, however far their clock
 //! trails. Without it, they wait until their clock has reached the time at which they came, and the read rule then gives them every
 //! earlier write or refuses them.
 //!
@@ -15,10 +16,11 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use tidemark_base::{LayoutId, Moment, SiteId, Tick};
+use tidemark_base::{Lane, LayoutId, Moment, SiteId, Tick};
 use tidemark_wire::message::Assurance;
 
 use super::{Assurances, Contacts};
+use crate::site::Frontier;
 
 impl Assurances {
     fn raise_floor(&mut self, now: Moment) {
@@ -41,16 +43,25 @@ impl Contacts {
         due + timeouts.assurance_at_writer()
     }
 
-    /// Takes in the late tables, each with whether holders need telling first. Nothing has been committed above `clock`.
-    pub fn set_late_tables(&mut self, now: Moment, clock: Tick, tables: impl Iterator<Item = (LayoutId, bool)>) {
+    /// Takes in the late tables, each with whether holders need telling first.
+    pub fn set_late_tables(
+        &mut self,
+        now: Moment,
+        frontier: &Frontier,
+        tables: impl Iterator<Item = (LayoutId, bool)>,
+    ) {
         let before = self.assurances.late.take();
         let since = |(table, is_news)| match &before {
-            Some(before) if is_news => (table, before.get(&table).copied().unwrap_or(now)),
+            #[cfg(debug_assertions)]
+            None if crate::Mistake::ForgetEarlierAssurances.is_planted() => (table, Moment(0)),
+            // The log shows the late lane's tables and summaries. An earlier leader's assurances may cover any other table.
+            None if frontier.own.late.keys().any(|it| it.table.layout == table) => (table, Moment(0)),
+            _ if is_news => (table, before.as_ref().and_then(|it| it.get(&table).copied()).unwrap_or(now)),
             _ => (table, Moment(0)),
         };
         let late: BTreeMap<_, _> = tables.map(since).collect();
         if before.iter().flat_map(BTreeMap::keys).any(|table| !late.contains_key(table)) {
-            self.assurances.floor = self.assurances.floor.max(clock);
+            self.assurances.floor = self.assurances.floor.max(frontier.clock(Lane::Early));
         }
         self.assurances.late = Some(late);
     }
@@ -100,10 +111,11 @@ impl Contacts {
             return None;
         }
         contact.assurances.given_until = contact.heard.as_ref()?.at + timeouts.assurance_at_writer();
+        let watched = self.assurances.watches.offer(now, now + timeouts.assurance_at_writer());
         #[cfg(debug_assertions)]
         if crate::Mistake::AssureWithoutFloor.is_planted() {
-            return Some(Assurance { floor: Tick(0), late });
+            return Some(Assurance { floor: Tick(0), late, watched });
         }
-        Some(Assurance { floor: self.assurances.floor.max(contact.assurances.passed_over), late })
+        Some(Assurance { floor: self.assurances.floor.max(contact.assurances.passed_over), late, watched })
     }
 }

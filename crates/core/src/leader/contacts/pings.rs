@@ -13,6 +13,7 @@ use tidemark_wire::stream::Item;
 
 use super::{Contact, Contacts, Heard};
 use crate::leader::Host;
+use crate::network_time::NetworkTime;
 use crate::read::Sight;
 use crate::site::Frontier;
 use crate::{Output, Term, Tuning};
@@ -81,7 +82,7 @@ impl Contacts {
     }
 
     /// Takes in a ping, and returns its news of this site's stream unless that is stale.
-    pub fn hear<'a>(&mut self, now: Moment, wall: Tick, from: NodeId, ping: &'a Ping) -> Option<&'a Progress> {
+    pub fn hear<'a>(&mut self, now: Moment, time: NetworkTime, from: NodeId, ping: &'a Ping) -> Option<&'a Progress> {
         let (term, silence) = (self.term, self.context.tuning.timeouts.silence);
         let assured_for = self.context.tuning.timeouts.assurance();
         let contact = self.sites.entry(from.site).or_default();
@@ -104,6 +105,7 @@ impl Contacts {
         if ping.wants_reply {
             contact.wanted_until = now + 2 * silence;
         }
+        self.hear_wishes(now, ping.wishes.as_deref().unwrap_or_default());
         let reply = ping.reply.as_ref().filter(|reply| reply.term == term && reply.echo.0 <= now)?;
         let (echo, held) = reply.echo;
         self.note_proof(now, from.site, reply.echo, reply.doubt);
@@ -118,7 +120,8 @@ impl Contacts {
             (contact.echo, contact.answered_at) = (echo, now);
             let round_trip = now.since(echo).saturating_sub(held);
             contact.round_trip = Some(round_trip);
-            contact.clock_offset.note(now, round_trip, wall, ping.wall);
+            contact.clock_offset.note(now, round_trip, time.wall(now), ping.wall);
+            contact.time_offset.note(now, round_trip, time.at(now), ping.time);
         }
         (contact.visible_through, contact.straggler) = (reply.progress.visible_through, reply.progress.straggler);
         Some(&reply.progress)
@@ -141,6 +144,7 @@ impl Contacts {
         if self.due.is_empty() && !is_beat {
             return;
         }
+        self.review_watches(now, pending);
         let sight = sight(host);
         let visible_through = |site| host.replica.view.frontier.inbox(site).promises.marks.late.min(sight.through);
         if is_beat {
@@ -175,6 +179,7 @@ impl Contacts {
                 schema: state.frontier.changes.adopted,
                 schema_in_force: stored.changes.in_force_at(stored.present()),
                 assurance,
+                wishes: Some(contact.assurances.wishes.clone()).filter(|it| !it.is_empty()),
                 is_hurried: contact.is_busy(now),
             };
             // A site that has gone quiet may have a new leader, or followers that stand in for the old.

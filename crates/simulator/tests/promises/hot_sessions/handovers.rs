@@ -1,4 +1,4 @@
-//! A crowded row goes to the next block before its last holder's commit has been synced. That block learns nothing final until then.
+//! A crowded row goes to the next block only once its last holder's commit is durable.
 
 use super::*;
 
@@ -34,11 +34,11 @@ impl Handover {
         Self { it, leader, first, second }
     }
 
-    /// The first block sends its COMMIT, which the `faults` keep from the log, and the second is shown what it wrote.
+    /// The first block sends its COMMIT, which the `faults` keep from the log, so the second is shown nothing.
     fn go_under(mut self, faults: impl IntoIterator<Item = Fault>) -> Self {
         faults.into_iter().for_each(|fault| self.it.cluster.inject(fault).unwrap());
-        assert_eq!(self.it.ask_within(self.first, "COMMIT", millis(1)), None);
-        assert_eq!(self.it.cluster.replies(self.second).as_deref(), Some("BEGIN; [2]; SELECT 1"));
+        assert_eq!(self.it.ask_within(self.first, "COMMIT", millis(20)), None);
+        assert_eq!(self.it.cluster.replies(self.second).as_deref(), None);
         self
     }
 
@@ -52,50 +52,25 @@ impl Handover {
 #[test]
 fn the_next_block_sees_all_of_its_predecessors_writes_and_commits_after_it() {
     let Handover { mut it, first, second, .. } = Handover::on_slow_disks();
+    assert_eq!(it.await_replies(second), "BEGIN; [2]; SELECT 1");
     let feed = "SELECT count(*) FROM tidemark.changes('pools', 'A', 0, 100)";
     for (query, due) in [(&*show(2), 7), ("SELECT sum(free) FROM pools", 9), (feed, 4), (&add_one("A"), 3)] {
         assert_eq!(it.ask_within(second, query, millis(1)).as_deref().map(value), Some(due), "{query}");
     }
     assert_eq!(it.ask(second, "COMMIT"), "COMMIT");
     assert_eq!(it.cluster.replies(first).as_deref(), Some("COMMIT"));
-    assert_eq!(value(&it.ask(first, &show(1))), 3);
+    assert_eq!(value(&it.ask(second, &show(1))), 3);
 }
-
-/// What a client may act on, with the reply that is due if the proposed writes commit.
-const ENDINGS: [(&str, &str); 3] = [
-    ("COMMIT", "COMMIT"),
-    ("INSERT INTO pools VALUES ('A', 2, 0)", "!23505"),
-    ("SELECT 1 / (free - 2) FROM pools WHERE owner = 'A' AND id = 1", "!22012"),
-];
 
 #[test]
-fn a_commit_or_an_error_that_rests_on_proposed_writes_waits_for_them() {
-    for (query, due) in ENDINGS {
-        let Handover { mut it, leader, second, .. } = Handover::on_slow_disks();
-        assert_eq!(it.ask_within(second, query, millis(100)), None, "{query}");
-        assert_eq!(it.await_replies(second), due);
-        let reader = it.open("A", (leader.member + 1) % 3);
-        assert_eq!(value(&it.ask(reader, &show(1))), 2);
-    }
-}
-
-/// The leader is cut off with its entry, until another has been elected.
-fn reply_after_loss(query: &str) -> String {
+fn the_next_block_is_not_shown_a_commit_that_is_lost_with_its_leader() {
     let staged = Handover::stage(true);
     let (leader, nodes) = (staged.leader, staged.it.cluster.nodes());
     let Handover { mut it, second, .. } = staged.go_under([Fault::Cut(vec![leader], nodes.clone())]);
-    it.cluster.send_query(second, query).unwrap();
     let other = it.open("A", (leader.member + 1) % 3);
-    assert_eq!(it.ask(other, &format!("UPDATE pools SET free = 50 {}", row("A"))), "UPDATE 1");
+    assert_eq!(it.ask(other, &format!("UPDATE pools SET free = free + 49 {}", row("A"))), "UPDATE 1");
+    assert_eq!(value(&it.ask(other, &show(1))), 50);
     it.cluster.inject(Fault::Mend(vec![leader], nodes)).unwrap();
-    it.await_replies(second)
-}
-
-#[test]
-fn a_block_fails_if_the_proposed_writes_that_it_has_read_are_lost() {
-    for (query, _) in ENDINGS {
-        assert_eq!(reply_after_loss(query), "!40001", "{query}");
-    }
-    #[cfg(debug_assertions)]
-    assert_eq!(tidemark_core::Mistake::TrustProposedWrites.plant(|| reply_after_loss("COMMIT")), "COMMIT");
+    let replies = it.await_replies(second);
+    assert!(!replies.contains("[2]"), "{replies}");
 }

@@ -68,7 +68,7 @@ fn blocks_that_retry_under_a_lease_all_win_with_one_lane_or_two() -> Script {
 /// Otherwise its COMMIT would wait a link for that fence, after its lease, and could lose every time.
 #[test]
 fn a_retry_that_sells_out_gets_its_fence_with_its_lease() -> Script {
-    let mut cluster = start()?;
+    let mut cluster = start_on(with_late_tables(mix(), &["slots"]))?;
     let (node, sale) = (members(LOW)[0], add(&cluster, LOW, SCARCE, -1));
     let queueing = Some(Queueing::Join(LockerId(1), Vec::new()));
     let terms = Terms { queueing, is_retry: true, ..Terms::default() };

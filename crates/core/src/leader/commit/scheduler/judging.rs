@@ -1,6 +1,6 @@
 //! Judges a run by the two rules, and commits it if they allow it.
 
-use tidemark_base::{Lane, Span, Stop};
+use tidemark_base::{Lane, Stop};
 use tidemark_wire::piece::Manifest;
 use tidemark_wire::stream::Update;
 
@@ -134,8 +134,7 @@ impl Scheduler {
             Err(stop) => return Decision::End(Outcome::Refused(Refusal::Stopped(stop.clone()))),
         };
         assert!(ran.newest_seen < position, "a run commits only above every version that it read");
-        let written = || ran.writes.fragments().chain(ran.ranges().iter().map(Span::fragment));
-        if it.awaits_standby && !self.spreading.has_standby() && written().next().is_some() {
+        if it.awaits_standby && !self.spreading.has_standby() && ran.fragments_written().next().is_some() {
             return Decision::End(Outcome::Refused(Refusal::NoStandby));
         }
         let timeouts = &self.context.tuning.timeouts;
@@ -144,7 +143,7 @@ impl Scheduler {
         let haste = timeouts.holders_haste(env.now, deadline);
         let committer = Committer { position, haste, awaits_standby: it.awaits_standby };
         let absent = match ran.repeats.and_then(|first| self.spreading.note_repeat(env, committer, first)) {
-            None if ran.schema_change.is_none() => self.spreading.note_commit(env, committer, written()),
+            None if ran.schema_change.is_none() => self.spreading.note_commit(env, committer, &ran),
             absent => absent,
         };
         let is_spreading = absent.is_some() || ran.schema_change.is_some();
@@ -153,9 +152,6 @@ impl Scheduler {
         let manifest = ran.packed.map(|packed| Manifest { stage: self.stager.finish(id), fragments: packed.fragments });
         let manifest = manifest.filter(|manifest| !manifest.fragments.is_empty()).map(Box::new);
         let writes = ran.writes.into_writes();
-        if held.is_none() && manifest.is_none() && !self.row_queues.is_empty() {
-            self.handover.note_commit(env.pending, position, &writes);
-        }
         match held {
             None => env.pending.commit(covered, writes, manifest),
             Some(held) => {
@@ -185,11 +181,8 @@ impl Scheduler {
             turn,
         };
         if joined.is_some_and(|locker| self.row_queues.is_awaited(locker)) {
-            let needed = it.takes_proposed.then(|| self.handover.send(env.pending, it.origin, &finished)).flatten();
-            // Only then does the whole queue wait for this entry. A hurried one costs many transactions' CPU.
-            if needed.is_none_or(|needed| env.view.position() < needed) {
-                env.pending.hurry();
-            }
+            // The whole queue waits for this entry. A hurried one costs many transactions' CPU.
+            env.pending.hurry();
         }
         if is_spreading {
             Decision::Spread(Box::new(finished), haste)
@@ -216,6 +209,6 @@ impl Scheduler {
             env.pending.hurry();
         }
         let deferred = std::mem::take(&mut it.deferred);
-        (!deferred.is_empty()).then(|| Box::new(RowTurn { deferred, proposed: None }))
+        (!deferred.is_empty()).then(|| Box::new(RowTurn { deferred }))
     }
 }

@@ -1,17 +1,17 @@
 //! Knows which tables are *late*, with one lane or two: those that hold what bookings make, and not what they go by. Their writes
-//! are answered without waiting for holders.
+//! are answered without waiting for holders, unless they change what is [watched](crate::leader::contacts::watches).
 //!
 //! A transaction *consults* a table if it reads other sites' rows of it, and writes only other tables. Those are its *outcomes*. A
 //! table is late if it is an outcome and is seldom consulted. That is known from four sources, of which the first that speaks counts:
 //! the cluster file, the samples ([`Evidence`]), the catalog's functions, and a place in the late lane. A table of which none speaks is
 //! not late.
 //!
-//! A wrong verdict moves a wait, since whoever consults a late table waits in its writers' place.
+//! A wrong verdict moves a wait, since whoever reads more of a late table waits in its writers' place.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use tidemark_base::{CatalogUses, FunctionUses, LayoutId, Position};
+use tidemark_base::{CatalogUses, FunctionUses, LayoutId, Position, Summary, TableId};
 use tidemark_wire::schema::ChangeNumber;
 use tidemark_wire::traffic::{LaneChoice, Shape, Traffic, Verdicts};
 
@@ -37,6 +37,8 @@ const REMEMBERED: f64 = 512.0;
 pub(in crate::leader) struct Lateness {
     pub(super) by_catalog: Verdicts,
     pub(super) foresight: Foresight,
+    /// What the functions that write read of other sites' rows, if most writes would leave it alone.
+    pub summaries: Vec<(TableId, Summary)>,
     /// The last choice that was held against that.
     anticipated: Option<Position>,
     /// The schema that those are of, or are being worked out for.
@@ -122,6 +124,10 @@ impl Lateness {
             for (names, is_late) in [(&settings.late_tables, true), (&settings.await_holders, false)] {
                 verdicts.extend(names.iter().map(|name| (placement.layout(name), is_late)));
             }
+            let needs = uses.functions.iter().filter(|it| !it.writes.is_empty()).flat_map(|it| &it.needs);
+            let clamps =
+                needs.filter_map(|(table, it)| Some((*table, it.as_ref().filter(|it| it.only_clamps())?.rounded())));
+            self.summaries = BTreeSet::from_iter(clamps).into_iter().take(LISTED_MAX).collect();
             self.foresight = Foresight::new(&context.plan, &uses, &verdicts);
             (self.listed_for, self.anticipated) = (None, None);
         }
@@ -211,7 +217,6 @@ impl Evidence {
 
 #[cfg(test)]
 mod tests {
-    use tidemark_base::TableId;
     use tidemark_wire::traffic::RemoteRead;
 
     use super::*;

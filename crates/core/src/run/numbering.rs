@@ -1,0 +1,43 @@
+//! The `_version`s that a run has given to new rows. They start above the highest that has been deleted from the fragment. That is in
+//! the frontier and under no key, so a run that is kept for later must be held against it apart from its reads.
+
+use smallvec::SmallVec;
+use tidemark_base::{Fragment, LayoutId};
+
+use crate::site::Frontier;
+
+/// More than the deletions during one run are likely to add.
+const HEADROOM: u64 = 1 << 20;
+
+#[derive(Clone, Debug, Default, PartialEq)]
+pub(crate) struct Numbering(SmallVec<[(Fragment, u64); 2]>);
+
+impl Numbering {
+    /// For a new row. Nobody is shown the number of an index's entry, or of the store's own records.
+    pub(super) fn first_number(&mut self, frontier: &Frontier, fragment: Fragment) -> u64 {
+        let number = frontier.first_version_number(fragment);
+        let is_shown = fragment.table.layout >= LayoutId::PRIVATE && !fragment.table.is_index();
+        if is_shown && !self.0.contains(&(fragment, number)) {
+            self.0.push((fragment, number));
+        }
+        number
+    }
+
+    pub fn holds(&self, frontier: &Frontier) -> bool {
+        #[cfg(debug_assertions)]
+        if crate::Mistake::OverlookDeletions.is_planted() {
+            return true;
+        }
+        self.0.iter().all(|&(fragment, number)| number >= frontier.first_version_number(fragment))
+    }
+
+    /// Adds those of `spoilt` that do not hold.
+    pub fn add_overtaken(&mut self, spoilt: &Self, frontier: &Frontier) {
+        self.0.extend(spoilt.0.iter().copied().filter(|&(it, number)| number < frontier.first_version_number(it)));
+    }
+
+    /// Has the next run, whose own copy `frontier` is, start so high that further deletions do not spoil it too.
+    pub fn leave_headroom(&self, frontier: &mut Frontier) {
+        self.0.iter().for_each(|&(fragment, _)| frontier.skip_version_numbers(fragment, HEADROOM));
+    }
+}

@@ -1,0 +1,111 @@
+//! The same for a table that the store has found to be late, and that the bookings write themselves.
+
+use tidemark_simulator::{EPOCH, counter_up_to};
+
+use super::*;
+
+fn add(cluster: &Simulation, amount: i8) -> Vec<Op> {
+    vec![Op::Add { place: cluster.place("berths", "TOP"), key: 1, amount }]
+}
+
+fn booking_if_room(cluster: &Simulation) -> Vec<Op> {
+    let has_room = Op::Summarize { place: cluster.place("berths", "TOP"), key: Some(1), summary: counter_up_to(1) };
+    vec![has_room, Op::put(cluster.place("berths", "LOW"), 1)]
+}
+
+/// TOP's row has room for one, and LOW has asked about that.
+fn start_late() -> Result<Simulation, Violation> {
+    let mut cluster = start()?;
+    let (top, low) = (cluster.roles(TOP)[0], cluster.roles(LOW)[0]);
+    for _ in 0..80 {
+        cluster.write(top, replan(&cluster))?;
+    }
+    cluster.write(top, add(&cluster, 1))?;
+    cluster.run_for(millis(4000))?;
+    cluster.write(low, booking_if_room(&cluster))?;
+    cluster.run_for(millis(3000))?;
+    Ok(cluster)
+}
+
+#[test]
+fn only_a_write_that_changes_what_holders_read_of_a_late_row_waits() -> Script {
+    let mut cluster = start_late()?;
+    let (top, low) = (cluster.roles(TOP)[0], cluster.roles(LOW)[0]);
+    for (amount, is_change) in [(1, false), (-1, false), (-1, true), (0, false), (1, true), (1, false)] {
+        let (write, booking) = (add(&cluster, amount), booking_if_room(&cluster));
+        let took = time(&mut cluster, top, write)?;
+        assert!(if is_change { took > millis(150) } else { took < millis(20) }, "adding {amount} took {took:?}");
+        assert!(time(&mut cluster, low, booking)? < millis(20));
+    }
+    cluster.finish().map(drop)
+}
+
+#[test]
+fn the_readers_of_a_summary_wait_instead_for_as_long_as_most_writes_change_it() -> Script {
+    let mut cluster = start_late()?;
+    let (top, low, booking) = (cluster.roles(TOP)[0], cluster.roles(LOW)[0], booking_if_room(&cluster));
+    for (amounts, readers_wait) in [([-1, 1], true), ([1, -1], false)] {
+        let mut took = [Duration::ZERO; 2];
+        for amount in amounts.repeat(40) {
+            let write = add(&cluster, amount);
+            took = [time(&mut cluster, top, write)?, time(&mut cluster, low, booking.clone())?];
+        }
+        assert_eq!(took.map(|it| it > millis(20)), [false, readers_wait], "{took:?}");
+    }
+    cluster.finish().map(drop)
+}
+
+#[test]
+pub(super) fn an_exact_reader_of_a_late_row_waits_although_it_writes_that_table() -> Script {
+    let mut cluster = start_late()?;
+    cluster.write(cluster.roles(TOP)[0], add(&cluster, 1))?;
+    cluster.write(cluster.roles(LOW)[0], booking(&cluster, "LOW", "berths"))?;
+    cluster.finish().map(drop)
+}
+
+#[test]
+pub(super) fn a_second_sell_out_of_a_row_is_not_answered_before_the_first() -> Script {
+    let mut cluster = start_late()?;
+    cluster.submit(cluster.roles(TOP)[0], add(&cluster, -1))?;
+    cluster.run_for(millis(10))?;
+    cluster.write(cluster.roles(TOP)[0], add(&cluster, -1))?;
+    cluster.write(cluster.roles(LOW)[0], booking_if_room(&cluster))?;
+    cluster.finish().map(drop)
+}
+
+#[test]
+pub(super) fn a_new_leader_keeps_what_the_last_has_assured_of_a_late_table() -> Script {
+    for fault in [Fault::HandOver, Fault::Kill, Fault::Pause] {
+        let mut cluster = start_late()?;
+        let [leader, follower, _] = cluster.roles(TOP);
+        cluster.inject(fault(leader))?;
+        cluster.run_for(millis(20))?;
+        cluster.write(follower, add(&cluster, -1))?;
+        cluster.write(cluster.roles(LOW)[0], booking_if_room(&cluster))?;
+        cluster.finish()?;
+    }
+    Ok(())
+}
+
+/// The checker excuses wrong clocks, so this counts for itself.
+fn misses_behind_a_fast_clock() -> Result<usize, Violation> {
+    let mut cluster = start_late()?;
+    let wall = EPOCH + cluster.now() + millis(50);
+    members(TOP).into_iter().try_for_each(|node| cluster.inject(Fault::SetWallClock(node, wall)))?;
+    cluster.run_for(millis(4000))?;
+    let mut misses = 0;
+    for _ in 0..10 {
+        let replaced_at = cluster.commit(cluster.roles(TOP)[0], cluster.place("berths", "TOP"), 1)?;
+        let booked = cluster.write(cluster.roles(LOW)[0], booking(&cluster, "LOW", "berths"))?;
+        misses += usize::from(!matches!(booked, Outcome::Finished(it) if it.position > replaced_at));
+    }
+    cluster.finish().map(|_| misses)
+}
+
+#[test]
+fn an_exact_reader_allows_for_a_writer_whose_clock_is_ahead() -> Script {
+    assert_eq!(misses_behind_a_fast_clock()?, 0);
+    #[cfg(debug_assertions)]
+    assert!(tidemark_core::Mistake::TrustWallClocks.plant(misses_behind_a_fast_clock)? > 0);
+    Ok(())
+}
