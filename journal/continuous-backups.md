@@ -94,4 +94,3 @@ CPU for a transaction was 622 to 630 µs with it, and 600 to 638 without. All th
 - Each segment records the format in force. A restore refuses a later one, and begins the new cluster in the one recorded. Neither has been run with a second format.
 - A restore keeps in memory all that a site saved in one catching up, since only the last of those segments proves anything complete.
 - Each pruning lists every site's objects: 600,000 a site with the defaults. That was not tried at full size.
-- A restore for a rehearsal saves nothing, so a second restore of the same backup does not know of it, and gives the same `_version`s. Their feed cursors differ.

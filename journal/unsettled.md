@@ -15,8 +15,4 @@ This is the place for what has been seen or suspected, and has no script yet. Th
     Its versions agree with that feed. The model counts such writes for holders only, and not for a leftover.
   - `--carry` 910002119: a change of the schema took 4.3 s, with a limit of 4.1, while a site lost its power.
   - `--retire` 910002918: a write at a site whose clock had stalled was refused only after 43 s. It looks like the queue at a removed site, above.
-- **`restore URL --check --without SITE` says "is whole" and succeeds**, although the restore itself then closes that site's rows and fails. It was seen once.
-- **From a reading of the continuous backups, none of it run:**
-  - Only the cluster's id keeps two clusters apart in one URL. A copy of a data folder has the same id, and all nodes whose file has none save as `cluster-unnamed`. They would take each other's chains for gaps, and prune them.
-  - A restore takes the newest base by its name. If a part of that is damaged, it does not try the base before, although that and its segments may still be there. Pruning reads no part of the base that it keeps.
 - `bench --style orm` and `locking` count stale plans under faults. A block that writes nothing commits at its snapshot, so it may use an old plan. Leaving those out was undone, since a short run then had none to judge.

@@ -6,7 +6,7 @@
 
 **Cause.** The copy took a chain that its log did not continue for a gap, and began another.
 
-**Fix.** A leader that finds the chain still growing begins none, and reports that. A copy that runs while the real cluster is stopped is still not noticed.
+**Fix.** A leader that finds the chain still growing begins none, and reports that. A copy that runs while the real cluster is stopped is [another bug](copy_saves_over_backup_of_stopped_cluster.md).
 
 **Cost.** Closing a gap takes up to 5 s longer.
 

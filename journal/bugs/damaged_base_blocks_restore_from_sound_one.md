@@ -6,7 +6,7 @@
 
 **Cause.** Only the newest base was tried, and pruning did not read the base that it kept.
 
-**Fix.** Both read the base's rows first. A restore falls back to an earlier base of the chain.
+**Fix.** Both read the base's rows first. A restore falls back to an earlier base of the chain. The first fix missed a damaged manifest, and `retire --backup`.
 
 **Cost.** A restore reads each base twice, and pruning reads one.
 

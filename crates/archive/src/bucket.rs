@@ -8,6 +8,7 @@ use std::time::Duration;
 use anyhow::{Context, bail, ensure};
 use bytes::Bytes;
 use futures_util::TryStreamExt;
+use futures_util::stream::BoxStream;
 use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
 use object_store::local::LocalFileSystem;
 use object_store::path::Path;
@@ -30,11 +31,21 @@ const CREDENTIALS: [&[&str]; 5] = [
 /// How long a store may give no sign of life.
 const STALL: Duration = Duration::from_secs(30);
 
+/// Reads of rows share the link, many at once, so one from a folder may take so many times as long.
+const READ_STALLS: u32 = 20;
+/// A store is silent while an object is sent to it, so each so many bytes allow for one more [`STALL`].
+const SENT_BYTES_PER_STALL: usize = 512 << 10;
+const MISSING: &str = "it is missing";
+
 /// Make, use and drop it outside any runtime.
 pub struct Bucket {
     url: String,
     store: Arc<dyn ObjectStore>,
+    /// The same, but the library never takes it for stalled.
+    unhurried: Arc<dyn ObjectStore>,
     key: Option<Key>,
+    /// For each answer. The library limits the time only of those from S3.
+    patience: Duration,
     runtime: Handle,
     /// Taken by `drop`.
     threads: Option<Runtime>,
@@ -59,10 +70,12 @@ impl Bucket {
     }
 
     pub fn open(url: &str, key_file: Option<PathBuf>) -> anyhow::Result<Self> {
-        let store: Arc<dyn ObjectStore> = match url.split_once("://") {
+        let (store, unhurried): (Arc<dyn ObjectStore>, Arc<dyn ObjectStore>) = match url.split_once("://") {
             Some(("file", folder)) if folder.starts_with('/') => {
                 ensure!(std::path::Path::new(folder).is_dir(), "there is no folder {folder}");
-                Arc::new(LocalFileSystem::new_with_prefix(folder)?.with_fsync(true).with_automatic_cleanup(true))
+                let store =
+                    Arc::new(LocalFileSystem::new_with_prefix(folder)?.with_fsync(true).with_automatic_cleanup(true));
+                (store.clone(), store)
             }
             Some(("s3", rest)) => {
                 ensure!(
@@ -74,17 +87,16 @@ impl Bucket {
                 let _ = tokio_rustls::rustls::crypto::ring::default_provider().install_default();
                 let (bucket, folder) = rest.split_once('/').unwrap_or((rest, ""));
                 let retry = RetryConfig { max_retries: 4, retry_timeout: STALL * 2, ..Default::default() };
-                let store = AmazonS3Builder::from_env()
-                    // The first limit runs to a body's last byte, however steadily that comes.
+                let unhurried = AmazonS3Builder::from_env()
+                    // This limit runs to a body's last byte, however steadily that comes.
                     .with_config(AmazonS3ConfigKey::Client(ClientConfigKey::Timeout), "1h")
-                    .with_config(
-                        AmazonS3ConfigKey::Client(ClientConfigKey::ReadTimeout),
-                        format!("{}s", STALL.as_secs()),
-                    )
                     .with_bucket_name(bucket)
-                    .with_retry(retry)
-                    .build()?;
-                Arc::new(PrefixStore::new(store, Path::parse(folder)?))
+                    .with_retry(retry);
+                let silence = AmazonS3ConfigKey::Client(ClientConfigKey::ReadTimeout);
+                let usual = unhurried.clone().with_config(silence, format!("{}s", STALL.as_secs()));
+                let build =
+                    |it: AmazonS3Builder| anyhow::Ok(Arc::new(PrefixStore::new(it.build()?, Path::parse(folder)?)));
+                (build(usual)?, build(unhurried)?)
             }
             _ => bail!("{url} is no place for backups; write file:///var/backups or s3://bucket/folder"),
         };
@@ -93,7 +105,9 @@ impl Bucket {
         Ok(Self {
             url: url.trim_end_matches('/').into(),
             store,
+            unhurried,
             key,
+            patience: if url.starts_with("file:") { STALL } else { Duration::MAX },
             runtime: runtime.handle().clone(),
             threads: Some(runtime),
         })
@@ -105,7 +119,7 @@ impl Bucket {
 
     /// The ids of the clusters that have saved here.
     pub fn histories(&self) -> anyhow::Result<Vec<String>> {
-        let listed = self.runtime.block_on(self.store.list_with_delimiter(None));
+        let listed = self.call(self.store.list_with_delimiter(None));
         let folders = listed.with_context(|| format!("cannot list {}", self.url))?.common_prefixes;
         Ok(folders.iter().filter_map(|it| Some(it.filename()?.strip_prefix("cluster-")?.to_owned())).collect())
     }
@@ -113,7 +127,12 @@ impl Bucket {
     /// The object appears whole or not at all, and is durable on return.
     pub(crate) fn put(&self, name: &str, contents: &[u8]) -> anyhow::Result<()> {
         let sealed = seal(self.key.as_ref(), name, contents);
-        let put = self.call(self.store.put(&Path::parse(name)?, sealed.into()));
+        let put = match u32::try_from(sealed.len() / SENT_BYTES_PER_STALL)? {
+            0 => self.call(self.store.put(&Path::parse(name)?, sealed.into())),
+            more => {
+                self.wait(STALL * (1 + more), self.unhurried.put(&Path::parse(name)?, sealed.into())).and_then(|it| it)
+            }
+        };
         put.map(drop).with_context(|| format!("cannot write {}/{name}", self.url))
     }
 
@@ -149,8 +168,8 @@ impl Bucket {
             let start = |name: String| (self.runtime.spawn(fetch(self.store.clone(), name.clone())), name);
             coming.extend(names.by_ref().take(ahead - coming.len()).map(start));
             let (task, name) = coming.pop_front()?;
-            let finish = || match self.runtime.block_on(task)? {
-                Err(object_store::Error::NotFound { .. }) => bail!("it is missing"),
+            let finish = || match self.wait(self.patience.saturating_mul(READ_STALLS), task)?? {
+                Err(object_store::Error::NotFound { .. }) => bail!(MISSING),
                 sealed => unseal(self.key.as_ref(), &name, &sealed?),
             };
             Some(finish().with_context(|| self.cannot_read(&name)))
@@ -160,11 +179,8 @@ impl Bucket {
     /// The names under `folder`, at any depth, that sort after `after`. They are sorted.
     pub(crate) fn list(&self, folder: &str, after: &str) -> anyhow::Result<Vec<String>> {
         let (prefix, after) = (Path::parse(folder)?, Path::parse(after.max(folder))?);
-        let names = async {
-            self.store.list_with_offset(Some(&prefix), &after).map_ok(|it| it.location.to_string()).try_collect().await
-        };
-        let mut names: Vec<_> =
-            self.runtime.block_on(names).with_context(|| format!("cannot list {}/{folder}", self.url))?;
+        let names = self.gather(|| self.store.list_with_offset(Some(&prefix), &after), |it| it.location.to_string());
+        let mut names = names.with_context(|| format!("cannot list {}/{folder}", self.url))?;
         names.sort();
         Ok(names)
     }
@@ -180,17 +196,30 @@ impl Bucket {
         self.url.starts_with("file:")
     }
 
-    /// Waits for a request about one object. The library limits the time only of those to S3.
     fn call<T>(&self, request: impl Future<Output = object_store::Result<T>>) -> object_store::Result<T> {
-        let limit = if self.is_folder() { STALL } else { Duration::MAX };
+        self.wait(self.patience, request)?
+    }
+
+    fn wait<T>(&self, limit: Duration, request: impl Future<Output = T>) -> object_store::Result<T> {
         let answer = self.runtime.block_on(async { tokio::time::timeout(limit, request).await });
-        answer.map_err(|_| object_store::Error::Generic { store: "folder", source: "it does not answer".into() })?
+        answer.map_err(|_| object_store::Error::Generic { store: "store", source: "it does not answer".into() })
+    }
+
+    /// Waits for as long as answers keep coming.
+    fn gather<T, U>(
+        &self,
+        request: impl FnOnce() -> BoxStream<'static, object_store::Result<T>>,
+        keep: impl Fn(T) -> U,
+    ) -> object_store::Result<Vec<U>> {
+        // Outside the runtime, a folder would be read on this thread.
+        let mut answers = self.runtime.block_on(async { request() });
+        std::iter::from_fn(|| self.call(answers.try_next()).transpose()).map(|it| it.map(&keep)).collect()
     }
 
     pub(crate) fn delete(&self, names: Vec<String>) -> anyhow::Result<()> {
         let paths = futures_util::stream::iter(names.into_iter().map(|name| Ok(Path::parse(name)?)));
-        let deleted = self.runtime.block_on(async { self.store.delete_stream(Box::pin(paths)).try_collect().await });
-        deleted.map(drop::<Vec<_>>).with_context(|| format!("cannot delete from {}", self.url))
+        let deleted = self.gather(|| self.store.delete_stream(Box::pin(paths)), drop);
+        deleted.map(drop).with_context(|| format!("cannot delete from {}", self.url))
     }
 
     fn cannot_read(&self, name: &str) -> String {
@@ -198,6 +227,43 @@ impl Bucket {
     }
 }
 
+/// Whether an object could not be read because it is damaged or missing, so that no second try would help.
+pub(crate) fn is_unsound(error: &anyhow::Error) -> bool {
+    [DAMAGED, MISSING].contains(&error.root_cause().to_string().as_str())
+}
+
 async fn fetch(store: Arc<dyn ObjectStore>, name: String) -> object_store::Result<Bytes> {
     store.get(&Path::parse(name)?).await?.bytes().await
+}
+
+#[cfg(test)]
+mod tests {
+    use object_store::throttle::{ThrottleConfig, ThrottledStore};
+
+    use super::*;
+
+    #[test]
+    fn a_folder_that_hangs_is_given_up_whatever_is_asked_of_it() {
+        let folder = tempfile::tempdir().unwrap();
+        let mut bucket = Bucket::open(&format!("file://{}", folder.path().display()), None).unwrap();
+        bucket.put_value("cluster-a/one", &1u8).unwrap();
+        let long = Duration::from_secs(600);
+        let hanging = ThrottleConfig {
+            wait_delete_per_call: long,
+            wait_get_per_call: long,
+            wait_list_per_call: long,
+            wait_list_with_delimiter_per_call: long,
+            ..Default::default()
+        };
+        bucket.store = Arc::new(ThrottledStore::new(bucket.store.clone(), hanging));
+        bucket.patience = Duration::from_millis(5);
+        for error in [
+            bucket.histories().unwrap_err(),
+            bucket.list("cluster-a", "").unwrap_err(),
+            bucket.value::<u8>("cluster-a/one").unwrap_err(),
+            bucket.delete(vec!["cluster-a/one".into()]).unwrap_err(),
+        ] {
+            assert!(format!("{error:#}").contains("it does not answer") && !is_unsound(&error), "{error:#}");
+        }
+    }
 }

@@ -7,10 +7,12 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, anyhow, bail, ensure};
 use tidemark_base::{Format, Formats, Position};
-use tidemark_core::archive::Company;
+use tidemark_core::archive::{Company, Coverage};
 
 use crate::Bucket;
+use crate::bucket::is_unsound;
 use crate::layout::{Base, Chain, Head, Segment, SegmentName, head_name, history_folder};
+use crate::sequel::Sequel;
 
 /// The names of all that one cluster has saved.
 pub struct Inventory<'a> {
@@ -43,6 +45,7 @@ pub struct Choice {
     pub format: Format,
     removed: BTreeSet<String>,
     pub(crate) sites: BTreeMap<String, Thread>,
+    pub(crate) sequels: Vec<Sequel>,
 }
 
 /// One site's part of a [`Choice`].
@@ -71,8 +74,12 @@ impl<'a> Inventory<'a> {
     }
 
     fn list(bucket: &'a Bucket, history: &str) -> anyhow::Result<Self> {
+        Ok(Self::of_names(bucket, history, bucket.list(&history_folder(history), "")?))
+    }
+
+    fn of_names(bucket: &'a Bucket, history: &str, names: Vec<String>) -> Self {
         let mut sites = BTreeMap::<String, BTreeMap<Chain, Contents>>::new();
-        for name in bucket.list(&history_folder(history), "")? {
+        for name in names {
             let [folder, site, chain, kind, label, ..] = Vec::from_iter(name.split('/'))[..] else { continue };
             let chains = sites.entry(site.into()).or_default();
             let contents = chains.entry(Chain(format!("{folder}/{site}/{chain}"))).or_default();
@@ -84,7 +91,30 @@ impl<'a> Inventory<'a> {
                 _ => {}
             }
         }
-        Ok(Self { bucket, history: history.into(), sites, bases: RefCell::default() })
+        Self { bucket, history: history.into(), sites, bases: RefCell::default() }
+    }
+
+    /// What the base covers from which a restore would get the site's writes through `head`. `None` if it could not, or only by
+    /// falling back on an earlier base. It lists no more than that restore would read, and reads no rows.
+    pub(crate) fn proof(
+        bucket: &'a Bucket,
+        history: &str,
+        site: &str,
+        head: &Head,
+    ) -> anyhow::Result<Option<Coverage>> {
+        let (chain, position) = (&head.chain, head.segment.complete);
+        let mut names = bucket.list(&format!("{}/base", chain.0), "")?;
+        names.retain(|name| name.rsplit('/').next().and_then(Base::position_in).is_some_and(|it| it <= position));
+        let Some(name) = names.pop() else { return Ok(None) };
+        let Some(base) = bucket.value_if_sound::<Base>(&name)? else { return Ok(None) };
+        let parts = bucket.list(&format!("{}/rows/{}", chain.0, base.label()), "")?;
+        if !chain.parts(&base).iter().all(|it| parts.binary_search(it).is_ok()) {
+            return Ok(None);
+        }
+        let first = chain.segment(SegmentName { last: base.entry, ..Default::default() });
+        let names = [vec![name.clone()], bucket.list(&format!("{}/log", chain.0), &first)?].concat();
+        let inventory = Self { bases: RefCell::new([(name, base)].into()), ..Self::of_names(bucket, history, names) };
+        Ok(inventory.thread(site, position, None).ok().map(|it| it.base.coverage))
     }
 
     /// For each site, the stretches from a chain's first base to its end. This goes by names alone.
@@ -93,6 +123,11 @@ impl<'a> Inventory<'a> {
             let stretches = chains.values().filter_map(|it| Some((site.as_str(), it.bases.first()?.0, it.end()?)));
             stretches.filter(|(_, from, through)| from <= through)
         })
+    }
+
+    /// When the oldest chain was begun.
+    pub fn beginning(&self) -> Option<Position> {
+        self.sites.values().flatten().filter_map(|(chain, _)| chain.0.rsplit('/').next()?.parse().ok()).min()
     }
 
     /// The end of the site's newest chain that has a base.
@@ -138,7 +173,7 @@ impl<'a> Inventory<'a> {
         let mut witnesses = Vec::new();
         for Thread { chain, segments, .. } in threads.values().flatten() {
             let last = *segments.last().expect("a segment has proved it");
-            let Segment { company, file, .. } = self.bucket.value(&chain.segment(last))?;
+            let (company, file) = self.bucket.value::<Segment>(&chain.segment(last))?.in_force_at(position);
             witnesses.push((company, chain.file(&file), last.complete));
         }
         // A site that joined later has proved every earlier position too, but knows nothing of who was there then.
@@ -174,7 +209,7 @@ impl<'a> Inventory<'a> {
             }
         }
         self.cover_former_owners(&mut sites)?;
-        if let Some((site, _)) = sites.iter().find(|(_, it)| it.base.coverage.removed < removed.len()) {
+        if let Some((site, _)) = sites.iter().find(|(_, it)| !it.base.coverage.has_heritage(&removed)) {
             bail!("{site} had saved no base yet since the removal of {}", Vec::from_iter(removed).join(", "));
         }
         let (_, file, _) = witnesses.iter().max_by_key(|(it, ..)| it.number).context("no site has saved it")?;
@@ -188,18 +223,46 @@ impl<'a> Inventory<'a> {
             incomplete,
             removed,
             sites,
+            sequels: Vec::new(),
         })
     }
 
     /// Like [`Self::choose`], but reads the bases' rows, and takes an earlier base in the place of one that is damaged.
     pub fn choose_sound(&mut self, position: Position, without: &[String]) -> anyhow::Result<Choice> {
-        let mut choice = self.choose(position, without)?;
+        self.soundly(|it| it.choose(position, without))
+    }
+
+    /// The names of the objects that say how far each chain goes on after a choice, for [`Self::extend`].
+    pub fn ends_after(&self, choice: &Choice) -> Vec<String> {
+        let mut names = Vec::new();
+        for (chain, it) in self.sites.values().flatten().filter(|(_, it)| it.end() >= Some(choice.position)) {
+            let is_read = choice.sites.values().any(|thread| thread.chain == *chain);
+            names.extend(it.bases.first().filter(|_| !is_read).map(|(_, label)| chain.base(label)));
+            names.extend(it.segments.last().map(|&last| chain.segment(last)));
+        }
+        names
+    }
+
+    /// Has a restore read on to those `ends`, and no further, so that restores at different times agree.
+    pub fn extend(&self, choice: &mut Choice, ends: &[String]) {
+        for (site, chains) in Self::of_names(self.bucket, &self.history, ends.to_vec()).sites {
+            for (chain, end) in chains {
+                let all = self.sites.get(&site).and_then(|it| it.get(&chain)).map_or(&[][..], |it| &it.segments);
+                let segments = all.iter().filter(|&it| Some(it) < end.segments.last()).chain(&end.segments);
+                let (segments, base) = (segments.copied().collect(), end.bases.first().map(|it| chain.base(&it.1)));
+                choice.sequels.push(Sequel { chain, base, segments });
+            }
+        }
+    }
+
+    fn soundly(&mut self, choose: impl Fn(&Self) -> anyhow::Result<Choice>) -> anyhow::Result<Choice> {
+        let mut choice = choose(self)?;
         loop {
             let damaged = choice.sites.iter().find_map(|(site, it)| Some((site, it, self.read_rows(it).err()?)));
             let Some((site, Thread { chain, base, .. }, error)) = damaged else { return Ok(choice) };
             let contents = self.sites.get_mut(site).and_then(|it| it.get_mut(chain)).expect("it was chosen from these");
             contents.bases.retain(|(_, label)| *label != base.label());
-            match self.choose(position, without) {
+            match choose(self) {
                 Ok(next)
                     if next.incomplete == choice.incomplete
                         && next.sites.get(site).is_some_and(|it| it.chain == *chain) =>
@@ -229,8 +292,7 @@ impl<'a> Inventory<'a> {
     }
 
     fn read_rows(&self, Thread { chain, base, .. }: &Thread) -> anyhow::Result<()> {
-        let parts = (0..base.parts).map(|part| chain.part(&base.label(), part));
-        self.bucket.get_each(parts, 4).try_for_each(|part| part.map(drop))
+        self.bucket.get_each(chain.parts(base), 4).try_for_each(|part| part.map(drop))
     }
 
     /// Deletes what `site` has saved that no restore to `oldest` or later needs, nor one to the last position before that can be restored.
@@ -246,7 +308,10 @@ impl<'a> Inventory<'a> {
         // A base that took long to begin may need more of the log than an earlier one.
         let mut needed_from = kept.base.entry;
         for (_, label) in self.sites[site][&kept.chain].bases.iter().filter(|it| it.0 >= kept.base.coverage.position) {
-            needed_from = needed_from.min(self.base(kept.chain.base(label))?.entry);
+            match self.base(kept.chain.base(label)) {
+                Err(error) if is_unsound(&error) => {}
+                base => needed_from = needed_from.min(base?.entry),
+            }
         }
         let head = self.bucket.value::<Head>(&head_name(&self.history, site))?;
         let (mut bases, mut rest) = (Vec::new(), Vec::new());
@@ -284,12 +349,12 @@ impl<'a> Inventory<'a> {
         }
     }
 
-    /// From the site's newest base that will do, or its newest that is `before` another.
+    /// From the site's newest base that will do and whose manifest is sound, or its newest that is `before` another.
     fn thread(&self, site: &str, position: Position, before: Option<Position>) -> anyhow::Result<Thread> {
         let reaching = self.sites[site].iter().filter(|(_, it)| it.end() >= Some(position));
         let bases = reaching.flat_map(|(chain, it)| it.bases.iter().map(move |base| (base, chain, it)));
         let usable = bases.filter(|((at, _), ..)| *at <= position && before.is_none_or(|before| *at < before));
-        let Some(((_, label), chain, contents)) = usable.max_by_key(|&(base, ..)| base) else {
+        let Some((newest, chain, contents)) = usable.max_by_key(|&(base, ..)| base) else {
             let own = || self.stretches().filter(|&(it, ..)| it == site);
             let ended = own().map(|(.., end)| end).filter(|&end| end < position).max();
             match (ended, own().map(|(_, from, _)| from).filter(|&from| from > position).min()) {
@@ -299,7 +364,11 @@ impl<'a> Inventory<'a> {
                 (None, None) => bail!("{site} has saved no base that is old enough"),
             }
         };
-        let base = self.base(chain.base(label))?;
+        let mut read = contents.bases.iter().rev().filter(|it| *it <= newest).map(|it| self.base(chain.base(&it.1)));
+        let base = match read.next().expect("it is one of these") {
+            Err(error) if is_unsound(&error) => read.find(|it| !it.as_ref().is_err_and(is_unsound)).ok_or(error)??,
+            base => base?,
+        };
         let (mut segments, mut reached, through) = (Vec::new(), base.entry, position);
         let mut later = Vec::from_iter(contents.segments.iter().filter(|it| it.last >= base.entry));
         later.sort_by_key(|it| it.after);

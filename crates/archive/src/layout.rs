@@ -46,6 +46,30 @@ pub struct Segment {
     /// By the wall clock, in microseconds since 1970. Older releases do not record it.
     #[n(3)]
     pub saved_at: Option<u64>,
+    /// `company` and `file` are of the moment when it was saved. These went before them, in order. Older releases record none.
+    #[cbor(n(4), default)]
+    pub former: Vec<Former>,
+}
+
+/// A placement that a change has replaced, or is about to.
+#[derive(Clone, Encode, Decode)]
+pub struct Former {
+    #[n(0)]
+    pub through: Position,
+    #[n(1)]
+    pub company: Company,
+    #[n(2)]
+    pub file: String,
+}
+
+impl Segment {
+    /// The company and the file at a position that no earlier segment has proved complete.
+    pub fn in_force_at(self, position: Position) -> (Company, String) {
+        match self.former.into_iter().find(|it| position <= it.through) {
+            Some(Former { company, file, .. }) => (Company { format: self.company.format, ..company }, file),
+            None => (self.company, self.file),
+        }
+    }
 }
 
 #[derive(Encode, Decode)]
@@ -116,6 +140,10 @@ impl Chain {
 
     pub fn part(&self, label: &str, part: u32) -> String {
         format!("{}/rows/{label}/{part:08x}", self.0)
+    }
+
+    pub fn parts(&self, base: &Base) -> Vec<String> {
+        (0..base.parts).map(|part| self.part(&base.label(), part)).collect()
     }
 }
 

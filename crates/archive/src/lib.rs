@@ -13,10 +13,11 @@ mod layout;
 mod merge;
 mod saver;
 mod sealing;
+mod sequel;
 
 pub use bucket::Bucket;
 pub use inventory::{Choice, Inventory};
-pub use merge::{Rows, restore, restore_with_catalogs};
+pub use merge::{Merged, Rows, restore, restore_and_read_on};
 pub use saver::{BackupStatus, Saver, Source};
 
 /// Lets a test show that it would notice a mistake. Release builds have none.

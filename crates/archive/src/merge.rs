@@ -17,6 +17,7 @@ use tidemark_core::archive::Replay;
 
 use crate::inventory::Thread;
 use crate::layout::{Segment, pop_row};
+use crate::sequel::Later;
 use crate::{Bucket, Choice};
 
 /// Later versions are gathered to this size, so that a hot row is written once for many.
@@ -47,13 +48,21 @@ struct Reader<S> {
     through: Position,
 }
 
-/// Gives every row to `sink`, and returns the catalog.
-pub fn restore(bucket: &Bucket, choice: &Choice, sink: Sink) -> anyhow::Result<Catalog> {
-    Ok(restore_with_catalogs(bucket, choice, sink)?.1)
+pub struct Merged {
+    pub catalog: Catalog,
+    /// The last one that all the sites have saved.
+    pub shared_catalog: Catalog,
+    /// What could not be read of all that was saved after the position.
+    pub later_flaws: Vec<String>,
 }
 
-/// The same, but the catalog comes after the last one that all the sites have saved.
-pub fn restore_with_catalogs(bucket: &Bucket, choice: &Choice, sink: Sink) -> anyhow::Result<(Catalog, Catalog)> {
+/// Gives every row to `sink`, and returns the catalog.
+pub fn restore(bucket: &Bucket, choice: &Choice, sink: Sink) -> anyhow::Result<Catalog> {
+    Ok(restore_and_read_on(bucket, choice, sink, &|_, _, _| {})?.catalog)
+}
+
+/// The same, and then goes on as far as [`crate::Inventory::extend`] has said.
+pub fn restore_and_read_on(bucket: &Bucket, choice: &Choice, sink: Sink, later: Later) -> anyhow::Result<Merged> {
     let mut authorities = BTreeMap::new();
     for (site, thread) in &choice.sites {
         for (&owner, &through) in &thread.base.coverage.owners {
@@ -63,7 +72,11 @@ pub fn restore_with_catalogs(bucket: &Bucket, choice: &Choice, sink: Sink) -> an
     }
     let merge = Merge { position: choice.position, authorities, waiting: Mutex::default() };
     merge.bases(bucket, choice, sink)?;
-    merge.segments(bucket, choice, sink)
+    merge.segments(bucket, choice, sink, &|key, position, value| {
+        if position > choice.position {
+            later(key, position, value);
+        }
+    })
 }
 
 impl Merge<'_> {
@@ -107,9 +120,10 @@ impl Merge<'_> {
         Some(rows)
     }
 
-    fn segments(&self, bucket: &Bucket, choice: &Choice, sink: Sink) -> anyhow::Result<(Catalog, Catalog)> {
+    fn segments(&self, bucket: &Bucket, choice: &Choice, sink: Sink, later: Later) -> anyhow::Result<Merged> {
         let take = |replay: &mut Replay, through: Position, excerpt: &Bytes| {
             replay.take(excerpt, |(key, version)| {
+                version.value.iter().for_each(|value| later(&key, version.position, value));
                 if version.position <= through && self.authority_over(&key, version.position).is_none() {
                     self.hold(&key, version.position, version.value.as_deref());
                 }
@@ -149,9 +163,15 @@ impl Merge<'_> {
                 shared.get_or_insert_with(|| catalog.clone());
             }
         }
+        let chains = choice.sites.values().map(|it| &it.chain);
+        let mut ends = BTreeMap::from_iter(chains.zip(readers.into_iter().map(|it| (it.replay, it.entry))));
+        let mut later_flaws = Vec::new();
+        for sequel in &choice.sequels {
+            later_flaws.extend(sequel.read(bucket, ends.remove(&sequel.chain), later)?);
+        }
         let live =
             |all: BTreeMap<_, Option<_>>| all.into_iter().filter_map(|(key, value)| Some((key, value?))).collect();
-        Ok((live(shared.unwrap_or_default()), live(catalog)))
+        Ok(Merged { catalog: live(catalog), shared_catalog: live(shared.unwrap_or_default()), later_flaws })
     }
 
     /// The site whose base has the last word on `key` as of `position`, if any has.

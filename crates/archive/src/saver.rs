@@ -2,17 +2,17 @@
 //!
 //! It reads only what is committed, from the disk, so it needs no fencing and nothing ever waits for it.
 
-use std::sync::Arc;
+use std::sync::{Arc, mpsc};
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
 use serde::{Deserialize, Serialize};
 use tidemark_base::{BackupSettings, Plan, Position};
-use tidemark_core::archive::{Coverage, Opening, Seed, Standing, excerpt};
+use tidemark_core::archive::{BaseScan, Company, Coverage, Excerpter, Opening, Seed, Standing, Turn};
 use tidemark_core::{EntryId, Log, LogIndex, View};
 
-use crate::layout::{Base, Chain, Excerpt, Head, Segment, SegmentName, head_name, push_row};
+use crate::layout::{Base, Chain, Excerpt, Former, Head, Segment, SegmentName, head_name, push_row};
 use crate::{Bucket, Inventory};
 
 const OBJECT_BYTES: usize = 4 << 20;
@@ -27,6 +27,8 @@ pub trait Source: Send + Sync + 'static {
     fn view(&self) -> Option<Arc<View>>;
     fn log(&self) -> &dyn Log;
     fn is_leader(&self) -> bool;
+    /// Whether its data folder was copied from another.
+    fn is_copy(&self) -> bool;
     fn member(&self) -> u8;
     /// The cluster's id.
     fn history(&self) -> &str;
@@ -54,6 +56,8 @@ pub struct Saver {
     tenure: Option<Tenure>,
     /// The last that was found to end in a gap. An idle site finds that again until it has something to save.
     broken_chain: Option<Chain>,
+    /// The last that was found to have entries which this node's log never had.
+    forked_chain: Option<Chain>,
     base: Option<JoinHandle<anyhow::Result<(Chain, Coverage)>>>,
     base_failure: Option<(Instant, String)>,
 }
@@ -68,9 +72,23 @@ struct Job {
 /// What a leader knows of the chain that it adds to.
 struct Tenure {
     head: Head,
+    /// The base from which a restore would get to `head`, as last [proved](Inventory::proof).
     base: Option<Coverage>,
+    /// Set if that must be proved anew, once the chain is complete through this position.
+    unproved: Option<Position>,
+    proof: Option<mpsc::Receiver<anyhow::Result<Option<Coverage>>>>,
     /// The plan whose file it has saved, and that file's digest.
     file: Option<(Arc<Plan>, String)>,
+    /// As in the last segment.
+    former: Vec<Former>,
+    excerpter: Excerpter,
+}
+
+impl Tenure {
+    fn new(head: Head, former: Vec<Former>) -> Self {
+        let excerpter = Excerpter { reached: head.segment.complete };
+        Self { head, base: None, unproved: Some(Position::MIN), proof: None, file: None, former, excerpter }
+    }
 }
 
 impl Saver {
@@ -83,6 +101,7 @@ impl Saver {
             head_due: Instant::now(),
             tenure: None,
             broken_chain: None,
+            forked_chain: None,
             base: None,
             base_failure: None,
         })
@@ -131,10 +150,13 @@ impl Saver {
         }
         self.needed_from = tenure.head.segment.last;
         self.tend_base(&mut tenure, &standing)?;
-        self.status.needs_base = tenure.base.as_ref().is_none_or(|it| it.removed < standing.company.removed.len());
-        let complete = tenure.head.segment.complete;
-        if !self.status.needs_base && tenure.base.as_ref().is_some_and(|it| it.position <= complete) {
-            self.status.saved_through = Some(complete.tick.0);
+        let is_restorable = tenure.base.as_ref().is_some_and(|it| it.has_heritage(&standing.company.removed));
+        if is_restorable || tenure.unproved.is_none() {
+            self.status.needs_base = !is_restorable;
+        }
+        if is_restorable {
+            // Positions may have run ahead of the clocks.
+            self.status.saved_through = Some(tenure.head.segment.complete.tick.0.min(wall_clock()));
         }
         self.tenure = Some(tenure);
         Ok(())
@@ -156,14 +178,12 @@ impl Saver {
             let follow = |end: SegmentName, next: SegmentName| if next.after <= end.last { next } else { end };
             let segment = later.iter().filter_map(|name| SegmentName::parse(name)).fold(segment, follow);
             let applied = self.job.synced_standing()?.entry.index;
-            if self.job.goes_on_from(segment, applied)? && bucket.has(&chain.segment(segment))? {
-                let newest = bucket.list(&format!("{}/base", chain.0), "")?.pop();
-                let base = newest.map(|name| bucket.value_if_sound::<Base>(&name)).transpose()?.flatten();
-                return Ok(Tenure {
-                    head: Head { chain, segment, founding },
-                    base: base.map(|it| it.coverage),
-                    file: None,
-                });
+            let goes_on = self.job.goes_on_from(segment, applied)?;
+            if source.log().state()?.trimmed.index < segment.last {
+                self.forked_chain = (!goes_on).then(|| chain.clone());
+            }
+            if goes_on && let Some(Segment { former, .. }) = bucket.value_if_sound(&chain.segment(segment))? {
+                return Ok(Tenure::new(Head { chain, segment, founding }, former));
             }
             // One that has been replaced and does not know it yet finds the chain ahead of its log too.
             std::thread::sleep(Duration::from_secs(1) + self.job.settings.every.min(HEAD_INTERVAL));
@@ -177,6 +197,11 @@ impl Saver {
             let has_moved = self.job.synced_standing()?.entry.index;
             let is_behind = applied < segment.last && (has_moved == applied || segment.last <= has_moved);
             ensure!(source.is_leader() && !is_behind, "another member has saved more than this one has");
+            ensure!(
+                !source.is_copy() || self.forked_chain.as_ref() != Some(&chain),
+                "this node's data folder is a copy that lacks writes which the site has saved, so it saves nothing over \
+                 those. Get them back with `tidemark restore`, or give [backup] another place"
+            );
             if self.broken_chain.replace(chain.clone()) != Some(chain) {
                 tracing::warn!(after = %segment.complete, "the backup has a gap, which a new base will close");
                 self.status.gaps += 1;
@@ -184,30 +209,26 @@ impl Saver {
         }
         let view = self.job.view()?;
         let chain = Chain::new(source.history(), site, view.position());
-        let (mut last, mut base) = (LogIndex(0), None);
+        let mut last = LogIndex(0);
         if source.log().state()?.trimmed.index == last && !Seed::is_beneath(&view) {
             bucket.put_value(&chain.base(&Base::default().label()), &Base::default())?;
-            base = Some(Coverage::default());
         } else {
             last = Opening::of(&view)?.context("the site has yet to save its state")?.entry;
         }
-        Ok(Tenure {
-            head: Head { chain, segment: SegmentName { last, ..Default::default() }, founding },
-            base,
-            file: None,
-        })
+        Ok(Tenure::new(Head { chain, segment: SegmentName { last, ..Default::default() }, founding }, Vec::new()))
     }
 
     fn tend_base(&mut self, tenure: &mut Tenure, standing: &Standing) -> anyhow::Result<()> {
         match self.base.take_if(|it| it.is_finished()).map(|it| it.join().expect("a panic ends the process")) {
             Some(Ok((chain, coverage))) if chain == tenure.head.chain => {
-                (tenure.base, self.base_failure) = (Some(coverage), None);
+                (tenure.unproved, tenure.proof, self.base_failure) = (Some(coverage.position), None, None);
             }
             Some(Err(error)) => {
                 self.base_failure = Some((Instant::now(), format!("cannot save a base: {}", describe(&error))))
             }
             _ => {}
         }
+        self.job.prove(tenure)?;
         // A former member's later bases lack what it wrote to a group, and are of use only beside as new a base of a member's.
         let (placement, site) = (&standing.plan.placement, self.job.view()?.site());
         let has_former_writer = placement.owners().any(|owner| {
@@ -216,11 +237,11 @@ impl Saver {
         });
         let is_due = tenure.base.as_ref().is_none_or(|base| {
             standing.complete.tick.since(base.position.tick) >= self.job.settings.base_every
-                || base.removed < standing.company.removed.len()
+                || !base.has_heritage(&standing.company.removed)
                 || (has_former_writer && base.number < placement.spec().number)
         });
         let has_rested = self.base_failure.as_ref().is_none_or(|(at, _)| at.elapsed() >= HEAD_INTERVAL);
-        if is_due && has_rested && self.base.is_none() {
+        if is_due && has_rested && self.base.is_none() && tenure.unproved.is_none() {
             let (job, chain) = (self.job.clone(), tenure.head.chain.clone());
             let work = move || job.save_base(&chain).map(|coverage| (chain, coverage));
             self.base = Some(std::thread::Builder::new().name("backup-base".into()).spawn(work)?);
@@ -237,7 +258,35 @@ fn describe(error: &anyhow::Error) -> String {
     format!("{ours}{}", code.unwrap_or_default())
 }
 
+/// In microseconds since 1970.
+fn wall_clock() -> u64 {
+    std::time::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64
+}
+
 impl Job {
+    /// Asks the store what a restore would find. That can take long, so saving goes on meanwhile.
+    fn prove(self: &Arc<Self>, tenure: &mut Tenure) -> anyhow::Result<()> {
+        if tenure.proof.is_none() && tenure.unproved.is_some_and(|it| it <= tenure.head.segment.complete) {
+            let (job, head, (done, proof)) = (self.clone(), tenure.head.clone(), mpsc::channel());
+            let work = move || drop(done.send(Inventory::proof(&job.bucket, job.source.history(), &job.site, &head)));
+            std::thread::Builder::new().name("backup-proof".into()).spawn(work)?;
+            tenure.proof = Some(proof);
+        }
+        let patience = self.settings.every.min(HEAD_INTERVAL) / 2;
+        if let Some(base) = tenure.proof.as_ref().and_then(|it| it.recv_timeout(patience).ok()) {
+            (tenure.base, tenure.unproved, tenure.proof) = (base?, None, None);
+        }
+        Ok(())
+    }
+
+    /// Returns its digest.
+    fn save_file(&self, chain: &Chain, plan: &Plan) -> anyhow::Result<String> {
+        let text = self.source.cluster_file(plan);
+        let digest = hex::encode(&ring::digest::digest(&ring::digest::SHA256, text.as_bytes()).as_ref()[..12]);
+        self.bucket.put_value(&chain.file(&digest), &text)?;
+        Ok(digest)
+    }
+
     fn view(&self) -> anyhow::Result<Arc<View>> {
         self.source.view().context("the node does not serve")
     }
@@ -288,18 +337,16 @@ impl Job {
         let file = match &tenure.file {
             Some((_, digest)) => digest.clone(),
             None => {
-                let text = self.source.cluster_file(&standing.plan);
-                let digest = hex::encode(&ring::digest::digest(&ring::digest::SHA256, text.as_bytes()).as_ref()[..12]);
-                self.bucket.put_value(&chain.file(&digest), &text)?;
+                let digest = self.save_file(chain, &standing.plan)?;
                 tenure.file.insert((standing.plan.clone(), digest)).1.clone()
             }
         };
         let (mut name, mut excerpts, mut bytes) = (SegmentName { after: previous.last, ..*previous }, Vec::new(), 0);
-        let end = standing.entry.index;
+        let (end, mut turns) = (standing.entry.index, Vec::new());
         while name.last < end && bytes < OBJECT_BYTES {
             let entries = self.source.log().entries(LogIndex(name.last.0 + 1), LogIndex(end.0 + 1), READ_BYTES)?;
             for entry in &entries {
-                let Some(items) = excerpt(entry)? else { continue };
+                let Some(items) = tenure.excerpter.excerpt(entry, &mut turns)? else { continue };
                 bytes += items.len();
                 excerpts.push(Excerpt { entry: entry.id.index, items });
             }
@@ -309,10 +356,20 @@ impl Job {
         if name.last == end {
             name.complete = name.complete.max(standing.complete);
         }
-        let saved_at = std::time::UNIX_EPOCH.elapsed().ok().map(|it| it.as_micros() as u64);
+        tenure.former.retain(|it| it.through > previous.complete);
+        for Turn { old, through } in turns {
+            // One that is still open is of a change that was given up, and the next replaces the same plan.
+            let last = tenure.former.pop_if(|it| old.is_none() || it.through == Position::MAX);
+            let describe = |old: Plan| {
+                let company = Company::of(&old.placement, &old.placement, standing.company.format);
+                anyhow::Ok(Former { through, company, file: self.save_file(chain, &old)? })
+            };
+            tenure.former.extend(old.map(describe).transpose()?.or(last.map(|it| Former { through, ..it })));
+        }
+        let (saved_at, former) = (Some(wall_clock()), tenure.former.clone());
         self.bucket.put_value(
             &chain.segment(name),
-            &Segment { company: standing.company.clone(), file, excerpts, saved_at },
+            &Segment { company: standing.company.clone(), file, excerpts, saved_at, former },
         )?;
         // A write succeeds in a bare mount point too. It counts only if it lies beside the one before.
         if self.bucket.is_folder() && *previous != (SegmentName { last: previous.last, ..Default::default() }) {
@@ -321,6 +378,22 @@ impl Job {
             }
         }
         tenure.head.segment = name;
+        Ok(())
+    }
+
+    fn save_rows(&self, chain: &Chain, scan: &mut BaseScan, base: &mut Base) -> anyhow::Result<()> {
+        let (mut part, mut has_more) = (Vec::new(), true);
+        while has_more {
+            let began = Instant::now();
+            has_more = scan.step(&*self.view()?, READ_BYTES, |key, version| push_row(&mut part, key, version))?;
+            // It takes a quarter of a core at most, and leaves the disk to bookings for the rest of the time.
+            std::thread::sleep((began.elapsed() * 3).clamp(Duration::from_millis(1), PAUSE * 10));
+            if part.len() >= OBJECT_BYTES || !has_more {
+                self.bucket.put(&chain.part(&base.label(), base.parts), &part)?;
+                base.parts += 1;
+                part.clear();
+            }
+        }
         Ok(())
     }
 
@@ -336,18 +409,9 @@ impl Job {
         };
         let (coverage, member) = (scan.coverage.clone(), self.source.member());
         let mut base = Base { coverage, entry, staged: Some(staged), parts: 0, member };
-        let (label, mut part, mut has_more) = (base.label(), Vec::new(), true);
-        while has_more {
-            let began = Instant::now();
-            has_more = scan.step(&*self.view()?, READ_BYTES, |key, version| push_row(&mut part, key, version))?;
-            // It takes a quarter of a core at most, and leaves the disk to bookings for the rest of the time.
-            std::thread::sleep((began.elapsed() * 3).clamp(Duration::from_millis(1), PAUSE * 10));
-            if part.len() >= OBJECT_BYTES || !has_more {
-                self.bucket.put(&chain.part(&label, base.parts), &part)?;
-                base.parts += 1;
-                part.clear();
-            }
-        }
+        let label = base.label();
+        // Or else each try would leave more behind, and a full store would stay full.
+        self.save_rows(chain, &mut scan, &mut base).inspect_err(|_| drop(self.bucket.delete(chain.parts(&base))))?;
         self.bucket.put_value(&chain.base(&label), &base)?;
         tracing::info!(position = %base.coverage.position, parts = base.parts, "saved a base of the backup");
         drop(scan);

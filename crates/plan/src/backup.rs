@@ -29,8 +29,14 @@ pub struct Restored {
     pub position: String,
     /// How many clusters had saved to the same place, any of which may have shown versions to clients.
     pub generation: u16,
+    /// Microseconds from the backup's beginning to this restore. An earlier restore that has saved nothing there has fewer.
+    #[serde(default)]
+    pub age: u64,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub without: Vec<String>,
+    /// The last objects that are read for what sequences gave after the position. The old cluster may have saved more since.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub ends: Vec<String>,
 }
 
 impl BackupSection {

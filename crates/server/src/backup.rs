@@ -1,5 +1,7 @@
 //! The thread that saves this node's site, if the plan in force has a `[backup]`.
 
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -18,16 +20,20 @@ use crate::process;
 /// How soon a change of the settings is noticed.
 const LOOK_INTERVAL: Duration = Duration::from_secs(1);
 
+/// In the data folder. It describes the folder in which it was first written.
+const ORIGIN: &str = "origin";
+
 pub struct Backup {
     config: Arc<Config>,
     mailbox: Arc<Mailbox>,
     views: watch::Receiver<Option<Arc<View>>>,
     log: Arc<DiskLog>,
+    is_copy: bool,
     status: Mutex<Option<BackupStatus>>,
 }
 
 /// A site that was left out of a restore would otherwise begin empty, beside others that have copies of its rows.
-pub fn check_restored(config: &Config, data_dir: &std::path::Path) -> anyhow::Result<()> {
+pub fn check_restored(config: &Config, data_dir: &Path) -> anyhow::Result<()> {
     anyhow::ensure!(
         config.file.restored.is_none() || tidemark_store::DataFolder::is_made(data_dir),
         "{} has not been restored; run `tidemark restore URL --node` first. If the restored cluster is running, and this \
@@ -37,14 +43,28 @@ pub fn check_restored(config: &Config, data_dir: &std::path::Path) -> anyhow::Re
     Ok(())
 }
 
+fn is_copy(data_dir: &Path) -> std::io::Result<bool> {
+    let (folder, path) = (data_dir.metadata()?, data_dir.join(ORIGIN));
+    let born = folder.created().ok().and_then(|it| it.duration_since(std::time::UNIX_EPOCH).ok());
+    let own = format!("{} {}\n", folder.ino(), born.unwrap_or_default().as_nanos());
+    let noted = std::fs::read_to_string(&path).ok().filter(|it| it.ends_with('\n'));
+    if noted.is_none() {
+        // A full disk must not stop the node, and the next start tries again.
+        let _ = std::fs::write(path, &own);
+    }
+    Ok(noted.is_some_and(|it| it != own))
+}
+
 impl Backup {
     pub fn start(
         config: Arc<Config>,
         mailbox: Arc<Mailbox>,
         views: watch::Receiver<Option<Arc<View>>>,
         log: Arc<DiskLog>,
+        data_dir: &Path,
     ) -> std::io::Result<Arc<Self>> {
-        let backup = Arc::new(Self { config, mailbox, views, log, status: Mutex::default() });
+        let is_copy = is_copy(data_dir)?;
+        let backup = Arc::new(Self { config, mailbox, views, log, is_copy, status: Mutex::default() });
         if backup.config.plan.settings.backup.is_some() {
             backup.mailbox.post(Event::Input(Input::BackupNeeds(Some(LogIndex(0)))));
         }
@@ -114,6 +134,10 @@ impl Source for Backup {
         let (reply, answer) = oneshot::channel();
         self.mailbox.post(Event::Leadership(reply));
         answer.blocking_recv() == Ok(Leadership::Here)
+    }
+
+    fn is_copy(&self) -> bool {
+        self.is_copy
     }
 
     fn member(&self) -> u8 {

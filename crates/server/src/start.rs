@@ -129,7 +129,8 @@ impl Parts {
             background: BackgroundPool::start(arguments.background_threads.get(), &mailbox)?,
         };
         let waiting_reads = services.writers.waiting_reads();
-        let backup = Backup::start(config.clone(), mailbox.clone(), views.clone(), disk.folder().log())?;
+        let backup =
+            Backup::start(config.clone(), mailbox.clone(), views.clone(), disk.folder().log(), &arguments.data_dir)?;
         helm.start(Driver::new(node, services))?;
 
         let admin = Admin {

@@ -17,6 +17,7 @@
 mod aside;
 mod errands;
 mod last_values;
+mod later;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -29,6 +30,7 @@ use tidemark_value::{Timestamp, Value};
 pub(crate) use self::aside::furthest_counter;
 use self::aside::{Aside, called, overlap};
 pub use self::last_values::LastValues;
+pub use self::later::LaterDraws;
 use crate::activity::{Errand, ErrandsDone};
 use crate::advisory::LockCall;
 use crate::catalog::{self, Block, Catalog, Counter, Sequence, Series};

@@ -51,7 +51,7 @@ pub use command::{
     Argument, Command, CopyFormat, CopyOptions, Declaration, Discard, Modes, Motion, SettingCall, Statement, Way,
 };
 pub use compile::spend_on_statement;
-pub use drawing::{CountersSeen, Demand, Draws, LastValues, Reserved, SetCounters, Shortfall, Supply};
+pub use drawing::{CountersSeen, Demand, Draws, LastValues, LaterDraws, Reserved, SetCounters, Shortfall, Supply};
 pub use dump::requests::{request_keys, request_of_key};
 pub use dump::{ConstraintParts, DUMP_EDITION, TableParts, a4fe59d, listed_columns, qualified_name};
 pub use engine::{Caller, Engine};

@@ -8,53 +8,53 @@ Right outcome: the position is restored from the older base, both before and aft
 """
 
 import glob
-import tempfile
-import time
+from concurrent.futures import ThreadPoolExecutor
 
-from _limits import becomes, patiently, restored, said, saved_position
-from defaults import cluster, connect, not_staged, sql, verdict
+from _continuous import await_saved, becomes, check, restored, said, store
+from _limits import must, patiently
+from defaults import cluster, connect, not_staged, sql, tidemark, verdict
+
+CLUSTER = '[sites]\nA = 1\nB = 1\n[links]\nA.B = 10\n[backup]\nto = "%s"\nevery = "200ms"\nbase_every = "1s"\nkeep = "10s"\n'
+COUNT = "SELECT count(*) FROM t WHERE port = '%s'"
 
 
-def run(damages):
-    with (
-        tempfile.TemporaryDirectory() as store,
-        cluster(f'[sites]\nA = 1\n[backup]\nto = "file://{store}"\nbase_every = "8s"\nkeep = "14s"\n') as (folder, sites),
-    ):
-        url, a = f"file://{store}", connect(sites["A"])
+def run(kind):
+    """Damages that kind of object in the base from which each site's last point would be restored."""
+    with store() as (path, url), cluster(CLUSTER % url) as (folder, sites):
 
-        def bases():
-            return sorted(it for it in glob.glob(f"{store}/*/A/*/base/*") if "#" not in it)
+        def bases(site):
+            return sorted(it for it in glob.glob(f"{path}/*/{site}/*/base/*") if "#" not in it)
 
-        (
-            sql(a, "CREATE TABLE t (port text, id integer, PRIMARY KEY (port, id))"),
-            sql(a, "INSERT INTO t SELECT 'A', n FROM generate_series(1, 100) n"),
-        )
-        becomes(lambda: len(bases()) >= 1, 20), time.sleep(2)
-        first = bases()[-1]
-        becomes(lambda: bases()[-1] != first, 20) or not_staged("no second base")
-        second = bases()[-1]
-        time.sleep(5), sql(a, "INSERT INTO t VALUES ('A', 101)")
-        at, written = saved_position(a, url), time.monotonic()
-        if damages:
-            with open(sorted(glob.glob(second.replace("/base/", "/rows/") + "*/*"))[0], "r+b") as part:
-                part.seek(40), part.write(b"\xff" * 4)
+        def usable(site):
+            end = check(url).stdout.partition(" as of ")[2]
+            return [it for it in bases(site) if written < it.rpartition("/")[2].partition("_")[0] < end]
 
         def rows():
-            with restored(url, "--until", at) as (done, new):
-                return patiently(new["A"], "SELECT count(*) FROM t")[0][0] if new else said(done)[-110:]
+            with restored(url) as (done, _, new):
+                return [patiently(new[site], COUNT % site) for site in "AB"] if new else [said(done)[-110:]]
 
-        before = rows()
-        becomes(lambda: sum(it > second for it in bases()) >= 2, 30) or not_staged("no later bases")
-        time.sleep(0.5)
-        if time.monotonic() - written > 13:
-            not_staged("the position is older than `keep` by now")
-        return before, rows(), first in bases()
+        sql(a := connect(sites["A"]), "CREATE TABLE t (port text, id integer, PRIMARY KEY (port, id))")
+        written = await_saved(url, a)
+        for site in "AB":
+            sql(own := connect(sites[site]), f"INSERT INTO t SELECT '{site}', n FROM generate_series(1, 100) n")
+            written = max(written, await_saved(url, own))
+        becomes(lambda: all(len(usable(site)) >= 2 for site in "AB"), 60) or not_staged("no second base")
+        must(folder, "fault", "kill", "A", "B")
+        for base in [usable(site)[-1] for site in "AB"]:
+            with open(base if kind == "base" else base.replace("/base/", "/rows/") + "/00000000", "r+b") as file:
+                file.seek(12), file.write(b"damage")
+        before, seen = rows(), set(bases("A"))
+        # While B is away its last point must be kept, however often A prunes.
+        must(folder, "fault", "start", "A")
+        enough = len(seen) + 14
+        becomes(lambda: seen.update(bases("A")) or len(seen) >= enough, 120) or not_staged("no later bases")
+        after = rows()
+        done = tidemark(folder, "retire", "B", "--heir", "A", "--backup", url, "--yes", "--lost", "--accept")
+        return [*before, *after, said(done)[-110:] if done.returncode else patiently(sites["A"], COUNT % "B")]
 
 
-if (control := run(False))[:2] != (101, 101):
-    not_staged(f"with no damage: {control}")
-before, after, is_kept = run(True)
+part, manifest = ThreadPoolExecutor().map(run, ["rows", "base"])
 verdict(
-    (before, after) != (101, 101),
-    f"beside the sound base: {before}; after pruning: {after}; the sound base is still there: {is_kept}",
+    not part == manifest == [[(100,)]] * 5,
+    f"at once, after pruning and at an heir, with a damaged part: {part}; with a damaged manifest: {manifest}",
 )

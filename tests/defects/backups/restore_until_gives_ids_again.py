@@ -7,26 +7,42 @@ Cause: the restore (crates/archive/src/merge.rs) lifts `_version` above the old 
 Right outcome: the restored cluster draws no value that the backup shows to have been given.
 """
 
-import tempfile
-
-from _limits import patiently, restored, said, saved_position
+from _continuous import apply, await_saved, restored, said, sites_of, store
+from _limits import patiently
 from defaults import cluster, connect, not_staged, sql, verdict
 
-BOOK = "INSERT INTO bookings (port) SELECT 'A' FROM generate_series(1, {}) RETURNING id"
-with tempfile.TemporaryDirectory() as store:
-    url = f"file://{store}"
-    with cluster(f'[sites]\nA = 1\n[backup]\nto = "{url}"\n') as (folder, sites):
-        a = connect(sites["A"])
-        sql(a, "CREATE TABLE bookings (port text, id bigserial, PRIMARY KEY (port, id))")
-        given, early = sql(a, BOOK.format(5)), saved_position(a, url)
-        given, late = given + sql(a, BOOK.format(3000)), saved_position(a, url)
+SCHEMA = """CREATE SEQUENCE down INCREMENT -3; CREATE SEQUENCE moved AS integer;
+CREATE TABLE bookings (port text, id bigserial, down bigint DEFAULT nextval('down'), moved bigint DEFAULT nextval('moved'), PRIMARY KEY (port, id))"""
+BOOK = "INSERT INTO bookings (port) SELECT '{}' FROM generate_series(1, {}) RETURNING id, down, moved"
+TWO = "[sites]\nA = 1\nB = 1\n[links]\nA.B = 10\n"
+THREE = TWO.replace("[links]", "C = 1\n[links]\nC = { A = 10, B = 10 }")
 
-    def given_again(at):
-        with restored(url, "--until", at) as (done, sites):
-            drawn = sites and patiently(sites["A"], BOOK.format(5))
-            return [it[0] for it in drawn if it in given] if isinstance(drawn, list) else not_staged(f"{drawn} {said(done)}")
 
-    if control := given_again(late):
-        not_staged(f"a restore to the end gave {control} again")
-    again = given_again(early)
-verdict(bool(again), f"ids given to a second booking: {again}; none after a restore to the end")
+def book(sites, names, count):
+    """The values drawn, each after its column's number."""
+    answers = [patiently(sites[name], BOOK.format(name, count)) for name in names]
+    if not all(isinstance(it, list) for it in answers):
+        verdict(True, f"bookings get {[it for it in answers if not isinstance(it, list)]}")
+    return {value for rows in answers for row in rows for value in enumerate(row)}
+
+
+def grow(folder, toml):
+    done = apply(folder, toml)
+    return not_staged(said(done)) if done.returncode else sites_of(folder)
+
+
+with store() as (_, url):
+    section = f'[backup]\nto = "{url}"\n'
+    with cluster(TWO + section) as (folder, sites):
+        sql(a := connect(sites["A"]), SCHEMA)
+        given = set(enumerate(sql(a, BOOK.format("A", 1))[0]))
+        early = await_saved(url, a)
+        given |= book(sites := grow(folder, THREE + section), "ABC", 3000)
+        sql(a, "SELECT setval('moved', 1900000000)")
+        given |= book(sites, "ABC", 5)
+        sql(a, "DROP TABLE bookings")
+        await_saved(url, a)
+    with restored(url, "--until", early) as (done, folder, sites):
+        sites or not_staged(said(done))
+        again = given & book(grow(folder, THREE), "ABC", 5)
+verdict(bool(again), f"values given to a second booking: {sorted(again)}")

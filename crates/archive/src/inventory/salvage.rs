@@ -14,29 +14,47 @@ impl Inventory<'_> {
         self.stretches().filter(|&(it, from, _)| it == site && from <= limit).map(|(.., end)| end.min(limit)).max()
     }
 
-    /// `lost` says how far each lost site is read. The `survivors` must have saved as far, since they may have written those rows
-    /// before, and can catch up. Any other site is gone, and is read as far as it goes.
-    pub fn salvage(&self, lost: &BTreeMap<String, Position>, survivors: &BTreeSet<String>) -> anyhow::Result<Choice> {
+    /// `lost` says how far each lost site is read. The `survivors` may have written those rows before, so one that can still catch
+    /// up must do so. One that has a gap there never will. It is read as far as it goes, as is a site that is gone.
+    pub fn salvage(
+        &mut self,
+        lost: &BTreeMap<String, Position>,
+        survivors: &BTreeSet<String>,
+    ) -> anyhow::Result<Choice> {
+        self.soundly(|it| it.choose_for(lost, survivors))
+    }
+
+    fn choose_for(&self, lost: &BTreeMap<String, Position>, survivors: &BTreeSet<String>) -> anyhow::Result<Choice> {
         let mut sites = BTreeMap::new();
         for (site, &through) in lost {
             sites.insert(site.clone(), self.thread(site, through, None)?);
         }
         let (last, &position) = lost.iter().max_by_key(|(_, through)| **through).context("no site is lost")?;
         let name = sites[last].chain.segment(*sites[last].segments.last().expect("a segment has proved it"));
-        let Segment { company, file, .. } = self.bucket.value(&name)?;
+        let (company, file) = self.bucket.value::<Segment>(&name)?.in_force_at(position);
         let (file, format) = (self.bucket.value(&sites[last].chain.file(&file))?, company.format);
         ensure!(format <= Formats::KNOWN.newest, "its rows are in {format}; use the release that wrote them");
         // What an heir has inherited is in its own backup only from its next base on.
-        let may_lack_heritage = sites.values().any(|it| it.base.coverage.removed < company.removed.len());
+        let may_lack_heritage = sites.values().any(|it| !it.base.coverage.has_heritage(&company.removed));
         let others = company.sites.iter().chain(company.removed.iter().filter(|_| may_lack_heritage));
         for site in others.filter(|site| !lost.contains_key(*site)) {
-            let through = if survivors.contains(site) { Some(position) } else { self.reached_by(site, position) };
+            let is_behind = survivors.contains(site) && self.reached_by(site, Position::MAX) < Some(position);
+            let through = if is_behind { Some(position) } else { self.reached_by(site, position) };
             let Some(through) = through else { continue };
             ensure!(self.sites.contains_key(site), "{site} has saved nothing");
             sites.insert(site.clone(), self.thread(site, through, None)?);
         }
         self.cover_former_owners(&mut sites)?;
         let (unaccepted, removed) = (company.unaccepted, company.removed);
-        Ok(Choice { position, file, unaccepted, incomplete: lost.keys().cloned().collect(), format, removed, sites })
+        Ok(Choice {
+            position,
+            file,
+            unaccepted,
+            incomplete: lost.keys().cloned().collect(),
+            format,
+            removed,
+            sites,
+            sequels: Vec::new(),
+        })
     }
 }

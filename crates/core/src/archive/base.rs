@@ -45,6 +45,13 @@ pub struct Coverage {
     pub removed: usize,
 }
 
+impl Coverage {
+    /// Whether it has what is left of the rows of all the sites that have been `removed`.
+    pub fn has_heritage(&self, removed: &BTreeSet<String>) -> bool {
+        self.removed >= removed.len()
+    }
+}
+
 pub struct BaseScan {
     pub coverage: Coverage,
     view: Arc<View>,

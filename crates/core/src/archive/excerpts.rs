@@ -3,6 +3,8 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
+use tidemark_base::{Plan, Position, Stage};
+use tidemark_wire::change::Adoption;
 use tidemark_wire::event::Event;
 use tidemark_wire::piece::{Piece, StageId};
 use tidemark_wire::schema::SchemaEvent;
@@ -12,16 +14,57 @@ use crate::codec::{decode_sharing, encode};
 use crate::large_update::{FeedOrder, LargeUpdate};
 use crate::{DiskError, LogEntry, Version};
 
-/// The site's own updates and their pieces, and the changes of the catalog that it has adopted. `None` if there are none.
-pub fn excerpt(entry: &LogEntry) -> Result<Option<Bytes>, DiskError> {
-    let events: Vec<Event> = if entry.data.is_empty() { Vec::new() } else { decode_sharing(&entry.data)? };
-    let items = Vec::from_iter(events.into_iter().filter_map(|event| match event {
-        Event::Publish(Item::Notice { .. }) => None,
-        Event::Publish(item) => Some(item),
-        Event::Schema(SchemaEvent::Adopt(it)) => Some(Item::Update(it.change.catalog.clone())),
-        _ => None,
-    }));
-    Ok((!items.is_empty()).then(|| encode(&items)))
+/// A step of a change of placement, as far as it bears on what was in force when.
+pub struct Turn {
+    /// With the first step of a change: the plan that it replaces.
+    pub old: Option<Plan>,
+    /// The last position under that plan. It is [`Position::MAX`] while no site can have left it.
+    pub through: Position,
+}
+
+/// Reads one site's entries, in the order of its log.
+#[derive(Clone, Copy)]
+pub struct Excerpter {
+    /// How far the site had got, by its clock or its commits.
+    pub reached: Position,
+}
+
+impl Excerpter {
+    /// The site's own updates and their pieces, and the changes of the catalog that it has adopted. `None` if there are none.
+    pub fn excerpt(&mut self, entry: &LogEntry, turns: &mut Vec<Turn>) -> Result<Option<Bytes>, DiskError> {
+        let events: Vec<Event> = if entry.data.is_empty() { Vec::new() } else { decode_sharing(&entry.data)? };
+        let has_late_lane = events.iter().any(|it| matches!(it, Event::AdvanceLate { .. }));
+        let mut items = Vec::new();
+        for event in events {
+            match event {
+                Event::Advance(_) if has_late_lane => {}
+                Event::Advance(tick) | Event::AdvanceLate { clock: tick, .. } => {
+                    self.reached = self.reached.max(Position { tick, ..Position::MIN });
+                }
+                Event::Publish(Item::Notice { .. }) => {}
+                Event::Publish(item) => {
+                    if let Item::Update(update) = &item {
+                        self.reached = self.reached.max(update.position);
+                    }
+                    items.push(item);
+                }
+                Event::Schema(SchemaEvent::Adopt(it)) => items.push(Item::Update(it.change.catalog.clone())),
+                Event::Adopt(adoption) => turns.extend(self.turn(&adoption)),
+                _ => {}
+            }
+        }
+        Ok((!items.is_empty()).then(|| encode(&items)))
+    }
+
+    fn turn(&self, Adoption { step, change, .. }: &Adoption) -> Option<Turn> {
+        let through = match step.stage {
+            Stage::Announce | Stage::Clear | Stage::Fill => Position::MAX,
+            // Every site was at the fill by this tick, and none commits at it once it has left the fill.
+            Stage::Fence => Position::end_of(step.after),
+            Stage::Switch | Stage::Settled => change.as_ref().map(|_| self.reached)?,
+        };
+        Some(Turn { old: change.as_ref().map(|it| it.old.to_plan()), through })
+    }
 }
 
 /// Reads one site's excerpts, each once and in the order of its log.

@@ -12,10 +12,10 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use minicbor::{Decode, Encode};
-use tidemark_base::{Format, Formats, Fragment, Plan, Position, Stage};
+use tidemark_base::{Format, Formats, Fragment, Placement, Plan, Position, Stage};
 
 pub use self::base::{BaseScan, Coverage, Opening};
-pub use self::excerpts::{Replay, excerpt};
+pub use self::excerpts::{Excerpter, Replay, Turn};
 pub use self::seed::Seed;
 use crate::{EntryId, View};
 
@@ -59,17 +59,25 @@ impl Standing {
         let (placement, plan) = (context.placement(), context.base_plan.clone());
         // No site is more than a stage from another, and one that joins commits nothing before the switch.
         let writing = if context.stage() < Stage::Fence { &plan.placement } else { placement };
+        let format = frontier.changes.course.format.max(Formats::KNOWN.oldest);
+        let company = Company { number: plan.placement.spec().number, ..Company::of(placement, writing, format) };
+        Self { founding: frontier.stream_id.map_or(0, |id| id.0), entry: view.applied, complete, company, plan }
+    }
+}
+
+impl Company {
+    /// The two placements differ only during a change. `writing` has the sites that may have committed.
+    pub fn of(placement: &Placement, writing: &Placement, format: Format) -> Self {
         let removed = placement.spec().heirs.keys().filter(|name| placement.site_named(name).is_none());
         let removed = BTreeSet::from_iter(removed.cloned());
         let sites = writing.sites().map(|site| writing.site_name(site).to_owned()).filter(|it| !removed.contains(it));
         let unaccepted = placement.owners().filter(|&owner| placement.withheld(Fragment::private(owner)).is_some());
-        let company = Company {
-            number: plan.placement.spec().number,
+        Self {
+            number: placement.spec().number,
             sites: sites.collect(),
             unaccepted: unaccepted.map(|owner| placement.owner_name(owner).to_owned()).collect(),
             removed,
-            format: frontier.changes.course.format.max(Formats::KNOWN.oldest),
-        };
-        Self { founding: frontier.stream_id.map_or(0, |id| id.0), entry: view.applied, complete, company, plan }
+            format,
+        }
     }
 }

@@ -5,26 +5,27 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use tidemark_base::{Fragment, Placement, TableId, encoding};
 
-use super::{Entry, FORMER_NAME, TABLE, decode, key, unreadable};
+use super::{Entry, FORMER_NAME, SEQUENCE, Sequence, TABLE, decode, key, unreadable};
 use crate::error::Checked;
 
 /// More than a table's versions can have grown by in the history that is abandoned.
 const VERSION_STEP: u64 = 1 << 40;
 
 /// Afterwards no `_version`, `seq` or feed cursor that a client may have from an earlier cluster means anything here. `seed` tells
-/// this cluster from all others, and `generation` is higher than in any earlier restore of the same catalog.
+/// this cluster from all others, and `generation` or `age` is higher than in any earlier restore of the same catalog. `age` counts
+/// microseconds, which pass faster than versions grow.
 /// If rows `may_lack_parents`, foreign keys become `NOT VALID`.
 pub fn begin_new_history(
     catalog: &mut BTreeMap<Bytes, Bytes>,
     placement: &Placement,
     seed: u64,
-    generation: u16,
+    (generation, age): (u16, u64),
     may_lack_parents: bool,
 ) -> Checked<()> {
     let tables = Fragment::SCHEMA.key(&[TABLE]);
     for (_, value) in catalog.iter_mut().filter(|(key, _)| key.starts_with(&tables)) {
         let Entry::Table { mut table, absent } = decode(value)? else { return Err(unreadable()) };
-        table.version_base += VERSION_STEP * u64::from(generation);
+        table.version_base += VERSION_STEP * u64::from(generation) + age;
         (table.made_by, table.follows_other_feed, table.earlier_floors) = (Some(seed), true, None);
         // The feeds lack the restored rows, so they must not pass for whole with a consumer that starts from nothing.
         table.feed_bases = placement.owners().map(|owner| (owner, 1)).collect();
@@ -33,6 +34,18 @@ pub fn begin_new_history(
     }
     catalog.insert(key(FORMER_NAME, ""), encoding::encode(&0u32).into());
     Ok(())
+}
+
+impl Sequence {
+    /// `None` for any other row.
+    pub(crate) fn in_row(key: &[u8], value: &Bytes) -> Option<Self> {
+        let is_sequence = Fragment::of(key) == Fragment::SCHEMA && key.get(Fragment::BYTES) == Some(&SEQUENCE);
+        if let Entry::Sequence(sequence) = is_sequence.then(|| decode(value))?.ok()? { Some(*sequence) } else { None }
+    }
+
+    pub(crate) fn into_row(self) -> Bytes {
+        encoding::encode(&Entry::Sequence(Box::new(self))).into()
+    }
 }
 
 /// By name, with its schema, as SQL writes it.

@@ -145,8 +145,10 @@ fn a_damaged_or_missing_object_is_named_and_nothing_is_made() {
     cluster.save_note("A", 1);
     eventually(|| saving.objects("A", "base").len(), |&count| count >= 3);
     let count = saving.objects("A", "log").len();
-    eventually(|| saving.objects("A", "log").len(), |&later| later >= count + 3);
+    eventually(|| saving.objects("A", "log").len(), |&later| later >= count + 5);
     cluster.run("down");
+    // One that was saved meanwhile would leave fewer segments to read.
+    saving.objects("A", "base").iter().skip(3).for_each(|path| std::fs::remove_file(path).unwrap());
     let mut named = 0;
     for path in ["log", "rows", "base", "file"].iter().flat_map(|kind| saving.objects("A", kind)) {
         let (whole, name) = (std::fs::read(&path).unwrap(), path.file_name().unwrap().to_str().unwrap());
@@ -155,8 +157,9 @@ fn a_damaged_or_missing_object_is_named_and_nothing_is_made() {
             cluster.check_fails(&restore, &format!("{name}: it is damaged"));
             let is_last = Some(&path) == saving.objects("A", "log").last();
             std::fs::remove_file(&path).unwrap();
-            // Without the newest base an older one does, and the last segment may never have been written.
-            if !is_last && !path.parent().unwrap().ends_with("base") {
+            assert!(!path.iter().any(|it| it == "base" || it == "rows"), "an older base does in the place of {name}");
+            // The last segment may never have been written.
+            if !is_last {
                 cluster.check_fails(&restore, name.split('_').next().unwrap());
             }
             assert!(!cluster.path("new/nodes").exists());

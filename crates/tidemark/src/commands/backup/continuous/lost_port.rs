@@ -55,7 +55,7 @@ pub async fn extract_sites(
     let (url, history) = (url.to_owned(), folder.cluster_id()?.context("the cluster has no id")?);
     let work = move || {
         let bucket = Bucket::open(&url, key_file)?;
-        let inventory = Inventory::take(&bucket, &history)?;
+        let mut inventory = Inventory::take(&bucket, &history)?;
         let end_of = |site: &String| inventory.reached_by(site, Position::MAX);
         let (mut lost, mut with_request_ids) = (BTreeMap::new(), true);
         for site in &sites {

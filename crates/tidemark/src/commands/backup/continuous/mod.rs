@@ -73,10 +73,12 @@ pub fn run(url: &str, arguments: &Arguments, folder: &FolderArgument, only_check
     if let (Some(node), Some(file), Some(data)) = (&arguments.node, &arguments.cluster, &arguments.data_dir) {
         return restore_node(&bucket, node, file, data);
     }
-    let point = Point::find(&bucket, arguments.history.as_deref(), arguments.until.as_deref(), &arguments.without)?;
+    let Arguments { history, until, without, table, .. } = arguments;
+    let point = Point::find(&bucket, history.as_deref(), until.as_deref(), without, table.is_none())?;
     let at = shown(point.choice.position);
     if only_checks {
-        tidemark_archive::restore(&bucket, &point.choice, &|_| Ok(()))?;
+        let merged = tidemark_archive::restore_and_read_on(&bucket, &point.choice, &|_| Ok(()), &|_, _, _| {})?;
+        seeding::warn_of(&merged.later_flaws);
         let behind = Vec::from_iter(point.choice.incomplete.iter().cloned());
         let advice = super::unaccepted::advice(&behind, "tidemark restore --accept");
         match behind.is_empty() {
@@ -100,12 +102,14 @@ pub fn run(url: &str, arguments: &Arguments, folder: &FolderArgument, only_check
     Ok(())
 }
 
-fn new_cluster(Point { history, generation, choice }: &Point) -> anyhow::Result<Cluster> {
+fn new_cluster(Point { history, generation, age, choice, ends }: &Point) -> anyhow::Result<Cluster> {
     let restored = Restored {
         history: history.clone(),
         position: choice.position.to_string(),
         generation: *generation,
+        age: *age,
         without: choice.incomplete.iter().cloned().collect(),
+        ends: ends.clone(),
     };
     let saved = Cluster::parse(&choice.file).context("cannot read the backup's cluster file")?;
     Ok(Cluster { id: None, restored: Some(restored), ..saved })
@@ -174,8 +178,9 @@ fn restore_node(bucket: &Bucket, node: &str, file: &Path, data: &Path) -> anyhow
     let restored = cluster.restored.as_ref().filter(|_| cluster.id.is_some());
     let restored =
         restored.with_context(|| format!("{file} was not deployed from `tidemark restore --write-cluster`"))?;
-    let choice =
-        Inventory::take(bucket, &restored.history)?.choose_sound(restored.position.parse()?, &restored.without)?;
+    let mut inventory = Inventory::take(bucket, &restored.history)?;
+    let mut choice = inventory.choose_sound(restored.position.parse()?, &restored.without)?;
+    inventory.extend(&mut choice, &restored.ends);
     let closed = seeding::fill(bucket, &choice, &cluster, &[(data.into(), node.into())])?;
     say!("{node} has its rows as of {}, and can be started.", shown(choice.position));
     if !closed.is_empty() {

@@ -12,7 +12,11 @@ pub struct Point {
     pub history: String,
     /// See [`tidemark_plan::Restored::generation`].
     pub generation: u16,
+    /// See [`tidemark_plan::Restored::age`].
+    pub age: u64,
     pub choice: Choice,
+    /// See [`tidemark_plan::Restored::ends`].
+    pub ends: Vec<String>,
 }
 
 impl Point {
@@ -21,6 +25,7 @@ impl Point {
         history: Option<&str>,
         until: Option<&str>,
         without: &[String],
+        with_sequences: bool,
     ) -> anyhow::Result<Self> {
         let is_time = until.is_some_and(|it| it.parse::<Position>().is_err());
         let (until, histories, url) = (until.map(parse).transpose()?, bucket.histories()?, bucket.url());
@@ -32,7 +37,7 @@ impl Point {
         };
         let mut inventory = Inventory::take(bucket, history)?;
         let position = until.map_or_else(|| inventory.end(without), Ok).context("nothing was restored")?;
-        let choice = inventory.choose_sound(position, without).map_err(|error| {
+        let mut choice = inventory.choose_sound(position, without).map_err(|error| {
             let earlier = inventory.last_choice(position, without).map(|it| it.position);
             let advice = earlier.map(|it| format!("\nAn earlier point can be restored: --until {}", shown(it)));
             anyhow!("cannot restore to {}: {error:#}{}", shown(position), advice.unwrap_or_default())
@@ -46,7 +51,11 @@ impl Point {
         if until.is_none() {
             warn_of_laggards(&inventory, position);
         }
-        Ok(Self { history: history.into(), generation: histories.len().try_into()?, choice })
+        let ends = if with_sequences { inventory.ends_after(&choice) } else { Vec::new() };
+        inventory.extend(&mut choice, &ends);
+        let now = Tick(Timestamp::now().as_microsecond().try_into()?);
+        let age = now.0.saturating_sub(inventory.beginning().unwrap_or(position).tick.0);
+        Ok(Self { history: history.into(), generation: histories.len().try_into()?, age, choice, ends })
     }
 }
 

@@ -2,16 +2,17 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
+use std::sync::Mutex;
 
 use anyhow::Context;
 use ring::digest::{SHA256, digest};
-use tidemark_archive::{Bucket, Choice, Rows};
+use tidemark_archive::{Bucket, Choice, Merged, Rows};
 use tidemark_base::{Fragment, OwnerId, Placement, PlacementSpec, SiteId};
 use tidemark_core::Batch;
 use tidemark_core::archive::Seed;
 use tidemark_plan::Cluster;
 use tidemark_server::{DataFolder, Identity};
-use tidemark_sql::table_ids;
+use tidemark_sql::{LaterDraws, table_ids};
 
 use crate::output::note;
 
@@ -49,9 +50,9 @@ pub fn fill(
         }
         Ok(())
     };
-    let (earlier, mut catalog) = tidemark_archive::restore_with_catalogs(bucket, choice, &write)?;
+    let Merged { mut catalog, shared_catalog, .. } = merge(bucket, choice, placement, write)?;
     let ids = BTreeSet::from_iter(table_ids(&catalog)?.into_values());
-    for (name, _) in table_ids(&earlier)?.into_iter().filter(|(_, id)| !ids.contains(id)) {
+    for (name, _) in table_ids(&shared_catalog)?.into_iter().filter(|(_, id)| !ids.contains(id)) {
         note!(
             "warning: {name} was dropped, emptied or rewritten after a site's backup ended, so it lacks that site's rows. \
              `tidemark restore URL --table {name} --as NAME` brings them back as they were."
@@ -62,7 +63,7 @@ pub fn fill(
         let digest = digest(&SHA256, format!("{:?} {purpose}", cluster.id).as_bytes());
         u64::from_be_bytes(*digest.as_ref().first_chunk().expect("a digest has 32 bytes"))
     };
-    let generation = cluster.restored.as_ref().map_or(1, |it| it.generation);
+    let generation = cluster.restored.as_ref().map_or((1, 0), |it| (it.generation, it.age));
     tidemark_sql::begin_new_history(&mut catalog, placement, random(""), generation, !choice.incomplete.is_empty())?;
     let catalog = Vec::from_iter(catalog);
     // A site may have left a group, or handed rows over, after its backup ended. So only the other sites' own rows are surely whole.
@@ -89,4 +90,34 @@ pub fn fill(
         folder.finish_filling(&log)?;
     }
     Ok(closed.into_iter().map(|owner| placement.owner_name(owner).to_owned()).collect())
+}
+
+/// Writes the rows of the position, and then counters that are past all that the backup shows to have been drawn.
+fn merge(
+    bucket: &Bucket,
+    choice: &Choice,
+    placement: &Placement,
+    write: impl Fn(Rows) -> anyhow::Result<()> + Sync,
+) -> anyhow::Result<Merged> {
+    let draws = Mutex::new(LaterDraws::default());
+    let draws = || draws.lock().expect("no thread panics");
+    let sink = |rows: Rows| {
+        let mut draws = draws();
+        rows.iter().for_each(|(key, value)| draws.see_restored(key, value.as_deref()));
+        drop(draws);
+        write(rows)
+    };
+    let mut merged = tidemark_archive::restore_and_read_on(bucket, choice, &sink, &|key, at, value| {
+        draws().see_later(key, at, value)
+    })?;
+    warn_of(&merged.later_flaws);
+    let counters = std::mem::take(&mut *draws()).pass(&mut merged.catalog, placement)?;
+    write(counters.into_iter().map(|(key, value)| (key, Some(value))).collect())?;
+    Ok(merged)
+}
+
+pub fn warn_of(later_flaws: &[String]) {
+    if let Some(flaw) = later_flaws.first() {
+        note!("warning: a sequence may give again what it gave in a part of the backup that is lost: {flaw}.");
+    }
 }

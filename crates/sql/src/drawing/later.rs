@@ -1,0 +1,91 @@
+//! Moves a restored cluster's counters past what the old cluster drew after the restored position.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use tidemark_base::{Fragment, LayoutId, Placement, Position, SiteId, TableId, encoding};
+
+use super::{Stored, called};
+use crate::catalog::{Sequence, unreadable};
+use crate::error::Checked;
+
+/// Is shown rows before the catalog is known, so it knows a counter by its key alone.
+#[derive(Default)]
+pub struct LaterDraws {
+    restored: BTreeMap<Fragment, Option<Vec<u8>>>,
+    /// The lowest and the highest value of each counter. Those beyond 2^53 are apart, since their `setval` may never have committed.
+    extremes: BTreeMap<(Fragment, bool), [i64; 2]>,
+    /// The last of each sequence, by its counters.
+    definitions: BTreeMap<TableId, (Position, Sequence)>,
+}
+
+impl LaterDraws {
+    /// What it is shown later for a key replaces what it was shown before.
+    pub fn see_restored(&mut self, key: &[u8], value: Option<&[u8]>) {
+        if is_counter(key) {
+            self.restored.insert(Fragment::of(key), value.map(Vec::from));
+        }
+    }
+
+    /// In any order.
+    pub fn see_later(&mut self, key: &[u8], position: Position, value: &Bytes) {
+        if let Some(sequence) = Sequence::in_row(key, value) {
+            if self.definitions.get(&sequence.counters).is_none_or(|(known, _)| *known < position) {
+                self.definitions.insert(sequence.counters, (position, sequence));
+            }
+        } else if is_counter(key)
+            && let Ok(Stored { counter, skipped, near, .. }) = encoding::decode(value)
+        {
+            let counters = [counter, near.and_then(|it| it.0), skipped.map(|it| called(it.last))];
+            for value in counters.into_iter().flatten().filter(|it| it.is_called).map(|it| it.value) {
+                let is_far = value.unsigned_abs() >= 1 << f64::MANTISSA_DIGITS;
+                let [low, high] = self.extremes.entry((Fragment::of(key), is_far)).or_insert([value; 2]);
+                (*low, *high) = (value.min(*low), value.max(*high));
+            }
+        }
+    }
+
+    /// Returns the counters that must replace the restored ones, in key order.
+    pub fn pass(self, catalog: &mut BTreeMap<Bytes, Bytes>, placement: &Placement) -> Checked<BTreeMap<Bytes, Bytes>> {
+        let mut moved = BTreeMap::new();
+        for (key, value) in catalog {
+            let Some(mut sequence) = Sequence::in_row(key, value) else { continue };
+            // A counter may have gone on into blocks that were given out later. None ever changes hands.
+            if let Some((_, later)) = self.definitions.get(&sequence.counters) {
+                (sequence.blocks, sequence.reserves) = (later.blocks.clone(), later.reserves.clone());
+                sequence.divided_through = later.divided_through;
+            }
+            let mut furthest = BTreeMap::new();
+            for (&(fragment, _), values) in self.extremes.iter().filter(|((it, _), _)| it.table == sequence.counters) {
+                for &value in values.iter().filter(|&&it| !sequence.is_past(it, sequence.divided_through)) {
+                    let known = furthest.entry(fragment).or_insert(value);
+                    *known = if sequence.is_past(value, *known) { value } else { *known };
+                }
+            }
+            for (fragment, value) in furthest {
+                let (site, drawn) = (SiteId(fragment.owner.0), called(value.clamp(sequence.min, sequence.max)));
+                let restored = self.restored.get(&fragment).and_then(Option::as_deref).map(encoding::decode);
+                let mut stored: Stored = restored.transpose().map_err(|_| unreadable())?.unwrap_or_default();
+                let counter = stored.counter_for(&sequence).or(sequence.restored_counter(site));
+                if counter.is_some_and(|it| !sequence.is_behind(it, drawn)) {
+                    continue;
+                }
+                if placement.has_site(site) {
+                    stored.move_to(&sequence, Some(drawn));
+                    moved.insert(fragment.key(&[0]), encoding::encode(&stored).into());
+                } else {
+                    // It joined later, and the next site to join gets its id and its blocks.
+                    sequence.restored_counters.retain(|(other, _)| *other != site);
+                    sequence.restore_counter(site, drawn);
+                }
+            }
+            *value = sequence.into_row();
+        }
+        Ok(moved)
+    }
+}
+
+fn is_counter(key: &[u8]) -> bool {
+    let table = Fragment::of(key).table;
+    key[Fragment::BYTES..] == [0] && table.layout == LayoutId::PRIVATE && table.is_index()
+}

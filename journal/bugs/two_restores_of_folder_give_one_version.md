@@ -1,0 +1,13 @@
+# Two restores of one folder give the same versions
+
+Class: wrong
+
+**Found by:** a search for the mistake of [two_restores_give_one_version](two_restores_give_one_version.md) elsewhere.
+
+**How it showed:** a row had one `_version` and different contents in two clusters that were restored from one `backup FOLDER`.
+
+**Cause:** the versions are lifted by a fixed step.
+
+**Open.** No fix has been tried. Adding the backup's age should do here too.
+
+**Test:** `two_restores_of_folder_give_one_version.py`, an expected failure.
