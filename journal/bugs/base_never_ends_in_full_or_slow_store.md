@@ -12,4 +12,4 @@ Class: promise
 
 **Cost:** A store that hangs during an upload of 4 MiB is reported after 270 s.
 
-**Test:** `base_never_ends_in_full_or_slow_store.py`.
+**Test:** `base_never_ends_in_full_or_slow_store.py`. Its first form read nothing for 35 s, and often failed with the fix too, which fits the 30 s of reqwest's `tcp_user_timeout`. It now reads slowly, as a link does.

@@ -25,8 +25,12 @@ class Poor(Store):
             self.rfile.read(length), Poor.refused.append(base.split("/")[0])
             return self.answer(403, b"<Error><Code>QuotaExceeded</Code></Error>")
         if not Poor.is_full and base and length > 4_000_000:
-            slow.add(base.split("/")[0]), time.sleep(35)
+            slow.add(base.split("/")[0])
         return super().do_PUT()
+
+    def carry(self, count):
+        if self.path.partition("/rows/")[2].split("/")[0] in slow:
+            time.sleep(count / 120_000)
 
 
 def has(part):
@@ -42,5 +46,5 @@ with cluster('[sites]\nA = 1\n[backup]\nto = "s3://poor/t"\nbase_every = "2s"\n'
     await_saved("s3://poor/t", a)
     becomes(lambda: len(set(Poor.refused)) >= 2, 60) or not_staged("no second base has failed")
     is_left, Poor.is_full = has(f"/rows/{Poor.refused[0]}/"), False
-    has_ended = becomes(lambda: any(has(f"/base/{it}") for it in list(slow)), 110)
+    has_ended = becomes(lambda: any(has(f"/base/{it}") for it in list(slow)), 150)
 verdict(is_left or not has_ended, f"a failed base has left parts: {is_left}; a slow base has ended: {has_ended}")
