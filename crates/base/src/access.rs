@@ -105,6 +105,28 @@ pub trait Access {
 
     fn delete(&mut self, key: Bytes) -> Result<(), Stop>;
 
+    /// That of the writes so far, if they will leave receipts.
+    fn provenance(&self) -> Option<Provenance> {
+        None
+    }
+
+    /// What has become of a transaction whose request id has come from a backup, and now has this key. The copies that were kept
+    /// of a lost site's rows may end before its backup does.
+    fn fate_of_restored(&mut self, _key: &[u8], _provenance: &Provenance) -> Result<Fate, Stop> {
+        Ok(Fate::Kept)
+    }
+
+    /// Uses a request id up. It is the transaction's last write.
+    fn put_request(&mut self, record: RequestRecord) -> Result<(), Stop> {
+        self.put(record.key, record.value).map(drop)
+    }
+
+    /// What has become of the transaction that used the request id with this key, at a retired site whose heir this is. `None` if
+    /// the rows here show no sign of one.
+    fn trace_request(&mut self, _key: &[u8]) -> Result<Option<Trace>, Stop> {
+        Ok(None)
+    }
+
     /// What the transaction remembers between its statements, besides its writes.
     fn scratch(&mut self) -> &mut Scratch;
 
@@ -185,6 +207,17 @@ pub trait Access {
     /// The number and position of the last change that [`Self::changes`] sees: zero and the least position if there is none. It is
     /// the same read. `None` if that cannot be told, because even later changes are gone.
     fn last_change(&mut self, fragment: Fragment) -> Result<Option<(u64, Position)>, Stop>;
+
+    /// True only if what it has read lacks no commit at or before `position`.
+    fn has_reached(&self, _position: Position) -> bool {
+        false
+    }
+
+    /// Has the run count only if it sees every change to `fragment` that any node had shown when the transaction began. That
+    /// may make it wait. Says false if it cannot be had.
+    fn require_newest(&mut self, _fragment: Fragment) -> bool {
+        false
+    }
 
     /// How fresh this node's copy of `fragment` is, if it holds one. This is no read: it never waits.
     fn copy_state(&self, fragment: Fragment) -> Option<CopyState>;
@@ -335,6 +368,40 @@ pub struct Row {
     pub version: u64,
     /// Where it was written, or [`Position::MAX`] if by this very transaction.
     pub position: Position,
+}
+
+/// The row of a used request id.
+pub struct RequestRecord {
+    pub key: Bytes,
+    pub value: Bytes,
+    /// How much of the value tells which request it is. The rest is the answers.
+    pub header_bytes: usize,
+}
+
+/// Where a transaction ran, and the layouts and owners that it wrote.
+#[derive(Encode, Decode)]
+pub struct Provenance {
+    #[n(0)]
+    pub site: SiteId,
+    #[n(1)]
+    pub parts: BTreeSet<(LayoutId, OwnerId)>,
+}
+
+/// See [`Access::trace_request`].
+pub struct Trace {
+    pub position: Position,
+    /// The value of its [`RequestRecord`], only the header, or nothing.
+    pub record: Bytes,
+    pub fate: Fate,
+}
+
+/// Whether a transaction's writes have outlived its site.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Fate {
+    Kept,
+    Lost,
+    /// Only some have, or this site cannot tell.
+    InDoubt,
 }
 
 /// One batch of a scan or of the change feed. It is bounded in bytes as well as in rows, so a page that is shorter than

@@ -9,6 +9,7 @@ use tidemark_consensus::{Incarnation, Term};
 
 use crate::change::{Adoption, FillChunk, Replacement};
 use crate::client::Outcome;
+use crate::conduct::Conduct;
 use crate::message::Origin;
 use crate::promises::Fence;
 use crate::promises::Marks;
@@ -18,9 +19,9 @@ use crate::traffic::LaneChoice;
 
 #[derive(Clone, Debug, Encode, Decode)]
 pub enum Event {
-    /// The site's first event.
+    /// The site's first event. One of a cluster's first sites names the format in which it begins.
     #[n(0)]
-    Found(#[n(0)] StreamId),
+    Found(#[n(0)] StreamId, #[n(1)] Option<tidemark_base::Format>),
     /// Proposed after this run of a member started. See the restart rule.
     #[n(1)]
     Admit {
@@ -139,9 +140,9 @@ pub enum Event {
         #[n(1)]
         is_suspended: bool,
     },
-    /// A leader takes office. It is in that leader's first entry.
+    /// A leader takes office. It is in that leader's first entry. One of an earlier release names no conduct, and goes by its file.
     #[n(30)]
-    Lead(#[n(0)] Tenure),
+    Lead(#[n(0)] Tenure, #[n(1)] Option<Box<Conduct>>),
     /// The placement with which the site begins. It comes just before [`Self::Found`], so that the log means the same
     /// whichever cluster file a node replays it with.
     #[n(40)]

@@ -42,12 +42,12 @@ impl Excerpter {
                     self.reached = self.reached.max(Position { tick, ..Position::MIN });
                 }
                 Event::Publish(Item::Notice { .. }) => {}
-                Event::Publish(item) => {
-                    if let Item::Update(update) = &item {
-                        self.reached = self.reached.max(update.position);
-                    }
-                    items.push(item);
+                Event::Publish(Item::Update(update)) => {
+                    self.reached = self.reached.max(update.position);
+                    // A receipt speaks of the copies of this history.
+                    items.extend(update.part_in(|it| !it.is_receipts()).map(Item::Update));
                 }
+                Event::Publish(item) => items.push(item),
                 Event::Schema(SchemaEvent::Adopt(it)) => items.push(Item::Update(it.change.catalog.clone())),
                 Event::Adopt(adoption) => turns.extend(self.turn(&adoption)),
                 _ => {}
