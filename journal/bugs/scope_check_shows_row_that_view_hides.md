@@ -4,7 +4,7 @@ Found by an independent test of SQL. A cast's error quoted a hidden value.
 
 **Cause.** The query that finds which owners rows name took the reader's conditions, without the join that hides rows.
 
-**Fix.** It leaves out conditions that can fail on the columns of such a view. An expression of the reader's that itself names an owner is still computed there; that is untested.
+**Fix.** It leaves out conditions that can fail on the columns of such a view. That refused ordinary queries, and [was replaced](view_is_refused_for_port_it_does_not_need.md).
 
 **Cost.** Such a condition no longer rules out owners, so the statement may need a port that is not held, and be refused.
 

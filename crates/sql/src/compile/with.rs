@@ -185,7 +185,12 @@ impl Compiler<'_> {
         let runs_once =
             query.materialized || self.volatile_calls > volatile_calls || self.working_uses() > working_uses;
         match (statement, columns) {
-            (Data::Select(select), Some(columns)) if !runs_once => Ok(Some((select, columns))),
+            (Data::Select(mut select), Some(columns)) if !runs_once => {
+                // PostgreSQL computes it whole, so no condition of a reader's meets a row that it leaves out.
+                select.hides_rows |= query.is_shared && super::planner::hides_rows(&select);
+                self.outlines.note_view(&select);
+                Ok(Some((select, columns)))
+            }
             (mut statement, columns) => {
                 let locking_width = self.store_keys(&mut statement, first_locked);
                 if let Data::Select(select) = &mut statement {

@@ -59,6 +59,8 @@ pub enum Expr {
     Subquery(Arc<Subquery>),
     /// An expression of PL/pgSQL, which is a statement of its own, if that [keeps a snapshot](super::Data::keeps_snapshot).
     Statement(Box<Expr>),
+    /// True, unless computing the value fails.
+    Settle(Box<Expr>),
     /// A part of a function that did not compile. As in PostgreSQL, that matters only once it is reached.
     Fail(SqlError),
 }
@@ -171,7 +173,7 @@ impl Expr {
     pub fn children(&self) -> &[Expr] {
         match self {
             Self::Constant(_) | Self::Slot(_) | Self::Subquery(_) | Self::Fail(_) => &[],
-            Self::Not(one) | Self::Statement(one) | Self::Cast(_, one) | Self::Fit(_, _, one) => {
+            Self::Not(one) | Self::Settle(one) | Self::Statement(one) | Self::Cast(_, one) | Self::Fit(_, _, one) => {
                 std::slice::from_ref(one)
             }
             Self::Compare(_, two) | Self::Same(two) | Self::Let(_, two) | Self::Element(two) => &two[..],
@@ -190,7 +192,7 @@ impl Expr {
     pub fn children_mut(&mut self) -> &mut [Expr] {
         match self {
             Self::Constant(_) | Self::Slot(_) | Self::Subquery(_) | Self::Fail(_) => &mut [],
-            Self::Not(one) | Self::Statement(one) | Self::Cast(_, one) | Self::Fit(_, _, one) => {
+            Self::Not(one) | Self::Settle(one) | Self::Statement(one) | Self::Cast(_, one) | Self::Fit(_, _, one) => {
                 std::slice::from_mut(one)
             }
             Self::Compare(_, two) | Self::Same(two) | Self::Let(_, two) | Self::Element(two) => &mut two[..],
@@ -264,8 +266,12 @@ impl Expr {
     }
 
     pub fn reads_no_table(&self) -> bool {
-        !matches!(self, Self::Call { .. } | Self::Subquery(_) | Self::System(..))
-            && self.children().iter().all(Self::reads_no_table)
+        !self.has_part(&|part| matches!(part, Self::Call { .. } | Self::Subquery(_) | Self::System(..)))
+    }
+
+    /// Whether it, or any expression inside it, `is_meant`. Those of subqueries are left aside.
+    pub fn has_part(&self, is_meant: &impl Fn(&Self) -> bool) -> bool {
+        is_meant(self) || self.children().iter().any(|child| child.has_part(is_meant))
     }
 
     pub fn as_slot(&self) -> Option<Slot> {

@@ -68,6 +68,9 @@ pub struct RowTest {
     /// Where `test` expects their columns.
     pub slots: Vec<Slot>,
     pub test: Test,
+    /// Set if a view may hide some of these rows, so that no error may be told. This test then takes over, in which a condition that
+    /// fails is taken to hold. If the row is not hidden, the statement meets the error itself.
+    pub on_error: Option<Test>,
 }
 
 impl Test {

@@ -144,6 +144,7 @@ impl Machine<'_> {
             }
             Expr::Subquery(subquery) => self.memoized(subquery),
             Expr::Statement(expr) => self.with_snapshot(|machine| machine.value(expr)),
+            Expr::Settle(value) => self.value(value).map(|_| true.into()),
             Expr::Fail(error) => Err(error.clone().into()),
         }
     }

@@ -232,16 +232,30 @@ impl Machine<'_> {
                 }
                 keep(candidates, |owner| outcome_in(&passed, owner));
             }
-            Test::ForSomeRow(test) => {
-                let (RowTest { rows, slots, test }, mut passed) = (&**test, Candidates::new());
-                self.select(rows, ALL, &mut |machine, row| {
-                    slots.iter().zip(row).for_each(|(&slot, value)| machine.set(slot, std::mem::take(value)));
-                    let mut left = candidates.clone();
-                    machine.sift(test, reach, &mut left, failure).map(|()| merge(&mut passed, left))
-                })?;
-                keep(candidates, |owner| outcome_in(&passed, owner));
+            Test::ForSomeRow(rows) if let Some(on_error) = &rows.on_error => {
+                if Error::apart(self.judge_by_rows(rows, reach, candidates, &mut None))?.is_err() {
+                    self.sift(on_error, reach, candidates, &mut None)?;
+                }
             }
+            Test::ForSomeRow(rows) => self.judge_by_rows(rows, reach, candidates, failure)?,
         }
+        Ok(())
+    }
+
+    fn judge_by_rows(
+        &mut self,
+        RowTest { rows, slots, test, .. }: &RowTest,
+        reach: &Reach,
+        candidates: &mut Candidates,
+        failure: &mut Option<SqlError>,
+    ) -> Result {
+        let mut passed = Candidates::new();
+        self.select(rows, ALL, &mut |machine, row| {
+            slots.iter().zip(row).for_each(|(&slot, value)| machine.set(slot, std::mem::take(value)));
+            let mut left = candidates.clone();
+            machine.sift(test, reach, &mut left, failure).map(|()| merge(&mut passed, left))
+        })?;
+        keep(candidates, |owner| outcome_in(&passed, owner));
         Ok(())
     }
 

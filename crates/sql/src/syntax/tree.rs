@@ -72,6 +72,8 @@ pub struct NamedQuery {
     /// Whether its list is `RECURSIVE`, which it need not be itself.
     pub recursive: bool,
     pub materialized: bool,
+    /// Whether PostgreSQL would materialize it unasked, since its name is used more than once.
+    pub is_shared: bool,
 }
 
 #[derive(Clone, Debug, PartialEq)]

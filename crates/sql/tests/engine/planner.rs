@@ -1,6 +1,7 @@
 //! Ordinary queries read about as many rows as they must, however they are written, and whatever the size of their tables.
 
 use crate::database::Database;
+use crate::random_plans::{Queries, undone};
 
 const BOOKINGS: usize = 20_000;
 
@@ -15,6 +16,7 @@ fn bookings() -> Database {
          INSERT INTO customers SELECT i, 'c' || i, 'C' || i % 50, i + 7 FROM generate_series(1, 1000) i;
          INSERT INTO bookings SELECT i, 1 + i * 79 % 997, 8 + i * 79 % 997, CASE WHEN i % 1000 = 0 THEN 'held' ELSE 'confirmed' END,
              i / 2, CASE WHEN i % 2000 > 0 THEN date '2000-01-01' + i / 10 END, i % 500 > 0, i % 4 FROM generate_series(1, {BOOKINGS}) i;
+         CREATE FUNCTION first_customer() RETURNS int STABLE LANGUAGE sql AS 'SELECT min(id) FROM customers';
          CREATE VIEW named AS SELECT b.*, c.name FROM bookings b JOIN customers c ON c.id = b.customer_id;
          CREATE VIEW totals AS SELECT customer_id, sum(teu) AS teu FROM bookings GROUP BY 1"
     ))
@@ -46,6 +48,10 @@ fn ordinary_queries_read_few_rows() {
         (300, "SELECT customer_id, sum(teu) FROM bookings GROUP BY 1 ORDER BY 1 DESC LIMIT 5"),
         (150, "SELECT DISTINCT customer_id FROM bookings ORDER BY 1 LIMIT 5"),
         (10, "SELECT DISTINCT teu FROM bookings LIMIT 3"),
+        (2, "SELECT * FROM named WHERE id = length(current_user)"),
+        (3, "SELECT * FROM named WHERE id = (SELECT min(id) FROM customers)"),
+        (3, "SELECT * FROM named WHERE id = first_customer()"),
+        (3, "SELECT * FROM customers c JOIN named n ON n.id = c.account + 1 WHERE c.id = 7 AND lower(c.name) = 'c7'"),
         (1050, "SELECT * FROM named WHERE name = 'c7'"),
         (1100, "SELECT * FROM totals t JOIN customers c ON c.id = t.customer_id WHERE c.name = 'c7'"),
         (50, "SELECT * FROM customers c LEFT JOIN totals t ON c.id = t.customer_id WHERE c.id = 7"),
@@ -135,6 +141,39 @@ fn no_expression_of_a_reader_sees_a_row_that_a_view_hides() {
                 database.guesses = Some(Some(Box::new(tidemark_sql::Guesses(vec![vec![guess; 50].into()]))));
                 assert_eq!(database.answer(&query.replace('#', view)), "1", "{query} on {view}");
             }
+        }
+    }
+}
+
+/// 777 is the price of a hidden row, and 778 that of none.
+#[test]
+fn no_error_tells_whether_a_hidden_row_has_a_value() {
+    let mut database = Database::new(
+        "CREATE TABLE rates (id int PRIMARY KEY, tenant text, price int); CREATE TABLE mine (tenant text);
+         CREATE TABLE bands (price int PRIMARY KEY, label text); INSERT INTO mine VALUES ('me');
+         INSERT INTO rates VALUES (1, 'other', 777), (2, 'me', 7); INSERT INTO bands VALUES (7, '1'), (777, 'x'), (778, 'x');
+         CREATE VIEW shown AS SELECT rates.* FROM rates JOIN mine USING (tenant)",
+    );
+    let mut random = Queries::new();
+    for query in [
+        "SELECT id FROM shown WHERE price = # AND id <> current_user::text::int",
+        "SELECT id FROM shown WHERE price BETWEEN # AND current_user::text::int",
+        "SELECT id FROM shown WHERE price = # AND id <> (SELECT price FROM bands)",
+        "SELECT id FROM shown WHERE price = # AND id <> (random()::text || 'x')::int",
+        "SELECT id FROM shown WHERE price = # AND id IN (SELECT price FROM bands WHERE label::int = 1)",
+        "SELECT id FROM shown s LEFT JOIN bands b ON b.price = s.id + 776 AND label::int = 1 WHERE s.price = #",
+        "SELECT id FROM shown s LEFT JOIN bands b ON b.price = s.price AND label::int = 1 WHERE s.price = #",
+        "SELECT id FROM shown s LEFT JOIN (SELECT * FROM bands WHERE label::int = 1) b USING (price) WHERE s.price = #",
+        "SELECT (SELECT id FROM shown s WHERE s.price = b.price AND id <> label::int) FROM bands b WHERE price = #",
+    ] {
+        for _ in 0..40 {
+            let guesses = Vec::from_iter((0..100).map(|_| random.below(120) as u8));
+            let [hidden, absent] = ["777", "778"].map(|price| {
+                database.guesses = Some(Some(Box::new(tidemark_sql::Guesses(vec![guesses.clone().into()]))));
+                undone(&mut database, &query.replace('#', price))
+            });
+            assert!(matches!(&*absent, "" | "null" | "NULL" | "22P02"), "{query}: {absent}");
+            assert_eq!(hidden, absent, "{query}");
         }
     }
 }

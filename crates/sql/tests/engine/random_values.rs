@@ -20,6 +20,7 @@ const SCHEMA: &str = "
     INSERT INTO a SELECT * FROM made;
     INSERT INTO b SELECT * FROM made WHERE id < 20;
     INSERT INTO c SELECT * FROM made WHERE id < 50 AND n IS NOT NULL AND v IS NOT NULL;
+    CREATE FUNCTION one() RETURNS int STABLE LANGUAGE sql AS 'SELECT min(id) FROM b';
     CREATE VIEW filtered AS SELECT * FROM a WHERE s <> 'none' AND x <> 0;
     CREATE VIEW joined AS SELECT a.* FROM a JOIN b ON a.id = b.id AND b.s <> 'none' AND b.x <> 0;
     CREATE VIEW sought AS SELECT * FROM a WHERE EXISTS (SELECT FROM b WHERE b.id = a.id AND b.s <> 'none' AND b.x <> 0);
@@ -28,6 +29,14 @@ const SCHEMA: &str = "
 const TABLES: &[&str] = &["a", "b", "c"];
 /// Each hides the rows on which [`failing`] fails.
 const VIEWS: &[&str] = &["filtered", "joined", "sought", "drawn", "remaining"];
+/// So do these, which are no views.
+const SUBQUERIES: &[&str] = &[
+    "(SELECT * FROM a EXCEPT SELECT * FROM a WHERE s = 'none' OR x = 0)",
+    "(SELECT * FROM b EXCEPT ALL SELECT * FROM a WHERE s = 'none' OR x = 0)",
+    "(WITH w AS (SELECT a.* FROM a JOIN b USING (id) WHERE b.s <> 'none' AND b.x <> 0) SELECT * FROM w WHERE EXISTS (TABLE w))",
+];
+/// It reads no column, and fails. Only a hidden row leads to it. PostgreSQL 15 lets one do so, and is given 1 in its place.
+const TRAP: &str = "1 / (length(current_user) / 9999)";
 /// Columns, each with their type and with values that they hold.
 const ALIKE: &[(&str, &str, &[&str])] = &[
     ("n", "numeric", &["10", "10.0", "10.00", "2.5", "2.50"]),
@@ -45,7 +54,7 @@ fn no_plan_confuses_equal_values_or_fails_on_a_hidden_row() {
     let mut wrong = Vec::new();
     for _ in 0..setting("QUERIES", 2000) {
         let statement = statement(&mut random);
-        let expected = match postgres.simple_query(&format!("BEGIN; {statement}")) {
+        let expected = match postgres.simple_query(&format!("BEGIN; {}", statement.replace(TRAP, "1"))) {
             Ok(messages) => messages.iter().filter_map(brief).collect::<Vec<_>>().join(";"),
             Err(error) => error.code().unwrap().code().to_owned(),
         };
@@ -112,17 +121,21 @@ fn statement(random: &mut Queries) -> String {
         }
         // The only condition fails on any row, so the statement must.
         6 => {
-            let (column, operator) = (random.of(&["x", "id", "n", "r"]), random.of(&["=", "<", ">="]));
+            let (column, operator) =
+                (random.of(&["x", "x", "id", "n", "n", "r"]), random.of(&["=", "=", "=", "<", ">="]));
             let bound = random.of(&["(SELECT s::int FROM b WHERE id = 9)", "1 / (SELECT x FROM b WHERE id = 4)"]);
-            let limit = random.of(&["", "LIMIT 3"]);
-            format!("SELECT id FROM {table} WHERE {column} {operator} {bound} ORDER BY {column} {way} {limit}")
+            let limit = random.of(&["", "LIMIT 1", "LIMIT 3"]);
+            let order = random.of(&[column, "x", "r"]);
+            let query =
+                format!("SELECT id FROM {table} WHERE {column} {operator} {bound} ORDER BY {order} {way} {limit}");
+            random.of(&[format!("DELETE FROM {table} WHERE id IN ({query})"), query])
         }
         _ => format!("SELECT {shown} FROM {from} t WHERE {filter}"),
     }
 }
 
 fn source(random: &mut Queries) -> &'static str {
-    let kind = random.of(&[TABLES, TABLES, VIEWS]);
+    let kind = random.of(&[TABLES, TABLES, TABLES, TABLES, VIEWS, VIEWS, SUBQUERIES]);
     random.of(kind)
 }
 
@@ -138,9 +151,21 @@ fn term(random: &mut Queries, from: &str, name: &str, depth: usize) -> String {
     let (column, of, values) = random.of(ALIKE);
     let (value, operator) = (random.of(values), random.of(&["=", "=", "=", "<>", "<", ">="]));
     match random.below(if depth > 0 { 11 } else { 7 }) {
-        0 | 1 if VIEWS.contains(&from) => format!("{} {operator} 1", failing(random, name)),
+        2 if VIEWS.contains(&from) => {
+            let is_hidden = random.of(&[format!("{name}.x = 0"), format!("{name}.s = 'none'")]);
+            random.of(&[
+                format!("CASE WHEN {is_hidden} THEN {TRAP} = 1 ELSE true END"),
+                format!("(NOT coalesce({is_hidden}, false) OR {TRAP} = 1)"),
+                format!("coalesce(CASE WHEN {is_hidden} THEN NULL ELSE 1 END, {TRAP}) = 1"),
+            ])
+        }
+        0 | 1 if !TABLES.contains(&from) => format!("{} {operator} 1", failing(random, name)),
         0 => format!("{name}.x {operator} 1"),
         1..=3 => format!("{name}.{column} {operator} '{value}'::{of}"),
+        4 if random.below(2) == 0 => {
+            let computed = random.of(&["(SELECT min(x) + 1 FROM b)", "sign(length(current_user))::int", "one()"]);
+            format!("{name}.x {operator} {computed}")
+        }
         4 => format!("{name}.{column} IN ('{value}', '{}')", random.of(values)),
         5 | 6 => format!("{name}.{column}::text {} '{value}'", random.of(&["=", "<>"])),
         kind => {
@@ -151,7 +176,7 @@ fn term(random: &mut Queries, from: &str, name: &str, depth: usize) -> String {
             match kind {
                 7 => format!("{name}.{column} = '{value}' AND {not} EXISTS (SELECT {related})"),
                 8 => format!("(SELECT count(*) {related}) {operator} 1"),
-                9 if VIEWS.contains(&inner) => {
+                9 if !TABLES.contains(&inner) => {
                     format!("{name}.x {not} IN (SELECT {} FROM {inner} i WHERE {own})", failing(random, "i"))
                 }
                 _ => format!("{name}.{key} {not} IN (SELECT i.{key} FROM {inner} i WHERE {own})"),

@@ -5,12 +5,12 @@
 use std::collections::BTreeSet;
 use std::ops::Range;
 
-use super::barrier::is_discreet;
+use super::barrier::{Admitted, is_silent};
 use super::clauses::Clause::*;
 use super::clauses::has_only;
 use crate::compile::Compiler;
 use crate::compile::join::SOURCES_MAX;
-use crate::compile::terms::conjunction;
+use crate::compile::terms::{conjunction, terms_of};
 use crate::error::Result;
 use crate::plan::{Expr, Joined, Part, Select, Slot, Source, Sources};
 
@@ -34,11 +34,14 @@ impl Compiler<'_> {
         for at in (0..sources.list.len()).rev() {
             let Some(inner) = simple_query(sources, at, *first_slot) else { continue };
             let (row, columns, hides) = (sources.list[at].row.clone(), inner.outputs.clone(), inner.hides_rows);
-            let mut readers = sources.all_conditions();
-            readers.extend(filter.as_mut());
-            if hides && !readers.iter().all(|condition| is_discreet(condition, &row, &columns)) {
+            // A view of one source has dropped a row before another source is read for it. A join may not have.
+            let is_join = matches!(&inner.source, Source::Unplanned(members) if members.count() > 1);
+            if hides && is_join && !sources.list.iter().enumerate().all(|(other, it)| other == at || is_silent(it)) {
                 continue;
             }
+            let mut readers = sources.all_conditions();
+            readers.extend(filter.as_mut());
+            let barred = if hides { readers.len() } else { 0 };
             match grouping {
                 // What follows the grouping reads only its keys, which stay in their slots.
                 Some(grouping) => {
@@ -51,8 +54,18 @@ impl Compiler<'_> {
             }
             self.make_effort(readers.iter().map(|reader| reader.nodes()).sum())?;
             let Some(added) = nodes_added(readers.iter().map(|it| &**it), &row, &columns) else { continue };
+            let admit = |it: &&mut Expr| self.admit_merged(it, &row, &columns, *first_slot, is_join);
+            let Some(admitted) = readers[..barred].iter().map(admit).collect::<Result<Option<Vec<_>>>>()? else {
+                continue;
+            };
             self.count_nodes(added)?;
             *hides_rows |= hides;
+            let mut settled = Vec::new();
+            for (reader, Admitted { condition, settling }) in readers.drain(..barred).zip(admitted) {
+                *reader = condition;
+                settled.extend(settling);
+            }
+            self.count_nodes(settled.iter().map(Expr::nodes).sum())?;
             readers.into_iter().for_each(|reader| substitute(reader, &row, &columns));
             let Part::Source(Source::Select(inner)) = sources.list.remove(at).part else {
                 unreachable!("it is simple")
@@ -60,9 +73,33 @@ impl Compiler<'_> {
             let Source::Unplanned(members) = inner.source else { unreachable!("it is simple") };
             sources.list.splice(at..at, members.list);
             // Its own conditions come first, since they may keep a row from an expression that fails.
-            *filter = conjunction(inner.filter.into_iter().chain(members.conditions).chain(filter.take()).collect());
+            *filter = conjunction(
+                inner.filter.into_iter().chain(members.conditions).chain(filter.take()).chain(settled).collect(),
+            );
         }
         Ok(())
+    }
+
+    /// A `condition` of a query, as it is to be once that has taken in a view that hides rows.
+    fn admit_merged(
+        &mut self,
+        condition: &Expr,
+        row: &Range<Slot>,
+        columns: &[Expr],
+        first_slot: Slot,
+        is_join: bool,
+    ) -> Result<Option<Admitted>> {
+        let (mut terms, mut settling) = (Vec::new(), Vec::new());
+        for mut term in terms_of(condition).into_iter().cloned() {
+            if is_join || !term.is_steady(&|slot| row.contains(&slot)) {
+                substitute(&mut term, row, columns);
+                let Some(admitted) = self.admit(term, &(first_slot..Slot::MAX))? else { return Ok(None) };
+                term = admitted.condition;
+                settling.extend(admitted.settling);
+            }
+            terms.push(term);
+        }
+        Ok(Some(Admitted { condition: conjunction(terms).unwrap_or(Expr::And(vec![])), settling }))
     }
 }
 

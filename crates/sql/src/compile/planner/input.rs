@@ -75,7 +75,8 @@ impl Compiler<'_> {
             _ => false,
         };
         let has_effects = placing.terms.iter().any(|term| term.expr.is_volatile());
-        if hashing.keys.is_empty() || seeks || has_effects || !self.planning.may_try_more() {
+        let settles_late = hashing.rest.iter().any(|rest| rest.has_part(&|part| matches!(part, Expr::Settle(_))));
+        if hashing.keys.is_empty() || seeks || settles_late || has_effects || !self.planning.may_try_more() {
             return Ok(None);
         }
         let input = self.input(placing, own, Goal::all(goal.read))?.0;

@@ -6,7 +6,7 @@ use std::ops::Range;
 use tidemark_value::Value;
 
 use super::Goal;
-use super::barrier::{is_discreet, never_fails};
+use super::barrier::{Admitted, never_fails, only_compares};
 use super::clauses::Clause::{self, *};
 use super::clauses::has_only;
 use super::flatten::{nodes_added, substitute};
@@ -45,9 +45,8 @@ impl Compiler<'_> {
             let nodes = queries.iter().map(|(query, columns)| {
                 // Where rows are merged or compared, a term must neither tell equal ones apart nor fail on one that is dropped.
                 let merges_rows = !is_bag || !has_only(query, Clause::ROW_BY_ROW);
-                let fits = !merges_rows || !term.is_volatile() && is_discreet(&term, row, &[]);
+                let fits = !merges_rows || only_compares(&term, row);
                 let fits = fits && read.iter().all(|&at| may_test_early(query, at)) && !picks_rows(query);
-                let fits = fits && (!query.hides_rows || is_discreet(&term, row, columns));
                 nodes_added([&term].into_iter(), row, columns).filter(|_| fits)
             });
             let Some(added) = nodes.sum::<Option<usize>>() else {
@@ -57,10 +56,22 @@ impl Compiler<'_> {
             self.make_effort(added + term.nodes())?;
             self.copies.allow_nodes(if queries.len() > 1 { added + term.nodes() } else { added });
             self.count_copies()?;
-            for (query, columns) in &mut queries {
-                let mut term = term.clone();
-                substitute(&mut term, row, columns);
-                add_term(query, term);
+            let mut copies = Vec::new();
+            for (query, columns) in &queries {
+                let mut condition = term.clone();
+                substitute(&mut condition, row, columns);
+                copies.extend(match query.hides_rows {
+                    true => self.admit(condition, &(query.first_slot..row.end))?,
+                    false => Some(Admitted { condition, settling: vec![] }),
+                });
+            }
+            if copies.len() < queries.len() {
+                left.push(term);
+                continue;
+            }
+            for ((query, _), Admitted { condition, settling }) in queries.iter_mut().zip(copies) {
+                add_term(query, condition);
+                query.filter = conjunction(query.filter.take().into_iter().chain(settling).collect());
             }
         }
         let stops_early = left.is_empty() && is_bag;
@@ -104,7 +115,7 @@ pub fn move_having(select: &mut Select) {
         // Any other term may tell a group's equal keys apart, and so drop only some of its rows.
         let terms = having.iter().flat_map(crate::compile::terms::terms_of).cloned();
         let (plain, others): (Vec<_>, Vec<_>) =
-            terms.partition(|term| is_discreet(term, &(select.first_slot..Slot::MAX), &[]));
+            terms.partition(|term| only_compares(term, &(select.first_slot..Slot::MAX)));
         let [filter, left] = having_to_where(select.filter.take(), conjunction(plain), needs_group);
         (select.filter, *having) = (filter, conjunction(left.into_iter().chain(others).collect()));
         return;

@@ -77,7 +77,7 @@ impl Compiler<'_> {
     /// The share of rows that pass all `terms`, which are the keys of a scan if `are_sought`.
     pub(super) fn selectivity(&mut self, terms: &[&Expr], are_sought: bool) -> Result<f64> {
         let (mut share, mut by_column) = (1.0, BTreeMap::<Slot, Vec<&Expr>>::new());
-        for term in terms.iter().flat_map(|term| terms_of(term)) {
+        for term in terms.iter().flat_map(|term| terms_of(term)).filter(|term| !matches!(term, Expr::Settle(_))) {
             self.make_effort(2)?;
             match self.first_column(term) {
                 Some(slot) => by_column.entry(slot).or_default().push(term),

@@ -35,6 +35,16 @@ impl Compiler<'_> {
         }
     }
 
+    /// Has the subqueries in `expr` run as they are written.
+    pub(super) fn forget_semi_joins(&mut self, expr: &Expr) {
+        match expr {
+            Expr::Subquery(it) if it.kind != SubqueryKind::Scalar => {
+                drop(self.planning.semi_joins.remove(&it.select.outline))
+            }
+            _ => expr.children().iter().for_each(|child| self.forget_semi_joins(child)),
+        }
+    }
+
     pub(super) fn plan_with_semi_joins(&mut self, select: &mut Select, wanted: f64) -> Result {
         let terms = select.filter.as_ref().map_or(vec![], terms_of);
         let tried =
@@ -89,7 +99,7 @@ impl Compiler<'_> {
 
     /// A condition that passes the same rows of `outer` as `term`, which is one of its `terms`.
     fn turned(&mut self, term: &Expr, terms: &[Expr], outer: &Select) -> Result<Option<Expr>> {
-        let subquery = self.subquery_in(term).expect("the caller has looked");
+        let Some(subquery) = self.subquery_in(term) else { return Ok(None) };
         let mut inner = self.planning.semi_joins[&subquery.select.outline].1.clone();
         self.make_effort(16 + inner.exprs().map(Expr::nodes).sum::<usize>())?;
         if let [sought @ Expr::Slot(slot), _] = term.children() {
@@ -139,7 +149,7 @@ impl Compiler<'_> {
         Ok(conjunction([member].into_iter().chain((related.len() > 1).then(|| term.clone())).collect()))
     }
 
-    fn replanned(&mut self, mut select: Select, kind: SubqueryKind, outer: Vec<usize>) -> Result<Expr> {
+    pub(super) fn replanned(&mut self, mut select: Select, kind: SubqueryKind, outer: Vec<usize>) -> Result<Expr> {
         let uses = self.plan(&mut select, if kind == SubqueryKind::Exists { 1.0 } else { f64::INFINITY })?;
         let memo = outer.is_empty().then(|| self.allocate(2));
         self.memos.iter_mut().for_each(|memos| memos.extend(memo));

@@ -273,6 +273,9 @@ impl Derivation<'_, '_> {
 
     /// `expr` in a form that a test can evaluate, if it has one.
     pub fn computable(&mut self, expr: &Expr) -> Option<Expr> {
+        if self.may_show_hidden_row(expr) {
+            return None;
+        }
         let (mut tables, mut definitions_left) = (BTreeSet::new(), DEFINITIONS_MAX);
         let expr = self.bound(expr, &mut tables, &mut definitions_left)?;
         self.tables.extend(tables);

@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use super::derivation::Derivation;
 use super::outline::{Leaf, slots_read};
 use crate::compile::Compiler;
-use crate::compile::planner::never_fails;
+use crate::compile::planner::{may_call_again, never_fails};
 use crate::compile::terms::conjunction;
 use crate::error::Result;
 use crate::plan::{Choice, Expr, Joined, Part, RowTest, Select, Slot, Source, Sources, Test};
@@ -50,20 +50,22 @@ impl Derivation<'_, '_> {
         Ok(filter)
     }
 
-    /// Whether `term` could fail on a row that a view hides. The witnesses may be some of its tables, without what hides the row.
-    fn may_show_hidden_row(&self, term: &Expr) -> bool {
+    /// Whether `term` could hand a function a row that a view hides. The witnesses may be some of its tables, without what hides the row.
+    pub fn may_show_hidden_row(&self, term: &Expr) -> bool {
         let facts = self.facts;
+        if facts.hidden.is_empty() {
+            return false;
+        }
         let is_hidden = |&slot: &Slot| {
             !self.is_witnessed(slot) && !facts.is_owner_column(&Expr::Slot(slot)) && facts.hidden.contains(&slot)
         };
         let origins = facts.origins(slots_read(term));
         let mut parts = origins.iter().filter_map(|slot| facts.definitions.get(slot).copied()).chain([term]);
-        origins.iter().any(is_hidden) && !parts.all(never_fails)
+        origins.iter().any(is_hidden) && parts.any(may_call_again)
     }
 
     fn condition(&mut self, term: &Expr) -> Option<Expr> {
         match term {
-            _ if self.may_show_hidden_row(term) => None,
             _ if self.depends_on_owner(term) => {
                 // As it stands it is about the witnesses' own owners.
                 let aliases = std::mem::take(&mut self.aliases);
@@ -109,6 +111,24 @@ impl Derivation<'_, '_> {
 
     /// Has `test` tried with each row of the witnesses that passes the `filter`.
     pub fn for_some_row(&mut self, filter: Vec<Expr>, test: Test, compiler: &mut Compiler) -> Result<Test> {
+        if self.facts.hidden.iter().all(|&slot| self.is_witnessed(slot)) {
+            return self.row_test(filter, test, compiler);
+        }
+        let mut first = self.row_test(filter.clone(), test.clone(), compiler)?;
+        if let Test::ForSomeRow(first) = &mut first {
+            let (safe, others): (Vec<_>, Vec<_>) = filter.into_iter().partition(never_fails);
+            let tests = Test::All(others.into_iter().map(Test::Guard).chain([test]).collect());
+            let mut second = self.row_test(safe, tests, compiler)?;
+            if let Test::ForSomeRow(second) = &mut second {
+                // Those conditions may tell equal values apart.
+                second.rows.distinct = false;
+            }
+            first.on_error = Some(second);
+        }
+        Ok(first)
+    }
+
+    fn row_test(&mut self, filter: Vec<Expr>, test: Test, compiler: &mut Compiler) -> Result<Test> {
         let mut slots = BTreeSet::new();
         add_slots_read(&test, &mut slots);
         slots.retain(|&slot| self.is_witnessed(slot));
@@ -130,7 +150,7 @@ impl Derivation<'_, '_> {
             stops_early: false,
             ..Select::all_of(Source::Join(inputs), 0..0)
         };
-        Ok(Test::ForSomeRow(Box::new(RowTest { rows, slots: Vec::from_iter(slots), test })))
+        Ok(Test::ForSomeRow(Box::new(RowTest { rows, slots: Vec::from_iter(slots), test, on_error: None })))
     }
 }
 

@@ -23,7 +23,12 @@ impl Lowering<'_> {
 
     fn source(self, written: &Node) -> Checked<From> {
         let (source, alias, lateral) = match inner(written)? {
-            NodeEnum::RangeVar(table) => (Source::Table(table_name(table)?), &table.alias, false),
+            NodeEnum::RangeVar(table) => {
+                if table.schemaname.is_empty() {
+                    self.tables.borrow_mut().entry(table.relname.clone()).or_default().insert(table.location);
+                }
+                (Source::Table(table_name(table)?), &table.alias, false)
+            }
             NodeEnum::RangeFunction(function) => (self.function_source(function)?, &function.alias, true),
             NodeEnum::RangeSubselect(query) if query.alias.is_none() => {
                 return Err(syntax_error("subquery in FROM must have an alias"));

@@ -32,6 +32,9 @@ mod upkeep;
 mod window;
 mod write;
 
+use std::cell::RefCell;
+use std::collections::{BTreeMap, BTreeSet};
+
 pub use names::{NAME_BYTES_MAX, qualified_column};
 use pg_query::protobuf as pg;
 use pg_query::{Node, NodeEnum};
@@ -50,6 +53,8 @@ struct Lowering<'text> {
     text: &'text str,
     literals: &'text Literals<'text>,
     depth: usize,
+    /// Where each bare name has stood in a `FROM` so far.
+    tables: &'text RefCell<BTreeMap<String, BTreeSet<i32>>>,
 }
 
 /// The nodes of one kind in a list of the parser's, as in `each!(with.ctes, CommonTableExpr)`.
@@ -68,7 +73,9 @@ pub fn parse_statement(text: &str) -> Checked<Statement> {
 }
 
 pub fn parse_whole(text: &str) -> Checked<Statement> {
-    shape::with_tree(text, |tree, literals| Lowering { text, literals, depth: 0 }.statement(tree))
+    shape::with_tree(text, |tree, literals| {
+        Lowering { text, literals, depth: 0, tables: &RefCell::default() }.statement(tree)
+    })
 }
 
 /// A statement on rows, as in a function.
@@ -78,7 +85,9 @@ pub fn parse_data(text: &str) -> Checked<Data> {
 
 /// A statement that a session may run by itself.
 pub fn parse_command(text: &str) -> Checked<Command> {
-    shape::with_tree(text, |tree, literals| Lowering { text, literals, depth: 0 }.command(tree))
+    shape::with_tree(text, |tree, literals| {
+        Lowering { text, literals, depth: 0, tables: &RefCell::default() }.command(tree)
+    })
 }
 
 /// All that may follow `SELECT`, which is what PL/pgSQL takes for an expression.
@@ -110,7 +119,9 @@ pub fn lone_expression(mut select: Box<Select>) -> Result<Expr, Box<Select>> {
 }
 
 fn lower_once<T>(text: &str, grammar: Grammar, lower: impl FnOnce(Lowering, &NodeEnum) -> Checked<T>) -> Checked<T> {
-    parser::parse(text, grammar, |tree| lower(Lowering { text, literals: &Literals::none(), depth: 0 }, &tree))
+    parser::parse(text, grammar, |tree| {
+        lower(Lowering { text, literals: &Literals::none(), depth: 0, tables: &RefCell::default() }, &tree)
+    })
 }
 
 impl Lowering<'_> {

@@ -31,12 +31,13 @@ impl Lowering<'_> {
         Ok(Data::Select(select))
     }
 
+    /// Call it once all that may use these queries has been lowered.
     pub fn with(self, written: &Option<pg::WithClause>) -> Checked<Vec<Arc<NamedQuery>>> {
-        let Some(pg::WithClause { ctes, recursive, location: _ }) = written else { return Ok(vec![]) };
+        let Some(pg::WithClause { ctes, recursive, location }) = written else { return Ok(vec![]) };
         if ctes.len() > NAMED_QUERIES_MAX {
             return Err(too_complex());
         }
-        let mut queries: Vec<Arc<NamedQuery>> = Vec::new();
+        let mut queries: Vec<NamedQuery> = Vec::new();
         for query in each!(ctes, CommonTableExpr) {
             let query = query?;
             // The other fields are for later passes.
@@ -56,9 +57,14 @@ impl Lowering<'_> {
             }
             let (name, columns) = (ctename.clone(), identifiers(aliascolnames)?);
             let materialized = query.ctematerialized() == CteMaterialize::Always;
-            queries.push(Arc::new(NamedQuery { name, columns, statement, recursive: *recursive, materialized }));
+            let is_shared = query.ctematerialized() != CteMaterialize::Never;
+            queries.push(NamedQuery { name, columns, statement, recursive: *recursive, materialized, is_shared });
         }
-        Ok(queries)
+        for query in &mut queries {
+            query.is_shared &=
+                self.tables.borrow().get(&query.name).is_some_and(|uses| uses.range(location..).nth(1).is_some());
+        }
+        Ok(queries.into_iter().map(Arc::new).collect())
     }
 
     /// A select list, or what follows `RETURNING`.
@@ -152,7 +158,6 @@ impl Lowering<'_> {
                 ..Select::default()
             }
         });
-        select.with = self.with(with_clause)?;
         select.order_by = self.order(sort_clause)?;
         for (key, written) in select.order_by.iter_mut().zip(each!(sort_clause, SortBy)) {
             keep_collation(&mut key.expr, required(&written?.node)?);
@@ -161,6 +166,7 @@ impl Lowering<'_> {
         select.limit = self.optional(limit_count)?.filter(|limit| *limit != Expr::Null);
         select.offset = self.optional(limit_offset)?;
         select.locking = locking(locking_clause)?;
+        select.with = self.with(with_clause)?;
         Ok(select)
     }
 
