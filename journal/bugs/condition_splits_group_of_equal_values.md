@@ -14,3 +14,6 @@ and each rewrite names those that it allows.
 **Cost.** With a condition such as `lower(key) = 'a'`, all the rows are grouped first. No index could serve it before either.
 
 **Test.** `a_condition_on_a_key_keeps_whole_groups` in `crates/sql/tests/engine/random_values.rs`.
+
+At first the random test found only one of four earlier bugs. It lacked an order by an index's second column, an EXCEPT outside a view, and an arm that fails without reading a column.
+With each bug put back by itself, 2,000 statements now have 2 wrong answers for NULLS LAST, 4 for EXISTS, 49 for EXCEPT and 7 for a view's arms. Without them, 200,000 had none (seeds 9101 to 9104).

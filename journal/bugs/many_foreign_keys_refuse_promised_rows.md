@@ -12,6 +12,6 @@ It breaks P8. The interface promises 100,000 rows with no condition, and [the li
 **Fix.** Once a statement has 256 notes, it checks each further child at once, and notes only those that have no parent yet. That is as sound as the early try of a deferred check: only a later write of the parent can break it, and that makes its own check.
 It stops doing so once it has written a parent, where the order of checks and cascades could show. Parents that were found are remembered, so children that share one cost one read.
 
-**What remains.** Children whose parents are missing, under a deferred key, still take a note each. The first version also looked for each of those twice, which doubled the transaction's reads and broke `repeated_deferred_check_counts_again`. So a key that has missed 16 times is left until the end.
+**Missing parents.** Under a deferred key, those needed [another fix](many_deferred_keys_refuse_promised_rows.md). The first version also looked for each of those twice, which doubled the transaction's reads and broke `repeated_deferred_check_counts_again`. So a key that has missed 16 times is left until the end.
 
 **Test.** `tests/defects/sql/many_foreign_keys_refuse_promised_rows.py`.

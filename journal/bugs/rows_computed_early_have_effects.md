@@ -13,5 +13,6 @@ Once `currval` was refused after a WITH query, an independent check compared 68 
 after a write, a lock or a draw. Refusing any volatile call when compiling was simpler, but functions are volatile by default, and most only read.
 
 Two of the fourteen still differ. Both are joins under a LIMIT, where the number of calls depends on the plan in PostgreSQL too.
+So there is no one number to match, short of having its planner and its statistics.
 
 **Tests.** `sessions/early_draws.rs`.

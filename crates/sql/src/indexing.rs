@@ -51,7 +51,7 @@ pub enum Stage {
     Building,
     #[n(1)]
     Built,
-    /// An older row has an entry that is too long, or breaks a rule on trial, so the part will never be built.
+    /// An older row has an entry that is too long, or breaks a rule on trial, so the part is not built. See [`try_again`].
     #[n(2)]
     Failed,
 }
@@ -147,6 +147,14 @@ pub fn save(index: &Index, owner: OwnerId, progress: &Progress, access: &mut dyn
 /// Records that an owner's part lacks an entry, so that whoever still uses the index scans the table instead.
 pub fn give_up(index: &Index, owner: OwnerId, access: &mut dyn Access) -> Result {
     save(index, owner, &Progress { stage: Stage::Failed, ..Progress::default() }, access)
+}
+
+/// Starts a failed part anew, since a row whose entry was too long has been changed or deleted.
+pub fn try_again(index: &Index, owner: OwnerId, access: &mut dyn Access) -> Result {
+    if index.is_in_force() && !index.is_retired && progress(index, owner, access)?.stage == Stage::Failed {
+        save(index, owner, &Progress::default(), access)?;
+    }
+    Ok(())
 }
 
 /// The key of a row, other than that at `own_key`, that has the same values as `entry` in a unique index.

@@ -22,7 +22,10 @@ def answer(toml):
                 WHERE c.login = current_user AND r.port = 'A';
             CREATE USER acme PASSWORD 'a made-up password'; GRANT SELECT ON my_rates TO acme""",
         )
-        sql(admin, "INSERT INTO rates VALUES ('A', 1, 1, '65'), ('A', 2, 2, 'SECRET'); INSERT INTO customers VALUES ('A', 1, 'acme')")
+        sql(
+            admin,
+            "INSERT INTO rates VALUES ('A', 1, 1, '65'), ('A', 2, 2, 'SECRET'); INSERT INTO customers VALUES ('A', 1, 'acme')",
+        )
         acme = connect(sites["A"], user="acme", password="a made-up password")
         if (attempt(acme, "SELECT * FROM rates"), attempt(acme, "SELECT id FROM my_rates WHERE port = 'A'")) != ("42501", [(1,)]):
             not_staged("the view does not hide the row")

@@ -30,6 +30,7 @@ with cluster("[sites]\nA = 1\n") as (folder, sites):
     if (seen := (attempt(acme, "SELECT * FROM rates"), attempt(acme, "SELECT id FROM my_rates"))) != ("42501", [(1,)]):
         not_staged(f"the table and the view gave {seen}")
     absent, hidden = (
-        [attempt(acme, "SELECT id FROM my_rates WHERE " + it.replace("PRICE", price)) for it in CONDITIONS] for price in ("778", "777")
+        [attempt(acme, "SELECT id FROM my_rates WHERE " + it.replace("PRICE", price)) for it in CONDITIONS]
+        for price in ("778", "777")
     )
 verdict(hidden != absent, f"for a price that no row has: {absent}; for the hidden row's: {hidden}")

@@ -24,7 +24,8 @@ with cluster(CLUSTER) as (folder, sites):
     sql(a, "INSERT INTO calls VALUES ('A', 7, 'B', 'Ada', 20, '2027-01-01'), ('A', 8, 'C', 'Bea', 5, '2027-01-02')")
     sql(connect(sites["B"]), "INSERT INTO closures VALUES ('B', 1)")
     control, seen = (
-        [attempt(a, f"SELECT berth FROM {source} WHERE port = 'A' AND {it}") for it in CONDITIONS] for source in (f"({QUERY}) s", "affected")
+        [attempt(a, f"SELECT berth FROM {source} WHERE port = 'A' AND {it}") for it in CONDITIONS]
+        for source in (f"({QUERY}) s", "affected")
     )
 if control != [[(1,)]] * 4:
     not_staged(f"without the view: {control}")

@@ -28,9 +28,13 @@ impl Machine<'_> {
         indexes.map(|at| (at, entry(at))).collect()
     }
 
-    pub fn remove_entries(&mut self, entries: Entries) -> Result {
-        for (_, entry) in entries.into_iter().filter(|(_, entry)| entry.fits()) {
-            self.delete_key(entry.key)?;
+    pub fn remove_entries(&mut self, write: &Write, entries: Entries) -> Result {
+        for (at, entry) in entries {
+            if entry.fits() {
+                self.delete_key(entry.key)?;
+            } else {
+                indexing::try_again(&write.table.indexes[at], Fragment::of(&entry.key).owner, self.access)?;
+            }
         }
         Ok(())
     }

@@ -71,7 +71,7 @@ impl<'run> Machine<'run> {
             held.add(pending.footprint() + key.len())?;
             all.push(pending);
         }
-        all.iter_mut().try_for_each(|pending| self.leave(pending))?;
+        all.iter_mut().try_for_each(|pending| self.leave(write, pending))?;
         for (pending, (_, row)) in all.into_iter().zip(matches) {
             self.recall(joined, row)?;
             self.load(write, &pending.key, &pending.value)?;
@@ -99,7 +99,7 @@ impl<'run> Machine<'run> {
         }
         for (entries, &(key, _)) in all.into_iter().zip(matches) {
             self.delete_key(key.clone())?;
-            self.remove_entries(entries)?;
+            self.remove_entries(write, entries)?;
         }
         Ok(())
     }

@@ -35,6 +35,8 @@ const RETYPED: &[u8] = b"retyped";
 const NOTES_MAX: usize = 256;
 /// A child that fails such a check is checked again at the end, and both reads count. So a key that fails this often is left until then.
 const MISSES_MAX: usize = 16;
+/// From this many on, a child whose key is deferred takes no note, even if it has no parent yet.
+const DEFERRED_NOTES_MAX: usize = 200_000;
 const FOUND_MAX: usize = 1 << 15;
 const FOUND_BYTES_MAX: usize = 64;
 
@@ -161,8 +163,14 @@ impl<'run> Machine<'run> {
         for change in changes {
             self.key_changes.has_written_parent |= matches!(change.kind, Kind::ParentDeleted | Kind::ParentUpdated(_));
             let is_early = self.key_changes.notes.len() >= NOTES_MAX && !self.key_changes.has_written_parent;
-            if is_early && matches!(change.kind, Kind::ChildWritten) && self.has_parent_already(&change)? {
-                continue;
+            if is_early && matches!(change.kind, Kind::ChildWritten) {
+                if self.key_changes.notes.len() >= DEFERRED_NOTES_MAX && self.is_deferred(&change.reference) {
+                    self.check_child(&change.reference, change.owner, change.values)?;
+                    continue;
+                }
+                if self.has_parent_already(&change)? {
+                    continue;
+                }
             }
             let values = change.values.iter().map(Value::footprint).sum::<usize>();
             self.key_changes.held.add(size_of::<KeyChange>() + 2 * values)?;
@@ -206,9 +214,7 @@ impl<'run> Machine<'run> {
             let rules = reference.key.rules;
             let (action, new) = match &kind {
                 Kind::ChildWritten => {
-                    if !self.has_parent(&reference, owner, &values)? {
-                        self.orphaned(&reference, owner, values, false)?;
-                    }
+                    self.check_child(&reference, owner, values)?;
                     continue;
                 }
                 Kind::ChildKeptAfterRewrite if self.has_parent(&reference, owner, &values)? => continue,
@@ -314,19 +320,30 @@ impl<'run> Machine<'run> {
         Ok(())
     }
 
+    fn check_child(&mut self, reference: &Reference, owner: OwnerId, values: Vec<Value>) -> Result {
+        if self.has_parent(reference, owner, &values)? {
+            Ok(())
+        } else {
+            self.orphaned(reference, owner, values, false)
+        }
+    }
+
+    fn is_deferred(&mut self, reference: &Reference) -> bool {
+        let (deferral, full) = (reference.key.rules.deferral, name_beside(&reference.child.name, &reference.key.name));
+        let mode = |name| Some(self.access.scratch().get(&mode_key(name))?[0] != 0);
+        deferral != Deferral::NotDeferrable
+            && [&full, ""].into_iter().find_map(mode).unwrap_or(deferral == Deferral::InitiallyDeferred)
+    }
+
     /// For `values` that have no parent: fails if they still have a child, or leaves that question until later.
     fn orphaned(&mut self, reference: &Reference, owner: OwnerId, values: Vec<Value>, is_for_parent: bool) -> Result {
-        let (key, scratch) = (&reference.key, self.access.scratch());
-        let full = name_beside(&reference.child.name, &key.name);
-        let mode = [&full, ""].into_iter().find_map(|name| Some(scratch.get(&mode_key(name))?[0] != 0));
-        let is_deferrable = key.rules.deferral != Deferral::NotDeferrable;
-        if !is_deferrable || !mode.unwrap_or(key.rules.deferral == Deferral::InitiallyDeferred) {
+        if !self.is_deferred(reference) {
             return self.require_no_child(reference, owner, &values, is_for_parent);
         }
-        let (child, name) = (reference.child.name.clone(), key.name.clone());
+        let (child, name) = (reference.child.name.clone(), reference.key.name.clone());
         let written = if is_for_parent { reference.parent.name.clone() } else { child.clone() };
         let check = encoding::encode(&DeferredCheck { child, name, owner, values, is_for_parent, written });
-        let entry = [&[DEFERRED], &check[..]].concat();
+        let (entry, scratch) = ([&[DEFERRED], &check[..]].concat(), self.access.scratch());
         // Many children may await one parent, and each change of the scratch counts towards the transaction's memory.
         if scratch.get(&entry).is_none() {
             scratch.set(entry.into(), Some(Bytes::new()));

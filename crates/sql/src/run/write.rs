@@ -134,12 +134,12 @@ impl<'run> Machine<'run> {
             self.note_deleted(write, key)?;
             let entries = self.entries(write, key, 0..write.table.indexes.len());
             self.delete_key(Bytes::copy_from_slice(key))?;
-            self.remove_entries(entries)?;
+            self.remove_entries(write, entries)?;
             return self.returning(write, sink);
         };
         let mut pending = self.changed(write, change, key)?;
         self.require_unwritten(key, "updated")?;
-        self.leave(&mut pending)?;
+        self.leave(write, &mut pending)?;
         if !write.skips_written {
             return self.put_unique(write, pending, sink);
         }
@@ -264,7 +264,7 @@ impl<'run> Machine<'run> {
                 }
                 let mut pending = self.changed(write, change, &key)?;
                 self.require_unwritten(&key, "updated")?;
-                self.leave(&mut pending)?;
+                self.leave(write, &mut pending)?;
                 pending
             }
         };
@@ -315,7 +315,7 @@ impl<'run> Machine<'run> {
         })?;
         // Rows that move all leave before any arrives, and UNIQUE is checked when all have, so that the outcome does
         // not depend on their order.
-        all.iter_mut().try_for_each(|pending| self.leave(pending))?;
+        all.iter_mut().try_for_each(|pending| self.leave(write, pending))?;
         let (count, mut unchecked) = (all.len() as u64, Vec::new());
         for pending in all {
             if pending.moved_from.is_some() || !write.returning.is_empty() {
@@ -347,7 +347,7 @@ impl<'run> Machine<'run> {
         // The store finds each key sooner beside the last.
         self.spend(all.len() * all.len().max(1).ilog2() as usize * 4)?;
         all.sort_unstable_by(|(_, one), (_, other)| one.key.cmp(&other.key));
-        self.remove_entries(all)?;
+        self.remove_entries(write, all)?;
         Ok(count)
     }
 
@@ -375,11 +375,11 @@ impl<'run> Machine<'run> {
 
     /// Removes what a changed row leaves behind.
     #[inline]
-    pub fn leave(&mut self, pending: &mut Pending) -> Result {
+    pub fn leave(&mut self, write: &Write, pending: &mut Pending) -> Result {
         if let Some(old_key) = &pending.moved_from {
             self.delete_key(old_key.clone())?;
         }
-        if pending.stale.is_empty() { Ok(()) } else { self.remove_entries(std::mem::take(&mut pending.stale)) }
+        if pending.stale.is_empty() { Ok(()) } else { self.remove_entries(write, std::mem::take(&mut pending.stale)) }
     }
 
     /// Writes a row. If it has moved, it must also be in the slots. If it has new entries, they
