@@ -36,6 +36,11 @@ pub trait Access {
         Some(Keeper { site: self.site(), turn: 0 })
     }
 
+    /// Nothing newer may be stored.
+    fn format(&self) -> crate::Format {
+        crate::Formats::KNOWN.newest
+    }
+
     fn get(&mut self, key: &[u8]) -> Result<Option<Row>, Stop>;
 
     /// The first rows of `span` in `direction`: at most `limit`, and fewer if they are large. Only the part of the span

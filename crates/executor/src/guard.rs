@@ -140,6 +140,10 @@ impl Access for Guard<'_> {
         self.inner.keeper_of_locks()
     }
 
+    fn format(&self) -> tidemark_base::Format {
+        self.inner.format()
+    }
+
     fn holds(&self, fragment: Fragment) -> bool {
         in_storage(|| self.inner.holds(fragment))
     }

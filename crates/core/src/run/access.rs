@@ -23,6 +23,10 @@ impl Access for Run<'_> {
         self.frontier.keeping.keeper()
     }
 
+    fn format(&self) -> tidemark_base::Format {
+        self.frontier.changes.course.format
+    }
+
     fn holds(&self, fragment: Fragment) -> bool {
         self.view.context.holding(fragment).is_some() || self.may_salvage(fragment)
     }

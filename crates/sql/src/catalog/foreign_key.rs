@@ -26,6 +26,9 @@ pub struct ForeignKey {
     /// validated, and are kept so that a later change of copies cannot hide a child. Rows that were there unchecked may refer to any owner.
     #[n(6)]
     pub crossings: Vec<(OwnerId, OwnerId)>,
+    /// The places in `columns` of those that `ON DELETE SET NULL` or `SET DEFAULT` lists. From format 11 on.
+    #[n(7)]
+    pub set_on_delete: Option<Vec<usize>>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Encode, Decode)]
@@ -70,25 +73,33 @@ pub enum Deferral {
 }
 
 impl ForeignKey {
+    /// None if it has no such list.
+    pub fn columns_set_on_delete(&self) -> Option<Vec<usize>> {
+        Some(self.set_on_delete.as_ref()?.iter().map(|&place| self.columns[place]).collect())
+    }
+
     /// As `pg_get_constraintdef` gives it.
     pub fn definition(&self, child: &Table, parent: &Table) -> String {
-        let list =
-            |table: &Table, columns| Vec::from_iter(table.column_names(columns).into_iter().map(quoted)).join(", ");
+        let list = |table: &Table, columns: &[usize]| {
+            Vec::from_iter(table.column_names(columns).into_iter().map(quoted)).join(", ")
+        };
         let (columns, parent_columns) = (list(child, &self.columns), list(parent, &self.parent_columns));
-        let (clauses, validity) = (self.rules.clauses(), if self.is_valid { "" } else { " NOT VALID" });
+        let set = self.columns_set_on_delete().map(|columns| list(child, &columns));
+        let (clauses, validity) = (self.rules.clauses(set), if self.is_valid { "" } else { " NOT VALID" });
         format!("FOREIGN KEY ({columns}) REFERENCES {}({parent_columns}){clauses}{validity}", shown_name(&parent.name))
     }
 }
 
 impl ReferenceRules {
     /// With a space before each.
-    pub fn clauses(self) -> String {
+    pub fn clauses(self, set_on_delete: Option<String>) -> String {
         let mut clauses = String::from(if self.matches_fully { " MATCH FULL" } else { "" });
         for (event, action) in [("UPDATE", self.on_update), ("DELETE", self.on_delete)] {
             if action != ReferentialAction::NoAction {
                 clauses += &format!(" ON {event} {}", action.words());
             }
         }
+        clauses.extend(set_on_delete.map(|list| format!(" ({list})")));
         clauses
             + match self.deferral {
                 Deferral::NotDeferrable => "",

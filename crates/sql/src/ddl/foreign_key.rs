@@ -2,12 +2,12 @@
 
 use std::sync::Arc;
 
-use tidemark_base::{Fragment, Mode, OwnerId, Placement};
+use tidemark_base::{Format, Fragment, Mode, OwnerId, Placement};
 
 use super::proof::{self, Rule};
 use super::{Statement, made_up_name};
 use crate::catalog::{Catalog, ForeignKey, Table, own_name, quoted, written_name};
-use crate::error::{Checked, Result, fail, sqlstate};
+use crate::error::{Checked, Result, fail, sqlstate, unsupported};
 use crate::plan::Reference;
 use crate::setting::{TRUST_EXISTING_ROWS, changed};
 use crate::syntax::schema_tree::ForeignKeyDefinition;
@@ -33,8 +33,16 @@ pub fn add(
         return Err(fail(sqlstate::DUPLICATE_OBJECT, message).into());
     }
     let (rules, is_valid) = (written.rules, written.is_valid);
-    let mut key =
-        ForeignKey { name, columns, parent: parent.name.clone(), parent_columns, rules, is_valid, crossings: vec![] };
+    let mut key = ForeignKey {
+        name,
+        columns,
+        parent: parent.name.clone(),
+        parent_columns,
+        rules,
+        is_valid,
+        crossings: vec![],
+        set_on_delete: set_on_delete(written, catalog)?,
+    };
     admit_copies(&mut key, &child, &parent, catalog.access.placement());
     // No copy vouches for rows that nobody checks. A backup lists the crossings of its keys, unless both tables have a home.
     let have_homes = child.home.is_some() && parent.home.is_some();
@@ -191,6 +199,26 @@ fn admit(
     }
     key.crossings.sort_unstable();
     key.crossings.dedup();
+}
+
+fn set_on_delete(written: &ForeignKeyDefinition, catalog: &Catalog) -> Checked<Option<Vec<usize>>> {
+    let mut places = Vec::new();
+    for name in &written.set_on_delete {
+        let message = || format!("column \"{name}\" referenced in ON DELETE SET action must be part of foreign key");
+        let place = written.columns.iter().position(|column| column == name);
+        let place = place.ok_or_else(|| fail(sqlstate::INVALID_COLUMN_REFERENCE, message()))?;
+        if !places.contains(&place) {
+            places.push(place);
+        }
+    }
+    // An older node would set all the columns.
+    if !places.is_empty() && catalog.access.format() < Format::ELEVEN {
+        return Err(unsupported(
+            "a list of columns after ON DELETE SET before format 11",
+            "Run `tidemark upgrade` first.",
+        ));
+    }
+    Ok((!places.is_empty()).then_some(places))
 }
 
 fn parent_columns(parent: &Arc<Table>, written: &ForeignKeyDefinition) -> Checked<Vec<usize>> {

@@ -101,8 +101,14 @@ impl Reference {
                 format!("{} = ${}", quoted(name), types.len())
             }
         };
-        let assignments: Vec<_> =
-            self.child.column_names(&self.key.columns).into_iter().enumerate().map(&mut assign).collect();
+        let listed = self.key.columns_set_on_delete().filter(|_| is_delete);
+        let assignments: Vec<_> = self
+            .child
+            .column_names(listed.as_ref().unwrap_or(&self.key.columns))
+            .into_iter()
+            .enumerate()
+            .map(&mut assign)
+            .collect();
         (format!("UPDATE {child} SET {} WHERE {condition}", assignments.join(", ")), types)
     }
 

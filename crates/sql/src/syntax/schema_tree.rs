@@ -128,6 +128,8 @@ pub struct ForeignKeyDefinition {
     pub parent: Name,
     /// Empty for the parent's primary key.
     pub parent_columns: Vec<String>,
+    /// Empty for all of `columns`.
+    pub set_on_delete: Vec<String>,
     pub rules: ReferenceRules,
     pub is_valid: bool,
 }

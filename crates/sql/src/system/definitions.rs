@@ -99,7 +99,9 @@ pub fn constraint(objects: &Objects, constraint: &Constraint, is_pretty: bool) -
         (_, Some(foreign)) => {
             let table = objects.relation(foreign.table)?;
             let target = format!("{}({})", relation_name(objects, table), list(table, &foreign.columns));
-            format!("FOREIGN KEY ({columns}) REFERENCES {target}{}", foreign.rules.clauses())
+            let set = foreign.set_on_delete.as_ref().zip(objects.relation(constraint.table));
+            let clauses = foreign.rules.clauses(set.map(|(columns, child)| list(child, columns)));
+            format!("FOREIGN KEY ({columns}) REFERENCES {target}{clauses}")
         }
         _ => format!("{} ({columns})", constraint_kind(constraint)),
     };

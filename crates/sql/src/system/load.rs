@@ -235,6 +235,7 @@ impl<'tables> Loader<'tables> {
                 && index.columns.iter().all(|column| key.parent_columns.contains(column))
         };
         let (columns, rules) = (numbers(parent, &key.parent_columns), key.rules);
+        let set_on_delete = key.columns_set_on_delete().map(|columns| numbers(table, &columns));
         self.add_constraint(
             table,
             Constraint {
@@ -242,7 +243,7 @@ impl<'tables> Loader<'tables> {
                 kind: 'f',
                 columns: numbers(table, &key.columns),
                 index: indexes_of(parent).into_iter().find(is_referred_to).map_or(0, |index| index.oid),
-                foreign: Some(Foreign { table: table_oid(parent), columns, rules }),
+                foreign: Some(Foreign { table: table_oid(parent), columns, rules, set_on_delete }),
                 is_not_valid: !key.is_valid,
                 is_deferrable: rules.deferral != Deferral::NotDeferrable,
                 is_deferred: rules.deferral == Deferral::InitiallyDeferred,

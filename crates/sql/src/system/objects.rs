@@ -137,6 +137,8 @@ pub struct Constraint {
 
 /// What a foreign key refers to.
 pub struct Foreign {
+    /// Of the child.
+    pub set_on_delete: Option<Vec<i32>>,
     pub table: u32,
     pub columns: Vec<i32>,
     pub rules: ReferenceRules,

@@ -17,6 +17,7 @@ const CHANGES_KEPT: usize = 1000;
 pub struct Memory {
     placement: Placement,
     pub site: SiteId,
+    pub format: tidemark_base::Format,
     rows: BTreeMap<Bytes, Row>,
     /// What each key that this transaction wrote held before.
     undo: BTreeMap<Bytes, Option<Row>>,
@@ -68,6 +69,7 @@ impl Memory {
             changes: BTreeMap::new(),
             scratch: Scratch::default(),
             commits: 0,
+            format: tidemark_base::Formats::KNOWN.newest,
             rows_read: 0,
             owners_read: vec![],
             fragments_held: 0,
@@ -144,6 +146,10 @@ impl Memory {
 }
 
 impl Access for Memory {
+    fn format(&self) -> tidemark_base::Format {
+        self.format
+    }
+
     fn placement(&self) -> &Placement {
         &self.placement
     }

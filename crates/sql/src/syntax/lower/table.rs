@@ -193,9 +193,7 @@ fn foreign_key(written: &pg::Constraint, column: Option<&str>) -> Checked<Foreig
         conname, deferrable, initdeferred, pktable, fk_attrs, pk_attrs, fk_with_period, pk_with_period, fk_matchtype,
         fk_upd_action, fk_del_action, fk_del_set_cols, ..
     } = written;
-    let clauses =
-        [(*fk_with_period || *pk_with_period, "PERIOD"), (!fk_del_set_cols.is_empty(), "columns after ON DELETE SET")];
-    refuse(&clauses, "Leave it out.")?;
+    refuse(&[(*fk_with_period || *pk_with_period, "PERIOD")], "Leave it out.")?;
     let action = |letter: &str| match letter {
         "r" => ReferentialAction::Restrict,
         "c" => ReferentialAction::Cascade,
@@ -208,6 +206,7 @@ fn foreign_key(written: &pg::Constraint, column: Option<&str>) -> Checked<Foreig
         columns: column.map_or_else(|| identifiers(fk_attrs), |column| Ok(vec![column.to_owned()]))?,
         parent: table_name(required(pktable)?)?,
         parent_columns: identifiers(pk_attrs)?,
+        set_on_delete: identifiers(fk_del_set_cols)?,
         rules: ReferenceRules {
             on_delete: action(fk_del_action),
             on_update: action(fk_upd_action),

@@ -229,6 +229,7 @@ fn constraints(objects: &Objects, rows: &mut Rows) {
             confkey: foreign.map(|foreign| array(foreign.columns.iter().copied())),
             confupdtype: foreign.map_or(' ', |foreign| letter(foreign.rules.on_update)),
             confdeltype: foreign.map_or(' ', |foreign| letter(foreign.rules.on_delete)),
+            confdelsetcols: foreign.and_then(|foreign| Some(array(foreign.set_on_delete.as_ref()?.iter().copied()))),
             confmatchtype: foreign.map_or(' ', |foreign| if foreign.rules.matches_fully { 'f' } else { 's' }));
     }
 }
