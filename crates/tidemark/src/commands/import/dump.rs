@@ -122,9 +122,15 @@ fn check_rows(
     };
     let owner_field = spread.columns.get(table).map(field).transpose()?;
     let (mut records, mut count) = (Records::new(file, RECORD_BYTES_MAX).after_line(*line), 0);
+    let mut has_returns = None;
     while records.advance()? {
         let (line, fields) = (records.line(), records.fields().count());
         ensure!(str::from_utf8(records.record()).is_ok(), not_utf8(line));
+        let has_return = records.record().ends_with(b"\r\n");
+        ensure!(
+            *has_returns.get_or_insert(has_return) == has_return,
+            "line {line}: the row does not end as the one before it does; end all lines with LF, or all with CRLF"
+        );
         ensure!(
             fields == columns.len().max(1),
             "line {line}: the row has {fields} fields, and {table} has {} columns",
