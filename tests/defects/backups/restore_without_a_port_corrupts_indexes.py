@@ -10,10 +10,9 @@ Right outcome: once the rows are accepted, a query gives the same rows with and 
 """
 
 import contextlib
-import time
 
-from _continuous import is_saved, position, restored, said, store, store_down_for
-from defaults import attempt, cluster, connect, not_staged, sql, tidemark, verdict
+from _continuous import await_saved, is_saved, position, restored, said, store, store_down_for
+from defaults import attempt, cluster, connect, failed, not_staged, sql, tidemark, verdict
 
 CLUSTER = '[sites]\nA = 1\nB = 1\n[links]\nA = { B = 10 }\n[groups]\nG = ["A", "B"]\n[backup]\nto = "%s"\n'
 
@@ -28,11 +27,11 @@ def faults(is_down):
         with store_down_for(path, "B") if is_down else contextlib.nullcontext():
             sql(b, "UPDATE slots SET box = 'new' WHERE pool = 'G' AND n = 1")
             sql(a, "UPDATE slots SET note = 'loaded' WHERE pool = 'G' AND n = 1")
-            time.sleep(3)
+            await_saved(url, a, *["--without", "B"] * is_down)
             tidemark(folder, "down")
         with restored(url, "--without", "B") as (done, new, sites):
             if not sites:
-                not_staged(said(done))
+                failed(said(done))
             if done.returncode and tidemark(new, "restore", "--accept").returncode:
                 return []
             a, found = connect(sites["A"]), []
