@@ -52,7 +52,8 @@ def cluster(toml, *options):
     with tempfile.TemporaryDirectory() as tmp:
         file, folder = Path(tmp, "cluster.toml"), f"{tmp}/data"
         file.write_text(toml)
-        tidemark(folder, "up", file, "--detach", "--stop-with", str(os.getpid()), *options, check=True)
+        if (started := tidemark(folder, "up", file, "--detach", "--stop-with", str(os.getpid()), *options)).returncode:
+            failed(started.stderr)
         try:
             yield folder, json.loads(Path(folder, "endpoints.json").read_text())["sites"]
         finally:
