@@ -53,7 +53,8 @@ def cluster(toml, *options):
         file, folder = Path(tmp, "cluster.toml"), f"{tmp}/data"
         file.write_text(toml)
         if (started := tidemark(folder, "up", file, "--detach", "--stop-with", str(os.getpid()), *options)).returncode:
-            failed(started.stderr)
+            print(started.stderr, flush=True)
+            started.check_returncode()
         try:
             yield folder, json.loads(Path(folder, "endpoints.json").read_text())["sites"]
         finally:

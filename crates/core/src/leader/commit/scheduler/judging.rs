@@ -1,6 +1,6 @@
 //! Judges a run by the two rules, and commits it if they allow it.
 
-use tidemark_base::{Fragment, Lane, LayoutId, Span, Stop};
+use tidemark_base::{Fragment, Lane, LayoutId, Stop};
 use tidemark_wire::piece::Manifest;
 use tidemark_wire::stream::Update;
 
