@@ -6,7 +6,6 @@ This is the place for what has been seen or suspected, and has no script yet. Th
 - **At a removed site that still runs, each long write keeps the memory for its whole 2 s wait** on the stalled clock, so one in that queue waited 32 s (`simulate --retire --seed 21` near `d7106ebd`). A wait for a clock that is hopelessly behind could be refused at once.
 - **With `outages = "carry"`, a block lost three times with no fault** (`simulate --carry --seed 1766` near `de9fcf27`). The later fix of the last try's fence may be its cure.
 - **The simulator seals a busy site's entries 2 ms apart, and real nodes 4 ms.** It should draw both.
-- `scrub::damage_in_the_log_is_found_and_does_no_harm_once_it_is_trimmed` failed once on a busy machine: no damage was found after the trim. The trim's write may rewrite the damaged block from memory.
 - **Four of 15,000 seeds at `7c3033ae` fail in ways that are not mended.** Two seem to be the checks' own errors:
   - `--carry` 910010114, "committed after its eager peer was cut off". The peer had been suspended. The check asks the answering node, whose store had been set aside by then.
   - `--reshape --retire` 910014349, a feed. A standby's copy was being dropped when its port was lost, and the heir kept the feed of a row that had been deleted before that copy was filled.
@@ -14,3 +13,7 @@ This is the place for what has been seen or suspected, and has no script yet. Th
   - `--carry` 910002119: a change of the schema took 4.3 s, with a limit of 4.1, while a site lost its power.
   - `--retire` 910002918: a write at a site whose clock had stalled was refused only after 43 s. It looks like the queue at a removed site, above.
 - `bench --style orm` and `locking` count stale plans under faults. A block that writes nothing commits at its snapshot, so it may use an old plan. Leaving those out was undone, since a short run then had none to judge.
+- **Two runs of `retire` passed their 40 s in the same minute**, at a load of 270 on 32 cores, both just after the command had synced its record. That looks like a stall of the disk. Three reruns of each passed.
+- `up` exited with 1 once, in `heir_cannot_run_ports_bookings`, beside dozens of other clusters. Its message was not kept; the scripts now print it.
+- One `apply` waited for rows for over two minutes under large writes and faults, and ended only after they had stopped.
+- ALTER TABLE and TRUNCATE succeed where PostgreSQL gives `55006` for a pending deferred check.

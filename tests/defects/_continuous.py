@@ -40,7 +40,7 @@ def becomes(is_so, limit, pause=0.3):
     return True
 
 
-def is_saved(url, at, *options, limit=60):
+def is_saved(url, at, *options, limit=20):
     """Waits until the position can be restored."""
     return becomes(lambda: check(url, "--until", at, *options).returncode == 0, limit)
 

@@ -16,7 +16,7 @@ import socket
 import tempfile
 import time
 
-from _continuous import await_saved, is_saved
+from _continuous import is_saved
 from _limits import must, patiently, restored, said, up
 from defaults import cluster, connect, not_staged, sql, tidemark, verdict
 
@@ -43,7 +43,7 @@ def run(rehearses):
         time.sleep(2), must(folder, "down"), shutil.copytree(folder, copy)
         real = up(folder)["A"]
         insert(real, 100, "real")
-        sql(a := connect(real), COUNT), await_saved(url, a)
+        time.sleep(2)
         try:
             if rehearses:
                 # On a machine of its own, it could keep its addresses.
@@ -56,7 +56,7 @@ def run(rehearses):
             time.sleep(10)
             sql(a := connect(real), "INSERT INTO t VALUES ('A', 200, 'real')")
             at = sql(a, "SHOW tidemark.position")[0][0]
-            is_saved(url, at)
+            time.sleep(4), is_saved(url, at)
             if sql(a, COUNT) != [("real", 201)]:
                 not_staged("the real cluster's rows have changed")
             is_well = "All is well" in tidemark(folder, "status").stdout

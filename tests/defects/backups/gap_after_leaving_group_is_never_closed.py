@@ -36,7 +36,7 @@ def fault(leaves):
             not_staged("there was no gap, or no base after it")
         time.sleep(2)
         sql(a, "INSERT INTO notes VALUES ('A', -1, 'after the new base')")
-        if not is_saved(url, position(a)):
+        if not is_saved(url, position(a), limit=20):
             return f"status says {said(tidemark(folder, 'status'))[:12]!r}, and restore says {said(check(url))!r}"
 
 

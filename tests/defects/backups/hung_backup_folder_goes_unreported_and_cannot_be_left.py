@@ -30,12 +30,12 @@ def run(spoil):
         becomes(lambda: glob.glob(f"{store}/old/*/A/head"), 60)
         [head] = glob.glob(f"{store}/old/*/A/head")
         spoil(f"{head}.new"), os.rename(f"{head}.new", head)
-        becomes(lambda: "BACKUP" in tidemark(folder, "status").stdout, 90, pause=1)
+        becomes(lambda: "BACKUP" in tidemark(folder, "status").stdout, 45, pause=1)
         report = tidemark(folder, "status")
         open(f"{store}/next.toml", "w").write(f'[sites]\nA = 1\n[backup]\nto = "file://{store}/new"\n')
         applied = tidemark(folder, "apply", f"{store}/next.toml", "--timeout", "10").returncode
         sql(a, "INSERT INTO notes VALUES ('A', 1)")
-        becomes(lambda: glob.glob(f"{store}/new/*/A/*/log/*"), 90)
+        becomes(lambda: glob.glob(f"{store}/new/*/A/*/log/*"), 35)
         is_told, segments = "BACKUP" in report.stdout, len(glob.glob(f"{store}/new/*/A/*/log/*"))
         said = (
             "says that the backup is behind"
