@@ -297,20 +297,22 @@ impl<H: Host> Runner<H> {
     pub async fn run_job<J: Job>(&mut self, mut job: J, limit: TimeLimit) -> Result<(J, J::Output)> {
         let (mut pool, mut longest_attempt) = (None, Duration::ZERO);
         loop {
+            let mut tried_at = self.host.now();
             let Some(view) = self.host.view() else {
-                Box::pin(self.await_view(None, limit.excusing(longest_attempt))).await?;
+                Box::pin(self.await_view(None, tried_at, limit.excusing(longest_attempt))).await?;
                 continue;
             };
             let progress;
             (job, progress) = match pool {
                 Some(pool) => {
-                    let began = self.host.now();
+                    let began = tried_at;
                     let attempted = Box::pin(self.attempt_in_background(job, view.clone(), pool, limit)).await?;
-                    longest_attempt = longest_attempt.max(self.host.now().since(began));
+                    tried_at = self.host.now();
+                    longest_attempt = longest_attempt.max(tried_at.since(began));
                     attempted
                 }
                 None => {
-                    let (shared, now) = (&*self.shared, self.host.now());
+                    let (shared, now) = (&*self.shared, tried_at);
                     let budget = Budget { sender: self.sender, ..INLINE_BUDGET };
                     let attempt = Attempt { shared, view: &view, now, budget, pool, time_limit: limit };
                     let progress = job.attempt(&attempt);
@@ -324,7 +326,8 @@ impl<H: Host> Runner<H> {
                 Progress::MoveTo(wanted) => pool = Some(wanted),
                 // One attempt is the statement's own work. Any more are part of its wait.
                 Progress::Wait(refusal, awaited) => {
-                    Box::pin(self.await_view(Some((view, refusal, awaited)), limit.excusing(longest_attempt))).await?
+                    Box::pin(self.await_view(Some((view, refusal, awaited)), tried_at, limit.excusing(longest_attempt)))
+                        .await?
                 }
                 Progress::Refused(Refusal::Stopped(Stop::OutOfMemory)) => {
                     Box::pin(self.await_memory(pool.unwrap_or(Workload::Read), limit)).await?
@@ -488,12 +491,15 @@ impl<H: Host> Runner<H> {
     }
 
     /// Waits a little for a newer view than the one that was too old, or for the node's first.
+    ///
+    /// The default limit is judged as of the last try, so that a pause of the process since then refuses nothing.
     async fn await_view(
         &mut self,
         too_old: Option<(Arc<View>, Refusal, Option<Awaited>)>,
+        tried_at: Moment,
         limit: TimeLimit,
     ) -> Result<()> {
-        let time_left = limit.left_or(self.shared.limits.wait_max, self.host.now());
+        let time_left = limit.left(self.host.now()).unwrap_or(limit.left_or(self.shared.limits.wait_max, tried_at));
         if time_left.is_zero() {
             let reason = too_old.map_or_else(errors::catching_up, |(_, refusal, _)| self.explain_refusal(&refusal));
             return Err(match limit.timeout {
