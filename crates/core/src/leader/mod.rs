@@ -602,6 +602,7 @@ impl Leader {
             now: host.now,
             time: host.time.at(host.now),
             view: &host.replica.view,
+            members_sight: host.members_sight,
             is_congested: host.is_congested,
             is_thread_busy: host.is_thread_busy,
             is_disk_full: host.is_disk_full,

@@ -1,6 +1,6 @@
 //! A node's committed state at one log entry.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
@@ -127,6 +127,17 @@ impl View {
         let ticks = limits(self.context.placement(), &self.frontier).into_iter().map(last_tick);
         let own = Sight { through: self.frontier.own.marks.late, straggler: None };
         ticks.fold(own, |sight, tick| self.narrow(now, sight, tick))
+    }
+
+    /// The same for the reads at every node of this site, given what the `others` last said.
+    pub(crate) fn sight_of_site(&self, now: Moment, others: &BTreeMap<u8, Sight>) -> Sight {
+        let members = self.context.placement().nodes(self.site());
+        let other_count = members.len() - 1;
+        let heard: Vec<_> = members.filter_map(|node| others.get(&node.member)).collect();
+        // A member that has said nothing since this node started may stand anywhere.
+        let unheard = (heard.len() < other_count).then_some(Tick(0));
+        let ticks = heard.iter().flat_map(|it| [Some(it.through), it.straggler]).chain([unheard]).flatten();
+        ticks.fold(self.sight(now), |sight, tick| self.narrow(now, sight, tick))
     }
 
     /// Takes in a copy or a node that stands at `tick`.

@@ -1,16 +1,18 @@
 //! The holder's side of [assurances](crate::leader::contacts::assurances): how far its clock must have got before a run that has
-//! read other sites' rows may commit.
+//! read other sites' rows, or a part of the catalog that they change, may commit.
 
 use std::collections::BTreeMap;
 
-use tidemark_base::{Keys, LayoutId, Mode, SiteId, Tick};
+use tidemark_base::{Keys, LayoutId, Mode, Position, SiteId, Tick};
 
 use super::environment::Environment;
 use super::transaction::Transaction;
 use super::waiting::{Blocker, Waiting};
 use crate::context::Context;
+use crate::leader::contacts::Contacts;
 use crate::leader::contacts::watches::watched_after;
 use crate::run::Ran;
+use crate::site::SchemaState;
 
 #[derive(Default)]
 pub(super) struct Currency {
@@ -51,7 +53,19 @@ impl Currency {
         let leased_at = clock_stopped_at.filter(|_| it.lease.is_zero() || it.joining().is_some());
         let own_reads = ran.reads.outline().map(|read| (read.keys.fragment(), read.summary, Some(read.keys)));
         let blocks_reads = it.reliance.iter().flat_map(|it| it.reads.iter()).map(|(it, summary)| (it, summary, None));
-        let (mut awaited, mut unassured) = (at, None);
+        let (mut awaited, mut unassured, now) = (at, None, env.now);
+        // The first tick that is above all that `writer` can have answered without this site.
+        let past_answers = |contacts: &Contacts, writer, floor: Option<Tick>| {
+            let began = leased_at.unwrap_or_else(|| arrival + contacts.time_lead(now, writer));
+            floor.map_or(began, |floor| floor.min(began.previous()).next())
+        };
+        for (origin, first) in missed_changes(&env.pending.frontier.changes, ran, at).filter(|it| it.0 != context.site)
+        {
+            let floor = env.contacts.assurance_from(origin, it.arrived).map(|it| it.floor);
+            if awaited < first && first <= past_answers(env.contacts, origin, floor) {
+                (awaited, unassured) = (first, floor.is_none().then_some(origin));
+            }
+        }
         for (fragment, summary, keys) in own_reads.chain(blocks_reads) {
             let table = fragment.table;
             if table.layout < LayoutId::PRIVATE
@@ -62,7 +76,6 @@ impl Currency {
             }
             for &writer in context.placement().writers(fragment.owner).iter().filter(|&&writer| writer != context.site)
             {
-                let began = leased_at.unwrap_or_else(|| arrival + env.contacts.time_lead(env.now, writer));
                 let assurance = env.contacts.assurance_from(writer, it.arrived);
                 let is_late =
                     assurance.is_some_and(|it| it.late.contains(&table.layout)) && !keys.is_some_and(is_written);
@@ -72,7 +85,7 @@ impl Currency {
                     _ if goes_on_stale => continue,
                     _ => assurance.map(|it| it.floor),
                 };
-                let needed = floor.map_or(began, |floor| floor.min(began.previous()).next());
+                let needed = past_answers(env.contacts, writer, floor);
                 if needed > awaited {
                     (awaited, unassured) = (needed, assurance.is_none().then_some(writer));
                 }
@@ -87,4 +100,21 @@ impl Currency {
         }
         Some(blocker)
     }
+}
+
+/// The changes, fenced here or adopted, to what a run in the tick `at` has read of the catalog from below them. Each is given by its
+/// origin, and the first tick in which any run meets it. A run that changes the schema comes after all others anyway.
+fn missed_changes(changes: &SchemaState, ran: &Ran, at: Tick) -> impl Iterator<Item = (SiteId, Tick)> {
+    let reads = || ran.reads.outline().map(|read| read.keys).filter(|keys| keys.fragment().is_catalog());
+    let fences = changes.fences().filter(move |(_, fence, _)| reads().any(|keys| fence.overlaps(keys)));
+    let later = match changes.last_position().tick >= at {
+        true => changes.after(changes.in_force_at(Position::end_of(at.previous()))),
+        false => &[],
+    };
+    // One that is abridged may have written any key.
+    let is_read = move |key: &[u8]| key.is_empty() || reads().any(|keys| keys.contains(key));
+    let adopted =
+        later.iter().map(|it| &it.change).filter(move |it| it.catalog.writes.iter().any(|it| is_read(&it.key)));
+    let fences = fences.map(|(origin, _, start)| (origin, start.next()));
+    fences.chain(adopted.map(|it| (it.origin, it.position().tick.next()))).take_while(|_| ran.schema_change.is_none())
 }

@@ -1,5 +1,6 @@
 //! What the scheduler and its parts work with, and what they tell each other.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -17,6 +18,7 @@ use crate::leader::intents::Witnessed;
 use crate::leader::pending::Pending;
 use crate::leader::streams::sender::Sender;
 use crate::leader::time::clocks::Clocks;
+use crate::read::Sight;
 use crate::site::Limit;
 use crate::{Finished, Outcome, Output, View};
 
@@ -25,6 +27,7 @@ pub(in crate::leader) struct Environment<'a> {
     pub now: Moment,
     pub time: Tick,
     pub view: &'a Arc<View>,
+    pub members_sight: &'a BTreeMap<u8, Sight>,
     pub is_congested: bool,
     pub is_thread_busy: bool,
     pub is_disk_full: bool,

@@ -188,7 +188,7 @@ impl Scheduler {
         self.end_leases(env.now, env.pending);
         self.follow_choice(env);
         self.follow_schema(env);
-        self.spreading.poll(env.now, env.contacts, env.pending);
+        self.spreading.poll(env);
         if env.now >= self.sweep_at {
             self.sweep(env);
         }

@@ -6,7 +6,7 @@
 //!
 //! A change of the schema waits for every site, and a write under `await_holders` for report copies too. For those, a site that is
 //! out of reach is not waited for, one that is merely slow gets as long as any other wait may take, and the answer names each that
-//! was given up on.
+//! was given up on. A change of the schema also outlasts that site's assurance, and a group's writer is one of its holders.
 //!
 //! A transaction that asks for it waits for the standby in that second way.
 //!
@@ -14,6 +14,7 @@
 //!
 //! A new leader does not know which answers are waiting. So it waits once for all holders, on behalf of all earlier commits.
 
+use std::cell::LazyCell;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
@@ -27,7 +28,6 @@ use tidemark_wire::stream::Update;
 
 use super::environment::Environment;
 use crate::context::Context;
-use crate::leader::contacts::Contacts;
 use crate::leader::contacts::watches::RowChange;
 use crate::leader::pending::Pending;
 use crate::run::{Discipline, Ran, Run};
@@ -172,7 +172,8 @@ impl Spreading {
     }
 
     /// Lets the answers go that have waited enough.
-    pub fn poll(&mut self, now: Moment, contacts: &mut Contacts, pending: &mut Pending) {
+    pub fn poll(&mut self, env: &mut Environment) {
+        let (now, contacts, pending) = (env.now, &mut *env.contacts, &mut *env.pending);
         if now < self.look_at {
             return;
         }
@@ -187,6 +188,7 @@ impl Spreading {
         if let Some((tick, _)) = self.earlier.take_if(has_spread) {
             pending.record(Event::SpreadThrough(tick));
         }
+        let own_sight = LazyCell::new(|| env.view.sight_of_site(now, env.members_sight));
         self.commits.retain_mut(
             |Commit { position, tick, users, users_until, holders, of_rows, straggling, change, began, .. }| {
                 let may_miss = now < *users_until;
@@ -194,6 +196,11 @@ impl Spreading {
                     may_miss && !contacts.can_see(user, *tick) && !contacts.pass_over(now, user, *tick)
                 });
                 holders.retain(|&mut holder| {
+                    if holder == self.context.site {
+                        let has_it = own_sight.through >= *tick;
+                        straggling.extend(own_sight.straggler.filter(|it| has_it && *it < *tick).map(|_| holder));
+                        return !has_it;
+                    }
                     contacts.need(now, holder);
                     let holds_rows = of_rows.contains(&holder);
                     let has_it = change.is_none_or(|number| contacts.has_in_force(holder, number))
@@ -203,8 +210,10 @@ impl Spreading {
                     }
                     !has_it
                 });
-                let is_over = users.is_empty() && holders.iter().all(|&holder| contacts.is_silent(now, holder))
-                    || now >= *began + timeouts.wait_max;
+                let is_given_up = |&holder: &SiteId| {
+                    contacts.is_silent(now, holder) && (change.is_none() || contacts.pass_over(now, holder, *tick))
+                };
+                let is_over = users.is_empty() && holders.iter().all(is_given_up) || now >= *began + timeouts.wait_max;
                 if is_over {
                     let absent = holders.iter().chain(straggling.iter()).copied().collect();
                     pending.record(Event::Spread(*position, Some(absent)));
@@ -232,6 +241,8 @@ impl Spreading {
             if fragment.is_schema() || self.layouts.contains(&table) {
                 commit.holders.extend(context.holding(fragment).iter().flat_map(|it| it.audience.iter().copied()));
                 commit.of_rows.extend_from_slice(context.holders_of_rows(fragment));
+                let is_of_group = !fragment.is_schema() && context.placement().writers(fragment.owner).len() > 1;
+                commit.holders.extend(is_of_group.then_some(context.site));
             }
             if awaits_standby {
                 match survivor_for(context, fragment) {
@@ -261,7 +272,7 @@ impl Spreading {
             sites.sort_unstable();
             sites.dedup();
         }
-        if !commit.users.is_empty() {
+        if !commit.users.is_empty() || commit.change.is_some() {
             commit.users_until = env.contacts.note_awaited(env.now, commit.tick, haste);
         }
         let absent = [&commit.holders[..], &commit.straggling].concat();

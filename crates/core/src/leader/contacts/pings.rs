@@ -145,7 +145,7 @@ impl Contacts {
             return;
         }
         self.review_watches(now, pending);
-        let sight = sight(host);
+        let sight = host.replica.view.sight_of_site(now, host.members_sight);
         let visible_through = |site| host.replica.view.frontier.inbox(site).promises.marks.late.min(sight.through);
         if is_beat {
             self.find_due(now, visible_through);
@@ -246,17 +246,4 @@ impl Contact {
         let doubt = heard.at.since(host.majority_at);
         Some(Reply { term: heard.term, echo: (heard.sent, host.now.since(heard.at)), doubt, progress })
     }
-}
-
-/// How far the reads at this site see.
-fn sight(host: &Host) -> Sight {
-    let view = &host.replica.view;
-    let own = view.sight(host.now);
-    let members = view.context.placement().nodes(view.site());
-    let other_count = members.len() - 1;
-    let heard: Vec<_> = members.filter_map(|node| host.members_sight.get(&node.member)).collect();
-    // A member that has said nothing since this node started may stand anywhere.
-    let unheard = (heard.len() < other_count).then_some(Tick(0));
-    let ticks = heard.iter().flat_map(|it| [Some(it.through), it.straggler]).chain([unheard]).flatten();
-    ticks.fold(own, |sight, tick| view.narrow(host.now, sight, tick))
 }
